@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/submit.hpp"
+#include "client/terminal.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/orders/json.hpp"
 
@@ -37,9 +38,10 @@ std::string format_body(Format format) { return fmt::format(R"({{"format":{}}})"
 Access read_access(const std::filesystem::path& file) {
   std::ifstream stream{file};
   if (!stream) {
-    throw InputError(fmt::format(
-        "cannot read {}; start an array with `tidal up`, or name one with --dir or --gateway",
-        file.string()));
+    throw InputError(
+        fmt::format("cannot read {}; start an array with `tidal up --dir {}`, or name one with "
+                    "--dir or --gateway",
+                    file.string(), shell_word(file.parent_path())));
   }
   try {
     const auto access = nlohmann::json::parse(stream);
@@ -58,7 +60,8 @@ std::string body_of(Reply reply) {
   if (status == HttpStatus::ok || status == HttpStatus::created) return std::move(reply.body);
   if (status == HttpStatus::unauthorized) {
     throw InputError(
-        "the gateway refuses the token; `tidal login` again, or `tidal logout` to use the one in "
+        "the gateway refuses the token; `tidal login NAME` again, or `tidal logout` to use the one "
+        "in "
         "the array's access.json");
   }
   if (status == HttpStatus::service_unavailable) throw std::runtime_error(detail_of(reply.body));

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "client/terminal.hpp"
 #include "os/clocks.hpp"
 
 namespace tidal::gateway {
@@ -64,7 +65,8 @@ std::size_t units_yet_to_move(const Reply& reply, const Schedule& schedule) {
 }
 
 void print_step(std::string_view event, std::string_view detail) {
-  fmt::print("{:<10}  {}\n", event, detail);
+  clear_progress();
+  fmt::print("{:<10}  {}\n", event, pasteable(detail));
   (void)std::fflush(stdout);
 }
 

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/maintenance.hpp"
+#include "client/terminal.hpp"
 #include "config/config.hpp"
 #include "config/describe.hpp"
 #include "config/toml_table.hpp"
@@ -37,7 +38,8 @@ std::vector<HostConfig> hosts_up_to(std::size_t total, const ArrayConfig& config
     throw InputError("a number of hosts will do only on loopback; give the new hosts' addresses");
   }
   if (total < present) {
-    throw InputError(fmt::format("there are {} already; `tidal retire` takes one away", present));
+    throw InputError(
+        fmt::format("there are {} already; `tidal retire --host HOST` takes one away", present));
   }
   return more_loopback_hosts(config, total - present, role);
 }
@@ -79,13 +81,7 @@ class SiteFolder {
  public:
   // Unless it is only to check, this locks other engineers out. Throws InputError.
   explicit SiteFolder(const StageOptions& options)
-      : folder_(options.folder), config_file_(folder_ / up_config_name), reload_(options.reload) {
-    std::error_code absent;
-    if (!fs::exists(config_file_, absent)) config_file_ = folder_ / site_config_name;
-    if (!fs::exists(config_file_, absent)) {
-      throw InputError(folder_.string() +
-                       " has no config; give the folder of `tidal up` or `tidal init`");
-    }
+      : folder_(options.folder), config_file_(config_file_in(folder_)), reload_(options.reload) {
     if (options.only_check) return;
     if (is_site() && !reload_) {
       throw InputError("give --reload, with a command that reloads one machine; or --check");
@@ -162,7 +158,7 @@ class StageRollout {
     if (const Remainder behind = gateways_behind(present.schedule); behind.count > 0) {
       throw std::runtime_error(
           behind.first +
-          "; to finish an earlier stage, run `tidal grow` with only --dir and --reload");
+          "; to finish an earlier stage, run `tidal grow` with no size, and the same --reload");
     }
     const Stage stage = last_stage(next.schedule.config);
     require_idle_spares(stage.retired_hosts, present.schedule);
@@ -179,7 +175,7 @@ class StageRollout {
     }
     distribute(plan.schedule, "its final keys");
     const ArrayConfig& config = plan.schedule.config;
-    await([&] { return new_turbines_not_served(config); });
+    await("starting", [&] { return new_turbines_not_served(config); });
     print_step("done", fmt::format("{} turbines on {} hosts", config.turbines_in_service().size(),
                                    config.hosts_that_are(HostRole::active).size()));
   }
@@ -203,7 +199,7 @@ class StageRollout {
     }
     print_step("stopping",
                fmt::format("the stop is saved for turbine {}", fmt::join(turbines, ", ")));
-    await([&] {
+    await("stopping", [&] {
       return unfinished_among(
           turbines, "is not at rest, with its stop in force", [](const Json& turbine) {
             const std::string state = turbine.at("state");
@@ -214,7 +210,7 @@ class StageRollout {
 
   void distribute(const Schedule& schedule, std::string_view what) {
     folder_.distribute(schedule.config);
-    await([&] { return gateways_behind(schedule); });
+    await("reloading", [&] { return gateways_behind(schedule); });
     print_step("reloaded", fmt::format("every machine has {}", what));
   }
 
@@ -222,7 +218,7 @@ class StageRollout {
     const int moves = placement_stats_of(schedule).moves;
     if (moves == 0) return;
     const TrueTime began = os::true_now();
-    await([&] { return move_some(schedule); });
+    await("moving replicas", [&] { return move_some(schedule); });
     print_step("moved", fmt::format("{} replica{}, in {:.1f} s", moves, moves == 1 ? "" : "s",
                                     in_s(os::true_now() - began)));
   }
@@ -266,11 +262,16 @@ class StageRollout {
   }
 
   // Waits until nothing remains. Throws if the remainder has not shrunk within the timeout.
-  void await(const std::function<Remainder()>& poll) const {
+  void await(std::string_view stage, const std::function<Remainder()>& poll) const {
     std::size_t least = SIZE_MAX;
+    std::size_t most = 0;
+    show_progress(stage, 0);
     for (TrueTime progress = os::true_now();; os::sleep_until(os::true_now() + poll_period)) {
       const Remainder left = poll();
-      if (left.count == 0) return;
+      if (left.count == 0) return clear_progress();
+      most = std::max(most, left.count);
+      show_progress(stage, 1 - static_cast<double>(left.count) / static_cast<double>(most),
+                    left.first);
       if (left.count < least) progress = os::true_now();
       least = std::min(least, left.count);
       if (os::true_now() - progress < timeout_) continue;
@@ -302,7 +303,8 @@ std::optional<Stage> stage_for(const StageRequest& request, const ArrayConfig& c
   const TurbineId turbines = request.turbines.value_or(config.turbines);
   if (turbines < config.turbines) {
     throw InputError(
-        fmt::format("the turbines are numbered up to {} already; `tidal retire` takes one away",
+        fmt::format("the turbines are numbered up to {} already; `tidal retire --turbine TURBINE` "
+                    "takes one away",
                     config.turbines - 1));
   }
   Stage stage{.new_turbines = static_cast<TurbineId>(turbines - config.turbines),
@@ -358,7 +360,7 @@ bool roll_out_stage(const StageRequest& request, const StageOptions& options) {
   const std::optional<Stage> stage = stage_for(request, config);
   if (stage && config.stage_in_progress) {
     throw InputError(
-        "another stage is in progress; to finish it, run `tidal grow` with only --dir and "
+        "another stage is in progress; to finish it, run `tidal grow` with no size, and the same "
         "--reload");
   }
   const PlannedConfig next =

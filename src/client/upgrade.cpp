@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "client/terminal.hpp"
 #include "gateway/http/messages.hpp"
 #include "os/clocks.hpp"
 
@@ -79,7 +80,7 @@ class RollingUpgrade {
     } catch (const UpgradeFailure& failure) {
       print("stopped",
             fmt::format(
-                "{}. Run this again to go on, or the old build's `tidal upgrade` to roll back.",
+                "{}. Run this again to go on, or run it with the old build's tidal to roll back.",
                 failure.what()));
       return false;
     }
@@ -162,12 +163,14 @@ class RollingUpgrade {
     const std::string name = fmt::format("[{}/{}] host {}", ++step_, steps_, host);
     const TrueTime began = os::true_now();
     const std::size_t stopped = stopped_turbines();
+    show_step(fmt::format("draining host {}", host));
     drain(host);
     print("drained", name + ": drained, restarting");
     restart("host", host, target_.schedule.config.hosts[host].ports.address);
     std::string state = "no gateway answers";
     const bool is_back = await_steady(client_, options_.timeout, [&](const Fleet& fleet) {
       state = describe(fleet.hosts.at(host));
+      show_step(fmt::format("host {}: {}", host, state));
       return is_current(fleet.hosts.at(host));
     });
     if (!is_back) {
@@ -198,7 +201,9 @@ class RollingUpgrade {
   }
 
   void upgrade_gateway(std::uint16_t gateway, const std::string& url) {
+    ++step_;
     restart("gateway", gateway, target_.schedule.config.gateways.at(gateway).ports.address);
+    show_step(fmt::format("waiting for gateway {}", gateway));
     Client client{access_.only(url)};
     const bool serves = await_steady(client, options_.timeout, [&](const Fleet& fleet) {
       return fleet.gateway_build.name == target_.gateway.name &&
@@ -210,7 +215,7 @@ class RollingUpgrade {
       throw UpgradeFailure(fmt::format("gateway {} does not show the entire array from {}", gateway,
                                        target_.gateway.name));
     }
-    print("upgraded", fmt::format("[{}/{}] gateway {}: serving ({})", ++step_, steps_, gateway,
+    print("upgraded", fmt::format("[{}/{}] gateway {}: serving ({})", step_, steps_, gateway,
                                   target_.gateway.name));
   }
 
@@ -262,7 +267,13 @@ class RollingUpgrade {
     }
   }
 
+  void show_step(const std::string& detail) const {
+    show_progress("upgrading", static_cast<double>(step_ - 1) / static_cast<double>(steps_),
+                  detail);
+  }
+
   void print(std::string_view event, const std::string& detail) const {
+    clear_progress();
     if (!options_.json) return print_step(event, detail);
     const nlohmann::json line{
         {"event", event}, {"detail", detail}, {"step", step_}, {"steps", steps_}};

@@ -238,6 +238,15 @@ std::string text_of(const toml::table& table) {
 
 }  // namespace
 
+std::filesystem::path config_file_in(const std::filesystem::path& folder) {
+  for (const char* name : {up_config_name, site_config_name}) {
+    if (std::error_code absent; exists(folder / name, absent)) return folder / name;
+  }
+  throw InputError(
+      fmt::format("{} has no config; give --dir the folder that has the array's {} or {}",
+                  folder.string(), up_config_name, site_config_name));
+}
+
 SiteConfig read_config(const std::filesystem::path& file) {
   return parse_config(read_text_file(file), file);
 }

@@ -38,6 +38,9 @@ struct SiteConfig {
 SiteConfig read_config(const std::filesystem::path& file);
 SiteConfig parse_config(std::string_view text, const std::filesystem::path& file = "config");
 
+// The config in the folder of `tidal up` or `tidal init`. Throws InputError if there is none.
+std::filesystem::path config_file_in(const std::filesystem::path& folder);
+
 std::string to_toml(const SiteConfig& config);
 
 // These two edit a config file as text, so that its comments survive.

@@ -157,8 +157,8 @@ void write_run_info(const std::filesystem::path& run, const RunInfo& info) {
 RunInfo read_run_info(const std::filesystem::path& run) {
   const std::filesystem::path path = run / "run.json";
   const auto refuse = [&](const char* why) {
-    return InputError(fmt::format("{}: {}; name the folder of a finished `tidal up`, drill or sim",
-                                  path.string(), why));
+    return InputError(fmt::format(
+        "{}: {}; name the folder of an array, drill or sim that has ended", path.string(), why));
   };
   std::ifstream file{path};
   if (!file) throw refuse("cannot be read");

@@ -156,9 +156,9 @@ std::string commented_config(const NewSite& new_site) {
 WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_site) {
   const fs::path file = site / site_config_name;
   if (std::error_code absent; fs::exists(file, absent) == new_site.has_value()) {
-    const char* trouble = new_site
-                              ? "exists; edit it, and run `tidal init` with only the folder"
-                              : "does not exist; to begin a site, give --turbines and its machines";
+    const std::string trouble =
+        new_site ? fmt::format("exists; edit it, and run `tidal init {}`", site.string())
+                 : "does not exist; to begin a site, give --turbines and its machines";
     throw InputError(fmt::format("{} {}", file.string(), trouble));
   }
   const std::string text = new_site ? commented_config(*new_site) : read_text_file(file);

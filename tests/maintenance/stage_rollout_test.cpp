@@ -48,7 +48,7 @@ TEST_F(SiteStage, ThatWouldUndoOrRenumberIsRefused) {
   const auto refusal = [&](const StageRequest& it) {
     return refusal_of([&] { stage_for(it, first_); });
   };
-  EXPECT_THAT(refusal({.turbines = 7}), HasSubstr("`tidal retire`"));
+  EXPECT_THAT(refusal({.turbines = 7}), HasSubstr("`tidal retire --turbine TURBINE`"));
   EXPECT_THAT(refusal({.hosts = {"10.0.4.1"}}), HasSubstr("is host 4, with another role"));
   EXPECT_THAT(refusal({.hosts = {"6"}}), HasSubstr("only on loopback"));
 }

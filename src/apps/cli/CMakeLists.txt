@@ -1,9 +1,13 @@
 # The tests compare these pages with what the gateway's other interfaces show.
 add_library(tidal_status_pages STATIC status_pages.cpp)
-target_link_libraries(tidal_status_pages PUBLIC tidal_gateway_maintenance)
+target_link_libraries(tidal_status_pages PUBLIC tidal_client)
+
+# What people type is read without CLI11, and tested alone.
+add_library(tidal_cli_input STATIC quantity.cpp selection.cpp)
+target_link_libraries(tidal_cli_input PUBLIC tidal_base)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-list(FILTER sources EXCLUDE REGEX status_pages)
+list(FILTER sources EXCLUDE REGEX "/(status_pages|quantity|selection)[.]cpp$")
 
 # CLI11 takes far longer to compile than any command does, so the commands are compiled as one file,
 # and their private names must differ. The twin is never built: it shows clang-tidy each file alone.
@@ -22,5 +26,5 @@ add_dependencies(tidal tidal_commit)
 foreach(target tidal tidal_cli_for_lint)
   target_compile_definitions(${target} PRIVATE TIDAL_VERSION="${PROJECT_VERSION}")
   target_link_libraries(${target} PRIVATE CLI11::CLI11 tidal_client tidal_status_pages
-                        tidal_drill tidal_report tidal_sim)
+                        tidal_cli_input tidal_drill tidal_report tidal_sim)
 endforeach()

@@ -8,6 +8,7 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
+#include "client/terminal.hpp"
 #include "gateway/http/messages.hpp"
 #include "site/secrets.hpp"
 
@@ -126,7 +127,7 @@ struct AccountFlags {
   std::string role;
   std::string password_file;
   std::string new_password_file;
-  int days = 365;
+  double days = 365;
 
   void send(const char* method, const std::string& path, const Json& body = {},
             TextPage page = receipt_page) const {
@@ -142,7 +143,7 @@ struct AccountFlags {
 class CommandBuilder {
  public:
   CommandBuilder(CLI::App& parent, const char* name, const char* description)
-      : command_(parent.add_subcommand(name, description)) {}
+      : command_(parent.add_subcommand(name, description)->footer(std::string{})) {}
 
   CommandBuilder& with_argument(const char* what, const char* description) {
     command_->add_option(what, flags_->name, description)->required();
@@ -157,7 +158,9 @@ class CommandBuilder {
   }
 
   CommandBuilder& with_days() {
-    command_->add_option("--days", flags_->days, "Until it expires")->capture_default_str();
+    auto* length = add_quantity_option(*command_, "--for", flags_->days, {"d", 1, 3'650},
+                                       "Until it expires, in whole days");
+    add_old_flag(*command_, "--days", length, "d");
     return *this;
   }
 
@@ -167,12 +170,12 @@ class CommandBuilder {
   }
 
   CommandBuilder& with_footer(const std::string& footer) {
-    command_->footer(footer + "\n");
+    command_->footer("\n\n" + footer);
     return *this;
   }
 
   CommandBuilder& example(const std::string& words) {
-    command_->footer(command_->get_footer() + "Example: tidal " + words);
+    command_->footer("Example: tidal " + words + command_->get_footer());
     return *this;
   }
 
@@ -214,9 +217,9 @@ void add_trust_command(CLI::App& account) {
       .example("account trust --gateway http://127.0.0.1:8080 --token-file gateway.token")
       .runs([](const AccountFlags& flags) {
         flags.send("POST", "/api/v1/trust", {}, [](std::string_view) {
-          return std::string{
+          return pasteable(
               "It now honours the accounts on its disk. Check `tidal account list` and `tidal "
-              "token list`.\n"};
+              "token list`.\n");
         });
       });
 }
@@ -280,7 +283,10 @@ void add_token_subcommands(CLI::App& token) {
       .with_days()
       .example("token add prometheus --role viewer > token")
       .runs([](const AccountFlags& flags) {
-        Json body{{"name", flags.name}, {"days", flags.days}, {"nonce", random_secret()}};
+        if (flags.days != std::round(flags.days))
+          throw InputError("--for: give whole days, like 30d");
+        Json body{
+            {"name", flags.name}, {"days", std::lround(flags.days)}, {"nonce", random_secret()}};
         if (!flags.role.empty()) body["role"] = flags.role;
         flags.send("POST", tokens_path, body, new_token_page);
       });
@@ -324,34 +330,42 @@ std::string audit_page(std::string_view json) {
 void add_audit_command(CLI::App& app) {
   struct AuditFlags {
     GatewayFlags gateway;
-    std::map<std::string, std::string> query{{"limit", "20"}};
-    std::optional<double> hours;
+    std::map<std::string, std::string> query;
+    Selection turbines;
+    std::optional<double> last_s;
+    unsigned limit = 20;
   };
   const auto flags = std::make_shared<AuditFlags>();
   CLI::App* command = app.add_subcommand("audit", "Show who changed what, newest first");
-  for (const auto& [name, description] : std::vector<std::pair<std::string, std::string>>{
-           {"who", "Only this account's entries"},
-           {"action", "Only this action, like setpoints or login"},
-           {"outcome", "Only saved, done, partial, refused, unknown or begun"},
-           {"turbine", "Only those that name this turbine"},
-           {"text", "Only those that contain this"},
-           {"limit", "The most entries; by default 20"},
-           {"before", "Go on from where the last page ended"}}) {
-    command->add_option("--" + name, flags->query[name], description);
-  }
-  command->add_option("--hours", flags->hours, "Only this far back")->check(number_within(0, 1e5));
+  command->add_option("--who", flags->query["who"], "Only this account's entries")
+      ->type_name("NAME");
+  command->add_option("--action", flags->query["action"], "Only this, like setpoints or login");
+  command->add_option("--outcome", flags->query["outcome"],
+                      "Only saved, done, partial, refused, unknown or begun");
+  add_selection_option(*command, "--turbine", "TURBINES", flags->turbines,
+                       "Only those that name these");
+  command->add_option("--search,--text", flags->query["text"], "Only those that contain this")
+      ->type_name("WORDS");
+  auto* last = add_quantity_option(*command, "--last", flags->last_s, {"s", 0, in_s(5'000 * 24h)},
+                                   "Only this far back");
+  add_old_flag(*command, "--hours", last, "h");
+  command->add_option("--limit", flags->limit, "At most this many entries")->capture_default_str();
+  command->add_option("--before", flags->query["before"], "Go on from where the last page ended");
   flags->gateway.add_to(*command);
-  command->footer("Example: tidal audit --turbine 7 --hours 12");
+  command->footer("Example: tidal audit --turbine A07 --last 12h");
   command->callback([flags] {
-    if (flags->hours) {
-      const auto from = std::chrono::system_clock::now().time_since_epoch() - *flags->hours * 1h;
-      flags->query["from_utc_ms"] = std::to_string(std::llround(from / 1ms));
+    if (flags->last_s) {
+      const auto from = std::chrono::system_clock::now() - from_seconds(*flags->last_s);
+      flags->query["from_utc_ms"] = std::to_string(from.time_since_epoch() / 1ms);
     }
-    std::string path = "/api/v1/audit?";
+    std::string path = fmt::format("/api/v1/audit?limit={}", flags->limit);
     for (const auto& [name, value] : flags->query) {
-      if (!value.empty()) path += fmt::format("{}={}&", name, percent_encoded(value));
+      if (!value.empty()) path += fmt::format("&{}={}", name, percent_encoded(value));
     }
-    flags->gateway.get_and_print(path, audit_page);
+    if (flags->turbines.empty()) return flags->gateway.get_and_print(path, audit_page);
+    flags->gateway.print_for_each(
+        flags->turbines,
+        [&](TurbineId turbine) { return fmt::format("{}&turbine={}", path, turbine); }, audit_page);
   });
 }
 

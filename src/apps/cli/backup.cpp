@@ -6,7 +6,6 @@
 // restored as if they came from another gateway, so no later entry is undone.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <unistd.h>
 
 #include <fstream>
 #include <set>
@@ -14,6 +13,7 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
+#include "client/terminal.hpp"
 #include "core/base/hash.hpp"
 #include "gateway/monitoring/status.hpp"
 #include "gateway/orders/json.hpp"
@@ -56,7 +56,7 @@ void write_backup(const std::filesystem::path& file,
 // Gives `take` no line unless the hash of all is right.
 void read_backup(const std::filesystem::path& file, const LineSink& take) {
   std::ifstream stream{file};
-  if (!stream) os::fail_to("read " + file.string(), "name a file that `tidal backup` wrote");
+  if (!stream) os::fail_to("read " + file.string(), "name a backup's file");
   std::size_t lines = 0;
   std::string line;
   for (Hash hash{}; std::getline(stream, line) && line != backup_trailer(hash); ++lines) {
@@ -65,7 +65,9 @@ void read_backup(const std::filesystem::path& file, const LineSink& take) {
   if (!stream) {
     throw InputError(file.string() + " is damaged, cut short or no backup; nothing was restored");
   }
-  for (stream.seekg(0); lines > 0 && std::getline(stream, line); --lines) {
+  stream.seekg(0);
+  for (std::size_t done = 0; done < lines && std::getline(stream, line); ++done) {
+    show_progress("restoring", static_cast<double>(done) / static_cast<double>(lines));
     take(Json::parse(line));
   }
 }
@@ -75,12 +77,8 @@ struct BackupCounts {
   std::set<TurbineId> left_out;
   std::size_t entries = 0;
 
-  void count(const gateway::LogSegment& segment) {
-    entries += segment.rows.size();
-    if (::isatty(STDERR_FILENO) == 1) fmt::print(stderr, "{} entries\r", entries);
-  }
-
   [[nodiscard]] bool print(std::string_view verb, bool json) const {
+    clear_progress();
     if (json) {
       fmt::print("{}\n",
                  Json{{"turbines", turbines}, {"left_out", left_out}, {"entries", entries}}.dump());
@@ -89,8 +87,11 @@ struct BackupCounts {
           "{} the setpoints of {} turbines, and {} entries of accounts and the audit trail.\n",
           verb, turbines, entries);
       if (!left_out.empty()) {
-        fmt::print("Left out: turbines {}. See `tidal status`, and try again.\n",
-                   fmt::join(left_out, ", "));
+        const std::string which = selection_text({left_out.begin(), left_out.end()}, {});
+        fmt::print("{}",
+                   pasteable(fmt::format(
+                       "Left out: turbines {0}. See `tidal status --turbine {0}`, and try again.\n",
+                       which)));
       }
     }
     return left_out.empty();
@@ -173,13 +174,18 @@ void restore_values(gateway::Client& client, const Json& wanted, BackupCounts& c
 void copy_ledger(gateway::Client& client, const char* ledger, const LineSink& put,
                  BackupCounts& counts) {
   const gateway::VersionVector versions = send_with_retries(client, "GET", ledger_path(ledger));
+  double total = 0;
+  double copied = 0;
+  for (const auto& [log, last] : versions.by_log) total += static_cast<double>(last);
   for (const auto& [log, last] : versions.by_log) {
     for (std::int64_t after = 0; after < last;) {
       const gateway::LogSegment segment = send_with_retries(
           client, "GET", fmt::format("{}?life={}&after={}", ledger_path(ledger), log, after));
       if (segment.through <= after) throw std::runtime_error("a gateway was lost; try again");
       put({{"ledger", ledger}, {"stretch", segment}});
-      counts.count(segment);
+      counts.entries += segment.rows.size();
+      copied += static_cast<double>(segment.through - after);
+      show_progress("copying", copied / total, ledger);
       after = segment.through;
     }
   }
@@ -240,7 +246,7 @@ bool restore(const BackupFlags& flags) {
       const gateway::LogSegment segment = line.at("stretch");
       send_with_retries(client, "POST", ledger_path(ledger), line["stretch"].dump());
       restored[ledger].extend(segment);
-      counts.count(segment);
+      counts.entries += segment.rows.size();
     }
   });
   for (const auto& [ledger, versions] : restored) wait_until_on_disk(client, ledger, versions);
@@ -251,7 +257,9 @@ void add_backup_command(CLI::App& app) {
   const auto flags = std::make_shared<BackupFlags>();
   CLI::App* command = app.add_subcommand(
       "backup", "Copy setpoints, parameters, accounts and the audit trail out of a running array");
-  command->add_option("file", flags->file, "To write; keep it as secret as a password")->required();
+  command->add_option("file", flags->file, "To write; keep it as secret as a password")
+      ->type_name("FILE")
+      ->required();
   flags->gateway.add_to(*command);
   command->footer(
       "Example: tidal backup tidal.backup\n\n"
@@ -262,7 +270,9 @@ void add_backup_command(CLI::App& app) {
 void add_restore_command(CLI::App& app) {
   const auto flags = std::make_shared<BackupFlags>();
   CLI::App* command = app.add_subcommand("restore", "Put a backup into a running array");
-  command->add_option("file", flags->file, "As `tidal backup` wrote it")->required();
+  command->add_option("file", flags->file, "As `tidal backup` wrote it")
+      ->type_name("FILE")
+      ->required();
   auto* parts = command->add_option_group("Parts")->require_option(1, 2);
   parts->add_flag("--setpoints", flags->setpoints,
                   "Set setpoints and parameters as they were; this may start or stop turbines");

@@ -9,6 +9,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
+#include "apps/cli/flags.hpp"
 #include "core/base/ids.hpp"
 #include "core/base/limits.hpp"
 
@@ -24,6 +25,7 @@ void add_account_commands(CLI::App& app);      // login, logout, account, token,
 void add_backup_commands(CLI::App& app);       // backup, restore
 void add_maintenance_commands(CLI::App& app);  // hosts, drain, upgrade, grow, and more
 void add_law_command(CLI::App& app);
+void add_completion_command(CLI::App& app);
 void add_lab_commands(CLI::App& app);  // check, export, sim, campaign, sweep, drill
 
 // Ends the program with status 1. What went wrong has been printed already.

@@ -7,11 +7,32 @@
 
 #include "apps/cli/commands.hpp"
 #include "client/maintenance.hpp"
+#include "client/terminal.hpp"
 #include "gateway/monitoring/status.hpp"
 
 namespace tidal {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+gateway::TurbineNumbers fetch_numbers(gateway::Client& client) {
+  const auto numbers = gateway::numbers_from(body_of(client.get(gateway::status_path)));
+  if (!numbers || numbers->count == 0) throw InputError(gateway::not_a_gateway);
+  return *numbers;
+}
+
+SiteNames names_if_typed(const Selection& selection, gateway::Client& client) {
+  return selection.has_names() ? fetch_names(client) : SiteNames{};
+}
+
+std::vector<TurbineId> selected_turbines(const Selection& selection, gateway::Client& client) {
+  const gateway::TurbineNumbers numbers = fetch_numbers(client);
+  return selection.among(
+      {"turbine", numbers.count, names_if_typed(selection, client).turbines, numbers.retired});
+}
+
+}  // namespace
 
 std::string percent_encoded(std::string_view text) {
   std::string encoded;
@@ -34,23 +55,28 @@ std::optional<gateway::Access> saved_session() {
 }
 
 void GatewayFlags::add_to(CLI::App& command) {
+  constexpr const char* group = "Which array";
+  command.add_flag("--json", json_, "Print JSON, as /openapi.json describes it");
   auto* dir = command
                   .add_option("--dir", dir_,
                               "The folder of `tidal up` or `tidal init`; by default ./run, or else "
                               "the array that you are logged in to")
-                  ->type_name("DIR");
+                  ->type_name("DIR")
+                  ->group(group);
   auto* gateway =
       command.add_option("--gateway", gateways_, "Or a gateway; repeat it to fail over to others")
           ->type_name("URL")
+          ->group(group)
           ->allow_extra_args(false)
           ->excludes(dir);
   command.add_option("--token-file", token_file_, "The token for it; by default, $TIDAL_TOKEN")
       ->type_name("FILE")
+      ->group(group)
       ->needs(gateway);
   command.add_option("--ca", authority_, "For https: the site's authority.crt")
       ->type_name("FILE")
+      ->group(group)
       ->envname("TIDAL_CA");
-  command.add_flag("--json", json_, "Print JSON, as /openapi.json describes it");
 }
 
 gateway::Access GatewayFlags::addresses() const {
@@ -85,7 +111,8 @@ gateway::Access GatewayFlags::access() const {
     if (access.authority.empty()) access.authority = session->authority;
   }
   if (access.token.empty()) {
-    throw InputError("--gateway needs a token; `tidal login`, or give --token-file or TIDAL_TOKEN");
+    throw InputError(
+        "--gateway needs a token; `tidal login NAME`, or give --token-file or TIDAL_TOKEN");
   }
   return access;
 }
@@ -112,11 +139,43 @@ void GatewayFlags::get_and_print(const std::string& path, const TextPage& page) 
   print(connect().get(path), page);
 }
 
+std::vector<TurbineId> GatewayFlags::turbines_in(const Selection& selection) const {
+  if (selection.empty()) return {};
+  if (const auto number = selection.lone_number()) return {*number};
+  gateway::Client client = connect();
+  return selected_turbines(selection, client);
+}
+
+std::vector<HostId> GatewayFlags::hosts_in(const Selection& selection) const {
+  if (selection.empty()) return {};
+  if (const auto number = selection.lone_number()) return {*number};
+  gateway::Client client = connect();
+  const gateway::Fleet fleet = fetch_fleet(client);
+  Selectable all{"host", fleet.hosts.size(), names_if_typed(selection, client).hosts};
+  for (const gateway::HostFacts& host : fleet.hosts) {
+    if (host.role == HostRole::retired) all.retired.push_back(host.host);
+  }
+  return selection.among(all);
+}
+
+void GatewayFlags::print_for_each(const Selection& selection,
+                                  const std::function<std::string(TurbineId)>& path_of,
+                                  const TextPage& page) const {
+  const std::vector<TurbineId> turbines = turbines_in(selection);
+  gateway::Client client = connect();
+  const bool has_headings = turbines.size() > 1 && !json_;
+  const SiteNames names = has_headings ? fetch_names(client) : SiteNames{};
+  for (const TurbineId turbine : turbines) {
+    if (has_headings) {
+      fmt::print("{}Turbine {}\n", turbine == turbines.front() ? "" : "\n", names.turbine(turbine));
+    }
+    print(client.get(path_of(turbine)), page);
+  }
+}
+
 void OrderFlags::add_with_turbines_to(CLI::App& command, NoTurbine no_turbine) {
   auto* choice = command.add_option_group("Turbines");
-  add_index_option(*choice, "--turbine", named_turbines, "One turbine, or several like 3,4,17")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  add_selection_option(*choice, "--turbine", "TURBINES", named_turbines, "These");
   choice->add_flag("--all")->description("Every turbine")->disable_flag_override();
   choice->require_option(no_turbine == NoTurbine::means_all ? 0 : 1, 1);
   add_to(command);
@@ -126,14 +185,12 @@ void OrderFlags::add_with_turbines_to(CLI::App& command, NoTurbine no_turbine) {
 }
 
 std::vector<TurbineId> OrderFlags::turbines(gateway::Client& client) const {
-  const auto numbers = gateway::numbers_from(body_of(client.get(gateway::status_path)));
-  if (!numbers || numbers->count == 0) throw InputError(gateway::not_a_gateway);
-  if (named_turbines.empty()) return numbers->in_service();
-  if (const TurbineId highest = std::ranges::max(named_turbines); highest >= numbers->count) {
-    throw InputError(fmt::format("there is no turbine {}; they are numbered 0 to {}", highest,
-                                 numbers->count - 1));
-  }
-  return named_turbines;
+  return named_turbines.empty() ? fetch_numbers(client).in_service()
+                                : selected_turbines(named_turbines, client);
+}
+
+SiteNames OrderFlags::names(gateway::Client& client) const {
+  return named_turbines.empty() ? fetch_names(client) : names_if_typed(named_turbines, client);
 }
 
 }  // namespace tidal

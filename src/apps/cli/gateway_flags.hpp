@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "apps/cli/selection.hpp"
 #include "client/client.hpp"
 #include "client/names.hpp"
 
@@ -42,6 +43,16 @@ class GatewayFlags {
   void print(gateway::Reply reply, const TextPage& page) const;
   void get_and_print(const std::string& path, const TextPage& page) const;
 
+  // Both throw InputError for one that the array lacks. A lone number is left for the gateway to
+  // refuse, which saves a call.
+  [[nodiscard]] std::vector<TurbineId> turbines_in(const Selection& selection) const;
+  [[nodiscard]] std::vector<HostId> hosts_in(const Selection& selection) const;
+
+  // Prints the page at `path_of` each selected turbine, under its name if there are several.
+  void print_for_each(const Selection& selection,
+                      const std::function<std::string(TurbineId)>& path_of,
+                      const TextPage& page) const;
+
  private:
   std::string dir_;
   std::vector<std::string> gateways_;
@@ -54,12 +65,15 @@ class GatewayFlags {
 struct OrderFlags : GatewayFlags {
   enum class NoTurbine : std::uint8_t { is_an_error, means_all };
 
-  std::vector<TurbineId> named_turbines;  // none means all
+  Selection named_turbines;  // none means all
 
   void add_with_turbines_to(CLI::App& command, NoTurbine no_turbine);
 
   // Those that were named, or else all in service. Throws InputError if one does not exist.
   [[nodiscard]] std::vector<TurbineId> turbines(gateway::Client& client) const;
+
+  // What to call turbines in the answer. One who types numbers reads numbers.
+  [[nodiscard]] SiteNames names(gateway::Client& client) const;
 };
 
 }  // namespace tidal

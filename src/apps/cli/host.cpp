@@ -26,7 +26,8 @@ constexpr Duration key_probe_span = 200ms;
 
 struct ShareOptions {
   std::filesystem::path config;
-  Share share;
+  Selection hosts;
+  Share share;  // which has the hosts once the config is read
   bool require_real_time = false;
 };
 
@@ -167,21 +168,25 @@ class RunningShare {
 void add_host_command(CLI::App& app) {
   auto options = std::make_shared<ShareOptions>();
   auto* command = app.add_subcommand("host", "Run this machine's share of a site, until Ctrl-C");
-  command->add_option("--config", options->config, "The array's TOML file")->required();
+  command->add_option("--config", options->config, "The array's TOML file")
+      ->type_name("FILE")
+      ->required();
   command->add_flag("--require-real-time", options->require_real_time,
                     "Refuse to start without the right to real-time priority");
-  auto* parts = command->add_option_group("Share", "By position in the config, counting from 0");
-  parts->add_option("--host", options->share.hosts, "The controllers of these hosts");
-  parts->add_option("--plant", options->share.plants, "These plant simulators");
-  parts->add_option("--gateway", options->share.gateways, "These gateways");
+  auto* parts = command->add_option_group("Share");
+  add_selection_option(*parts, "--host", "HOSTS", options->hosts, "The controllers of these")
+      ->allow_extra_args();
+  parts->add_option("--plant", options->share.plants, "These plant simulators, counting from 0");
+  parts->add_option("--gateway", options->share.gateways, "These gateways, counting from 0");
   parts->require_option();
   command->footer(
       "Example: tidal host --config /etc/tidal/array.toml --host 7\n\n"
-      "SIGHUP makes it read its config and keyring again. Exits with 1 if its peers have other\n"
+      "SIGHUP makes it read its config and keyring again. Exits with 1 if its peers have other "
       "keys or another schedule, and with 2 for a fault in its own files or rights.");
   command->callback([options] {
     os::catch_termination();
     os::catch_reload();
+    options->share.hosts = options->hosts.among(hosts_of(read_config(options->config)));
     if (!RunningShare{*options}.run()) throw CLI::RuntimeError(2);
   });
 }

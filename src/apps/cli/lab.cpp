@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "apps/cli/commands.hpp"
+#include "client/terminal.hpp"
 #include "lab/check/check.hpp"
 #include "lab/drill/drill.hpp"
 #include "lab/report/report_files.hpp"
@@ -28,28 +29,8 @@ namespace {
 
 namespace sim = lab::sim;
 
-constexpr std::size_t bar_width = 30;
-
-bool stderr_is_terminal() { return ::isatty(STDERR_FILENO) == 1; }
-
-// Progress goes to standard error, so that what a script reads stays clean. On a terminal it is one
-// line that is redrawn, and in a log it is a line now and then.
 Progress shown_progress() {
-  const Duration period = stderr_is_terminal() ? Duration{200ms} : Duration{10s};
-  const auto shown = std::make_shared<TrueTime>(os::true_now());
-  return Progress{[=](std::string_view stage, double share_done) {
-    if (os::true_now() < *shown + period) return;
-    *shown = os::true_now();
-    const double share = std::clamp(share_done, 0.0, 1.0);
-    if (!stderr_is_terminal()) return fmt::print(stderr, "{}: {:.0f}%\n", stage, share * 100);
-    const std::string bar(static_cast<std::size_t>(share * bar_width), '#');
-    fmt::print(stderr, "\r\033[K[{:.<{}}] {:3.0f}% {}", bar, bar_width, share * 100, stage);
-  }};
-}
-
-// Call this before printing anything else.
-void clear_progress() {
-  if (stderr_is_terminal()) fmt::print(stderr, "\r\033[K");
+  return Progress{[](std::string_view stage, double share) { show_progress(stage, share); }};
 }
 
 void add_verdict_flags(CLI::App& command, bool& json, const std::string& example) {
@@ -90,13 +71,13 @@ void add_trace_flags(CLI::App& command, sim::Trace& trace) {
   auto* chosen = command.add_option_function<TurbineId>(
       "--trace", choose_unit, "Print the frames, log entries and faults of this turbine's unit");
   const auto add_time = [&](const char* name, TrueTime& time, const char* help) {
-    const auto set = [&time](double s) { time = TrueTime{duration_cast<Duration>(s * 1s)}; };
-    command.add_option_function<double>(name, set, help)
-        ->check(number_within(0, 1e9))
-        ->needs(chosen);
+    const auto set = [name, &time](const std::string& text) {
+      time = TrueTime{from_seconds(Quantity{"s", 0, 1e9, "s"}.read(name, text))};
+    };
+    command.add_option_function<std::string>(name, set, help)->type_name("DURATION")->needs(chosen);
   };
-  add_time("--from", trace.from, "from this many virtual seconds after the processes start");
-  add_time("--until", trace.until, "and until this many");
+  add_time("--from", trace.from, "Trace from this virtual time after the processes start");
+  add_time("--until", trace.until, "Trace until this one");
 }
 
 void add_check_command(CLI::App& app) {
@@ -106,7 +87,7 @@ void add_check_command(CLI::App& app) {
   };
   const auto flags = std::make_shared<CheckFlags>();
   CLI::App* command = app.add_subcommand("check", "Check a finished run against P1 to P7");
-  command->add_option("DIR", flags->run, "The run's folder")->required();
+  command->add_option("DIR", flags->run, "The run's folder")->type_name("DIR")->required();
   add_verdict_flags(*command, flags->json, "tidal check run");
   command->callback([flags] {
     give_verdict(flags->run, lab::check_folder(flags->run, shown_progress()), {}, flags->json);
@@ -131,7 +112,8 @@ void export_run(const std::string& run, bool json) {
 
 void add_export_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("export", "Write a finished run's records as CSV files");
-  const CLI::Option* folder = command->add_option("DIR", "The run's folder")->required();
+  const CLI::Option* folder =
+      command->add_option("DIR", "The run's folder")->type_name("DIR")->required();
   const CLI::Option* json =
       command->add_flag("--json")->description("Print what the records lack, as JSON");
   command->footer(
@@ -152,10 +134,13 @@ struct SimFlags {
 void add_sim_command(CLI::App& app) {
   auto flags = std::make_shared<SimFlags>();
   auto* command = app.add_subcommand("sim", "Run a scenario in virtual time, and check it");
-  command->add_option("scenario", flags->scenario, "The scenario's TOML file")->required();
-  command->add_option("--out", flags->out, "The folder for records and reports")->required();
-  command->add_option("--seed", flags->seed, "Instead of the scenario's own")
-      ->check(CLI::NonNegativeNumber.description(""));
+  command->add_option("scenario", flags->scenario, "The scenario's TOML file")
+      ->type_name("FILE")
+      ->required();
+  command->add_option("--out", flags->out, "The folder for records and reports")
+      ->type_name("DIR")
+      ->required();
+  command->add_option("--seed", flags->seed, "Instead of the scenario's own");
   add_horizon_flag(*command, flags->horizon);
   add_trace_flags(*command, flags->trace);
   add_verdict_flags(*command, flags->json,
@@ -180,7 +165,7 @@ struct DrillFlags {
 
   void print(std::string_view remark) const {
     clear_progress();
-    fmt::print(json ? stderr : stdout, "{}\n", remark);
+    fmt::print(json ? stderr : stdout, "{}\n", pasteable(remark));
     (void)std::fflush(stdout);
   }
 };
@@ -218,16 +203,20 @@ void drill_and_check(const DrillFlags& flags) {
 void add_drill_command(CLI::App& app) {
   auto flags = std::make_shared<DrillFlags>();
   auto* command = app.add_subcommand("drill", "Run a scenario on real processes, and check it");
-  command->add_option("scenario", flags->scenario, "The scenario's TOML file")->required();
-  command->add_option("--out", flags->out, "The folder for records and reports")->required();
+  command->add_option("scenario", flags->scenario, "The scenario's TOML file")
+      ->type_name("FILE")
+      ->required();
+  command->add_option("--out", flags->out, "The folder for records and reports")
+      ->type_name("DIR")
+      ->required();
   command->add_option("--turbines", flags->resize.turbines, "Instead of the scenario's own")
       ->check(count_of_turbines());
   command->add_option("--hosts", flags->resize.hosts, "Instead of the scenario's own")
       ->check(count_of_hosts());
-  command
-      ->add_option("--duration", flags->resize.duration_s,
-                   "In seconds, instead of the scenario's own")
-      ->check(number_within(0.1, 86'400));
+  auto* length =
+      add_quantity_option(*command, "--for", flags->resize.duration_s, {"s", 0.1, in_s(24h)},
+                          "Instead of the scenario's own duration");
+  add_old_flag(*command, "--duration", length, "s");
   add_horizon_flag(*command, flags->horizon);
   add_verdict_flags(
       *command, flags->json,
@@ -261,11 +250,20 @@ SeedRange seeds_of(const CampaignFlags& flags) {
       fmt::format("--seeds {}: write one seed, or a range like 1..2000", *flags.seeds)};
 }
 
+std::string pasteable_replay(std::uint64_t seed) {
+  const std::string quoted = pasteable('`' + sim::replay_command(seed) + '`');
+  return quoted.substr(1, quoted.size() - 2);
+}
+
 // A broken invariant aborts every thread, so the seed must be printed from a signal handler.
 void print_seed_on_crash() {
+  static const std::string replay = pasteable_replay(0);
+  static const std::string opening = "CRASHED: " + replay.substr(0, replay.rfind(' '));
   const auto handler = [](int signal) {
     using namespace std::string_view_literals;
-    for (const auto part : {"CRASHED: "sv, sim::current_replay_command(), "\n"sv}) {
+    const std::string_view command = sim::current_replay_command();
+    const std::string_view seed = command.substr(std::min(command.rfind(' '), command.size()));
+    for (const auto part : {std::string_view{opening}, seed, "\n"sv}) {
       std::ignore = ::write(STDERR_FILENO, part.data(), part.size());
     }
     std::ignore = std::signal(signal, SIG_DFL);
@@ -305,9 +303,6 @@ nlohmann::json campaign_json(const sim::CampaignTotals& totals) {
 }
 
 bool run_seeds(const CampaignFlags& flags, SeedRange seeds) {
-  if (flags.trace.out != nullptr) {
-    throw InputError{"--trace follows one run: give --seeds one seed"};
-  }
   // With --json, standard output holds nothing but the JSON.
   std::FILE* log = flags.json ? stderr : stdout;
   fmt::print(log, "Seeds {}..{}\n", seeds.first, seeds.first + seeds.count - 1);
@@ -315,7 +310,7 @@ bool run_seeds(const CampaignFlags& flags, SeedRange seeds) {
   const auto on_failure = [&](const sim::Run& run) {
     const std::uint64_t seed = run.report.run.seed;
     clear_progress();
-    fmt::print(log, "FAILED: {}  # {}\n", sim::replay_command(seed), first_failure(run));
+    fmt::print(log, "FAILED: {}  # {}\n", pasteable_replay(seed), first_failure(run));
     std::ignore = std::fflush(log);
     failures.push_back({{"seed", seed}, {"what", first_failure(run)}});
     keep_scenarios(flags, seed);
@@ -332,20 +327,26 @@ bool run_seeds(const CampaignFlags& flags, SeedRange seeds) {
 void add_campaign_command(CLI::App& app) {
   auto flags = std::make_shared<CampaignFlags>();
   auto* command = app.add_subcommand("campaign", "Simulate many scenarios, each drawn from a seed");
-  auto* seeds = command->add_option("--seeds", flags->seeds, "A range like 1..2000, or one seed");
+  auto* seeds = command->add_option("--seeds", flags->seeds, "A range like 1..2000, or one seed")
+                    ->type_name("RANGE");
   command->add_option("--count", flags->count, "Or: this many fresh seeds")
       ->capture_default_str()
       ->check(CLI::Range(1, 1 << 20))
       ->excludes(seeds);
   command->add_option("--jobs", flags->jobs, "Threads")->check(CLI::Range(1, 1024));
-  command->add_option("--keep", flags->keep,
-                      "A folder for the scenarios of each seed that fails, or of the only one");
+  command
+      ->add_option("--keep", flags->keep,
+                   "A folder for the scenarios of each seed that fails, or of the only one")
+      ->type_name("DIR");
   add_trace_flags(*command, flags->trace);
   command->add_flag("--json", flags->json, "Print the totals and the failures as JSON")
       ->excludes("--trace");
   command->footer("Example: tidal campaign --seeds 1..2000 --keep failures");
   command->callback([flags] {
     const SeedRange chosen = seeds_of(*flags);
+    if (flags->trace.out != nullptr && chosen.count > 1) {
+      throw InputError{"--trace follows one run: give --seeds one seed"};
+    }
     if (flags->keep) std::filesystem::create_directories(*flags->keep);
     print_seed_on_crash();
     const bool passed = chosen.count == 1 && !flags->json ? run_one_seed(*flags, chosen.first)
@@ -379,8 +380,9 @@ void add_sweep_command(CLI::App& app) {
   auto horizon_cycles = std::make_shared<std::optional<int>>();
   auto* command = app.add_subcommand(
       "sweep", "Kill and pause a leader at each 50 us of the cycle, in virtual time");
-  command->add_option("--seed", *seed, "For clocks, delays and wake-ups")
-      ->check(CLI::NonNegativeNumber.description(""))
+  command
+      ->add_option("--seed", *seed, "For clocks, delays and wake-ups")
+
       ->capture_default_str();
   add_horizon_flag(*command, *horizon_cycles);
   const CLI::Option* json =

@@ -6,6 +6,7 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
+#include "client/terminal.hpp"
 #include "client/upgrade.hpp"
 #include "config/config.hpp"
 #include "gateway/http/messages.hpp"
@@ -22,17 +23,6 @@ constexpr std::size_t batch_growth = 8;
 constexpr std::size_t largest_batch = 400;
 constexpr std::int64_t watch_cycles = 100;
 
-// Like "0-6, 8-399".
-std::string as_ranges(std::span<const TurbineId> turbines) {
-  std::vector<std::string> ranges;
-  for (std::size_t first = 0, last = 0; first < turbines.size(); first = ++last) {
-    while (last + 1 < turbines.size() && turbines[last + 1] == turbines[last] + 1) ++last;
-    ranges.push_back(first == last ? fmt::to_string(turbines[first])
-                                   : fmt::format("{}-{}", turbines[first], turbines[last]));
-  }
-  return ranges.empty() ? "none" : fmt::to_string(fmt::join(ranges, ", "));
-}
-
 gateway::LawFacts find_law(const gateway::LawsInService& service, const std::string& law) {
   const auto found = std::ranges::find(service.laws, law, &gateway::LawFacts::name);
   if (found != service.laws.end()) return *found;
@@ -41,20 +31,27 @@ gateway::LawFacts find_law(const gateway::LawsInService& service, const std::str
 
 // Returns what went wrong, if anything.
 std::optional<std::string> switch_batch(gateway::Client& client, const gateway::LawSwitch& batch,
-                                        Duration cycle) {
+                                        Duration cycle, const std::function<void()>& show_wait) {
+  show_wait();
   gateway::Reply reply = client.reconfigure(gateway::law_switch_path, to_json(batch));
+  clear_progress();
   if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::conflict)
     return gateway::detail_of(reply.body);
   fmt::print(stderr, "{}\n", gateway::detail_of(body_of(std::move(reply))));
+  show_wait();
   std::this_thread::sleep_for(cycle * watch_cycles);
   std::vector<TurbineId> faulty =
       find_law(gateway::laws_from(body_of(client.get(gateway::laws_path))), batch.law).faulty;
   if (faulty.empty()) return std::nullopt;
-  return fmt::format("{} is faulty, and has stopped turbine {}; switch back, then `tidal restart`",
-                     batch.law, as_ranges(faulty));
+  return pasteable(fmt::format(
+      "{0} is faulty, and has stopped turbine {1}; switch back, then `tidal restart --turbine {1}`",
+      batch.law, selection_text(faulty, fetch_names(client).turbines)));
 }
 
-std::string laws_page(std::string_view laws_json) {
+std::string laws_page(std::string_view laws_json, const SiteNames& names) {
+  const auto as_ranges = [&](const std::vector<TurbineId>& turbines) {
+    return turbines.empty() ? "none" : selection_text(turbines, names.turbines);
+  };
   constexpr std::string_view row = "{:<20}  {:<16}  {:>16}  {}\n";
   const gateway::LawsInService service = gateway::laws_from(laws_json);
   std::string page = fmt::format(row, "law", "fingerprint", "held by replicas", "run by turbines");
@@ -70,22 +67,27 @@ std::string laws_page(std::string_view laws_json) {
 // Switches one turbine, then ever larger batches, and watches each batch for a moment. It stops at
 // the first batch in which a unit does not switch or finds the law faulty. Turbines that run the
 // law already are skipped, so an interrupted rollout is simply run again.
-bool roll_out_law(gateway::Client& client, const std::string& law, const OrderFlags& flags) {
+bool roll_out_law(gateway::Client& client, const std::string& law, std::vector<TurbineId> left,
+                  const GatewayFlags& flags) {
   const gateway::LawsInService service =
       gateway::laws_from(body_of(client.get(gateway::laws_path)));
   const gateway::LawFacts before = find_law(service, law);
-  std::vector<TurbineId> left = flags.turbines(client);
+
   std::erase_if(
       left, [&](TurbineId turbine) { return std::ranges::binary_search(before.running, turbine); });
 
+  const auto show_wait = [&left, total = static_cast<double>(left.size())] {
+    show_progress("switching", 1 - static_cast<double>(left.size()) / total);
+  };
   std::optional<std::string> failure;
   for (std::size_t size = 1; !left.empty() && !failure;
        size = std::min(size * batch_growth, largest_batch)) {
     const auto end = left.begin() + static_cast<std::ptrdiff_t>(std::min(size, left.size()));
-    failure = switch_batch(client, {{left.begin(), end}, law}, service.timing.cycle);
+    failure = switch_batch(client, {{left.begin(), end}, law}, service.timing.cycle, show_wait);
     left.erase(left.begin(), end);
   }
-  flags.print(client.get(gateway::laws_path), laws_page);
+  clear_progress();
+  flags.print(client.get(gateway::laws_path), flags.with_names(laws_page));
   if (failure) fmt::print(stderr, "the rollout has stopped: {}\n", *failure);
   return !failure;
 }
@@ -94,7 +96,9 @@ bool roll_out_law(gateway::Client& client, const std::string& law, const OrderFl
 // one process. So its fingerprint here is also compared with the one in tidal-controller.
 lab::LawTrial try_here_and_in_a_controller(const InstalledLaw& law, const InstalledLaw& in_service,
                                            const Timing& timing, const Ratings& ratings) {
+  show_progress("trying the law on the simulated rotor", 0);
   lab::LawTrial trial = lab::try_law(law, in_service, timing, ratings);
+  clear_progress();
   const gateway::BuildFacts controller =
       gateway::target_build_in(os::program_folder(), {}).controller;
   if (!trial.refusal && !controller.laws.contains(gateway::text_of(law.fingerprint))) {
@@ -117,7 +121,8 @@ void add_law_list(CLI::App& command) {
   CLI::Option* local =
       command.add_flag("--build")->description("List this build's laws, without asking an array");
   command.callback([flags, local] {
-    if (local->count() == 0) return flags->get_and_print(gateway::laws_path, laws_page);
+    if (local->count() == 0)
+      return flags->get_and_print(gateway::laws_path, flags->with_names(laws_page));
     for (const InstalledLaw& law : os::installed_laws()) {
       fmt::print("{:<20}  {}\n", law.name, gateway::text_of(law.fingerprint));
     }
@@ -174,12 +179,13 @@ void add_law_rollout(CLI::App& command) {
   flags->order.add_with_turbines_to(command, OrderFlags::NoTurbine::is_an_error);
   command.callback([flags] {
     gateway::Client client = flags->order.connect();
+    const std::vector<TurbineId> turbines = flags->order.turbines(client);
     if (!flags->untested) {
       const lab::LawTrial trial = try_for_array(flags->law, client);
       if (trial.refusal) fmt::print(stderr, "{} is refused: {}\n", flags->law, *trial.refusal);
       fail_unless(!trial.refusal);
     }
-    fail_unless(roll_out_law(client, flags->law, flags->order));
+    fail_unless(roll_out_law(client, flags->law, turbines, flags->order));
   });
 }
 
@@ -187,7 +193,7 @@ void add_law_rollout(CLI::App& command) {
 
 void add_law_command(CLI::App& app) {
   CLI::App* law = app.add_subcommand("law", "List, test and roll out control laws");
-  law->footer("Example: tidal law rollout storm_control --turbine 7")->require_subcommand(1);
+  law->footer("Example: tidal law rollout storm_control --turbine A07")->require_subcommand(1);
   add_law_list(*law->add_subcommand("list", "Show each law, and which turbines run it")
                     ->footer("Example: tidal law list"));
   add_law_test(

@@ -2,6 +2,7 @@
 #include <exception>
 
 #include "apps/cli/commands.hpp"
+#include "client/terminal.hpp"
 #include "core/base/errors.hpp"
 
 namespace tidal {
@@ -10,22 +11,14 @@ namespace {
 constexpr int exit_failure = 1;
 constexpr int exit_bad_input = 2;
 
-// By default, CLI11 answers a misspelt subcommand by saying that a subcommand is required.
-std::string usage_error(const CLI::App* app, const CLI::Error& error) {
-  std::string command = app->get_name();
-  while (!app->get_subcommands().empty()) {
-    app = app->get_subcommands().front();
-    command += ' ' + app->get_name();
-  }
-  const std::vector<std::string> unknown = app->remaining();
-  return "tidal: " + (unknown.empty() ? error.what() : '"' + unknown.front() + "\" is unknown") +
-         "; see `" + command + " --help`\n";
+int print_error(const std::exception& error, int status) {
+  clear_progress();
+  (void)std::fprintf(stderr, "tidal: %s\n", pasteable(error.what()).c_str());
+  return status;
 }
 
-int run_command_line(int argc, char** argv) {
-  CLI::App app{"Time-triggered, replicated control of a tidal turbine array.", "tidal"};
-  app.set_version_flag("--version", TIDAL_VERSION);
-  app.failure_message(usage_error);
+int run_command_line(CLI::App& app, int argc, char** argv) {
+  app.set_version_flag("--version", TIDAL_VERSION, "Print the version");
   app.require_subcommand(1);
   add_site_commands(app);
   add_up_command(app);
@@ -38,6 +31,25 @@ int run_command_line(int argc, char** argv) {
   add_maintenance_commands(app);
   add_law_command(app);
   add_lab_commands(app);
+  add_completion_command(app);
+  app.footer(
+      "Example: tidal status --turbine A07\n\n"
+      "Every command has a --help of its own, with an example. The exit status is 0 for "
+      "success, 1 for a failure, and 2 for bad input.");
+  const CLI::Option* parse_only =
+      app.add_flag("--parse-only")
+          ->description("Check how the command is written, and do not run it");
+  app.parse_complete_callback([parse_only] {
+    if (parse_only->count() > 0) throw CLI::Success{};
+  });
+  finish_command_tree(app);
+
+  const std::vector<std::string> words{argv, argv + argc};
+  if (words.size() == 3 && words[1] == "--complete") {
+    print_completions(app, words[2]);
+    return 0;
+  }
+  complete_hints_with(std::bind_front(command_like_this_run, std::cref(app), words.at(0)));
   try {
     app.parse(argc, argv);
     return 0;
@@ -48,17 +60,15 @@ int run_command_line(int argc, char** argv) {
   }
 }
 
-int print_error(const std::exception& error, int status) {
-  (void)std::fprintf(stderr, "tidal: %s\n", error.what());
-  return status;
-}
-
 }  // namespace
 }  // namespace tidal
 
 int main(int argc, char** argv) {
+  // This outlives any error, because the hints in its message are made from it.
+  std::optional<CLI::App> app;
   try {
-    return tidal::run_command_line(argc, argv);
+    app.emplace("Time-triggered, replicated control of a tidal turbine array.", "tidal");
+    return tidal::run_command_line(*app, argc, argv);
   } catch (const tidal::InputError& error) {
     return tidal::print_error(error, tidal::exit_bad_input);
   } catch (const std::exception& error) {

@@ -8,6 +8,7 @@
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
 #include "client/stage_rollout.hpp"
+#include "client/terminal.hpp"
 #include "client/upgrade.hpp"
 #include "config/config.hpp"
 #include "core/schedule/plan.hpp"
@@ -57,88 +58,100 @@ void add_hosts_command(CLI::App& app) {
   });
 }
 
-struct OneHostFlags {
+struct HostsFlags {
   GatewayFlags gateway;
-  HostId host = 0;
+  Selection hosts;
   Duration timeout = 60s;
 
   void add_to(CLI::App& command) {
-    command.add_option("host", host, "By position in the config, counting from 0")
-        ->type_name("N")
+    add_selection_option(command, "hosts,--host", "HOSTS", hosts, "Each in turn")
+        ->allow_extra_args()
         ->required();
     gateway.add_to(command);
+  }
+
+  // Exits with 1 at the first host for which `step` fails, and leaves the later ones alone.
+  void for_each(const std::function<bool(HostId)>& step) const {
+    for (const HostId host : gateway.hosts_in(hosts)) fail_unless(step(host));
   }
 };
 
 void add_timeout_flag(CLI::App& command, Duration& timeout, const char* help) {
-  command
-      .add_option_function<std::uint16_t>(
-          "--timeout", [&timeout](std::uint16_t seconds) { timeout = seconds * 1s; }, help)
-      ->type_name("SECONDS")
-      ->default_str(std::to_string(timeout / 1s));
+  const Quantity seconds{"s", 0, in_s(24h), "s"};
+  const auto set = [seconds, &timeout](const std::string& text) {
+    timeout = from_seconds(seconds.read("--timeout", text));
+  };
+  command.add_option_function<std::string>("--timeout", set, help)
+      ->type_name(seconds.type_name())
+      ->default_str(seconds.text_of(in_s(timeout)));
 }
 
-bool set_drained(const OneHostFlags& flags, bool drained) {
+bool set_drained(const HostsFlags& flags, HostId host, bool drained) {
   using gateway::HttpStatus;
-  gateway::Reply reply = flags.gateway.connect().set_drained(flags.host, drained);
+  gateway::Reply reply = flags.gateway.connect().set_drained(host, drained);
   const HttpStatus status{reply.status};
   const bool failed = status == HttpStatus::conflict || status == HttpStatus::gateway_timeout;
   const std::string body = failed ? reply.body : body_of(std::move(reply));
-  fmt::print("{}\n", flags.gateway.json() ? body : gateway::detail_of(body));
+  fmt::print("{}\n", flags.gateway.json() ? body : pasteable(gateway::detail_of(body)));
   return !failed;
 }
 
-bool await_reintegrated(const OneHostFlags& flags) {
-  const HostId host = flags.host;
+bool await_reintegrated(const HostsFlags& flags, HostId host) {
   gateway::Client client = flags.gateway.connect();
   if (const std::size_t hosts = fetch_fleet(client).hosts.size(); host >= hosts) {
     throw InputError(
         fmt::format("there is no host {}; they are numbered 0 to {}", host, hosts - 1));
   }
+  const std::string name =
+      flags.hosts.has_names() ? fetch_names(client).host(host) : std::to_string(host);
   std::string printed;
   const bool is_done = await_steady(client, flags.timeout, [&](const gateway::Fleet& fleet) {
     const std::string state = describe(fleet.hosts.at(host));
-    if (std::exchange(printed, state) != state) fmt::print(stderr, "host {}: {}\n", host, state);
+    if (std::exchange(printed, state) != state) fmt::print(stderr, "host {}: {}\n", name, state);
     return fleet.hosts.at(host).is_reintegrated();
   });
   if (flags.gateway.json()) {
     fmt::print("{}\n", nlohmann::json{{"host", host}, {"reintegrated", is_done}}.dump());
   } else {
     fmt::print(
-        "host {} is {}\n", host,
-        is_done ? "reintegrated" : "not reintegrated; see its log, and `tidal doctor` there");
+        "host {} is {}\n", name,
+        is_done ? "reintegrated" : "not reintegrated; see its log, and run tidal doctor there");
   }
   return is_done;
 }
 
 void add_drain_commands(CLI::App& app) {
-  const auto flags = std::make_shared<OneHostFlags>();
+  const auto flags = std::make_shared<HostsFlags>();
   CLI::App* drain =
       app.add_subcommand("drain", "Move leadership off a host, so that it may be stopped");
   flags->add_to(*drain);
   drain->footer(
-      "Example: tidal drain 7\n\n"
+      "Example: tidal drain ctl-03\n\n"
       "Exits with 0 once the host may be stopped, and with 1 if that would leave a unit with one "
       "replica. The drain lasts, through restarts, until `tidal undrain`. But a drained host "
       "leads if no other can, so repeat this just before you stop it.");
-  drain->callback([flags] { fail_unless(set_drained(*flags, true)); });
+  drain->callback(
+      [flags] { flags->for_each([&](HostId host) { return set_drained(*flags, host, true); }); });
 
   CLI::App* wait =
       app.add_subcommand("wait", "Wait until all of a host's replicas are reintegrated");
   flags->add_to(*wait);
   add_timeout_flag(*wait, flags->timeout, "Give up, and exit with 1, after this long");
-  wait->footer("Example: tidal wait 7 --timeout 60");
-  wait->callback([flags] { fail_unless(await_reintegrated(*flags)); });
+  wait->footer("Example: tidal wait ctl-03 --timeout 2min");
+  wait->callback(
+      [flags] { flags->for_each([&](HostId host) { return await_reintegrated(*flags, host); }); });
 
   CLI::App* undrain =
       app.add_subcommand("undrain", "Put a host back in service; its leaders return");
   flags->add_to(*undrain);
-  undrain->footer("Example: tidal undrain 7");
-  undrain->callback([flags] { fail_unless(set_drained(*flags, false)); });
+  undrain->footer("Example: tidal undrain ctl-03");
+  undrain->callback(
+      [flags] { flags->for_each([&](HostId host) { return set_drained(*flags, host, false); }); });
 }
 
 // Exits with 1 unless every unit reached its goal.
 void print_reconfiguration(const GatewayFlags& flags, gateway::Reply reply) {
+  clear_progress();
   const bool failed = gateway::HttpStatus{reply.status} == gateway::HttpStatus::conflict;
   const std::string body = failed ? reply.body : body_of(std::move(reply));
   fmt::print("{}", flags.render(body, gateway::reconfiguration_page));
@@ -147,18 +160,25 @@ void print_reconfiguration(const GatewayFlags& flags, gateway::Reply reply) {
 
 void add_hand_back_command(CLI::App& app) {
   const auto flags = std::make_shared<GatewayFlags>();
-  const auto host = std::make_shared<std::optional<HostId>>();
+  const auto hosts = std::make_shared<Selection>();
   CLI::App* command =
       app.add_subcommand("hand-back", "Move replicas from a spare back to their host");
-  command->add_option("--host", *host, "Only the replicas that this host holds or should hold")
-      ->type_name("N");
+  add_selection_option(*command, "hosts,--host", "HOSTS", *hosts,
+                       "Only the replicas that these hold or should hold")
+      ->allow_extra_args();
   flags->add_to(*command);
   command->footer(
-      "Example: tidal hand-back --host 7\n\n"
+      "Example: tidal hand-back ctl-03\n\n"
       "The host must be running. Exits with 1 if a unit did not move, and says why. It is safe to "
       "repeat.");
-  command->callback(
-      [flags, host] { print_reconfiguration(*flags, flags->connect().move_replicas(*host)); });
+  command->callback([flags, hosts] {
+    const auto move = [&](std::optional<HostId> host) {
+      show_progress("moving replicas", 0);
+      print_reconfiguration(*flags, flags->connect().move_replicas(host));
+    };
+    if (hosts->empty()) move(std::nullopt);
+    for (const HostId host : flags->hosts_in(*hosts)) move(host);
+  });
 }
 
 void add_upgrade_command(CLI::App& app) {
@@ -170,7 +190,9 @@ void add_upgrade_command(CLI::App& app) {
   const auto flags = std::make_shared<UpgradeFlags>();
   CLI::App* command =
       app.add_subcommand("upgrade", "Move a running array to this build, one machine at a time");
-  command->add_option("--config", flags->config, "The array's TOML file")->required();
+  command->add_option("--config", flags->config, "The array's TOML file")
+      ->type_name("FILE")
+      ->required();
   auto* action = command->add_option_group("Action");
   action->add_flag("--check")->description(
       "Only say whether this build can serve beside the array");
@@ -180,7 +202,7 @@ void add_upgrade_command(CLI::App& app) {
                    "TIDAL_ROLE (host or gateway), TIDAL_INDEX and TIDAL_ADDRESS")
       ->type_name("COMMAND");
   action->require_option(1);
-  command->add_flag("--all", flags->options.even_if_current,
+  command->add_flag("--even-if-current,--all", flags->options.even_if_current,
                     "Also restart what runs this build already, as for a new config");
   add_timeout_flag(*command, flags->options.timeout, "How long a machine may take to reintegrate");
   flags->gateway.add_to(*command);
@@ -206,6 +228,7 @@ void add_raise_format_command(CLI::App& app) {
       "After this the older build can no longer serve. Exits with 1 unless every unit is in the "
       "format; it is safe to repeat.");
   command->callback([flags] {
+    show_progress("raising the format", 0);
     print_reconfiguration(*flags, flags->connect().raise_format(os::these_formats().newest));
   });
 }
@@ -213,6 +236,8 @@ void add_raise_format_command(CLI::App& app) {
 struct StageFlags {
   StageRequest request;
   StageOptions options;
+  Selection retired_turbines;
+  Selection retired_hosts;
 };
 
 void add_stage_flags(CLI::App& command, const std::shared_ptr<StageFlags>& flags,
@@ -236,7 +261,12 @@ void add_stage_flags(CLI::App& command, const std::shared_ptr<StageFlags>& flags
   command.footer("Example: " + example +
                  "\n\nIf it is interrupted, run it again. Exits with 1 at the first failure, and "
                  "with 2 for a plan that is refused. The array runs on in either case.");
-  command.callback([flags] { fail_unless(roll_out_stage(flags->request, flags->options)); });
+  command.callback([flags] {
+    const SiteConfig site = read_config(config_file_in(flags->options.folder));
+    flags->request.retired_turbines = flags->retired_turbines.among(turbines_of(site));
+    flags->request.retired_hosts = flags->retired_hosts.among(hosts_of(site));
+    fail_unless(roll_out_stage(flags->request, flags->options));
+  });
 }
 
 void add_grow_command(CLI::App& app) {
@@ -259,14 +289,11 @@ void add_retire_command(CLI::App& app) {
   const auto flags = std::make_shared<StageFlags>();
   CLI::App* command = app.add_subcommand("retire", "Take turbines or hosts out of a running array");
   auto* choice = command->add_option_group("What to retire");
-  const auto add_numbers = [&](const char* flag, std::vector<std::uint16_t>& to, const char* help) {
-    add_index_option(*choice, flag, to, help)->delimiter(',')->allow_extra_args(false);
-  };
-  add_numbers("--turbine", flags->request.retired_turbines,
-              "One turbine, or several like 3,4,17. Each is stopped first");
-  add_numbers("--host", flags->request.retired_hosts, "Or hosts, dead or alive");
+  add_selection_option(*choice, "--turbine", "TURBINES", flags->retired_turbines,
+                       "These, which are stopped first");
+  add_selection_option(*choice, "--host", "HOSTS", flags->retired_hosts, "These, dead or alive");
   choice->require_option(1);
-  add_stage_flags(*command, flags, "tidal retire --dir run --host 7");
+  add_stage_flags(*command, flags, "tidal retire --dir run --host ctl-03");
 }
 
 }  // namespace

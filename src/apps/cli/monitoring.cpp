@@ -7,6 +7,7 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
+#include "client/terminal.hpp"
 #include "gateway/http/messages.hpp"
 
 namespace tidal {
@@ -15,14 +16,14 @@ namespace {
 using Json = nlohmann::json;
 
 [[noreturn]] void print_forever(const GatewayFlags& flags, const std::string& path,
-                                const TextPage& page) {
+                                const TextPage& render) {
   constexpr Duration period = 500ms;
   gateway::Client client = flags.connect();
   const bool redraws = !flags.json() && ::isatty(STDOUT_FILENO) == 1;
   for (;; std::this_thread::sleep_for(period)) {
     std::string text;
     try {
-      text = flags.render(body_of(client.get(path)), page);
+      text = render(body_of(client.get(path)));
     } catch (const InputError&) {
       throw;
     } catch (const std::runtime_error& error) {
@@ -36,31 +37,45 @@ using Json = nlohmann::json;
   }
 }
 
+// The array's status, without the other turbines.
+std::string status_of_some(std::string_view json, const std::vector<TurbineId>& turbines) {
+  Json status = Json::parse(json);
+  Json some;
+  for (const TurbineId turbine : turbines) some.push_back(status.at("turbines").at(turbine));
+  status["turbines"] = some;
+  return status.dump();
+}
+
 void add_status_command(CLI::App& app) {
   struct StatusFlags {
     GatewayFlags gateway;
-    std::optional<TurbineId> turbine;
+    Selection turbines;
     bool cluster = false;
     bool watch = false;
   };
   const auto flags = std::make_shared<StatusFlags>();
-  CLI::App* command = app.add_subcommand("status", "Show a running array, or one turbine of it");
-  add_index_option(*command, "--turbine", flags->turbine,
-                   "Show this turbine, with its three replicas");
+  CLI::App* command = app.add_subcommand("status", "Show the array now, or some of its turbines");
+  add_selection_option(*command, "--turbine", "TURBINES", flags->turbines,
+                       "One with its three replicas, or a table of several");
   command->add_flag("--cluster", flags->cluster, "Show hosts, gateways, redundancy and skew")
       ->excludes("--turbine");
   command->add_flag("--watch", flags->watch, "Refresh twice a second, until interrupted");
   flags->gateway.add_to(*command);
-  command->footer("Example: tidal status --turbine 7 --watch");
+  command->footer("Example: tidal status --turbine A07 --watch");
   command->callback([flags] {
+    const std::vector<TurbineId> turbines = flags->gateway.turbines_in(flags->turbines);
     const auto show = [&](const std::string& path, NamedPage named_page) {
       const TextPage page = flags->gateway.with_names(named_page);
-      if (flags->watch) print_forever(flags->gateway, path, page);
-      flags->gateway.get_and_print(path, page);
+      const TextPage render = [&](std::string_view json) {
+        return flags->gateway.render(
+            turbines.size() > 1 ? status_of_some(json, turbines) : std::string{json}, page);
+      };
+      if (flags->watch) print_forever(flags->gateway, path, render);
+      fmt::print("{}", render(body_of(flags->gateway.connect().get(path))));
     };
     if (flags->cluster) return show("/api/v1/cluster", cluster_page);
-    if (flags->turbine) return show(gateway::turbine_path(*flags->turbine), turbine_page);
-    show(gateway::status_path, array_page);
+    if (turbines.size() == 1) return show(gateway::turbine_path(turbines.front()), turbine_page);
+    show(gateway::status_path, turbines.empty() ? array_page : turbines_page);
   });
 }
 
@@ -105,7 +120,7 @@ struct AlarmsFlags {
   std::string show = "current";
   std::string search;
   std::string id;
-  double minutes = 60;
+  double for_s = 3'600;
   std::string reason;
 };
 
@@ -145,42 +160,44 @@ void add_alarms_command(CLI::App& app) {
 
   CLI::App* shelve =
       add_alarm_action(*alarms, *flags, "shelve", "Hide one for a while, even if it recurs");
-  shelve->add_option("--minutes", flags->minutes, "For how long; 0 unshelves it")
-      ->check(number_within(0, 24 * 60))
-      ->capture_default_str();
+  auto* length = add_quantity_option(*shelve, "--for", flags->for_s, {"s", 0, in_s(24h)},
+                                     "For how long; 0 unshelves it");
+  add_old_flag(*shelve, "--minutes", length, "min");
   shelve->add_option("--reason", flags->reason, "For the next shift to read");
-  shelve->footer("Example: tidal alarms shelve host_lost-7-51230 --minutes 120 --reason 'new fan'");
+  shelve->footer("Example: tidal alarms shelve host_lost-7-51230 --for 2h --reason 'new fan'");
   shelve->callback([flags] {
     post_alarm_action(*flags, "shelve",
-                      {{"for_s", std::llround(flags->minutes * 60)}, {"reason", flags->reason}});
+                      {{"for_s", std::llround(flags->for_s)}, {"reason", flags->reason}});
   });
 }
 
 void add_history_command(CLI::App& app) {
   struct HistoryFlags {
     GatewayFlags gateway;
-    std::optional<TurbineId> turbine;
-    double minutes = 10;
+    Selection turbines;
+    double last_s = 600;
     int points = 20;
   };
   const auto flags = std::make_shared<HistoryFlags>();
   CLI::App* command = app.add_subcommand("history", "Show the array's past, or one turbine's");
-  add_index_option(*command, "--turbine", flags->turbine,
-                   "This turbine, with its leader changes, missed cycles, setpoints and stops");
-  command->add_option("--minutes", flags->minutes, "How far back")
-      ->check(number_within(0.1, 60 * 24 * 31))
-      ->capture_default_str();
-  command->add_option("--points", flags->points, "At most this many rows, each a mean")
+  add_selection_option(*command, "--turbine", "TURBINES", flags->turbines,
+                       "These, with their leader changes, missed cycles, setpoints and stops");
+  auto* last = add_quantity_option(*command, "--last", flags->last_s, {"s", 6, in_s(31 * 24h)},
+                                   "How far back");
+  add_old_flag(*command, "--minutes", last, "min");
+  command->add_option("--limit,--points", flags->points, "At most this many rows, each a mean")
       ->check(CLI::Range(1, 5'000))
       ->capture_default_str();
   flags->gateway.add_to(*command);
-  command->footer("Example: tidal history --turbine 7 --minutes 60");
+  command->footer("Example: tidal history --turbine A07 --last 1h");
   command->callback([flags] {
-    flags->gateway.get_and_print(
-        fmt::format("{}/history?last_s={}&points={}",
-                    flags->turbine ? gateway::turbine_path(*flags->turbine) : "/api/v1",
-                    std::llround(flags->minutes * 60), flags->points),
-        flags->gateway.with_names(history_page));
+    const std::string query =
+        fmt::format("/history?last_s={}&points={}", std::llround(flags->last_s), flags->points);
+    const TextPage page = flags->gateway.with_names(history_page);
+    if (flags->turbines.empty()) return flags->gateway.get_and_print("/api/v1" + query, page);
+    flags->gateway.print_for_each(
+        flags->turbines, [&](TurbineId turbine) { return gateway::turbine_path(turbine) + query; },
+        page);
   });
 }
 
@@ -200,17 +217,17 @@ std::string stops_page(std::string_view json, const SiteNames& names) {
 void add_stops_command(CLI::App& app) {
   struct StopsFlags {
     GatewayFlags gateway;
-    std::optional<TurbineId> turbine;
+    Selection turbines;
     std::optional<std::string> id;
   };
   const auto flags = std::make_shared<StopsFlags>();
   CLI::App* command =
       app.add_subcommand("stops", "List safe stops, or export the cycles around one");
-  auto* turbine =
-      add_index_option(*command, "--turbine", flags->turbine, "List only this turbine's");
+  auto* which = add_selection_option(*command, "--turbine", "TURBINES", flags->turbines,
+                                     "List only the stops of these");
   command->add_option("--export", flags->id, "Print this stop's cycles as CSV")
       ->type_name("ID")
-      ->excludes(turbine);
+      ->excludes(which);
   flags->gateway.add_to(*command);
   command->footer("Example: tidal stops --export 7-51234 > stop.csv");
   command->callback([flags] {
@@ -220,9 +237,11 @@ void add_stops_command(CLI::App& app) {
           stops + '/' + percent_encoded(*flags->id) + (flags->gateway.json() ? "" : "?format=csv"),
           [](std::string_view csv) { return std::string{csv}; });
     }
-    flags->gateway.get_and_print(
-        flags->turbine ? stops + "?turbine=" + std::to_string(*flags->turbine) : stops,
-        flags->gateway.with_names(stops_page));
+    const TextPage page = flags->gateway.with_names(stops_page);
+    if (flags->turbines.empty()) return flags->gateway.get_and_print(stops, page);
+    flags->gateway.print_for_each(
+        flags->turbines,
+        [&](TurbineId turbine) { return fmt::format("{}?turbine={}", stops, turbine); }, page);
   });
 }
 

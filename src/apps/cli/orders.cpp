@@ -6,13 +6,14 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 #include <map>
-#include <set>
+
 #include <thread>
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
 #include "client/maintenance.hpp"
+#include "client/terminal.hpp"
 #include "core/control/arithmetic.hpp"
 #include "gateway/monitoring/status.hpp"
 #include "gateway/orders/json.hpp"
@@ -24,31 +25,33 @@ namespace {
 
 using Json = nlohmann::json;
 
-std::string result_line(const gateway::TurbineResult& one, const gateway::Result& result) {
+std::string result_line(const gateway::TurbineResult& one, const gateway::Result& result,
+                        const SiteNames& names) {
+  const std::string turbine = names.turbine(one.turbine);
   if (one.current) {
     return fmt::format("turbine {}: refused: someone else has set that; revision {} has {}\n",
-                       one.turbine, one.current->version.revision.value,
+                       turbine, one.current->version.revision.value,
                        gateway::values_json(one.current->setpoints, result.change).dump());
   }
   if (one.is_skipped()) {
-    return fmt::format("turbine {}: needs no restart: {}\n", one.turbine, explain(one.reason));
+    return fmt::format("turbine {}: needs no restart: {}\n", turbine, explain(one.reason));
   }
   if (one.outcome != RequestOutcome::saved) {
-    return fmt::format("turbine {}: {}: {}\n", one.turbine, name_of(one.outcome),
-                       explain(one.reason));
+    return fmt::format("turbine {}: {}: {}\n", turbine, name_of(one.outcome), explain(one.reason));
   }
-  return fmt::format("turbine {}: saved as revision {}, in force from cycle {}{}\n", one.turbine,
+  return fmt::format("turbine {}: saved as revision {}, in force from cycle {}{}\n", turbine,
                      one.revision.value, one.start.value, result.is_late(one) ? " (late)" : "");
 }
 
-std::string result_page(const gateway::Result& result) {
+std::string result_page(const gateway::Result& result, const SiteNames& names) {
   const bool has_room = result.turbines.size() <= most_table_rows;
   std::string text;
   std::size_t rows = 0;
   for (const gateway::TurbineResult& one : result.turbines) {
     const bool is_ordinary = !result.is_late(one) && (one.reason == gateway::Reason::none ||
                                                       one.reason == gateway::Reason::not_stopped);
-    if ((has_room || !is_ordinary) && ++rows <= most_table_rows) text += result_line(one, result);
+    if ((has_room || !is_ordinary) && ++rows <= most_table_rows)
+      text += result_line(one, result, names);
   }
   if (!has_room) text += describe(result) + '\n';
   if (!has_room && result.count(RequestOutcome::saved) > 0) {
@@ -57,9 +60,9 @@ std::string result_page(const gateway::Result& result) {
         std::ranges::max(result.turbines, {}, &gateway::TurbineResult::start).start.value);
   }
   if (result.count(RequestOutcome::unknown) > 0) {
-    text +=
+    text += pasteable(
         fmt::format("Request {} may have been applied; `tidal status` shows what is in force.\n",
-                    gateway::to_text(result.id));
+                    gateway::to_text(result.id)));
   }
   return text;
 }
@@ -69,11 +72,11 @@ void submit_order(const OrderFlags& flags, const Change& change,
                   std::optional<std::uint64_t> if_revision = {}) {
   gateway::Client client = flags.connect();
   const std::vector<TurbineId> turbines = flags.turbines(client);
-  const std::set<TurbineId> distinct{turbines.begin(), turbines.end()};
-  gateway::Submission submission{{distinct.begin(), distinct.end()}, change};
-  if (if_revision) submission.seen.assign(distinct.size(), Revision{*if_revision});
+  gateway::Submission submission{turbines, change};
+  if (if_revision) submission.seen.assign(turbines.size(), Revision{*if_revision});
   const gateway::Result result = client.submit(std::move(submission));
-  fmt::print("{}", flags.json() ? to_json(result) + '\n' : result_page(result));
+  fmt::print("{}",
+             flags.json() ? to_json(result) + '\n' : result_page(result, flags.names(client)));
   fail_unless(result.succeeded());
 }
 
@@ -82,8 +85,7 @@ void add_if_revision_flag(CLI::App& command, std::optional<std::uint64_t>& revis
   command
       .add_option("--if-revision", revision,
                   "Refuse if a value named has been set since this revision, as in `tidal status`")
-      ->type_name("N")
-      ->check(CLI::NonNegativeNumber.description(""));
+      ->type_name("N");
 }
 
 Ratings fetch_ratings(const GatewayFlags& flags) {
@@ -94,35 +96,31 @@ Ratings fetch_ratings(const GatewayFlags& flags) {
 
 struct SetFlags {
   OrderFlags order;
-  std::optional<double> power_kw;
+  std::optional<double> power_w;
   std::optional<double> speed_rad_s;
   bool run = false;
   bool stop = false;
   std::optional<std::uint64_t> if_revision;
 };
 
-constexpr double w_per_kw = 1e3;
 constexpr double urad_per_rad = 1e6;
 
-std::optional<std::int32_t> scaled_flag(const char* flag, std::optional<double> value,
-                                        double factor, std::int32_t least, std::int32_t most) {
-  if (!value) return std::nullopt;
-  if (!is_between(*value, least / factor, most / factor)) {
-    throw InputError(
-        fmt::format("{}: give a number from {} to {}", flag, least / factor, most / factor));
-  }
-  return static_cast<std::int32_t>(std::lround(*value * factor));
-}
-
 Change change_of(const SetFlags& flags) {
-  const Ratings rated =
-      flags.power_kw || flags.speed_rad_s ? fetch_ratings(flags.order) : Ratings{};
-  Change change{
-      .power_limit_w = scaled_flag("--power-kw", flags.power_kw, w_per_kw, 0, rated.power_w),
-      .speed_limit_urad_s = scaled_flag("--speed-rad-s", flags.speed_rad_s, urad_per_rad,
-                                        rated.lowest_speed_urad_s, rated.speed_urad_s)};
+  const Ratings rated = flags.power_w || flags.speed_rad_s ? fetch_ratings(flags.order) : Ratings{};
+  const auto rounded = [](double value) { return static_cast<std::int32_t>(std::lround(value)); };
+  Change change;
+  if (flags.power_w) {
+    const Quantity possible{"W", 0, static_cast<double>(rated.power_w)};
+    change.power_limit_w = rounded(possible.within_bounds("--power", *flags.power_w));
+  }
+  if (flags.speed_rad_s) {
+    const Quantity possible{"rad/s", rated.lowest_speed_urad_s / urad_per_rad,
+                            rated.speed_urad_s / urad_per_rad};
+    change.speed_limit_urad_s =
+        rounded(possible.within_bounds("--speed", *flags.speed_rad_s) * urad_per_rad);
+  }
   if (flags.run || flags.stop) change.run = flags.run;
-  if (change == Change{}) throw InputError("give --power-kw, --speed-rad-s, --run or --stop");
+  if (change == Change{}) throw InputError("give --power, --speed, --run or --stop");
   return change;
 }
 
@@ -130,13 +128,15 @@ void add_set_command(CLI::App& app) {
   const auto flags = std::make_shared<SetFlags>();
   CLI::App* command =
       app.add_subcommand("set", "Change setpoints; those not named stay as they are");
-  command->add_option("--power-kw", flags->power_kw, "The most power to make, up to rated")
-      ->type_name("NUMBER");
-  command->add_option("--speed-rad-s", flags->speed_rad_s, "The fastest that the rotor may turn")
-      ->type_name("NUMBER");
+  auto* power = add_quantity_option(*command, "--power", flags->power_w, {"W"},
+                                    "The most power to make, up to rated, like 450kW");
+  auto* speed = add_quantity_option(*command, "--speed", flags->speed_rad_s, {"rad/s"},
+                                    "The fastest that the rotor may turn, in rad/s or rpm");
+  add_old_flag(*command, "--power-kw", power, "kW");
+  add_old_flag(*command, "--speed-rad-s", speed, "rad/s");
   auto* run = command->add_flag("--run", flags->run, "Generate whenever the flow allows");
   command->add_flag("--stop", flags->stop, "Feather and park, until --run")->excludes(run);
-  command->footer("Example: tidal set --turbine 3,4,17 --power-kw 300");
+  command->footer("Example: tidal set --turbine A01..A04,17 --power 300kW");
   flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
   add_if_revision_flag(*command, flags->if_revision);
   command->callback([flags] { submit_order(flags->order, change_of(*flags), flags->if_revision); });
@@ -150,8 +150,9 @@ void add_curtail_command(CLI::App& app) {
   const auto flags = std::make_shared<CurtailFlags>();
   CLI::App* command =
       app.add_subcommand("curtail", "Limit the power of every turbine, or of those named");
-  command->add_option("percent,--percent", flags->percent, "Of rated power; 100 lifts the limit")
-      ->check(number_within(0, 100))
+  add_quantity_option(*command, "percent,--percent", flags->percent, {"%", 0, 100, "%"},
+                      "Of rated power; 100 lifts the limit")
+      ->default_str("")
       ->required();
   command->footer("Example: tidal curtail 60");
   flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::means_all);
@@ -168,18 +169,19 @@ void add_restart_command(CLI::App& app) {
   const auto flags = std::make_shared<RestartFlags>();
   CLI::App* command = app.add_subcommand(
       "restart", "Acknowledge a safe stop and restart; running turbines are left alone");
-  command->add_option("--stop", flags->stop.value, "Only the stop that began in this cycle")
-      ->type_name("CYCLE")
-      ->check(CLI::PositiveNumber.description(""));
-  command->footer("Example: tidal restart --turbine 7");
+  command
+      ->add_option("--stop-cycle,--stop", flags->stop.value,
+                   "Only the stop that began in this cycle")
+      ->check(CLI::Range(std::int64_t{1}, INT64_MAX));
+  command->footer("Example: tidal restart --turbine A07");
   flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
   command->callback([flags] { submit_order(flags->order, {.release_stop = flags->stop}); });
 }
 
-// Like "150", or "150 at 397 turbines; 100 at turbine 3, 4, 17" if they differ.
-std::string values_at(const Json& turbines, const std::string& parameter) {
+// Like "150", or "150 at 397 turbines; 100 at turbine A03,A17" if they differ.
+std::string values_at(const Json& turbines, const std::string& parameter, const SiteNames& names) {
   constexpr std::size_t most_named = 4;
-  std::map<int, std::vector<int>> by_value;
+  std::map<int, std::vector<TurbineId>> by_value;
   for (const Json& each : turbines) {
     if (!each.contains("parameters")) continue;
     by_value[each.at("parameters").at(parameter)].push_back(each.at("turbine"));
@@ -187,21 +189,23 @@ std::string values_at(const Json& turbines, const std::string& parameter) {
   std::vector<std::string> parts;
   parts.reserve(by_value.size());
   for (const auto& [value, where] : by_value) {
-    parts.push_back(where.size() == turbines.size() ? fmt::to_string(value)
-                    : where.size() > most_named
-                        ? fmt::format("{} at {} turbines", value, where.size())
-                        : fmt::format("{} at turbine {}", value, fmt::join(where, ", ")));
+    parts.push_back(
+        where.size() == turbines.size() ? fmt::to_string(value)
+        : where.size() > most_named
+            ? fmt::format("{} at {} turbines", value, where.size())
+            : fmt::format("{} at turbine {}", value, selection_text(where, names.turbines)));
   }
   return parts.empty() ? "not known" : fmt::format("{}", fmt::join(parts, "; "));
 }
 
-std::string parameters_page(std::string_view law_json) {
+std::string parameters_page(std::string_view law_json, const SiteNames& names) {
   const Json law = Json::parse(law_json);
   std::string text = fmt::format("control law {}\n", law.value("law", ""));
   for (const Json& each : law.at("parameters")) {
-    text += fmt::format("\n{} = {}\n  {}. From {} to {}, by default {}.\n", each.value("name", ""),
-                        values_at(law.at("turbines"), each.at("name")), plain(each, "meaning"),
-                        plain(each, "minimum"), plain(each, "maximum"), plain(each, "default"));
+    text +=
+        fmt::format("\n{} = {}\n  {}. From {} to {}, by default {}.\n", each.value("name", ""),
+                    values_at(law.at("turbines"), each.at("name"), names), plain(each, "meaning"),
+                    plain(each, "minimum"), plain(each, "maximum"), plain(each, "default"));
   }
   return text;
 }
@@ -220,17 +224,17 @@ Change tuning_from_words(const std::vector<std::string>& assignments) {
 
 void add_parameters_command(CLI::App& app) {
   struct ParametersFlags {
-    GatewayFlags gateway;
     OrderFlags order;
     std::vector<std::string> assignments;
     std::optional<std::uint64_t> if_revision;
   };
   const auto flags = std::make_shared<ParametersFlags>();
   CLI::App* show = app.add_subcommand("parameters", "Show or change the control law's parameters");
-  show->footer("Example: tidal parameters set power_ramp_kw_s=100 --all");
-  flags->gateway.add_to(*show);
+  show->footer("Example: tidal parameters");
+  flags->order.add_to(*show);  // the same flags, so that a --dir before `set` counts too
 
   CLI::App* set = show->add_subcommand("set", "Change some of them, as an engineer");
+  set->footer("Example: tidal parameters set power_ramp_kw_s=100 --all");
   set->add_option("values", flags->assignments, "Like power_ramp_kw_s=100")
       ->type_name("NAME=VALUE")
       ->required();
@@ -239,7 +243,8 @@ void add_parameters_command(CLI::App& app) {
 
   show->callback([flags, set] {
     if (!set->parsed()) {
-      return flags->gateway.get_and_print("/api/v1/parameters", parameters_page);
+      return flags->order.get_and_print("/api/v1/parameters",
+                                        flags->order.with_names(parameters_page));
     }
     submit_order(flags->order, tuning_from_words(flags->assignments), flags->if_revision);
   });
@@ -275,23 +280,26 @@ bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen
 void add_force_cold_start_command(CLI::App& app) {
   struct ColdStartFlags {
     GatewayFlags gateway;
-    TurbineId turbine = 0;
+    Selection turbine;
     Version seen;
   };
   const auto flags = std::make_shared<ColdStartFlags>();
   CLI::App* command = app.add_subcommand(
       "force-cold-start", "Start a blocked unit from setpoints that may not be the newest");
   command->alias("reform");
-  add_index_option(*command, "--turbine", flags->turbine, "The unit's turbine")->required();
+  add_selection_option(*command, "--turbine", "TURBINE", flags->turbine, "The unit's turbine")
+      ->required();
   command->add_option("--generation,--formation", flags->seen.generation.value, "Of the setpoints")
       ->required();
   command->add_option("--revision", flags->seen.revision.value, "Of the setpoints")->required();
   flags->gateway.add_to(*command);
   command->footer(
-      "Example: tidal force-cold-start --turbine 7 --generation 120345 --revision 18\n\n"
+      "Example: tidal force-cold-start --turbine A07 --generation 120345 --revision 18\n\n"
       "`tidal status --turbine N` shows the setpoints, and this command with their numbers.");
-  command->callback(
-      [flags] { fail_unless(force_cold_start(flags->gateway, flags->turbine, flags->seen)); });
+  command->callback([flags] {
+    const TurbineId turbine = only_one(flags->gateway.turbines_in(flags->turbine), "turbine");
+    fail_unless(force_cold_start(flags->gateway, turbine, flags->seen));
+  });
 }
 
 bool start_demo_fault(const GatewayFlags& flags, const Json& fault) {
@@ -299,8 +307,9 @@ bool start_demo_fault(const GatewayFlags& flags, const Json& fault) {
   const gateway::Reply reply = flags.connect().send("POST", "/api/v1/demo/faults", fault.dump());
   const bool began = HttpStatus{reply.status} == HttpStatus::accepted;
   if (!began && HttpStatus{reply.status} != HttpStatus::conflict) body_of(reply);  // which throws
-  const std::string text = began ? "The fault has begun, and ends by itself. `tidal status "
-                                   "--watch` shows what comes of it."
+  const std::string text = began ? pasteable(
+                                       "The fault has begun, and ends by itself. `tidal status "
+                                       "--watch` shows what comes of it.")
                                  : "refused: " + gateway::detail_of(reply.body);
   fmt::print("{}\n", flags.json() ? reply.body : text);
   return began;
@@ -310,22 +319,27 @@ void add_demo_fault(CLI::App& demo, const std::string& name, const std::string& 
                     const char* description) {
   struct DemoFlags {
     GatewayFlags gateway;
-    std::uint16_t target = 0;
-    std::uint32_t for_ms = os::DemoFault::usual_ms;
+    Selection target;
+    double for_ms = os::DemoFault::usual_ms;
   };
   const auto flags = std::make_shared<DemoFlags>();
   CLI::App* command = demo.add_subcommand(name, description);
-  add_index_option(*command, "--" + target, flags->target, "Which one, counting from 0")
+  const bool is_host = target == "host";
+  add_selection_option(*command, "--" + target, is_host ? "HOST" : "TURBINE", flags->target,
+                       "Which one")
       ->required();
-  command->add_option("--for-ms", flags->for_ms, "Until it is undone")
-      ->check(CLI::Range(os::DemoFault::shortest_ms, os::DemoFault::longest_ms))
-      ->capture_default_str();
+  auto* length = add_quantity_option(*command, "--for", flags->for_ms,
+                                     {"ms", os::DemoFault::shortest_ms, os::DemoFault::longest_ms},
+                                     "Until it is undone");
+  add_old_flag(*command, "--for-ms", length, "ms");
   flags->gateway.add_to(*command);
-  command->footer("Example: tidal demo " + name + " --" + target + " 2 --for-ms 5000");
+  command->footer("Example: tidal demo " + name + " --" + target + " 2 --for 5s");
   command->callback([=] {
+    const auto chosen = is_host ? flags->gateway.hosts_in(flags->target)
+                                : flags->gateway.turbines_in(flags->target);
     const Json fault{{"fault", boost::replace_all_copy(name, "-", "_")},
-                     {target, flags->target},
-                     {"for_ms", flags->for_ms}};
+                     {target, only_one(chosen, target)},
+                     {"for_ms", std::lround(flags->for_ms)}};
     fail_unless(start_demo_fault(flags->gateway, fault));
   });
 }
@@ -334,7 +348,8 @@ void add_demo_command(CLI::App& app) {
   CLI::App* demo = app.add_subcommand("demo", "Break an array started by `tidal up`, for a while");
   demo->require_subcommand(1);
   demo->footer(
-      "Example: tidal demo kill-leader --turbine 2, beside `tidal status --turbine 2 --watch`");
+      "Example: tidal demo kill-leader --turbine 2\n\n"
+      "Run `tidal status --turbine 2 --watch` beside it.");
   add_demo_fault(*demo, "kill-leader", "turbine",
                  "Kill a turbine's leader; another replica takes over");
   add_demo_fault(*demo, "stall-host", "host", "Freeze every controller of one host");

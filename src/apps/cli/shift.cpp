@@ -52,7 +52,7 @@ std::string logbook_entry_page(std::string_view json, const SiteNames& names) {
 void add_logbook_command(CLI::App& app) {
   struct LogbookFlags {
     GatewayFlags gateway;
-    std::optional<TurbineId> turbine;
+    Selection turbines;
     std::string search;
     int limit = 20;
     std::string text;
@@ -60,8 +60,10 @@ void add_logbook_command(CLI::App& app) {
   const auto flags = std::make_shared<LogbookFlags>();
   CLI::App* logbook = app.add_subcommand("logbook", "Read the shifts' logbook, or write in it");
   logbook->require_subcommand(0, 1);
-  add_index_option(*logbook, "--turbine", flags->turbine, "Only the entries on this turbine");
-  logbook->add_option("--search", flags->search, "Only those with this in their text or author");
+  add_selection_option(*logbook, "--turbine", "TURBINES", flags->turbines,
+                       "Only the entries on these");
+  logbook->add_option("--search", flags->search, "Only those with this in their text or author")
+      ->type_name("WORDS");
   logbook->add_option("--limit", flags->limit, "How many of the newest")
       ->check(CLI::Range(1, 1'000))
       ->capture_default_str();
@@ -69,20 +71,26 @@ void add_logbook_command(CLI::App& app) {
   logbook->footer("Example: tidal logbook --search gearbox");
   logbook->callback([flags, logbook] {
     if (!logbook->get_subcommands().empty()) return;
-    std::string path = fmt::format("{}?limit={}&search={}", logbook_path, flags->limit,
-                                   percent_encoded(flags->search));
-    if (flags->turbine) path += fmt::format("&turbine={}", *flags->turbine);
-    flags->gateway.get_and_print(path, flags->gateway.with_names(logbook_page));
+    const std::string path = fmt::format("{}?limit={}&search={}", logbook_path, flags->limit,
+                                         percent_encoded(flags->search));
+    const TextPage page = flags->gateway.with_names(logbook_page);
+    if (flags->turbines.empty()) return flags->gateway.get_and_print(path, page);
+    flags->gateway.print_for_each(
+        flags->turbines,
+        [&](TurbineId turbine) { return fmt::format("{}&turbine={}", path, turbine); }, page);
   });
 
   CLI::App* add = logbook->add_subcommand("add", "Write an entry, which can never be changed");
   add->add_option("TEXT", flags->text, "Up to 2,000 bytes")->required();
-  add_index_option(*add, "--turbine", flags->turbine, "The turbine that it is about");
+  add_selection_option(*add, "--turbine", "TURBINE", flags->turbines,
+                       "The turbine that it is about");
   flags->gateway.add_to(*add);
-  add->footer("Example: tidal logbook add --turbine 7 'Gearbox is noisy; divers due at slack'");
+  add->footer("Example: tidal logbook add --turbine A07 'Gearbox is noisy; divers due at slack'");
   add->callback([flags] {
     Json entry{{"text", flags->text}, {"key", std::to_string(os::random_bits())}};
-    if (flags->turbine) entry["turbine"] = *flags->turbine;
+    if (!flags->turbines.empty()) {
+      entry["turbine"] = only_one(flags->gateway.turbines_in(flags->turbines), "turbine");
+    }
     flags->gateway.print(
         flags->gateway.connect().send("POST", logbook_path, text_for_gateway(entry)),
         flags->gateway.with_names(logbook_entry_page));

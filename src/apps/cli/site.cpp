@@ -5,6 +5,7 @@
 
 #include "apps/cli/commands.hpp"
 #include "client/client.hpp"
+#include "client/terminal.hpp"
 #include "config/config.hpp"
 #include "config/describe.hpp"
 #include "core/base/errors.hpp"
@@ -38,16 +39,17 @@ ArrayConfig array_of(const PlanFlags& flags) {
 void add_plan_command(CLI::App& app) {
   auto flags = std::make_shared<PlanFlags>();
   auto* command = app.add_subcommand("plan", "Compute, verify and print a schedule");
-  auto* config = command->add_option("--config", flags->config, "The array's TOML file");
+  auto* config =
+      command->add_option("--config", flags->config, "The array's TOML file")->type_name("FILE");
   auto* turbines = command->add_option("--turbines", flags->turbines, "Or: this many turbines")
                        ->check(count_of_turbines())
                        ->excludes(config);
-  auto* hosts = command->add_option("--hosts", flags->hosts, "on this many hosts")
+  auto* hosts = command->add_option("--hosts", flags->hosts, "On this many hosts")
                     ->check(count_of_hosts())
                     ->needs(turbines);
   turbines->needs(hosts);
-  command->add_option("--zones", flags->zones, "in this many zones")->needs(hosts);
-  command->add_option("--spares", flags->spares, "with this many spare hosts more")->needs(hosts);
+  command->add_option("--zones", flags->zones, "In this many zones")->needs(hosts);
+  command->add_option("--spares", flags->spares, "With this many spare hosts more")->needs(hosts);
   command->add_flag("--json", flags->json, "Print JSON, with every unit");
   command->footer("Example: tidal plan --turbines 400 --hosts 40 --zones 3");
   command->callback([flags] {
@@ -115,7 +117,7 @@ void add_init_command(CLI::App& app) {
 
 struct DoctorFlags {
   std::string config = "/etc/tidal/array.toml";
-  int seconds = 10;
+  double for_s = 10;
   bool json = false;
 };
 
@@ -135,18 +137,18 @@ void add_doctor_command(CLI::App& app) {
   command->add_option("--config", flags->config, "This machine's copy of the config")
       ->type_name("FILE")
       ->capture_default_str();
-  command->add_option("--seconds", flags->seconds, "How long to measure")
-      ->check(CLI::Range(1, 600))
-      ->capture_default_str();
+  auto* length =
+      add_quantity_option(*command, "--for", flags->for_s, {"s", 1, 600}, "How long to measure");
+  add_old_flag(*command, "--seconds", length, "s");
   command->add_flag("--json", flags->json, "Print JSON");
   command->footer(
-      "Example: tidal doctor --seconds 60\n\n"
-      "It is harmless beside a running array. Before one runs, start it on all machines at once.\n"
-      "On a gateway's machine it also counts the array's missed cycles and stops.\n"
+      "Example: tidal doctor --for 1min\n\n"
+      "It is harmless beside a running array. Before one runs, start it on all machines at once. "
+      "On a gateway's machine it also counts the array's missed cycles and stops. "
       "Exits with 0 if all is well, 1 if something should change, 2 for an unusable file.");
   command->callback([flags] {
-    (void)std::fputs(fmt::format("Measuring for {} s.\n", flags->seconds).c_str(), stderr);
-    const Diagnosis diagnosis = examine(flags->config, flags->seconds * 1s, read_counters);
+    (void)std::fputs(fmt::format("Measuring for {} s.\n", flags->for_s).c_str(), stderr);
+    const Diagnosis diagnosis = examine(flags->config, from_seconds(flags->for_s), read_counters);
     fmt::print("{}", flags->json ? diagnosis.in_json() : diagnosis.in_words());
     fail_unless(diagnosis.is_healthy());
   });
@@ -178,24 +180,28 @@ void write_keys(const std::filesystem::path& site, bool rotate) {
   write_keyrings(site, schedule, keys);
   fmt::print("Wrote the keyrings in {}. {}\nCopy each to its machine, and reload Tidal there{}.\n",
              (site / "machines").string(), meaning_of(keys.rotation),
-             keys.rotation == Rotation::none ? "" : "; then run `tidal keys rotate`");
+             keys.rotation == Rotation::none ? "" : pasteable("; then run `tidal keys rotate`"));
 }
 
-void print_turbine_config(const std::filesystem::path& site, TurbineId turbine) {
-  const Schedule schedule = site_schedule(site);
+void print_turbine_config(const std::filesystem::path& site, const Selection& selection) {
+  const SiteConfig config = read_config(site / site_config_name);
+  const TurbineId turbine = only_one(selection.among(turbines_of(config)), "turbine");
+  const Schedule schedule = plan(config.array);
   const auto keys = SiteKeys::read(site / site_key_file_name);
   fmt::print("{}\n", turbine_config_json(turbine, schedule, keys));
 }
 
 void add_keys_command(CLI::App& app) {
   auto site = std::make_shared<std::filesystem::path>();
-  auto turbine = std::make_shared<TurbineId>();
+  auto turbine = std::make_shared<Selection>();
   auto* keys = app.add_subcommand("keys", "Write each machine's keyring, or change the keys");
   keys->require_subcommand(1);
   keys->footer("Example: tidal keys rotate --dir site");
   const auto add = [&](const char* name, const char* description, const char* more_flags = "") {
     auto* command = keys->add_subcommand(name, description);
-    command->add_option("--dir,--site", *site, "The folder that `tidal init` made")->required();
+    command->add_option("--dir,--site", *site, "The folder that `tidal init` made")
+        ->type_name("DIR")
+        ->required();
     return command->footer(fmt::format("Example: tidal keys {} --dir site{}", name, more_flags));
   };
   add("write", "Write the keyrings, as for a machine with a new address")->callback([site] {
@@ -204,10 +210,10 @@ void add_keys_command(CLI::App& app) {
   add("rotate", "Take the next of the three steps to a new key")->callback([site] {
     write_keys(*site, /*rotate=*/true);
   });
-  add("turbine", "Print the keys and timing of a real turbine", " --turbine 7 > turbine.json")
-      ->callback([site, turbine] { print_turbine_config(*site, *turbine); })
-      ->add_option("--turbine", *turbine, "Its number, counting from 0")
-      ->required();
+  CLI::App* one = add("turbine", "Print the keys and timing of a real turbine",
+                      " --turbine A07 > turbine.json");
+  add_selection_option(*one, "--turbine", "TURBINE", *turbine, "Which one")->required();
+  one->callback([site, turbine] { print_turbine_config(*site, *turbine); });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/terminal.hpp"
 #include "gateway/http/fields.hpp"
 #include "gateway/maintenance/fleet.hpp"
 
@@ -50,7 +51,7 @@ std::string laws_line(const Json& turbines) {
   if (running.size() < 2) return "";
   std::string line;
   for (const auto& [law, count] : running) line += fmt::format("{} on {}   ", count, law);
-  return line + "`tidal law list` shows which\n";
+  return line + pasteable("`tidal law list` shows which\n");
 }
 
 template <typename... Cells>
@@ -138,10 +139,10 @@ std::string advice_on_blocked_start(const Json& turbine) {
   text += fmt::format(
       "The newest available: {} kW, {} rad/s, {}.\n", scaled(block, "power_limit_w", 1e3, 0),
       scaled(block, "speed_limit_urad_s", 1e6, 3), block.at("run") == true ? "run" : "stop");
-  return text + fmt::format(
-                    "To start from these:\n  tidal force-cold-start --turbine {} --generation {} "
-                    "--revision {}\n",
-                    plain(turbine, "turbine"), plain(block, "formation"), plain(block, "revision"));
+  return text + pasteable(fmt::format("To start from these:\n  `tidal force-cold-start --turbine "
+                                      "{} --generation {} --revision {}`\n",
+                                      plain(turbine, "turbine"), plain(block, "formation"),
+                                      plain(block, "revision")));
 }
 
 std::string event_text(const Json& event, const SiteNames& names) {
@@ -208,8 +209,8 @@ std::string array_page(std::string_view json, const SiteNames& names) {
       scaled(summary, "power_w", 1e6, 2), scaled(summary, "power_limit_w", 1e6, 2));
   text += counts_line(summary) + laws_line(turbines);
   if (summary.at("drained_replicas") != 0) {
-    text +=
-        plain(summary, "drained_replicas") + " replicas are drained; `tidal hosts` shows where\n";
+    text += plain(summary, "drained_replicas") +
+            pasteable(" replicas are drained; `tidal hosts` shows where\n");
   }
   if (turbines.size() > most_table_rows) text += map_of(turbines, names);
 
@@ -242,6 +243,13 @@ std::string turbine_page(std::string_view json, const SiteNames& names) {
       "host", column_width("host", names.hosts));
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica, names);
   return turbine.contains("hold") ? text + '\n' + advice_on_blocked_start(turbine) : text;
+}
+
+std::string turbines_page(std::string_view json, const SiteNames& names) {
+  const Json status = Json::parse(json);
+  std::string text = table_heading(names);
+  for (const Json& turbine : status.at("turbines")) text += table_row(turbine, names);
+  return text;
 }
 
 std::string cluster_page(std::string_view json, const SiteNames& names) {

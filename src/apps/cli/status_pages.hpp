@@ -18,6 +18,8 @@ inline constexpr std::size_t most_table_rows = 20;
 
 std::string array_page(std::string_view json, const SiteNames& names = {});
 std::string turbine_page(std::string_view json, const SiteNames& names = {});
+// The rows of the array's table, for all turbines that `json` has.
+std::string turbines_page(std::string_view json, const SiteNames& names);
 std::string cluster_page(std::string_view json, const SiteNames& names = {});
 std::string history_page(std::string_view json, const SiteNames& names = {});
 

@@ -8,6 +8,7 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/service.hpp"
 #include "client/client.hpp"
+#include "client/terminal.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
@@ -39,7 +40,7 @@ struct UpOptions {
   std::optional<double> records_cap_mib;
   std::optional<std::string> modbus_writes_as;
   std::optional<int> horizon_cycles;
-  std::optional<int> ride_through_ms;
+  std::optional<double> ride_through_ms;
   std::optional<double> spare_after_s;
   // These apply without a config. What is left out is fitted to the machine.
   std::optional<TurbineId> turbines;
@@ -79,7 +80,7 @@ SiteConfig with_options(SiteConfig site, const UpOptions& options) {
   if (options.records_cap_mib) site.files.records_cap_mib = *options.records_cap_mib;
   Timing& timing = site.array.timing;
   timing.horizon_cycles = options.horizon_cycles.value_or(timing.horizon_cycles);
-  if (options.ride_through_ms) timing.ride_through = 1ms * *options.ride_through_ms;
+  if (options.ride_through_ms) timing.ride_through = 1ms * std::llround(*options.ride_through_ms);
   if (options.spare_after_s) {
     site.array.spare_after = 1ms * std::llround(1'000 * *options.spare_after_s);
   }
@@ -228,12 +229,10 @@ class LiveConfig {
 std::string status_counts(const gateway::Summary& summary) {
   const std::string ridden =
       summary.released_stops > 0 ? fmt::format("  ridden through {}", summary.released_stops) : "";
-  return fmt::format(
-      "commanded {}/{}  stopped {}{}{}  switched off {}  reintegrated replicas {}/{}",
-      summary.commanded, summary.turbines, summary.stopped,
-      summary.stopped > 0 ? " (tidal restart)" : "", ridden,
-      summary.count(gateway::TurbineState::switched_off), summary.reintegrated_replicas,
-      summary.turbines * replicas_per_unit);
+  return fmt::format("commanded {}/{}  stopped {}{}  switched off {}  reintegrated replicas {}/{}",
+                     summary.commanded, summary.turbines, summary.stopped, ridden,
+                     summary.count(gateway::TurbineState::switched_off),
+                     summary.reintegrated_replicas, summary.turbines * replicas_per_unit);
 }
 
 // On a terminal, one line that is kept up to date. In a log, a line whenever a count changes, and
@@ -241,6 +240,10 @@ std::string status_counts(const gateway::Summary& summary) {
 class StatusLine {
  public:
   void show(const std::optional<gateway::Summary>& summary) {
+    if (summary && std::exchange(stopped_, summary->stopped) == 0 && stopped_ > 0) {
+      log_line(
+          pasteable("A turbine has stopped; see `tidal stops`, and then `tidal restart --all`."));
+    }
     const std::string counts = summary ? status_counts(*summary) : "no gateway answers";
     std::string line = counts;
     if (summary) line += fmt::format("  {:.2f} MW", static_cast<double>(summary->power_w) / 1e6);
@@ -254,6 +257,7 @@ class StatusLine {
   }
 
  private:
+  std::size_t stopped_ = 0;
   std::string logged_counts_;
   TrueTime logged_at_;
 };
@@ -312,7 +316,8 @@ void run_array(const UpOptions& options) {
   supervisor.stop();
   info.records_dropped = supervisor.records_dropped();
   write_run_info(folder, info);
-  log_line(fmt::format("Stopped. `tidal check {}` judges the run.", folder.string()));
+  log_line(pasteable(
+      fmt::format("Stopped. `tidal check {}` judges the run.", shell_word(folder.string()))));
 }
 
 }  // namespace
@@ -324,29 +329,35 @@ void add_up_command(CLI::App& app) {
       ->add_option("--dir", options->folder, "For keys, saved setpoints, records and access.json")
       ->type_name("DIR")
       ->default_val("run");
-  auto* config = command->add_option("--config", options->config, "The array's TOML file");
+  auto* config =
+      command->add_option("--config", options->config, "The array's TOML file")->type_name("FILE");
   command->add_option("--turbines", options->turbines, "Or: this many; by default, what fits here")
       ->check(count_of_turbines())
       ->excludes(config);
-  command->add_option("--hosts", options->hosts, "on this many hosts")
+  command->add_option("--hosts", options->hosts, "On this many hosts")
       ->check(count_of_hosts())
       ->excludes(config);
-  command->add_option("--spares", options->spares, "with this many spare hosts more")
+  command->add_option("--spares", options->spares, "With this many spare hosts more")
       ->excludes(config);
-  command->add_flag("--no-names", options->no_names, "and known by their numbers alone")
+  command->add_flag("--no-names", options->no_names, "Known by their numbers alone")
       ->excludes(config);
-  command
-      ->add_option("--spare-after-s", options->spare_after_s,
-                   "How long a host must be dead before a spare takes over; by default, 20")
-      ->check(number_within(least_spare_after_s, most_spare_after_s));
-  command->add_option("--horizon-cycles", options->horizon_cycles,
-                      "How long one replica may command alone, 0 to 3; by default, 0");
-  command->add_option("--ride-through-ms", options->ride_through_ms,
-                      "How long a stop may be released without a restart; by default, 500");
-  command
-      ->add_option("--records-cap-mib", options->records_cap_mib,
-                   "The oldest records go beyond this; by default, 1024")
-      ->check(number_within(smallest_records_cap_mib, largest_records_cap_mib));
+  auto* spare_after = add_quantity_option(
+      *command, "--spare-after", options->spare_after_s,
+      {"s", least_spare_after_s, most_spare_after_s},
+      "How long a host must be dead before a spare takes over; by default, 20s");
+  command->add_option("--horizon,--horizon-cycles", options->horizon_cycles,
+                      "For how many cycles a deputy may command alone, 0 to 3; by default, 0");
+  auto* ride_through =
+      add_quantity_option(*command, "--ride-through", options->ride_through_ms,
+                          {"ms", 0, in_ms(limits::longest_ride_through)},
+                          "How long a stop may be released without a restart; by default, 500ms");
+  auto* records_cap =
+      add_quantity_option(*command, "--records-cap", options->records_cap_mib,
+                          {"MiB", smallest_records_cap_mib, largest_records_cap_mib},
+                          "The oldest records go beyond this; by default, 1GiB");
+  add_old_flag(*command, "--spare-after-s", spare_after, "s");
+  add_old_flag(*command, "--ride-through-ms", ride_through, "ms");
+  add_old_flag(*command, "--records-cap-mib", records_cap, "MiB");
   command
       ->add_option("--modbus-writes-as", options->modbus_writes_as,
                    "Allow Modbus writes, under this name in the audit trail")

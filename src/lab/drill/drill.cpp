@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/terminal.hpp"
 #include "lab/drill/process_executor.hpp"
 #include "lab/drill/resource_meter.hpp"
 #include "lab/drill/stall_detector.hpp"
@@ -89,8 +90,9 @@ class Drill {
     info_.records_dropped = supervisor_.records_dropped();
     write_run_info(options_.out, info_);
     if (!played_out) {
-      throw std::runtime_error(fmt::format(
-          "the drill was cut short; `tidal check {}` judges what ran", options_.out.string()));
+      throw std::runtime_error(
+          fmt::format("the drill was cut short; `tidal check {}` judges what ran",
+                      shell_word(options_.out.string())));
     }
     if (!stage_error_.empty()) {
       throw std::runtime_error("a stage was not finished: " + stage_error_);

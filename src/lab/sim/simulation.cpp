@@ -143,14 +143,17 @@ class Simulation {
   Run run_;
 };
 
+void require_traced_unit(const Scenario& scenario, const Trace& trace) {
+  const TurbineId turbines = full_size(scenario).turbines;
+  if (trace.unit < turbines) return;
+  throw InputError{fmt::format("--trace: there is no turbine {}; the last of this run is {}",
+                               trace.unit, turbines - 1)};
+}
+
 }  // namespace
 
 Run simulate(const Scenario& scenario, const Trace& trace, const Recorder& observer) {
-  const TurbineId turbines = full_size(scenario).turbines;
-  if (trace.unit >= turbines) {
-    throw InputError{fmt::format("--trace: there is no turbine {}; the last of this run is {}",
-                                 trace.unit, turbines - 1)};
-  }
+  require_traced_unit(scenario, trace);
   return Simulation{scenario, trace, observer}.run();
 }
 
@@ -160,6 +163,7 @@ Run simulate_overloaded(const Scenario& scenario, const Overload& overload) {
 
 Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario, const Trace& trace,
                   const Progress& progress) {
+  require_traced_unit(scenario, trace);  // before an earlier run's records are removed
   claim_run_folder(folder,
                    describe_run(scenario.name, RunKind::simulation, plan(array_config(scenario))));
   prepare_huge_pages(full_size(scenario).turbines);

@@ -1,35 +1,14 @@
-// What the command line as a whole offers: help with examples, clear errors, and JSON.
+// That the commands of the lab print JSON. tests/cli has the help, and the other rules for all
+// commands.
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
-#include <regex>
 
 #include "record/run_info.hpp"
 #include "system/harness/launcher.hpp"
 
 namespace tidal {
 namespace {
-
-using ::testing::HasSubstr;
-
-TEST(EverySubcommand, GivesAnExampleInItsHelp) {
-  const std::string help = run_tidal({"--help"});
-  const std::regex subcommand{"\n  ([a-z]+) "};
-  int seen = 0;
-  for (std::sregex_iterator found{help.begin(), help.end(), subcommand}, end; found != end;
-       ++found, ++seen) {
-    EXPECT_THAT(run_tidal({found->str(1), "--help"}), HasSubstr("Example")) << found->str(1);
-  }
-  EXPECT_GT(seen, 15);
-}
-
-TEST(AMisspeltWord, IsNamedAlongWithTheHelpThatFits) {
-  for (const auto& [words, message] : std::map<Arguments, std::string>{
-           {{"stauts"}, "tidal: \"stauts\" is unknown; see `tidal --help`"},
-           {{"token", "ad"}, "tidal: \"ad\" is unknown; see `tidal token --help`"}}) {
-    EXPECT_THAT(run_tidal(words, 2), HasSubstr(message));
-  }
-}
 
 TEST(TheLab, PrintsJsonWhenAskedTo) {
   const ScratchFolder folder;
@@ -38,7 +17,7 @@ TEST(TheLab, PrintsJsonWhenAskedTo) {
   const auto json_of = [](Arguments arguments) {
     arguments.emplace_back("--json");
     const std::string output = run_tidal(arguments);
-    return nlohmann::json::parse(output.substr(output.find('{')));  // after any progress on stderr
+    return nlohmann::json::parse(output.substr(output.find('{')));  // after any remark on stderr
   };
   EXPECT_EQ(json_of({"sim", folder / "calm.toml", "--out", folder / "run"})["passed"], true);
   EXPECT_TRUE(remove(folder / "run/report.html"));

@@ -58,6 +58,23 @@ TEST_F(Operator, SetsAndCurtailsAndSeesItInForce) {
   EXPECT_THAT(output, HasSubstr("2 of 2 turbines commanded"));
 }
 
+TEST_F(Operator, TypesNamesRangesAndUnits) {
+  EXPECT_EQ(status_of("set --turbine A01,A2 --power 0.1MW"), 2);
+  EXPECT_THAT(output, HasSubstr("there is no turbine A2; did you mean A02?"));
+  EXPECT_EQ(status_of("set --turbine a01..a02 --power 0.25MW"), 0) << output;
+  EXPECT_THAT(output, HasSubstr("turbine A01: saved as revision 1,"));
+  EXPECT_TRUE(turbine_shows("/power_limit_w", 250'000));
+  EXPECT_THAT(tidal({"status", "--turbine", "0-1"}), testing::ContainsRegex("A01 .*\n *A02 "));
+  EXPECT_THAT(tidal({"wait", "ctl-02..ctl-03"}), HasSubstr("host ctl-03 is reintegrated"));
+  EXPECT_EQ(run_tidal({"--complete", "tidal set --dir " + run_.string() + " --turbine 0,a02"}),
+            "0,A02\tturbine 1\n");
+
+  // The flags that name the array may come before a subcommand.
+  run_tidal({"parameters", "--dir", run_, "set", "power_ramp_kw_s=100", "--turbine", "A02"});
+  EXPECT_THAT(tidal({"law", "rollout", "none", "--all", "--untested"}, 2),
+              HasSubstr("`" TIDAL_BINARY_DIR "/tidal law list --dir " + run_.string() + '`'));
+}
+
 TEST_F(Operator, ChangesNothingWithBadInputOrANeedlessRestart) {
   for (const char* line : {"set --turbine 1", "set --power-kw 1", "set --turbine 2 --run",
                            "set --turbine 1 --power-kw 501", "set --turbine 1 --power-kw nan",

@@ -1,0 +1,236 @@
+#!/usr/bin/env python3
+"""The command line as a whole, where it needs no running array: help, wrong usage, completion in
+real shells, progress and hints."""
+
+import os
+import pty
+import re
+import select
+import shlex
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+SOURCE = Path(__file__).resolve().parents[2]
+TIDAL = Path(os.environ.get("TIDAL_BINARY_DIR", SOURCE / "build")) / "tidal"
+CALM = "name = 'calm'\nduration_s = 1\narray = { turbines = 1, hosts = 3 }"
+NEW_SITE = "init site --turbines 4 --hosts 10.0.1.1 10.0.1.2 10.0.1.3 --plants 10.0.9.1"
+NAMES = '\n[names]\nturbines = ["east-1", "east-2", "west-1"]\nhosts = ["pier", "quay"]\n'
+
+
+class InAFolder(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.environment = {"PATH": "/usr/bin:/bin", "HOME": str(self.folder), "TERM": "xterm"}
+
+    def run_here(self, words):
+        return subprocess.run(
+            words, cwd=self.folder, env=self.environment, capture_output=True, text=True, timeout=90
+        )
+
+    def tidal(self, line, status=0):
+        done = self.run_here([TIDAL, *shlex.split(line)])
+        self.assertEqual(done.returncode, status, f"tidal {line}: {done.stderr}")
+        return done
+
+    def make_site(self):
+        self.tidal(NEW_SITE + " --gateways 10.0.8.1")
+        with open(self.folder / "site/array.toml", "a") as config:
+            config.write(NAMES)
+
+    def on_a_terminal(self, words, keys="", until=None):
+        """What the program shows until it ends, or until it shows `until`."""
+        child, terminal = pty.fork()
+        if child == 0:
+            os.chdir(self.folder)
+            os.execvpe(words[0], words, self.environment)
+        shown, deadline = "", time.monotonic() + 60
+        try:
+            while time.monotonic() < deadline and not (until and re.search(until, shown)):
+                if select.select([terminal], [], [], 1)[0]:
+                    shown += os.read(terminal, 65536).decode(errors="replace")
+                if keys and "ready>" in shown:
+                    os.write(terminal, keys.encode())
+                    keys = ""
+        except OSError:  # it has ended
+            pass
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
+        os.close(terminal)
+        return shown
+
+
+class Help(InAFolder):
+    def pages(self, command=""):
+        page = self.tidal(command + " --help").stdout
+        yield command, page
+        for name in re.findall(r"^  ([a-z][a-z-]*)  ", page, re.M):
+            yield from self.pages(f"{command} {name}".strip())
+
+    def assert_parses(self, line):
+        """Through a real shell, for its braces, quotes and comments."""
+        words = re.sub(r" (>|&&|\|) .*", "", line).removeprefix("tidal")
+        done = self.run_here(["bash", "-c", f"{TIDAL} --parse-only {words}"])
+        self.assertEqual(done.returncode, 0, f"{line}: {done.stderr}")
+
+    def test_every_command_has_an_example_of_its_own_that_parses(self):
+        pages = dict(self.pages())
+        self.assertIn("alarms shelve", pages)
+        for command, page in pages.items():
+            with self.subTest(command):
+                examples = re.findall(r"^Example: (.*)", page, re.M)
+                self.assertTrue(any(each.startswith(f"tidal {command}") for each in examples))
+                for example in examples:
+                    self.assert_parses(example)
+        self.assertEqual(list(self.folder.iterdir()), [], "--parse-only ran something")
+        self.tidal("--parse-only set --turbine 1 --power 3", 2)
+
+    def test_every_command_is_listed_under_a_task(self):
+        self.assertNotIn("Commands:", self.tidal("--help").stdout, "add it to command_groups")
+
+    def test_a_flag_takes_the_same_kind_of_value_everywhere_and_has_no_unit_in_its_name(self):
+        kinds = {}
+        for command, page in self.pages():
+            for flag, kind in re.findall(r"^  (--[a-z-]+) ?(\S*)", page, re.M):
+                kinds.setdefault(flag, set()).add(kind.removesuffix("S"))
+                units = r"-(ms|s|seconds|minutes|hours|days|kw|mw|mib)$"
+                self.assertNotRegex(flag, units, command)
+        # Installed units and scripts rely on these: each is a count or number in one command.
+        differing = {"--gateway", "--hosts", "--spares", "--out"}
+        self.assertEqual({flag for flag in kinds if len(kinds[flag]) > 1}, differing)
+
+    def test_the_manual_has_every_command(self):
+        manual = self.run_here([SOURCE / "deploy/make-manual", TIDAL]).stdout
+        self.assertEqual(
+            re.findall(r'^\.SS "tidal ?(.*)"', manual, re.M), [name for name, _ in self.pages()]
+        )
+
+
+class Usage(InAFolder):
+    def test_earlier_flags_still_parse_and_are_not_shown(self):
+        for command, old in [
+            ("set --all", "--power-kw 300 --speed-rad-s 1.2"),
+            ("restart --all", "--stop 5"),
+            ("demo stall-host --host 1", "--for-ms 100"),
+            ("alarms shelve x", "--minutes 5"),
+            ("history", "--minutes 0.1 --points 5"),
+            ("audit", "--hours 1 --text x"),
+            ("token add x", "--days 30"),
+            ("doctor", "--seconds 5"),
+            ("drill x --out y", "--duration 8"),
+            ("up", "--spare-after-s 5 --horizon-cycles 3 --ride-through-ms 0 --records-cap-mib 1"),
+            ("upgrade --config x --check", "--all"),
+        ]:
+            self.tidal(f"--parse-only {command} {old}")
+            page = self.tidal(command + " --help").stdout
+            for flag in re.findall(r"--\S+", old):
+                self.assertNotRegex(page, flag + r"\s")
+
+    def test_bad_input_gets_one_line_and_changes_nothing(self):
+        self.make_site()
+        (self.folder / "calm.toml").write_text(CALM)
+        self.tidal("sim calm.toml --out run")
+        files = lambda: {path: path.stat().st_mtime_ns for path in self.folder.rglob("*")}
+        before = files()
+        for line, message in {
+            "": "name a command",
+            "stauts": '"stauts" is unknown; did you mean status?',
+            "token ad": '"ad" is unknown; did you mean add?',
+            "set --turbin 1 --run": "did you mean --turbine?",
+            "set --run": "give --turbine or --all",
+            "set --run --all --turbine 1": "give only one of --turbine or --all",
+            "set --run --turbine": "--turbine needs a value",
+            "set --all --power 300": "--power: 300 needs a unit",
+            "set --all --power 1kW --power-kw 2": "excludes",
+            "set --all --power 1kW --power 2kW": "give --power only once",
+            "curtail 101%": "101% is out of range",
+            "curtail 50 --dir ''": "--dir: give a path",
+            "history --minutes 1e9": "out of range",
+            "plan --turbines -1 --hosts 3": "--turbines: give a whole number",
+            "keys turbine --dir site --turbine east1": "did you mean east-1?",
+            "keys turbine --dir site --turbine 0-1": "takes one turbine",
+            "retire --dir site --host qauy --reload true": "did you mean quay?",
+            "sim calm.toml --out run --trace 5": "there is no turbine 5",
+            "campaign --count 2 --trace 0 --keep kept": "one seed",
+            "up --turbines 1 --hosts 3 --spares 99": "spare",
+        }.items():
+            with self.subTest(line):
+                done = self.tidal(line, 2)
+                self.assertRegex(done.stderr, rf"\Atidal: .*{re.escape(message)}.*\n\Z")
+                self.assertEqual(files(), before)
+
+    def test_a_leading_zero_is_not_octal(self):
+        self.assertEqual(
+            self.tidal("plan --turbines 010 --hosts 3").stdout,
+            self.tidal("plan --turbines 10 --hosts 3").stdout,
+        )
+
+
+class Completion(InAFolder):
+    # What is typed, and the line that Tab makes of it.
+    CASES = {
+        "tidal undr": "tidal undrain",
+        "tidal alarms she": "tidal alarms shelve",
+        "tidal set --all --po": "tidal set --all --power",
+        "tidal token add x --role en": "tidal token add x --role engineer",
+        "tidal retire --dir si": "tidal retire --dir site/",
+        "tidal retire --dir site --host q": "tidal retire --dir site --host quay",
+        "tidal retire --dir=site --turbine=0,east-1..w": "tidal retire --dir=site "
+        "--turbine=0,east-1..west-1",
+    }
+
+    def setUp(self):
+        super().setUp()
+        self.make_site()
+        self.environment["PATH"] += f":{TIDAL.parent}"
+
+    def assert_tab_completes(self, shell):
+        for typed, completed in self.CASES.items():
+            # After Tab, Ctrl-A goes to the start of the line, to have it printed and not run.
+            shown = self.on_a_terminal(shell, f"{typed}\tX\x01echo 'got'=\n", r"got=.*\n")
+            self.assertRegex(shown, rf"got={re.escape(completed)} ?X")
+
+    def test_in_bash(self):
+        (self.folder / "rc").write_text("PS1='ready>'; source <(tidal completion bash)")
+        self.assert_tab_completes(["bash", "--rcfile", "rc"])
+
+    def test_in_zsh(self):
+        (self.folder / "_tidal").write_text(self.tidal("completion zsh").stdout)
+        (self.folder / ".zshrc").write_text(
+            "PS1='ready>'; bindkey -e; fpath+=~; autoload compinit; compinit -u"
+        )
+        self.assert_tab_completes(["zsh"])
+
+    def test_in_fish(self):
+        for typed, completed in self.CASES.items():
+            script = f"tidal completion fish | source; complete -C '{typed}'"
+            offered = self.run_here(["fish", "-c", script]).stdout.splitlines()
+            self.assertEqual([each.split("\t")[0] for each in offered], completed.split()[-1:])
+
+    def test_runs_nothing_that_the_line_holds(self):
+        self.run_here([TIDAL, "--complete", "tidal status --dir $(touch ran) --turbine "])
+        self.assertFalse((self.folder / "ran").exists())
+
+
+class Terminal(InAFolder):
+    def test_progress_is_drawn_on_a_terminal_and_erased_and_a_pipe_gets_none(self):
+        (self.folder / "calm.toml").write_text(CALM)
+        for line in ["sim calm.toml --out run", "check run", "campaign --seeds 1..2 --jobs 1"]:
+            shown = self.on_a_terminal([TIDAL, *line.split()])
+            self.assertRegex(shown, r"\[[#.]{20}\] +\d+% \w+", line)
+            self.assertNotRegex(shown, r"\[[#.]{20}\][^\r]*\r\n", "a bar was left on the screen")
+            self.assertEqual(self.tidal(line).stderr, "")
+
+    def test_a_hint_works_when_pasted(self):
+        self.make_site()
+        (self.folder / "site").rename(self.folder / "Ada's site")
+        said = self.tidal('keys rotate --dir "Ada\'s site"').stdout
+        pasted = self.run_here(["sh", "-c", re.search("`(.*)`", said)[1]])
+        self.assertIn("Step 2 of 3", pasted.stdout, pasted.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
