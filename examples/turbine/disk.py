@@ -1,18 +1,26 @@
-"""What a turbine saves for a restart, so that it uses no cycle twice and forgets no stop."""
+"""What a turbine saves for a restart, so that it uses no cycle twice, and forgets no stop or lock."""
 
 import json
 import os
 from collections import namedtuple
 from concurrent.futures import ThreadPoolExecutor
 
-Saved = namedtuple("Saved", "cycle ceiling latch durable assignment")
-NOTHING = Saved(0, 0, (0, 0, False), (0, 0), (0, ()))
+from frames import NEVER_LOCKED, Locks
+
+Saved = namedtuple("Saved", "cycle ceiling latch durable assignment locks")
+NOTHING = Saved(0, 0, (0, 0, False), (0, 0), (0, ()), NEVER_LOCKED)
+
+
+def load(path):
+    fields = json.loads(path.read_text())
+    changed, holders = fields.pop("locks", NEVER_LOCKED)
+    return Saved(**fields, locks=Locks(changed, tuple(holders)))
 
 
 class Disk:
     def __init__(self, path):
         self.path = path
-        self.on_disk = Saved(**json.loads(path.read_text())) if path.exists() else NOTHING
+        self.on_disk = load(path) if path.exists() else NOTHING
         self.asked = self.on_disk
         self.writer = ThreadPoolExecutor(1)  # A sync can take longer than a cycle.
 

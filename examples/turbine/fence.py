@@ -1,5 +1,6 @@
 """The fence: at most one command a cycle, none from a deposed leader, and a stop if none come."""
 
+from frames import NEVER_LOCKED
 from stop import CAUSE_OF_TRIP, NO_MAJORITY, WATCHDOG
 
 WATCHDOG_CYCLES = 4
@@ -26,11 +27,12 @@ class MissCounter:
 class Fence:
     """Logs what it accepts. Of the frames that arrive late, offer it only majority commands."""
 
-    def __init__(self, log, config, stop, durable=(0, 0)):
+    def __init__(self, log, config, stop, durable=(0, 0), locks=NEVER_LOCKED):
         self.log = log
         self.horizon_cycles = config["horizon_cycles"]
         self.stop = stop
         self.durable = durable  # generation, revision
+        self.locks = locks
         self.epoch = 0
         self.command = None  # the one to obey
         self.accepted_cycle = 0
@@ -46,6 +48,10 @@ class Fence:
 
     def is_running(self):
         return self.command is not None and not self.stop.is_latched()
+
+    def obeys(self):
+        """The interlock. A locked turbine goes on accepting commands, and follows none."""
+        return self.is_running() and not self.locks.holders
 
     def watchdog_counts(self):
         return (self.empty.on_time, self.without_majority.on_time) if self.is_running() else (0, 0)
@@ -69,6 +75,8 @@ class Fence:
         self.has_majority = True
         self.relayed, self.relayers = (command.cycle, command.epoch), {relayer}
         self.durable = max(self.durable, (command.durable_generation, command.durable_revision))
+        if command.locks.changed >= self.locks.changed or not self.locks.holders:
+            self.locks = command.locks
         if self.stop.permits(command):
             self._accept(command, from_deputy=False)
 

@@ -6,7 +6,7 @@ import ipaddress
 import struct
 from collections import namedtuple
 
-FORMAT = b"\x54\x08\x08"  # the mark, this frame's format, and the newest that its sender speaks
+FORMAT = b"\x54\x0a\x0a"  # the mark, this frame's format, and the newest that its sender speaks
 TURBINE_INDEX = 3
 NO_HOST = 0xFFFF
 TAG_BYTES = 16
@@ -21,23 +21,23 @@ Header = namedtuple(
     "host assigned_since host_0 host_1 host_2",
 )
 
-COMMAND_FIELDS = struct.Struct("<QQii?BBQQQQQ")
+MOST_LOCKS = 6
+LOCKS_HEAD = struct.Struct("<?QB")
+Locks = namedtuple("Locks", "changed holders")
+NEVER_LOCKED = Locks(0, ())
+
+COMMAND_FIELDS = struct.Struct("<QQii?BBQQQQQ")  # all but its locks
 Command = namedtuple(
     "Command",
     "cycle epoch pitch_mdeg torque_nm brake mode trip "
-    "revision generation durable_generation durable_revision released_stop",
+    "revision generation durable_generation durable_revision released_stop locks",
 )
 
 SAFE_STOP_FIELDS = struct.Struct("<QQ")
-SAMPLE_FIELDS = struct.Struct("<Q5iQQBBQQ3?QB?QQ3??IIIQB")
+SAMPLE_FIELDS = struct.Struct("<Q5iQQBBQQ3?QB?QQ3??IIIQ")  # up to its locks
 EARLIER_SAMPLE = struct.Struct("<Q5iB")
-RECEIVED_BYTES = {
-    CHALLENGE: 0,
-    TIME_ONLY: 0,
-    MAJORITY_COMMAND: COMMAND_FIELDS.size + 1 + TAG_BYTES,
-    SOLO_COMMAND: COMMAND_FIELDS.size + 8,
-    SAFE_STOP: SAFE_STOP_FIELDS.size,
-}
+FIXED_BYTES = {CHALLENGE: 0, TIME_ONLY: 0, SAFE_STOP: SAFE_STOP_FIELDS.size}
+BYTES_AFTER_COMMAND = {MAJORITY_COMMAND: 1 + TAG_BYTES, SOLO_COMMAND: 8}
 
 Frame = namedtuple("Frame", "header kind fields")
 
@@ -84,22 +84,53 @@ def unseal(datagram, schedule, unit, links):
     if data is None:
         return None
     kind, fields = data[HEADER.size], data[HEADER.size + 1 :]
-    return Frame(header, kind, fields) if RECEIVED_BYTES.get(kind) == len(fields) else None
+    return Frame(header, kind, fields) if has_its_length(kind, fields) else None
+
+
+def has_its_length(kind, fields):
+    if kind not in BYTES_AFTER_COMMAND:
+        return FIXED_BYTES.get(kind) == len(fields)
+    try:
+        locks = parse_command(fields).locks
+    except struct.error:
+        return False
+    command_bytes = COMMAND_FIELDS.size + len(pack_locks(locks))
+    fits = len(locks.holders) <= MOST_LOCKS
+    return fits and len(fields) == command_bytes + BYTES_AFTER_COMMAND[kind]
+
+
+def pack_locks(locks):
+    if locks == NEVER_LOCKED:
+        return b"\0"
+    count = len(locks.holders)
+    return LOCKS_HEAD.pack(True, locks.changed, count) + struct.pack(f"<{count}I", *locks.holders)
+
+
+def parse_command(fields):
+    locks, rest = NEVER_LOCKED, fields[COMMAND_FIELDS.size :]
+    if rest[:1] != b"\0":
+        _, changed, count = LOCKS_HEAD.unpack_from(rest)
+        locks = Locks(changed, struct.unpack_from(f"<{count}I", rest, LOCKS_HEAD.size))
+    return Command(*COMMAND_FIELDS.unpack_from(fields), locks)
+
+
+def signed_bytes(command):
+    fixed = COMMAND_FIELDS.pack(*command[:-1])
+    return fixed if command.locks == NEVER_LOCKED else b"\0" + fixed + pack_locks(command.locks)
 
 
 def parse_majority_command(fields, keys_by_replica):
     """Returns the command and its cosigner, or None if the signature is not the cosigner's."""
-    size = COMMAND_FIELDS.size
-    signed, cosigner, signature = fields[:size], fields[size], fields[size + 1 :]
-    if cosigner >= TURBINE_INDEX or not untag(signed + signature, keys_by_replica[cosigner]):
+    command, cosigner = parse_command(fields), fields[-TAG_BYTES - 1]
+    signed = signed_bytes(command) + fields[-TAG_BYTES:]
+    if cosigner >= TURBINE_INDEX or not untag(signed, keys_by_replica[cosigner]):
         return None
-    return Command(*COMMAND_FIELDS.unpack(signed)), cosigner
+    return command, cosigner
 
 
 def parse_solo_command(fields):
     """Returns the command, and the last cycle that its sender knows was decided."""
-    decided = int.from_bytes(fields[COMMAND_FIELDS.size :], "little")
-    return Command(*COMMAND_FIELDS.unpack_from(fields)), decided
+    return parse_command(fields), int.from_bytes(fields[-8:], "little")
 
 
 def pack_sample(cycle, measurements, fence, hears, earlier):
@@ -119,7 +150,7 @@ def pack_sample(cycle, measurements, fence, hears, earlier):
         fence.deputy_commands,
         fence.stop.ride_throughs,
         0,  # last missed
-        len(earlier),
     )
-    no_recording = b"\0"
+    no_meter = no_recording = b"\0"
+    fixed += pack_locks(fence.locks) + no_meter + bytes([len(earlier)])
     return fixed + b"".join(EARLIER_SAMPLE.pack(*each) for each in earlier) + no_recording

@@ -39,7 +39,8 @@ class Turbine:
         self.clock = Clock(config, self.start_of(saved.ceiling + 1) - time.monotonic_ns())
         self.port = Port(config, self.clock, saved.assignment)
         self.links = self.port.links
-        self.fence = Fence(log, config, Stop(log, config, saved.latch), tuple(saved.durable))
+        stop = Stop(log, config, saved.latch)
+        self.fence = Fence(log, config, stop, tuple(saved.durable), saved.locks)
         self.rotor = Rotor()
         self.earlier = []  # what the last samples said
 
@@ -117,7 +118,7 @@ class Turbine:
 
     def close(self):
         self.fence.close(self.sampled_on_time)
-        if self.fence.is_running():
+        if self.fence.obeys():
             self.rotor.obey(self.fence.command, self.cycle_ns / SECOND_NS)
         else:
             self.rotor.stop(self.cycle_ns / SECOND_NS)
@@ -126,13 +127,16 @@ class Turbine:
         if self.links.assignment.since != asked.assignment[0]:
             log("assigned", cycle=self.last_opened, hosts=self.links.assignment.hosts)
             due = True
+        if self.fence.locks != asked.locks:
+            log("locks", cycle=self.last_opened, holders=self.fence.locks.holders)
+            due = True
         if due or self.fence.stop.latch != tuple(asked.latch):
             self.save(self.last_opened)
 
     def save(self, cycle):
         ceiling = cycle + CEILING_AHEAD_NS // self.cycle_ns
-        latch, durable = self.fence.stop.latch, self.fence.durable
-        return self.disk.save(Saved(cycle, ceiling, latch, durable, self.links.assignment))
+        latch, durable, locks = self.fence.stop.latch, self.fence.durable, self.fence.locks
+        return self.disk.save(Saved(cycle, ceiling, latch, durable, self.links.assignment, locks))
 
 
 def main():

@@ -184,6 +184,10 @@ void Client::submit(Submission submission, std::function<void(Result)> done) {
   impl_->start(impl_->submit(std::move(submission)), std::move(done));
 }
 
+void Client::start_post(std::string path, std::string json, std::function<void(Reply)> done) {
+  impl_->start(impl_->send("POST", std::move(path), std::move(json)), std::move(done));
+}
+
 void Client::start_set_drained(HostId host, bool drained) {
   impl_->start(impl_->set_drained(host, drained));
 }

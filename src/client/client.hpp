@@ -77,6 +77,8 @@ class Client {
   // For drills, which must not wait. Those without a callback discard the reply.
   void get(std::string path, std::function<void(Reply)> done);
   void submit(Submission submission, std::function<void(Result)> done);
+  void start_post(std::string path, std::string json,
+                  std::function<void(Reply)> done);  // as `send`
   void start_set_drained(HostId host, bool drained);
   void start_reconfigure(std::string path, std::string json);
   void start_move_replicas(HostId host);

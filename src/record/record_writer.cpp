@@ -26,15 +26,18 @@ Encoded<ChunkHeader> header_of(const ChunkInfo& info) {
 
 // Returns false if the entries need the newer format, or are damaged.
 [[gnu::flatten]] bool to_older_format(Bytes entries, std::vector<std::byte>& older) {
-  older.resize(entries.size());
+  std::size_t used = 0;
   Decoder decoder{entries};
-  Encoder encoder{older, oldest_format};
   for (Entry entry; !decoder.rest().empty();) {
     if (!decoder.get(entry)) return false;
+    // An entry may be longer in the older format.
+    older.resize(std::max(older.size(), used + max_encoded_bytes<Entry>()));
+    Encoder encoder{std::span{older}.subspan(used), oldest_format};
     encoder.put(entry);
     if (!encoder.is_lossless()) return false;
+    used += encoder.bytes().size();
   }
-  older.resize(encoder.bytes().size());
+  older.resize(used);
   return true;
 }
 

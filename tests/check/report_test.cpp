@@ -149,7 +149,7 @@ TEST_F(Summary, TakesALongGapWithoutAStopForAFarmThatDidNotKeepRunning) {
 
 TEST_F(Summary, CallsNoPromiseHeldThatWasNotJudgedInFull) {
   info.kind = RunKind::service;
-  EXPECT_THAT(summarize(report()), HasSubstr("no promise broke, but 4 not judged in full"));
+  EXPECT_THAT(summarize(report()), HasSubstr("no promise broke, but 5 not judged in full"));
   EXPECT_THAT(summarize(report()), HasSubstr("P2 held, P3 partly judged, P4 not judged, P5 held"));
   EXPECT_EQ(report_json(report())["promises"]["P4"]["verdict"], "not judged");
   info.records_dropped = 1;

@@ -77,7 +77,8 @@ class AssignmentTest(unittest.TestCase):
     def test_only_an_assigned_instance_can_sign_a_command(self):
         def is_signed_by(host):
             command = bytes(frames.COMMAND_FIELDS.size)
-            fields = command + b"\2" + frames.tag(command, key_of(2, host))
+            locks = frames.pack_locks(frames.NEVER_LOCKED)
+            fields = command + locks + b"\2" + frames.tag(command, key_of(2, host))
             return frames.parse_majority_command(fields, self.links.keys()) is not None
 
         self.assertEqual((is_signed_by(2), is_signed_by(SPARE)), (True, False))

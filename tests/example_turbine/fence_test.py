@@ -29,7 +29,7 @@ class FenceCase(unittest.TestCase):
         self.fence.open(CYCLE)
 
     def command(self, **fields):
-        blank = frames.Command(self.fence.cycle, EPOCH, *[0] * 10)
+        blank = frames.Command(self.fence.cycle, EPOCH, *[0] * 10, frames.NEVER_LOCKED)
         return blank._replace(**{"generation": 50, **fields})
 
     def offer(self, timely=True, **fields):
@@ -88,10 +88,11 @@ class FenceTest(FenceCase):
 
     def test_a_signature_must_be_the_cosigners_on_that_very_command(self):
         keys = [[bytes([index] * 16)] for index in range(3)]
-        signed, other = (frames.COMMAND_FIELDS.pack(*self.command(trip=n)) for n in (0, 1))
+        signed, other = (frames.signed_bytes(self.command(trip=n)) for n in (0, 1))
         signature = frames.tag(signed, keys[2][0])
 
         def parse(fields, cosigner):
+            fields += frames.pack_locks(frames.NEVER_LOCKED)
             return frames.parse_majority_command(fields + bytes([cosigner]) + signature, keys)
 
         self.assertEqual(parse(signed, 2), (self.command(), 2))
@@ -229,6 +230,48 @@ class RideThroughTest(FenceCase):
         self.start(ride_through_ms=0)
         self.serve()
         self.assertFalse(self.rides_through(3))
+
+
+class InterlockTest(FenceCase):
+    LOCKED = frames.Locks(90, (7, 8))
+
+    def test_a_locked_turbine_accepts_commands_and_follows_none_until_it_is_unlocked(self):
+        self.serve(locks=self.LOCKED)
+        self.assertTrue(self.fence.is_running())
+        self.assertFalse(self.fence.obeys())
+        self.serve(locks=frames.Locks(91, ()))
+        self.assertTrue(self.fence.obeys())
+
+    def test_neither_an_older_set_nor_a_deputy_unlocks_it(self):
+        self.serve(locks=self.LOCKED)
+        self.serve(locks=frames.Locks(89, ()))
+        self.offer_solo(locks=frames.Locks(91, ()))
+        self.pass_cycles()
+        self.assertEqual(self.fence.locks, self.LOCKED)
+
+    def test_an_unlocked_turbine_takes_even_an_older_lock(self):
+        self.serve(locks=frames.Locks(91, ()))
+        self.serve(locks=self.LOCKED)
+        self.assertFalse(self.fence.obeys())
+
+    def test_it_learns_of_a_lock_during_a_stop(self):
+        self.lose_majority()
+        self.serve(locks=self.LOCKED)
+        self.assertEqual(self.fence.locks, self.LOCKED)
+
+    def test_the_signature_covers_the_locks(self):
+        key, command = bytes(16), self.command(locks=self.LOCKED)
+        fixed = frames.COMMAND_FIELDS.pack(*command[:-1])
+
+        def parse(locks):
+            ending = b"\2" + frames.tag(frames.signed_bytes(command), key)
+            fields = fixed + frames.pack_locks(locks) + ending
+            self.assertTrue(frames.has_its_length(frames.MAJORITY_COMMAND, fields))
+            return frames.parse_majority_command(fields, [[key]] * 3)
+
+        self.assertEqual(parse(self.LOCKED), (command, 2))
+        self.assertIsNone(parse(frames.Locks(90, (7,))))
+        self.assertIsNone(parse(frames.NEVER_LOCKED))
 
 
 class RotorTest(unittest.TestCase):

@@ -186,6 +186,24 @@ def an_operators_restart_lifts_the_stop(site):
     site.wait_for_status(condition="commanded")
 
 
+def it_keeps_a_lock_across_a_restart(site):
+    def holders():
+        return [len(entry["holders"]) for entry in site.logged("locks")]
+
+    site.operate("lock", "--reason", "divers")
+    site.wait_for("the lock", lambda: holders() == [1])
+    file = site.folder / "memory.json"
+    site.wait_for("the lock on its disk", lambda: json.loads(file.read_text())["locks"][1])
+    site.kill_turbine()
+    last_cycle = site.cycle()
+    site.start_turbine()
+    site.wait_for_commands(last_cycle, count=10)
+    site.wait_for_status(condition="commanded")
+    assert [lock["confirmed"] for lock in site.operate("status")["locks"]] == [True]
+    site.operate("unlock")
+    site.wait_for("the unlock, and no second lock", lambda: holders() == [1, 0])
+
+
 def its_replicas_come_over_to_a_saved_cycle_far_ahead(site):
     site.kill_turbine()
     far = site.cycle() + 100_000

@@ -177,7 +177,7 @@ class CommandLine:
 
 def wrong_shape(folder, report, keys):
     yield from (f"{key} is no number" for key in keys if type(report.get(key)) not in (int, float))
-    for promise in (f"P{number}" for number in range(1, 8)):
+    for promise in (f"P{number}" for number in range(1, 9)):
         if not {"checked", "broken"} <= report["promises"].get(promise, {}).keys():
             yield f"the report lacks {promise}"
     for name, columns in COLUMNS.items():

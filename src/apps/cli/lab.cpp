@@ -86,7 +86,7 @@ void add_check_command(CLI::App& app) {
     bool json = false;
   };
   const auto flags = std::make_shared<CheckFlags>();
-  CLI::App* command = app.add_subcommand("check", "Check a finished run against P1 to P7");
+  CLI::App* command = app.add_subcommand("check", "Check a finished run against P1 to P8");
   command->add_option("DIR", flags->run, "The run's folder")->type_name("DIR")->required();
   add_verdict_flags(*command, flags->json, "tidal check run");
   command->callback([flags] {

@@ -34,7 +34,11 @@ void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
   const bool was_asked = std::ranges::any_of(evidence.revisions, [&](const auto& assigned) {
     return assigned.at + recovery_allowance < run.info.judged_until;  // so its client had an answer
   });
-  if (was_asked && evidence.requests.empty() && run.info.is_experiment()) {
+  // Gateways set export shares by themselves.
+  const bool has_shares = std::ranges::any_of(evidence.steps, [](const Stepped& step) {
+    return step.setpoints.export_share_w.value.has_value();
+  });
+  if (was_asked && !has_shares && evidence.requests.empty() && run.info.is_experiment()) {
     findings.add_missing_evidence("its setpoints changed, but no client's record says so");
   }
 }
@@ -51,6 +55,7 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& unit, std::span<const R
   check_silence(run, findings);
   check_safe_stops(run, findings);
   check_membership(run, findings);
+  check_locks(run, findings);
   if (can_judge_gaps(run.info)) {
     check_continuity(run.service, findings);
     check_rejoining(run, rejoins, findings);
@@ -107,7 +112,7 @@ RunReport open_report(const RunInfo& run, const Evidence& evidence) {
     report.not_judged.push_back({std::move(promises), std::move(what)});
   };
   if (!run.is_experiment()) {
-    skip({p3}, "P3 against what clients were told: they kept no records");
+    skip({p3, p8}, "P3 and P8 against what clients were told: they kept no records");
     skip({p4, p6, p7},
          "P4, needless stops, P6 against the faults, and P7's timing: no faults are on record");
   } else if (run.sync_off) {

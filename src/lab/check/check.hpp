@@ -1,4 +1,4 @@
-// The checker. It judges a run against promises P1 to P7 from the records alone. It shares the
+// The checker. It judges a run against promises P1 to P8 from the records alone. It shares the
 // control law with the replicas but none of their protocol code, so a mistake there is not repeated
 // here.
 #pragma once

@@ -55,6 +55,24 @@ GenerationLog open_generation(std::span<const HistoryStep> steps, const UnitEvid
   return generation;
 }
 
+// Whether the turbine's locks are from a revision that these changes lack, and have not made good.
+bool has_lost(const GenerationLog& generation, const LockSet& at_turbine) {
+  const Cycle start = at_turbine.changed + lead_cycles;
+  const auto covers_it = [&](const AppliedChange& each) {
+    return each.assigned.start == start || (each.is_relock && each.assigned.start > start);
+  };
+  return generation.origin_known && !at_turbine.held.empty() &&
+         std::ranges::none_of(generation.changes, covers_it);
+}
+
+// What a revision must be if no client asked for it, and its step's sample shows lost locks.
+void recognize_relock(AppliedChange& applied, const GenerationLog& generation,
+                      const SampleRecord* sample) {
+  if (sample == nullptr || !has_lost(generation, sample->locks.value)) return;
+  applied.change = Change{.run = false, .lock = {sample->locks.value.held}};
+  applied.is_relock = true;
+}
+
 // A client that did not record which stop it named is taken to have named the right one.
 bool may_release(const AppliedChange& applied, Cycle stop, Cycle cycle) {
   if (applied.assigned.start <= stop || applied.assigned.start > cycle) return false;
@@ -113,13 +131,16 @@ bool is_restarted(std::span<const GenerationLog> generations, Cycle stop, Cycle 
 }
 
 std::vector<GenerationLog> rebuild_generations(const UnitEvidence& evidence,
-                                               const DecisionHistory& history) {
+                                               const DecisionHistory& history,
+                                               const CycleTimeline& timeline) {
   std::map<RequestId, Change> requested;
   for (const Requested& request : evidence.requests) requested[request.request] = request.change;
-  std::map<Hash, std::map<Revision, RevisionAssigned>> assigned_by_step;
-  for (const RevisionAssigned& record : evidence.revisions) {
-    assigned_by_step[record.step][record.revision] = record;
+  std::map<Hash, std::map<Revision, Recorded<RevisionAssigned>>> assigned_by_step;
+  for (const auto& record : evidence.revisions) {
+    assigned_by_step[record.step].try_emplace(record.revision, record);
   }
+  boost::unordered_flat_map<Hash, AllowanceGranted> granted_by_step;
+  for (const AllowanceGranted& record : evidence.allowances) granted_by_step[record.step] = record;
 
   std::vector<GenerationLog> generations;
   for (std::span<const HistoryStep> rest = history.steps(); !rest.empty();) {
@@ -128,11 +149,18 @@ std::vector<GenerationLog> rebuild_generations(const UnitEvidence& evidence,
     });
     GenerationLog generation = open_generation({rest.begin(), next}, evidence, generations);
     for (const HistoryStep& step : generation.steps) {
+      const auto granted = granted_by_step.find(step.record->hash);
+      if (granted != granted_by_step.end()) generation.allowances.push_back(granted->second);
       const auto revisions = assigned_by_step.find(step.record->hash);
       if (revisions == assigned_by_step.end()) continue;
       for (const auto& [revision, assigned] : revisions->second) {
-        AppliedChange& applied = generation.changes.emplace_back(AppliedChange{assigned});
-        if (requested.contains(assigned.request)) applied.change = requested[assigned.request];
+        AppliedChange applied{.assigned = assigned, .at = assigned.at};
+        if (requested.contains(assigned.request)) {
+          applied.change = requested[assigned.request];
+        } else if (revisions->second.size() == 1) {
+          recognize_relock(applied, generation, timeline.sample_of(step.record->cycle));
+        }
+        generation.changes.push_back(applied);
       }
     }
     generations.push_back(std::move(generation));
@@ -162,10 +190,22 @@ bool SetpointsInForce::advance_to(Cycle cycle) {
   return known_;
 }
 
+Setpoints SetpointsInForce::for_law(Cycle cycle) const {
+  std::optional<std::int32_t> cap_w = setpoints_.export_share_w.value;
+  const auto& granted = generation_.allowances;
+  const auto next = std::ranges::upper_bound(granted, cycle, {}, &AllowanceGranted::from);
+  if (next != granted.begin() && cycle <= std::prev(next)->allowance.until) {
+    cap_w = std::prev(next)->allowance.power_w;
+  }
+  Setpoints capped = setpoints_;
+  if (cap_w) capped.power_limit_w = std::min(capped.power_limit_w, *cap_w);
+  return capped;
+}
+
 void SetpointsInForce::apply_through(Cycle cycle) {
   for (; applied_ < generation_.changes.size(); ++applied_) {
-    const auto& [assigned, change] = generation_.changes[applied_];
-    if (assigned.start > cycle) break;
+    const std::optional<Change>& change = generation_.changes[applied_].change;
+    if (generation_.changes[applied_].assigned.start > cycle) break;
     known_ = known_ && change;
     if (!change) {
       ++unrecorded_;
@@ -178,7 +218,13 @@ void SetpointsInForce::apply_through(Cycle cycle) {
     const LawFamily family = change->tuning != Tuning{} ? change->tuned_for : setpoints_.tuned_for;
     setpoints_ = {change->power_limit_w.value_or(setpoints_.power_limit_w),
                   change->speed_limit_urad_s.value_or(setpoints_.speed_limit_urad_s),
-                  change->run.value_or(setpoints_.run), setpoints_.tuning_for(family), family};
+                  change->run.value_or(setpoints_.run),
+                  setpoints_.tuning_for(family),
+                  family,
+                  setpoints_.export_share_w};
+    if (const auto share = change->export_share_w.value) {
+      setpoints_.export_share_w.value = *share == no_export_share ? std::nullopt : share;
+    }
     std::ranges::transform(change->tuning, setpoints_.tuning, setpoints_.tuning.begin(),
                            [](auto asked, auto old) { return asked != 0 ? asked : old; });
   }

@@ -11,8 +11,12 @@
 #include <vector>
 
 #include "lab/check/evidence.hpp"
+#include "lab/check/timeline.hpp"
 
 namespace tidal::lab {
+
+// From the step that decides a revision, an export allowance or a law to its first cycle in force.
+inline constexpr std::int64_t lead_cycles = 3;
 
 struct HistoryStep {
   const Stepped* record = nullptr;
@@ -35,6 +39,8 @@ class DecisionHistory {
 struct AppliedChange {
   RevisionAssigned assigned;
   std::optional<Change> change;  // none if no client recorded it
+  TrueTime at;                   // when a leader proposed it
+  bool is_relock = false;        // the unit's own, to take back locks that its disks had lost
 };
 
 // One generation's steps and setpoint revisions. The revisions are rebuilt from the history and
@@ -44,7 +50,8 @@ struct GenerationLog {
   bool origin_known = false;           // every revision up to `base` is accounted for
   Revision base;                       // the revision before the first of `requested`
   std::vector<AppliedChange> changes;
-  std::size_t inherited = 0;  // how many changes came from earlier generations
+  std::size_t inherited = 0;                 // how many changes came from earlier generations
+  std::vector<AllowanceGranted> allowances;  // oldest first; none outlives its generation
 
   [[nodiscard]] const ColdStarted* cold_start() const { return steps.front().cold_start; }
   [[nodiscard]] Cycle first_cycle() const { return steps.front().record->cycle; }
@@ -53,7 +60,8 @@ struct GenerationLog {
 
 // Oldest first. The results point into the history.
 std::vector<GenerationLog> rebuild_generations(const UnitEvidence& evidence,
-                                               const DecisionHistory& history);
+                                               const DecisionHistory& history,
+                                               const CycleTimeline& timeline);
 
 // Whether an operator's restart of the stop that began in `stop` was in force in `cycle`.
 bool is_restarted(std::span<const GenerationLog> generations, Cycle stop, Cycle cycle);
@@ -75,6 +83,9 @@ class SetpointsInForce {
     return generation_.base + static_cast<std::int64_t>(applied_);
   }
   [[nodiscard]] const Setpoints& setpoints() const { return setpoints_; }
+
+  // The same, with the power limit lowered to the export allowance of `cycle` or else to the share.
+  [[nodiscard]] Setpoints for_law(Cycle cycle) const;
 
   // How many restarts have come into force. A change that is not on record may have been one.
   [[nodiscard]] std::size_t restarts() const { return restarts_; }

@@ -65,6 +65,24 @@ void check_in_force(const UnitRun& run, const GenerationLog& generation, Finding
   }
 }
 
+// An export allowance is a lease. No client records one, so only its terms can be checked.
+void check_allowances(const GenerationLog& generation, Findings& findings) {
+  constexpr std::int64_t longest_lease_cycles = 300;
+  auto step = generation.steps.begin();
+  Allowance last;
+  for (const auto& [hash, allowance, from] : generation.allowances) {
+    while (step->record->hash != hash) ++step;
+    const Cycle granted = step->record->cycle;
+    findings.expect(
+        from == granted + lead_cycles && allowance.until - granted <= longest_lease_cycles, p3,
+        granted, "granted an export allowance for cycles {} to {}", from.value,
+        allowance.until.value);
+    findings.expect(allowance.priority >= last.priority || last.until < granted, p3, granted,
+                    "an export allowance displaced one of a higher priority");
+    last = allowance;
+  }
+}
+
 // Where the request was applied with the start cycle that its client was told, or else its first
 // application.
 std::optional<ChangeLocation> find_location(const ChangeLocations& locations,
@@ -140,7 +158,8 @@ void check_saved(const AnalyzedRun& run, const Requested& request, ChangeLocatio
 bool set_the_same_value(const Change& one, const Change& other) {
   return (one.power_limit_w && other.power_limit_w) ||
          (one.speed_limit_urad_s && other.speed_limit_urad_s) || (one.run && other.run) ||
-         (one.tuning != Tuning{} && other.tuning != Tuning{});
+         (one.tuning != Tuning{} && other.tuning != Tuning{}) ||
+         (one.export_share_w.value && other.export_share_w.value);
 }
 
 bool is_conditional(const Requested& request) {
@@ -178,7 +197,9 @@ bool reports_correctly(const Setpoints& reported, const Change& named,
     };
     if (!agrees(reported.tuning[place], parameter)) return false;
   }
-  return agrees(reported.power_limit_w, &Change::power_limit_w) &&
+  const auto share = [](const Change& change) { return change.export_share_w.value; };
+  return agrees(reported.export_share_w.value.value_or(no_export_share), share) &&
+         agrees(reported.power_limit_w, &Change::power_limit_w) &&
          agrees(reported.speed_limit_urad_s, &Change::speed_limit_urad_s) &&
          agrees(reported.run, &Change::run);
 }
@@ -240,7 +261,9 @@ void check_terms(const Requested& request, std::span<const AppliedChange> change
 void check_conflict(const Requested& request, std::span<const GenerationLog> generations,
                     Cycle answered, Findings& findings) {
   const auto may_explain = [&](const AppliedChange& other) {
-    return !other.change || set_the_same_value(*other.change, request.change);
+    if (!other.change) return true;
+    const bool is_unlock = other.change->unlock.value != LockId{};
+    return set_the_same_value(*other.change, request.change) || (is_unlock && request.change.run);
   };
   const bool is_real =
       is_conditional(request) &&
@@ -257,8 +280,8 @@ void check_starts(const AnalyzedRun& run, Findings& findings) {
   for (const GenerationLog& generation : run.generations) {
     Revision stop;
     TrueTime unsaved_at = TrueTime::min();
-    for (const auto& [assigned, change] : generation.changes) {
-      if (!change) continue;
+    for (const auto& [assigned, change, at, is_relock] : generation.changes) {
+      if (!change || is_relock) continue;
       const Requested& request = *attempts.at(assigned.request);
       if (change->run == false) {
         stop = assigned.revision;
@@ -311,8 +334,8 @@ void check_keeps_up(const AnalyzedRun& run, const CycleSet& informed, Findings& 
   std::map<std::pair<RequestId, Revision>, Cycle> first_generation;
   for (const GenerationLog& generation : run.generations) {
     if (generation.cold_start() == nullptr) continue;
-    for (const auto& [assigned, change] : generation.changes) {
-      first_generation.try_emplace({assigned.request, assigned.revision},
+    for (const AppliedChange& each : generation.changes) {
+      first_generation.try_emplace({each.assigned.request, each.assigned.revision},
                                    generation.cold_start()->generation);
     }
   }
@@ -345,6 +368,7 @@ void check_cold_starts(const UnitRun& run, Findings& findings) {
 void check_setpoints(const AnalyzedRun& run, Findings& findings) {
   for (const GenerationLog& generation : run.generations) {
     if (generation.cold_start() != nullptr) check_in_force(run, generation, findings);
+    check_allowances(generation, findings);
   }
   check_starts(run, findings);
   const ChangeLocations locations = locate_requests(run.generations, findings);

@@ -10,7 +10,6 @@ namespace {
 constexpr PromiseId p6 = PromiseId::p6;
 constexpr int most_cycles_to_stop = 5;
 constexpr int most_late_cycles_to_stop = 20;
-constexpr Duration time_to_save = 500ms;
 
 // The cycles that a fault covers from start to end. If a turbine steps its clock forward, a cycle
 // seems to start before the previous one has ended, and a replica that is back within that overlap
@@ -196,7 +195,7 @@ void check_stops_outlive_plant(const AnalyzedRun& run, Findings& findings) {
         std::ranges::any_of(run.evidence.latches, [&](const LatchChanged& change) {
           return change.cycle == last.cycle && change.latch.since != last.latched_stop;
         });
-    if (released || held < run.cycles_in(time_to_save)) continue;
+    if (released || held < run.cycles_in(plant_time_to_save)) continue;
     findings.expect(next->latched_stop == last.latched_stop, p6, next->cycle,
                     "the stop of cycle {} did not outlive its plant", last.latched_stop.value);
   }

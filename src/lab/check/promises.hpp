@@ -24,7 +24,7 @@ struct AnalyzedRun : UnitRun {
 
   Reintegration reintegration{evidence};
   DecisionHistory history{evidence};
-  std::vector<GenerationLog> generations = rebuild_generations(evidence, history);
+  std::vector<GenerationLog> generations = rebuild_generations(evidence, history, timeline);
   Replay replayed;
   std::vector<Outage> outages = find_outages(*this, reintegration, replayed.served);
   Votes votes{*this};
@@ -107,6 +107,7 @@ void check_setpoints(const AnalyzedRun& run, Findings& findings);   // P3
 void check_silence(const AnalyzedRun& run, Findings& findings);     // P5
 void check_safe_stops(const AnalyzedRun& run, Findings& findings);  // P6
 void check_membership(const AnalyzedRun& run, Findings& findings);  // P7, for safety
+void check_locks(const AnalyzedRun& run, Findings& findings);       // P8
 
 // P7, for service. `rejoins` are those of the entire array.
 void check_rejoining(const AnalyzedRun& run, std::span<const Rejoin> rejoins, Findings& findings);

@@ -12,9 +12,6 @@ namespace {
 // skips them.
 constexpr std::int64_t longest_full_step = 3;
 
-// From the step that decides a new law to the first cycle in which it runs.
-constexpr std::int64_t switch_lead = 3;
-
 struct Expected {
   Cycle cycle;
   std::optional<Revision> revision;
@@ -78,7 +75,7 @@ class LawReplay {
     known_ &= sample != nullptr;
     if (!known_ || sample == nullptr) return std::nullopt;
     LawInput input{.sensors = sample->sensors,
-                   .setpoints = in_force_.setpoints(),
+                   .setpoints = in_force_.for_law(cycle),
                    .stop_latched = sample->latched_stop != Cycle{},
                    .elapsed = elapsed,
                    .ratings = run_.info.ratings};
@@ -102,7 +99,7 @@ class LawReplay {
   }
 
   void switch_law_if_due(LawInput& input) {
-    if (next_.law == law_ || cycle_ < next_.since + switch_lead) return;
+    if (next_.law == law_ || cycle_ < next_.since + lead_cycles) return;
     if (!failed_) input.handover = last_;
     law_ = next_.law;
     begin_afresh(input);

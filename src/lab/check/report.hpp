@@ -14,9 +14,10 @@
 
 namespace tidal::lab {
 
-enum class PromiseId : std::uint8_t { p1, p2, p3, p4, p5, p6, p7 };
-inline constexpr std::array all_promises{PromiseId::p1, PromiseId::p2, PromiseId::p3, PromiseId::p4,
-                                         PromiseId::p5, PromiseId::p6, PromiseId::p7};
+enum class PromiseId : std::uint8_t { p1, p2, p3, p4, p5, p6, p7, p8 };
+inline constexpr std::array all_promises{PromiseId::p1, PromiseId::p2, PromiseId::p3,
+                                         PromiseId::p4, PromiseId::p5, PromiseId::p6,
+                                         PromiseId::p7, PromiseId::p8};
 
 std::string name_of(PromiseId promise);
 

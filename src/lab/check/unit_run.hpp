@@ -12,6 +12,9 @@ namespace tidal::lab {
 // How long a replica may take to be reintegrated, once no fault hinders it.
 inline constexpr Duration recovery_allowance = 2s;
 
+// How long the plant may take to save a stop or a lock.
+inline constexpr Duration plant_time_to_save = 500ms;
+
 // A writer collects its nodes' records ten times a second, and may be killed partway through.
 inline constexpr Duration ragged_end = 200ms;
 

@@ -1,8 +1,10 @@
 #include "lab/drill/http_operators.hpp"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "gateway/maintenance/fleet.hpp"
+#include "gateway/orders/json.hpp"
 #include "os/clocks.hpp"
 
 namespace tidal::lab {
@@ -50,10 +52,22 @@ void HttpOperators::request(OperatorRequest request) {
   if (request.turbines.empty()) return;
   const gateway::Submission submission = tracker_.submission_for(request);
   lock.unlock();
-  clients_[request.sender].submit(submission, [this, request, submission, sent = os::true_now()](
-                                                  const gateway::Result& result) {
+  const auto done = [this, request, submission,
+                     sent = os::true_now()](const gateway::Result& result) {
     conclude(request, submission, sent, result);
-  });
+  };
+  if (request.holder.empty()) return clients_[request.sender].submit(submission, done);
+
+  // The site's token is an engineer's, so it may act for any holder.
+  const nlohmann::json body{
+      {"turbines", request.turbines}, {"holder", request.holder}, {"reason", "drill"}};
+  clients_[request.sender].start_post(
+      request.change.lock.value.empty() ? "/api/v1/unlock" : "/api/v1/lock", body.dump(),
+      [submission, done](const gateway::Reply& reply) {
+        done(gateway::result_from(reply.body)
+                 .value_or(gateway::unsent(submission, RequestOutcome::unknown,
+                                           gateway::Reason::no_gateway)));
+      });
 }
 
 void HttpOperators::restart_turbine(TurbineId turbine) {

@@ -16,6 +16,7 @@ const promiseNames = {
   P5: "An unsynchronized replica is silent",
   P6: "Two failures mean a safe stop",
   P7: "A returning replica catches up first",
+  P8: "A locked turbine stays stopped",
 };
 const costNames = {
   latched: "Latched stop",

@@ -245,6 +245,8 @@ void ScenarioRunner::apply(FiringId id, const Firing& firing) {
         for (const TurbineId turbine : turbines_of(target))
           executor_.operators().restart_turbine(turbine);
       },
+      [&](const verb::Lock& lock) { set_locked(target, lock.holder, true); },
+      [&](const verb::Unlock& unlock) { set_locked(target, unlock.holder, false); },
       [&](const verb::OrderColdStart&) {
         for (const TurbineId turbine : turbines_of(target))
           executor_.operators().force_cold_start(turbine);
@@ -276,6 +278,8 @@ void ScenarioRunner::undo(FiringId id) {
     executor_.operators().request(
         curtailment(executor_.now(), turbines_of(firing.target), 100, scenario_.ratings));
   }
+  if (const auto* lock = std::get_if<verb::Lock>(firing.verb))
+    set_locked(firing.target, lock->holder, false);
   if (std::holds_alternative<verb::DrainHost>(*firing.verb)) set_drained(firing.target, false);
   if (std::holds_alternative<verb::SetLaw>(*firing.verb)) {
     executor_.operators().set_law(turbines_of(firing.target), linked_laws().front().name);
@@ -285,6 +289,17 @@ void ScenarioRunner::undo(FiringId id) {
 
 void ScenarioRunner::set_drained(const Instances& target, bool drained) {
   for (const HostId host : hosts_of(target)) executor_.operators().set_drained(host, drained);
+}
+
+// Each firing is another operator's turn, so one holder's orders take different gateways, and race.
+void ScenarioRunner::set_locked(const Instances& target, const std::string& holder, bool locked) {
+  const auto sender = static_cast<std::uint16_t>(
+      lock_orders_++ % std::max<std::size_t>(scenario_.operators.count, 1));
+  for (const TurbineId turbine : turbines_of(target)) {
+    OperatorRequest request = lock_order(executor_.now(), turbine, holder, locked);
+    request.sender = sender;
+    executor_.operators().request(std::move(request));
+  }
 }
 
 void ScenarioRunner::record(Firing& firing, std::optional<TrueTime> until) {

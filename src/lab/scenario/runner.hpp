@@ -90,6 +90,7 @@ class ScenarioRunner {
   void apply(FiringId id, const Firing& firing);
   void undo(FiringId id);
   void set_drained(const Instances& target, bool drained);
+  void set_locked(const Instances& target, const std::string& holder, bool locked);
   void record(Firing& firing, std::optional<TrueTime> until);
 
   const Scenario& scenario_;
@@ -105,6 +106,7 @@ class ScenarioRunner {
   std::vector<PendingFiring> awaiting_acknowledgement_;
   std::map<FiringId, Firing> in_force_;
   FiringId firings_ = 0;
+  std::size_t lock_orders_ = 0;
 };
 
 }  // namespace tidal::lab

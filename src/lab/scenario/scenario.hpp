@@ -100,6 +100,12 @@ struct Curtail {
   double percent = 100;  // undone by asking for 100
 };
 struct RestartTurbine {};
+struct Lock {
+  std::string holder;  // undone by that holder's unlock
+};
+struct Unlock {
+  std::string holder;
+};
 struct OrderColdStart {};  // an engineer's order to a unit whose cold start is blocked
 struct DrainHost {};       // undone by an undrain
 struct HandBack {};        // moves a host's planned replicas back from the spares
@@ -125,8 +131,9 @@ using Verb =
     std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
                  verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
                  verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
-                 verb::OrderColdStart, verb::DrainHost, verb::HandBack, verb::Grow, verb::Retire,
-                 verb::SetLaw, verb::Install, verb::RaiseFormat, verb::UndrainHost>;
+                 verb::Lock, verb::Unlock, verb::OrderColdStart, verb::DrainHost, verb::HandBack,
+                 verb::Grow, verb::Retire, verb::SetLaw, verb::Install, verb::RaiseFormat,
+                 verb::UndrainHost>;
 
 // What a verb can be applied to.
 enum class TargetScope : std::uint8_t {
@@ -163,6 +170,8 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"cpu_hog", TargetScope::nodes, FaultKind::cpu_hog},
     {"curtail", TargetScope::turbines},
     {"restart_turbine", TargetScope::turbines},
+    {"lock", TargetScope::turbines},
+    {"unlock", TargetScope::turbines},
     {"reform", TargetScope::turbines},
     {"drain", TargetScope::hosts},
     {"hand_back", TargetScope::hosts},
@@ -226,7 +235,8 @@ enum class RandomStream : std::uint8_t {
   key_replication,
   stalls,
   races,
-  laws
+  laws,
+  locks
 };
 Random random_for(const Scenario& scenario, RandomStream stream);
 

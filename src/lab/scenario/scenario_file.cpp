@@ -153,6 +153,14 @@ void describe(Form& form, Verb& any_verb) {
         form.require("percent");
         form.number("percent", curtail.percent, 0, 100);
       },
+      [&](verb::Lock& lock) {
+        form.require("holder");
+        form.text("holder", lock.holder);
+      },
+      [&](verb::Unlock& unlock) {
+        form.require("holder");
+        form.text("holder", unlock.holder);
+      },
       [&](verb::Grow& grow) {
         form.integer("new_turbines", grow.new_turbines, 0, limits::turbines);
         form.integer("new_hosts", grow.new_hosts, 0, limits::hosts);
@@ -399,6 +407,9 @@ ScenarioEvent read_event(TomlTable& table, const Scenario& scenario) {
     table.refuse("do", "would leave the clock as it is: add step_us or drift_ppm");
   }
   if (is_stage(event)) check_stage(table, event, scenario);
+  if (table.has("holder") && table.text("holder", "").empty()) {
+    table.refuse("holder", "is empty: name whoever holds the lock");
+  }
   const auto* set = std::get_if<verb::SetLaw>(&event.verb);
   if (set != nullptr && std::ranges::count(linked_laws(), set->law, &ControlLaw::name) == 0) {
     table.refuse("law", "is not in this build: see `tidal law list --build`");

@@ -35,6 +35,20 @@ OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, doubl
           .curtailment = true};
 }
 
+OperatorRequest lock_order(TrueTime due, TurbineId turbine, const std::string& holder,
+                           bool locked) {
+  const auto id = static_cast<LockId>(hash_bytes(std::as_bytes(std::span{holder})));
+  OperatorRequest request{.due = due, .turbines = {turbine}, .holder = holder};
+  if (locked) {
+    request.change.run = false;
+    request.change.lock.value.push_back(id);
+  } else {
+    request.change.unlock = {id};
+    request.may_be_held = true;
+  }
+  return request;
+}
+
 Workload::Workload(const Scenario& scenario, TrueTime start)
     : operators_(scenario.operators),
       ratings_(scenario.ratings),

@@ -25,11 +25,15 @@ struct OperatorRequest {
   bool plain = false;            // with neither id nor key, and so never repeated
   bool may_be_held = false;      // is first sent to its sender's gateway even if that is paused
   std::int64_t lead_cycles = 0;  // if not zero, it names a start cycle so far ahead
+  std::string holder;            // whose lock it puts on or takes off, if any
 };
 
 // A curtailment of these turbines to a share of their rated power.
 OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, double percent,
                             const Ratings& ratings);
+
+// A request to put this holder's lock on a turbine, or to take it off.
+OperatorRequest lock_order(TrueTime due, TurbineId turbine, const std::string& holder, bool locked);
 
 // Poisson arrivals, skewed over the turbines by Zipf's law, and periodic array-wide dispatch.
 class Workload {

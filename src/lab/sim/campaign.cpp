@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "lab/check/history.hpp"
 #include "lab/check/host_history.hpp"
 #include "lab/scenario/workload.hpp"
 #include "lab/sim/generator.hpp"
@@ -25,11 +26,19 @@ bool saved_closing_setpoint(const UnitEvidence& unit) {
   });
 }
 
+// By the turbine's last sample.
+bool is_locked_at(const UnitEvidence& unit, TrueTime time) {
+  const auto next = std::ranges::upper_bound(unit.samples, time, {}, &Recorded<SampleRecord>::at);
+  return next != unit.samples.begin() && std::prev(next)->locks.value.is_locked();
+}
+
 void demand_recovery(Run& run) {
   std::vector<std::size_t> unsaved;
+  std::vector<std::size_t> locked;
   for (std::size_t turbine = 0; turbine < run.evidence.units.size(); ++turbine) {
     if (run.report.run.retired_turbines.contains(static_cast<TurbineId>(turbine))) continue;
     if (!saved_closing_setpoint(run.evidence.units[turbine])) unsaved.push_back(turbine);
+    if (is_locked_at(run.evidence.units[turbine], TrueTime::max())) locked.push_back(turbine);
   }
   const auto demand_none = [&run](const auto& turbines, std::string_view what) {
     if (turbines.empty()) return;
@@ -39,6 +48,7 @@ void demand_recovery(Run& run) {
   demand_none(run.report.uncommanded_turbines, "no commands");
   demand_none(run.report.degraded_turbines, "a replica is not reintegrated");
   demand_none(unsaved, "the closing setpoint was not saved");
+  demand_none(locked, "a lock was not removed");
 }
 
 void add(CampaignTotals& totals, const std::vector<Run>& runs, const Coverage& coverage) {
@@ -169,6 +179,57 @@ void count_moves(Coverage& coverage, const Run& run) {
   count(coverage, "move: undone by a cold start", undone);
 }
 
+void count_locks(Coverage& coverage, const Evidence& evidence) {
+  const auto while_locked = [&](std::string_view what, auto records, auto is_one) {
+    std::uint64_t times = 0;
+    for (const UnitEvidence& unit : evidence.units) {
+      times += std::ranges::count_if(unit.*records, [&](const auto& record) {
+        return std::invoke(is_one, record) && is_locked_at(unit, record.at);
+      });
+    }
+    count(coverage, fmt::format("locked: {}", what), times);
+  };
+  const auto refused = [&](std::string_view what, auto is_one) {
+    while_locked(what, &UnitEvidence::requests, [&](const Requested& one) {
+      return one.outcome == RequestOutcome::refused && is_one(one.change);
+    });
+  };
+  refused("start refused", [](const Change& one) { return one.run == true; });
+  refused("restart refused", [](const Change& one) { return one.release_stop.has_value(); });
+  refused("unlock refused", [](const Change& one) { return one.unlock.value != LockId{}; });
+  while_locked("cycles with several holders", &UnitEvidence::samples,
+               [](const SampleRecord& one) { return one.locks.value.held.size() > 1; });
+  while_locked("stop ridden through", &UnitEvidence::latches,
+               [](const LatchChanged& one) { return !one.latch.is_set(); });
+  while_locked("replica moved", &UnitEvidence::events,
+               [](const Event& one) { return one.kind == EventKind::assigned_here; });
+  while_locked("plant killed", &UnitEvidence::faults, [](const Recorded<Fault>& one) {
+    return one.kind == FaultKind::kill && one.index == turbine_node_index;
+  });
+  while_locked("disk destroyed", &UnitEvidence::faults,
+               [](const Fault& one) { return destroys(one.disk); });
+  while_locked("cold start by itself", &UnitEvidence::cold_starts,
+               [](const ColdStarted& one) { return !one.forced; });
+  while_locked("cold start forced", &UnitEvidence::cold_starts, &ColdStarted::forced);
+}
+
+void count_relocks(Coverage& coverage, const Run& run) {
+  std::uint64_t relocks = 0;
+  for (const UnitEvidence& unit : run.evidence.units) {
+    const auto is_locked = [&](const auto& cold_start) {
+      return is_locked_at(unit, cold_start.at);
+    };
+    if (std::ranges::none_of(unit.cold_starts, is_locked)) continue;
+    const DecisionHistory history{unit};
+    const CycleTimeline timeline{unit.samples, run.report.run.timing.cycle};
+    for (const GenerationLog& generation : rebuild_generations(unit, history, timeline)) {
+      relocks += std::ranges::count_if(std::span{generation.changes}.subspan(generation.inherited),
+                                       &AppliedChange::is_relock);
+    }
+  }
+  count(coverage, "locked: taken back from the turbine", relocks);
+}
+
 void count_run(Coverage& coverage, const Run& run) {
   const Evidence& evidence = run.evidence;
   count_records(coverage, "command", evidence, &UnitEvidence::commands, &CommandRecord::verdict);
@@ -184,6 +245,8 @@ void count_run(Coverage& coverage, const Run& run) {
   count_moves(coverage, run);
   count_raises(coverage, run);
   count_terms(coverage, evidence);
+  count_locks(coverage, evidence);
+  count_relocks(coverage, run);
   count_law_switches(coverage, evidence);
   count_service(coverage, run.report.figures);
   count(coverage, "checker: left a part not judged", run.report.not_judged.size());

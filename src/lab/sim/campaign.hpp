@@ -14,7 +14,7 @@
 namespace tidal::lab::sim {
 
 // Runs each of the seed's scenarios. A run also fails if it ends with a turbine uncommanded, a
-// replica not reintegrated, or the closing setpoint unsaved.
+// replica not reintegrated, a turbine locked, or the closing setpoint unsaved.
 std::vector<Run> run_seed(std::uint64_t seed, const Trace& trace = {});
 
 // How often a rare branch was taken. A campaign that passes says nothing about branches that it

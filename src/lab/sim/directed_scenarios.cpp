@@ -90,10 +90,42 @@ ScenarioEvent draw_stage(const Scenario& scenario, ScenarioRng& rng, Duration at
   return {at, verb::Grow{rng.one_of<TurbineId>({0, 1, 2}), rng.one_of<HostId>({1, 1, 2, 3})}};
 }
 
+constexpr std::array holders{"ann", "bob", "eve"};
+
+std::string draw_holder(ScenarioRng& rng) {
+  return rng.one_of(std::vector<std::string>{holders.begin(), holders.end()});
+}
+
+// The plant may die before it has saved the lock or after, and may be back before the unit or
+// after. A lock from before the sequence may be on the old disks, though it has since been removed.
+Events lose_the_disks_of_a_lock(ScenarioRng& rng, Duration at) {
+  const Targets all = selectors({"turbine:all"});
+  const std::string holder = draw_holder(rng);
+  const Duration lost = at + rng.log_uniform(20ms, 1s);
+  const Duration dark = rng.log_uniform(10ms, 300ms);
+  Events events{{at, rng.chance(0.8) ? Verb{verb::Lock{holder}} : verb::Unlock{holder}, all},
+                {lost, verb::Kill{rng.one_of({DiskFate::stale, DiskFate::stale, DiskFate::empty})},
+                 selectors({rng.one_of({"host:all", "host:all", "hosts-of:0:2"})}), dark},
+                repeated(verb::OrderColdStart{}, lost + dark + 200ms),
+                repeated(verb::RestartTurbine{}, lost + dark + 300ms)};
+  if (rng.chance(0.5)) {
+    events.push_back({lost + rng.one_of({0, 0, 1}) * rng.between(0ms, 1s), verb::Kill{},
+                      selectors({"plant"}), rng.log_uniform(10ms, 300ms)});
+  }
+  if (rng.chance(0.3)) {  // the first steps after the cold start do not reach the turbine
+    events.push_back({lost + dark, verb::Cut{selectors({"plant"}), true}, selectors({"host:all"}),
+                      rng.between(200ms, 800ms)});
+  }
+  if (rng.chance(0.5)) {
+    events.push_back({lost + dark + rng.between(200ms, 600ms), verb::Lock{draw_holder(rng)}, all});
+  }
+  return events;
+}
+
 }  // namespace
 
 Scenario with_directed_faults(Scenario scenario, ScenarioRng& rng, Duration span) {
-  scenario.name += ", ambushed";
+  scenario.name += ", directed";
   scenario.array.hosts = replicas_per_unit;  // so that a host holds one replica of every unit
   if (rng.chance(0.5)) scenario.events.clear();
   // A forced cold start with one replica away and another's disk destroyed may legitimately lose a
@@ -175,6 +207,45 @@ Scenario with_a_move_cut_short(Scenario scenario, ScenarioRng& rng) {
        {cut, unplug, selectors({"host:all", "plant", "gateway:all"}), dark},
        {cut, verb::Kill{DiskFate::empty}, host(lost), dark},
        {cut, unplug, host(rng.one_of({moving, spare})), dark + rng.one_of({0s, 3s, 3s})}});
+  return scenario;
+}
+
+Scenario with_locks(Scenario scenario, ScenarioRng& rng, Duration span) {
+  scenario.name += ", with locks";
+  scenario.operators.races_per_s = rng.one_of({1.0, 5.0, 5.0});
+  const Duration longest_gap = rng.one_of({500ms, 2000ms, 4000ms});
+  for (Duration at = rng.between(0ms, 1s); at < span; at += rng.log_uniform(5ms, longest_gap)) {
+    const Targets target = selectors({rng.one_of({"turbine:0", "turbine:any", "turbine:all"})});
+    const verb::Lock lock{draw_holder(rng)};
+    const Duration lasts = std::min(rng.log_uniform(30ms, 8s), span - at);
+    scenario.events.push_back({at, lock, target, lasts});
+    // The same holder locks again just behind the unlock, which must not remove the new lock.
+    const Duration again = at + lasts + rng.log_uniform(100us, 100ms);
+    if (again >= span || !rng.chance(0.3)) continue;
+    scenario.events.push_back({again, lock, target});
+    if (rng.chance(0.5)) {
+      scenario.events.push_back({at + lasts - 1ms, verb::Pause{}, selectors({"gateway:any"}),
+                                 rng.log_uniform(10ms, 300ms)});
+    }
+  }
+  for (const char* holder : holders) {
+    scenario.events.push_back({.at = span + rng.between(100ms, 300ms),
+                               .verb = verb::Unlock{holder},
+                               .target = selectors({"turbine:all"}),
+                               .every = 250ms,
+                               .times = 18});
+  }
+  return scenario;
+}
+
+Scenario with_disks_older_than_locks(Scenario scenario, ScenarioRng& rng, Duration span) {
+  scenario.name += ", old disks";
+  scenario.array.hosts = replicas_per_unit;  // so that a host holds one replica of every unit
+  scenario.events.clear();
+  for (Duration at = rng.between(0ms, 1500ms); at + sequence_length <= span;
+       at += sequence_length + rng.between(0ms, 1s)) {
+    std::ranges::copy(lose_the_disks_of_a_lock(rng, at), std::back_inserter(scenario.events));
+  }
   return scenario;
 }
 

@@ -217,6 +217,19 @@ void add_recovery(Scenario& scenario, bool with_engineer) {
   scenario.duration = fault_span + recovery_span + 500ms;
 }
 
+// One more run, with locks: among the faults of one of the seed's other runs, or among lost disks.
+// This uses a random stream of its own, so that it does not change those runs.
+void draw_locks(std::vector<Scenario>& scenarios) {
+  ScenarioRng rng{random_for(scenarios.front(), RandomStream::locks).next()};
+  if (!rng.chance(0.3)) return;
+  Scenario scenario = rng.one_of(scenarios);
+  if (rng.chance(0.3)) {
+    scenario = with_disks_older_than_locks(scenarios.front(), rng, fault_span);
+    add_recovery(scenario, true);
+  }
+  scenarios.push_back(with_locks(scenario, rng, fault_span));
+}
+
 }  // namespace
 
 std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
@@ -246,6 +259,7 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
     Scenario& moves = scenarios.emplace_back(with_moves(scenario, rng, tolerated));
     add_recovery(moves, needs_engineer(moves));
   }
+  draw_locks(scenarios);
   if (rng.chance(0.15)) {
     Scenario& upgrade = scenarios.emplace_back(with_an_upgrade(scenarios.front(), rng));
     // The upgrade's restarts may keep one damaged disk from catching up before the next is damaged.

@@ -116,4 +116,13 @@ Scenario with_stages(Scenario scenario, ScenarioRng& rng, Duration span);
 // The site loses its power, and one disk, in the middle of a move that a slow disk prolongs.
 Scenario with_a_move_cut_short(Scenario scenario, ScenarioRng& rng);
 
+// Several holders lock and unlock turbines among the faults, while operators try to start them.
+// After `span` every holder unlocks, repeatedly.
+Scenario with_locks(Scenario scenario, ScenarioRng& rng, Duration span);
+
+// In place of the scenario's faults, units lose two or three disks soon after a lock or an unlock,
+// often with a restart of the plant, and an engineer forces their cold start. Follow it with
+// `with_locks`.
+Scenario with_disks_older_than_locks(Scenario scenario, ScenarioRng& rng, Duration span);
+
 }  // namespace tidal::lab::sim
