@@ -23,3 +23,10 @@ bytes under the same id.
 
 The alarm table joins alarms of one kind within 2 s. One fault raises several kinds, with on-delays from 0 to 5 s, so the
 webhook waits for 5 s without a new one. Every message is that much later, even for a single high alarm.
+
+## What a real array showed
+
+With 120 turbines we stopped two hosts, let the receiver hang, and paused the sender in mid-send. The 24 stops and two lost
+hosts made one message, 7 s after the fault, and the other gateway delivered it 15 s later. But on waking, the first gateway
+recorded its timeout as the newest attempt, and the webhook showed as failing with nothing left to retry. A failure now
+counts only while its message is undelivered.

@@ -213,6 +213,20 @@ TEST_F(TheWebhook, IsNotRepeatedByAGatewayThatWakesFromAPause) {
   EXPECT_THAT(senders(), ElementsAre(1));
 }
 
+TEST_F(TheWebhook, IsNotFailingBecauseOfAnAttemptThatEndsAfterTheDelivery) {
+  turn_on();
+  answer = [this](int gateway) {
+    machines[0].is_paused = true;
+    return gateway == 0 ? "no answer" : "";
+  };
+  stop(0);
+  pass(25s);
+  machines[0].is_paused = false;
+  pass(3s);
+  EXPECT_THAT(senders(), ElementsAre(0, 1));
+  for (const int gateway : {0, 1}) EXPECT_EQ(status(gateway)["state"], "on");
+}
+
 TEST_F(TheWebhook, LeavesOutAShelvedAlarmUntilItComesOffTheShelf) {
   turn_on();
   stop(0);

@@ -96,18 +96,21 @@ void Webhook::apply_message(const LedgerEntry& entry) {
   give_turn(entry.stamp, entry.body.at("gateway"));
 }
 
+// A gateway that was paused while sending reports its failure after another has delivered the
+// message. That says nothing about the receiver now.
 void Webhook::apply_attempt(const LedgerEntry& entry) {
+  const std::string id = entry.body.at("id");
   const int gateway = entry.body.at("gateway");
   const std::string failure = entry.body.at("failure");
   give_turn(entry.stamp, failure.empty() ? gateway : gateway + 1);
   if (failure.empty()) {
-    messages_[entry.body.at("id")] = {.at = entry.at, .is_delivered = true};
+    messages_[id] = {.at = entry.at, .is_delivered = true};
     last_delivery_ = std::max(last_delivery_.value_or(entry.at), entry.at);
     forget_failures(entry.stamp);
-  } else if (entry.stamp > failures_after_) {
-    failures_.insert(entry.stamp);
-    if (entry.stamp != *failures_.rbegin()) return;
-    last_failure_ = {{"utc_ms", milliseconds_of(entry.at)}, {"gateway", gateway}, {"why", failure}};
+    std::erase_if(failures_, [&](const auto& one) { return one.second.message == id; });
+  } else if (entry.stamp > failures_after_ && !messages_[id].is_delivered) {
+    failures_[entry.stamp] = {
+        id, {{"utc_ms", milliseconds_of(entry.at)}, {"gateway", gateway}, {"why", failure}}};
   }
 }
 
@@ -277,7 +280,7 @@ Json Webhook::status() const {
             {"waiting", unsent_.size() + (message != nullptr ? message->second.alarms : 0)}};
   if (last_delivery_) json["delivered_utc_ms"] = milliseconds_of(*last_delivery_);
   if (is_failing()) {
-    json["failure"] = last_failure_;
+    json["failure"] = failures_.rbegin()->second.shown;
     json["failure"]["attempts"] = failures_.size();
   }
   return json;

@@ -51,6 +51,11 @@ class Webhook {
   };
   using Messages = std::map<std::string, WebhookMessage>;  // by id
 
+  struct FailedAttempt {
+    std::string message;
+    nlohmann::json shown;
+  };
+
   void apply_settings(const LedgerEntry& entry);
   void apply_message(const LedgerEntry& entry);
   void apply_attempt(const LedgerEntry& entry);
@@ -80,9 +85,8 @@ class Webhook {
   UtcTime since_;  // older alarms are not sent
   Messages messages_;
   std::map<std::string, UtcTime> handled_;  // by raise: what is in a message, or was on the shelf
-  std::set<LamportStamp> failures_;         // since the last delivery or change of settings
+  std::map<LamportStamp, FailedAttempt> failures_;  // since the last delivery or change of settings
   LamportStamp failures_after_;
-  nlohmann::json last_failure_;
   std::optional<UtcTime> last_delivery_;
   LamportStamp turn_stamp_;
   int first_in_turn_ = 0;
