@@ -128,7 +128,7 @@ void SimulatedProcess::prefetch(std::uint64_t token) const {
   if (token != step_token_) return;
   prefetch_bytes(&hogged_, 3 * cache_line_bytes);
   if (step_ == LoopStep::wake) {
-    for (const Queued& queued : socket_) prefetch_bytes(queued.packet, usual_packet_bytes);
+    for (const QueuedDatagram& queued : socket_) prefetch_bytes(queued.packet, usual_packet_bytes);
   } else if (step_ == LoopStep::send) {
     __builtin_prefetch(sealed_);
     env_.network.prefetch_socket(sealed_for_.node);
@@ -165,7 +165,7 @@ void SimulatedProcess::drain_socket() {
 }
 
 void SimulatedProcess::clear_socket() {
-  for (const Queued& queued : socket_) env_.network.recycle(*queued.packet);
+  for (const QueuedDatagram& queued : socket_) env_.network.recycle(*queued.packet);
   socket_.clear();
 }
 

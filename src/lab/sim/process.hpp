@@ -95,7 +95,7 @@ class SimulatedProcess : private EventHandler {
   void record(const Record& record) { env_.record({env_.now(), id(), record, id_.host}); }
 
  private:
-  struct Queued {
+  struct QueuedDatagram {
     Packet* packet = nullptr;
     TrueTime arrived;
   };
@@ -130,7 +130,7 @@ class SimulatedProcess : private EventHandler {
   bool wake_on_datagram_ = false;
   bool interrupted_ = false;
   bool woken_early_ = false;  // input has already cut this sleep short
-  boost::container::small_vector<Queued, 4> socket_;
+  boost::container::small_vector<QueuedDatagram, 4> socket_;
 
   bool has_new_plan_ = false;
   bool wanted_ = false;
