@@ -2,12 +2,13 @@
 
 One entry for each decision: the problem, what we tried, the numbers, and where we guessed wrong.
 
-The entries use the terms that [the architecture](../docs/architecture.md) introduces. They were reworded when the code
-took its present names, so an old commit may have another word for the same thing. Their figures are of the code as it
-was then, and [docs/performance.md](../docs/performance.md) has the current ones.
+The entries use the terms of [the architecture](../docs/architecture.md) and [the glossary](../docs/glossary.md). They
+were reworded when the code took its present names, so an old commit may have another word for the same thing. Their
+figures are of the code as it was then, and [docs/performance.md](../docs/performance.md) has the current ones.
 
 P1 to P7 are [the promises](../docs/promises.md). *The skeleton* is a bare program with Tidal's processes, wake-ups and
-datagrams and nothing else, which shows the best that a machine can do.
+datagrams and nothing else, which shows the best that a machine can do. A measurement in *steady state* is one with no
+injected fault, usually of `scenarios/calm.toml`.
 
 **The protocol**
 - [prior-art](prior-art.md): what we took from TTP/C, FlexRay and TTEthernet, and what we left

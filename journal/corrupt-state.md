@@ -28,7 +28,7 @@ cycle, so 400 turbines spend about 0.2 of a core on it. That is arithmetic: we d
 
 `Findings.NoFlippedBit…` forges authentic frames with each bit flipped, from each replica. Of those 192 cases, 52 fail
 without the replicas' check, and 52 without the actuator's. On real processes, a flip in all 400 leaders at once missed
-no cycle in three drills, and the replicas were reintegrated in 71 to 77 ms (p99; the test then named
+no cycle in three drills, and the replicas were reintegrated in 71 to 77 ms (p99;
 `Drills.AControllerWhoseMemoryChanges…` and the same event under `tidal drill`).
 
 **Wrong guesses.**

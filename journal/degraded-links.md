@@ -37,10 +37,10 @@ left out of the figures below.
 | the receiver draws the loss and delay | not tried: after a pause it would apply today's faults to old datagrams |
 | **the sender draws, the receiver holds** | no hop or thread, and no wake unless the node is waiting for a datagram |
 
-The sender calls the simulator's own `draw_arrivals`, and writes the delay in front of the frame. The receiver adds it
-to the kernel's time stamp, and hands the frame to its node no sooner, with that time of arrival. A cut is a loss of
-100%. The forger, which listened at the relays, is now sent copies. Outside a drill none of this exists: a send tests
-one null pointer as before, and so now do a receive and a wait.
+The sender calls the simulator's own `draw_delays`, and writes the delay in front of the frame. The receiver adds it to
+the kernel's time stamp, and hands the frame to its node no sooner, with that time of arrival. A cut is a loss of 100%.
+The forger, which listened at the relays, is now sent copies. Outside a drill none of this exists: a send tests one null
+pointer as before, and so now do a receive and a wait.
 
 The controllers took 4.17 to 4.39 cores with every link degraded, 4.21 to 4.77 with the relays (and 4.2 more for those),
 and 4.12 with healthy links. In a drill, `controller_pss_kib` rose from 257 to 276, or 281 with every link degraded.

@@ -67,7 +67,7 @@ These changed what the checker and many tests demand. Someone who wrote none of 
 | `Plan.KeepsEveryUnit…` | **Weaker:** 6 links instead of 5 at 4,000 turbines, the price of [time with no replica to spare](time.md) |
 | `ALeaderCutFromItsTurbine…` | Slightly weaker: followers carry four commands, not three. Still none is missed |
 | Outages of 500 ms and 1 s became 2 s, in `TwoLostHosts…` and the service tests | Was weaker, as age alone latches those. `TwoKilledHostsLatchTheStop…` now kills for 10, 100 and 500 ms, in the simulator |
-| The verifier's four trips; `tests/actuator`; `supervisor_test`; `TheLeadStaysPut…`; `count(StopCause)`; the report pages; `all-hosts-paused`; tests with `ride_through_ms = 0` | Rightly replaced. The random test of the actuator no longer demands a log entry for every frame, since copies and unused solo commands leave none |
+| The verifier's four trips; `tests/turbine`; `supervisor_test`; `TheLeadStaysPut…`; `count(StopCause)`; the report pages; `all-hosts-paused`; tests with `ride_through_ms = 0` | Rightly replaced. The random test of the actuator no longer demands a log entry for every frame, since copies and unused solo commands leave none |
 | `Skew.AReplicaThatReadsNoDistantClock…`; `P1.BreaksOnAnotherReplicasEpoch`; `lone-leader-commands`; `old-sample-used-again` | As strict |
 | `NameAStopThatIsHeardOfLater…`; `ThatAreRetriesNameNoStopSince…` | Stricter on undoing a stop. In return an order to run may be refused where it once lifted one |
 | `stop-lifted-unbidden` | Moved to the turbine, which left no planted bug of replicas that make up a restart. That is back |
@@ -76,7 +76,7 @@ These changed what the checker and many tests demand. Someone who wrote none of 
 | The audit's races of orders against stops | Stricter on paper, but `make format` had been given two Python files, and the audit no longer parsed. It now formats only C++, and a test that needs no real time loads the audit |
 
 Campaigns never spent the budget. Of seeds 1 to 4,000, 62 now do, in a run of their own. Only one trips on overspeed, so
-that trip rests on `tests/actuator`.
+that trip rests on `tests/turbine`.
 
 **The three commands of seed 1996711516967004 were right.** A client sent `run` with no id, and the gateway died before
 it answered. So the client's record is not under the id to which the unit assigned a revision. That revision was in
@@ -96,7 +96,7 @@ Again the reader wrote none of them.
 | The audit: stops that end by themselves, deputies, and a late plant | Rightly replaced, and stricter for a late plant, whose gaps were not judged at all. At horizon 0 any deputy is a finding |
 | The audit pauses two hosts for 2 s, not 0.7 s | Slightly weaker. 0.7 s was already beyond the ride-through, and now no two hosts pause for between 0.3 and 2 s, so real processes are not tried just past that limit |
 | The audit's own count of `latched_stops` | Slightly weaker: it is not compared if any stop began in the last 50 cycles. `safe_stops` always is |
-| `was_handed_down` in `src/os/launch_args.cpp` | Sound: both blocks come from `memfd_create`, whose files have no links. It came with no test |
+| `was_handed_down` in `src/os/brief.cpp` | Sound: both blocks come from `memfd_create`, whose files have no links. It came with no test |
 | `Requests.ForACrowdedTurbine…` allows 96 instead of 64 | As strict: exactly the 97th is refused, and a stop still passes |
 | `Golden`: three new values under frame version 6 and disk version 3 | **Weaker.** The test's own rule is to raise the version. Earlier builds claim the same numbers with other layouts, so this is safe only if none of them was installed |
 | `FollowersTakeTurnsToHearEachOther` | Rightly replaced by exact counts of frames and the time to notice each cut. The price is that a steady-state follower hears the other every eighth cycle, not every second |

@@ -11,7 +11,7 @@ none of them. A ring in each replica has the same hole. Asking for a recording w
 
 So the turbine keeps it, and sends it repeatedly, one cycle per sample, while it is stopped. In normal operation that
 costs one byte in a sample and two in a report, and no datagram. With all three replicas paused for 30 s and then one
-restarted with an empty disk, the gateway has all 201 cycles (`tests/watch`).
+restarted with an empty disk, the gateway has all 201 cycles (in a test that was then in `tests/watch`).
 
 The worst case is every turbine at once. With all 1,200 controllers paused for 300 ms, a gateway showed one alarm for
 the 400 stops and wrote 15 MB, and the three recordings that we exported were complete. It took 0.23 cores meanwhile,

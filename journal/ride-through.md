@@ -19,7 +19,7 @@ The release as an order was not built, so there are no figures for it.
 ## The rotor
 
 All figures are simulated: the shipped law, the real actuator and the machine's model, at 10 ms a cycle. The first and
-last tables come from `build/tests/turbine_tests --gtest_filter='Rotor/*:Overspeed*'`, with `seeds` raised from 40 to
+last tables come from `build/tests/plant_tests --gtest_filter='Rotor/*:Overspeed*'`, with `seeds` raised from 40 to
 1,000. The picture and the other figures come from variants of that test, which were not kept.
 
 Each run lasts five minutes and begins parked, so stops meet the start-up too. There are seven conditions: flood at

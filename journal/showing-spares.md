@@ -1,7 +1,7 @@
 # Showing spares
 
 A gateway took every replica's host from the schedule. With spares that is wrong just when it matters. It now takes the
-host from the unit's decided configuration, in one function (then named `holders_of`).
+host from the unit's decided configuration, in one function, `replica_hosts_of`.
 
 ## A host that holds nothing
 

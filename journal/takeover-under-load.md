@@ -21,7 +21,7 @@ were 55% busy, so they fell behind, and three rules then fed the overload.
 - A leader stood down after one cycle without a vote, so each late cycle caused another takeover.
 - A late leader proposed, and in the same wake promised the Prepare that had been waiting for it. With the third replica
   down, its only follower then refused the proposal. We found this last, in the records of seven misses on one slow
-  core; a test (then `Replica.ALateLeaderAnswersAPrepareWithItsProposal`) covers it.
+  core; `Replica.ALateLeaderAnswersAPrepareWithItsProposal` covers it.
 
 **Wrong guesses.** That the dying processes' teardown was to blame: moving them to other cores first changed nothing.
 That more cores would not help: an earlier trial showed no gain, but it was made before the backup command existed, when

@@ -292,10 +292,10 @@ measured that again.
 
 ## Steering by old readings
 
-That change broke the test then named `TheLastTwoKeepTheirEpochOnASlowLink`. On a slow link a narrow reading is kept for
-15 cycles, and its offset was added to the unit correction in every one of them. The two replicas swung past each other,
-further each time (10, 21, then 45 µs apart), until a wide reading contradicted the kept one and replaced it. Now a
-reading corrects the rate only in the cycle after it was taken.
+That change broke `TheLastTwoKeepTheirEpochOnASlowLink`. On a slow link a narrow reading is kept for 15 cycles, and its
+offset was added to the unit correction in every one of them. The two replicas swung past each other, further each time
+(10, 21, then 45 µs apart), until a wide reading contradicted the kept one and replaced it. Now a reading corrects the
+rate only in the cycle after it was taken.
 
 We expected that to help a replica that cannot hear its turbine too. It did not, and neither did counting an old reading
 as a zero offset. However far a clock steers after a reading adds to that reading's error, which uses up the bound, and

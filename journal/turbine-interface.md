@@ -32,5 +32,5 @@ The other, at 10 ms beside three more sites on an overloaded machine, latched a 
 likely cause, but that was not shown.
 
 **Since then.** Majority commands, deputies and ride-through were added to the page and to the example by one author,
-who had read `src/core/actuator`. So for those parts the example shows that the page agrees with a real unit, at
-horizons 0 and 3, but not that an outsider could build from it.
+who had read the turbine's code (then `src/turbine`). So for those parts the example shows that the page agrees with a
+real unit, at horizons 0 and 3, but not that an outsider could build from it.
