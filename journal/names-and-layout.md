@@ -84,3 +84,11 @@ Those and most of the others are rewritten. "Step", "restart" and "probation" st
 `clock/node.hpp` is not about clocks. **One question is open.** A replica that relies on its peers' readings assumes
 that they cannot lose synchronization, step and regain it within four cycles, and a half step can. It is at most one
 bound, and towards the turbine. No campaign has shown it to break P5, and we have no proof that it cannot.
+
+## What the audit found afterwards
+
+The first full run of the new tree failed one audit: "replica 0 took part in cycle 1677, before it was admitted". That
+replica had led a cold start, and its first votes came late. It was a member by its promises, but logged `admitted` only
+when it first learnt of a decision. The old code did the same, and `tidal check` had two special cases to excuse it. The
+leader of a cold start now logs its admission at once, and the special cases are gone. That moves one line of
+`events.csv` for each cold start, so the comparison of seeds is of the commit before.

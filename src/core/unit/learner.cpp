@@ -1,5 +1,7 @@
 #include "core/unit/learner.hpp"
 
+#include <utility>
+
 namespace tidal {
 
 bool Learner::learn(ReplicaContext& replica, const Proposal& proposal) {
@@ -14,10 +16,8 @@ bool Learner::learn(ReplicaContext& replica, const Proposal& proposal) {
   persister.persist(setpoints, state.cycle, has_inputs ? proposal.inputs->requests : unknown);
 
   const ReplicaIndex self = replica.self.index;
-  if (!admitted_at_) {
-    admitted_at_ = setpoints.version;
-    replica.log.push_back(Event{state.cycle, EventKind::admitted, self});
-  }
+  log_admission(replica, state.cycle);
+  if (!admitted_at_) admitted_at_ = setpoints.version;
   const bool reintegrated =
       state.membership.members[self].present && persister.saved() >= *admitted_at_;
   if (reintegrated && !is_reintegrated_) replica.log_event(EventKind::reintegrated);
@@ -37,6 +37,11 @@ bool Learner::learn(ReplicaContext& replica, const Proposal& proposal) {
                                 .reintegrated = reintegrated,
                                 .restarts = {setpoints.counted_restarts()}});
   return true;
+}
+
+void Learner::log_admission(ReplicaContext& replica, Cycle cycle) {
+  if (std::exchange(is_admitted_, true)) return;
+  replica.log.push_back(Event{cycle, EventKind::admitted, replica.self.index});
 }
 
 }  // namespace tidal

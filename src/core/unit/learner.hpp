@@ -42,9 +42,12 @@ class Learner {
   // is the one that led to it, its requests go into the revision log.
   bool learn(ReplicaContext& replica, const Proposal& proposal);
 
+  // The leader of a cold start is admitted by the promises, and proposes before it learns anything.
+  void on_cold_start(ReplicaContext& replica) { log_admission(replica, replica.cycle()); }
+
   void on_reincarnation() {
     admitted_at_.reset();
-    is_reintegrated_ = false;
+    is_admitted_ = is_reintegrated_ = false;
   }
 
   [[nodiscard]] const DecidedSummary& last_decided() const { return last_decided_; }
@@ -56,8 +59,11 @@ class Learner {
   }
 
  private:
+  void log_admission(ReplicaContext& replica, Cycle cycle);
+
   DecidedSummary last_decided_;
-  std::optional<Version> admitted_at_;  // the setpoints' version when this incarnation was admitted
+  std::optional<Version> admitted_at_;  // of the first value that this incarnation learnt
+  bool is_admitted_ = false;
   bool is_reintegrated_ = false;
 };
 

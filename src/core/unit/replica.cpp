@@ -27,7 +27,10 @@ Wake Replica::advance(LocalTime now) {
     follow(reached(Slot::vote) ? round.cycle() : round.cycle() - 1);
     if (reached(Slot::proposal)) {
       leader_.check_health(context_);
-      if (cold_start_.try_to_complete(context_, learner_, endpoint_)) leader_.begin(context_);
+      if (cold_start_.try_to_complete(context_, learner_, endpoint_)) {
+        learner_.on_cold_start(context_);
+        leader_.begin(context_);
+      }
       lead();
       take_over(time);
     }

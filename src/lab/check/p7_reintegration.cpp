@@ -21,23 +21,10 @@ bool starts_incarnation(const Event& event) {
   return event.kind == EventKind::started || event.kind == EventKind::corrupt;
 }
 
-// The replica that leads a cold start is a member by the promises that it collected, before
-// anything is decided.
-bool led_cold_start(const UnitEvidence& evidence, const Recorded<Stepped>& step) {
-  return std::ranges::any_of(evidence.cold_starts, [&](const Recorded<ColdStarted>& cold_start) {
-    const auto restarted = [&](const Recorded<Event>& event) {
-      return starts_incarnation(event) && is_same_writer(event, step) &&
-             event.order > cold_start.order && event.order < step.order;
-    };
-    return is_same_writer(cold_start, step) && cold_start.order < step.order &&
-           std::ranges::none_of(evidence.events, restarted);
-  });
-}
-
 void check_taking_part(const AnalyzedRun& run, Findings& findings) {
   const ReplicaFlag admitted{run, EventKind::admitted, {EventKind::started, EventKind::corrupt}};
   for (const auto& step : run.evidence.steps) {
-    findings.expect(admitted.held_at(step) || led_cold_start(run.evidence, step), p7, step.cycle,
+    findings.expect(admitted.held_at(step), p7, step.cycle,
                     "replica {} proposed before it was admitted", step.index);
   }
 
@@ -56,19 +43,12 @@ void check_taking_part(const AnalyzedRun& run, Findings& findings) {
   }
 }
 
-// The leader of a cold start that has received only late votes may act as a deputy before it
-// records any decision.
 void check_deputies_admitted(const UnitRun& run, Findings& findings) {
   const ReplicaFlag admitted{run, EventKind::admitted, {EventKind::started, EventKind::corrupt}};
   for (const auto& command : run.evidence.commands) {
     if (!is_obeyed_deputy(command) || command.replica >= replicas_per_unit) continue;
-    const auto is_initiators_step = [&](const Recorded<Stepped>& step) {
-      return step.index == command.replica && step.cycle >= command.decided &&
-             step.cycle <= command.cycle && led_cold_start(run.evidence, step);
-    };
     findings.expect(admitted.held_sometime(command, run.timeline.start_of(command.cycle),
-                                           latest_sending(run, command)) ||
-                        std::ranges::any_of(run.evidence.steps, is_initiators_step),
+                                           latest_sending(run, command)),
                     p7, command.cycle, "replica {} was a deputy before it was admitted",
                     command.replica);
   }
