@@ -91,4 +91,15 @@ The first full run of the new tree failed one audit: "replica 0 took part in cyc
 replica had led a cold start, and its first votes came late. It was a member by its promises, but logged `admitted` only
 when it first learnt of a decision. The old code did the same, and `tidal check` had two special cases to excuse it. The
 leader of a cold start now logs its admission at once, and the special cases are gone. That moves one line of
-`events.csv` for each cold start, so the comparison of seeds is of the commit before.
+`events.csv` for each cold start, so the comparison of seeds is of the commit before, d6e65f3b.
+
+Seven planted bugs had moved into headers, which the planting could not edit, and the check of quotations did not notice.
+
+## The cost
+
+None that we can measure. `tidal drill scenarios/calm.toml`, cut to 15 s, ran on 0f10a36 and 6a09437b in turn, on 32 cores:
+
+| | Controllers' cores | Withheld CPU, s | Memory for each, KiB |
+|---|---|---|---|
+| before | 7.58, 6.81, 8.13, 7.15 | 15.1, 0.5, 26.6, 0.6 | 271 to 279 |
+| after | 7.53, 6.88, 7.47, 7.25 | 6.0, 1.1, 7.3, 0.9 | 265 to 266 |

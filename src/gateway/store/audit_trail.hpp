@@ -16,7 +16,7 @@
 
 namespace tidal::gateway {
 
-class AuditTrail : public AuditLog {
+class AuditTrail final : public AuditLog {
  public:
   // The trail has a ledger of its own, so that accounts never wait behind years of its entries.
   AuditTrail(EventLoop& loop, Ledger& ledger, std::uint16_t gateway, std::function<Cycle()> cycle);
