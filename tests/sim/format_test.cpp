@@ -27,7 +27,7 @@ TEST(ANewFormat, RollsOutAndBackAndIsRaisedWithNoMissedCycle) {
 }
 
 // The first restart is decided beside the older build, which must get the same hash.
-TEST(Restarts, AreCountedFromTheRaiseOnAndOutliveAColdStart) {
+TEST(Restarts, AreCountedAcrossTheRaiseAndOutliveAColdStart) {
   Scenario scenario = scenario_with(R"(
       {at_s = 0.5, do = "install", target = "host:all"},
       {at_s = 0.5, do = "install", target = "gateway:all"},
@@ -49,9 +49,34 @@ TEST(Restarts, AreCountedFromTheRaiseOnAndOutliveAColdStart) {
     const auto count = decision.restarts.value;
     if (counts.empty() || counts.back() != count) counts.push_back(count);
   }
-  EXPECT_THAT(counts, ElementsAre(std::nullopt, 0, 1, 2));
+  EXPECT_THAT(counts, ElementsAre(0, 1, 2, 3));
   EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 2);
   EXPECT_EQ(count(run, EventKind::admitted), 6);
+}
+
+// Until the raise an older build must be able to compute every step. The plant stays on that build,
+// so it must go on being commanded without hearing of the lock.
+TEST(ALock, IsTakenOnlyFromTheRaiseOn) {
+  Scenario scenario = scenario_with(R"(
+      {at_s = 0.5, do = "install", target = ["host:all", "gateway:all"]},
+      {at_s = 0.5, do = "kill", target = ["host:0", "gateway:all"], for_ms = 100},
+      {at_s = 1.5, do = "kill", target = "host:1", for_ms = 100},
+      {at_s = 2.5, do = "kill", target = "host:2", for_ms = 100},
+      {at_s = 3, do = "lock", holder = "ann", target = "turbine:0"},
+      {at_s = 4, do = "raise_format"},
+      {at_s = 5, do = "lock", holder = "ann", target = "turbine:0"})",
+                                    {.duration_s = 6, .setpoints_per_s = 0});
+  scenario.array.older_build = true;
+  const auto run = simulate(scenario);
+  const UnitEvidence& unit = run.evidence.units.at(0);
+  ASSERT_EQ(unit.requests.size(), 2);
+  EXPECT_EQ(unit.requests[0].outcome, RequestOutcome::refused);
+  EXPECT_EQ(unit.requests[1].outcome, RequestOutcome::saved);
+  EXPECT_EQ(run.report.figures.unserved, 0);
+  EXPECT_FALSE(unit.steps.back().setpoints.run);
+  // Such a turbine is outside P8's conditions, and the checker says so.
+  ASSERT_EQ(run.report.violations.size(), 1);
+  EXPECT_THAT(run.report.violations[0].what, testing::HasSubstr("the turbine lacks the lock"));
 }
 
 }  // namespace

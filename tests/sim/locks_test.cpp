@@ -63,6 +63,15 @@ TEST(Locks, ThatCameBackFromTheTurbineCanBeRemoved) {
   EXPECT_THAT(holders_of(run.evidence.units.at(0)), ElementsAre(0, 1, 0));
 }
 
+TEST(Locks, AnUnlockThatRemovesNothingVoidsNoRestart) {
+  const auto run = play(R"(
+      {at_s = 0.5, do = "pause", target = "unit:0", for_ms = 700},
+      {at_s = 2, do = "unlock", holder = "ann", target = "turbine:0", every_s = 0.005, times = 10},
+      {at_s = 2.021, do = "restart_turbine", target = "turbine:0"})");
+  EXPECT_EQ(run.report.figures.latched_stops, 1);
+  EXPECT_TRUE(run.report.recovered());
+}
+
 // The records of a sound run, each time with one thing made wrong.
 class P8 : public testing::Test {
  protected:

@@ -152,6 +152,7 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
   if (state.counted_restarts() && pending.orders.released_stop != released_before)
     ++state.restarts.value;
   ++pending.revisions;
+  const bool was_locked = state.locks.value.is_locked();
   apply_to_locks(state.locks.value, request.change, cycle);
 
   if (state.receipts.full()) drop_oldest_receipt(state);
@@ -161,7 +162,8 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
   for_each_named(state.last_set, request.change,
                  [&](Revision& set) { set = state.version.revision; });
   // The last unlock counts as a stop too, or it would let in a start that was sent while locked.
-  const bool is_last_unlock = is_unlock(request.change) && !state.locks.value.is_locked();
+  const bool is_last_unlock = was_locked && !state.locks.value.is_locked();
+  if (is_last_unlock) state.last_set.run = state.version.revision;
   if (is_stop(request.change) || is_last_unlock) state.last_stop = stop_decided_in(cycle);
   if (request.key && request.key->alone)
     record_isolated_use(state.isolated_use, request.key->gateway, cycle);

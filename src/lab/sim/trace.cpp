@@ -60,6 +60,8 @@ std::string text(const T& value) {
     return fmt::to_string(+value);
   } else if constexpr (is_a<T, std::chrono::time_point>) {
     return fmt::format("{:.6f}s", in_s(value.time_since_epoch()));
+  } else if constexpr (is_since<T>) {
+    return text(value.value);
   } else if constexpr (is_a<T, std::optional>) {
     return value ? text(*value) : "-";
   } else if constexpr (is_a<T, std::variant>) {
