@@ -64,6 +64,9 @@ std::string body_of(Reply reply) {
         "in "
         "the array's access.json");
   }
+  if (is_from_older_build(reply)) {
+    throw std::runtime_error("the gateways that answer are of a build without this; upgrade them");
+  }
   if (status == HttpStatus::service_unavailable) throw std::runtime_error(detail_of(reply.body));
   throw InputError(detail_of(reply.body));
 }

@@ -215,12 +215,20 @@ asio::awaitable<void> GatewayPool::make(HedgedCall call) {
   while (state.in_flight > 0) co_await state.wait_for_reply();
 }
 
+// Every build so far answers a path that it lacks with these words.
+bool is_from_older_build(const Reply& reply) {
+  return HttpStatus{reply.status} == HttpStatus::not_found &&
+         detail_of(reply.body) == "/openapi.json lists the paths";
+}
+
 asio::awaitable<Reply> GatewayPool::ask(std::string method, std::string path, std::string body,
                                         CallTimeouts timeouts) {
   Reply last;
   HedgedCall call{std::move(method), std::move(path), body, body, timeouts};
   call.accept = [&, is_read = call.method == "GET"](Reply reply, bool /*only_attempt*/) {
-    if (reply.status != 0 || last.status == 0) last = std::move(reply);
+    const bool is_older = is_from_older_build(reply);
+    if (last.status == 0 || (reply.status != 0 && !is_older)) last = std::move(reply);
+    if (is_from_older_build(last)) return false;
     // Each gateway keeps its own recordings, so what one lacks another may have.
     if (is_read && HttpStatus{last.status} == HttpStatus::not_found) return false;
     return last.status != 0 && HttpStatus{last.status} != HttpStatus::service_unavailable;

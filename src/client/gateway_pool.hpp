@@ -38,6 +38,9 @@ struct HedgedCall {
   std::function<bool(Reply reply, bool only_attempt)> accept;
 };
 
+// The gateway has no such route, and so has done nothing.
+bool is_from_older_build(const Reply& reply);
+
 class GatewayPool {
  public:
   // Throws InputError for a bad URL or token, or if there is no gateway.

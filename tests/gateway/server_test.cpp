@@ -94,6 +94,24 @@ TEST(AClient, AsksTheNextGatewayForWhatOneLacks) {
   EXPECT_EQ(client.get("/at/neither").status, 404);
 }
 
+TEST(AClient, TakesAChangeToTheNextGatewayOnlyIfTheFirstLacksItsRoute) {
+  asio::io_context io;
+  const HttpServer older{
+      io, test_address, 0, [](const HttpRequest& request, const Respond& respond) {
+        if (request.target == "/healthz") return respond(json_response("{}"));
+        respond(problem_response(HttpStatus::not_found, request.target == "/new"
+                                                            ? "/openapi.json lists the paths"
+                                                            : "no such alarm"));
+      }};
+  const StreamingServer newer{{}};
+  const std::string older_url = fmt::format("http://{}:{}", test_address, older.port());
+  const Access both{{older_url, fmt::format("http://{}:{}", test_address, newer.port())}, "token"};
+  const std::jthread thread{[&] { io.run(); }};
+  EXPECT_EQ(Client{both}.send("POST", "/new").status, 200);
+  EXPECT_EQ(Client{both}.send("POST", "/old").status, 404);
+  io.stop();
+}
+
 // Through a gateway at which turbine 1 lets the first `expiries` requests expire.
 Result submit_amid_expiries(const Change& change, int expiries, std::vector<Submission>& received) {
   const auto handle = [&](const HttpRequest& request, const Respond& respond) {
