@@ -37,6 +37,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [orders](orders.md): conflicts, one start cycle and idempotency keys, in one datagram
 - [busy-turbines](busy-turbines.md): 1,000 requests a second at one turbine, and refusing the rest at once
 - [stops-and-starts](stops-and-starts.md): why an order to run must name the stop that it lifts
+- [lock-records](lock-records.md): who has locked a turbine and why, when a datagram has no room for either
 - [acknowledgement](acknowledgement.md): three reasons why an operator waited
 - [monitoring](monitoring.md): alarms that no one gateway owns, and recording a stop that no replica saw
 - [ledger](ledger.md): accounts and an audit trail on two gateways, with no majority

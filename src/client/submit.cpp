@@ -52,7 +52,7 @@ void mark_gateway_refusals_unknown(Result& result) {
   for (TurbineResult& one : result.turbines) {
     if (one.outcome == RequestOutcome::refused && one.reason != Reason::expired &&
         one.reason != Reason::stopped_since && one.reason != Reason::conflict &&
-        one.reason != Reason::out_of_range) {
+        one.reason != Reason::locked && one.reason != Reason::out_of_range) {
       one.outcome = RequestOutcome::unknown;
     }
   }

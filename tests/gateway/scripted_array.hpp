@@ -100,6 +100,10 @@ class ScriptedArray {
                        sender.report.newest});
   }
 
+  void say(Replica& sender, const Message& message) {
+    gateway.receive(sender.endpoint.seal(NodeId::gateway(0), message, now).bytes, now);
+  }
+
   void deliver() {
     while (const auto datagram = gateway.transmit(now)) {
       Replica& receiver = replicas_.at(datagram->to);
@@ -136,10 +140,6 @@ class ScriptedArray {
                               peers_of(peer.id, schedule, site_key)};
       replicas_.emplace(peer.id, Replica{endpoint});
     }
-  }
-
-  void say(Replica& sender, const Message& message) {
-    gateway.receive(sender.endpoint.seal(NodeId::gateway(0), message, now).bytes, now);
   }
 
   void send_reports() {

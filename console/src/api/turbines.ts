@@ -18,6 +18,7 @@ type Columns = Frame["turbines"];
 export type Turbine = { [Name in keyof Columns]?: NonNullable<Columns[Name][number]> } & {
   id: number;
   stop?: Frame["stops"][number];
+  locked?: boolean;
 };
 
 export const turbines = computed((): Turbine[] => {
@@ -27,6 +28,7 @@ export const turbines = computed((): Turbine[] => {
     for (const one of all) (one as Record<string, unknown>)[name] = column[one.id] ?? undefined;
   }
   for (const stop of frame.value.stops) all[stop.turbine]!.stop = stop;
+  for (const id of frame.value.locked ?? []) all[id]!.locked = true;
   return all;
 });
 
@@ -59,7 +61,13 @@ const states: Record<Schema<"TurbineState">, State> = {
   retired: { label: "Retired" },
 };
 
-export function stateOf({ state, whole_replicas = 0 }: Turbine): State {
+export function stateOf(turbine: Turbine): State {
+  const shown = stateApartFromLocks(turbine);
+  if (!turbine.locked) return shown;
+  return { ...shown, label: shown === states.switched_off ? "Locked" : `${shown.label}, locked` };
+}
+
+function stateApartFromLocks({ state, whole_replicas = 0 }: Turbine): State {
   if (!state) return { label: "No current data" };
   // A page that has moved to a newer gateway may receive a state that it does not know.
   const shown = states[state] ?? { label: words(state), severity: "unknown" };

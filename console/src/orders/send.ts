@@ -6,7 +6,6 @@ import { cycle_ms, cycleNow, cycleOffsetOf } from "../api/live";
 
 export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
   reason?: Schema<"TurbineResult">["reason"] | "no_gateway" | "rejected";
-  detail?: string;
 };
 
 const lifetime_cycles = 42;
@@ -21,6 +20,7 @@ const timed_hedge_delay_cycles = start_lead_cycles + 8;
 const finalReasons: readonly Outcome["reason"][] = [
   "conflict",
   "expired",
+  "locked",
   "out_of_range",
   "stopped_since",
 ];

@@ -8,6 +8,7 @@ import { ratings, stateOf, turbines, type Turbine } from "../api/turbines";
 import { kilowatts, megawatts, metresPerSecond, number, turbinesInBrief } from "../format";
 import { go, linkTo, select, selectAll, selection } from "../navigation";
 import { Changes } from "../orders/Changes";
+import { Padlock } from "../orders/Locks";
 import { Operate } from "../orders/Operate";
 import { Grid, type Cell } from "../parts/Grid";
 import { Choice, Figure, Mark, Panel } from "../parts/Panel";
@@ -122,7 +123,12 @@ function cellOf(turbine: Turbine): Cell {
     content: (
       <>
         <span class="name">{name}</span>
-        {severity ? <Mark severity={severity} /> : run === false && <small>off</small>}
+        <span class="marks">
+          {turbine.locked && <Padlock />}
+          {severity
+            ? !(turbine.locked && severity === "low") && <Mark severity={severity} />
+            : run === false && !turbine.locked && <small>off</small>}
+        </span>
         {turbineCount.value <= few_turbines && (
           <p>
             {label}
@@ -154,6 +160,9 @@ function TurbineGrid() {
       </li>
       <li>
         <Mark severity="low" /> switched off
+      </li>
+      <li>
+        <Padlock /> locked
       </li>
       <li>
         <Mark severity="medium" /> replica lost or riding through
@@ -223,6 +232,7 @@ function Attention() {
   const source = useAlarms({});
   // An order to stop raises no alarm, but must not be forgotten.
   const off = turbines.value.filter((one) => one.state === "switched_off").map((one) => one.id);
+  const locked = turbines.value.filter((one) => one.locked).map((one) => one.id);
   return (
     <Panel
       title="Needs attention"
@@ -230,7 +240,7 @@ function Attention() {
       source={source}
       tools={<a href={linkTo("alarms")}>Alarms</a>}
     >
-      {source.value?.alarms.length === 0 && off.length === 0 && !source.stale && (
+      {source.value?.alarms.length === 0 && off.length + locked.length === 0 && !source.stale && (
         <p class="empty">Nothing</p>
       )}
       <ul class="entries">
@@ -248,6 +258,16 @@ function Attention() {
             </button>
           </li>
         ))}
+        {locked.length > 0 && (
+          <li>
+            <button title="Select them" onClick={() => (selection.value = new Set(locked))}>
+              <span class="marked">
+                <Padlock />
+                {turbinesInBrief(locked)} locked for maintenance
+              </span>
+            </button>
+          </li>
+        )}
         {off.length > 0 && (
           <li>
             <button title="Select them" onClick={() => (selection.value = new Set(off))}>

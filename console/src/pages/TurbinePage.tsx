@@ -9,6 +9,7 @@ import { stateOf, stopCauses, turbines } from "../api/turbines";
 import { count, dateAndTime, number, timeOfDay, unknown, upTo, words } from "../format";
 import { go, linkTo, useShortcut } from "../navigation";
 import { Changes } from "../orders/Changes";
+import { Locks } from "../orders/Locks";
 import { Demo, Operate } from "../orders/Operate";
 import { describeValues } from "../orders/wording";
 import { attempt, confirm } from "../parts/Dialog";
@@ -59,6 +60,7 @@ export function TurbinePage({ id }: { id: number }) {
       <Replicas unit={unit} />
       <aside>
         <Setpoints id={id} hold={unit.value?.hold} />
+        <Locks id={id} unit={unit} />
         <Events id={id} history={history} />
         <Changes />
       </aside>

@@ -1,9 +1,10 @@
 // `tidal backup` and `tidal restore` copy what cannot be made again out of a running array, and
-// back into one: each turbine's saved setpoints and parameters, the accounts, and the audit trail.
+// back into one: each turbine's locks, setpoints and parameters, the accounts, and the audit trail.
 //
 // A backup is lines of JSON, of which the last is a hash of the others. Setpoints are restored like
 // any other change, so they are saved, audited and get new revisions. A ledger's entries are
-// restored as if they came from another gateway, so no later entry is undone.
+// restored as if they came from another gateway, so no later entry is undone. Locks are only ever
+// added, and before any setpoint is restored.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -76,16 +77,26 @@ struct BackupCounts {
   std::size_t turbines = 0;
   std::set<TurbineId> left_out;
   std::size_t entries = 0;
+  std::size_t locks = 0;
+  std::map<TurbineId, std::string> not_started;  // with who has locked it
 
   [[nodiscard]] bool print(std::string_view verb, bool json) const {
     clear_progress();
     if (json) {
-      fmt::print("{}\n",
-                 Json{{"turbines", turbines}, {"left_out", left_out}, {"entries", entries}}.dump());
+      Json counts{
+          {"turbines", turbines}, {"left_out", left_out}, {"entries", entries}, {"locks", locks}};
+      for (const auto& [turbine, why] : not_started) {
+        counts["not_started"].push_back({{"turbine", turbine}, {"detail", why}});
+      }
+      fmt::print("{}\n", counts.dump());
     } else {
       fmt::print(
           "{} the setpoints of {} turbines, and {} entries of accounts and the audit trail.\n",
           verb, turbines, entries);
+      if (locks > 0) fmt::print("{} {} {}.\n", verb, locks, locks == 1 ? "lock" : "locks");
+      for (const auto& [turbine, why] : not_started) {
+        fmt::print("turbine {}: not started: {}\n", turbine, why);
+      }
       if (!left_out.empty()) {
         const std::string which = selection_text({left_out.begin(), left_out.end()}, {});
         fmt::print("{}",
@@ -133,8 +144,56 @@ Json values_in_force(gateway::Client& client) {
   return all;
 }
 
+// A gateway of a build without locks has no such route.
+Json locks_in_force(gateway::Client& client) {
+  gateway::Reply reply = client.get("/api/v1/locks");
+  if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::not_found) return Json::array();
+  return Json::parse(body_of(std::move(reply))).at("locks");
+}
+
+void restore_locks(gateway::Client& client, const Json& wanted, BackupCounts& counts) {
+  const Json present = locks_in_force(client);
+  for (const Json& lock : wanted) {
+    const auto is_same = [&](const Json& other) {
+      return other.at("turbine") == lock.at("turbine") && other.at("holder") == lock.at("holder") &&
+             other.at("confirmed") == true;
+    };
+    if (std::any_of(present.begin(), present.end(), is_same)) continue;
+    Json body{{"turbines", Json::array({lock.at("turbine")})},
+              {"holder", lock.at("holder")},
+              {"reason", lock.value("reason", "restored from a backup")}};
+    if (lock.contains("since_utc_ms")) body["since_utc_ms"] = lock["since_utc_ms"];
+    const gateway::Reply reply = client.send("POST", "/api/v1/lock", body.dump());
+    const std::optional<gateway::Result> result = gateway::result_from(reply.body);
+    if (!result) throw InputError(body_of(reply));
+    if (result->succeeded()) {
+      ++counts.locks;
+    } else if (result->count(gateway::Reason::retired) == 0) {
+      counts.left_out.insert(lock.at("turbine").get<TurbineId>());
+    }
+  }
+}
+
+// Returns the rest of a submission, for the turbines that refused it because they are locked.
+gateway::Submission restore_unless_locked(gateway::Client& client,
+                                          const gateway::Submission& submission,
+                                          BackupCounts& counts) {
+  gateway::Submission rest{.change = submission.change};
+  rest.change.run.reset();
+  for (const gateway::TurbineResult& one : client.submit(submission).turbines) {
+    if (one.reason == gateway::Reason::locked) {
+      counts.not_started[one.turbine] = explain(one);
+      rest.turbines.push_back(one.turbine);
+    } else if (one.outcome != RequestOutcome::saved) {
+      counts.left_out.insert(one.turbine);
+    }
+  }
+  return rest;
+}
+
 // Turbines that need the same change get it together.
-void restore_values(gateway::Client& client, const Json& wanted, BackupCounts& counts) {
+void restore_values(gateway::Client& client, const Json& wanted, const Json& locks,
+                    BackupCounts& counts) {
   const Json present = values_in_force(client);
   if (present.size() < wanted.size()) {
     throw InputError(fmt::format("the backup is of {} turbines, and this array has {}",
@@ -163,10 +222,10 @@ void restore_values(gateway::Client& client, const Json& wanted, BackupCounts& c
                               ? gateway::parse_parameters(body.dump(), numbers)
                               : gateway::parse_setpoints(body.dump(), numbers, ratings));
   }
+  restore_locks(client, locks, counts);
   for (const gateway::Submission& submission : submissions) {
-    for (const gateway::TurbineResult& one : client.submit(submission).turbines) {
-      if (one.outcome != RequestOutcome::saved) counts.left_out.insert(one.turbine);
-    }
+    const gateway::Submission rest = restore_unless_locked(client, submission, counts);
+    if (!rest.turbines.empty()) restore_unless_locked(client, rest, counts);
   }
   counts.turbines = wanted.size() - counts.left_out.size();
 }
@@ -214,7 +273,14 @@ bool back_up(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   std::filesystem::path file = flags.file;
   BackupCounts counts;
-  const Json values = values_in_force(client);
+  Json values = values_in_force(client);
+  const Json locks = locks_in_force(client);
+  counts.locks = locks.size();
+  // A lock may be newer than the values, and an older build restores the values alone.
+  for (const Json& lock : locks) {
+    Json& locked = values[lock.at("turbine").get<TurbineId>()];
+    if (locked.contains("setpoints")) locked["setpoints"]["run"] = false;
+  }
   for (TurbineId turbine = 0; turbine < static_cast<TurbineId>(values.size()); ++turbine) {
     if (values[turbine].is_null()) counts.left_out.insert(turbine);
   }
@@ -226,7 +292,7 @@ bool back_up(const BackupFlags& flags) {
     file += ".partial";
   }
   write_backup(file, [&](const LineSink& put) {
-    put({{"turbines", values}});
+    put({{"turbines", values}, {"locks", locks}});
     for (const char* ledger : {"accounts", "audit"}) {
       copy_ledger(client, ledger, put, counts);
     }
@@ -240,7 +306,7 @@ bool restore(const BackupFlags& flags) {
   std::map<std::string, gateway::VersionVector> restored;
   read_backup(flags.file, [&](const Json& line) {
     if (flags.setpoints && line.contains("turbines")) {
-      restore_values(client, line["turbines"], counts);
+      restore_values(client, line["turbines"], line.value("locks", Json::array()), counts);
     } else if (flags.ledgers && line.contains("ledger")) {
       const std::string ledger = line["ledger"];
       const gateway::LogSegment segment = line.at("stretch");
@@ -256,7 +322,8 @@ bool restore(const BackupFlags& flags) {
 void add_backup_command(CLI::App& app) {
   const auto flags = std::make_shared<BackupFlags>();
   CLI::App* command = app.add_subcommand(
-      "backup", "Copy setpoints, parameters, accounts and the audit trail out of a running array");
+      "backup",
+      "Copy setpoints, parameters, locks, accounts and the audit trail out of a running array");
   command->add_option("file", flags->file, "To write; keep it as secret as a password")
       ->type_name("FILE")
       ->required();
@@ -275,7 +342,8 @@ void add_restore_command(CLI::App& app) {
       ->required();
   auto* parts = command->add_option_group("Parts")->require_option(1, 2);
   parts->add_flag("--setpoints", flags->setpoints,
-                  "Set setpoints and parameters as they were; this may start or stop turbines");
+                  "Set setpoints and parameters as they were, and add the locks that are missing; "
+                  "this may start or stop turbines, but lifts no lock");
   parts->add_flag("--ledgers", flags->ledgers,
                   "Add the accounts, tokens and audit entries that the gateways lack");
   flags->gateway.add_to(*command);

@@ -37,7 +37,7 @@ std::string result_line(const gateway::TurbineResult& one, const gateway::Result
     return fmt::format("turbine {}: needs no restart: {}\n", turbine, explain(one.reason));
   }
   if (one.outcome != RequestOutcome::saved) {
-    return fmt::format("turbine {}: {}: {}\n", turbine, name_of(one.outcome), explain(one.reason));
+    return fmt::format("turbine {}: {}: {}\n", turbine, name_of(one.outcome), explain(one));
   }
   return fmt::format("turbine {}: saved as revision {}, in force from cycle {}{}\n", turbine,
                      one.revision.value, one.start.value, result.is_late(one) ? " (late)" : "");
@@ -53,7 +53,7 @@ std::string result_page(const gateway::Result& result, const SiteNames& names) {
     if ((has_room || !is_ordinary) && ++rows <= most_table_rows)
       text += result_line(one, result, names);
   }
-  if (!has_room) text += describe(result) + '\n';
+  if (!has_room) text += describe(result, /*most_details=*/0) + '\n';
   if (!has_room && result.count(RequestOutcome::saved) > 0) {
     text += fmt::format(
         "In force at the last of them from cycle {}.\n",

@@ -15,7 +15,7 @@ using gateway::TurbineState;
 
 constexpr std::size_t map_columns = 50;
 
-std::string remark_on(const Json& turbine) {
+std::string state_remark(const Json& turbine) {
   if (turbine.value("state", "") == name_of(TurbineState::retired)) return "";
   if (turbine.contains("hold")) return "cold start blocked: " + plain(turbine.at("hold"), "reason");
   if (turbine.contains("stop")) {
@@ -33,6 +33,14 @@ std::string remark_on(const Json& turbine) {
   if (turbine.value("released_stops", 0U) == 0) return "";
   return plain(turbine, "released_stops") + " ridden through" +
          (turbine.contains("stops_often") ? ", often lately" : "");
+}
+
+std::string remark_on(const Json& turbine) {
+  std::string remark = state_remark(turbine);
+  if (!turbine.contains("locks")) return remark;
+  std::vector<std::string> holders;
+  for (const Json& lock : turbine.at("locks")) holders.push_back(lock.at("holder"));
+  return fmt::format("locked by {}; {}", fmt::join(holders, ", "), remark);
 }
 
 // For one turbine, or for the summary of all.
@@ -78,7 +86,9 @@ std::string table_row(const Json& turbine, const SiteNames& names) {
 char symbol_of(const Json& turbine) {
   using enum TurbineState;
   const bool is_degraded = turbine.at("whole_replicas") != replicas_per_unit;
-  switch (gateway::named(turbine.value("state", ""), unheard)) {
+  const TurbineState state = gateway::named(turbine.value("state", ""), unheard);
+  if (turbine.contains("locks") && (state == switched_off || state == stopping)) return 'L';
+  switch (state) {
     case unheard:
     case no_samples: return '?';
     case retired: return ' ';
@@ -106,7 +116,7 @@ std::string map_of(const Json& turbines, const SiteNames& names) {
   }
   return text +
          "\n\n. healthy   - switched off   o replica lost   S safe stop   ! not commanded   ? no "
-         "data\nR riding through a stop   r has often done so lately\n";
+         "data\nR riding through a stop   r has often done so lately   L locked\n";
 }
 
 std::string refusal_of(const Json& replica) {
@@ -194,6 +204,13 @@ std::string history_cells(const Json& history, std::size_t point) {
 
 }  // namespace
 
+std::string lock_text(const Json& lock) {
+  std::string text = "locked by " + lock.value("holder", "");
+  if (lock.contains("since_utc_ms")) text += " since " + utc_text(lock.at("since_utc_ms")) + " UTC";
+  text += ": " + lock.value("reason", "this gateway has no record of why");
+  return lock.at("confirmed") == true ? text : text + " (NOT CONFIRMED by the turbine)";
+}
+
 std::string array_page(std::string_view json, const SiteNames& names) {
   const Json status = Json::parse(json);
   const Json& summary = status.at("summary");
@@ -212,6 +229,10 @@ std::string array_page(std::string_view json, const SiteNames& names) {
     text += plain(summary, "drained_replicas") +
             pasteable(" replicas are drained; `tidal hosts` shows where\n");
   }
+  const auto locked = std::count_if(turbines.begin(), turbines.end(),
+                                    [](const Json& turbine) { return turbine.contains("locks"); });
+  if (locked > 0)
+    text += pasteable(fmt::format("{} locked; `tidal locks` shows by whom and why\n", locked));
   if (turbines.size() > most_table_rows) text += map_of(turbines, names);
 
   // When there is no room for all, those that need attention come first.
@@ -219,7 +240,7 @@ std::string array_page(std::string_view json, const SiteNames& names) {
   for (const Json& turbine : turbines) order.push_back(&turbine);
   if (order.size() > most_table_rows) {
     std::ranges::stable_sort(order, {}, [](const Json* turbine) {
-      return std::string_view{"S!?Rro-."}.find(symbol_of(*turbine));
+      return std::string_view{"S!?RroL-."}.find(symbol_of(*turbine));
     });
     order.resize(most_table_rows / 2);
   }
@@ -238,6 +259,10 @@ std::string turbine_page(std::string_view json, const SiteNames& names) {
       plain(turbine, "cycle"), scaled(turbine, "speed_limit_urad_s", 1e6, 3),
       turbine.value("law", "unknown"), plain(turbine, "format"), plain(turbine, "restarts"),
       counts_line(turbine), table_heading(names), table_row(turbine, names));
+  if (turbine.contains("locks")) {
+    for (const Json& lock : turbine.at("locks")) text += lock_text(lock) + '\n';
+    text += '\n';
+  }
   text += fmt::format(
       "replica  {:>{}}  role            epoch   decided  hash              clock us  build\n",
       "host", column_width("host", names.hosts));

@@ -10,7 +10,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t id_digits = 16;
-constexpr const char* site_name = "site token";  // which no account can have
 
 // A logout is kept for this long after its session would have ended. So even if a gateway's wall
 // clock is wrong, no disk drops the logout while it still holds the session.
@@ -25,7 +24,7 @@ Credentials::Credentials(EventLoop& loop, Ledger& ledger, std::string_view site_
   if (site_token.empty()) throw InputError("the site token is empty; put a secret in its file");
   // The site token has an account of its own, so tokens made with it end when it is replaced.
   const std::string id = digest_of(site_token_hash_).substr(0, id_digits);
-  accounts_[id] = {.id = id, .name = site_name, .role = AccessRole::engineer};
+  accounts_[id] = {.id = id, .name = site_token_name, .role = AccessRole::engineer};
   ledger.subscribe("account", std::bind_front(&Credentials::apply_account, this));
   ledger.subscribe("credential", std::bind_front(&Credentials::apply_credential, this));
   ledger.subscribe("revocation", std::bind_front(&Credentials::apply_revocation, this));
@@ -33,7 +32,7 @@ Credentials::Credentials(EventLoop& loop, Ledger& ledger, std::string_view site_
 
 Caller Credentials::identify(std::string_view secret) const {
   const std::string hash = digest_of(secret);
-  if (hash == site_token_hash_) return {site_name, AccessRole::engineer};
+  if (hash == site_token_hash_) return {site_token_name, AccessRole::engineer};
   const Credential* found = credential(hash.substr(0, id_digits));
   if (!is_current() || found == nullptr || found->hash != hash) return {};
   const Account& owner = owner_of(*found);
@@ -57,10 +56,16 @@ bool Credentials::is_live(const Account& account) const {
 std::vector<const Account*> Credentials::accounts() const {
   std::vector<const Account*> live;
   for (const auto& [id, account] : accounts_) {
-    if (is_live(account) && account.name != site_name) live.push_back(&account);
+    if (is_live(account) && account.name != site_token_name) live.push_back(&account);
   }
   std::ranges::sort(live, {}, &Account::name);
   return live;
+}
+
+std::vector<std::string> Credentials::all_names() const {
+  std::vector<std::string> names;
+  for (const auto& [id, account] : accounts_) names.push_back(account.name);
+  return names;
 }
 
 const Credential* Credentials::credential(const std::string& id) const {

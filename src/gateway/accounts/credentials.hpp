@@ -36,6 +36,8 @@ inline std::string digest_of(std::string_view text) {
   return fmt::format("{:02x}", fmt::join(digest<32>(text), ""));
 }
 
+inline constexpr const char* site_token_name = "site token";  // which no account can have
+
 inline constexpr Duration session_lifetime = 12h;  // a long shift
 
 struct Account {
@@ -85,6 +87,7 @@ class Credentials : public Authenticator {
 
   [[nodiscard]] const Account* account_named(std::string_view name) const;
   [[nodiscard]] std::vector<const Account*> accounts() const;
+  [[nodiscard]] std::vector<std::string> all_names() const;  // of removed accounts too
   [[nodiscard]] const Credential* credential(const std::string& id) const;  // null unless valid
   [[nodiscard]] std::vector<const Credential*> tokens() const;
   [[nodiscard]] const Account& owner_of(const Credential& credential) const {

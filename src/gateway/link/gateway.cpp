@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/unit/interlock.hpp"
 #include "core/unit/setpoint_state.hpp"
 
 namespace tidal::gateway {
@@ -129,10 +130,19 @@ void Gateway::send_to_unit(TurbineId turbine, const auto& message) {
 }
 
 bool Gateway::force_cold_start(TurbineId turbine, Version seen, LocalTime now) {
-  const TurbineView view = view_.turbine(turbine, now);
-  if (view.blocked_by == ColdStartBlock::none || view.best_available.version != seen) return false;
+  if (!is_blocked_at(turbine, seen, now)) return false;
   send_to_unit(turbine, ForceColdStart{seen});
   return true;
+}
+
+bool Gateway::is_blocked_at(TurbineId turbine, Version seen, LocalTime now) const {
+  const TurbineView view = view_.turbine(turbine, now);
+  return view.blocked_by != ColdStartBlock::none && view.best_available.version == seen;
+}
+
+void Gateway::send_unawaited(TurbineId turbine, const Change& change, LocalTime now) {
+  const Cycle expiry = view_.turbine(turbine, now).cycle + lifetime_cycles;
+  send_to_unit(turbine, Request{new_id(), expiry, change});
 }
 
 LocalTime Gateway::advance(LocalTime now) {
@@ -343,6 +353,10 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
     return Reason::no_majority;
   }
   if (view.cycle == Cycle{}) return Reason::unheard;
+  // A frame to an older build would drop the lock, and leave a plain stop that passed for one.
+  if ((is_lock(change) || is_unlock(change)) && view.configuration.format < 10) {
+    return view.configuration.format == 0 ? Reason::unheard : Reason::old_format;
+  }
   if (subrequest.expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
     return Reason::expiry_too_far;
   }

@@ -70,6 +70,11 @@ class Gateway {
   // Sends an engineer's order to force a cold start, once. False unless the unit's cold start is
   // blocked and `seen` is the newest version that its replicas report.
   bool force_cold_start(TurbineId turbine, Version seen, LocalTime now);
+  [[nodiscard]] bool is_blocked_at(TurbineId turbine, Version seen, LocalTime now) const;
+
+  // Sends a request once, even to a unit that is not deciding, and ignores the answers. It waits in
+  // the replicas' queues until it expires.
+  void send_unawaited(TurbineId turbine, const Change& change, LocalTime now);
 
   // These take engineers' orders and give their results. `advance` carries the orders out.
   Drainer& drainer() { return drainer_; }

@@ -46,6 +46,10 @@ constexpr auto wordings = std::to_array<Wording>({
      "it may have been sent before the last stop; look at the turbine, and send it anew if it "
      "should run"},
     {"retired", "the turbine has been retired"},
+    {"locked", "it is locked for maintenance"},
+    {"not_locked", "it has no such lock"},
+    {"too_many_locks", "it has as many locks as it can hold"},
+    {"old_format", "its unit is in an older format, which lacks this; finish the upgrade first"},
 });
 static_assert(wordings.size() == static_cast<std::size_t>(Reason::last) + 1);
 
@@ -66,9 +70,12 @@ std::size_t Result::count(Reason reason) const {
 }
 
 bool Result::succeeded() const {
-  return std::ranges::all_of(turbines, [](const TurbineResult& one) {
+  const auto is_done = [](const TurbineResult& one) {
     return one.outcome == RequestOutcome::saved || one.is_skipped();
-  });
+  };
+  const auto done = std::ranges::count_if(turbines, is_done);
+  const auto left_out = std::ranges::count_if(turbines, &TurbineResult::is_left_out_for_locks);
+  return done + (done > 0 ? left_out : 0) == std::ssize(turbines);
 }
 
 Result unsent(const Submission& submission, RequestOutcome outcome, Reason reason) {
@@ -142,6 +149,10 @@ std::string_view explain(Reason reason) {
   return wordings.at(static_cast<std::size_t>(reason)).explanation;
 }
 
+std::string_view explain(const TurbineResult& one) {
+  return one.detail.empty() ? explain(one.reason) : one.detail;
+}
+
 bool AnswerTally::awaits(ReplicaIndex index) const {
   const std::optional<Answer>& answer = answers_[index];
   return !answer || answer->outcome != Outcome::on_disk;
@@ -168,6 +179,9 @@ TurbineResult AnswerTally::result() const {
   if (count_of(Outcome::unchecked) > 0) return {.reason = Reason::key_unchecked};
   if (count_of(Outcome::conflict) >= 2) {
     return {.outcome = RequestOutcome::refused, .reason = Reason::conflict, .current = newest()};
+  }
+  if (std::ranges::any_of(answers_, [](const auto& it) { return it && it->locked.value; })) {
+    return {.outcome = RequestOutcome::refused, .reason = Reason::locked};
   }
   if (count_of(Outcome::stopped_since) > 0) {
     return {.outcome = RequestOutcome::refused, .reason = Reason::stopped_since};

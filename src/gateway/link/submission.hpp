@@ -9,6 +9,7 @@
 #include <array>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -79,7 +80,11 @@ enum class Reason : std::uint8_t {
   other_law,
   stopped_since,
   retired,
-  last = retired,
+  locked,
+  not_locked,
+  too_many_locks,
+  old_format,
+  last = old_format,
 };
 
 struct TurbineResult {
@@ -94,6 +99,7 @@ struct TurbineResult {
   std::optional<VersionedSetpoints> current;  // on a conflict
   // The new id of a stop that expired here; the other fields describe that attempt.
   RequestId reissued_as{};
+  std::string detail;  // says more than the reason can, such as who has locked the turbine
 
   [[nodiscard]] bool has_expired() const {
     return outcome == RequestOutcome::refused && reason == Reason::expired;
@@ -102,6 +108,12 @@ struct TurbineResult {
   // A restart found the turbine running. That is reported as refused, but is not a failure.
   [[nodiscard]] bool is_skipped() const {
     return outcome == RequestOutcome::refused && reason == Reason::not_stopped;
+  }
+
+  // A start found the turbine locked, or an unlock found no lock to remove.
+  [[nodiscard]] bool is_left_out_for_locks() const {
+    return outcome == RequestOutcome::refused &&
+           (reason == Reason::locked || reason == Reason::not_locked);
   }
 };
 
@@ -118,7 +130,8 @@ struct Result {
   [[nodiscard]] std::size_t count(RequestOutcome outcome) const;
   [[nodiscard]] std::size_t count(Reason reason) const;
 
-  // Saved everywhere, except that a restart may skip turbines that were running.
+  // Saved everywhere, except that a restart may skip turbines that were running, and that some
+  // turbines, but not all, may be left out for locks.
   [[nodiscard]] bool succeeded() const;
 };
 
@@ -151,6 +164,7 @@ Change curtailment(double percent, const Ratings& ratings);
 
 std::string_view name_of(Reason reason);
 std::string_view explain(Reason reason);
+std::string_view explain(const TurbineResult& one);  // its detail, or else its reason
 
 // The answers of one unit's replicas to one request, and the outcome that they prove.
 class AnswerTally {

@@ -45,8 +45,9 @@ HttpResponse no_such_stop() {
 
 }  // namespace
 
-MonitoringRoutes::MonitoringRoutes(Router& router, const ArrayView& array, Monitoring& monitoring)
-    : array_(array), monitoring_(monitoring) {
+MonitoringRoutes::MonitoringRoutes(Router& router, const ArrayView& array, Monitoring& monitoring,
+                                   const LockTable& locks)
+    : array_(array), monitoring_(monitoring), locks_(locks) {
   router.add("GET", "/api/v1/cycles", AccessRole::view, &MonitoringRoutes::get_cycles, this);
   router.add("GET", "/api/v1/summary", AccessRole::view, &MonitoringRoutes::get_summary, this);
   router.add("GET", "/api/v1/status", AccessRole::view, &MonitoringRoutes::get_status, this);
@@ -92,7 +93,7 @@ void MonitoringRoutes::get_status(const Call& call) {
   if (!status_.body || call.now - status_written_ >= status_lifetime ||
       updates != status_updates_) {
     status_updates_ = updates;
-    status_ = json_response(array_json(array_, call.now));
+    status_ = json_response(array_json(array_, call.now, &locks_));
     status_written_ = call.now;
   }
   call.respond(status_);
@@ -100,7 +101,8 @@ void MonitoringRoutes::get_status(const Call& call) {
 
 void MonitoringRoutes::get_turbine(const Call& call) const {
   const auto turbine = static_cast<TurbineId>(call.index("turbine", array_.turbines()));
-  call.respond(json_response(turbine_json(array_, turbine, monitoring_.schedule(), call.now)));
+  call.respond(
+      json_response(turbine_json(array_, turbine, monitoring_.schedule(), call.now, &locks_)));
 }
 
 void MonitoringRoutes::get_cluster(const Call& call) const {

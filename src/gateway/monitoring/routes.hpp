@@ -4,13 +4,15 @@
 
 #include "gateway/http/router.hpp"
 #include "gateway/link/array_view.hpp"
+#include "gateway/locks/lock_table.hpp"
 #include "gateway/monitoring/monitoring.hpp"
 
 namespace tidal::gateway {
 
 class MonitoringRoutes {
  public:
-  MonitoringRoutes(Router& router, const ArrayView& array, Monitoring& monitoring);
+  MonitoringRoutes(Router& router, const ArrayView& array, Monitoring& monitoring,
+                   const LockTable& locks);
 
   // Call this when the schedule has changed.
   void describe_schedule();
@@ -41,6 +43,7 @@ class MonitoringRoutes {
 
   const ArrayView& array_;
   Monitoring& monitoring_;
+  const LockTable& locks_;
   SharedAlarms& alarms_ = monitoring_.alarms();
   Historian& historian_ = monitoring_.historian();
 

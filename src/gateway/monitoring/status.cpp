@@ -9,6 +9,7 @@
 
 #include "gateway/http/fields.hpp"
 #include "gateway/link/array_view.hpp"
+#include "gateway/locks/lock_table.hpp"
 #include "gateway/orders/setpoints.hpp"
 #include "os/this_build.hpp"
 
@@ -46,9 +47,14 @@ void put_measurements(std::string& text, const Sample& sample) {
 }
 
 // Leaves the object open.
-void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) {
+void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
+                 const LockTable* locks) {
   put(text, R"({{"turbine":{},"state":"{}","condition":"{}","whole_replicas":{})", turbine,
       name_of(view.state), name_of(view.condition), view.reintegrated_replicas);
+  if (locks != nullptr) {
+    const nlohmann::json held = locks->json(turbine, view);
+    if (!held.empty()) put(text, R"(,"locks":{})", held.dump());
+  }
   if (view.cycle != Cycle{}) put(text, R"(,"cycle":{})", view.cycle.value);
   if (!view.age) return;
   put(text, R"(,"age_ms":{})", *view.age / 1ms);
@@ -158,11 +164,11 @@ std::string to_json(const Summary& summary) {
   return text + '}';
 }
 
-std::string array_json(const ArrayView& array, LocalTime now) {
+std::string array_json(const ArrayView& array, LocalTime now, const LockTable* locks) {
   std::string text = fmt::format(R"({{"summary":{},"turbines":[)", to_json(array.summary(now)));
   for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
     text += turbine == 0 ? "\n" : ",\n";
-    put_turbine(text, turbine, array.turbine(turbine, now));
+    put_turbine(text, turbine, array.turbine(turbine, now), locks);
     text += '}';
   }
   text += "]}";
@@ -170,10 +176,10 @@ std::string array_json(const ArrayView& array, LocalTime now) {
 }
 
 std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedule& schedule,
-                         LocalTime now) {
+                         LocalTime now, const LockTable* locks) {
   std::string text;
   const TurbineView view = array.turbine(turbine, now);
-  put_turbine(text, turbine, view);
+  put_turbine(text, turbine, view, locks);
   const UnitHosts replica_hosts = replica_hosts_of(turbine, view, schedule);
   text += R"(,"replicas":[)";
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
@@ -276,6 +282,7 @@ std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_j
   std::vector<std::string> stops;
   std::vector<std::size_t> held;
   std::vector<std::size_t> stops_often;
+  std::vector<std::size_t> locked;
   for (std::size_t id = 0; id < snapshot.turbines.size(); ++id) {
     View turbine = snapshot.turbines[id];
     const Latch& latch = turbine.sample.feedback.latch;
@@ -285,14 +292,17 @@ std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_j
     }
     if (turbine.blocked_by != ColdStartBlock::none) held.push_back(id);
     if (turbine.stops_often) stops_often.push_back(id);
+    if (!reported_locks(turbine).empty()) locked.push_back(id);
   }
   return fmt::format(R"({{"utc_ms":{},"summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
-                     R"("stops":[{}],"held":[{}],"stops_often":[{}],"turbines":{{{}}}}})",
+                     R"("stops":[{}],"held":[{}],"stops_often":[{}],"locked":[{}],)"
+                     R"("turbines":{{{}}}}})",
                      milliseconds_of(snapshot.clocks.utc), to_json(snapshot.summary),
                      snapshot.summary.power_limit_w,
                      snapshot.flow_mm_s ? std::to_string(*snapshot.flow_mm_s) : "null",
                      alarm_counts_json, fmt::join(stops, ","), fmt::join(held, ","),
-                     fmt::join(stops_often, ","), fmt::join(columns_of(snapshot), ","));
+                     fmt::join(stops_often, ","), fmt::join(locked, ","),
+                     fmt::join(columns_of(snapshot), ","));
 }
 
 }  // namespace tidal::gateway

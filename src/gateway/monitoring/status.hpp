@@ -13,6 +13,8 @@
 
 namespace tidal::gateway {
 
+class LockTable;
+
 // All that a client needs to make a label.
 struct Cycles {
   Duration length{};
@@ -23,12 +25,12 @@ struct Cycles {
 std::string to_json(const Cycles& cycles);
 std::string to_json(const Summary& summary);
 
-// The summary, and a line for each turbine.
-std::string array_json(const ArrayView& array, LocalTime now);
+// The summary, and a line for each turbine. Locks are left out unless their table is given.
+std::string array_json(const ArrayView& array, LocalTime now, const LockTable* locks = nullptr);
 
 // The turbine's line, and what each of its replicas reports.
 std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedule& schedule,
-                         LocalTime now);
+                         LocalTime now, const LockTable* locks = nullptr);
 
 // What clients read back from these. Each gives nothing if the text does not have it.
 std::optional<Cycles> cycles_from(std::string_view json);

@@ -28,8 +28,12 @@ class Dispatcher {
     waiting_.emplace(gateway_.submit(std::move(submission), loop_.now()), std::move(done));
   }
 
+  // `annotate` may add to each result what the link cannot know.
+  void set_annotator(std::function<void(Result&)> annotate) { annotate_ = std::move(annotate); }
+
   void advance() {
     for (auto& [ticket, result] : gateway_.take_finished()) {
+      if (annotate_) annotate_(result);
       waiting_.extract(ticket).mapped()(std::move(result));
     }
   }
@@ -38,6 +42,7 @@ class Dispatcher {
   Gateway& gateway_;
   const EventLoop& loop_;
   std::map<Ticket, Done> waiting_;
+  std::function<void(Result&)> annotate_;
 };
 
 // Digests of a key together with its account, and of the request that was made under it.

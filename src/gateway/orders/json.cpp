@@ -80,6 +80,7 @@ OrderedJson entry_of(const TurbineResult& one, const Result& result) {
   } else {
     entry["reason"] = name_of(one.reason);
   }
+  if (!one.detail.empty()) entry["detail"] = one.detail;
   if (result.is_late(one)) entry["late"] = true;
   if (one.before) entry["previous"] = values_json(*one.before, result.change);
   if (one.current) {
@@ -108,6 +109,7 @@ TurbineResult from_entry(const OrderedJson& entry) {
     one.reissued_as = request_id_from(reissued->at("id").get<std::string>()).value_or(RequestId{});
     one.expiry = {reissued->value("expires_cycle", none)};
   }
+  one.detail = entry.value("detail", "");
   if (entry.contains("previous")) one.before = values_from(entry["previous"]);
   if (const auto current = entry.find("current"); current != entry.end()) {
     one.current = {{.revision = {current->at("revision")}}, values_from(*current)};
@@ -258,10 +260,16 @@ std::optional<Result> result_from(std::string_view json) try {
   return std::nullopt;
 }
 
-std::string describe(const Result& result) {
+std::string describe(const Result& result, std::size_t most_details) {
   std::map<std::pair<RequestOutcome, Reason>, std::size_t> counts;
+  std::vector<std::string> details;
   for (const TurbineResult& one : result.turbines) {
-    if (!one.is_skipped()) ++counts[{one.outcome, one.reason}];
+    if (one.reason != Reason::none && !one.detail.empty() && details.size() < most_details) {
+      details.push_back(
+          fmt::format("turbine {} {}: {}", one.turbine, name_of(one.outcome), one.detail));
+    } else if (!one.is_skipped()) {
+      ++counts[{one.outcome, one.reason}];
+    }
   }
   std::vector<std::string> parts;
   for (const auto& [kind, count] : counts) {
@@ -269,6 +277,7 @@ std::string describe(const Result& result) {
     parts.push_back(fmt::format("{} {}{}{}", count, name_of(outcome),
                                 reason == Reason::none ? "" : ": ", explain(reason)));
   }
+  parts.insert(parts.end(), details.begin(), details.end());
   const auto running = std::ranges::count_if(result.turbines, &TurbineResult::is_skipped);
   if (running > 0) parts.push_back(fmt::format("{} needed no restart", running));
   const auto late =

@@ -40,7 +40,8 @@ HttpStatus status_of(const Result& result);
 std::string to_json(const Result& result);
 std::optional<Result> result_from(std::string_view json);
 
-// Like "398 saved; 2 refused: no safe stop is latched".
-std::string describe(const Result& result);
+// Like "398 saved; 2 refused: no safe stop is latched". The first few turbines that have a detail
+// are listed with it, instead of being counted.
+std::string describe(const Result& result, std::size_t most_details = 20);
 
 }  // namespace tidal::gateway

@@ -11,7 +11,7 @@ using Json = nlohmann::json;
 
 AuditOutcome outcome_of(const Result& result) {
   if (result.count(RequestOutcome::unknown) > 0) return AuditOutcome::unknown;
-  if (result.succeeded()) return AuditOutcome::saved;
+  if (result.succeeded() && result.count(Reason::locked) == 0) return AuditOutcome::saved;
   return result.count(RequestOutcome::saved) > 0 ? AuditOutcome::partial : AuditOutcome::refused;
 }
 
@@ -144,6 +144,9 @@ void OrderRoutes::answer(const Respond& respond, const Result& result) {
 void OrderRoutes::post_forced_cold_start(const Call& call) {
   const auto turbine = static_cast<TurbineId>(call.index("turbine", gateway_.view().turbines()));
   const Version seen = parse_forced_cold_start(call.request.body);
+  if (prepare_cold_start_ && gateway_.is_blocked_at(turbine, seen, call.now)) {
+    prepare_cold_start_(call, turbine);
+  }
   call.respond(
       gateway_.force_cold_start(turbine, seen, call.now)
           ? json_response(to_json(seen), HttpStatus::accepted)

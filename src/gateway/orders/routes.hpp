@@ -31,6 +31,11 @@ class OrderRoutes {
   void advance();
 
   [[nodiscard]] const OutcomeCounts& outcomes() const { return outcomes_; }
+  [[nodiscard]] Dispatcher& dispatcher() { return dispatcher_; }
+
+  // What `prepare` sends to the unit goes ahead of the order.
+  using ColdStartHook = std::function<void(const Call&, TurbineId)>;
+  void before_forced_cold_start(ColdStartHook prepare) { prepare_cold_start_ = std::move(prepare); }
 
  private:
   void post_order(const std::string& action, Submission submission, const Call& call);
@@ -43,6 +48,7 @@ class OrderRoutes {
   Dispatcher dispatcher_;
   Idempotency idempotency_;
   OutcomeCounts outcomes_{};
+  ColdStartHook prepare_cold_start_;
 };
 
 }  // namespace tidal::gateway

@@ -43,6 +43,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
              [&] { return gateway.view().clocks(loop.now(), loop.utc()).cycle; }),
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
+      locks_(ledgers_.accounts(), credentials_),
       monitoring_(gateway, loop, ledgers_.accounts(),
                   {setup_.index, setup_.schedule, setup_.folder, setup_.names}),
       calls_(loop),
@@ -52,7 +53,8 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       order_routes_(router_, gateway, loop, ledgers_.keys(),
                     {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
                      gateway.view()}),
-      monitoring_routes_(router_, gateway.view(), monitoring_),
+      lock_routes_(router_, gateway, loop, trail_, order_routes_, locks_),
+      monitoring_routes_(router_, gateway.view(), monitoring_, locks_),
       maintenance_routes_(router_, gateway, loop, monitoring_, setup_.index),
       logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config),
       webhook_(loop, ledgers_.accounts(), monitoring_, setup_.index, setup_.post),
@@ -80,6 +82,7 @@ void Api::advance() {
   trail_.advance();
   ledgers_.keys().advance();
   order_routes_.advance();
+  lock_routes_.advance();
   maintenance_routes_.advance();
   router_.advance();
   monitoring_.advance();

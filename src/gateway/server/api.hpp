@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "gateway/accounts/routes.hpp"
+#include "gateway/locks/routes.hpp"
 #include "gateway/maintenance/routes.hpp"
 #include "gateway/monitoring/metrics.hpp"
 #include "gateway/monitoring/routes.hpp"
@@ -53,6 +54,7 @@ class Api {
   AuditTrail trail_;
   Credentials credentials_;
   PasswordHasher passwords_;
+  LockTable locks_;
   Monitoring monitoring_;
   CallCounts calls_;
 
@@ -60,6 +62,7 @@ class Api {
   AccountRoutes account_routes_;
   LedgerRoutes ledger_routes_;
   OrderRoutes order_routes_;
+  LockRoutes lock_routes_;
   MonitoringRoutes monitoring_routes_;
   MaintenanceRoutes maintenance_routes_;
   LogbookRoutes logbook_routes_;

@@ -20,7 +20,7 @@ class Ledgers {
   // Each takes `common`, with a file of its own in `folder`. With no folder they stay in memory.
   Ledgers(EventLoop& loop, const std::filesystem::path& folder, const LedgerSetup& common);
 
-  [[nodiscard]] Ledger& accounts() { return accounts_; }  // which holds the alarms too
+  [[nodiscard]] Ledger& accounts() { return accounts_; }  // which holds alarms and locks too
   [[nodiscard]] Ledger& audit() { return audit_; }
   [[nodiscard]] Ledger& keys() { return keys_; }
   [[nodiscard]] std::array<Named, 3> all();

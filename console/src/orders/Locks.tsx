@@ -1,0 +1,123 @@
+// One turbine's maintenance locks: who holds them, why and since when.
+import { callOnce, type Schema } from "../api/gateways";
+import type { Resource } from "../api/resource";
+import { identity, may } from "../api/session";
+import { dateAndTime, turbinesInBrief } from "../format";
+import { ask, attempt, warn } from "../parts/Dialog";
+import { Field } from "../parts/Field";
+import { Facts, Mark, Panel } from "../parts/Panel";
+
+type Lock = Schema<"Lock">;
+
+const isolation = "A lock does not replace physical isolation.";
+const longest_reason = 200;
+
+/** A gateway waits for its ledger, then for the unit, and then for the turbine's feedback. */
+const timeout_ms = 10_000;
+
+export function Padlock() {
+  return (
+    <svg class="mark padlock" viewBox="0 0 12 12" aria-hidden>
+      <path
+        fill-rule="evenodd"
+        d="M1 5h1.5V3.5a3.5 3.5 0 0 1 7 0V5H11v7H1zM4 5h4V3.5a2 2 0 0 0-4 0z"
+      />
+    </svg>
+  );
+}
+
+async function placeLock(id: number, reason: string) {
+  const name = turbinesInBrief([id]);
+  const call = callOnce("/lock", { method: "POST", body: { turbines: [id], reason }, timeout_ms });
+  const answer = await attempt<Schema<"Result">>(
+    `${name} has confirmed your lock`,
+    call.then(async (response) => {
+      const { results }: Schema<"Result"> = await response.clone().json();
+      if (results[0]!.confirmed) return response;
+      throw new Error(`${name} has not confirmed your lock, and may not have stopped`);
+    }),
+  );
+  if (answer && answer.record?.outcome !== "saved") {
+    warn(new Error(`${name} is locked, but who and why are not on two gateways' disks yet`));
+  }
+}
+
+function confirmLock(id: number) {
+  const fields = (
+    <>
+      <p>It stops now, and nothing starts it until every lock is removed.</p>
+      <p>
+        <strong>{isolation}</strong> Isolate it before anyone works on it.
+      </p>
+      <Field label="Reason" name="reason" maxLength={longest_reason} />
+    </>
+  );
+  ask(`Lock ${turbinesInBrief([id])}?`, fields, "Lock", (form) =>
+    placeLock(id, form.get("reason") as string),
+  );
+}
+
+const isMine = (lock: Lock) => lock.holder === identity.value?.name;
+
+function confirmUnlock(id: number, lock: Lock) {
+  const { holder, reason = "Not known" } = lock;
+  const fields = (
+    <>
+      <Facts of={{ Holder: holder, "Locked for": reason }} />
+      <p>Make sure that nobody is at work on it. It stays stopped until it is ordered to run.</p>
+      {!isMine(lock) && (
+        <Field label="Why you remove another's lock" name="reason" maxLength={longest_reason} />
+      )}
+    </>
+  );
+  ask(`Unlock ${turbinesInBrief([id])}?`, fields, "Unlock", (form) => {
+    const body = { turbines: [id], holder, reason: form.get("reason") ?? undefined };
+    void attempt(
+      `The lock of ${holder} is removed`,
+      callOnce("/unlock", { method: "POST", body, timeout_ms }),
+    );
+  });
+}
+
+export function Locks({ id, unit }: { id: number; unit: Resource<Schema<"Turbine">> }) {
+  const locks = unit.value?.locks ?? [];
+  const tools = may("operator") && !locks.some(isMine) && (
+    <button onClick={() => confirmLock(id)}>Lock</button>
+  );
+  return (
+    <Panel title="Maintenance locks" class="locks" source={unit} tools={tools}>
+      {unit.value && locks.length === 0 && <p class="muted">None</p>}
+      {locks.length > 0 && (
+        <>
+          <ul>
+            {locks.map((lock) => (
+              <li key={lock.holder}>
+                <span class="marked">
+                  <Padlock />
+                  <strong>{lock.holder}</strong>
+                </span>
+                <p>{lock.reason ?? "This gateway has no record of why"}</p>
+                {lock.since_utc_ms && <small>Since {dateAndTime(lock.since_utc_ms)}</small>}
+                {!lock.confirmed && (
+                  <span class="marked">
+                    <Mark severity="medium" />
+                    Not confirmed by the turbine
+                  </span>
+                )}
+                {may(isMine(lock) ? "operator" : "engineer") && (
+                  <button
+                    aria-label={`Remove the lock of ${lock.holder}`}
+                    onClick={() => confirmUnlock(id, lock)}
+                  >
+                    Unlock
+                  </button>
+                )}
+              </li>
+            ))}
+          </ul>
+          <small>{isolation}</small>
+        </>
+      )}
+    </Panel>
+  );
+}

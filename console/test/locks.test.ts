@@ -1,0 +1,46 @@
+// Maintenance locks, as two people at two consoles use them.
+import assert from "node:assert/strict";
+import { describe, it } from "node:test";
+import type { Page } from "playwright-core";
+import { button, cell, panel } from "./browser";
+import { loggedInPage, statusOf, useLiveArray } from "./fixture";
+
+const locks = (page: Page) => panel(page, "Maintenance locks");
+
+async function lock(page: Page, reason: string) {
+  await button(locks(page), "Lock").click();
+  const dialog = page.getByRole("dialog");
+  await dialog.getByText("does not replace physical isolation").waitFor();
+  await dialog.getByLabel("Reason").fill(reason);
+  await button(dialog, "Lock").click();
+  await page.getByText("has confirmed your lock").waitFor();
+}
+
+describe("maintenance locks", () => {
+  useLiveArray();
+
+  it("keep a turbine stopped until the last is removed, and say whose they are", async () => {
+    const olga = await loggedInPage("olga", "turbine/2");
+    const erin = await loggedInPage("erin", "turbine/2");
+    const vic = await loggedInPage("vic");
+    await lock(olga, "gearbox oil change");
+    await lock(erin, "divers at the rotor");
+    await cell(vic, 2).locator(".padlock").waitFor();
+    assert.equal(await cell(vic, 1).locator(".padlock").count(), 0);
+    await locks(olga).getByText("divers at the rotor").waitFor();
+    assert.equal(await button(olga, "Remove the lock of erin").count(), 0);
+
+    await button(erin, "Remove the lock of olga").click();
+    await erin.getByLabel("Why you remove").fill("she has gone home");
+    await button(erin.getByRole("dialog"), "Unlock").click();
+    await locks(olga).getByText("gearbox oil change").waitFor({ state: "detached" });
+    await button(olga, "Run").click();
+    await button(olga, "Confirm").click();
+    await olga.getByText("Refused: locked by erin (divers at the rotor)").waitFor();
+
+    await button(erin, "Remove the lock of erin").click();
+    await button(erin.getByRole("dialog"), "Unlock").click();
+    await cell(vic, 2).locator(".padlock").waitFor({ state: "detached" });
+    assert.equal((await statusOf(2)).run, false);
+  });
+});

@@ -1,0 +1,151 @@
+// The commands for maintenance locks: lock, unlock and locks.
+#include <fmt/format.h>
+
+#include <set>
+
+#include "apps/cli/commands.hpp"
+#include "apps/cli/gateway_flags.hpp"
+#include "apps/cli/status_pages.hpp"
+#include "client/terminal.hpp"
+#include "gateway/accounts/credentials.hpp"
+#include "gateway/orders/json.hpp"
+
+namespace tidal {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* isolation_notice =
+    "A lock does not replace physical isolation: isolate the turbine before anyone works on it.";
+
+struct LockFlags {
+  OrderFlags order;
+  std::optional<std::string> reason;
+  std::optional<std::string> holder;
+};
+
+std::string lock_result_line(const gateway::TurbineResult& one, const std::string& turbine,
+                             const std::string& holder, bool is_locking, bool is_confirmed) {
+  if (one.outcome != RequestOutcome::saved) {
+    return fmt::format("{}: {}", name_of(one.outcome), explain(one));
+  }
+  if (is_locking) {
+    return fmt::format("locked by {}; {}", holder,
+                       is_confirmed ? "the turbine has confirmed it" : "NOT CONFIRMED");
+  }
+  const std::string hint =
+      fmt::format("it stays stopped until `tidal set --turbine {} --run`", turbine);
+  return fmt::format("the lock of {} is removed{}; {}", holder,
+                     is_confirmed ? "" : ", though the turbine has yet to confirm that",
+                     one.detail.empty() ? pasteable(hint) : one.detail);
+}
+
+// These go to standard error, so that they are seen with --json too.
+void warn_about_lock(const Json& answer, const SiteNames& names) {
+  for (const Json& entry : answer.at("results")) {
+    if (entry.value("confirmed", false)) continue;
+    const char* warning = entry.contains("confirmed")
+                              ? "has not confirmed the lock, and may not have stopped"
+                              : "is not known to be locked, and may run";
+    fmt::print(stderr, "Warning: turbine {} {}.\n", names.turbine(entry.at("turbine")), warning);
+  }
+  if (answer.at("record").at("outcome") != "saved") {
+    fmt::print(stderr, "Warning: who and why are not on two gateways' disks yet.\n");
+  }
+}
+
+// Exits with 1 unless it is saved.
+void send_lock_order(const LockFlags& flags, bool is_locking) {
+  gateway::Client client = flags.order.connect();
+  const std::vector<TurbineId> turbines = flags.order.turbines(client);
+  Json body{{"turbines", std::set<TurbineId>{turbines.begin(), turbines.end()}}};
+  if (flags.reason) body["reason"] = *flags.reason;
+  if (flags.holder) body["holder"] = *flags.holder;
+  const gateway::Reply reply =
+      client.send("POST", is_locking ? "/api/v1/lock" : "/api/v1/unlock",
+                  body.dump(-1, ' ', false, Json::error_handler_t::replace));
+  const std::optional<gateway::Result> result = gateway::result_from(reply.body);
+  if (!result) throw InputError(body_of(reply));
+
+  const Json answer = Json::parse(reply.body);
+  const SiteNames names = flags.order.names(client);
+  std::string text;
+  for (std::size_t position = 0; const gateway::TurbineResult& one : result->turbines) {
+    const bool is_confirmed = answer.at("results").at(position++).value("confirmed", false);
+    const std::string turbine = names.turbine(one.turbine);
+    text +=
+        fmt::format("turbine {}: {}\n", turbine,
+                    lock_result_line(one, turbine, answer.at("holder"), is_locking, is_confirmed));
+  }
+  if (is_locking && result->count(RequestOutcome::saved) > 0) {
+    if (answer.at("holder") == gateway::site_token_name) {
+      text += pasteable(
+          "All who use the site token share this lock; `tidal login` to hold your own.\n");
+    }
+    text += fmt::format("{}\n", isolation_notice);
+  }
+  if (!is_locking && !result->succeeded() && result->count(gateway::Reason::not_locked) > 0 &&
+      !flags.holder) {
+    text += "An engineer can remove another's lock with --holder NAME --reason TEXT.\n";
+  }
+  fmt::print("{}", flags.order.json() ? reply.body + '\n' : text);
+  (void)std::fflush(stdout);
+  if (is_locking) warn_about_lock(answer, names);
+  fail_unless(result->succeeded());
+}
+
+void add_lock_command(CLI::App& app) {
+  const auto flags = std::make_shared<LockFlags>();
+  CLI::App* command =
+      app.add_subcommand("lock", "Stop a turbine for maintenance, so that nothing starts it");
+  command->add_option("--reason", flags->reason, "What work the lock is for")
+      ->type_name("TEXT")
+      ->required();
+  command->add_option("--holder", flags->holder, "As an engineer, lock in another's name")
+      ->type_name("NAME");
+  command->footer(fmt::format(
+      "Example: tidal lock --turbine 7 --reason \"gearbox oil change\"\n\n{}", isolation_notice));
+  flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
+  command->callback([flags] { send_lock_order(*flags, /*is_locking=*/true); });
+}
+
+void add_unlock_command(CLI::App& app) {
+  const auto flags = std::make_shared<LockFlags>();
+  CLI::App* command = app.add_subcommand("unlock", "Remove your lock; this starts nothing");
+  command->add_option("--reason", flags->reason, "Why; needed to remove another's lock")
+      ->type_name("TEXT");
+  command->add_option("--holder", flags->holder, "As an engineer, remove this person's lock")
+      ->type_name("NAME");
+  command->footer("Example: tidal unlock --turbine 7");
+  flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
+  command->callback([flags] { send_lock_order(*flags, /*is_locking=*/false); });
+}
+
+std::string locks_page(std::string_view json, const SiteNames& names) {
+  const Json locks = Json::parse(json).at("locks");
+  if (locks.empty()) return "No turbine is locked.\n";
+  std::string text;
+  for (const Json& lock : locks) {
+    text += fmt::format("turbine {}: {}\n", names.turbine(lock.at("turbine")), lock_text(lock));
+  }
+  return text + isolation_notice + '\n';
+}
+
+void add_locks_command(CLI::App& app) {
+  const auto flags = std::make_shared<GatewayFlags>();
+  CLI::App* command = app.add_subcommand("locks", "List the maintenance locks: who, why and when");
+  flags->add_to(*command);
+  command->footer("Example: tidal locks");
+  command->callback(
+      [flags] { flags->get_and_print("/api/v1/locks", flags->with_names(locks_page)); });
+}
+
+}  // namespace
+
+void add_lock_commands(CLI::App& app) {
+  add_lock_command(app);
+  add_unlock_command(app);
+  add_locks_command(app);
+}
+
+}  // namespace tidal

@@ -1,0 +1,310 @@
+// Maintenance locks through two gateways. Both are shown the same two units, which follow the
+// core's rules for locks and answer at once.
+#include <gmock/gmock.h>
+
+#include "apps/cli/status_pages.hpp"
+#include "core/unit/interlock.hpp"
+#include "gateway/link/lock_holder.hpp"
+#include "gateway/modbus/device.hpp"
+#include "gateway/site.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class MaintenanceLocks : public Site {
+ protected:
+  MaintenanceLocks() {
+    for (const TurbineId turbine : every_turbine(2)) {
+      report(turbine, [](Report& it) {
+        it.configuration.format = 10;
+        it.newest.version = {{900}, {1}};
+      });
+    }
+    add_account(0, "olga", "operator");
+    add_account(0, "otto", "operator");
+    add_account(0, "erin", "engineer");
+    olga = log_in(0, "olga");
+    otto = log_in(0, "otto");
+    erin = log_in(0, "erin");
+    pass(200ms);
+  }
+
+  void report(TurbineId turbine, const std::function<void(Report&)>& change) {
+    for (Machine& machine : machines) {
+      machine.array.for_unit(turbine, [&](ScriptedArray::Replica& it) { change(it.report); });
+    }
+  }
+
+  std::vector<Request>& requests(int gateway, TurbineId turbine) {
+    return machines[gateway].array.replica(turbine, 0).requests;
+  }
+
+  void decide(int gateway, TurbineId turbine) {
+    if (requests(gateway, turbine).empty()) return;
+    ScriptedArray& array = machines[gateway].array;
+    const Request request = requests(gateway, turbine).back();
+    VersionedSetpoints newest = array.replica(turbine, 0).report.newest;
+    const bool is_barred = is_barred_by_locks(newest.locks.value, request.change);
+    if (!is_barred) {
+      apply_to_locks(newest.locks.value, request.change, array.cycle());
+      newest.setpoints.run = request.change.run.value_or(newest.setpoints.run);
+      newest.version.revision = newest.version.revision + 1;
+    }
+    report(turbine, [&](Report& it) {
+      it.newest = newest;
+      if (turbine_obeys) it.sample.feedback.locks = newest.locks;
+    });
+    array.for_unit(turbine, [&](ScriptedArray::Replica& it) {
+      array.say(it, Answer{.request = request.id,
+                           .outcome = is_barred ? Outcome::expired : Outcome::on_disk,
+                           .revision = newest.version.revision,
+                           .newest = newest,
+                           .locked = {is_barred}});
+      it.requests.clear();
+    });
+  }
+
+  std::shared_ptr<Answered> begin(const std::string& token, const std::string& path,
+                                  const Json& body, int gateway = 0) {
+    return ask(gateway,
+               {"POST", "/api/v1/" + path, {{"Authorization", "Bearer " + token}}, body.dump()});
+  }
+
+  bool decide_until(const std::function<bool()>& condition, int gateway = 0) {
+    return until([&] {
+      for (const TurbineId turbine : every_turbine(2)) decide(gateway, turbine);
+      return condition();
+    });
+  }
+
+  Answered post(const std::string& token, const std::string& path, const Json& body,
+                int gateway = 0) {
+    const auto answered = begin(token, path, body, gateway);
+    EXPECT_TRUE(decide_until([&] { return answered->status != 0; }, gateway));
+    return *answered;
+  }
+
+  Answered lock(const std::string& token, const std::string& reason, int gateway = 0) {
+    return post(token, "lock", {{"turbines", {1}}, {"reason", reason}}, gateway);
+  }
+
+  Json locks(int gateway) { return call(gateway, "GET", "locks").body["locks"]; }
+
+  Json audited(const std::string& action) {
+    Json entry;
+    EXPECT_TRUE(until([&] {
+      entry = trail(0, "action=" + action)[0];
+      return entry.is_object() && entry["outcome"] != "begun";
+    }));
+    return entry;
+  }
+
+  // As if the unit and its turbine had both gone back to their first disks.
+  void block_cold_start(bool is_blocked) {
+    report(1, [&](Report& it) {
+      it.blocked_by = is_blocked ? ColdStartBlock::replica_missing : ColdStartBlock::none;
+      it.newest = {.version = {is_blocked ? Cycle{900} : Cycle{1000}, {1}}};
+      it.sample.feedback.locks = {};
+    });
+    for (Machine& machine : machines) {
+      machine.array.for_unit(1, [&](ScriptedArray::Replica& it) { it.decides = !is_blocked; });
+    }
+    pass(is_blocked ? 1s : 200ms);
+  }
+
+  unsigned force_cold_start(int gateway) {
+    return call(gateway, "POST", "turbines/1/reform", {{"formation", 900}, {"revision", 1}}).status;
+  }
+
+  const Json one{{"turbines", {1}}};
+  bool turbine_obeys = true;
+  std::string olga, otto, erin;
+};
+
+TEST(ALockId, NeverChangesForAName) {
+  EXPECT_EQ(unknown_holder(lock_id_of("olga")), "unknown:573985bf");
+  EXPECT_EQ(lock_id_of("unknown:00c0ffee"), LockId{0xc0ffee});
+}
+
+TEST_F(MaintenanceLocks, AreShownAndAuditedWithWhoAndWhyAtEveryGateway) {
+  const Answered answer = lock(olga, "oil \"change\"");
+  EXPECT_EQ(answer.status, 200);
+  EXPECT_EQ(answer.body["results"][0]["confirmed"], true);
+  EXPECT_EQ(answer.body["record"]["outcome"], "saved");
+
+  const Json shown = call(1, "GET", "turbines/1").body;
+  EXPECT_EQ(shown["run"], false);
+  EXPECT_EQ(shown["locks"][0]["holder"], "olga");
+  EXPECT_THAT(turbine_page(shown.dump()),
+              testing::ContainsRegex("locked by olga since 2027-.* UTC: oil \"change\"\n"));
+  const Json status = call(1, "GET", "status").body;
+  EXPECT_FALSE(status["turbines"][0].contains("locks"));
+  EXPECT_THAT(array_page(status.dump()), HasSubstr("locked by olga"));
+  const Json entry = audited("lock");
+  EXPECT_EQ(entry["outcome"], "saved");
+  EXPECT_EQ(entry["after"], Json({{"holder", "olga"}, {"reason", "oil \"change\""}}));
+}
+
+TEST_F(MaintenanceLocks, AreAtTheOtherGatewayBeforeTheyAreRequested) {
+  machines[1].is_paused = true;
+  begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}});
+  pass(100ms);
+  EXPECT_THAT(requests(0, 1), IsEmpty());
+  machines[1].is_paused = false;
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+  decide(0, 1);
+  kill(0);
+  pass(200ms);
+  EXPECT_EQ(locks(1)[0]["reason"], "divers");
+}
+
+TEST_F(MaintenanceLocks, SayWhenTheTurbineHasNotConfirmedAndWhenOnlyOneGatewayKnowsWhy) {
+  turbine_obeys = false;
+  kill(1);
+  const Answered answer = lock(olga, "divers");
+  EXPECT_EQ(answer.status, 200);
+  EXPECT_EQ(answer.body["results"][0]["confirmed"], false);
+  EXPECT_EQ(answer.body["record"]["outcome"], "one_copy");
+  EXPECT_THAT(lock_text(locks(0)[0]), HasSubstr("NOT CONFIRMED"));
+}
+
+TEST_F(MaintenanceLocks, RefuseEveryStartByNameAndLetTheOtherTurbinesProceed) {
+  lock(olga, "divers");
+  lock(erin, "oil");
+  const std::string why = "turbine 1 refused: locked by erin (oil) and by olga (divers)";
+  for (const Answered& answer :
+       {post(erin, "setpoints", {{"turbines", {1}}, {"run", true}}), post(erin, "restart", one)}) {
+    EXPECT_EQ(answer.status, 409);
+    EXPECT_EQ(answer.body["detail"], why);
+    EXPECT_EQ(answer.body["results"][0]["reason"], "locked");
+  }
+
+  const Answered all = post(erin, "setpoints", {{"turbines", "all"}, {"run", true}});
+  EXPECT_EQ(all.status, 200);
+  EXPECT_EQ(all.body["results"][0]["outcome"], "saved");
+  EXPECT_EQ(all.body["results"][1]["outcome"], "refused");
+  EXPECT_EQ(audited("setpoints")["outcome"], "partial");
+  EXPECT_THAT(audited("setpoints")["detail"].get<std::string>(), HasSubstr(why));
+}
+
+TEST_F(MaintenanceLocks, RefuseAModbusWriteToRunOrRestart) {
+  lock(olga, "divers");
+  Machine& machine = machines[0];
+  modbus::Device device{machine.array.gateway.view(), std::bind_front(&Api::handle, &*machine.api),
+                        "scada"};
+  for (std::uint8_t address = 142; address <= 143; ++address) {
+    modbus::Frame reply;
+    const LocalTime now = machine.array.now;
+    device.handle({0, 1, 0, 0, 0, 6, 1, 6, 0, address, 0, 1}, "192.0.2.9", now, now,
+                  [&](modbus::Frame frame) { reply = std::move(frame); });
+    ASSERT_TRUE(decide_until([&] { return !reply.empty(); }));
+    EXPECT_EQ(reply, (modbus::Frame{0, 1, 0, 0, 0, 3, 1, 0x86, 4}));
+  }
+  EXPECT_THAT(audited("setpoints")["detail"].get<std::string>(), HasSubstr("locked by olga"));
+}
+
+TEST_F(MaintenanceLocks, AreRemovedByTheirHolderOrByAnEngineerWithAReason) {
+  lock(olga, "divers");
+  lock(erin, "oil");
+  const Answered not_his = post(otto, "unlock", one);
+  EXPECT_EQ(not_his.status, 409);
+  EXPECT_THAT(not_his.body["detail"].get<std::string>(), HasSubstr("otto holds no lock"));
+  Json hers{{"turbines", {1}}, {"holder", "olga"}};
+  EXPECT_EQ(post(erin, "unlock", hers).status, 400);
+  hers["reason"] = "gone home";
+  EXPECT_EQ(post(otto, "unlock", hers).status, 403);
+  EXPECT_EQ(locks(0).size(), 2);
+
+  const Json removed = post(erin, "unlock", hers).body["results"][0];
+  EXPECT_EQ(removed["detail"], "still locked by erin (oil)");
+  EXPECT_EQ(removed["confirmed"], true);
+  EXPECT_EQ(audited("unlock")["before"]["holder"], "olga");
+  EXPECT_EQ(audited("unlock")["after"]["reason"], "gone home");
+  EXPECT_EQ(post(erin, "unlock", one, 1).status, 200);
+  EXPECT_THAT(locks(0), IsEmpty());
+  EXPECT_EQ(call(0, "GET", "turbines/1").body["run"], false);
+}
+
+TEST_F(MaintenanceLocks, ChangeNothingWithBadInputOrTooLowARole) {
+  add_account(0, "vic", "viewer");
+  EXPECT_EQ(lock(log_in(0, "vic"), "divers").status, 403);
+  for (const std::string& reason :
+       {std::string{}, std::string{"  "}, std::string{"\x1b[2J"}, std::string(201, 'x')}) {
+    EXPECT_EQ(lock(olga, reason).status, 400);
+  }
+  EXPECT_EQ(post(olga, "lock", one).status, 400);
+  EXPECT_EQ(post(olga, "lock", {{"turbines", {2}}, {"reason", "x"}}).status, 400);
+  EXPECT_EQ(post(olga, "lock", {{"turbines", {1}}, {"reason", "x"}, {"holder", "otto"}}).status,
+            403);
+  EXPECT_EQ(call(0, "GET", "turbines/1").body["revision"], 1);
+}
+
+TEST_F(MaintenanceLocks, AreRefusedByAUnitInAnOlderFormatOrWithNoRoom) {
+  report(0, [](Report& it) { it.configuration.format = 9; });
+  pass(200ms);
+  Json body{{"turbines", "all"}, {"reason", "divers"}};
+  for (std::size_t count = 0; count <= limits::locks; ++count) {
+    body["holder"] = fmt::format("diver {}", count);
+    const Answered answer = post(erin, "lock", body);
+    EXPECT_EQ(answer.status, 409);
+    EXPECT_EQ(answer.body["results"][0]["reason"], "old_format");
+    EXPECT_EQ(answer.body["results"][1].value("reason", ""),
+              count < limits::locks ? "" : "too_many_locks");
+  }
+  EXPECT_EQ(locks(0).size(), limits::locks);
+}
+
+TEST_F(MaintenanceLocks, WhoseEntriesAreLostShowTheirHoldersAndCanBeRemoved) {
+  report(1, [](Report& it) {
+    it.newest.version.revision = {2};
+    it.newest.locks.value.held.push_back(LockId{1});
+    it.newest.locks.value.held.push_back(lock_id_of("otto"));
+  });
+  pass(200ms);
+  EXPECT_EQ(locks(0)[0]["holder"], "unknown:00000001");
+  EXPECT_EQ(locks(0)[1], Json({{"turbine", 1}, {"holder", "otto"}, {"confirmed", false}}));
+  post(otto, "unlock", one);
+  post(erin, "unlock", {{"turbines", {1}}, {"holder", "unknown:00000001"}, {"reason", "checked"}});
+  EXPECT_THAT(locks(0), IsEmpty());
+}
+
+TEST_F(MaintenanceLocks, ThatTheDiskLacksGoAheadOfAForcedColdStartAndAreRepeatedAfterIt) {
+  lock(olga, "divers");
+  lock(otto, "oil");
+  post(otto, "unlock", one);
+  block_cold_start(true);
+  EXPECT_EQ(locks(1).size(), 1);
+
+  ASSERT_EQ(force_cold_start(1), 202);
+  const ScriptedArray::Replica& replica = machines[1].array.replica(1, 0);
+  ASSERT_TRUE(until([&] { return !replica.overrides.empty(); }));
+  ASSERT_EQ(replica.requests.size(), 1);
+  EXPECT_THAT(replica.requests[0].change.lock.value, testing::ElementsAre(lock_id_of("olga")));
+
+  requests(1, 1).clear();  // it has expired
+  block_cold_start(false);
+  ASSERT_TRUE(decide_until([&] { return replica.report.newest.locks.value.is_locked(); }, 1));
+  pass(200ms);
+  EXPECT_EQ(locks(1)[0]["reason"], "divers");
+  EXPECT_EQ(audited("lock.restore")["who"], "site token");
+  EXPECT_THAT(requests(1, 1), IsEmpty());
+}
+
+TEST_F(MaintenanceLocks, AreNotForgottenForAnUnlockThatDidNotKnowOfThem) {
+  lock(olga, "first");
+  cut(0, 1);
+  const auto slow_unlock = begin(olga, "unlock", one);
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+  begin(olga, "lock", {{"turbines", {1}}, {"reason", "second"}}, 1);
+  pass(10ms);
+  ASSERT_TRUE(decide_until([&] { return slow_unlock->status == 200; }));
+  ASSERT_TRUE(decide_until([&] { return !locks(1).empty(); }, 1));
+  heal();
+  EXPECT_TRUE(until([&] { return locks(0)[0]["reason"] == "second"; }));
+}
+
+}  // namespace
+}  // namespace tidal::gateway

@@ -1,0 +1,136 @@
+// A maintenance lock on real processes and disks, through one loss after another.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "system/harness/launcher.hpp"
+
+namespace tidal {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+using testing::HasSubstr;
+
+class ALock : public LocalArray {
+ protected:
+  // Empty while no gateway answers.
+  Json turbine() {
+    const gateway::Reply reply = gateway::Client{access_}.get("/api/v1/turbines/1");
+    return reply.status == 200 ? Json::parse(reply.body) : Json::object();
+  }
+
+  bool shows(const std::string& field, const Json& value) {
+    return eventually([&] { return turbine().value(Json::json_pointer{field}, Json{}) == value; });
+  }
+
+  // Freezes the processes whose titles begin so, lets `damage` at their disks, and kills all but
+  // `left_frozen`. The supervisor starts them again.
+  void crash(
+      const std::vector<std::string>& titles, const std::function<void()>& damage = [] {},
+      const std::string& left_frozen = "nothing") {
+    std::vector<pid_t> victims;
+    for (const auto& [child, pid] : array_->children()) {
+      if (std::ranges::none_of(titles, [&](auto& title) { return child.starts_with(title); })) {
+        continue;
+      }
+      ::kill(pid, SIGSTOP);
+      if (!child.starts_with(left_frozen)) victims.push_back(pid);
+    }
+    damage();
+    for (const pid_t pid : victims) ::kill(pid, SIGKILL);
+    EXPECT_TRUE(eventually([&] { return std::ranges::none_of(victims, is_alive); }));
+  }
+
+  void put_back_old_disks(std::string_view prefix) {
+    for (const auto& disk : fs::directory_iterator{folder_ / "old"}) {
+      if (!disk.path().filename().string().starts_with(prefix)) continue;
+      fs::copy(disk, run_ / "data" / disk.path().filename(),
+               fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+    }
+  }
+
+  void wipe(const char* gateway) {
+    for (const auto& file : fs::directory_iterator{run_ / "data" / gateway}) fs::remove(file);
+  }
+
+  void force_cold_start_from_old_disks(const char* blocked_by) {
+    ASSERT_TRUE(shows("/hold/reason", blocked_by) && shows("/hold/revision", 1)) << turbine();
+    const Json hold = turbine().at("hold");
+    ASSERT_EQ(hold["run"], true);
+    tidal({"force-cold-start", "--turbine", "1", "--generation", hold["formation"].dump(),
+           "--revision", "1"});
+  }
+
+  void expect_it_holds(const char* after, const std::string& as = "site token (divers)") {
+    SCOPED_TRACE(after);
+    ASSERT_TRUE(shows("/whole_replicas", 3) && shows("/locks/0/confirmed", true)) << turbine();
+    // A stall of the machine may give another outcome, but never a start.
+    for (Arguments start : {Arguments{"set", "--run"}, Arguments{"restart"}}) {
+      start.insert(start.end(), {"--turbine", "1"});
+      EXPECT_TRUE(eventually([&] {
+        return tidal(start, 1).ends_with(": refused: locked by " + as + '\n') || HasFailure();
+      }));
+    }
+    EXPECT_EQ(turbine()["run"], false);
+  }
+};
+
+TEST_F(ALock, HoldsThroughAFailoverAPowerCutLostGatewaysOlderDisksAndARestore) {
+  start(folder_ / "run");
+  tidal({"set", "--turbine", "1", "--power-kw", "77"});
+  tidal({"backup", folder_ / "before"});
+  fs::copy(run_ / "data", folder_ / "old", fs::copy_options::recursive);
+  EXPECT_THAT(tidal({"lock", "--turbine", "1", "--reason", "divers"}),
+              HasSubstr("does not replace physical isolation"));
+
+  const Json replicas = turbine().at("replicas");
+  const auto leader = std::ranges::find(replicas, "leading", [](auto& it) { return it["role"]; });
+  crash({fmt::format("turbine 1 seat {}", leader - replicas.begin())});
+  expect_it_holds("a failover");
+
+  crash({"turbine", "plant", "gateway"});
+  expect_it_holds("a power cut");
+
+  crash({"gateway 0"}, [&] { wipe("gateway-0"); });
+  EXPECT_TRUE(shows("/locks/0/reason", "divers"));
+  expect_it_holds("a wiped gateway");
+
+  crash(
+      {"turbine 1", "plant"},
+      [&] {
+        put_back_old_disks("turbine-1");
+        put_back_old_disks("plant");
+      },
+      "turbine 1 seat 2");
+  ASSERT_NO_FATAL_FAILURE(force_cold_start_from_old_disks("replica_missing"));
+  crash({"turbine 1 seat 2"});
+  expect_it_holds("older disks everywhere but at the gateways");
+
+  tidal({"set", "--turbine", "1", "--power-kw", "5"});
+  EXPECT_THAT(tidal({"restore", folder_ / "before", "--setpoints"}),
+              HasSubstr("not started: locked by site token (divers)"));
+  EXPECT_TRUE(shows("/power_limit_w", 77'000));
+  tidal({"backup", folder_ / "locked"});
+
+  crash({"turbine 1", "gateway"}, [&] {
+    put_back_old_disks("turbine-1");
+    wipe("gateway-0");
+    wipe("gateway-1");
+  });
+  ASSERT_NO_FATAL_FAILURE(force_cold_start_from_old_disks("setpoints_lost"));
+  expect_it_holds("older disks everywhere but at the turbine", "site token");
+
+  tidal({"unlock", "--turbine", "1"});
+  EXPECT_EQ(turbine()["run"], false);
+  EXPECT_THAT(tidal({"restore", folder_ / "locked", "--setpoints"}), HasSubstr("Restored 1 lock."));
+  expect_it_holds("a restore");
+
+  tidal({"unlock", "--turbine", "1"});
+  tidal({"restart", "--turbine", "1"});
+  tidal({"set", "--turbine", "1", "--run"});
+  EXPECT_TRUE(shows("/condition", "commanded") && shows("/run", true));
+}
+
+}  // namespace
+}  // namespace tidal
