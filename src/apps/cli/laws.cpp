@@ -43,9 +43,11 @@ std::optional<std::string> switch_batch(gateway::Client& client, const gateway::
   std::vector<TurbineId> faulty =
       find_law(gateway::laws_from(body_of(client.get(gateway::laws_path))), batch.law).faulty;
   if (faulty.empty()) return std::nullopt;
+  const std::string numbered = selection_text(faulty, {});
+  const std::string named = selection_text(faulty, fetch_names(client).turbines);
   return pasteable(fmt::format(
-      "{0} is faulty, and has stopped turbine {1}; switch back, then `tidal restart --turbine {1}`",
-      batch.law, selection_text(faulty, fetch_names(client).turbines)));
+      "{} is faulty, and has stopped turbine {}{}; switch back, then `tidal restart --turbine {}`",
+      batch.law, numbered, named == numbered ? "" : " (" + named + ')', named));
 }
 
 std::string laws_page(std::string_view laws_json, const SiteNames& names) {

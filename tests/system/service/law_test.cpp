@@ -35,7 +35,7 @@ TEST_F(LawRollout, GoesToOneTurbineThenToAllAndBackWithTheirParameters) {
               HasSubstr("does not take these parameters"));
   tidal({"parameters", "set", "derating_from_mm_s=2500", "--turbine", "1"});
 
-  EXPECT_THAT(tidal({"law", "rollout", "storm_control", "--all"}), HasSubstr("6 of 6  0-1\n"));
+  EXPECT_THAT(tidal({"law", "rollout", "storm_control", "--all"}), HasSubstr("6 of 6  A01..A02\n"));
   EXPECT_THAT(tidal({"parameters"}), HasSubstr("cut_in_mm_s = 600\n"));
   tidal({"law", "rollout", "pitch_and_brake", "--all"});
   EXPECT_EQ(get("/api/v1/laws")["laws"][0]["running"], (nlohmann::json{0, 1}));

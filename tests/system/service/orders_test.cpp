@@ -136,7 +136,7 @@ TEST_F(Orders, AParameterIsCheckedChangedAndKeptThroughARestartOfEverything) {
   ASSERT_EQ(array_->end_with(SIGTERM), 0);
   start(folder_.path());
   EXPECT_THAT(tidal({"parameters"}),
-              HasSubstr("power_ramp_kw_s = 40 at turbine 1; 150 at turbine 0"));
+              HasSubstr("power_ramp_kw_s = 40 at turbine A02; 150 at turbine A01"));
 }
 
 }  // namespace
