@@ -32,6 +32,7 @@ script_test(system.PromisesHoldUnderLoadAndFaults REALTIME python3 faults_test.p
 script_test(system.PromisesHoldThroughMaintenance REALTIME python3 maintenance_test.py ${tidal})
 script_test(system.PromisesHoldThroughReconfiguration REALTIME
             python3 reconfiguration_test.py ${tidal})
+script_test(system.LocksHoldUnderLoadAndFaults REALTIME python3 locks_test.py ${tidal})
 
 # A test machine may stall, so missed cycles are left to tests/sim.
 script_test(system.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad REALTIME

@@ -286,6 +286,7 @@ STEPS = {
         losing_two_replicas_latches_a_stop,
         the_stop_outlives_a_restart_of_everything,
         an_operators_restart_lifts_the_stop,
+        it_keeps_a_lock_across_a_restart,
         its_replicas_come_over_to_a_saved_cycle_far_ahead,
     ],
     "spare": [

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "core/control/law.hpp"
+#include "gateway/link/lock_holder.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -37,7 +38,7 @@ OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, doubl
 
 OperatorRequest lock_order(TrueTime due, TurbineId turbine, const std::string& holder,
                            bool locked) {
-  const auto id = static_cast<LockId>(hash_bytes(std::as_bytes(std::span{holder})));
+  const LockId id = gateway::lock_id_of(holder);
   OperatorRequest request{.due = due, .turbines = {turbine}, .holder = holder};
   if (locked) {
     request.change.run = false;

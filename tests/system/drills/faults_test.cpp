@@ -50,6 +50,17 @@ TEST_P(Faults, KilledLeadersAreReplacedAndComeBack) {
   EXPECT_TRUE(recovered());
 }
 
+TEST_P(Faults, TwoLocksOutliveTheirLeaderAndAreRemovedOneByOne) {
+  drill(2, R"({at_s = 0.3, do = "lock", holder = "ann", target = "turbine:0", for_ms = 900},
+              {at_s = 0.4, do = "lock", holder = "bob", target = "turbine:0"},
+              {at_s = 0.7, do = "kill", target = "leader:0", for_ms = 100})");
+  const auto is_saved_lock = [](const Requested& request) {
+    return !request.change.lock.value.empty() && request.outcome == RequestOutcome::saved;
+  };
+  EXPECT_EQ(count<Requested>(is_saved_lock), 2U);
+  EXPECT_EQ(load_evidence(out_).units.at(0).samples.back().locks.value.held.size(), 1U);
+}
+
 class TwoBuilds : public Faults {
   [[nodiscard]] ArraySize array_size() const override {
     ArraySize size = Faults::array_size();

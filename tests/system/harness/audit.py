@@ -1,4 +1,4 @@
-"""What the three audits share: their flags, their folder, and their two halves. The first half runs
+"""What the audits share: their flags, their folder, and their two halves. The first half runs
 an array and writes record.json. The second judges that record, and can be repeated by itself."""
 
 import argparse
