@@ -71,6 +71,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [showing-ride-through](showing-ride-through.md): what operators see of a short stop, and when it alarms
 - [showing-spares](showing-spares.md): monitoring a host that runs no replica, and a drain that trusted the plan
 - [webhook](webhook.md): one sender among gateways that cannot elect one
+- [export-limit](export-limit.md): saved shares, leased allowances, and gateways that cannot elect
 - [command-line](command-line.md): seven spellings of a duration, and turbine 010
 - [turbine-interface](turbine-interface.md): a turbine written from the document alone
 - [separate-machines](separate-machines.md): a real network, real power cuts, and why 10 ms fails there

@@ -29,6 +29,7 @@ tidal_library(gateway_http gateway/http tidal_os nlohmann_json::nlohmann_json Op
 tidal_library(gateway_store gateway/store tidal_gateway_link tidal_gateway_http SQLite::SQLite3)
 tidal_library(gateway_accounts gateway/accounts tidal_gateway_store tidal_site)
 tidal_library(gateway_orders gateway/orders tidal_gateway_accounts)
+tidal_library(gateway_export_limit gateway/export_limit tidal_gateway_store)
 tidal_library(gateway_locks gateway/locks tidal_gateway_orders)
 tidal_library(gateway_monitoring gateway/monitoring tidal_gateway_locks tidal_config)
 tidal_library(gateway_maintenance gateway/maintenance tidal_gateway_monitoring)
@@ -38,7 +39,7 @@ add_subdirectory(gateway/server)
 
 # ---- Its client ----
 
-tidal_library(client client tidal_gateway_maintenance tidal_site OpenSSL::SSL Threads::Threads)
+tidal_library(client client tidal_gateway_export_limit tidal_gateway_maintenance tidal_site OpenSSL::SSL Threads::Threads)
 # GCC 12 mistakes the allocator of an Asio coroutine for a mismatch, if it inlines only half of it.
 target_compile_options(tidal_client PRIVATE -Wno-mismatched-new-delete)
 

@@ -14,6 +14,9 @@ export function number(value: number | undefined, digits: 0 | 1 | 2 | 3 = 0, per
 
 export const kilowatts = (power_w?: number) => number(power_w, 0, 1e3);
 export const megawatts = (power_w?: number) => number(power_w, 1, 1e6);
+export const exportMegawatts = (power_w?: number) => number(power_w, 2, 1e6);
+export const megawattsPerMinute = (ramp_w_s: number) =>
+  `${Number(((ramp_w_s * 60) / 1e6).toPrecision(4))}`;
 export const metresPerSecond = (flow_mm_s?: number) => number(flow_mm_s, 2, 1e3);
 export const radiansPerSecond = (speed_urad_s?: number) => number(speed_urad_s, 3, 1e6);
 

@@ -183,6 +183,11 @@ void Client::get(std::string path, std::function<void(Reply)> done) {
   impl_->start(impl_->ask("GET", std::move(path), {}), std::move(done));
 }
 
+void Client::send(std::string method, std::string path, std::string json,
+                  std::function<void(Reply)> done) {
+  impl_->start(impl_->send(std::move(method), std::move(path), std::move(json)), std::move(done));
+}
+
 void Client::submit(Submission submission, std::function<void(Result)> done) {
   impl_->start(impl_->submit(std::move(submission)), std::move(done));
 }

@@ -76,6 +76,8 @@ class Client {
 
   // For drills, which must not wait. Those without a callback discard the reply.
   void get(std::string path, std::function<void(Reply)> done);
+  void send(std::string method, std::string path, std::string json,
+            std::function<void(Reply)> done);
   void submit(Submission submission, std::function<void(Result)> done);
   void start_post(std::string path, std::string json,
                   std::function<void(Reply)> done);  // as `send`

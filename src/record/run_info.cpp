@@ -53,9 +53,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ratings, power_w, speed_urad_s, lowest_speed_
                                    pitch_rate_deg_s, gear_ratio, radius_m, inertia_kg_m2)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResourceUse, controller_cores, plant_cores,
                                                 gateway_cores, controller_pss_kib, steal_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportPeriod, ordered, ramped, limit_w)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, spares, spare_after,
                                    timing, phases, added_turbines, retired_turbines, sync_off, law,
-                                   ratings, judged_from, judged_until, records_dropped, resources)
+                                   ratings, export_periods, judged_from, judged_until,
+                                   records_dropped, resources)
 
 namespace {
 
@@ -103,6 +105,8 @@ bool is_possible(const RunInfo& info) {
          fits_a_cycle(timing.network_delay) && std::ranges::all_of(info.phases, fits_a_cycle) &&
          is_within_a_run(info.spare_after) &&
          std::ranges::all_of(info.retired_turbines, is_a_time, &Retired::second) &&
+         std::ranges::all_of(info.export_periods, is_a_time, &ExportPeriod::ordered) &&
+         std::ranges::all_of(info.export_periods, is_a_time, &ExportPeriod::ramped) &&
          is_a_time(info.judged_from) && is_a_time(info.judged_until) && is_possible(info.ratings);
 }
 
@@ -165,7 +169,7 @@ RunInfo read_run_info(const std::filesystem::path& run) {
   try {
     nlohmann::json written = parse_without_stray_fractions(file);
     for (const char* key : {"commit", "spares", "spare_after", "added_turbines", "retired_turbines",
-                            "ratings"}) {  // older builds wrote none
+                            "ratings", "export_periods"}) {  // older builds wrote none
       written.emplace(key, nlohmann::json(RunInfo{}).at(key));
     }
     auto info = written.get<RunInfo>();

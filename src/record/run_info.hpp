@@ -31,6 +31,13 @@ struct ResourceUse {
   std::optional<double> steal_s;  // withheld by the hypervisor, summed over the machine's cores
 };
 
+// The time from one order of the farm's export limit until the next.
+struct ExportPeriod {
+  TrueTime ordered;
+  TrueTime ramped;                      // when its ramp was to end
+  std::optional<std::int64_t> limit_w;  // none if it was lifted, or the order may have failed
+};
+
 struct RunInfo {
   std::string name;
   std::string commit = "unknown";  // of the program that made the run
@@ -46,6 +53,7 @@ struct RunInfo {
   bool sync_off = false;
   std::string law{linked_laws().front().name};  // the control law that the units started with
   Ratings ratings;
+  std::vector<ExportPeriod> export_periods;  // oldest first
 
   // Service is judged in this window, and safety wherever there are records. By default the window
   // runs from when every turbine was first commanded until the first plant's records end. Set its

@@ -70,6 +70,10 @@ class Play : Executor, OperatorActions {
   void pause_before_send(const Instances& nodes) override { hit("arm", nodes); }
   void resume(const Instances& nodes) override { hit("resume", nodes); }
   void set_build(Instance node, Formats /*build*/) override { hit("install", {node}); }
+  void set_export_limit(std::optional<std::int64_t> /*limit_w*/,
+                        std::optional<std::int64_t> /*ramp_w_s*/) override {
+    add_to_log("export limit", 0);
+  }
   void raise_format() override { add_to_log("raise", 0); }
   void flip_state_bit(Instance node, std::size_t /*bit*/, bool /*anywhere*/) override {
     hit("flip", {node});

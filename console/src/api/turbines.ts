@@ -15,7 +15,7 @@ export const ratings = computed(
 type Columns = Frame["turbines"];
 
 /** A field that is not current is missing. */
-export type Turbine = { [Name in keyof Columns]?: NonNullable<Columns[Name][number]> } & {
+export type Turbine = { [Name in keyof Columns]?: NonNullable<Required<Columns>[Name][number]> } & {
   id: number;
   stop?: Frame["stops"][number];
   locked?: boolean;

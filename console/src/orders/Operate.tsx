@@ -5,6 +5,7 @@ import { may } from "../api/session";
 import { ratings, stopCauses, type Turbine } from "../api/turbines";
 import { useShortcut } from "../navigation";
 import { attempt, confirm } from "../parts/Dialog";
+import { ExportShare } from "./ExportLimit";
 import { restart, stop } from "./orders";
 import { confirmOrder, turbinesFact, unlessChanged, ValueForm, type Quantity } from "./ValueForm";
 
@@ -68,6 +69,7 @@ export function Operate({ chosen }: { chosen: readonly Turbine[] }) {
   return (
     <div class="operate">
       {limit("power_limit_w", "p")}
+      <ExportShare chosen={chosen} />
       {limit("speed_limit_urad_s", "v")}
       {can ? (
         <div class="buttons">

@@ -1,6 +1,12 @@
 // Values and outcomes in an operator's words.
 import type { Schema } from "../api/gateways";
-import { kilowatts, number, radiansPerSecond } from "../format";
+import {
+  exportMegawatts,
+  kilowatts,
+  megawattsPerMinute,
+  number,
+  radiansPerSecond,
+} from "../format";
 import type { Severity } from "../parts/Panel";
 import type { Progress } from "./orders";
 
@@ -41,6 +47,16 @@ export function describeValues(values: Schema<"Values">): string {
   ]
     .filter(Boolean)
     .join(", ");
+}
+
+export interface ExportValues {
+  export_limit_w: number | null;
+  ramp_w_s: number;
+}
+
+export function describeExportOrder({ export_limit_w, ramp_w_s }: ExportValues): string {
+  const limit = export_limit_w === null ? "off" : `${exportMegawatts(export_limit_w)} MW`;
+  return `${limit}, ramp ${megawattsPerMinute(ramp_w_s)} MW/min`;
 }
 
 export interface Verdict {

@@ -8,6 +8,7 @@ import { ratings, stateOf, turbines, type Turbine } from "../api/turbines";
 import { kilowatts, megawatts, metresPerSecond, number, turbinesInBrief } from "../format";
 import { go, linkTo, select, selectAll, selection } from "../navigation";
 import { Changes } from "../orders/Changes";
+import { ExportLimit } from "../orders/ExportLimit";
 import { Padlock } from "../orders/Locks";
 import { Operate } from "../orders/Operate";
 import { Grid, type Cell } from "../parts/Grid";
@@ -21,6 +22,7 @@ export function ArrayPage() {
       <Totals />
       <TurbineGrid />
       <aside>
+        <ExportLimit />
         <Selected />
         <Attention />
         <Changes />
@@ -41,6 +43,9 @@ function Totals() {
   const { x, span } = timesOf(history.value ?? { utc_ms: [], step_ms: 1 });
   const { summary } = frame.value ?? {};
   const count = inServiceCount.value;
+  const limit_w =
+    frame.value &&
+    Math.min(frame.value.power_limit_w, frame.value.export_limit?.target_w ?? Infinity);
 
   return (
     <div class="totals">
@@ -50,7 +55,7 @@ function Totals() {
         tools={<span class="key">limit</span>}
       >
         <Figure value={megawatts(summary?.power_w)} unit="MW">
-          <small>limit {megawatts(frame.value?.power_limit_w)} MW</small>
+          <small>limit {megawatts(limit_w)} MW</small>
         </Figure>
         <Plot
           label="Power and its limit, in MW"

@@ -3,7 +3,7 @@ import { useState } from "preact/hooks";
 import { query, type GetBody, type Schema } from "../api/gateways";
 import { slow_poll_ms, useResource } from "../api/resource";
 import { count, dateAndTime, number, ranges, turbinesInBrief, words } from "../format";
-import { describeValues } from "../orders/wording";
+import { describeExportOrder, describeValues, type ExportValues } from "../orders/wording";
 import { Search, TurbineInput } from "../parts/Field";
 import { Mark, Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
@@ -35,6 +35,7 @@ function describe(value: unknown): string {
     const rest = kinds.splice(values_shown);
     return kinds.join(" / ") + (rest.length > 0 ? ` and ${count(rest.length, "other")}` : "");
   }
+  if ("export_limit_w" in value) return describeExportOrder(value as ExportValues);
   const spelled = () => Object.entries(value).map(([name, inner]) => `${name}: ${describe(inner)}`);
   return describeValues(value) || spelled().join(", ");
 }

@@ -18,10 +18,11 @@ namespace tidal {
 void add_site_commands(CLI::App& app);  // plan, init, doctor, keys
 void add_up_command(CLI::App& app);
 void add_host_command(CLI::App& app);
-void add_monitoring_commands(CLI::App& app);   // status, alarms, history, stops
-void add_shift_commands(CLI::App& app);        // logbook, webhook
-void add_order_commands(CLI::App& app);        // set, curtail, restart, parameters, and more
-void add_lock_commands(CLI::App& app);         // lock, unlock, locks
+void add_monitoring_commands(CLI::App& app);  // status, alarms, history, stops
+void add_shift_commands(CLI::App& app);       // logbook, webhook
+void add_order_commands(CLI::App& app);       // set, curtail, restart, parameters, and more
+void add_lock_commands(CLI::App& app);        // lock, unlock, locks
+void add_export_limit_command(CLI::App& app);
 void add_account_commands(CLI::App& app);      // login, logout, account, token, audit
 void add_backup_commands(CLI::App& app);       // backup, restore
 void add_maintenance_commands(CLI::App& app);  // hosts, drain, upgrade, grow, and more

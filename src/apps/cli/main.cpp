@@ -26,6 +26,7 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
   add_monitoring_commands(app);
   add_shift_commands(app);
   add_order_commands(app);
+  add_export_limit_command(app);
   add_lock_commands(app);
   add_account_commands(app);
   add_backup_commands(app);

@@ -225,6 +225,10 @@ std::string array_page(std::string_view json, const SiteNames& names) {
       plain(states, "switched_off"), plain(states, "riding_through"),
       scaled(summary, "power_w", 1e6, 2), scaled(summary, "power_limit_w", 1e6, 2));
   text += counts_line(summary) + laws_line(turbines);
+  const auto is_capped = [](const Json& turbine) { return turbine.contains("export_cap_w"); };
+  if (std::any_of(turbines.begin(), turbines.end(), is_capped)) {
+    text += pasteable("an export limit holds as well; `tidal export-limit` shows it\n");
+  }
   if (summary.at("drained_replicas") != 0) {
     text += plain(summary, "drained_replicas") +
             pasteable(" replicas are drained; `tidal hosts` shows where\n");
@@ -259,6 +263,11 @@ std::string turbine_page(std::string_view json, const SiteNames& names) {
       plain(turbine, "cycle"), scaled(turbine, "speed_limit_urad_s", 1e6, 3),
       turbine.value("law", "unknown"), plain(turbine, "format"), plain(turbine, "restarts"),
       counts_line(turbine), table_heading(names), table_row(turbine, names));
+  if (turbine.contains("export_cap_w")) {
+    text += fmt::format("the export limit allows it {} kW now; its saved share is {} kW\n\n",
+                        scaled(turbine, "export_cap_w", 1e3, 0),
+                        scaled(turbine, "export_share_w", 1e3, 0));
+  }
   if (turbine.contains("locks")) {
     for (const Json& lock : turbine.at("locks")) text += lock_text(lock) + '\n';
     text += '\n';

@@ -56,9 +56,15 @@ std::optional<ReplicaIndex> leader_of(const TurbineView& turbine) {
   return turbine.leader;
 }
 
+std::optional<std::int32_t> export_cap_of(const TurbineView& turbine) {
+  if (turbine.allowance) return turbine.allowance->power_w;
+  return turbine.newest.setpoints.export_share_w.value;
+}
+
 std::int32_t power_limit_of(const TurbineView& turbine) {
   const Setpoints& setpoints = turbine.newest.setpoints;
-  return setpoints.run ? setpoints.power_limit_w : 0;
+  const std::int32_t cap_w = export_cap_of(turbine).value_or(no_export_share);
+  return setpoints.run ? std::min(setpoints.power_limit_w, cap_w) : 0;
 }
 
 // A unit may name a host that this gateway will only learn of from its next plan.
@@ -144,6 +150,7 @@ void ArrayView::update_decisions(UnitRecord& unit, const Report& report, LocalTi
     unit.law = report.law;
     unit.law_fault = report.law_fault;
     unit.restarts = report.restarts.value;
+    unit.allowance = report.allowance.value;
     unit.membership_decided = report.decided;
     unit.membership_reported = arrived;
   }
@@ -190,6 +197,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);
   view.restarts = unit.restarts;
+  if (unit.allowance && view.cycle <= unit.allowance->until) view.allowance = unit.allowance;
   const std::optional<LocalTime>& oldest = unit.release_times.front();
   view.stops_often = oldest && now - *oldest < frequent_stops_window;
   if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);
@@ -238,7 +246,7 @@ Summary ArrayView::summary(LocalTime now) const {
     summary.released_stops += feedback.released_stops;
     summary.deputy_commands += feedback.deputy_commands;
     summary.power_w += view.sample.sensors.power_w;
-    summary.power_limit_w += power_limit_of(view);
+    if (view.newest.setpoints.run) summary.power_limit_w += view.newest.setpoints.power_limit_w;
   }
   return summary;
 }

@@ -141,6 +141,7 @@ struct TurbineView {
   Hash law{};  // the running law; zero until a replica has reported it
   LawFault law_fault = LawFault::none;
   std::optional<std::uint32_t> restarts;  // by operators, once its unit's format counts them
+  std::optional<Allowance> allowance;     // as last decided, until it lapses
 
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
@@ -150,7 +151,16 @@ struct TurbineView {
 // The leader that the unit has decided on. None while the unit is not deciding.
 std::optional<ReplicaIndex> leader_of(const TurbineView& turbine);
 
-// The most power that the turbine may produce: its setpoint, or zero if it is ordered to stop.
+// Whether its unit's format has shares and allowances.
+inline bool takes_export_limit(const TurbineView& turbine) {
+  return turbine.configuration.format >= ExportAllowance::new_in;
+}
+
+// What the farm's export limit allows the turbine now: its allowance, or else its share.
+std::optional<std::int32_t> export_cap_of(const TurbineView& turbine);
+
+// The most power that the turbine may produce: the lower of its setpoint and that cap, or zero if
+// it is ordered to stop.
 std::int32_t power_limit_of(const TurbineView& turbine);
 
 // The hosts of a unit's replicas, by replica index. They differ from the plan while a spare stands
@@ -261,6 +271,7 @@ class ArrayView {
     std::array<std::optional<LocalTime>, frequent_stops_count> release_times;
     StopTimes stops;
     std::optional<std::uint32_t> restarts;
+    std::optional<Allowance> allowance;
   };
 
   void update_majority(UnitRecord& unit, const Report& report, LocalTime arrived) const;

@@ -67,6 +67,7 @@ Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, 
     : endpoint_(node_config.self, incarnation, node_config.schedule, node_config.peers, {},
                 formats),
       view_(node_config.turbines, node_config.cycle_length, node_config.ratings),
+      export_controller_(view_, node_config.self.unit),
       share_(limits::waiting_requests / std::max<std::size_t>(node_config.gateways, 2)),
       ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(node_config.self.unit)),
       laws_(node_config.laws) {
@@ -135,6 +136,12 @@ bool Gateway::force_cold_start(TurbineId turbine, Version seen, LocalTime now) {
   return true;
 }
 
+void Gateway::control_export(LocalTime now) {
+  ExportController::Actions actions = export_controller_.advance(now);
+  for (const auto& [turbine, allowance] : actions.allowances) send_to_unit(turbine, allowance);
+  if (actions.shares) shares_ticket_ = submit(std::move(*actions.shares), now);
+}
+
 bool Gateway::is_blocked_at(TurbineId turbine, Version seen, LocalTime now) const {
   const TurbineView view = view_.turbine(turbine, now);
   return view.blocked_by != ColdStartBlock::none && view.best_available.version == seen;
@@ -149,8 +156,10 @@ LocalTime Gateway::advance(LocalTime now) {
   for (const auto& [turbine, order] : drainer_.advance(view_, now)) send_to_unit(turbine, order);
   for (const auto& [turbine, order] : reconfigurer_.advance(view_, now))
     send_to_unit(turbine, order);
+  control_export(now);
   const LocalTime latest =
-      std::min(drainer_.next_due().value_or(now + 1s), reconfigurer_.next_due().value_or(now + 1s));
+      std::min({drainer_.next_due().value_or(now + 1s), reconfigurer_.next_due().value_or(now + 1s),
+                export_controller_.next_due().value_or(now + 1s)});
   for (std::size_t done = 0; !timers_.empty(); ++done) {
     const auto [due, key] = *timers_.begin();
     if (due > now || done == subrequests_per_batch) return std::max(std::min(due, latest), now);
@@ -334,7 +343,11 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
   timers_.erase({subrequest.due, entry->first});
   subrequests_.erase(entry);
   if (--pending.unfinished == 0) {
-    finished_.push_back({ticket, std::move(pending.result)});
+    if (ticket == shares_ticket_) {
+      export_controller_.conclude(pending.result);
+    } else {
+      finished_.push_back({ticket, std::move(pending.result)});
+    }
     submissions_.erase(ticket);
   }
 }

@@ -21,6 +21,7 @@
 #include "core/base/random.hpp"
 #include "gateway/link/array_view.hpp"
 #include "gateway/link/drainer.hpp"
+#include "gateway/link/export_controller.hpp"
 #include "gateway/link/reconfigurer.hpp"
 #include "gateway/link/submission.hpp"
 
@@ -80,6 +81,9 @@ class Gateway {
   Drainer& drainer() { return drainer_; }
   Reconfigurer& reconfigurer() { return reconfigurer_; }
 
+  ExportController& export_controller() { return export_controller_; }
+  [[nodiscard]] const ExportController& export_controller() const { return export_controller_; }
+
   // Returns when to call again. Work is done in small batches, so that may be at once.
   LocalTime advance(LocalTime now);
   std::optional<Datagram> transmit(LocalTime now);
@@ -125,10 +129,11 @@ class Gateway {
 
   struct Outgoing {
     NodeId to;
-    std::variant<Request, ForceColdStart, DrainOrder, Reconfiguration> message;
+    std::variant<Request, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance> message;
   };
 
   void send_to_unit(TurbineId turbine, const auto& message);
+  void control_export(LocalTime now);
   void count(NodeId replica, const Answer& answer, LocalTime now);
   void finish_or_reissue(Subrequests::iterator entry, LocalTime now);
   [[nodiscard]] LocalTime end_of_ride_through(const PendingSubmission& pending) const;
@@ -154,6 +159,8 @@ class Gateway {
   ArrayView view_;
   Drainer drainer_;
   Reconfigurer reconfigurer_;
+  ExportController export_controller_;
+  Ticket shares_ticket_;  // of its submission, whose result no caller waits for
   ReportListener listener_;
   std::size_t share_;  // of a replica's queue of waiting requests
   Random ids_;

@@ -85,10 +85,7 @@ Evaluation AlarmRules::evaluate(const AlarmPoint& point) const {
       return (point.kind == AlarmKind::plant_lost ? silent_plants_ : plant_records_)[point.subject];
     case Subject::host: return on_host(point.kind, point.subject);
     case Subject::zone: return on_zone(zones_[point.subject]);
-    case Subject::array:
-      if (point.kind == AlarmKind::webhook_failing)
-        return abnormal_if(gateways_.is_webhook_failing);
-      return abnormal_if(snapshot_.summary.stops_often > 0);
+    case Subject::array: return on_array(point.kind);
     case Subject::gateway: break;
   }
   return on_gateway(point.kind, point.subject);
@@ -153,6 +150,14 @@ Evaluation AlarmRules::on_zone(const Zone& zone) const {
     evaluation = Evaluation::abnormal;
   }
   return evaluation;
+}
+
+Evaluation AlarmRules::on_array(AlarmKind kind) const {
+  if (kind == AlarmKind::frequent_stops) return abnormal_if(snapshot_.summary.stops_often > 0);
+  if (kind == AlarmKind::webhook_failing) return abnormal_if(gateways_.is_webhook_failing);
+  if (is_cut_off_) return Evaluation::unknown;
+  const ExportStatus& limit = snapshot_.export_limit;
+  return abnormal_if(kind == AlarmKind::export_exceeded ? limit.is_exceeded : !limit.is_in_force());
 }
 
 Evaluation AlarmRules::on_gateway(AlarmKind kind, std::uint16_t index) const {

@@ -42,6 +42,7 @@ class AlarmRules {
   [[nodiscard]] Evaluation on_replicas_of(TurbineId id) const;
   [[nodiscard]] Evaluation on_host(AlarmKind kind, HostId id) const;
   [[nodiscard]] Evaluation on_zone(const Zone& zone) const;
+  [[nodiscard]] Evaluation on_array(AlarmKind kind) const;
   [[nodiscard]] Evaluation on_gateway(AlarmKind kind, std::uint16_t index) const;
 
   const Schedule& schedule_;

@@ -71,8 +71,10 @@ Readings readings_of(auto... values) { return {static_cast<float>(values)...}; }
 
 Readings readings_of(const Snapshot& snapshot) {
   if (!snapshot.flow_mm_s) return no_readings;
-  return readings_of(*snapshot.flow_mm_s, 0, 0, snapshot.summary.power_w,
-                     snapshot.summary.power_limit_w, snapshot.summary.commanded);
+  const std::int64_t limit_w =
+      std::min(snapshot.summary.power_limit_w, snapshot.export_limit.target_w.value_or(INT64_MAX));
+  return readings_of(*snapshot.flow_mm_s, 0, 0, snapshot.summary.power_w, limit_w,
+                     snapshot.summary.commanded);
 }
 
 Readings readings_of(const TurbineView& turbine) {

@@ -74,6 +74,20 @@ void add_totals(Exposition& out, const Summary& summary) {
       .value(summary.power_limit_w);
 }
 
+void add_export_limit(Exposition& out, const ExportStatus& status) {
+  const auto watts = [&](std::string_view name, std::string_view help, auto figure) {
+    out.metric(name, help);
+    if (figure) out.value(*figure);
+  };
+  watts("export_limit_watts", "The farm's export limit, if it has one.", status.limit_w);
+  watts("export_target_watts", "How far the ramp to that has come.", status.target_w);
+  watts("export_mean_watts", "The farm's output over 10 s, while it has a target.", status.mean_w);
+  out.metric("export_exceeded", "Whether that is more than 0.5% over the target.")
+      .value(status.is_exceeded);
+  out.metric("export_lacking_turbines", "Turbines that are not known to have their share.")
+      .value(status.lacking.size());
+}
+
 void add_hosts(Exposition& out, std::span<const HostSnapshot> hosts) {
   const auto each = [&](std::string_view name, std::string_view help, auto figure) {
     out.metric(name, help);
@@ -195,6 +209,7 @@ void CallCounts::add_to(Exposition& out) const {
 void add_snapshot_metrics(Exposition& out, const Snapshot& snapshot) {
   add_turbines(out, snapshot.turbines);
   add_totals(out, snapshot.summary);
+  add_export_limit(out, snapshot.export_limit);
   add_hosts(out, snapshot.hosts);
 }
 

@@ -50,8 +50,11 @@ std::string Monitoring::cluster_json() const { return cluster_.json(snapshot(), 
 
 Snapshot Monitoring::snapshot() const {
   const LocalTime now = loop_.now();
-  return take_snapshot(gateway_.view(), schedule_, now, loop_.utc(),
-                       [&](Instance instance) { return gateway_.is_reachable(instance, now); });
+  Snapshot snapshot =
+      take_snapshot(gateway_.view(), schedule_, now, loop_.utc(),
+                    [&](Instance instance) { return gateway_.is_reachable(instance, now); });
+  snapshot.export_limit = gateway_.export_controller().status(now);
+  return snapshot;
 }
 
 GatewayStates Monitoring::gateway_states() const {

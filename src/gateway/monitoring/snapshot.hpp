@@ -16,6 +16,7 @@
 
 #include "core/schedule/schedule.hpp"
 #include "gateway/link/array_view.hpp"
+#include "gateway/link/export_controller.hpp"
 
 namespace tidal::gateway {
 
@@ -61,6 +62,7 @@ struct Snapshot {
   std::set<Build> healthy_builds;         // of all healthy replicas
   std::set<Format> turbine_formats;       // the newest that each turbine's interface speaks
   std::optional<std::int64_t> flow_mm_s;  // the mean over the turbines that are measured
+  ExportStatus export_limit;
 };
 
 // As Gateway::is_reachable.

@@ -46,6 +46,16 @@ void put_measurements(std::string& text, const Sample& sample) {
   }
 }
 
+std::optional<std::int32_t> export_share_of(View turbine) {
+  return turbine.newest.setpoints.export_share_w.value;
+}
+
+std::string export_json(const ExportStatus& status) {
+  const auto text = [](auto watts) { return watts ? std::to_string(*watts) : "null"; };
+  return fmt::format(R"({{"state":"{}","limit_w":{},"target_w":{}}})", name_of(status.state),
+                     text(status.limit_w), text(status.target_w));
+}
+
 // Leaves the object open.
 void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
                  const LockTable* locks) {
@@ -61,6 +71,8 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
   if (view.condition == Condition::stale) return;
 
   put_setpoints(text, view.newest);
+  if (const auto share_w = export_share_of(view)) put(text, R"(,"export_share_w":{})", *share_w);
+  if (const auto cap_w = export_cap_of(view)) put(text, R"(,"export_cap_w":{})", *cap_w);
   if (const Format format = view.configuration.format) put(text, R"(,"format":{})", format);
   if (view.is_measured()) put_measurements(text, view.sample);
   if (view.law != Hash{}) put(text, R"(,"law":"{}")", law_name(view.law));
@@ -112,6 +124,11 @@ std::vector<std::string> columns_of(const Snapshot& snapshot) {
     return column(snapshot, name, is_reporting,
                   [=](View it) { return (it.newest.version.*field).value; });
   };
+  const auto watts = [&](std::string_view name, auto value_of) {
+    return column(
+        snapshot, name, [=](View it) { return is_reporting(it) && value_of(it); },
+        [=](View it) { return value_of(it).value_or(0); });
+  };
   std::vector columns{
       column(snapshot, "state", always, [](View it) { return it.state; }),
       column(snapshot, "condition", always, [](View it) { return it.condition; }),
@@ -125,6 +142,8 @@ std::vector<std::string> columns_of(const Snapshot& snapshot) {
       sensor("speed_urad_s", &Sensors::rotor_speed_urad_s),
       sensor("pitch_mdeg", &Sensors::pitch_mdeg),
       sensor("power_w", &Sensors::power_w),
+      watts("export_share_w", export_share_of),
+      watts("export_cap_w", export_cap_of),
       version("formation", &Version::generation),
       version("revision", &Version::revision),
   };
@@ -294,11 +313,12 @@ std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_j
     if (turbine.stops_often) stops_often.push_back(id);
     if (!reported_locks(turbine).empty()) locked.push_back(id);
   }
-  return fmt::format(R"({{"utc_ms":{},"summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
+  return fmt::format(R"({{"export_limit":{},)"
+                     R"("utc_ms":{},"summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
                      R"("stops":[{}],"held":[{}],"stops_often":[{}],"locked":[{}],)"
                      R"("turbines":{{{}}}}})",
-                     milliseconds_of(snapshot.clocks.utc), to_json(snapshot.summary),
-                     snapshot.summary.power_limit_w,
+                     export_json(snapshot.export_limit), milliseconds_of(snapshot.clocks.utc),
+                     to_json(snapshot.summary), snapshot.summary.power_limit_w,
                      snapshot.flow_mm_s ? std::to_string(*snapshot.flow_mm_s) : "null",
                      alarm_counts_json, fmt::join(stops, ","), fmt::join(held, ","),
                      fmt::join(stops_often, ","), fmt::join(locked, ","),

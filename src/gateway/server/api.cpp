@@ -55,6 +55,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
                      gateway.view()}),
       lock_routes_(router_, gateway, loop, trail_, order_routes_, locks_),
       monitoring_routes_(router_, gateway.view(), monitoring_, locks_),
+      export_routes_(router_, gateway, loop, ledgers_.accounts()),
       maintenance_routes_(router_, gateway, loop, monitoring_, setup_.index),
       logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config),
       webhook_(loop, ledgers_.accounts(), monitoring_, setup_.index, setup_.post),
@@ -84,6 +85,7 @@ void Api::advance() {
   order_routes_.advance();
   lock_routes_.advance();
   maintenance_routes_.advance();
+  export_routes_.advance();
   router_.advance();
   monitoring_.advance();
   webhook_.advance();

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "gateway/accounts/routes.hpp"
+#include "gateway/export_limit/routes.hpp"
 #include "gateway/locks/routes.hpp"
 #include "gateway/maintenance/routes.hpp"
 #include "gateway/monitoring/metrics.hpp"
@@ -64,6 +65,7 @@ class Api {
   OrderRoutes order_routes_;
   LockRoutes lock_routes_;
   MonitoringRoutes monitoring_routes_;
+  ExportRoutes export_routes_;
   MaintenanceRoutes maintenance_routes_;
   LogbookRoutes logbook_routes_;
   Webhook webhook_;

@@ -38,11 +38,8 @@ void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
   const bool was_asked = std::ranges::any_of(evidence.revisions, [&](const auto& assigned) {
     return assigned.at + recovery_allowance < run.info.judged_until;  // so its client had an answer
   });
-  // Gateways set export shares by themselves.
-  const bool has_shares = std::ranges::any_of(evidence.steps, [](const Stepped& step) {
-    return step.setpoints.export_share_w.value.has_value();
-  });
-  if (was_asked && !has_shares && evidence.requests.empty() && run.info.is_experiment()) {
+  const bool may_be_shares = !run.info.export_periods.empty();  // which gateways ask for themselves
+  if (was_asked && evidence.requests.empty() && run.info.is_experiment() && !may_be_shares) {
     findings.add_missing_evidence("its setpoints changed, but no client's record says so");
   }
 }

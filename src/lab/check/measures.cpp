@@ -61,6 +61,7 @@ Measures::Measures(const AnalyzedRun& run) {
   add_requests(run);
   if (!run.info.has_one_clock()) return;
   add_skew(run);
+  if (!run.info.export_periods.empty()) output_ = {run.evidence, run.info.ratings};
   add_traffic(run.info, run.evidence);
 }
 
@@ -207,6 +208,7 @@ void Measures::add_traffic(const RunInfo& run, const UnitEvidence& evidence) {
 }
 
 void Measures::merge(const Measures& other) {
+  output_.merge(other.output_);
   for (const auto sum :
        {&RunFigures::turbine_cycles, &RunFigures::unserved, &RunFigures::latched_stops,
         &RunFigures::missed, &RunFigures::plant_late_cycles, &RunFigures::deputy_commands,
@@ -247,6 +249,9 @@ RunFigures Measures::figures(const RunInfo& run) const {
   figures.missed_per_million = 1e6 * ratio(counts_.missed, counts_.turbine_cycles);
   figures.missed_per_leader_fault = ratio(missed_at_leader_faults_, counts_.leader_faults);
   figures.rejoins = rejoin_waits_.size();
+  const ExportErrors errors = output_.errors(run.export_periods, *run.judged_until, run.ratings);
+  figures.export_over_percent_max = errors.over_percent;
+  figures.export_under_percent_max = errors.under_percent;
   figures.rejoin_ms_p99 = in_ms(percentile(rejoin_waits_, 990));
   figures.skew_unit_us_p999 = in_us(percentile(unit_skews_, 999));
   figures.skew_array_us_p999 = in_us(percentile(array_skews, 999));

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "lab/check/export_means.hpp"
 #include "lab/check/promises.hpp"
 
 namespace tidal::lab {
@@ -49,6 +50,7 @@ class Measures {
   std::vector<Duration> acknowledgement_waits_;
   std::vector<Duration> effect_waits_;
   std::vector<Duration> curtailment_waits_;
+  FarmOutput output_;
 };
 
 }  // namespace tidal::lab

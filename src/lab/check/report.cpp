@@ -44,6 +44,7 @@ std::string verdict_on_farm(const RunReport& report) {
 }
 
 json figures_json(const RunFigures& figures) {
+  const auto or_null = [](std::optional<double> figure) { return figure ? json(*figure) : json{}; };
   return {{"first_cycle", figures.first_cycle.value},
           {"last_cycle", figures.last_cycle.value},
           {"turbine_cycles", figures.turbine_cycles},
@@ -76,6 +77,8 @@ json figures_json(const RunFigures& figures) {
           {"setpoint_ack_ms_p99", figures.setpoint_ack_ms_p99},
           {"setpoint_effect_ms_p99", figures.setpoint_effect_ms_p99},
           {"curtail_effect_ms_max", figures.curtail_effect_ms_max},
+          {"export_over_percent_max", or_null(figures.export_over_percent_max)},
+          {"export_under_percent_max", or_null(figures.export_under_percent_max)},
           {"datagrams_per_turbine_cycle", figures.datagrams_per_turbine_cycle},
           {"sync_datagrams_per_node_s", figures.sync_datagrams_per_node_s}};
 }
@@ -130,6 +133,11 @@ std::string summarize_figures(const RunReport& report) {
         "  moves      {} replicas; spares were reintegrated at most {:.0f} ms after they were "
         "due\n",
         figures.moves, figures.spare_ms_max);
+  }
+  if (const auto over = figures.export_over_percent_max) {
+    const auto under = figures.export_under_percent_max;
+    text += fmt::format("  export     10 s means from {} to {:+.2f}% of the limit\n",
+                        under ? fmt::format("{:+.2f}%", -*under) : "what the flow offered", *over);
   }
   if (const auto& used = report.run.resources) {
     text += fmt::format(

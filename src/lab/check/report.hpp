@@ -96,6 +96,8 @@ struct RunFigures {
   double curtail_effect_ms_max = 0;
   double datagrams_per_turbine_cycle = 0;
   double sync_datagrams_per_node_s = 0;
+  std::optional<double> export_over_percent_max;  // see ExportErrors
+  std::optional<double> export_under_percent_max;
 };
 
 struct RunReport {

@@ -175,6 +175,7 @@ class Drill {
       options_.log(fmt::format("Operators got {} of the {} views of the array that they asked for.",
                                polls.served, polls.asked));
     }
+    info_.export_periods = operators.export_periods();
     std::this_thread::sleep_for(closing_cycles * scenario_.timing.cycle);
     return played_out;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "gateway/export_limit/routes.hpp"
 #include "gateway/maintenance/fleet.hpp"
 #include "gateway/orders/json.hpp"
 #include "os/clocks.hpp"
@@ -79,6 +80,22 @@ void HttpOperators::restart_turbine(TurbineId turbine) {
 
 void HttpOperators::force_cold_start(TurbineId turbine) {
   clients_[turbine % clients_.size()].start_force_cold_start(turbine);
+}
+
+// Orders go to the gateways in turn. A limit is judged only once a gateway has confirmed it.
+void HttpOperators::set_export_limit(std::optional<std::int64_t> limit_w,
+                                     std::optional<std::int64_t> ramp_w_s) {
+  const std::scoped_lock lock{tracker_mutex_};
+  const std::size_t index = export_periods_.size();
+  export_periods_.push_back({os::true_now()});
+  const auto note_ramp = [this, index, limit_w](const gateway::Reply& reply) {
+    if (reply.status != 200) return;
+    const Duration ramp = 1ms * nlohmann::json::parse(reply.body).value("ramp_left_ms", 0);
+    const std::scoped_lock answer_lock{tracker_mutex_};
+    export_periods_[index] = {export_periods_[index].ordered, os::true_now() + ramp, limit_w};
+  };
+  clients_[index % clients_.size()].send("POST", gateway::export_limit_path,
+                                         gateway::export_order_json(limit_w, ramp_w_s), note_ramp);
 }
 
 void HttpOperators::set_drained(HostId host, bool drained) {

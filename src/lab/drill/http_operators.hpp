@@ -16,6 +16,7 @@
 #include "lab/drill/record_buffer.hpp"
 #include "lab/scenario/executor.hpp"
 #include "lab/scenario/workload.hpp"
+#include "record/run_info.hpp"
 
 namespace tidal::lab {
 
@@ -59,6 +60,8 @@ class HttpOperators final : public OperatorActions {
   void request(OperatorRequest request) override;
   void restart_turbine(TurbineId turbine) override;
   void force_cold_start(TurbineId turbine) override;
+  void set_export_limit(std::optional<std::int64_t> limit_w,
+                        std::optional<std::int64_t> ramp_w_s) override;
   void set_drained(HostId host, bool drained) override;
   void hand_back(const std::vector<HostId>& hosts) override;
   void set_law(const std::vector<TurbineId>& turbines, std::string_view law) override;
@@ -69,6 +72,7 @@ class HttpOperators final : public OperatorActions {
 
   // Stops polling, and waits until every request has its outcome. Make no calls afterwards.
   StatusPolls finish();
+  [[nodiscard]] const std::vector<ExportPeriod>& export_periods() const { return export_periods_; }
 
  private:
   void conclude(const OperatorRequest& request, const gateway::Submission& submission,
@@ -78,9 +82,10 @@ class HttpOperators final : public OperatorActions {
 
   RecordBuffer& records_;
   AcknowledgementQueue& acknowledgements_;
-  std::mutex tracker_mutex_;  // guards the next two
+  std::mutex tracker_mutex_;  // guards the next three
   RequestTracker tracker_;
   std::vector<TurbineId> served_;  // sorted
+  std::vector<ExportPeriod> export_periods_;
   std::uint64_t polls_sent_ = 0;
   std::atomic<std::uint64_t> polls_answered_ = 0;
   std::deque<gateway::Client> clients_;

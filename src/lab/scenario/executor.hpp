@@ -41,6 +41,10 @@ class OperatorActions {
   virtual void restart_turbine(TurbineId turbine) = 0;
   virtual void force_cold_start(TurbineId turbine) = 0;
 
+  // Asks once. No limit lifts it, and no ramp rate keeps the last one.
+  virtual void set_export_limit(std::optional<std::int64_t> limit_w,
+                                std::optional<std::int64_t> ramp_w_s) = 0;
+
   // Different hosts use different gateways, so that two drains at once race. Either may be refused.
   virtual void set_drained(HostId host, bool drained) = 0;
   // Asks a gateway, once, to move back to these hosts every replica that the plan puts there.

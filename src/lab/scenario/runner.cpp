@@ -51,6 +51,11 @@ bool is_momentary(const Verb& verb) {
          (clock != nullptr && !clock->drift_ppm);
 }
 
+std::optional<std::int64_t> scaled(std::optional<double> amount, double factor) {
+  if (!amount) return std::nullopt;
+  return std::llround(*amount * factor);
+}
+
 // Rounds to microseconds, so that the last bit of a logarithm cannot make runs differ between
 // machines.
 Duration from_us(double amount) { return std::chrono::microseconds{std::llround(amount)}; }
@@ -241,6 +246,10 @@ void ScenarioRunner::apply(FiringId id, const Firing& firing) {
         executor_.operators().request(
             curtailment(executor_.now(), turbines_of(target), curtail.percent, scenario_.ratings));
       },
+      [&](const verb::ExportLimit& limit) {
+        executor_.operators().set_export_limit(scaled(limit.mw, 1e6),
+                                               scaled(limit.ramp_mw_min, 1e6 / 60));
+      },
       [&](const verb::RestartTurbine&) {
         for (const TurbineId turbine : turbines_of(target))
           executor_.operators().restart_turbine(turbine);
@@ -277,6 +286,9 @@ void ScenarioRunner::undo(FiringId id) {
   if (std::holds_alternative<verb::Curtail>(*firing.verb)) {
     executor_.operators().request(
         curtailment(executor_.now(), turbines_of(firing.target), 100, scenario_.ratings));
+  }
+  if (std::holds_alternative<verb::ExportLimit>(*firing.verb)) {
+    executor_.operators().set_export_limit(std::nullopt, std::nullopt);
   }
   if (const auto* lock = std::get_if<verb::Lock>(firing.verb))
     set_locked(firing.target, lock->holder, false);

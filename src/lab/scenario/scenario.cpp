@@ -170,7 +170,12 @@ Scenario resized(Scenario scenario, const Resize& resize) {
   operators.count = static_cast<std::uint16_t>(std::ceil(operators.count * scale));
   operators.setpoints_per_s *= scale;
 
-  for (ScenarioEvent& event : scenario.events) fit(event, scenario);
+  for (ScenarioEvent& event : scenario.events) {
+    fit(event, scenario);
+    auto* limit = std::get_if<verb::ExportLimit>(&event.verb);
+    if (limit != nullptr && limit->mw) *limit->mw *= scale;
+    if (limit != nullptr && limit->ramp_mw_min) *limit->ramp_mw_min *= scale;
+  }
   std::erase_if(scenario.events, [](const ScenarioEvent& event) { return event.times == 0; });
   scenario.expectations.clear();
 

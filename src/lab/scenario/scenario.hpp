@@ -99,6 +99,10 @@ struct CpuHog {
 struct Curtail {
   double percent = 100;  // undone by asking for 100
 };
+struct ExportLimit {
+  std::optional<double> mw;  // none lifts the limit, as undoing it does
+  std::optional<double> ramp_mw_min;
+};
 struct RestartTurbine {};
 struct Lock {
   std::string holder;  // undone by that holder's unlock
@@ -130,10 +134,10 @@ struct UndrainHost {};
 using Verb =
     std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
                  verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
-                 verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
-                 verb::Lock, verb::Unlock, verb::OrderColdStart, verb::DrainHost, verb::HandBack,
-                 verb::Grow, verb::Retire, verb::SetLaw, verb::Install, verb::RaiseFormat,
-                 verb::UndrainHost>;
+                 verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::ExportLimit,
+                 verb::RestartTurbine, verb::Lock, verb::Unlock, verb::OrderColdStart,
+                 verb::DrainHost, verb::HandBack, verb::Grow, verb::Retire, verb::SetLaw,
+                 verb::Install, verb::RaiseFormat, verb::UndrainHost>;
 
 // What a verb can be applied to.
 enum class TargetScope : std::uint8_t {
@@ -169,6 +173,7 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"sensor", TargetScope::turbines, FaultKind::sensor},
     {"cpu_hog", TargetScope::nodes, FaultKind::cpu_hog},
     {"curtail", TargetScope::turbines},
+    {"export_limit", TargetScope::nothing},
     {"restart_turbine", TargetScope::turbines},
     {"lock", TargetScope::turbines},
     {"unlock", TargetScope::turbines},
@@ -236,7 +241,8 @@ enum class RandomStream : std::uint8_t {
   stalls,
   races,
   laws,
-  locks
+  locks,
+  export_limits
 };
 Random random_for(const Scenario& scenario, RandomStream stream);
 

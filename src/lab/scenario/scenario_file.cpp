@@ -153,6 +153,12 @@ void describe(Form& form, Verb& any_verb) {
         form.require("percent");
         form.number("percent", curtail.percent, 0, 100);
       },
+      [&](verb::ExportLimit& limit) {
+        if (form.present("mw", limit.mw)) form.number("mw", *limit.mw, 0, 30'000);
+        if (form.present("ramp_mw_min", limit.ramp_mw_min)) {
+          form.number("ramp_mw_min", *limit.ramp_mw_min, 0.001, 1e6);
+        }
+      },
       [&](verb::Lock& lock) {
         form.require("holder");
         form.text("holder", lock.holder);
@@ -405,6 +411,11 @@ ScenarioEvent read_event(TomlTable& table, const Scenario& scenario) {
   if (std::holds_alternative<verb::Clock>(event.verb) && !table.has("step_us") &&
       !table.has("drift_ppm")) {
     table.refuse("do", "would leave the clock as it is: add step_us or drift_ppm");
+  }
+  const auto* limit = std::get_if<verb::ExportLimit>(&event.verb);
+  const double rated_mw = so_far.turbines * (scenario.ratings.power_w / 1e6);
+  if (limit != nullptr && limit->mw > rated_mw) {
+    table.refuse("mw", fmt::format("is above the farm's rated {}: lower it", rated_mw));
   }
   if (is_stage(event)) check_stage(table, event, scenario);
   if (table.has("holder") && table.text("holder", "").empty()) {

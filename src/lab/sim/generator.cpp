@@ -86,6 +86,20 @@ void draw_law_switches(Scenario& scenario) {
   }
 }
 
+// Operators change the export limit among the faults, at either gateway. This too has a stream of
+// its own.
+void draw_export_limits(Scenario& scenario) {
+  ScenarioRng rng{random_for(scenario, RandomStream::export_limits).next()};
+  if (!rng.chance(0.3)) return;
+  for (Duration at = rng.between(0ms, 1000ms); at < fault_span; at += rng.log_uniform(10ms, 6s)) {
+    const double part = rng.one_of({0.0, 0.02, 0.3, 0.9});
+    verb::ExportLimit limit;
+    if (rng.chance(0.8)) limit.mw = part * scenario.array.turbines * scenario.ratings.power_w / 1e6;
+    if (rng.chance(0.5)) limit.ramp_mw_min = rng.one_of({1.0, 1'000.0});
+    scenario.events.push_back({.at = at, .verb = limit});
+  }
+}
+
 // Orders to run race with stops, and sometimes wait in a paused gateway until the stop has passed
 // them.
 void draw_races(Scenario& scenario, ScenarioRng& rng) {
@@ -241,6 +255,7 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   (tolerated ? draw_tolerated_faults : draw_overlapping_faults)(scenario, rng);
   if (rng.chance(0.4)) draw_drains(scenario, rng);
   draw_law_switches(scenario);
+  draw_export_limits(scenario);
   scenario.operators.variety = rng.one_of({0.0, 0.3, 1.0});
   scenario.timing.horizon_cycles = rng.one_of({0, 0, 0, 1, 2, 3, 3, 3});
   scenario.timing.ride_through = rng.one_of({0ms, 100ms, 500ms, 500ms, 500ms});

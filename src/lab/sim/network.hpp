@@ -43,6 +43,9 @@ class SimulatedNetwork {
   void recycle(Packet& packet) { unused_.push_back(&packet); }
 
   void set_links(const LinkTable& links) { links_ = links; }
+  [[nodiscard]] bool is_cut(Instance from, Instance to) const {
+    return links_.between(from, to).loss_percent >= 100;
+  }
   void set_garbage(Instance victim, double per_s);
 
  private:

@@ -106,8 +106,18 @@ class GatewayProcess final : public SimulatedProcess {
   void store(const gateway::KeyClaim& claim);
   [[nodiscard]] bool has_stored(Hash key) const;
 
+  struct NumberedExportOrder {
+    std::size_t number = 0;  // the higher is the newer; zero for no order
+    gateway::ExportOrder order;
+  };
+  // Returns how long the ramp will take, unless the gateway refuses the order.
+  std::optional<Duration> set_export_limit(std::size_t number, std::optional<std::int64_t> limit_w,
+                                           std::optional<std::int64_t> ramp_w_s);
+  void store(const NumberedExportOrder& order);
+  [[nodiscard]] const NumberedExportOrder& export_order() const { return export_order_on_disk_; }
+
  private:
-  void boot(DiskFate /*disk*/) override;
+  void boot(DiskFate disk) override;
   void halt() override;
   void relink() override { gateway_->relink(node_config()); }
   void receive(Bytes bytes, LocalTime arrived) override { gateway_->receive(bytes, arrived); }
@@ -122,6 +132,7 @@ class GatewayProcess final : public SimulatedProcess {
   std::optional<gateway::Gateway> gateway_;
   std::optional<gateway::KeyTable> keys_;
   std::vector<gateway::KeyClaim> claims_on_disk_;
+  NumberedExportOrder export_order_on_disk_;
   std::vector<std::function<void()>> held_calls_;
   std::map<gateway::Ticket, Done> callers_;
   std::map<gateway::Ticket, Reconfigured> engineers_;

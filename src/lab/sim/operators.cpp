@@ -136,6 +136,30 @@ void SimulatedOperators::force_cold_start(TurbineId turbine) {
   asked->force_cold_start(turbine, newest);
 }
 
+// Orders go to the gateways in turn.
+void SimulatedOperators::set_export_limit(std::optional<std::int64_t> limit_w,
+                                          std::optional<std::int64_t> ramp_w_s) {
+  GatewayProcess* asked = running_gateway(export_periods_.size());
+  if (asked == nullptr) return;
+  const auto ramp = asked->set_export_limit(export_periods_.size() + 1, limit_w, ramp_w_s);
+  if (!ramp) return;
+  export_periods_.push_back({env_.now(), env_.now() + *ramp, limit_w});
+  copy_export_orders();
+}
+
+// A model of the ledger: running gateways copy the newest order to each other, unless they are cut
+// apart.
+void SimulatedOperators::copy_export_orders() {
+  for (const GatewayProcess& from : gateways_) {
+    for (GatewayProcess& to : gateways_) {
+      if (from.is_running() && to.is_running() &&
+          !env_.network.is_cut(from.instance(), to.instance())) {
+        to.store(from.export_order());
+      }
+    }
+  }
+}
+
 void SimulatedOperators::set_drained(HostId host, bool drained) {
   std::vector<NodeId> replicas;
   for (const TurbineId turbine : turbines_) {
@@ -206,6 +230,7 @@ void SimulatedOperators::attempt(PendingRequest& call) {
 }
 
 void SimulatedOperators::poll() {
+  copy_export_orders();
   const TrueTime too_old = env_.now() - timeout_cycles * env_.scenario.timing.cycle;
   for (auto next = calls_.begin(); next != calls_.end();) {
     const auto open = next++;

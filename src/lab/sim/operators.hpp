@@ -9,6 +9,7 @@
 #include "lab/scenario/executor.hpp"
 #include "lab/scenario/workload.hpp"
 #include "lab/sim/node_processes.hpp"
+#include "record/run_info.hpp"
 
 namespace tidal::lab::sim {
 
@@ -40,6 +41,8 @@ class SimulatedOperators final : public OperatorActions {
   void request(OperatorRequest request) override;
   void restart_turbine(TurbineId turbine) override;
   void force_cold_start(TurbineId turbine) override;
+  void set_export_limit(std::optional<std::int64_t> limit_w,
+                        std::optional<std::int64_t> ramp_w_s) override;
   void set_drained(HostId host, bool drained) override;
   void hand_back(const std::vector<HostId>& hosts) override;
   void set_law(const std::vector<TurbineId>& turbines, std::string_view law) override;
@@ -47,6 +50,8 @@ class SimulatedOperators final : public OperatorActions {
 
   // From now on, actions on any other turbine are skipped. Every gateway must know these turbines.
   void run_only(std::vector<TurbineId> turbines) { turbines_ = std::move(turbines); }
+
+  [[nodiscard]] const std::vector<ExportPeriod>& export_periods() const { return export_periods_; }
 
   // Null if none is running.
   GatewayProcess* running_gateway(std::size_t preferred);
@@ -76,6 +81,7 @@ class SimulatedOperators final : public OperatorActions {
 
   void attempt(PendingRequest& call);
   void poll();
+  void copy_export_orders();
   bool is_cut_off(const PendingRequest& call);
   [[nodiscard]] bool is_lost_without_trace(const PendingRequest& call) const;
   void conclude(const PendingRequest& call, const gateway::Result& result);
@@ -96,6 +102,7 @@ class SimulatedOperators final : public OperatorActions {
   std::map<RequestId, PendingRequest> calls_;
   std::map<RequestId, UnreadAttempt> unread_;
   RestartPolicy restart_policy_;
+  std::vector<ExportPeriod> export_periods_;
 };
 
 }  // namespace tidal::lab::sim

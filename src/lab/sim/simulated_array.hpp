@@ -20,6 +20,9 @@ class SimulatedArray final : public Executor {
   void finish();
 
   [[nodiscard]] const SimulatedStageRunner& stages() const { return stages_; }
+  [[nodiscard]] const std::vector<ExportPeriod>& export_periods() const {
+    return operators_.export_periods();
+  }
 
   [[nodiscard]] TrueTime now() override { return env_.now(); }
   [[nodiscard]] std::optional<ReplicaIndex> leader_of(TurbineId turbine) override;

@@ -74,6 +74,7 @@ class Simulation {
     if (runner_) runner_->finish();
     array_.finish();
     info.retired_turbines = array_.stages().retired();
+    info.export_periods = array_.export_periods();
     run_.branches = env_.branches;
     run_.simulated = env_.now().time_since_epoch();
     run_.report = check(info, run_.evidence);

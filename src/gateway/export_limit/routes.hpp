@@ -1,0 +1,50 @@
+// The routes that show and set the farm's export limit. An order goes into the ledger, from which
+// every gateway's link/export_controller.hpp takes the newest. Its caller is answered once it is
+// safe there, and each turbine has saved its share.
+#pragma once
+
+#include "gateway/http/router.hpp"
+#include "gateway/link/gateway.hpp"
+#include "gateway/store/ledger.hpp"
+
+namespace tidal::gateway {
+
+inline constexpr const char* export_limit_path = "/api/v1/export-limit";
+
+// The body to post there. No limit lifts it, and no ramp rate keeps the last one.
+std::string export_order_json(std::optional<std::int64_t> limit_w,
+                              std::optional<std::int64_t> ramp_w_s);
+
+class ExportRoutes {
+ public:
+  ExportRoutes(Router& router, Gateway& gateway, const EventLoop& loop, Ledger& ledger);
+
+  // Answers the calls whose shares have been written.
+  void advance();
+
+ private:
+  struct OpenOrder {
+    LamportStamp stamp;
+    LedgerReceipt receipt;
+    Respond respond;
+    AuditLog::Conclude conclude;
+  };
+
+  void post_order(const Call& call);
+  void carry_out(const ExportOrder& order, const std::string& by, const Respond& respond,
+                 const AuditLog::Conclude& conclude);
+  void apply_order(const LedgerEntry& entry);
+  void apply_revisions(const LedgerEntry& entry);
+  void answer(const OpenOrder& order) const;
+  [[nodiscard]] nlohmann::json status_json() const;
+
+  ExportController& controller_;
+  const EventLoop& loop_;
+  Ledger& ledger_;
+  std::optional<LedgerEntry> newest_;
+  LamportStamp revisions_stamp_;  // the same as their order's
+  std::vector<Revision> revisions_;
+  std::vector<OpenOrder> open_;
+};
+
+}  // namespace tidal::gateway

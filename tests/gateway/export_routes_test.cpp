@@ -1,0 +1,125 @@
+// The export limit through the HTTP interface, with real ledgers and scripted units.
+#include "core/unit/setpoint_state.hpp"
+#include "gateway/site.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using testing::HasSubstr;
+
+class ExportRoutesTest : public Site {
+ protected:
+  ExportRoutesTest() { set_format(newest_format); }
+
+  void set_format(Format format) {
+    for (Machine& machine : machines) {
+      for (const TurbineId id : every_turbine(2)) machine.array.configure(id, {.format = format});
+    }
+    pass(200ms);
+  }
+
+  std::shared_ptr<Answered> order(const Json& body) {
+    return ask(0,
+               {"POST", "/api/v1/export-limit", {{"Authorization", "Bearer secret"}}, body.dump()});
+  }
+
+  std::vector<Request>& requests(TurbineId id) { return machines[0].array.replica(id, 0).requests; }
+
+  // The unit saves the share that gateway 0 asks for, and reports it to both gateways.
+  void save_share(TurbineId id) {
+    ASSERT_TRUE(until([&] { return !requests(id).empty(); }));
+    for (Machine& machine : machines) {
+      machine.array.for_unit(id, [&](ScriptedArray::Replica& replica) {
+        VersionedSetpoints& newest = replica.report.newest;
+        newest.version.revision = newest.version.revision + 1;
+        newest.setpoints = with({newest.setpoints}, requests(id).back().change).setpoints;
+      });
+    }
+    for (ReplicaIndex index = 0; index < 2; ++index)
+      machines[0].array.answer({id, index}, Outcome::on_disk);
+  }
+
+  void limit_to_half() {
+    const auto answer = order({{"limit_w", 500'000}, {"ramp_w_s", 1'000'000}});
+    save_share(0);
+    save_share(1);
+    ASSERT_TRUE(until([&] { return answer->status == 200; }));
+  }
+
+  Json status(int gateway) { return call(gateway, "GET", "export-limit").body; }
+  std::string alarms(int gateway) { return call(gateway, "GET", "alarms").body["alarms"].dump(); }
+};
+
+TEST_F(ExportRoutesTest, AnswersOnlyOnceEveryShareIsSavedAndAuditsTheOrderOnce) {
+  const auto answer = order({{"limit_w", 500'000}});
+  save_share(0);
+  pass(300ms);
+  EXPECT_EQ(answer->status, 0);
+  save_share(1);
+  ASSERT_TRUE(until([&] { return answer->status != 0; }));
+  EXPECT_EQ(answer->body["outcome"], "saved");
+  pass(2s);
+  EXPECT_EQ(status(1)["limit_w"], 500'000);
+  EXPECT_EQ(status(1)["in_force"], true);
+  EXPECT_EQ(call(1, "GET", "turbines/1").body["export_share_w"], 248'750);
+  EXPECT_EQ(call(1, "GET", "turbines/1").body["power_limit_w"], 500'000);
+  const Json entries = trail(1, "action=export_limit");
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_EQ(entries[0]["outcome"], "saved");
+  EXPECT_EQ(entries[0]["after"]["export_limit_w"], 500'000);
+}
+
+TEST_F(ExportRoutesTest, RefusesBadOrdersViewersAndOldFormatsAndChangesNothing) {
+  for (const char* body :
+       {"{}", R"({"limit_w":-1})", R"({"limit_w":1000001})", R"({"limit_w":"off"})",
+        R"({"limit_w":0.5})", R"({"limit_w":1,"ramp_w_s":0})", R"({"limit_w":1,"mw":1})"}) {
+    EXPECT_EQ(call(0, "POST", "export-limit", Json::parse(body)).status, 400) << body;
+  }
+  add_account(0, "vic", "viewer");
+  EXPECT_EQ(call(0, "POST", "export-limit", {{"limit_w", 1}}, log_in(0, "vic")).status, 403);
+  set_format(9);
+  EXPECT_THAT(call(0, "POST", "export-limit", {{"limit_w", 1}}).body["detail"].get<std::string>(),
+              HasSubstr("raise-format"));
+  EXPECT_EQ(status(0)["state"], "off");
+  EXPECT_TRUE(requests(0).empty());
+}
+
+TEST_F(ExportRoutesTest, SaysWhichTurbineLacksItsShareAndRaisesAnAlarm) {
+  const auto answer = order({{"limit_w", 500'000}});
+  save_share(0);
+  pass(12s);
+  EXPECT_EQ(answer->status, 504);
+  EXPECT_EQ(status(1)["lacking"], Json::array({1}));
+  EXPECT_THAT(alarms(1), HasSubstr("export_not_in_force"));
+}
+
+TEST_F(ExportRoutesTest, RaisesAnAlarmOnlyWhileTheOutputIsOverTheLimit) {
+  const auto produce = [&](std::int32_t each_w) {
+    for (const TurbineId id : every_turbine(2)) {
+      machines[0].array.for_unit(id, [=](auto& it) { it.report.sample.sensors.power_w = each_w; });
+    }
+  };
+  produce(251'000);
+  limit_to_half();
+  pass(17s);
+  EXPECT_THAT(alarms(0), testing::Not(HasSubstr("export")));
+  produce(254'000);
+  pass(10s);
+  EXPECT_THAT(alarms(0), HasSubstr("export_exceeded"));
+  const auto metrics = ask(0, {"GET", "/metrics", {{"Authorization", "Bearer secret"}}});
+  EXPECT_THAT(*metrics->response.body, HasSubstr("\ntidal_export_limit_watts 500000\n"));
+  EXPECT_THAT(*metrics->response.body, HasSubstr("\ntidal_export_exceeded 1\n"));
+}
+
+TEST_F(ExportRoutesTest, KeepsTheOrderOnEachGatewaysDisk) {
+  limit_to_half();
+  kill(0);
+  kill(1);
+  machines[1].array.gateway.export_controller().follow({}, machines[1].array.now);
+  start(1, /*waits=*/false);
+  EXPECT_TRUE(until([&] { return status(1)["limit_w"] == 500'000; }));
+  EXPECT_EQ(status(1)["ramp_w_s"], 1'000'000);
+}
+
+}  // namespace
+}  // namespace tidal::gateway

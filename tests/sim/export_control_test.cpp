@@ -1,0 +1,278 @@
+// The export controller against the real law and the simulated rotors. There are no replicas here,
+// so a large farm or hours of tide take seconds. export_limit_test.cpp has the whole system.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "core/unit/export_allowance.hpp"
+#include "core/unit/setpoint_state.hpp"
+#include "gateway/link/export_controller.hpp"
+#include "lab/check/export_means.hpp"
+#include "plant/closed_loop.hpp"
+
+namespace tidal::lab {
+namespace {
+
+class LimitedFarm {
+ public:
+  struct Turbine {
+    ClosedLoop loop;
+    GroundState state;
+    FarmOutput output;
+    bool reports = true;
+
+    Setpoints& setpoints() { return state.setpoint_state.in_force.setpoints; }
+  };
+
+  // The sea first runs for `head_start`, and then the turbines do for 20 s.
+  LimitedFarm(TurbineId count, SeaProfile profile, Duration head_start = 0s) : view_(count, cycle) {
+    for (TurbineId id = 0; id < count; ++id) {
+      Turbine& turbine = turbines.emplace_back(ClosedLoop{{profile, 0.1, id + 1ULL}});
+      turbine.loop.model.advance(head_start, {});
+      turbine.state.setpoint_state.configuration.format = newest_format;
+    }
+    run(20s);
+  }
+
+  // Returns when its ramp has ended.
+  void limit(std::optional<double> part_of_rated, std::optional<std::int64_t> ramp_w_s = {}) {
+    run(order(part_of_rated, ramp_w_s));
+  }
+
+  Duration order(std::optional<double> part_of_rated, std::optional<std::int64_t> ramp_w_s) {
+    std::optional<std::int64_t> limit_w;
+    if (part_of_rated) limit_w = std::llround(*part_of_rated * rated_w());
+    controller_.follow(controller_.order_for(limit_w, ramp_w_s, now()), now());
+    controller_.insist(now());
+    const Duration ramp = controller_.status(now()).ramp_left;
+    periods_.push_back({true_now(), true_now() + ramp, limit_w});
+    return ramp;
+  }
+
+  void run(Duration span) {
+    for (; span > 0s; span -= cycle) {
+      cycle_ = cycle_ + 1;
+      for (TurbineId id = 0; id < turbines.size(); ++id) step(id);
+      if (has_gateway) obey(controller_.advance(now()));
+    }
+  }
+
+  [[nodiscard]] ExportErrors errors() const {
+    FarmOutput farm;
+    for (const Turbine& turbine : turbines) farm.merge(turbine.output);
+    return farm.errors(periods_, true_now(), reference_model);
+  }
+
+  [[nodiscard]] double rated_w() const { return 1.0 * reference_model.power_w * view_.turbines(); }
+  [[nodiscard]] gateway::ExportStatus status() const { return controller_.status(now()); }
+
+  std::deque<Turbine> turbines;
+  bool has_gateway = true;
+
+ private:
+  static constexpr Duration cycle = 10ms;
+
+  [[nodiscard]] TrueTime true_now() const { return TrueTime{cycle * (cycle_ - Cycle{})}; }
+  [[nodiscard]] LocalTime now() const { return LocalTime{true_now().time_since_epoch()}; }
+
+  // Only one replica of each unit reports, so the controller's view is as old as it can be.
+  void step(TurbineId id) {
+    Turbine& turbine = turbines[id];
+    turbine.state.cycle = cycle_;
+    turbine.loop.setpoints = effective_setpoints(turbine.state);
+    Sensors sensors;
+    turbine.loop.step([&](LawMemory& memory, const LawInput& input) {
+      sensors = input.sensors;
+      return turbine.loop.law(memory, input);
+    });
+    const bool is_generating = turbine.loop.actuation.mode == Mode::generating;
+    const double offered_w =
+        offered_power_w(reference_model, turbine.setpoints(), sensors.flow_mm_s / 1e3);
+    turbine.output.add(true_now(), sensors.power_w, is_generating ? offered_w : 0);
+    if (!turbine.reports || (cycle_.value + id) % limits::report_period_cycles != 0) return;
+    const Report report{
+        .cycle = cycle_,
+        .role = Role::leading,
+        .synchronized = true,
+        .reintegrated = true,
+        .sample = {.cycle = cycle_, .sensors = sensors, .feedback = {.accepted_cycle = cycle_}},
+        .decided = cycle_,
+        .actuation = turbine.loop.actuation,
+        .newest = {{Cycle{1}, Revision{cycle_.value}}, turbine.setpoints()},
+        .configuration = turbine.state.setpoint_state.configuration,
+        .allowance = {turbine.state.allowances.value.in_force(cycle_)}};
+    view_.observe(NodeId::replica(id, 0), report, now());
+  }
+
+  void obey(const gateway::ExportController::Actions& actions) {
+    for (const auto& [id, message] : actions.allowances) {
+      grant(turbines[id].state, message.allowance);
+    }
+    if (!actions.shares) return;
+    gateway::Result result;
+    for (const TurbineId id : actions.shares->turbines) {
+      Orders& orders = turbines[id].state.setpoint_state.in_force;
+      orders = with(orders, actions.shares->change);
+      result.turbines.push_back({id, RequestOutcome::saved});
+    }
+    controller_.conclude(result);
+  }
+
+  Cycle cycle_{1'000};
+  gateway::ArrayView view_;
+  gateway::ExportController controller_{view_, 0};
+  std::vector<ExportPeriod> periods_;
+};
+
+// An absent figure fails, unless the flow is not expected to offer enough.
+void expect_within_band(const LimitedFarm& farm, bool is_ample = true) {
+  const ExportErrors errors = farm.errors();
+  fmt::print("10 s means from {:+.2f}% to {:+.2f}%\n", -errors.under_percent.value_or(NAN),
+             errors.over_percent.value_or(NAN));
+  EXPECT_LE(errors.over_percent.value_or(100), 0.5);
+  EXPECT_LE(errors.under_percent.value_or(is_ample ? 100 : 0), 2);
+}
+
+struct FarmCase {
+  TurbineId turbines;
+  SeaProfile profile;
+  double part_of_rated;
+  Duration head_start{};
+};
+
+class EveryFarm : public testing::TestWithParam<FarmCase> {
+ protected:
+  // A small farm needs longer to meet its worst gusts.
+  const Duration span = GetParam().turbines < 100 ? 600s : 45s;
+  LimitedFarm farm{GetParam().turbines, GetParam().profile, GetParam().head_start};
+};
+
+TEST_P(EveryFarm, KeepsToItsLimit) {
+  farm.limit(GetParam().part_of_rated);
+  farm.run(span);
+  // A storm keeps some turbines cut out.
+  expect_within_band(farm,
+                     GetParam().profile != SeaProfile::storm || GetParam().part_of_rated < 0.5);
+}
+
+TEST_P(EveryFarm, StaysUnderItsLimitWithNoGateway) {
+  farm.limit(GetParam().part_of_rated);
+  farm.run(25s);
+  farm.has_gateway = false;
+  farm.run(span - 25s);
+  const double over_percent = farm.errors().over_percent.value_or(100);
+  fmt::print("10 s means up to {:+.2f}%\n", over_percent);
+  EXPECT_LE(over_percent, 0);
+}
+
+std::vector<FarmCase> farm_cases() {
+  using enum SeaProfile;
+  std::vector<FarmCase> cases{{400, flood, 0.15}, {400, flood, 0.85}, {400, storm, 0.02}};
+  for (const TurbineId turbines : std::to_array<TurbineId>({1, 3, 8})) {
+    for (const double part : {0.02, 0.3, 0.85}) {
+      cases.insert(cases.end(), {{turbines, flood, part}, {turbines, storm, part}});
+    }
+    cases.push_back({turbines, slack, 0.03, 35min});
+    cases.push_back({turbines, flood, 0.45, 90min});  // which has ebbed to well below rated flow
+  }
+  return cases;
+}
+
+INSTANTIATE_TEST_SUITE_P(ExportControl, EveryFarm, testing::ValuesIn(farm_cases()),
+                         [](const auto& each) {
+                           const FarmCase& it = each.param;
+                           return fmt::format("{}_turbines_{}_{:.0f}_percent", it.turbines,
+                                              name_among(it.profile, "flood", "slack", "storm"),
+                                              100 * it.part_of_rated);
+                         });
+
+TEST(ExportControl, GivesWhatStoppedAndDeratedTurbinesLeaveToTheOthers) {
+  for (const TurbineId count : std::to_array<TurbineId>({8, 40})) {
+    LimitedFarm farm{count, SeaProfile::flood};
+    farm.limit(0.4);
+    farm.run(35s);
+    for (TurbineId id = 0; id < count; id += 4) farm.turbines[id].setpoints().run = false;
+    farm.run(20s);
+    for (TurbineId id = 1; id < count; id += 4)
+      farm.turbines[id].setpoints().power_limit_w = 50'000;
+    farm.run(20s);
+    for (TurbineId id = 0; id < count; id += 4) farm.turbines[id].setpoints().run = true;
+    farm.run(30s);
+    for (auto& turbine : farm.turbines) turbine.setpoints().power_limit_w = 500'000;
+    farm.run(20s);
+    expect_within_band(farm);
+  }
+}
+
+TEST(ExportControl, DoesNotOvershootWhenTheWholeFarmStartsAtOnce) {
+  for (const double part : {0.02, 0.3, 0.8}) {
+    LimitedFarm farm{20, SeaProfile::flood};
+    farm.limit(part);
+    for (auto& turbine : farm.turbines) turbine.setpoints().run = false;
+    farm.run(40s);
+    for (auto& turbine : farm.turbines) turbine.setpoints().run = true;
+    farm.run(40s);
+    EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5) << part;
+  }
+}
+
+TEST(ExportControl, FollowsTheTideThroughItsTurn) {
+  LimitedFarm farm{4, SeaProfile::flood, 140min};
+  farm.limit(0.04);
+  farm.run(46min);
+  EXPECT_EQ(farm.status().output_w, 0);
+  farm.run(50min);
+  EXPECT_GT(farm.status().output_w, 78'000);
+  expect_within_band(farm);
+}
+
+TEST(ExportControl, CountsSilentTurbinesAtTheirCaps) {
+  LimitedFarm farm{8, SeaProfile::flood};
+  farm.limit(0.3);
+  farm.turbines[0].setpoints().run = farm.turbines[1].setpoints().run = false;
+  farm.run(35s);
+  farm.turbines[2].reports = farm.turbines[3].reports = false;
+  farm.run(30s);
+  EXPECT_EQ(farm.status().silent, 2);
+  expect_within_band(farm);
+}
+
+TEST(ExportControl, FollowsTheRampDownAndUpAndOff) {
+  constexpr std::int64_t ramp_w_s = 100'000;
+  LimitedFarm farm{20, SeaProfile::flood};
+  for (const std::optional<double> part : {std::optional{0.2}, {0.6}, {}}) {
+    const auto from_w = static_cast<double>(farm.status().output_w);
+    const double sign = part == 0.2 ? -1 : 1;
+    const Duration ramp = farm.order(part, ramp_w_s);
+    for (int second = 1; second <= 20; ++second) {
+      farm.run(1s);
+      EXPECT_NEAR(static_cast<double>(farm.status().output_w), from_w + sign * ramp_w_s * second,
+                  1.5 * ramp_w_s);
+    }
+    farm.run(ramp - 15s);
+  }
+  EXPECT_EQ(farm.status().state, gateway::ExportState::off);
+  for (auto& turbine : farm.turbines) {
+    EXPECT_EQ(effective_setpoints(turbine.state), unlimited(reference_model));
+  }
+}
+
+TEST(ExportControl, AllowsForATurbineThatIgnoresItsCapAndSaysWhenItCannot) {
+  LimitedFarm farm{20, SeaProfile::flood};
+  farm.turbines[0].loop.law = [](LawMemory& memory, const LawInput& input) {
+    LawInput free = input;
+    free.setpoints.power_limit_w = reference_model.power_w;
+    return pitch_and_brake_law(memory, free);
+  };
+  farm.limit(0.2);
+  farm.run(45s);
+  expect_within_band(farm);
+  EXPECT_FALSE(farm.status().is_exceeded);
+  farm.limit(0.02);
+  farm.run(15s);
+  EXPECT_TRUE(farm.status().is_exceeded);
+}
+
+}  // namespace
+}  // namespace tidal::lab
