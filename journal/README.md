@@ -40,6 +40,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [lock-records](lock-records.md): who has locked a turbine and why, when a datagram has no room for either
 - [acknowledgement](acknowledgement.md): three reasons why an operator waited
 - [monitoring](monitoring.md): alarms that no one gateway owns, and recording a stop that no replica saw
+- [energy](energy.md): a report that adds up to the meters, although gateways restart
 - [ledger](ledger.md): accounts and an audit trail on two gateways, with no majority
 - [locks-and-allowances](locks-and-allowances.md): maintenance locks and export caps, in a datagram that was full
 - [console](console.md): a page that never shows old data as current

@@ -34,6 +34,7 @@ tidal_library(gateway_locks gateway/locks tidal_gateway_orders)
 tidal_library(gateway_monitoring gateway/monitoring tidal_gateway_locks tidal_config)
 tidal_library(gateway_maintenance gateway/maintenance tidal_gateway_monitoring)
 tidal_library(gateway_shift gateway/shift tidal_gateway_monitoring)
+tidal_library(gateway_energy gateway/energy tidal_gateway_store)
 tidal_library(gateway_modbus gateway/modbus tidal_gateway_orders PkgConfig::modbus)
 add_subdirectory(gateway/server)
 

@@ -12,6 +12,7 @@ import { ArrayPage } from "./pages/ArrayPage";
 import { AuditPage } from "./pages/AuditPage";
 import { ClusterPage } from "./pages/ClusterPage";
 import { ControlPage } from "./pages/ControlPage";
+import { EnergyPage } from "./pages/EnergyPage";
 import { Banner, Login, showHelp } from "./pages/Layout";
 import { LogbookPage } from "./pages/LogbookPage";
 import { StopPage } from "./pages/StopPage";
@@ -38,6 +39,7 @@ const pages: Record<string, (subject: string | undefined) => preact.JSX.Element>
   audit: () => <AuditPage />,
   control: () => <ControlPage />,
   accounts: () => <AccountsPage />,
+  energy: (turbine) => <EnergyPage turbine={turbine} />,
 };
 
 function askForTurbine() {

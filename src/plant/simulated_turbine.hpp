@@ -35,8 +35,11 @@ class TurbineModel {
   void set_sensor_fault(SensorFault fault) { fault_ = fault; }
 
   [[nodiscard]] double speed_rad_s() const { return rotor_.speed_rad_s(); }
-  [[nodiscard]] std::uint64_t energy_j() const { return static_cast<std::uint64_t>(energy_j_); }
   [[nodiscard]] const Rotor& rotor() const { return rotor_; }
+
+  // The meter integrates the generator's true power at every step, whatever the sensors read.
+  [[nodiscard]] std::uint64_t energy_j() const { return static_cast<std::uint64_t>(energy_j_); }
+  void set_energy_j(std::uint64_t energy_j) { energy_j_ = static_cast<double>(energy_j); }
 
  private:
   std::int32_t read_speed_urad_s();

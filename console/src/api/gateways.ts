@@ -97,6 +97,17 @@ export async function callOnce(path: string, call: Call): Promise<Response> {
 
 export const get = async <Body>(path: string): Promise<Body> => (await callAny(path)).json();
 
+/** Has the browser save the answer as a file. */
+export async function download(path: string, name: string) {
+  const file = await (await callAny(path)).blob();
+  const link = Object.assign(document.createElement("a"), {
+    href: URL.createObjectURL(file),
+    download: name,
+  });
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
 export const sleep = (duration_ms: number) => new Promise((wake) => setTimeout(wake, duration_ms));
 
 /** A query string, without the fields that are empty. */

@@ -55,7 +55,17 @@ const Brand = () => (
   </span>
 );
 
-const tabs = ["Array", "Turbine", "Cluster", "Alarms", "Audit", "Control", "Accounts", "Logbook"];
+const tabs = [
+  "Array",
+  "Turbine",
+  "Cluster",
+  "Alarms",
+  "Audit",
+  "Control",
+  "Accounts",
+  "Logbook",
+  "Energy",
+];
 
 function Tab({ name, digit, current }: { name: string; digit: number; current: string }) {
   const page = name.toLowerCase();
@@ -141,7 +151,7 @@ export function Banner({ page }: { page: string }) {
 
 const shortcuts = {
   Anywhere: [
-    ["1 to 8", "Go to a page"],
+    ["1 to 9", "Go to a page"],
     ["G", "Go to a turbine by its name or number"],
     ["M", "Silence the alarm sound"],
     ["Tab", "Next control"],

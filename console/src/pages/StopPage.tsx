@@ -1,5 +1,5 @@
 // The cycles around one safe stop, as its turbine saw them.
-import { callAny, type GetBody, type Schema } from "../api/gateways";
+import { download, type GetBody, type Schema } from "../api/gateways";
 import { poll_ms, useResource } from "../api/resource";
 import { turbineName } from "../api/names";
 import { stopCauses } from "../api/turbines";
@@ -14,21 +14,14 @@ type BlackBoxEntry = Schema<"Moment">;
 
 const cycles_each_side = 100;
 
-async function download(id: string, format: "csv" | "json") {
-  const file = await (await callAny(`/stops/${id}?format=${format}`)).blob();
-  const link = Object.assign(document.createElement("a"), {
-    href: URL.createObjectURL(file),
-    download: `stop-${id}.${format}`,
-  });
-  link.click();
-  URL.revokeObjectURL(link.href);
-}
+const exportAs = (id: string, format: "csv" | "json") =>
+  download(`/stops/${id}?format=${format}`, `stop-${id}.${format}`);
 
 export function StopPage({ id }: { id: string }) {
   const source = useResource<Recording>(`/stops/${encodeURIComponent(id)}`, poll_ms);
   const recording = source.value;
   const tools = (["csv", "json"] as const).map((format) => (
-    <button onClick={() => download(id, format).catch(warn)}>Export {format.toUpperCase()}</button>
+    <button onClick={() => exportAs(id, format).catch(warn)}>Export {format.toUpperCase()}</button>
   ));
   return (
     <div class="page stop">

@@ -47,6 +47,8 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       monitoring_(gateway, loop, ledgers_.accounts(),
                   {setup_.index, setup_.schedule, setup_.folder, setup_.names}),
       calls_(loop),
+      energy_(gateway.view(), loop, setup_.folder),
+      backfill_(energy_, loop, setup_.transport, setup_.index, setup_.schedule.gateways.size()),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
       account_routes_(router_, credentials_, passwords_),
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index),
@@ -60,6 +62,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config),
       webhook_(loop, ledgers_.accounts(), monitoring_, setup_.index, setup_.post),
       webhook_routes_(router_, webhook_),
+      energy_routes_(router_, gateway.view(), loop, energy_),
       demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo) {
   add_metrics_route(router_, monitoring_, order_routes_.outcomes(), gateway.traffic(), ledgers_,
                     calls_);
@@ -89,6 +92,8 @@ void Api::advance() {
   router_.advance();
   monitoring_.advance();
   webhook_.advance();
+  energy_.advance();
+  backfill_.advance();
 }
 
 }  // namespace tidal::gateway

@@ -5,6 +5,8 @@
 #include <filesystem>
 
 #include "gateway/accounts/routes.hpp"
+#include "gateway/energy/backfill.hpp"
+#include "gateway/energy/routes.hpp"
 #include "gateway/export_limit/routes.hpp"
 #include "gateway/locks/routes.hpp"
 #include "gateway/maintenance/routes.hpp"
@@ -39,7 +41,10 @@ class Api {
     router_.handle(request, calls_.counting(request, respond));
   }
 
-  std::string answer_gateway(std::string_view message) { return ledgers_.answer(message); }
+  std::string answer_gateway(std::string_view message) {
+    return message.starts_with(EnergyBackfill::prefix) ? backfill_.answer(message)
+                                                       : ledgers_.answer(message);
+  }
 
   // Takes a new plan for the same gateways, and names. Call it together with Gateway::relink.
   void follow(Schedule schedule, SiteNames names = {});
@@ -58,6 +63,8 @@ class Api {
   LockTable locks_;
   Monitoring monitoring_;
   CallCounts calls_;
+  EnergyRecorder energy_;
+  EnergyBackfill backfill_;
 
   Router router_;
   AccountRoutes account_routes_;
@@ -70,6 +77,7 @@ class Api {
   LogbookRoutes logbook_routes_;
   Webhook webhook_;
   WebhookRoutes webhook_routes_;
+  EnergyRoutes energy_routes_;
   DemoRoutes demo_routes_;
 };
 

@@ -1,7 +1,10 @@
 // tidal-plant: the threads that wake the simulated turbines, and the saving of their states.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <atomic>
 #include <deque>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -64,6 +67,35 @@ class PlantStore {
   std::vector<SavedTurbine> found_;
 };
 
+// The turbines' energy meters, as text that anyone can check a report against. It is overwritten in
+// place and never synced, so that it takes nothing from a disk that controllers may share. Lines
+// have one length, and none crosses a sector. A meter that is lost begins again at zero.
+class MeterFile {
+ public:
+  explicit MeterFile(const std::filesystem::path& folder) {
+    std::ifstream saved{folder / "meters"};
+    TurbineId turbine = 0;
+    for (std::uint64_t energy_j = 0; saved >> turbine >> energy_j;) energy_j_[turbine] = energy_j;
+    file_.open(folder / "meters");
+    save();
+  }
+
+  std::uint64_t& energy_j(TurbineId turbine) { return energy_j_[turbine]; }
+
+  void save() {
+    file_.clear();
+    file_.seekp(0);
+    for (const auto& [turbine, energy_j] : energy_j_) {
+      file_ << fmt::format("{:<10} {:>20}\n", turbine, energy_j);
+    }
+    file_.flush();
+  }
+
+ private:
+  std::map<TurbineId, std::uint64_t> energy_j_;
+  std::ofstream file_;
+};
+
 // One turbine in its shell. Either of two real-time threads may wake it, and the main thread saves
 // its state.
 class HostedTurbine {
@@ -92,6 +124,13 @@ class HostedTurbine {
 
   void confirm_saved(const TurbineDiskState& state) { saved_ = state.used; }
 
+  // Only before the turbine's first wake.
+  void restore_meter(std::uint64_t energy_j) {
+    turbine_.object().set_energy_j(energy_j);
+    energy_j_ = energy_j;
+  }
+  [[nodiscard]] std::uint64_t energy_j() const { return energy_j_; }
+
   void record_totals() { shell_.record_totals(turbine_.traffic(), true_now()); }
 
   [[nodiscard]] SavedTurbine to_save() const {
@@ -114,6 +153,7 @@ class HostedTurbine {
     ensure(!next.on_datagram, "a turbine asked to be woken by a datagram");
     due_ = next.at;
     shell_.transmit(turbine_);
+    energy_j_ = turbine_.object().energy_j();
 
     // If the saving thread holds the lock just now, try again in the next cycle.
     if (const std::unique_lock lock{mutex_, std::try_to_lock}) {
@@ -129,6 +169,7 @@ class HostedTurbine {
   SimulatedTurbine turbine_;
   std::atomic<TrueTime> due_;
   std::atomic<Cycle> saved_;
+  std::atomic<std::uint64_t> energy_j_;
   mutable std::mutex mutex_;  // guards `to_save_`
   SavedTurbine to_save_;
 };
@@ -189,17 +230,26 @@ bool save(std::deque<HostedTurbine>& turbines, PlantStore& store) {
   return true;
 }
 
+void save_meters(const std::deque<HostedTurbine>& turbines, MeterFile& meters) {
+  for (const HostedTurbine& turbine : turbines) {
+    meters.energy_j(turbine.to_save().turbine) = turbine.energy_j();
+  }
+  meters.save();
+}
+
 }  // namespace
 
 void run_plant(const ChildContext& context) {
   catch_termination();
   const auto args = context.args<PlantArgs>();
   PlantStore store{args.data_folder, args.first_count};
+  MeterFile meters{args.data_folder};
 
   std::deque<HostedTurbine> turbines;
   VisitsByCore visits_by_core;
   for (const NodeArgs& turbine : args.turbines) {
     turbines.emplace_back(turbine, args, store, context.ring(turbine.records), context);
+    turbines.back().restore_meter(meters.energy_j(turbine.node_config.self.unit));
     visits_by_core[turbine.core].push_back({&turbines.back()});
   }
   add_backups(visits_by_core);
@@ -220,10 +270,12 @@ void run_plant(const ChildContext& context) {
   while (!termination_requested()) {
     saver.wait_until(true_now() + save_period);
     save(turbines, store);
+    save_meters(turbines, meters);
   }
   threads.clear();
   for (HostedTurbine& turbine : turbines) turbine.record_totals();
   save(turbines, store);
+  save_meters(turbines, meters);
 }
 
 }  // namespace tidal::os

@@ -41,7 +41,7 @@ struct PlantArgs {
   std::size_t first_count = 0;  // of turbines, before any was retired; it fixes the store's size
 };
 
-// The only file in a data folder. It holds a DiskState, or for a plant a list of SavedTurbine.
+// A data folder's store. It holds a DiskState, or for a plant a list of SavedTurbine.
 inline constexpr const char* store_file_name = "store";
 
 struct SavedTurbine {

@@ -1,0 +1,157 @@
+#include "gateway/energy/accounting.hpp"
+
+#include <bit>
+#include <cmath>
+#include <numeric>
+
+#include "core/control/arithmetic.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+constexpr double cut_in_m_s = 0.5;
+
+// After a stop, a turbine has recovered once it gives this share of its potential.
+constexpr double recovered_share = 0.9;
+constexpr Duration longest_recovery = 1min;
+
+bool is_speed_limited(const TurbineView& turbine, const Ratings& ratings) {
+  const std::int32_t limit_urad_s = turbine.newest.setpoints.speed_limit_urad_s;
+  return limit_urad_s < ratings.speed_urad_s &&
+         ratings.matching_flow_m_s(limit_urad_s / 1e6) < turbine.sample.sensors.flow_mm_s / 1e3;
+}
+
+std::optional<LossCause> cause_of_standstill(const TurbineView& turbine) {
+  if (turbine.newest.locks.value.is_locked() || turbine.sample.feedback.locks.value.is_locked()) {
+    return LossCause::lock;
+  }
+  if (turbine.condition != Condition::commanded) return LossCause::fault;
+  if (!turbine.newest.setpoints.run) return LossCause::stop;
+  return std::nullopt;
+}
+
+TimeCategory category_of(std::optional<LossCause> standstill, TurbineState state, bool is_limited) {
+  using enum TimeCategory;
+  if (standstill == LossCause::lock) return scheduled_maintenance;
+  if (standstill == LossCause::fault) return forced_outage;
+  if (standstill == LossCause::stop) return requested_shutdown;
+  if (state == TurbineState::starting) return technical_standby;
+  if (state != TurbineState::generating) return out_of_environmental_specification;
+  return is_limited ? partial_performance : full_performance;
+}
+
+// How far the meter has advanced, if that can be believed. A meter that restarts goes back to zero,
+// or to the last value that it saved.
+std::optional<double> metered_j(const EnergyReading& before, const EnergyReading& after,
+                                const AccountingRules& rules) {
+  if (after.meter_j == 0) return std::nullopt;
+  // Either clock may have gone back, so the one that has advanced more is believed.
+  const double longest_s =
+      std::max({0.0, std::chrono::duration<double>(after.at - before.at).count(),
+                in_s(rules.cycle_length) * static_cast<double>(after.cycle - before.cycle)});
+  const bool was_reset = after.meter_j < before.meter_j / 2;
+  if (after.meter_j < before.meter_j && !was_reset) return std::nullopt;
+  const auto growth_j = static_cast<double>(after.meter_j - (was_reset ? 0 : before.meter_j));
+  if (growth_j > 2 * rules.ratings.power_w * (longest_s + 1)) return std::nullopt;
+  return growth_j;
+}
+
+}  // namespace
+
+EnergyTotals::Columns EnergyTotals::columns() const { return std::bit_cast<Columns>(*this); }
+
+EnergyTotals EnergyTotals::of(const Columns& columns) {
+  return std::bit_cast<EnergyTotals>(columns);
+}
+
+std::int64_t EnergyTotals::observed_ms() const {
+  return std::reduce(time_ms.begin(), time_ms.end());
+}
+
+std::int64_t EnergyTotals::available_ms() const {
+  constexpr auto operative = static_cast<std::size_t>(TimeCategory::scheduled_maintenance);
+  return std::reduce(time_ms.begin(), time_ms.begin() + operative);
+}
+
+EnergyTotals EnergyTotals::scaled(double factor) const {
+  Columns all = columns();
+  for (std::int64_t& value : all) value = std::llround(static_cast<double>(value) * factor);
+  return of(all);
+}
+
+EnergyTotals& EnergyTotals::operator+=(const EnergyTotals& other) {
+  Columns sums = columns();
+  std::ranges::transform(sums, other.columns(), sums.begin(), std::plus{});
+  return *this = of(sums);
+}
+
+double potential_power_w(const Ratings& ratings, double flow_m_s) {
+  if (flow_m_s < cut_in_m_s || flow_m_s > Ratings::cut_out_m_s) return 0;
+  const double swept_m2 = std::numbers::pi * squared(ratings.radius_m);
+  const double water_w = 0.5 * Ratings::water_kg_m3 * swept_m2 * squared(flow_m_s) * flow_m_s;
+  return std::min<double>(water_w * Ratings::best_power_coefficient * Ratings::gearbox_efficiency *
+                              Ratings::generator_efficiency,
+                          ratings.power_w);
+}
+
+std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, const Ratings& ratings,
+                                                const ClockReadings& now) {
+  const Sample& sample = turbine.sample;
+  if (!turbine.is_measured() || std::exchange(last_read_, sample.cycle) == sample.cycle) return {};
+
+  const double potential_w = potential_power_w(ratings, sample.sensors.flow_mm_s / 1e3);
+  const double power_w = std::max(sample.sensors.power_w, 0);
+  const double shortfall_w = std::max(potential_w - power_w, 0.0);
+  const double derate_w = turbine.newest.setpoints.power_limit_w;
+  const double limit_w = power_limit_of(turbine);
+  const bool is_exporting_less = limit_w < std::min(derate_w, potential_w);
+  const bool is_limited = limit_w < potential_w || is_speed_limited(turbine, ratings);
+  const std::optional<LossCause> standstill = cause_of_standstill(turbine);
+
+  OperatingPoint point{category_of(standstill, turbine.state, is_limited), power_w};
+  const auto lost_w = [&](LossCause cause) -> double& {
+    return point.lost_w.at(static_cast<std::size_t>(cause));
+  };
+  if (standstill) {
+    stopped_by_ = *standstill;
+    recovering_until_ = now.local + longest_recovery;
+  } else if (power_w >= recovered_share * std::min(potential_w, limit_w) ||
+             point.category == TimeCategory::out_of_environmental_specification) {
+    recovering_until_ = LocalTime::min();
+  }
+  if (now.local < recovering_until_) {
+    lost_w(stopped_by_) = shortfall_w;
+  } else if (point.category == TimeCategory::partial_performance) {
+    // The export limit is charged only with what the turbine's own derate would have let through.
+    lost_w(LossCause::derate) =
+        is_exporting_less ? std::clamp(potential_w - derate_w, 0.0, shortfall_w) : shortfall_w;
+    lost_w(LossCause::export_limit) = shortfall_w - lost_w(LossCause::derate);
+  }
+  const UtcTime at = now.utc - std::chrono::round<UtcTime::duration>(turbine.age.value_or(0ns));
+  return EnergyReading{at, sample.cycle, sample.feedback.energy_j.value, point};
+}
+
+EnergyTotals totals_between(const EnergyReading& before, const EnergyReading& after,
+                            const AccountingRules& rules) {
+  const std::int64_t span_ms = std::max<std::int64_t>((after.at - before.at) / 1ms, 0);
+  const double span_s = static_cast<double>(span_ms) / 1e3;
+  const std::optional<double> metered = metered_j(before, after, rules);
+  const bool has_restarted = after.meter_j < before.meter_j;
+
+  EnergyTotals totals;
+  if (!before.point || !after.point || span_ms > rules.longest_observed / 1ms) {
+    totals.energy_j = totals.gap_energy_j = std::llround(metered.value_or(0));
+    // What a meter had counted before it restarted is lost with it.
+    if (metered && !has_restarted) totals.metered_ms = span_ms;
+    return totals;
+  }
+  const double integrated_j = (before.point->power_w + after.point->power_w) / 2 * span_s;
+  totals.energy_j = std::llround(metered && !has_restarted ? *metered : integrated_j);
+  totals.metered_ms = span_ms;
+  totals.time_ms.at(static_cast<std::size_t>(after.point->category)) = span_ms;
+  std::ranges::transform(after.point->lost_w, totals.lost_j.begin(),
+                         [&](double lost_w) { return std::llround(lost_w * span_s); });
+  return totals;
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,102 @@
+// What two successive readings of a turbine say about the time between them: the energy that it
+// produced, how available it was, and what it lost to which cause.
+//
+// Energy is the difference of the turbine's own meter, so it is known even across time that nobody
+// watched. Availability and losses are not, and such time adds nothing to them: it is a gap.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "gateway/link/array_view.hpp"
+
+namespace tidal::gateway {
+
+// The information categories of IEC 61400-26-1 that a turbine here can be in. The last two are
+// "non-operative", and the others count as available.
+enum class TimeCategory : std::uint8_t {
+  full_performance,
+  partial_performance,
+  technical_standby,
+  out_of_environmental_specification,
+  requested_shutdown,
+  scheduled_maintenance,
+  forced_outage,
+};
+
+inline constexpr auto time_category_names =
+    std::to_array<std::string_view>({"full_performance", "partial_performance", "technical_standby",
+                                     "out_of_environmental_specification", "requested_shutdown",
+                                     "scheduled_maintenance", "forced_outage"});
+
+enum class LossCause : std::uint8_t { export_limit, derate, stop, lock, fault };
+inline constexpr std::size_t loss_causes = 5;
+
+// Of one turbine or many, over any time. Every field is a sum.
+struct EnergyTotals {
+  std::int64_t energy_j = 0;
+  std::int64_t gap_energy_j = 0;  // the part of it that the meter counted during gaps
+  std::int64_t metered_ms = 0;    // the time whose energy is known, observed or not
+  std::array<std::int64_t, time_category_names.size()> time_ms{};
+  std::array<std::int64_t, loss_causes> lost_j{};
+
+  // The same fields in the same order, as they are stored and sent.
+  using Columns = std::array<std::int64_t, 3 + time_category_names.size() + loss_causes>;
+  [[nodiscard]] Columns columns() const;
+  static EnergyTotals of(const Columns& columns);
+
+  [[nodiscard]] std::int64_t observed_ms() const;
+  [[nodiscard]] std::int64_t available_ms() const;
+  [[nodiscard]] std::int64_t lost_to(LossCause cause) const {
+    return lost_j.at(static_cast<std::size_t>(cause));
+  }
+
+  [[nodiscard]] EnergyTotals scaled(double factor) const;
+  EnergyTotals& operator+=(const EnergyTotals& other);
+  friend EnergyTotals operator-(EnergyTotals left, const EnergyTotals& right) {
+    return left += right.scaled(-1);
+  }
+};
+
+// The power curve that follows from the ratings.
+double potential_power_w(const Ratings& ratings, double flow_m_s);
+
+// What a turbine is doing at one moment.
+struct OperatingPoint {
+  TimeCategory category{};
+  double power_w = 0;
+  std::array<double, loss_causes> lost_w{};
+};
+
+struct EnergyReading {
+  UtcTime at;
+  Cycle cycle;
+  std::uint64_t meter_j = 0;            // zero if the turbine has no meter
+  std::optional<OperatingPoint> point;  // none in a reading from before the gateway's start
+};
+
+// Takes the readings of one turbine.
+class EnergyReader {
+ public:
+  // None unless the turbine has a current sample that has not been read yet.
+  std::optional<EnergyReading> read(const TurbineView& turbine, const Ratings& ratings,
+                                    const ClockReadings& now);
+
+ private:
+  Cycle last_read_;
+  // A rotor takes a while to get back to power, and that loss belongs to whatever stopped it.
+  LossCause stopped_by_{};
+  LocalTime recovering_until_ = LocalTime::min();
+};
+
+struct AccountingRules {
+  Ratings ratings;
+  Duration cycle_length{};
+  Duration longest_observed{};  // readings that are further apart have a gap between them
+};
+
+EnergyTotals totals_between(const EnergyReading& before, const EnergyReading& after,
+                            const AccountingRules& rules);
+
+}  // namespace tidal::gateway

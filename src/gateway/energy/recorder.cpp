@@ -1,0 +1,48 @@
+#include "gateway/energy/recorder.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+constexpr Duration reading_period = 100ms;
+constexpr Duration write_period = 1s;
+
+}  // namespace
+
+EnergyRecorder::EnergyRecorder(const ArrayView& array, EventLoop& loop,
+                               const std::filesystem::path& folder)
+    : array_(array),
+      loop_(loop),
+      longest_observed_(2 * array.stale_after() + reading_period),
+      log_(folder.empty() ? folder : folder / "energy.db",
+           {array.ratings(), array.cycle_length(), longest_observed_}),
+      worker_(loop) {}
+
+void EnergyRecorder::advance() {
+  const LocalTime now = loop_.now();
+  if (now < reading_due_) return;
+  reading_due_ = now + reading_period;
+
+  const ClockReadings clocks{now, loop_.utc()};
+  readers_.resize(array_.turbines());
+  for (TurbineId id = 0; id < array_.turbines(); ++id) {
+    const auto reading = readers_[id].read(array_.turbine(id, now), array_.ratings(), clocks);
+    if (!reading) continue;
+    unwritten_[id].push_back(*reading);
+    if (now > std::exchange(last_reading_, now) + longest_observed_) reading_since_ = now;
+  }
+  if (now >= write_due_) write();
+}
+
+void EnergyRecorder::write() {
+  write_due_ = loop_.now() + write_period;
+  ReadingsByTurbine readings = std::exchange(unwritten_, {});
+  if (readings.empty() || worker_.backlog() >= most_jobs) return;
+  worker_.run(
+      [this, readings = std::move(readings), now = loop_.utc()] { log_.record(readings, now); },
+      [this] { is_failing_ = false; },
+      [this](const std::string& why) {
+        if (!std::exchange(is_failing_, true)) log_error("the energy log is failing: " + why);
+      });
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,53 @@
+// Reads every turbine ten times a second, and keeps the energy log on a thread of its own, so that
+// a slow or broken disk costs a gap and nothing else.
+#pragma once
+
+#include "gateway/energy/energy_log.hpp"
+#include "gateway/http/event_loop.hpp"
+
+namespace tidal::gateway {
+
+class EnergyRecorder {
+ public:
+  // With no folder, the log is kept in memory.
+  EnergyRecorder(const ArrayView& array, EventLoop& loop, const std::filesystem::path& folder);
+
+  // Does nothing until a reading is due.
+  void advance();
+
+  // Whether it has been reading the array for long enough to have the energy of its last gap.
+  [[nodiscard]] bool is_up_to_date() const {
+    const LocalTime now = loop_.now();
+    return now <= last_reading_ + longest_observed_ && now >= reading_since_ + longest_observed_;
+  }
+
+  // Readers may fill only half of the queue, so that they cannot cause a gap.
+  [[nodiscard]] bool has_room() const { return worker_.backlog() < most_jobs / 2; }
+
+  // Like Worker::run, for a job that takes the log. It finds every reading so far in there.
+  void with_log(auto job, auto done, Worker::Failed failed) {
+    write();
+    worker_.run([this, job = std::move(job)] { return job(log_); }, std::move(done),
+                std::move(failed));
+  }
+
+ private:
+  static constexpr std::size_t most_jobs = 200;
+
+  void write();
+
+  const ArrayView& array_;
+  EventLoop& loop_;
+  Duration longest_observed_;
+  LocalTime last_reading_ = LocalTime::min();  // of any turbine
+  LocalTime reading_since_;
+  std::vector<EnergyReader> readers_;  // by turbine
+  ReadingsByTurbine unwritten_;
+  LocalTime reading_due_;
+  LocalTime write_due_;
+  bool is_failing_ = false;
+  EnergyLog log_;
+  Worker worker_;
+};
+
+}  // namespace tidal::gateway
