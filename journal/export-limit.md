@@ -37,6 +37,11 @@ The 24 cases with 1 to 8 turbines were then run with 20 other seeds, for ten min
 was over the limit, with or without a gateway. Five of the 480 runs were more than 2% under it, all
 in a storm, and the worst by 3.5%.
 
+[scenarios/export-limit.toml](../scenarios/export-limit.toml) has the whole system, with turbines
+derated to nothing and each gateway killed in turn. `tidal sim` gave −0.55% to −0.46% at 400 turbines
+and 30 MW. `tidal drill --turbines 16 --hosts 8` gave −0.68% to −0.29% in real time, on a 32-core
+machine that was busy with builds, and missed no cycle.
+
 ## Wrong guesses
 
 - A turbine well above its allowance was taken to be ignoring it. But so is every turbine for a
