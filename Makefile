@@ -36,7 +36,7 @@ run: programs
 test: test-packages test-format test-console test-layers test-units test-mutants tidy test-sanitized test-builds test-deploy test-realtime
 	@echo "All checks and tests passed."
 
-deb: deb-packages programs
+deb: deb-packages programs opcua/node_modules
 	deploy/make-package build
 
 bench: bench-packages programs
@@ -83,8 +83,8 @@ test-format: test-packages
 test-console: console/node_modules
 	npm --prefix console --silent run check
 
-console/node_modules: console/package-lock.json | packages
-	npm --prefix console ci --prefer-offline --loglevel=error
+%/node_modules: %/package-lock.json | packages
+	npm --prefix $* ci --prefer-offline --loglevel=error
 
 test-layers: everything
 	scripts/check-layers build
@@ -109,6 +109,6 @@ test-deploy: deb
 	scripts/promtool check rules --lint-fatal deploy/prometheus/alerts.yml
 	scripts/promtool test rules deploy/prometheus/alerts_test.yml
 
-test-realtime: everything console/node_modules
+test-realtime: everything console/node_modules opcua/node_modules
 	@echo "Real-time tests run alone, on arrays sized to this machine's $$(nproc) cores."
 	ctest --preset realtime

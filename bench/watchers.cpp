@@ -12,6 +12,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
+#include <csignal>
+#include <cstdio>
 #include <deque>
 #include <filesystem>
 #include <future>
@@ -26,6 +28,7 @@
 #include "lab/scenario/scenario.hpp"
 #include "os/clocks.hpp"
 #include "record/record_reader.hpp"
+#include "site/secrets.hpp"
 
 namespace tidal::bench {
 namespace {
@@ -192,23 +195,69 @@ Json ages_in(const ReceivedFrames& received, const std::filesystem::path& run) {
           {"shown_age_ms_max", when_replaced.quantile_ms(1)}};
 }
 
+// The OPC UA bridge, and a client that subscribes to all of it: see opcua/test/load.js.
+class OpcUaLoad {
+ public:
+  // Returns once the client has every value, so that it is there for all of the drill's faults.
+  OpcUaLoad(const gateway::Access& access, const std::filesystem::path& folder, double period_s) {
+    create_directories(folder);
+    write_private_file(folder / "access.json",
+                       Json{{"gateways", access.gateways}, {"token", access.token}}.dump());
+    const std::string command =
+        fmt::format("TIDAL_BINARY_DIR='{0}' exec node '{0}/opcua/test/load.js' '{1}' {2}",
+                    os::program_folder().string(), folder.string(), period_s);
+    output_.reset(::popen(command.c_str(), "r"));
+    process_ = next_line().at("pid");
+  }
+  ~OpcUaLoad() {
+    if (process_ != 0) ::kill(process_, SIGTERM);
+  }
+
+  Json finish() {
+    ::kill(std::exchange(process_, 0), SIGTERM);
+    return next_line();
+  }
+
+ private:
+  Json next_line() {
+    std::array<char, 1024> line{};
+    if (!output_ || std::fgets(line.data(), line.size(), output_.get()) == nullptr) {
+      throw std::runtime_error("the OPC UA client failed; it needs `make opcua/node_modules`");
+    }
+    return Json::parse(line.data());
+  }
+
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> output_{nullptr, ::pclose};
+  pid_t process_ = 0;
+};
+
 struct Flags {
   std::string scenario;
   std::string out;
   lab::Resize resize;
   std::size_t watchers = 40;
+  bool has_opcua = false;
+  double opcua_period_s = 1;
 };
 
 nlohmann::json watch_drill(const Flags& flags) {
   lab::Scenario scenario = resized(lab::load_scenario(flags.scenario), flags.resize);
   scenario.operators.watch_hz = 0;  // the stream takes the place of their polling
   std::optional<StreamReaders> readers;
+  std::optional<OpcUaLoad> opcua;
   ReceivedFrames received;
-  run_drill(scenario,
-            {.out = flags.out,
-             .on_start = [&](const auto& access) { readers.emplace(access, flags.watchers); },
-             .on_end = [&] { received = readers->finish(); }});
-  return flags.watchers == 0 ? nlohmann::json::object() : ages_in(received, flags.out);
+  Json figures = Json::object();
+  const auto on_start = [&](const gateway::Access& access) {
+    if (flags.has_opcua) opcua.emplace(access, flags.out + "/opcua", flags.opcua_period_s);
+    readers.emplace(access, flags.watchers);
+  };
+  const auto on_end = [&] {
+    received = readers->finish();
+    if (opcua) figures = opcua->finish();
+  };
+  run_drill(scenario, {.out = flags.out, .on_start = on_start, .on_end = on_end});
+  if (flags.watchers > 0) figures.update(ages_in(received, flags.out));
+  return figures;
 }
 
 }  // namespace
@@ -223,6 +272,9 @@ int main(int argc, char** argv) try {
   app.add_option("--hosts", flags.resize.hosts);
   app.add_option("--duration", flags.resize.duration_s, "Seconds");
   app.add_option("--watchers", flags.watchers)->capture_default_str();
+  app.add_flag("--opcua", flags.has_opcua,
+               "Also the OPC UA bridge, and a client of all its values");
+  app.add_option("--opcua-period", flags.opcua_period_s, "Seconds")->capture_default_str();
   CLI11_PARSE(app, argc, argv);
   std::cout << watch_drill(flags) << '\n';
   return 0;

@@ -45,6 +45,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [locks-and-allowances](locks-and-allowances.md): maintenance locks and export caps, in a datagram that was full
 - [console](console.md): a page that never shows old data as current
 - [modbus](modbus.md): a library that blocks, on a thread that may not
+- [opcua](opcua.md): a bridge beside the gateways, on a stack that did not start on Debian's Node
 - [records](records.md): 3.5 billion commands a day, and a full disk
 - [installing](installing.md): how a misconfigured host finds out, and a rehearsal of the manual
 - [processes](processes.md): running 1,200 controllers as real processes

@@ -63,3 +63,6 @@ foreach(suite ${suites})
   script_test(console.${name} REALTIME
               npm --prefix ${PROJECT_SOURCE_DIR}/console --silent test build/${name}.test.js)
 endforeach()
+
+script_test(opcua.AClientBrowsesSubscribesAndWrites REALTIME
+            node ${PROJECT_SOURCE_DIR}/opcua/test/bridge.test.js)

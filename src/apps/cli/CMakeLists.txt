@@ -15,6 +15,9 @@ add_executable(tidal ${sources})
 set_target_properties(tidal PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
 add_library(tidal_cli_for_lint OBJECT EXCLUDE_FROM_ALL ${sources})
 
+# `tidal opcua` looks for the bridge beside itself.
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/opcua ${CMAKE_BINARY_DIR}/opcua SYMBOLIC)
+
 set(commit ${CMAKE_CURRENT_BINARY_DIR}/commit.cpp)
 add_custom_target(tidal_commit BYPRODUCTS ${commit} COMMENT "Naming the commit"
                   COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -DOUT=${commit}

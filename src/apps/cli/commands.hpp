@@ -28,6 +28,7 @@ void add_backup_commands(CLI::App& app);       // backup, restore
 void add_maintenance_commands(CLI::App& app);  // hosts, drain, upgrade, grow, and more
 void add_report_command(CLI::App& app);
 void add_law_command(CLI::App& app);
+void add_opcua_command(CLI::App& app);
 void add_completion_command(CLI::App& app);
 void add_lab_commands(CLI::App& app);  // check, export, sim, campaign, sweep, drill
 

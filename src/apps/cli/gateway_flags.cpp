@@ -82,7 +82,7 @@ void GatewayFlags::add_to(CLI::App& command) {
 gateway::Access GatewayFlags::addresses() const {
   gateway::Access access{gateways_};
   if (gateways_.empty()) {
-    const auto file = fs::path{dir_.empty() ? "run" : dir_} / "access.json";
+    const auto file = folder() / "access.json";
     const auto session = dir_.empty() && !exists(file) ? saved_session() : std::nullopt;
     access = session ? *session : gateway::read_access(file);
   }

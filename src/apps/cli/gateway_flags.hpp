@@ -30,6 +30,7 @@ class GatewayFlags {
  public:
   void add_to(CLI::App& command);
 
+  [[nodiscard]] std::filesystem::path folder() const { return dir_.empty() ? "run" : dir_; }
   [[nodiscard]] gateway::Access addresses() const;  // which may lack a token
   [[nodiscard]] gateway::Access access() const;
   [[nodiscard]] gateway::Client connect() const { return gateway::Client{access()}; }

@@ -33,6 +33,7 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
   add_backup_commands(app);
   add_maintenance_commands(app);
   add_law_command(app);
+  add_opcua_command(app);
   add_lab_commands(app);
   add_completion_command(app);
   app.footer(

@@ -313,11 +313,11 @@ std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_j
     if (turbine.stops_often) stops_often.push_back(id);
     if (!reported_locks(turbine).empty()) locked.push_back(id);
   }
-  return fmt::format(R"({{"export_limit":{},)"
-                     R"("utc_ms":{},"summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
+  return fmt::format(R"({{"utc_ms":{},"export_limit":{},)"
+                     R"("summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
                      R"("stops":[{}],"held":[{}],"stops_often":[{}],"locked":[{}],)"
                      R"("turbines":{{{}}}}})",
-                     export_json(snapshot.export_limit), milliseconds_of(snapshot.clocks.utc),
+                     milliseconds_of(snapshot.clocks.utc), export_json(snapshot.export_limit),
                      to_json(snapshot.summary), snapshot.summary.power_limit_w,
                      snapshot.flow_mm_s ? std::to_string(*snapshot.flow_mm_s) : "null",
                      alarm_counts_json, fmt::join(stops, ","), fmt::join(held, ","),

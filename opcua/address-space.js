@@ -1,0 +1,201 @@
+// The nodes that clients browse, made from the tables in tags.js, and their values.
+//
+// A value comes only from the live stream, never from a write, so what a client reads is what the
+// unit has decided. A node's id has the turbine's number and not its name, which can be changed.
+import { AttributeIds, DataType, StatusCodes, VariantArrayType } from "node-opcua";
+import { farmMethods, farmTags, turbineMethods, turbineTags } from "./tags.js";
+
+export const namespace_uri = "urn:tidal:farm";
+
+const frame_period_ms = 100;
+
+function statusOfTotal({ stale, turbines }) {
+  if (stale === turbines) return StatusCodes.BadNoCommunication;
+  return stale > 0 ? StatusCodes.UncertainSubNormal : StatusCodes.Good;
+}
+
+class Variable {
+  #value;
+  #status;
+
+  constructor(node, tag, turbine) {
+    Object.assign(this, { node, tag, turbine });
+  }
+
+  /** A change of quality never waits for the period. */
+  update(frame, isDue) {
+    const { tag, turbine } = this;
+    const value = tag.read(frame, turbine) ?? null;
+    if (value === null) {
+      const isRetired = frame.turbines.state[turbine] === "retired";
+      return this.setBad(isRetired ? StatusCodes.BadOutOfService : StatusCodes.BadNoCommunication);
+    }
+    const status = tag.isTotal ? statusOfTotal(frame.summary) : StatusCodes.Good;
+    if (status.isBad()) return this.setBad(status);
+    if (status === this.#status && (value === this.#value || (tag.measured && !isDue))) return;
+    this.#value = value;
+    this.#status = status;
+    const age_ms = (tag.measured && frame.turbines.age_ms[turbine]) || 0;
+    this.node.setValueFromSource(
+      { dataType: tag.type, value: tag.unit ? value / tag.unit.per : value },
+      status,
+      new Date(frame.utc_ms - age_ms),
+    );
+  }
+
+  setBad(status) {
+    if (status === this.#status) return;
+    this.#status = status;
+    this.node.setValueFromSource({ dataType: DataType.Null }, status);
+  }
+}
+
+export class Farm {
+  #namespace;
+  #give;
+  #period_ms;
+  #turbineType;
+  #folder;
+  #variables = new Map(); // by node id
+  #turbineOf = new Map(); // by object; undefined for the farm
+  #turbineCount = 0;
+  #frame;
+  #due_ms = 0;
+
+  /** `give(session, order)` answers with a status code. */
+  constructor(addressSpace, frame, { period_ms, give }) {
+    this.#namespace = addressSpace.registerNamespace(namespace_uri);
+    this.#give = give;
+    this.#period_ms = period_ms;
+    this.#frame = frame;
+
+    const farmType = this.#addType("FarmType", farmTags, farmMethods);
+    this.#turbineType = this.#addType("TurbineType", turbineTags, turbineMethods);
+    const farm = this.#namespace.addObject({
+      nodeId: "s=Farm",
+      browseName: "Farm",
+      organizedBy: addressSpace.rootFolder.objects,
+      typeDefinition: farmType,
+    });
+    this.#addMembers(farm, farmTags, farmMethods);
+    this.#folder = this.#namespace.addFolder(addressSpace.rootFolder.objects, {
+      nodeId: "s=Turbines",
+      browseName: "Turbines",
+    });
+  }
+
+  get turbineCount() {
+    return this.#turbineCount;
+  }
+
+  addTurbine(name) {
+    const turbine = this.#turbineCount++;
+    const object = this.#namespace.addObject({
+      nodeId: `s=Turbine/${turbine}`,
+      browseName: name ?? `${turbine}`,
+      description: `Turbine ${turbine}`,
+      organizedBy: this.#folder,
+      typeDefinition: this.#turbineType,
+    });
+    this.#addMembers(object, turbineTags, turbineMethods, turbine);
+  }
+
+  update(frame) {
+    this.#frame = frame;
+    const now_ms = performance.now();
+    const isDue = now_ms >= this.#due_ms;
+    if (isDue) this.#due_ms = now_ms + this.#period_ms - frame_period_ms / 2;
+    for (const variable of this.#variables.values()) variable.update(frame, isDue);
+  }
+
+  markStale() {
+    for (const variable of this.#variables.values())
+      variable.setBad(StatusCodes.BadNoCommunication);
+  }
+
+  /** Takes the place of the stack's Write, which would show a value that no unit has taken. */
+  async write(session, { nodeId, attributeId, indexRange, value: written }) {
+    const { tag, turbine } = this.#variables.get(nodeId.toString()) ?? {};
+    if (!this.#namespace.addressSpace.findNode(nodeId)) return StatusCodes.BadNodeIdUnknown;
+    if (!tag?.write || attributeId !== AttributeIds.Value) return StatusCodes.BadNotWritable;
+    if (indexRange?.isDefined() || !written.statusCode.isGood()) {
+      return StatusCodes.BadWriteNotSupported;
+    }
+    const { dataType, arrayType, value } = written.value;
+    if (dataType !== tag.type || arrayType !== VariantArrayType.Scalar) {
+      return StatusCodes.BadTypeMismatch;
+    }
+    const inGatewayUnits = tag.unit ? Math.round(value * tag.unit.per) : value;
+    return this.#give(session, tag.write(inGatewayUnits, this.#addressed(turbine)));
+  }
+
+  #addressed(turbine) {
+    if (turbine !== undefined) return [turbine];
+    return this.#frame.turbines.state.flatMap((state, id) => (state === "retired" ? [] : [id]));
+  }
+
+  #addType(name, tags, methods) {
+    const type = this.#namespace.addObjectType({ nodeId: `s=${name}`, browseName: name });
+    const rule = { modellingRule: "Mandatory" };
+    for (const [name, tag] of Object.entries(tags)) this.#addVariable(type, name, tag, rule);
+    for (const [name, method] of Object.entries(methods)) this.#addMethod(type, name, method, rule);
+    return type;
+  }
+
+  #addMembers(object, tags, methods, turbine) {
+    for (const [name, tag] of Object.entries(tags)) {
+      const node = this.#addVariable(object, name, tag);
+      this.#variables.set(node.nodeId.toString(), new Variable(node, tag, turbine));
+    }
+    for (const [name, method] of Object.entries(methods)) this.#addMethod(object, name, method);
+    this.#turbineOf.set(object, turbine);
+  }
+
+  #addVariable(parent, name, tag, more = {}) {
+    const accessLevel = tag.write ? "CurrentRead | CurrentWrite" : "CurrentRead";
+    const options = {
+      ...memberOf(parent, name, tag.about),
+      ...more,
+      componentOf: parent,
+      dataType: tag.type,
+      accessLevel,
+      userAccessLevel: accessLevel,
+      minimumSamplingInterval: 0,
+    };
+    if (!tag.unit) return this.#namespace.addVariable(options);
+    const [low, high] = tag.range(this.#frame.summary).map((end) => end / tag.unit.per);
+    return this.#namespace.addAnalogDataItem({
+      ...options,
+      engineeringUnits: tag.unit.information,
+      engineeringUnitsRange: { low, high },
+      acceptValueOutOfRange: true,
+    });
+  }
+
+  #addMethod(parent, name, { about, takes = [], call }, more = {}) {
+    const method = this.#namespace.addMethod(parent, {
+      ...memberOf(parent, name, about),
+      ...more,
+      inputArguments: takes.map(({ name, type, about }) => ({
+        name,
+        dataType: type,
+        description: about,
+      })),
+    });
+    // A client names an object, and its method or its type's. The stack lets it name any other too.
+    method.bindMethod(async (inputs, { object, session }) => {
+      if (!this.#turbineOf.has(object) || ![object, object.typeDefinitionObj].includes(parent)) {
+        return { statusCode: StatusCodes.BadMethodInvalid };
+      }
+      const turbines = this.#addressed(this.#turbineOf.get(object));
+      const order = call(turbines, ...inputs.map(({ value }) => value));
+      return { statusCode: await this.#give(session, order) };
+    });
+  }
+}
+
+const memberOf = (parent, name, description) => ({
+  nodeId: `s=${parent.nodeId.value}/${name}`,
+  browseName: name,
+  description,
+});

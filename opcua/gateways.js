@@ -1,0 +1,74 @@
+// Calls to the gateways' HTTP interface. Any gateway will do, and any may be dead or hung.
+import { readFileSync } from "node:fs";
+import http from "node:http";
+import https from "node:https";
+import { json } from "node:stream/consumers";
+
+const usual_timeout_ms = 1000;
+
+// An idle connection is dropped before a gateway would drop it, which could lose a request.
+const idle_timeout_ms = 2000;
+
+export class Gateways {
+  #urls;
+  #agents;
+
+  constructor({ gateways, authority }) {
+    this.#urls = gateways.map((url) => url.replace(/\/$/, ""));
+    const options = { keepAlive: true, timeout: idle_timeout_ms };
+    const ca = authority ? readFileSync(authority) : undefined;
+    this.#agents = { http: new http.Agent(options), https: new https.Agent({ ...options, ca }) };
+  }
+
+  /** Those that have failed lately come last. */
+  get urls() {
+    return this.#urls;
+  }
+
+  demote(url) {
+    this.#urls = [...this.#urls.filter((other) => other !== url), url];
+  }
+
+  /** The response, with its body unread. */
+  open(url, path, { method = "GET", token, body, signal }) {
+    const isSecure = url.startsWith("https:");
+    const agent = isSecure ? this.#agents.https : this.#agents.http;
+    const headers = token ? { Authorization: `Bearer ${token}` } : {};
+    if (body) headers["Content-Type"] = "application/json";
+    return new Promise((resolve, reject) => {
+      (isSecure ? https : http)
+        .request(`${url}/api/v1${path}`, { method, headers, agent, signal }, resolve)
+        .on("error", reject)
+        .end(body && JSON.stringify(body));
+    });
+  }
+
+  /** One attempt. It never throws: the status is 0 if no answer came, and `detail` says why. */
+  async callAt(url, path, { timeout_ms = usual_timeout_ms, ...request }) {
+    const late = new AbortController();
+    const timer = setTimeout(() => late.abort(), timeout_ms);
+    try {
+      const response = await this.open(url, path, { ...request, signal: late.signal });
+      return { url, status: response.statusCode, body: await json(response) };
+    } catch (error) {
+      this.demote(url);
+      return {
+        url,
+        status: 0,
+        body: { detail: late.signal.aborted ? "no answer" : error.message },
+      };
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  /** Asks each gateway in turn until one can answer, so it must be safe to repeat. */
+  async call(path, request) {
+    let reply;
+    for (const url of this.#urls) {
+      reply = await this.callAt(url, path, request);
+      if (reply.status !== 0 && reply.status !== 503) break;
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,9 @@
+// What the bridge tells whoever runs it.
+
+/** Something that the user can correct, which ends the program with status 2. */
+export class InputError extends Error {}
+
+/** For text that a stranger wrote, which may not steer a terminal or forge a line of the log. */
+export const printable = (text) => text.replace(/\p{C}/gu, "?");
+
+export const log = (message) => console.error(`tidal: ${printable(message)}`);

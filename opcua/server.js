@@ -1,0 +1,233 @@
+// Sets up node-opcua's server so that it is encrypted only, and wires the other parts to it.
+import { once } from "node:events";
+import { existsSync, mkdirSync } from "node:fs";
+import { hostname, networkInterfaces } from "node:os";
+import { join } from "node:path";
+import { setImmediate as nextTurn } from "node:timers/promises";
+import { format } from "node:util";
+import {
+  AttributeIds,
+  getFullyQualifiedDomainName,
+  MessageSecurityMode,
+  OPCUACertificateManager,
+  OPCUAServer,
+  SecurityPolicy,
+  setWarningLogger,
+  StatusCodes,
+  UserNameIdentityToken,
+  UserTokenType,
+} from "node-opcua";
+import { Farm } from "./address-space.js";
+import { Gateways } from "./gateways.js";
+import { InputError, log } from "./messages.js";
+import { Orders } from "./orders.js";
+import { LiveStream } from "./stream.js";
+import { Users } from "./users.js";
+
+const most_sessions = 50;
+const items_per_turn = 200;
+const certificate_days = 3650;
+
+/** Keeps the bridge's own key, and asks the trust list about clients. */
+class Certificates extends OPCUACertificateManager {
+  constructor(state, trust) {
+    super({ rootFolder: join(state, "pki"), disableFileWatchers: true });
+    this.trust = trust;
+  }
+
+  async checkCertificate(chain) {
+    const bytes = Array.isArray(chain) ? chain[0] : chain;
+    try {
+      const verdict = this.trust.check(bytes);
+      if (verdict === "trusted") return StatusCodes.Good;
+      if (verdict === "expired") return StatusCodes.BadCertificateTimeInvalid;
+      this.trust.noteRefusal(bytes);
+    } catch (error) {
+      log(`refused a client: ${error.message}`);
+    }
+    return StatusCodes.BadSecurityChecksFailed;
+  }
+}
+
+/** A user is a name and a password that the gateways know. The stack would also take others. */
+class BridgeServer extends OPCUAServer {
+  #refusals = new WeakMap(); // by session; the stack's user manager can only say yes or no
+  #certificates = new WeakMap(); // by session, which has no channel while it reconnects
+  #users;
+  #trust;
+
+  constructor(settings, users, trust) {
+    super(serverOptions(settings, trust));
+    this.#users = users;
+    this.#trust = trust;
+  }
+
+  isTrusted(session) {
+    try {
+      return this.#trust.check(this.#certificates.get(session)) === "trusted";
+    } catch {
+      return false; // it has no certificate, or the file has just gone
+    }
+  }
+
+  async createDefaultCertificate() {
+    if (existsSync(this.certificateFile)) return;
+    const addresses = Object.values(networkInterfaces()).flat();
+    await this.serverCertificateManager.createSelfSignedCertificate({
+      outputFile: this.certificateFile,
+      subject: `/CN=Tidal on ${hostname()}/O=Tidal`,
+      applicationUri: this.serverInfo.applicationUri,
+      dns: [...new Set([hostname(), getFullyQualifiedDomainName(), "localhost"])],
+      ip: addresses.filter(({ family }) => family === "IPv4").map(({ address }) => address),
+      startDate: new Date(),
+      validity: certificate_days,
+    });
+  }
+
+  async initialize() {
+    await super.initialize();
+    this.userManager.isValidUser = async (session, name, password) => {
+      const status = await this.#users.logIn(session, name, password);
+      this.#refusals.set(session, status);
+      return status.isGood();
+    };
+    for (const description of this.endpoints.flatMap((one) => one.endpointDescriptions())) {
+      description.userIdentityTokens = description.userIdentityTokens.filter(
+        ({ tokenType }) => tokenType === UserTokenType.UserName,
+      );
+    }
+  }
+
+  isUserAuthorized(channel, session, identity, done) {
+    if (!(identity instanceof UserNameIdentityToken)) {
+      return done(null, false, StatusCodes.BadIdentityTokenRejected);
+    }
+    // The channel may have been opened before its certificate was distrusted.
+    this.#certificates.set(session, channel.clientCertificate);
+    if (!this.isTrusted(session)) return done(null, false, StatusCodes.BadSecurityChecksFailed);
+    super.isUserAuthorized(channel, session, identity, (error, isAuthorized, status) =>
+      done(error, isAuthorized, status ?? this.#refusals.get(session)),
+    );
+  }
+}
+
+/**
+ * Left to itself, the stack would poll each item at its sampling interval, though the farm's values
+ * announce their changes. And it would start thousands of items without reading the stream meanwhile.
+ */
+function itemStarter() {
+  let count = 0;
+  let turn;
+  return (_, item) => {
+    const { nodeId, attributeId } = item.itemToMonitor;
+    if (nodeId.namespace > 1 && attributeId === AttributeIds.Value) item._exceptionBased = true;
+    if (count++ % items_per_turn === 0) turn = Promise.resolve(turn).then(nextTurn);
+    return turn;
+  };
+}
+
+/** The stack's warnings that have no number are for its developers, and W27 is for other policies. */
+function logWarning(_, ...words) {
+  const text = format(...words);
+  if (/NODE-OPCUA-W(?!27)/.test(text)) log(text.replace(/\s+/g, " "));
+}
+
+function serverOptions({ state, listen, port }, trust) {
+  const certificates = new Certificates(state, trust);
+  return {
+    host: listen,
+    hostname: listen === "0.0.0.0" ? hostname() : listen,
+    port,
+    allowAnonymous: false,
+    securityModes: [MessageSecurityMode.SignAndEncrypt],
+    securityPolicies: [
+      SecurityPolicy.Basic256Sha256,
+      SecurityPolicy.Aes128_Sha256_RsaOaep,
+      SecurityPolicy.Aes256_Sha256_RsaPss,
+    ],
+    serverCertificateManager: certificates,
+    userCertificateManager: certificates,
+    serverInfo: {
+      applicationName: "Tidal",
+      applicationUri: `urn:${hostname()}:tidal`,
+      productUri: "urn:tidal",
+    },
+    buildInfo: { productName: "Tidal", manufacturerName: "Tidal" },
+    onCreateMonitoredItem: itemStarter(),
+    maxConnectionsPerEndpoint: 2 * most_sessions,
+    serverCapabilities: { maxSessions: most_sessions },
+  };
+}
+
+async function checkToken(gateways, token) {
+  const { status, body } = await gateways.call("/session", { token });
+  if (status === 401) {
+    throw new InputError(
+      "the gateways refuse the bridge's token; make one with `tidal token add opcua --role viewer`",
+    );
+  }
+  if (status !== 200) log(`waiting for a gateway: ${body.detail}`);
+  if (!body.expires_utc_ms) return;
+  log(`the bridge's token lasts until ${new Date(body.expires_utc_ms).toISOString()}`);
+}
+
+/** The array may grow while the bridge runs. A gateway of an earlier build has no names. */
+async function addNewTurbines(farm, count, gateways, token) {
+  const { status, body } = await gateways.call("/names", { token });
+  if (status !== 200 && status !== 404) return;
+  for (; farm.turbineCount < count; await nextTurn()) {
+    farm.addTurbine(body.turbines?.[farm.turbineCount]);
+  }
+}
+
+/** Resolves once the farm has all its turbines and their values. */
+function follow(stream, farm, gateways, token) {
+  let adding;
+  stream.on("stale", () => farm.markStale());
+  return new Promise((resolve) =>
+    stream.on("frame", (frame) => {
+      const count = frame.turbines.state.length;
+      farm.update(frame);
+      if (farm.turbineCount >= count) return resolve();
+      adding ??= addNewTurbines(farm, count, gateways, token).then(() => (adding = undefined));
+    }),
+  );
+}
+
+export async function serve(settings, trust) {
+  const { token, state, period_ms } = settings;
+  mkdirSync(state, { recursive: true, mode: 0o700 });
+  const gateways = new Gateways(settings);
+  await checkToken(gateways, token);
+
+  setWarningLogger(logWarning);
+  const users = new Users(gateways);
+  const server = new BridgeServer(settings, users, trust);
+  await server.initialize();
+
+  const stream = new LiveStream(gateways, token);
+  stream.run();
+  const [frame] = await once(stream, "frame");
+  const orders = new Orders(gateways);
+  const give = (session, order) => orders.give(users.of(session), order);
+  const farm = new Farm(server.engine.addressSpace, frame, { period_ms, give });
+  server.engine.write = ({ session }, writes) =>
+    Promise.all(writes.map((write) => farm.write(session, write)));
+  await follow(stream, farm, gateways, token);
+
+  await server.start().catch((error) => {
+    const address = `${settings.listen}:${settings.port}`;
+    throw new InputError(`cannot listen on ${address} (${error.message}); see --listen and --port`);
+  });
+  users.watch({
+    isTrusted: (session) => server.isTrusted(session),
+    close: (session) => server.engine.closeSession(session.authenticationToken, true, "Forcing"),
+  });
+  console.log(`Serving ${farm.turbineCount} turbines at ${server.getEndpointUrl()}`);
+  console.log(`Clients must trust ${server.certificateFile}`);
+
+  await new Promise((resolve) => process.on("SIGINT", resolve).on("SIGTERM", resolve));
+  await server.shutdown(0);
+  await users.logOutAll();
+  process.exit(0);
+}
