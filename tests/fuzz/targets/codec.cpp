@@ -19,8 +19,8 @@ std::vector<Input> seeds() {
   std::array<Input, std::variant_size_v<Message>> kinds;
   for (const auto& script : scripts()) {
     Insider insider = Insider::running_with_deputies();
-    for (const Move& move : script) {
-      insider.make(move, [&](const Rig::Frame& /*frame*/, const Message& message) {
+    for (const Action& action : script) {
+      insider.perform(action, [&](const Rig::Frame& /*frame*/, const Message& message) {
         kinds.at(message.index()) = input_of(Encoded<Message>{message}.bytes());
       });
     }

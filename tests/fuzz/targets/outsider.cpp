@@ -28,8 +28,8 @@ const Scene& scene() {
       }
     };
     made.insider.run(Insider::running().now() - made.insider.now(), record);
-    for (const Move& move : {Move{Change{.run = false}}, Move{Restart{0}}}) {
-      made.insider.make(move, record);
+    for (const Action& action : {Action{Change{.run = false}}, Action{Restart{0}}}) {
+      made.insider.perform(action, record);
       made.insider.run(20 * cycle, record);
     }
     kinds.clear();
