@@ -174,15 +174,16 @@ TEST_F(RecordFiles, SayWhatWasLostEvenIfTheDiskNeverTakesAnotherChunk) {
 TEST_F(RecordFiles, StayInTheOlderFormatUntilTheyHoldSomethingNewAndAreReadInBoth) {
   const auto format_of = [&](std::uint64_t number) { return std::ifstream{file(number)}.get(); };
   write(1, 2);
-  RecordWriter{run(), "host"}.append({.record = Decided{.restarts = {3}}});
+  RecordWriter{run(), "host"}.append({.record = SampleRecord{.locks = {{Cycle{3}}}}});
   EXPECT_EQ(format_of(0), oldest_format);
   EXPECT_EQ(format_of(1), newest_format);
 
-  std::vector<std::optional<std::uint32_t>> restarts;
+  std::vector<Cycle> locks_changed;
   losses = read_records(run(), [&](const Entry& found) {
-    restarts.push_back(std::get<Decided>(found.record).restarts.value);
+    const auto* sample = std::get_if<SampleRecord>(&found.record);
+    locks_changed.push_back(sample != nullptr ? sample->locks.value.changed : Cycle{});
   });
-  EXPECT_THAT(restarts, ElementsAre(std::nullopt, std::nullopt, 3));
+  EXPECT_THAT(locks_changed, ElementsAre(Cycle{}, Cycle{}, Cycle{3}));
   EXPECT_THAT(losses.damage, IsEmpty());
 }
 
