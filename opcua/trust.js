@@ -3,7 +3,7 @@
 import { X509Certificate } from "node:crypto";
 import * as fs from "node:fs";
 import { join } from "node:path";
-import { InputError, log, printable } from "./messages.js";
+import { hint, InputError, log, printable } from "./messages.js";
 
 const most_refused = 100; // anyone can connect, and must not be able to fill the disk
 const shortest_prefix = 8;
@@ -49,7 +49,8 @@ export class TrustList {
     const newestFirst = this.#files("refused").sort((one, other) => age(one) - age(other));
     for (const file of newestFirst.slice(most_refused - 1)) fs.rmSync(file);
     this.#store("refused", certificate);
-    log(`refused the client ${describe(certificate)}; \`tidal opcua trust\` admits it`);
+    const command = hint(`trust ${thumbprintOf(certificate)}`);
+    log(`refused the client ${describe(certificate)}; ${command} admits it`);
   }
 
   list() {
@@ -92,7 +93,7 @@ export class TrustList {
     if (prefix.length >= shortest_prefix && found.length === 1) return found[0];
     throw new InputError(
       `${client} is neither a file nor ${shortest_prefix} or more digits of one ${status} ` +
-        "client's thumbprint; see `tidal opcua clients`",
+        `client's thumbprint; see ${hint("clients")}`,
     );
   }
 

@@ -97,15 +97,19 @@ void clear_progress() { progress_line().clear(); }
 std::string pasteable(std::string_view message) {
   constexpr std::string_view opening = "`tidal ";
   std::string text;
-  while (hint_completer()) {
+  for (;;) {
     const std::size_t start = message.find(opening);
     const std::size_t end = start == std::string::npos ? start : message.find('`', start + 1);
     if (end == std::string::npos) break;
     const std::string words{message.substr(0, end).substr(start + opening.size())};
-    text += fmt::format("{}`{}`", message.substr(0, start), hint_completer()(words));
+    text += fmt::format("{}`{}`", message.substr(0, start), pasteable_command(words));
     message.remove_prefix(end + 1);
   }
   return text.append(message);
+}
+
+std::string pasteable_command(const std::string& words) {
+  return hint_completer() ? hint_completer()(words) : "tidal " + words;
 }
 
 void complete_hints_with(std::function<std::string(const std::string& words)> complete) {

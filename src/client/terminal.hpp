@@ -20,6 +20,9 @@ void clear_progress();
 // each command made to work where it is read. Do not give it text that a person wrote.
 std::string pasteable(std::string_view message);
 
+// One such command, from the words after "tidal", without backticks.
+std::string pasteable_command(const std::string& words);
+
 // Says how: `complete` takes the words after "tidal", and returns the entire command.
 void complete_hints_with(std::function<std::string(const std::string& words)> complete);
 

@@ -20,7 +20,7 @@ std::string refusal_of(const auto& attempt) {
   return "accepted";
 }
 
-std::string refusal(const Quantity& quantity, const char* text) {
+std::string refusal(const QuantityRule& quantity, const char* text) {
   return refusal_of([&] { return quantity.read("--flag", text); });
 }
 
@@ -37,13 +37,13 @@ TEST(AQuantity, IsReadInAnyUnitOfItsKind) {
            {"30rpm", "rad/s", 3.14159265358979},
            {"2GiB", "MiB", 2'048},
            {"0", "kW", 0}}) {
-    EXPECT_NEAR(Quantity{unit}.read("--flag", text), value, 1e-9) << text;
+    EXPECT_NEAR(QuantityRule{unit}.read("--flag", text), value, 1e-9) << text;
   }
 }
 
 TEST(AQuantity, NeedsAUnitUnlessItsFlagImpliesOne) {
   EXPECT_EQ(refusal({"W"}, "300"), "--flag: 300 needs a unit: W, kW or MW");
-  EXPECT_EQ((Quantity{.unit = "kW", .bare_unit = "MW"}.read("--flag", "30")), 30'000);
+  EXPECT_EQ((QuantityRule{.unit = "kW", .bare_unit = "MW"}.read("--flag", "30")), 30'000);
 }
 
 TEST(AQuantity, OfAnotherKindOrNoneIsRefused) {
@@ -57,13 +57,13 @@ TEST(AQuantity, OfAnotherKindOrNoneIsRefused) {
 TEST(AQuantity, OutOfRangeIsToldTheRangeInUnitsThatCanBeTyped) {
   EXPECT_EQ(refusal({"W", 0, 500e3}, "0.6MW"), "--flag: 600kW is out of range; give 0 to 500kW");
   EXPECT_EQ(refusal({"s", 0.05, 5'400}, "-1s"), "--flag: -1s is out of range; give 50ms to 90min");
-  EXPECT_EQ((Quantity{"s", 6, 600}.read("--flag", "0.1min")), 6);
+  EXPECT_EQ((QuantityRule{"s", 6, 600}.read("--flag", "0.1min")), 6);
 }
 
 const Selectable farm{
     "turbine", 12, {"A01", "A02", "A03", "A04", "B01", "B02", "", "north-1", "north-2"}, {2}};
 
-std::vector<std::uint16_t> selected(const char* text) { return Selection{{text}}.among(farm); }
+std::vector<std::uint16_t> selected(const char* text) { return IdSelection{{text}}.among(farm); }
 std::string refusal(const char* text) {
   return refusal_of([&] { return selected(text); });
 }
@@ -72,7 +72,7 @@ TEST(ASelection, TakesNumbersNamesRangesAndLists) {
   EXPECT_THAT(selected("b02"), ElementsAre(5));
   EXPECT_THAT(selected("9-11,A01, 4..5,4"), ElementsAre(0, 4, 5, 9, 10, 11));
   EXPECT_THAT(selected("A04-B02"), ElementsAre(3, 4, 5));
-  EXPECT_THAT((Selection{{"7", "A02"}}.among(farm)), ElementsAre(1, 7));
+  EXPECT_THAT((IdSelection{{"7", "A02"}}.among(farm)), ElementsAre(1, 7));
 }
 
 TEST(ASelection, ReadsALeadingZeroAsDecimal) { EXPECT_THAT(selected("010"), ElementsAre(10)); }

@@ -331,7 +331,7 @@ void add_audit_command(CLI::App& app) {
   struct AuditFlags {
     GatewayFlags gateway;
     std::map<std::string, std::string> query;
-    Selection turbines;
+    IdSelection turbines;
     std::optional<double> last_s;
     unsigned limit = 20;
   };

@@ -279,7 +279,7 @@ std::string command_like_this_run(const CLI::App& root, const std::string& progr
   std::string line = shell_word(program) + ' ' + words;
   // `tidal up` would start a second array in the folder of this one.
   if (words.ends_with("--help") || hinted->get_name() == "up") return line;
-  for (const char* flag : {"--dir", "--gateway", "--token-file", "--ca"}) {
+  for (const char* flag : {"--dir", "--gateway", "--token-file", "--ca", "--state"}) {
     const CLI::Option* wanted = hinted->get_option_no_throw(flag);
     if (wanted == nullptr || words.find(flag) != std::string::npos) continue;
     for (const CLI::App* command : parsed_path(root)) {

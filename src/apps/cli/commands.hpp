@@ -1,4 +1,4 @@
-// The subcommands of `tidal`, and the flags that several of them share. Each file of this folder
+// The subcommands of `tidal`. flags.hpp has the flags that they share. Each file of this folder
 // holds the commands of one subject, with the pages that they print.
 //
 // Exit status: 0 for success, 1 for a failure (see `fail_unless`), 2 for bad input.
@@ -7,7 +7,6 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <cstdlib>
 
 #include "apps/cli/flags.hpp"
 #include "core/base/ids.hpp"
@@ -35,24 +34,6 @@ void add_lab_commands(CLI::App& app);  // check, export, sim, campaign, sweep, d
 // Ends the program with status 1. What went wrong has been printed already.
 inline void fail_unless(bool succeeded) {
   if (!succeeded) throw CLI::RuntimeError(1);
-}
-
-// An option that names a turbine or a host by its number.
-CLI::Option* add_index_option(CLI::App& command, const std::string& flag, auto& index,
-                              const std::string& help) {
-  return command.add_option(flag, index, help)->type_name("N")->check(CLI::Number.description(""));
-}
-
-// Unlike CLI::Range, this refuses NaN.
-inline CLI::Validator number_within(double low, double high) {
-  const std::string range = fmt::format("from {} to {}", low, high);
-  return {[=](const std::string& text) {
-            char* end = nullptr;
-            const double value = std::strtod(text.c_str(), &end);
-            const bool is_number = !text.empty() && *end == '\0';
-            return is_number && value >= low && value <= high ? "" : "give a number " + range;
-          },
-          range};
 }
 
 // The sizes that an array may have.

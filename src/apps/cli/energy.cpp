@@ -111,7 +111,7 @@ std::string energy_by_turbine_page(std::string_view json, const SiteNames& names
 void add_report_command(CLI::App& app) {
   struct ReportFlags {
     GatewayFlags gateway;
-    Selection turbine;
+    IdSelection turbine;
     std::map<std::string, std::optional<std::string>> periods;
     std::string by = "time";
     bool csv = false;
@@ -119,7 +119,8 @@ void add_report_command(CLI::App& app) {
   const auto flags = std::make_shared<ReportFlags>();
   CLI::App* command =
       app.add_subcommand("report", "Show energy, availability and lost energy, by default today's");
-  add_selection_option(*command, "--turbine", "TURBINE", flags->turbine, "Only this one");
+  add_selection_option(*command, "--turbine", "TURBINES", flags->turbine,
+                       "A report for each of these");
   command->add_option("--day", flags->periods["day"], "In UTC")->type_name("YYYY-MM-DD");
   command->add_option("--month", flags->periods["month"], "Day by day")->type_name("YYYY-MM");
   command->add_option("--year", flags->periods["year"], "Month by month")->type_name("YYYY");
@@ -131,20 +132,27 @@ void add_report_command(CLI::App& app) {
   command->footer("Example: tidal report --month 2027-01 --by turbine --csv");
   command->callback([flags] {
     std::string path = "/api/v1/report?by=" + flags->by;
-    if (!flags->turbine.empty()) {
-      path += fmt::format("&turbine={}",
-                          only_one(flags->gateway.turbines_in(flags->turbine), "turbine"));
-    }
+
     for (const auto& [unit, name] : flags->periods) {
       if (name) path += fmt::format("&{}={}", unit, percent_encoded(*name));
     }
     const GatewayFlags& gateway = flags->gateway;
+    const auto path_of = [&](TurbineId turbine) {
+      return fmt::format("{}&turbine={}", path, turbine);
+    };
     if (flags->csv) {
+      // A file of CSV has one table.
+      if (!flags->turbine.empty())
+        path = path_of(only_one(gateway.turbines_in(flags->turbine), "turbine with --csv"));
       return gateway.get_and_print(path + "&format=csv",
                                    [](std::string_view csv) { return std::string{csv}; });
     }
-    gateway.get_and_print(path, gateway.with_names(flags->by == "turbine" ? energy_by_turbine_page
-                                                                          : energy_by_time_page));
+    const TextPage page =
+        gateway.with_names(flags->by == "turbine" ? energy_by_turbine_page : energy_by_time_page);
+    if (flags->turbine.empty()) return gateway.get_and_print(path, page);
+    for (const TurbineId turbine : gateway.turbines_in(flags->turbine)) {
+      gateway.get_and_print(path_of(turbine), page);
+    }
   });
 }
 

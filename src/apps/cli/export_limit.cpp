@@ -72,7 +72,8 @@ std::string export_page(std::string_view json) {
 std::optional<std::int64_t> export_limit_from(const std::string& text, gateway::Client& client) {
   if (text == "off") return std::nullopt;
   const auto status = nlohmann::json::parse(body_of(client.get(gateway::export_limit_path)));
-  return std::llround(Quantity{"W", 0, status["rated_w"].get<double>(), "MW"}.read("limit", text));
+  return std::llround(
+      QuantityRule{"W", 0, status["rated_w"].get<double>(), "MW"}.read("limit", text));
 }
 
 void run_export_limit(const ExportFlags& flags) {
@@ -86,7 +87,8 @@ void run_export_limit(const ExportFlags& flags) {
   gateway::Reply reply = client.send("POST", gateway::export_limit_path, order);
   const gateway::HttpStatus status{reply.status};
   if (status == gateway::HttpStatus::conflict || status == gateway::HttpStatus::gateway_timeout) {
-    fmt::print("{}\n", flags.gateway.json() ? reply.body : gateway::detail_of(reply.body));
+    fmt::print("{}\n",
+               flags.gateway.json() ? reply.body : pasteable(gateway::detail_of(reply.body)));
     fail_unless(false);
   }
   flags.gateway.print(std::move(reply), export_page);
@@ -98,12 +100,12 @@ void add_export_limit_command(CLI::App& app) {
   const auto flags = std::make_shared<ExportFlags>();
   CLI::App* command =
       app.add_subcommand("export-limit", "Show or set the most that the whole farm may produce");
-  command->footer("Example: tidal export-limit 30 --ramp 20MW/min");
+  command->footer("Example: tidal export-limit 30MW --ramp 20MW/min");
   CLI::Option* limit =
       command
           ->add_option("limit", flags->limit,
                        "Like 30 (MW) or 450kW, or off. Without it, nothing is changed")
-          ->type_name("MW|off")
+          ->type_name("POWER")
           ->check([](const std::string& text) { return text.empty() ? "give MW, or off" : ""; });
   add_quantity_option(*command, "--ramp", flags->ramp_mw_min, {"MW/min", 0.001, 1e6, "MW/min"},
                       "How fast, for later changes too. At first, the farm's rated power in 30 s")

@@ -20,7 +20,7 @@ namespace tidal {
 // `value` is a double in the quantity's unit, or an optional one. A plain double is the default.
 template <typename Value>
 CLI::Option* add_quantity_option(CLI::App& command, const std::string& flag, Value& value,
-                                 const Quantity& quantity, const std::string& help) {
+                                 const QuantityRule& quantity, const std::string& help) {
   const std::string name = flag.substr(flag.rfind(',') + 1);
   CLI::Option* option = command.add_option_function<std::string>(
       flag, [=, &value](const std::string& text) { value = quantity.read(name, text); }, help);
@@ -44,7 +44,7 @@ inline void add_old_flag(CLI::App& command, const std::string& flag, CLI::Option
 
 // `kind` is one of the four type names for turbines and hosts.
 inline CLI::Option* add_selection_option(CLI::App& command, const std::string& flag,
-                                         const std::string& kind, Selection& selection,
+                                         const std::string& kind, IdSelection& selection,
                                          const std::string& help) {
   const std::map<std::string, std::string> forms{{"TURBINE", "7 or A07"},
                                                  {"TURBINES", "7, A07, 3-9 or A01..A20,B02"},

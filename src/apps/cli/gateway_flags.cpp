@@ -22,11 +22,11 @@ gateway::TurbineNumbers fetch_numbers(gateway::Client& client) {
   return *numbers;
 }
 
-SiteNames names_if_typed(const Selection& selection, gateway::Client& client) {
+SiteNames names_if_typed(const IdSelection& selection, gateway::Client& client) {
   return selection.has_names() ? fetch_names(client) : SiteNames{};
 }
 
-std::vector<TurbineId> selected_turbines(const Selection& selection, gateway::Client& client) {
+std::vector<TurbineId> selected_turbines(const IdSelection& selection, gateway::Client& client) {
   const gateway::TurbineNumbers numbers = fetch_numbers(client);
   return selection.among(
       {"turbine", numbers.count, names_if_typed(selection, client).turbines, numbers.retired});
@@ -139,14 +139,14 @@ void GatewayFlags::get_and_print(const std::string& path, const TextPage& page) 
   print(connect().get(path), page);
 }
 
-std::vector<TurbineId> GatewayFlags::turbines_in(const Selection& selection) const {
+std::vector<TurbineId> GatewayFlags::turbines_in(const IdSelection& selection) const {
   if (selection.empty()) return {};
   if (const auto number = selection.lone_number()) return {*number};
   gateway::Client client = connect();
   return selected_turbines(selection, client);
 }
 
-std::vector<HostId> GatewayFlags::hosts_in(const Selection& selection) const {
+std::vector<HostId> GatewayFlags::hosts_in(const IdSelection& selection) const {
   if (selection.empty()) return {};
   if (const auto number = selection.lone_number()) return {*number};
   gateway::Client client = connect();
@@ -158,7 +158,7 @@ std::vector<HostId> GatewayFlags::hosts_in(const Selection& selection) const {
   return selection.among(all);
 }
 
-void GatewayFlags::print_for_each(const Selection& selection,
+void GatewayFlags::print_for_each(const IdSelection& selection,
                                   const std::function<std::string(TurbineId)>& path_of,
                                   const TextPage& page) const {
   const std::vector<TurbineId> turbines = turbines_in(selection);

@@ -46,11 +46,11 @@ class GatewayFlags {
 
   // Both throw InputError for one that the array lacks. A lone number is left for the gateway to
   // refuse, which saves a call.
-  [[nodiscard]] std::vector<TurbineId> turbines_in(const Selection& selection) const;
-  [[nodiscard]] std::vector<HostId> hosts_in(const Selection& selection) const;
+  [[nodiscard]] std::vector<TurbineId> turbines_in(const IdSelection& selection) const;
+  [[nodiscard]] std::vector<HostId> hosts_in(const IdSelection& selection) const;
 
   // Prints the page at `path_of` each selected turbine, under its name if there are several.
-  void print_for_each(const Selection& selection,
+  void print_for_each(const IdSelection& selection,
                       const std::function<std::string(TurbineId)>& path_of,
                       const TextPage& page) const;
 
@@ -66,7 +66,7 @@ class GatewayFlags {
 struct OrderFlags : GatewayFlags {
   enum class NoTurbine : std::uint8_t { is_an_error, means_all };
 
-  Selection named_turbines;  // none means all
+  IdSelection named_turbines;  // none means all
 
   void add_with_turbines_to(CLI::App& command, NoTurbine no_turbine);
 

@@ -26,7 +26,7 @@ constexpr Duration key_probe_span = 200ms;
 
 struct ShareOptions {
   std::filesystem::path config;
-  Selection hosts;
+  IdSelection hosts;
   Share share;  // which has the hosts once the config is read
   bool require_real_time = false;
 };

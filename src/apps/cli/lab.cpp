@@ -72,7 +72,7 @@ void add_trace_flags(CLI::App& command, sim::Trace& trace) {
       "--trace", choose_unit, "Print the frames, log entries and faults of this turbine's unit");
   const auto add_time = [&](const char* name, TrueTime& time, const char* help) {
     const auto set = [name, &time](const std::string& text) {
-      time = TrueTime{from_seconds(Quantity{"s", 0, 1e9, "s"}.read(name, text))};
+      time = TrueTime{from_seconds(QuantityRule{"s", 0, 1e9, "s"}.read(name, text))};
     };
     command.add_option_function<std::string>(name, set, help)->type_name("DURATION")->needs(chosen);
   };
@@ -251,8 +251,8 @@ SeedRange seeds_of(const CampaignFlags& flags) {
 }
 
 std::string pasteable_replay(std::uint64_t seed) {
-  const std::string quoted = pasteable('`' + sim::replay_command(seed) + '`');
-  return quoted.substr(1, quoted.size() - 2);
+  const std::string command = sim::replay_command(seed);
+  return pasteable_command(command.substr(command.find(' ') + 1));
 }
 
 // A broken invariant aborts every thread, so the seed must be printed from a signal handler.

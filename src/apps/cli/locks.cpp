@@ -1,8 +1,6 @@
 // The commands for maintenance locks: lock, unlock and locks.
 #include <fmt/format.h>
 
-#include <set>
-
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
@@ -58,7 +56,7 @@ void warn_about_lock(const Json& answer, const SiteNames& names) {
 void send_lock_order(const LockFlags& flags, bool is_locking) {
   gateway::Client client = flags.order.connect();
   const std::vector<TurbineId> turbines = flags.order.turbines(client);
-  Json body{{"turbines", std::set<TurbineId>{turbines.begin(), turbines.end()}}};
+  Json body{{"turbines", turbines}};
   if (flags.reason) body["reason"] = *flags.reason;
   if (flags.holder) body["holder"] = *flags.holder;
   const gateway::Reply reply =
@@ -80,7 +78,7 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   if (is_locking && result->count(RequestOutcome::saved) > 0) {
     if (answer.at("holder") == gateway::site_token_name) {
       text += pasteable(
-          "All who use the site token share this lock; `tidal login` to hold your own.\n");
+          "All who use the site token share this lock; `tidal login NAME` to hold your own.\n");
     }
     text += fmt::format("{}\n", isolation_notice);
   }
@@ -104,7 +102,7 @@ void add_lock_command(CLI::App& app) {
   command->add_option("--holder", flags->holder, "As an engineer, lock in another's name")
       ->type_name("NAME");
   command->footer(fmt::format(
-      "Example: tidal lock --turbine 7 --reason \"gearbox oil change\"\n\n{}", isolation_notice));
+      "Example: tidal lock --turbine A07 --reason \"gearbox oil change\"\n\n{}", isolation_notice));
   flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
   command->callback([flags] { send_lock_order(*flags, /*is_locking=*/true); });
 }
@@ -116,7 +114,7 @@ void add_unlock_command(CLI::App& app) {
       ->type_name("TEXT");
   command->add_option("--holder", flags->holder, "As an engineer, remove this person's lock")
       ->type_name("NAME");
-  command->footer("Example: tidal unlock --turbine 7");
+  command->footer("Example: tidal unlock --turbine A07");
   flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
   command->callback([flags] { send_lock_order(*flags, /*is_locking=*/false); });
 }

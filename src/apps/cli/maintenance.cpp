@@ -60,7 +60,7 @@ void add_hosts_command(CLI::App& app) {
 
 struct HostsFlags {
   GatewayFlags gateway;
-  Selection hosts;
+  IdSelection hosts;
   Duration timeout = 60s;
 
   void add_to(CLI::App& command) {
@@ -77,7 +77,7 @@ struct HostsFlags {
 };
 
 void add_timeout_flag(CLI::App& command, Duration& timeout, const char* help) {
-  const Quantity seconds{"s", 0, in_s(24h), "s"};
+  const QuantityRule seconds{"s", 0, in_s(24h), "s"};
   const auto set = [seconds, &timeout](const std::string& text) {
     timeout = from_seconds(seconds.read("--timeout", text));
   };
@@ -160,7 +160,7 @@ void print_reconfiguration(const GatewayFlags& flags, gateway::Reply reply) {
 
 void add_hand_back_command(CLI::App& app) {
   const auto flags = std::make_shared<GatewayFlags>();
-  const auto hosts = std::make_shared<Selection>();
+  const auto hosts = std::make_shared<IdSelection>();
   CLI::App* command =
       app.add_subcommand("hand-back", "Move replicas from a spare back to their host");
   add_selection_option(*command, "hosts,--host", "HOSTS", *hosts,
@@ -236,8 +236,8 @@ void add_raise_format_command(CLI::App& app) {
 struct StageFlags {
   StageRequest request;
   StageOptions options;
-  Selection retired_turbines;
-  Selection retired_hosts;
+  IdSelection retired_turbines;
+  IdSelection retired_hosts;
 };
 
 void add_stage_flags(CLI::App& command, const std::shared_ptr<StageFlags>& flags,

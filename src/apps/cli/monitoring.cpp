@@ -49,7 +49,7 @@ std::string status_of_some(std::string_view json, const std::vector<TurbineId>& 
 void add_status_command(CLI::App& app) {
   struct StatusFlags {
     GatewayFlags gateway;
-    Selection turbines;
+    IdSelection turbines;
     bool cluster = false;
     bool watch = false;
   };
@@ -174,7 +174,7 @@ void add_alarms_command(CLI::App& app) {
 void add_history_command(CLI::App& app) {
   struct HistoryFlags {
     GatewayFlags gateway;
-    Selection turbines;
+    IdSelection turbines;
     double last_s = 600;
     int points = 20;
   };
@@ -217,7 +217,7 @@ std::string stops_page(std::string_view json, const SiteNames& names) {
 void add_stops_command(CLI::App& app) {
   struct StopsFlags {
     GatewayFlags gateway;
-    Selection turbines;
+    IdSelection turbines;
     std::optional<std::string> id;
   };
   const auto flags = std::make_shared<StopsFlags>();

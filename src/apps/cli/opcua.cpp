@@ -10,6 +10,7 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
+#include "client/terminal.hpp"
 #include "core/base/errors.hpp"
 #include "os/system.hpp"
 
@@ -55,6 +56,7 @@ void install_bridge_packages(const std::filesystem::path& bridge) {
   settings["state"] =
       flags.state.empty() ? (flags.gateway.folder() / "opcua").string() : flags.state;
   ::setenv("TIDAL_OPCUA", settings.dump().c_str(), 1);
+  ::setenv("TIDAL_OPCUA_COMMAND", pasteable_command("opcua").c_str(), 1);
   ::execlp("node", "node", (bridge / "main.js").c_str(), nullptr);
   os::fail_to("run node", "install Node.js");
 }
@@ -92,7 +94,7 @@ void add_trust_commands(CLI::App& opcua, const std::shared_ptr<BridgeFlags>& fla
                             add("distrust", "Shut a client out, and end its sessions",
                                 "tidal opcua distrust 3fa9c210")}) {
     command->add_option("CLIENT", flags->client, "Its certificate's file, or its thumbprint")
-        ->type_name("")
+        ->type_name("FILE")
         ->required();
   }
 }
@@ -115,7 +117,7 @@ void add_opcua_command(CLI::App& app) {
       ->capture_default_str();
   opcua->add_option("--port", flags->port, "The TCP port")
       ->type_name("N")
-      ->check(number_within(1, 65'535))
+      ->check(CLI::Range(1, 65'535))
       ->capture_default_str();
   add_quantity_option(*opcua, "--period", flags->period_s, {"s", 0.1, 60},
                       "Between updates of the measurements");

@@ -110,12 +110,12 @@ Change change_of(const SetFlags& flags) {
   const auto rounded = [](double value) { return static_cast<std::int32_t>(std::lround(value)); };
   Change change;
   if (flags.power_w) {
-    const Quantity possible{"W", 0, static_cast<double>(rated.power_w)};
+    const QuantityRule possible{"W", 0, static_cast<double>(rated.power_w)};
     change.power_limit_w = rounded(possible.within_bounds("--power", *flags.power_w));
   }
   if (flags.speed_rad_s) {
-    const Quantity possible{"rad/s", rated.lowest_speed_urad_s / urad_per_rad,
-                            rated.speed_urad_s / urad_per_rad};
+    const QuantityRule possible{"rad/s", rated.lowest_speed_urad_s / urad_per_rad,
+                                rated.speed_urad_s / urad_per_rad};
     change.speed_limit_urad_s =
         rounded(possible.within_bounds("--speed", *flags.speed_rad_s) * urad_per_rad);
   }
@@ -280,7 +280,7 @@ bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen
 void add_force_cold_start_command(CLI::App& app) {
   struct ColdStartFlags {
     GatewayFlags gateway;
-    Selection turbine;
+    IdSelection turbine;
     Version seen;
   };
   const auto flags = std::make_shared<ColdStartFlags>();
@@ -319,7 +319,7 @@ void add_demo_fault(CLI::App& demo, const std::string& name, const std::string& 
                     const char* description) {
   struct DemoFlags {
     GatewayFlags gateway;
-    Selection target;
+    IdSelection target;
     double for_ms = os::DemoFault::usual_ms;
   };
   const auto flags = std::make_shared<DemoFlags>();

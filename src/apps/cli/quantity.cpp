@@ -104,7 +104,7 @@ std::string symbols_of(std::string_view dimension) {
 
 }  // namespace
 
-double Quantity::read(std::string_view flag, std::string_view text) const {
+double QuantityRule::read(std::string_view flag, std::string_view text) const {
   const UnitOfMeasure& wanted = unit_called(unit);
   std::string_view rest = text;
   const std::optional<double> number = take_number(rest);
@@ -122,18 +122,18 @@ double Quantity::read(std::string_view flag, std::string_view text) const {
   return within_bounds(flag, *value);
 }
 
-double Quantity::within_bounds(std::string_view flag, double value) const {
+double QuantityRule::within_bounds(std::string_view flag, double value) const {
   // A bound that is typed in another unit may be rounded to just beyond itself.
   constexpr double rounding = 1e-12;
   const double bounded = std::clamp(value, least, most);
   if (std::abs(value - bounded) <= rounding * bounded) return bounded;
   throw InputError(fmt::format("{}: {} is out of range; give {}", flag, text_of(value),
-                               most == Quantity{}.most
+                               most == QuantityRule{}.most
                                    ? "at least " + text_of(least)
                                    : fmt::format("{} to {}", text_of(least), text_of(most))));
 }
 
-std::string Quantity::text_of(double value) const {
+std::string QuantityRule::text_of(double value) const {
   if (value == 0) return "0";
   const UnitOfMeasure& own = unit_called(unit);
   const UnitOfMeasure* best = nullptr;
@@ -146,6 +146,6 @@ std::string Quantity::text_of(double value) const {
   return fmt::format("{:.7g}{}", value * own.size / best->size, best->symbol);
 }
 
-std::string Quantity::type_name() const { return std::string{unit_called(unit).dimension}; }
+std::string QuantityRule::type_name() const { return std::string{unit_called(unit).dimension}; }
 
 }  // namespace tidal

@@ -8,7 +8,7 @@
 namespace tidal {
 
 // What a flag takes.
-struct Quantity {
+struct QuantityRule {
   std::string_view unit;  // of the value that is read, and of these bounds
   double least = 0;
   double most = std::numeric_limits<double>::max();

@@ -120,17 +120,17 @@ std::string simplified(std::string_view word) {
 
 }  // namespace
 
-bool Selection::has_names() const {
+bool IdSelection::has_names() const {
   return std::ranges::any_of(words, [](const std::string& word) {
     return word.find_first_not_of("0123456789,.- ") != std::string::npos;
   });
 }
 
-std::optional<std::uint16_t> Selection::lone_number() const {
+std::optional<std::uint16_t> IdSelection::lone_number() const {
   return words.size() == 1 ? decimal_in(words.front()) : std::nullopt;
 }
 
-std::vector<std::uint16_t> Selection::among(const Selectable& all) const {
+std::vector<std::uint16_t> IdSelection::among(const Selectable& all) const {
   std::set<std::uint16_t> numbers;
   for (const std::string& list : words) {
     std::vector<std::string> items;

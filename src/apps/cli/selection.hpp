@@ -19,7 +19,7 @@ struct Selectable {
   std::vector<std::uint16_t> retired;  // which a range passes over
 };
 
-struct Selection {
+struct IdSelection {
   std::vector<std::string> words;  // one for each time that the flag was given
 
   [[nodiscard]] bool empty() const { return words.empty(); }

@@ -52,7 +52,7 @@ std::string logbook_entry_page(std::string_view json, const SiteNames& names) {
 void add_logbook_command(CLI::App& app) {
   struct LogbookFlags {
     GatewayFlags gateway;
-    Selection turbines;
+    IdSelection turbines;
     std::string search;
     int limit = 20;
     std::string text;

@@ -183,7 +183,7 @@ void write_keys(const std::filesystem::path& site, bool rotate) {
              keys.rotation == Rotation::none ? "" : pasteable("; then run `tidal keys rotate`"));
 }
 
-void print_turbine_config(const std::filesystem::path& site, const Selection& selection) {
+void print_turbine_config(const std::filesystem::path& site, const IdSelection& selection) {
   const SiteConfig config = read_config(site / site_config_name);
   const TurbineId turbine = only_one(selection.among(turbines_of(config)), "turbine");
   const Schedule schedule = plan(config.array);
@@ -193,7 +193,7 @@ void print_turbine_config(const std::filesystem::path& site, const Selection& se
 
 void add_keys_command(CLI::App& app) {
   auto site = std::make_shared<std::filesystem::path>();
-  auto turbine = std::make_shared<Selection>();
+  auto turbine = std::make_shared<IdSelection>();
   auto* keys = app.add_subcommand("keys", "Write each machine's keyring, or change the keys");
   keys->require_subcommand(1);
   keys->footer("Example: tidal keys rotate --dir site");
