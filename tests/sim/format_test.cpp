@@ -54,6 +54,15 @@ TEST(Restarts, AreCountedAcrossTheRaiseAndOutliveAColdStart) {
   EXPECT_EQ(count(run, EventKind::admitted), 6);
 }
 
+// Requests are longer in the older format, so fewer of them fit a proposal.
+TEST(TheOlderFormat, CostsABusyTurbineNoCycle) {
+  Scenario scenario = scenario_with("", {.duration_s = 1, .setpoints_per_s = 1500});
+  scenario.array.older_build = true;
+  const auto run = play(scenario);
+  EXPECT_EQ(run.report.figures.unserved, 0);
+  EXPECT_GT(run.report.figures.setpoints_saved, 500);
+}
+
 // Until the raise an older build must be able to compute every step. The plant stays on that build,
 // so it must go on being commanded without hearing of the lock.
 TEST(ALock, IsTakenOnlyFromTheRaiseOn) {

@@ -63,6 +63,17 @@ TEST(Locks, ThatCameBackFromTheTurbineCanBeRemoved) {
   EXPECT_THAT(holders_of(run.evidence.units.at(0)), ElementsAre(0, 1, 0));
 }
 
+// Two empty disks do not say which format the unit was in.
+TEST(Locks, ComeBackInAColdStartThatIsForcedFromTwoEmptyDisks) {
+  const auto run = play_with_starts(R"(
+      {at_s = 0.5, do = "lock", holder = "ann", target = "turbine:0"},
+      {at_s = 1.5, do = "kill", target = "host:0", disk = "empty"},
+      {at_s = 1.5, do = "kill", target = ["host:1", "host:2"], disk = "empty", for_ms = 100},
+      {at_s = 2.5, do = "reform", target = "turbine:0", every_s = 0.5, times = 3})",
+                                    5);
+  EXPECT_EQ(times(run, "locked: taken back from the turbine"), 1);
+}
+
 TEST(Locks, AnUnlockThatRemovesNothingVoidsNoRestart) {
   const auto run = play(R"(
       {at_s = 0.5, do = "pause", target = "unit:0", for_ms = 700},

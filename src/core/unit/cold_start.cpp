@@ -22,10 +22,11 @@ int ColdStartTally::promises() const {
   return replicas_per_unit - static_cast<int>(std::ranges::count(incarnations_, Incarnation{}));
 }
 
-Format ColdStartTally::format() const {
+Format ColdStartTally::format(const LockSet& at_turbine) const {
   const Format saved = best_.configuration.format;
+  const Format for_locks = at_turbine != LockSet{} && newest_common_ >= 10 ? 10 : 0;
   const bool is_new = saved == 0 && promises() == replicas_per_unit;
-  return is_new ? newest_common_ : std::max(saved, oldest_common_);
+  return is_new ? newest_common_ : std::max({saved, oldest_common_, for_locks});
 }
 
 ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
@@ -115,7 +116,7 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   if (!was_moving || lost_a_host) configuration.assignment = current;
   configuration.since = std::max(configuration.since, configuration.assignment.since);
   configuration.law = law_of(replica, configuration);
-  configuration.format = tally_.format();
+  configuration.format = tally_.format(replica.sample.feedback.locks.value);
 
   const ColdStartBlock block = lost_a_host ? ColdStartBlock::setpoints_lost
                                            : tally_.blocked_by(replica.sample.feedback.durable);

@@ -28,8 +28,9 @@ class ColdStartTally {
   [[nodiscard]] const Configuration& best_configuration() const { return best_.configuration; }
 
   // The saved format, unless a replica no longer speaks it. A new unit takes the newest that all
-  // three speak.
-  [[nodiscard]] Format format() const;
+  // three speak. A turbine that has been locked shows that its unit was raised to format 10, which
+  // the unit needs in order to take the locks back.
+  [[nodiscard]] Format format(const LockSet& at_turbine = {}) const;
 
   // Why the promises so far are not enough, if they are not.
   [[nodiscard]] ColdStartBlock blocked_by(Version durable) const;

@@ -125,7 +125,8 @@ Inputs Replica::gather_inputs() const {
     return inputs;
   }
   if (requests_.is_empty()) return inputs;
-  const Encoded<Message> so_far{Proposal{.base = base, .inputs = inputs}};
+  const Encoded<Message> so_far{Proposal{.base = base, .inputs = inputs},
+                                base.setpoint_state.configuration.format};
   const std::size_t room_bytes = limits::datagram_bytes - envelope_bytes - so_far.bytes().size();
   inputs.requests =
       requests_.due(base.setpoint_state, context_.persister.log(), context_.cycle(), room_bytes);

@@ -91,7 +91,7 @@ Requests RequestQueue::due(const SetpointState& state, const RevisionLog& log, C
       const bool is_full = std::cmp_greater_equal(undecided + std::ssize(chosen), limits::receipts);
       if (chosen.full() || (is_full && urgency != Urgency::stop)) return chosen;
       if (urgency_of(each.request) != urgency || !may_be_taken(each, state, log, cycle)) continue;
-      const std::size_t bytes = Encoded{each.request}.bytes().size();
+      const std::size_t bytes = Encoded{each.request, state.configuration.format}.bytes().size();
       if (bytes > room_bytes) return chosen;
       room_bytes -= bytes;
       chosen.push_back(each.request);

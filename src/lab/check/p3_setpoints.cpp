@@ -204,16 +204,6 @@ bool reports_correctly(const Setpoints& reported, const Change& named,
          agrees(reported.run, &Change::run);
 }
 
-// Each request as its client first sent it.
-std::map<RequestId, const Requested*> first_attempts(const UnitEvidence& evidence) {
-  std::map<RequestId, const Requested*> first;
-  for (const Requested& request : evidence.requests) {
-    const Requested*& known = first[request.request];
-    if (known == nullptr || request.sent < known->sent) known = &request;
-  }
-  return first;
-}
-
 // The latest time at which a stop was certainly not yet saved: when it was sent, or when a replica
 // first accepted it. The latter counts only in the simulator, where a request reaches its gateway
 // the moment it is sent.
@@ -364,6 +354,15 @@ void check_cold_starts(const UnitRun& run, Findings& findings) {
 }
 
 }  // namespace
+
+std::map<RequestId, const Requested*> first_attempts(const UnitEvidence& evidence) {
+  std::map<RequestId, const Requested*> first;
+  for (const Requested& request : evidence.requests) {
+    const Requested*& known = first[request.request];
+    if (known == nullptr || request.sent < known->sent) known = &request;
+  }
+  return first;
+}
 
 void check_setpoints(const AnalyzedRun& run, Findings& findings) {
   for (const GenerationLog& generation : run.generations) {

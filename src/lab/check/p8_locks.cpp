@@ -56,24 +56,25 @@ void check_holders(const UnitRun& run, Findings& findings) {
 }
 
 // An unlock starts nothing: it lets in no start that was sent while the turbine was still locked.
+// As with any stop, an order to run that names the unlock's revision or a later one is exempt.
 void check_unlocks(const AnalyzedRun& run, Findings& findings) {
-  std::map<RequestId, TrueTime> sent;
-  for (const Requested& request : run.evidence.requests) {
-    TrueTime& first = sent.try_emplace(request.request, request.sent).first->second;
-    first = std::min(first, request.sent);
-  }
+  const auto attempts = first_attempts(run.evidence);
   for (const GenerationLog& generation : run.generations) {
     std::set<LockId> held;
-    TrueTime unlocked = TrueTime::min();
+    Revision unlock;
+    TrueTime unlock_sent = TrueTime::min();
     for (const auto& [assigned, change, at, is_relock] : generation.changes) {
       if (!change) continue;
       held.insert(change->lock.value.begin(), change->lock.value.end());
+      if (is_relock) continue;
+      const Requested& request = *attempts.at(assigned.request);
       if (held.erase(change->unlock.value) > 0 && held.empty()) {
-        unlocked = sent.at(assigned.request);
+        unlock = assigned.revision;
+        unlock_sent = request.sent;
       }
       if (!is_any_start(*change)) continue;
-      findings.expect(sent.at(assigned.request) >= unlocked, p8, assigned.start,
-                      "revision {} is a start that was sent before the last unlock",
+      findings.expect(request.sent >= unlock_sent || (change->run && request.seen >= unlock), p8,
+                      assigned.start, "revision {} is a start that was sent before the last unlock",
                       assigned.revision.value);
     }
   }

@@ -41,6 +41,9 @@ struct Rejoin {
 // The rejoins that began in the window.
 std::vector<Rejoin> find_rejoins(const UnitRun& run, const Reintegration& reintegration);
 
+// Each request as its client first sent it.
+std::map<RequestId, const Requested*> first_attempts(const UnitEvidence& evidence);
+
 // The latest moment at which a command can have left its sender.
 TrueTime latest_sending(const UnitRun& run, const Recorded<CommandRecord>& command);
 
