@@ -115,7 +115,8 @@ TEST_F(ExportRoutesTest, KeepsTheOrderOnEachGatewaysDisk) {
   limit_to_half();
   kill(0);
   kill(1);
-  machines[1].array.gateway.export_controller().follow({}, machines[1].array.now);
+  machines[1].array.gateway.export_controller().follow(machines[1].array.gateway.view(), {},
+                                                       machines[1].array.now);
   start(1, /*waits=*/false);
   EXPECT_TRUE(until([&] { return status(1)["limit_w"] == 500'000; }));
   EXPECT_EQ(status(1)["ramp_w_s"], 1'000'000);

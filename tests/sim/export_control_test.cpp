@@ -43,9 +43,9 @@ class LimitedFarm {
   Duration order(std::optional<double> part_of_rated, std::optional<std::int64_t> ramp_w_s) {
     std::optional<std::int64_t> limit_w;
     if (part_of_rated) limit_w = std::llround(*part_of_rated * rated_w());
-    controller_.follow(controller_.order_for(limit_w, ramp_w_s, now()), now());
+    controller_.follow(view_, controller_.order_for(view_, limit_w, ramp_w_s, now()), now());
     controller_.insist(now());
-    const Duration ramp = controller_.status(now()).ramp_left;
+    const Duration ramp = controller_.status(view_, now()).ramp_left;
     periods_.push_back({true_now(), true_now() + ramp, limit_w});
     return ramp;
   }
@@ -54,7 +54,7 @@ class LimitedFarm {
     for (; span > 0s; span -= cycle) {
       cycle_ = cycle_ + 1;
       for (TurbineId id = 0; id < turbines.size(); ++id) step(id);
-      if (has_gateway) obey(controller_.advance(now()));
+      if (has_gateway) obey(controller_.advance(view_, now()));
     }
   }
 
@@ -65,7 +65,7 @@ class LimitedFarm {
   }
 
   [[nodiscard]] double rated_w() const { return 1.0 * reference_model.power_w * view_.turbines(); }
-  [[nodiscard]] gateway::ExportStatus status() const { return controller_.status(now()); }
+  [[nodiscard]] gateway::ExportStatus status() const { return controller_.status(view_, now()); }
 
   std::deque<Turbine> turbines;
   bool has_gateway = true;
@@ -121,7 +121,7 @@ class LimitedFarm {
 
   Cycle cycle_{1'000};
   gateway::ArrayView view_;
-  gateway::ExportController controller_{view_, 0};
+  gateway::ExportController controller_{0};
   std::vector<ExportPeriod> periods_;
 };
 

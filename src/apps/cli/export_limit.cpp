@@ -29,7 +29,7 @@ std::string export_limit_line(const nlohmann::json& status) {
   if (status["state"] == "unknown") {
     return "unknown: the turbines follow an order that this gateway does not have; set it again";
   }
-  const std::string limit = status["limit_w"].is_null() ? "off" : export_mw(status["limit_w"]);
+  std::string limit = status["limit_w"].is_null() ? "off" : export_mw(status["limit_w"]);
   if (!status.contains("by")) return limit;
   return fmt::format("{}, set by {}", limit, status["by"].get<std::string>());
 }

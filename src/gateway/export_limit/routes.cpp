@@ -28,12 +28,12 @@ std::optional<std::int64_t> take_limit(Fields& fields, std::int64_t rated_w) {
   return limit->get<std::int64_t>();
 }
 
-void require_ready(const ExportController& controller, LocalTime now) {
-  if (!controller.is_hearing(now)) {
+void require_ready(const ExportController& controller, const ArrayView& array, LocalTime now) {
+  if (!controller.is_hearing(array, now)) {
     throw HttpError(HttpStatus::service_unavailable,
                     "nothing was changed, as this gateway hears no turbine; try another", 1s);
   }
-  if (const std::optional<TurbineId> turbine = controller.turbine_in_old_format(now)) {
+  if (const std::optional<TurbineId> turbine = controller.turbine_in_old_format(array, now)) {
     throw HttpError(HttpStatus::conflict,
                     fmt::format("nothing was changed, as turbine {} is in a format that has no "
                                 "export limit; finish the upgrade with `tidal raise-format`",
@@ -51,7 +51,10 @@ std::string export_order_json(std::optional<std::int64_t> limit_w,
 }
 
 ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& loop, Ledger& ledger)
-    : controller_(gateway.export_controller()), loop_(loop), ledger_(ledger) {
+    : controller_(gateway.export_controller()),
+      array_(gateway.view()),
+      loop_(loop),
+      ledger_(ledger) {
   ledger.subscribe(order_kind, std::bind_front(&ExportRoutes::apply_order, this));
   ledger.subscribe(revisions_kind, std::bind_front(&ExportRoutes::apply_revisions, this));
   router.add({"GET", export_limit_path, AccessRole::view,
@@ -60,12 +63,12 @@ ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& lo
 }
 
 void ExportRoutes::post_order(const Call& call) {
-  const ExportStatus before = controller_.status(call.now);
+  const ExportStatus before = controller_.status(array_, call.now);
   Fields fields{call.request.body};
   const std::optional<std::int64_t> limit_w = take_limit(fields, before.rated_w);
   const auto ramp_w_s = fields.integer<std::int64_t>("ramp_w_s", 1, fastest_ramp_w_s);
   fields.expect_no_more();
-  require_ready(controller_, call.now);
+  require_ready(controller_, array_, call.now);
 
   const auto values = [](std::optional<std::int64_t> limit, std::int64_t ramp) {
     return Json{{"export_limit_w", or_null(limit)}, {"ramp_w_s", ramp}};
@@ -76,7 +79,7 @@ void ExportRoutes::post_order(const Call& call) {
               .before = is_known ? values(before.limit_w, before.ramp_w_s) : Json{},
               .after = values(limit_w, ramp_w_s.value_or(before.ramp_w_s))},
              [=, this, by = call.caller.name, respond = call.respond](const auto& conclude) {
-               carry_out(controller_.order_for(limit_w, ramp_w_s, loop_.now()), by, respond,
+               carry_out(controller_.order_for(array_, limit_w, ramp_w_s, loop_.now()), by, respond,
                          conclude);
              });
 }
@@ -117,7 +120,7 @@ void ExportRoutes::apply_order(const LedgerEntry& entry) {
   if (!body.at("limit_w").is_null()) order.limit_w = body["limit_w"].get<std::int64_t>();
   if (revisions_stamp_ == entry.stamp) order.revisions = revisions_;
   newest_ = entry;
-  controller_.follow(std::move(order), loop_.now());
+  controller_.follow(array_, std::move(order), loop_.now());
 }
 
 void ExportRoutes::advance() {
@@ -157,7 +160,7 @@ void ExportRoutes::answer(const OpenOrder& order) const {
 }
 
 Json ExportRoutes::status_json() const {
-  const ExportStatus status = controller_.status(loop_.now());
+  const ExportStatus status = controller_.status(array_, loop_.now());
   Json json{{"state", name_of(status.state)},
             {"limit_w", or_null(status.limit_w)},
             {"target_w", or_null(status.target_w)},

@@ -39,6 +39,7 @@ class ExportRoutes {
   [[nodiscard]] nlohmann::json status_json() const;
 
   ExportController& controller_;
+  const ArrayView& array_;
   const EventLoop& loop_;
   Ledger& ledger_;
   std::optional<LedgerEntry> newest_;

@@ -65,44 +65,45 @@ std::optional<std::uint32_t> highest_priority(std::span<const TurbineView> turbi
 
 }  // namespace
 
-bool ExportController::is_hearing(LocalTime now) const {
-  return std::ranges::any_of(turbines_at(now), has_known_format);
+bool ExportController::is_hearing(const ArrayView& array, LocalTime now) const {
+  return std::ranges::any_of(turbines_at(array, now), has_known_format);
 }
 
-std::optional<TurbineId> ExportController::turbine_in_old_format(LocalTime now) const {
-  for (const TurbineId id : array_.numbers().in_service()) {
-    const TurbineView turbine = array_.turbine(id, now);
+std::optional<TurbineId> ExportController::turbine_in_old_format(const ArrayView& array,
+                                                                 LocalTime now) const {
+  for (const TurbineId id : array.numbers().in_service()) {
+    const TurbineView turbine = array.turbine(id, now);
     if (has_known_format(turbine) && !takes_export_limit(turbine)) return id;
   }
   return std::nullopt;
 }
 
 // A falling ramp starts from the output, or it would spend its first part above the farm.
-ExportOrder ExportController::order_for(std::optional<std::int64_t> limit_w,
+ExportOrder ExportController::order_for(const ArrayView& array, std::optional<std::int64_t> limit_w,
                                         std::optional<std::int64_t> ramp_w_s, LocalTime now) const {
-  const std::vector<TurbineView> turbines = turbines_at(now);
-  const std::int64_t end_w = limit_w.value_or(rated_w());
+  const std::vector<TurbineView> turbines = turbines_at(array, now);
+  const std::int64_t end_w = limit_w.value_or(rated_w(array));
   const bool is_known = shares_ && !shares_->is_superseded();
-  const std::int64_t old_w =
-      is_known ? target_w(now).value_or(rated_w()) : sum_of_shares(turbines, array_.ratings());
-  const std::int64_t output_w = output_of(turbines) + silent_w(turbines);
+  const std::int64_t old_w = is_known ? target_w(array, now).value_or(rated_w(array))
+                                      : sum_of_shares(turbines, array.ratings());
+  const std::int64_t output_w = output_of(turbines) + silent_w(array, turbines);
   ExportOrder order{.limit_w = limit_w,
                     .ramp_w_s = ramp_w_s.value_or(order_.ramp_w_s),
                     .from_w = std::min(old_w, std::max(end_w, output_w)),
-                    .from_cycle = array_.clocks(now, {}).cycle,
-                    .in_service = array_.numbers().in_service().size(),
-                    .numbered = array_.turbines()};
+                    .from_cycle = array.clocks(now, {}).cycle,
+                    .in_service = array.numbers().in_service().size(),
+                    .numbered = array.turbines()};
   for (const TurbineView& turbine : turbines) {
     order.revisions.push_back(turbine.newest.version.revision);
   }
   return order;
 }
 
-void ExportController::follow(ExportOrder order, LocalTime now) {
+void ExportController::follow(const ArrayView& array, ExportOrder order, LocalTime now) {
   order_ = std::move(order);
-  shares_.emplace(order_, array_, now);
+  shares_.emplace(order_, array, now);
   awaits_shares_ = false;
-  if (!allocator_) acts_from_ = now + period() * (renewed_within_periods + gateway_);
+  if (!allocator_) acts_from_ = now + period(array) * (renewed_within_periods + gateway_);
 }
 
 void ExportController::insist(LocalTime now) {
@@ -111,9 +112,9 @@ void ExportController::insist(LocalTime now) {
   if (!allocator_) round_due_ = now;
 }
 
-ExportController::Actions ExportController::advance(LocalTime now) {
+ExportController::Actions ExportController::advance(const ArrayView& array, LocalTime now) {
   Actions actions;
-  if (shares_ && now >= round_due_) actions.shares = run_round(now);
+  if (shares_ && now >= round_due_) actions.shares = run_round(array, now);
   for (; !queue_.empty() && queue_.front().due <= now; queue_.pop_front()) {
     actions.allowances.push_back({queue_.front().turbine, {queue_.front().allowance}});
   }
@@ -130,21 +131,21 @@ std::optional<LocalTime> ExportController::next_due() const {
   return queue_.empty() ? round_due_ : std::min(round_due_, queue_.front().due);
 }
 
-std::optional<Submission> ExportController::run_round(LocalTime now) {
+std::optional<Submission> ExportController::run_round(const ArrayView& array, LocalTime now) {
   ensure(shares_.has_value(), "a round without an order");
-  round_due_ = now + (array_.turbines() <= small_farm_turbines ? period() / 2 : period());
-  const std::vector<TurbineView> turbines = turbines_at(now);
-  shares_->review(turbines);
+  round_due_ = now + (array.turbines() <= small_farm_turbines ? period(array) / 2 : period(array));
+  const std::vector<TurbineView> turbines = turbines_at(array, now);
+  shares_->review(array.numbers(), turbines);
   const std::optional<std::int64_t> target =
-      shares_->is_superseded() ? std::nullopt : target_w(now);
+      shares_->is_superseded() ? std::nullopt : target_w(array, now);
   std::erase_if(outputs_, [&](const auto& each) { return !target || now - each.at > mean_span; });
   if (target) outputs_.push_back({now, output_of(turbines), *target});
 
   const bool was_acting = allocator_.has_value();
   // This gateway's order may be an old one, so it does not begin until the shares bear it out.
   const bool may_act = was_acting || shares_->is_confirmed() || shares_->is_insisting(now);
-  if (target && may_act && take_turn(turbines, now)) {
-    grant(turbines, *target, now);
+  if (target && may_act && take_turn(array, turbines, now)) {
+    grant(array, turbines, *target, now);
     // The shares are for the end of the ramp, so the first allowances must be in force before them.
     if (!was_acting) return std::nullopt;
   } else {
@@ -157,17 +158,18 @@ std::optional<Submission> ExportController::run_round(LocalTime now) {
 }
 
 // Whether this gateway is to act. One that hears less than half the farm leaves it to another.
-bool ExportController::take_turn(Turbines turbines, LocalTime now) {
-  const std::int64_t fresh_cycles = (periods_per_lease - renewed_within_periods) * period_cycles();
+bool ExportController::take_turn(const ArrayView& array, Turbines turbines, LocalTime now) {
+  const std::int64_t fresh_cycles =
+      (periods_per_lease - renewed_within_periods) * period_cycles(array);
   const auto is_rival = [&](const TurbineView& turbine) {
     const std::optional<Allowance>& allowance = turbine.allowance;
     return allowance && allowance->until - turbine.cycle > fresh_cycles &&
            (allocator_ ? allowance->priority > priority_ : allowance->priority != priority_);
   };
   const auto measured = std::ranges::count_if(turbines, &TurbineView::is_measured);
-  if (2 * measured < std::ssize(array_.numbers().in_service()) ||
+  if (2 * measured < std::ssize(array.numbers().in_service()) ||
       std::ranges::any_of(turbines, is_rival)) {
-    acts_from_ = now + period() * (1 + gateway_);
+    acts_from_ = now + period(array) * (1 + gateway_);
     return false;
   }
   if (!allocator_ && now < acts_from_) return false;
@@ -181,30 +183,31 @@ bool ExportController::take_turn(Turbines turbines, LocalTime now) {
   return true;
 }
 
-void ExportController::grant(Turbines turbines, std::int64_t target_w, LocalTime now) {
+void ExportController::grant(const ArrayView& array, Turbines turbines, std::int64_t target_w,
+                             LocalTime now) {
   if (!allocator_) allocator_.emplace();
   const std::vector<std::int32_t> allowances =
-      allocator_->allocate(turbines, static_cast<double>(silent_w(turbines)),
-                           static_cast<double>(target_w), array_.ratings());
+      allocator_->allocate(turbines, static_cast<double>(silent_w(array, turbines)),
+                           static_cast<double>(target_w), array.ratings());
   granted_.resize(turbines.size());
   queue_.clear();
   const auto batches = static_cast<std::int64_t>(turbines.size() / allowances_per_batch);
-  const Duration spacing = period() / std::max(batches_per_period, 4 * batches);
+  const Duration spacing = period(array) / std::max(batches_per_period, 4 * batches);
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     if (!turbines[id].is_measured() || !takes_export_limit(turbines[id])) continue;
-    granted_[id] = {allowances[id], turbines[id].cycle + periods_per_lease * period_cycles(),
+    granted_[id] = {allowances[id], turbines[id].cycle + periods_per_lease * period_cycles(array),
                     priority_};
     const auto batch = static_cast<std::int64_t>(id / allowances_per_batch);
     queue_.push_back({now + spacing * batch, static_cast<TurbineId>(id), granted_[id]});
   }
 }
 
-ExportStatus ExportController::status(LocalTime now) const {
-  const std::vector<TurbineView> turbines = turbines_at(now);
+ExportStatus ExportController::status(const ArrayView& array, LocalTime now) const {
+  const std::vector<TurbineView> turbines = turbines_at(array, now);
   ExportStatus status{
-      .ramp_w_s = ramp_w_s(), .rated_w = rated_w(), .output_w = output_of(turbines)};
-  const std::optional<std::int32_t> share = share_of(order_, array_.turbines(), array_.ratings());
-  for (const TurbineId id : array_.numbers().in_service()) {
+      .ramp_w_s = ramp_w_s(array), .rated_w = rated_w(array), .output_w = output_of(turbines)};
+  const std::optional<std::int32_t> share = share_of(order_, array.turbines(), array.ratings());
+  for (const TurbineId id : array.numbers().in_service()) {
     ++status.turbines;
     if (!turbines[id].is_measured()) ++status.silent;
     if (turbines[id].newest.setpoints.export_share_w.value != share) status.lacking.push_back(id);
@@ -218,7 +221,7 @@ ExportStatus ExportController::status(LocalTime now) const {
   }
 
   status.limit_w = order_.limit_w;
-  status.target_w = target_w(now);
+  status.target_w = target_w(array, now);
   if (!status.target_w) return status;
   const std::int64_t left_w = std::abs(*status.target_w - order_.limit_w.value_or(status.rated_w));
   status.state = left_w > 0 ? ExportState::ramping : ExportState::limited;
@@ -234,55 +237,58 @@ ExportStatus ExportController::status(LocalTime now) const {
   return status;
 }
 
-std::vector<TurbineView> ExportController::turbines_at(LocalTime now) const {
+std::vector<TurbineView> ExportController::turbines_at(const ArrayView& array,
+                                                       LocalTime now) const {
   std::vector<TurbineView> turbines;
-  turbines.reserve(array_.turbines());
-  for (TurbineId id = 0; id < array_.turbines(); ++id) turbines.push_back(array_.turbine(id, now));
+  turbines.reserve(array.turbines());
+  for (TurbineId id = 0; id < array.turbines(); ++id) turbines.push_back(array.turbine(id, now));
   return turbines;
 }
 
 // The most that the turbines which are not measured may be producing. Any allowance that has not
 // lapsed may be in force, or else the share.
-std::int64_t ExportController::silent_w(Turbines turbines) const {
+std::int64_t ExportController::silent_w(const ArrayView& array, Turbines turbines) const {
   std::int64_t sum_w = 0;
-  for (const TurbineId id : array_.numbers().in_service()) {
+  for (const TurbineId id : array.numbers().in_service()) {
     const TurbineView& turbine = turbines[id];
     if (turbine.is_measured()) continue;
     const bool is_leased = id < granted_.size() && turbine.cycle <= granted_[id].until;
     sum_w += std::max(
-        {turbine.newest.setpoints.export_share_w.value.value_or(array_.ratings().power_w),
+        {turbine.newest.setpoints.export_share_w.value.value_or(array.ratings().power_w),
          turbine.allowance.value_or(Allowance{}).power_w, is_leased ? granted_[id].power_w : 0});
   }
   return sum_w;
 }
 
-std::int64_t ExportController::rated_w() const {
-  const TurbineNumbers& numbers = array_.numbers();
-  return (numbers.count - std::ssize(numbers.retired)) * array_.ratings().power_w;
+std::int64_t ExportController::rated_w(const ArrayView& array) const {
+  const TurbineNumbers& numbers = array.numbers();
+  return (numbers.count - std::ssize(numbers.retired)) * array.ratings().power_w;
 }
 
-std::int64_t ExportController::ramp_w_s() const {
-  return order_.ramp_w_s > 0 ? order_.ramp_w_s : std::max<std::int64_t>(rated_w() / full_ramp_s, 1);
+std::int64_t ExportController::ramp_w_s(const ArrayView& array) const {
+  return order_.ramp_w_s > 0 ? order_.ramp_w_s
+                             : std::max<std::int64_t>(rated_w(array) / full_ramp_s, 1);
 }
 
 // It depends only on the order and the cycle, so every gateway has the same. None if the farm is
 // free.
-std::optional<std::int64_t> ExportController::target_w(LocalTime now) const {
+std::optional<std::int64_t> ExportController::target_w(const ArrayView& array,
+                                                       LocalTime now) const {
   if (!shares_) return std::nullopt;
-  const std::int64_t end_w = order_.limit_w.value_or(rated_w());
-  const std::int64_t cycles = array_.clocks(now, {}).cycle - order_.from_cycle;
+  const std::int64_t end_w = order_.limit_w.value_or(rated_w(array));
+  const std::int64_t cycles = array.clocks(now, {}).cycle - order_.from_cycle;
   // Cycles start again from zero if the plant loses its disk, which ends the ramp.
   const double elapsed_s =
       cycles < -limits::request_lifetime_cycles
           ? INFINITY
-          : in_s(array_.cycle_length()) * static_cast<double>(std::max<std::int64_t>(cycles, 0));
-  const double reach_w = elapsed_s * static_cast<double>(ramp_w_s());
+          : in_s(array.cycle_length()) * static_cast<double>(std::max<std::int64_t>(cycles, 0));
+  const double reach_w = elapsed_s * static_cast<double>(ramp_w_s(array));
   if (reach_w >= static_cast<double>(std::abs(end_w - order_.from_w))) return order_.limit_w;
   return order_.from_w + std::llround(end_w > order_.from_w ? reach_w : -reach_w);
 }
 
-std::int64_t ExportController::period_cycles() const {
-  return std::clamp(usual_period / array_.cycle_length(), least_period_cycles, most_period_cycles);
+std::int64_t ExportController::period_cycles(const ArrayView& array) const {
+  return std::clamp(usual_period / array.cycle_length(), least_period_cycles, most_period_cycles);
 }
 
 }  // namespace tidal::gateway

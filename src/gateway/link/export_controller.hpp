@@ -53,21 +53,19 @@ struct ExportStatus {
 
 class ExportController {
  public:
-  ExportController(const ArrayView& array, std::uint16_t gateway)
-      : array_(array), gateway_(gateway) {}
-  ExportController(const ExportController&) = delete;
-  ExportController& operator=(const ExportController&) = delete;
+  explicit ExportController(std::uint16_t gateway) : gateway_(gateway) {}
 
   // An order is refused unless some unit has reported its format, and none has an old one.
-  [[nodiscard]] bool is_hearing(LocalTime now) const;
-  [[nodiscard]] std::optional<TurbineId> turbine_in_old_format(LocalTime now) const;
+  [[nodiscard]] bool is_hearing(const ArrayView& array, LocalTime now) const;
+  [[nodiscard]] std::optional<TurbineId> turbine_in_old_format(const ArrayView& array,
+                                                               LocalTime now) const;
 
   // An order that ramps from where the farm is now. Without a ramp rate it keeps the last order's.
-  [[nodiscard]] ExportOrder order_for(std::optional<std::int64_t> limit_w,
+  [[nodiscard]] ExportOrder order_for(const ArrayView& array, std::optional<std::int64_t> limit_w,
                                       std::optional<std::int64_t> ramp_w_s, LocalTime now) const;
 
   // Takes the newest order in the ledger. Until there is one, this changes nothing at any turbine.
-  void follow(ExportOrder order, LocalTime now);
+  void follow(const ArrayView& array, ExportOrder order, LocalTime now);
 
   // For the gateway that took that order from an operator, once it is safe in the ledger.
   void insist(LocalTime now);
@@ -78,11 +76,11 @@ class ExportController {
     UnitOrders<ExportAllowance> allowances;
     std::optional<Submission> shares;  // whose result goes to `conclude`
   };
-  Actions advance(LocalTime now);
+  Actions advance(const ArrayView& array, LocalTime now);
   void conclude(const Result& result);
   [[nodiscard]] std::optional<LocalTime> next_due() const;
 
-  [[nodiscard]] ExportStatus status(LocalTime now) const;
+  [[nodiscard]] ExportStatus status(const ArrayView& array, LocalTime now) const;
 
  private:
   using Turbines = std::span<const TurbineView>;
@@ -99,19 +97,20 @@ class ExportController {
     Allowance allowance;
   };
 
-  std::optional<Submission> run_round(LocalTime now);
-  bool take_turn(Turbines turbines, LocalTime now);
-  void grant(Turbines turbines, std::int64_t target_w, LocalTime now);
+  std::optional<Submission> run_round(const ArrayView& array, LocalTime now);
+  bool take_turn(const ArrayView& array, Turbines turbines, LocalTime now);
+  void grant(const ArrayView& array, Turbines turbines, std::int64_t target_w, LocalTime now);
 
-  [[nodiscard]] std::vector<TurbineView> turbines_at(LocalTime now) const;
-  [[nodiscard]] std::int64_t silent_w(Turbines turbines) const;
-  [[nodiscard]] std::int64_t rated_w() const;
-  [[nodiscard]] std::int64_t ramp_w_s() const;
-  [[nodiscard]] std::optional<std::int64_t> target_w(LocalTime now) const;
-  [[nodiscard]] std::int64_t period_cycles() const;
-  [[nodiscard]] Duration period() const { return array_.cycle_length() * period_cycles(); }
+  [[nodiscard]] std::vector<TurbineView> turbines_at(const ArrayView& array, LocalTime now) const;
+  [[nodiscard]] std::int64_t silent_w(const ArrayView& array, Turbines turbines) const;
+  [[nodiscard]] std::int64_t rated_w(const ArrayView& array) const;
+  [[nodiscard]] std::int64_t ramp_w_s(const ArrayView& array) const;
+  [[nodiscard]] std::optional<std::int64_t> target_w(const ArrayView& array, LocalTime now) const;
+  [[nodiscard]] std::int64_t period_cycles(const ArrayView& array) const;
+  [[nodiscard]] Duration period(const ArrayView& array) const {
+    return array.cycle_length() * period_cycles(array);
+  }
 
-  const ArrayView& array_;
   std::uint16_t gateway_;
   ExportOrder order_;
   std::optional<ShareWriter> shares_;  // once there is an order

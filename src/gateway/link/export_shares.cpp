@@ -25,9 +25,11 @@ std::optional<std::int32_t> share_of(const ExportOrder& order, TurbineId numbere
   return static_cast<std::int32_t>(std::clamp<double>(share_w, 0, ratings.power_w));
 }
 
-ShareWriter::ShareWriter(const ExportOrder& order, const ArrayView& array, LocalTime now)
-    : order_(order),
-      array_(array),
+ShareWriter::ShareWriter(ExportOrder order, const ArrayView& array, LocalTime now)
+    : order_(std::move(order)),
+      numbers_(array.numbers()),
+      ratings_(array.ratings()),
+      cycle_length_(array.cycle_length()),
       shares_(array.turbines()),
       repair_due_(now + cycles(repair_period_cycles)) {}
 
@@ -38,7 +40,7 @@ bool ShareWriter::is_insisting(LocalTime now) const {
 }
 
 std::vector<TurbineId> ShareWriter::unsaved() const {
-  std::vector<TurbineId> turbines = array_.numbers().in_service();
+  std::vector<TurbineId> turbines = numbers_.in_service();
   std::erase_if(turbines,
                 [&](TurbineId id) { return id < shares_.size() && shares_[id].is_saved; });
   return turbines;
@@ -46,13 +48,14 @@ std::vector<TurbineId> ShareWriter::unsaved() const {
 
 // For the farm as it is, or as it was before it grew.
 bool ShareWriter::is_from_order(std::optional<std::int32_t> share) const {
-  for (TurbineId numbered = array_.turbines();; --numbered) {
-    if (share == share_of(order_, numbered, array_.ratings())) return true;
+  for (TurbineId numbered = numbers_.count;; --numbered) {
+    if (share == share_of(order_, numbered, ratings_)) return true;
     if (numbered <= order_.numbered) return false;
   }
 }
 
-void ShareWriter::review(std::span<const TurbineView> turbines) {
+void ShareWriter::review(const TurbineNumbers& numbers, std::span<const TurbineView> turbines) {
+  numbers_ = numbers;
   shares_.resize(turbines.size());
   std::size_t own = 0;
   std::size_t others = 0;
@@ -76,7 +79,7 @@ std::optional<Revision> ShareWriter::condition_for(TurbineId id, const TurbineVi
   if (now < insists_until_ && !shares_[id].is_saved) return present;
 
   const std::optional<std::int32_t> share = turbine.newest.setpoints.export_share_w.value;
-  const std::optional<std::int32_t> wanted = share_of(order_, array_.turbines(), array_.ratings());
+  const std::optional<std::int32_t> wanted = share_of(order_, numbers_.count, ratings_);
   if (share == wanted || is_superseded_ || now < repair_due_) return std::nullopt;
   if (is_from_order(share)) return present;
   if (!shares_[id].has_conflict) {
@@ -91,8 +94,7 @@ std::optional<Revision> ShareWriter::condition_for(TurbineId id, const TurbineVi
 std::optional<Submission> ShareWriter::next(std::span<const TurbineView> turbines, LocalTime now) {
   if (is_submitted_) return std::nullopt;
   Submission submission;
-  submission.change.export_share_w = {
-      as_number(share_of(order_, array_.turbines(), array_.ratings()))};
+  submission.change.export_share_w = {as_number(share_of(order_, numbers_.count, ratings_))};
   for (std::size_t index = 0; index < turbines.size(); ++index) {
     const auto id = static_cast<TurbineId>(index);
     const std::optional<Revision> seen = condition_for(id, turbines[id], now);

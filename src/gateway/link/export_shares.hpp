@@ -33,7 +33,7 @@ std::optional<std::int32_t> share_of(const ExportOrder& order, TurbineId numbere
 class ShareWriter {
  public:
   // The gateway that took the order gets the time to write it before any other tries.
-  ShareWriter(const ExportOrder& order, const ArrayView& array, LocalTime now);
+  ShareWriter(ExportOrder order, const ArrayView& array, LocalTime now);
 
   // For that gateway. For a few seconds the order is known to be the newest, so it replaces any
   // share, until each turbine has said once that it is saved.
@@ -42,7 +42,7 @@ class ShareWriter {
   [[nodiscard]] std::vector<TurbineId> unsaved() const;
 
   // Compares the shares with the order.
-  void review(std::span<const TurbineView> turbines);
+  void review(const TurbineNumbers& numbers, std::span<const TurbineView> turbines);
 
   // What to submit after a review, if anything. There is no more until it has been concluded.
   std::optional<Submission> next(std::span<const TurbineView> turbines, LocalTime now);
@@ -61,10 +61,12 @@ class ShareWriter {
   [[nodiscard]] bool is_from_order(std::optional<std::int32_t> share) const;
   [[nodiscard]] std::optional<Revision> condition_for(TurbineId id, const TurbineView& turbine,
                                                       LocalTime now) const;
-  [[nodiscard]] Duration cycles(std::int64_t count) const { return array_.cycle_length() * count; }
+  [[nodiscard]] Duration cycles(std::int64_t count) const { return cycle_length_ * count; }
 
-  const ExportOrder& order_;
-  const ArrayView& array_;
+  ExportOrder order_;
+  TurbineNumbers numbers_;  // as of the last review
+  Ratings ratings_;
+  Duration cycle_length_;
   std::vector<ShareState> shares_;  // by turbine
   LocalTime repair_due_;
   LocalTime insists_until_ = LocalTime::min();

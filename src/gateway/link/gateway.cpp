@@ -67,7 +67,7 @@ Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, 
     : endpoint_(node_config.self, incarnation, node_config.schedule, node_config.peers, {},
                 formats),
       view_(node_config.turbines, node_config.cycle_length, node_config.ratings),
-      export_controller_(view_, node_config.self.unit),
+      export_controller_(node_config.self.unit),
       share_(limits::waiting_requests / std::max<std::size_t>(node_config.gateways, 2)),
       ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(node_config.self.unit)),
       laws_(node_config.laws) {
@@ -137,7 +137,7 @@ bool Gateway::force_cold_start(TurbineId turbine, Version seen, LocalTime now) {
 }
 
 void Gateway::control_export(LocalTime now) {
-  ExportController::Actions actions = export_controller_.advance(now);
+  ExportController::Actions actions = export_controller_.advance(view_, now);
   for (const auto& [turbine, allowance] : actions.allowances) send_to_unit(turbine, allowance);
   if (actions.shares) shares_ticket_ = submit(std::move(*actions.shares), now);
 }

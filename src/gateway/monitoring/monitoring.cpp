@@ -53,7 +53,7 @@ Snapshot Monitoring::snapshot() const {
   Snapshot snapshot =
       take_snapshot(gateway_.view(), schedule_, now, loop_.utc(),
                     [&](Instance instance) { return gateway_.is_reachable(instance, now); });
-  snapshot.export_limit = gateway_.export_controller().status(now);
+  snapshot.export_limit = gateway_.export_controller().status(gateway_.view(), now);
   return snapshot;
 }
 

@@ -196,18 +196,19 @@ std::optional<Duration> GatewayProcess::set_export_limit(std::size_t number,
                                                          std::optional<std::int64_t> limit_w,
                                                          std::optional<std::int64_t> ramp_w_s) {
   gateway::ExportController& controller = gateway_->export_controller();
-  if (!controller.is_hearing(local_now()) || controller.turbine_in_old_format(local_now())) {
+  if (!controller.is_hearing(gateway_->view(), local_now()) ||
+      controller.turbine_in_old_format(gateway_->view(), local_now())) {
     return std::nullopt;
   }
-  store({number, controller.order_for(limit_w, ramp_w_s, local_now())});
+  store({number, controller.order_for(gateway_->view(), limit_w, ramp_w_s, local_now())});
   controller.insist(local_now());
-  return controller.status(local_now()).ramp_left;
+  return controller.status(gateway_->view(), local_now()).ramp_left;
 }
 
 void GatewayProcess::store(const NumberedExportOrder& order) {
   if (order.number <= export_order_on_disk_.number) return;
   export_order_on_disk_ = order;
-  gateway_->export_controller().follow(order.order, local_now());
+  gateway_->export_controller().follow(gateway_->view(), order.order, local_now());
   interrupt();
 }
 
@@ -219,7 +220,8 @@ void GatewayProcess::boot(DiskFate disk) {
   gateway_.emplace(node_config(), incarnation(), installed());
   if (disk == DiskFate::empty) export_order_on_disk_ = {};
   if (export_order_on_disk_.number != 0) {
-    gateway_->export_controller().follow(export_order_on_disk_.order, local_now());
+    gateway_->export_controller().follow(gateway_->view(), export_order_on_disk_.order,
+                                         local_now());
   }
   keys_.emplace(static_cast<std::uint8_t>(id().unit), env().schedule.gateways.size(), view());
   for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->observe(claim, local_now());
