@@ -36,6 +36,7 @@ constexpr PeriodLength longest_gap = 366 * one_day;
 
 std::string add_statement() {
   std::vector<std::string> sums;
+  sums.reserve(column_names.size());
   for (const std::string_view name : column_names) {
     sums.push_back(fmt::format("{0} = {0} + excluded.{0}", name));
   }

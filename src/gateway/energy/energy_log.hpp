@@ -55,7 +55,7 @@ class EnergyLog {
   std::vector<EnergyRow> first_period(PeriodLength length, UtcTime from, UtcTime to);
 
   // Takes those of another gateway's rows that are better than its own. They are of one period.
-  void merge(std::uint16_t gateway, PeriodLength length, std::span<const EnergyRow> rows);
+  void merge(std::uint16_t gateway, PeriodLength length, std::span<const EnergyRow> theirs);
 
   // A gap's energy was spread evenly over it. Once copies have filled part of the gap, this gives
   // the rest of that energy to the rest of the gap, so that the total is still the meter's.

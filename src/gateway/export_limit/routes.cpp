@@ -28,12 +28,13 @@ std::optional<std::int64_t> take_limit(Fields& fields, std::int64_t rated_w) {
   return limit->get<std::int64_t>();
 }
 
-void require_ready(const ExportController& controller, const ArrayView& array, LocalTime now) {
-  if (!controller.is_hearing(array, now)) {
+void require_ready(const ArrayView& array, LocalTime now) {
+  if (!ExportController::is_hearing(array, now)) {
     throw HttpError(HttpStatus::service_unavailable,
                     "nothing was changed, as this gateway hears no turbine; try another", 1s);
   }
-  if (const std::optional<TurbineId> turbine = controller.turbine_in_old_format(array, now)) {
+  if (const std::optional<TurbineId> turbine =
+          ExportController::turbine_in_old_format(array, now)) {
     throw HttpError(HttpStatus::conflict,
                     fmt::format("nothing was changed, as turbine {} is in a format that has no "
                                 "export limit; finish the upgrade with `tidal raise-format`",
@@ -68,7 +69,7 @@ void ExportRoutes::post_order(const Call& call) {
   const std::optional<std::int64_t> limit_w = take_limit(fields, before.rated_w);
   const auto ramp_w_s = fields.integer<std::int64_t>("ramp_w_s", 1, fastest_ramp_w_s);
   fields.expect_no_more();
-  require_ready(controller_, array_, call.now);
+  require_ready(array_, call.now);
 
   const auto values = [](std::optional<std::int64_t> limit, std::int64_t ramp) {
     return Json{{"export_limit_w", or_null(limit)}, {"ramp_w_s", ramp}};

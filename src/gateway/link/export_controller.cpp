@@ -65,12 +65,12 @@ std::optional<std::uint32_t> highest_priority(std::span<const TurbineView> turbi
 
 }  // namespace
 
-bool ExportController::is_hearing(const ArrayView& array, LocalTime now) const {
+bool ExportController::is_hearing(const ArrayView& array, LocalTime now) {
   return std::ranges::any_of(turbines_at(array, now), has_known_format);
 }
 
 std::optional<TurbineId> ExportController::turbine_in_old_format(const ArrayView& array,
-                                                                 LocalTime now) const {
+                                                                 LocalTime now) {
   for (const TurbineId id : array.numbers().in_service()) {
     const TurbineView turbine = array.turbine(id, now);
     if (has_known_format(turbine) && !takes_export_limit(turbine)) return id;
@@ -237,8 +237,7 @@ ExportStatus ExportController::status(const ArrayView& array, LocalTime now) con
   return status;
 }
 
-std::vector<TurbineView> ExportController::turbines_at(const ArrayView& array,
-                                                       LocalTime now) const {
+std::vector<TurbineView> ExportController::turbines_at(const ArrayView& array, LocalTime now) {
   std::vector<TurbineView> turbines;
   turbines.reserve(array.turbines());
   for (TurbineId id = 0; id < array.turbines(); ++id) turbines.push_back(array.turbine(id, now));
@@ -260,7 +259,7 @@ std::int64_t ExportController::silent_w(const ArrayView& array, Turbines turbine
   return sum_w;
 }
 
-std::int64_t ExportController::rated_w(const ArrayView& array) const {
+std::int64_t ExportController::rated_w(const ArrayView& array) {
   const TurbineNumbers& numbers = array.numbers();
   return (numbers.count - std::ssize(numbers.retired)) * array.ratings().power_w;
 }
@@ -287,7 +286,7 @@ std::optional<std::int64_t> ExportController::target_w(const ArrayView& array,
   return order_.from_w + std::llround(end_w > order_.from_w ? reach_w : -reach_w);
 }
 
-std::int64_t ExportController::period_cycles(const ArrayView& array) const {
+std::int64_t ExportController::period_cycles(const ArrayView& array) {
   return std::clamp(usual_period / array.cycle_length(), least_period_cycles, most_period_cycles);
 }
 

@@ -56,9 +56,9 @@ class ExportController {
   explicit ExportController(std::uint16_t gateway) : gateway_(gateway) {}
 
   // An order is refused unless some unit has reported its format, and none has an old one.
-  [[nodiscard]] bool is_hearing(const ArrayView& array, LocalTime now) const;
-  [[nodiscard]] std::optional<TurbineId> turbine_in_old_format(const ArrayView& array,
-                                                               LocalTime now) const;
+  [[nodiscard]] static bool is_hearing(const ArrayView& array, LocalTime now);
+  [[nodiscard]] static std::optional<TurbineId> turbine_in_old_format(const ArrayView& array,
+                                                                      LocalTime now);
 
   // An order that ramps from where the farm is now. Without a ramp rate it keeps the last order's.
   [[nodiscard]] ExportOrder order_for(const ArrayView& array, std::optional<std::int64_t> limit_w,
@@ -101,13 +101,13 @@ class ExportController {
   bool take_turn(const ArrayView& array, Turbines turbines, LocalTime now);
   void grant(const ArrayView& array, Turbines turbines, std::int64_t target_w, LocalTime now);
 
-  [[nodiscard]] std::vector<TurbineView> turbines_at(const ArrayView& array, LocalTime now) const;
+  [[nodiscard]] static std::vector<TurbineView> turbines_at(const ArrayView& array, LocalTime now);
   [[nodiscard]] std::int64_t silent_w(const ArrayView& array, Turbines turbines) const;
-  [[nodiscard]] std::int64_t rated_w(const ArrayView& array) const;
+  [[nodiscard]] static std::int64_t rated_w(const ArrayView& array);
   [[nodiscard]] std::int64_t ramp_w_s(const ArrayView& array) const;
   [[nodiscard]] std::optional<std::int64_t> target_w(const ArrayView& array, LocalTime now) const;
-  [[nodiscard]] std::int64_t period_cycles(const ArrayView& array) const;
-  [[nodiscard]] Duration period(const ArrayView& array) const {
+  [[nodiscard]] static std::int64_t period_cycles(const ArrayView& array);
+  [[nodiscard]] static Duration period(const ArrayView& array) {
     return array.cycle_length() * period_cycles(array);
   }
 

@@ -2,7 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include <ranges>
+#include <algorithm>
+#include <boost/range/iterator_range_core.hpp>
 
 #include "gateway/link/lock_holder.hpp"
 
@@ -62,8 +63,8 @@ void LockTable::apply_ending(const LedgerEntry& entry) {
 
 // Oldest first.
 auto LockTable::entries_at(TurbineId turbine) const {
-  return std::ranges::subrange{open_.lower_bound({turbine, {INT64_MIN}}),
-                               open_.lower_bound({turbine, {INT64_MAX}})};
+  return boost::make_iterator_range(open_.lower_bound({turbine, {INT64_MIN}}),
+                                    open_.lower_bound({turbine, {INT64_MAX}}));
 }
 
 std::vector<LockEntryRef> LockTable::open_entries(TurbineId turbine, LockId id) const {

@@ -51,7 +51,7 @@ class Webhook {
   };
   using Messages = std::map<std::string, WebhookMessage>;  // by id
 
-  struct FailedAttempt {
+  struct FailedAttempt {  // NOLINT(bugprone-exception-escape): a JSON value's destructor allocates
     std::string message;
     nlohmann::json shown;
   };

@@ -196,8 +196,8 @@ std::optional<Duration> GatewayProcess::set_export_limit(std::size_t number,
                                                          std::optional<std::int64_t> limit_w,
                                                          std::optional<std::int64_t> ramp_w_s) {
   gateway::ExportController& controller = gateway_->export_controller();
-  if (!controller.is_hearing(gateway_->view(), local_now()) ||
-      controller.turbine_in_old_format(gateway_->view(), local_now())) {
+  if (!gateway::ExportController::is_hearing(gateway_->view(), local_now()) ||
+      gateway::ExportController::turbine_in_old_format(gateway_->view(), local_now())) {
     return std::nullopt;
   }
   store({number, controller.order_for(gateway_->view(), limit_w, ramp_w_s, local_now())});
