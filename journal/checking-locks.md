@@ -21,11 +21,11 @@ seed plays what it did.
 |---|---|
 | 7 of the first 1,500 seeds | an unlock that removed nothing counted as a stop, and voided other operators' restarts |
 | seed 353, overloaded | a cold start that was forced from two empty disks chose format 9, which has no locks, and so took starts. The turbine held itself. Its locks now show that the unit had been raised |
-| the audit of reconfiguration | a unit in format 9 measured the room in its proposals in format 10, where a request is shorter. A flood of requests then overfilled the datagram, and stopped the turbine |
+| the audit of reconfiguration | a unit in format 9 measured the room in its proposals in format 10, where a request is shorter. A flood of requests then overfilled the datagram, and stopped the turbine. The simulator had carried datagrams of any length, and now loses them as a socket does |
 | the checker's own tests | the same wrong guess, that an older format is never longer, aborted the writer of records |
 
 **Wrong guess:** that a relock could be lost only with disks from before the format was raised, which was first written
-down as a limit. Empty disks reach the same state, and the cure for both was one line.
+down as a limit. Empty disks reach the same state, and one small change cured both.
 
 **One false alarm.** A start was taken after the last unlock, though first sent before it. No gateway had received that
 first attempt, and the repeat named the unlock's own revision, by chance, after all three disks were lost. P3 exempts

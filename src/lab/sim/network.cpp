@@ -47,7 +47,8 @@ Packet& SimulatedNetwork::pack(Bytes bytes) {
 }
 
 void SimulatedNetwork::send(Instance from, Instance to, Packet& packet) {
-  const CopyDelays arrivals = draw_delays(links_.between(from, to), env_.random);
+  CopyDelays arrivals = draw_delays(links_.between(from, to), env_.random);
+  if (packet.bytes().size() > limits::datagram_bytes) arrivals.clear();
   env_.trace.frame(env_.now(), to, packet.bytes(), arrivals);
   if (arrivals.empty()) return recycle(packet);
 
