@@ -113,6 +113,11 @@ void describe(Form& form, Impairment& impairment) {
   form.number("reorder_percent", impairment.reorder_percent, 0, 100);
 }
 
+void describe_holder(auto& form, std::string& holder) {
+  form.require("holder");
+  form.text("holder", holder);
+}
+
 template <typename Form>
 void describe(Form& form, Verb& any_verb) {
   const auto own_keys = Overloaded{
@@ -159,14 +164,8 @@ void describe(Form& form, Verb& any_verb) {
           form.number("ramp_mw_min", *limit.ramp_mw_min, 0.001, 1e6);
         }
       },
-      [&](verb::Lock& lock) {
-        form.require("holder");
-        form.text("holder", lock.holder);
-      },
-      [&](verb::Unlock& unlock) {
-        form.require("holder");
-        form.text("holder", unlock.holder);
-      },
+      [&](verb::Lock& lock) { describe_holder(form, lock.holder); },
+      [&](verb::Unlock& unlock) { describe_holder(form, unlock.holder); },
       [&](verb::Grow& grow) {
         form.integer("new_turbines", grow.new_turbines, 0, limits::turbines);
         form.integer("new_hosts", grow.new_hosts, 0, limits::hosts);
