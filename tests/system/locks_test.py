@@ -124,7 +124,9 @@ class LockFaults(FaultInjector):
         path = f"/turbines/{LOCKED_TURBINE}"
 
         def is_forced():
-            if hold := (self.client.read(path) or {}).get("hold"):
+            """Restarting replicas briefly show another hold, and an order given then lapses."""
+            hold = (self.client.read(path) or {}).get("hold", {})
+            if hold.get("reason") == "setpoints_lost":
                 body = {name: hold[name] for name in ("formation", "revision")}
                 return 200 <= self.client.ask(0, path + "/reform", body)["status"] < 300
             return False
