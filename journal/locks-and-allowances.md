@@ -39,3 +39,19 @@ which gave 930. The same for the law's parameters, 16 bytes of zeros in nearly e
 
 An allowance goes through the same lead time as a setpoint, or a deputy could not know it. Its priority is a fencing
 token between gateways, checked at each unit, so two that cannot hear each other still cannot take turns.
+
+## The outside audit
+
+Someone who wrote none of it tried to break these on real arrays of 8 to 16 turbines. Under 46 faults, none of 3,338
+accepted starts fell inside any of 752 locks, and nine forced cold starts all kept theirs. It found two ways in:
+
+- **Old disks at all three replicas and at the turbine.** That cold start needs no force, so the gateways, which still
+  knew of the lock, were never asked. They now restore any lock that is newer than the unit's set after a cold start.
+  The turbine can begin to start until they have.
+- **Most derates lifted at once** put the 10 s mean up to 3.1% over the export limit, with no fault. See
+  [export-limit](export-limit.md).
+
+`tidal campaign` then ran seeds 7180270105000000 to 7180270105099999 on c245181c. Two failed, and both fail on 0f10a36
+too. **Neither is fixed.** In 7180270105003373 a turbine has no complete cycle in the judged window. In 7180270105020140
+a replica that has just been assigned to its host calls itself synchronized for one cycle while it is over 500 µs off,
+which breaks P5. It had not been admitted, so it could not vote or command. The cause is not traced.

@@ -185,7 +185,9 @@ describe("on a shift", () => {
     const place = await button(page, "Stop").boundingBox();
     await cell(page, "A05").tap();
     await panel(page, "Selection").getByText("Turbine A05").waitFor();
-    assert.deepEqual(await button(page, "Stop").boundingBox(), place);
+    const now = (await button(page, "Stop").boundingBox())!;
+    assert.deepEqual({ ...now, y: 0 }, { ...place, y: 0 });
+    assert.ok(Math.abs(now.y - place!.y) <= 1, "it may move only by the rounding of a scroll");
 
     await page.getByRole("navigation").getByText("Alarms").tap();
     const alarm = page.getByRole("row").filter({ hasText: "Turbine A05: safe stop" });

@@ -28,7 +28,7 @@ class LimitedFarm {
   // The sea first runs for `head_start`, and then the turbines do for 20 s.
   LimitedFarm(TurbineId count, SeaProfile profile, Duration head_start = 0s) : view_(count, cycle) {
     for (TurbineId id = 0; id < count; ++id) {
-      Turbine& turbine = turbines.emplace_back(ClosedLoop{{profile, 0.1, id + 1ULL}});
+      Turbine& turbine = turbines.emplace_back(Turbine{ClosedLoop{{profile, 0.1, id + 1ULL}}});
       turbine.loop.model.advance(head_start, {});
       turbine.state.setpoint_state.configuration.format = newest_format;
     }
@@ -186,6 +186,20 @@ INSTANTIATE_TEST_SUITE_P(ExportControl, EveryFarm, testing::ValuesIn(farm_cases(
                                               name_among(it.profile, "flood", "slack", "storm"),
                                               100 * it.part_of_rated);
                          });
+
+// Found by the audit: the lifted turbines rose faster than the others could shed.
+TEST(ExportControl, StaysUnderTheLimitWhenMostDeratesAreLiftedAtOnce) {
+  for (const auto& [count, derated, limit] :
+       {std::tuple{8, 6, 0.225}, {8, 7, 0.125}, {60, 45, 0.225}}) {
+    LimitedFarm farm{static_cast<TurbineId>(count), SeaProfile::flood};
+    for (int id = 0; id < derated; ++id) farm.turbines[id].setpoints().power_limit_w = 20'000;
+    farm.limit(limit);
+    farm.run(45s);
+    for (auto& turbine : farm.turbines) turbine.setpoints().power_limit_w = 500'000;
+    farm.run(25s);
+    expect_within_band(farm);
+  }
+}
 
 TEST(ExportControl, GivesWhatStoppedAndDeratedTurbinesLeaveToTheOthers) {
   for (const TurbineId count : std::to_array<TurbineId>({8, 40})) {

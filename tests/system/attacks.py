@@ -161,6 +161,7 @@ NEEDS = [
     (r"\w+ /api/v1/accounts", "engineer"),
     (r"GET |\w+ /api/v1/(session|tokens)", "viewer"),
     (r"POST /api/v1/(setpoints|curtail|restart|alarms|demo)", "operator"),
+    (r"POST /api/v1/(lock|unlock|export-limit|logbook)$", "operator"),
     (r"", "engineer"),
 ]
 NAMES = {"turbine": "0", "host": "0", "name": "demo", "ledger": "accounts"}

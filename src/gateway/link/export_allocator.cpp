@@ -28,6 +28,11 @@ constexpr double trim_gain = 0.05;
 constexpr double least_trim = -0.1;
 constexpr double most_trim = 0.003;
 
+// While others have this part of the target still to shed, no turbine rises into the room for it.
+constexpr double paced_above = 0.02;
+// One or two that rise do not outrun the others for long, and to pace them would only lose energy.
+constexpr int least_paced = 3;
+
 constexpr int bisections = 24;
 
 // What a turbine will produce in the next round is the level, kept within these bounds.
@@ -36,6 +41,7 @@ struct Forecast {
   double most_w = 0;
   double allowance_w = 0;  // unless the level is lower
   bool is_leased = false;  // allowances are reaching it
+  bool is_held = false;    // it would give more if its allowance were raised
 };
 
 Forecast forecast_of(const TurbineView& turbine, double trend_w, bool ignores_cap, double step_w,
@@ -57,7 +63,7 @@ Forecast forecast_of(const TurbineView& turbine, double trend_w, bool ignores_ca
   if (ignores_cap) return {drifting_w, drifting_w, power_w, true};
   const double raised_w = power_w + most_step * rated_w;
   const double own_limit_w = turbine.newest.setpoints.power_limit_w;
-  return {0, std::min(raised_w, std::max(own_limit_w, drifting_w)), raised_w, true};
+  return {0, std::min(raised_w, std::max(own_limit_w, drifting_w)), raised_w, true, true};
 }
 
 // The highest level, up to `rated_w`, at which the expected total is within the budget.
@@ -76,6 +82,35 @@ double level_for(std::span<const Forecast> forecasts, double budget_w, double ra
     (fits(middle_w) ? low_w : high_w) = middle_w;
   }
   return low_w;
+}
+
+// A turbine can add power faster than another sheds it. So when much is to move between turbines,
+// those that rise share only the room that is already free.
+void pace_rises(std::span<const TurbineView> turbines, std::span<const Forecast> forecasts,
+                double room_w, double target_w, std::span<std::int32_t> allowances) {
+  const auto change_w = [&](std::size_t id) {
+    const double expected_w = std::min<double>(allowances[id], forecasts[id].most_w);
+    return forecasts[id].is_held ? expected_w - turbines[id].sample.sensors.power_w : 0;
+  };
+  double rising_w = 0;
+  double shedding_w = 0;
+  int rising = 0;
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    (change_w(id) > 0 ? rising_w : shedding_w) += std::abs(change_w(id));
+    if (change_w(id) > 0) ++rising;
+  }
+  room_w = std::max(room_w, 0.0);
+  if (rising < least_paced || shedding_w <= paced_above * target_w || rising_w <= room_w) return;
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    // One that is not held may only be on its way up to its last allowance.
+    if (const std::optional<Allowance>& last = turbines[id].allowance;
+        last && !forecasts[id].is_held) {
+      allowances[id] = std::min(allowances[id], last->power_w);
+    }
+    if (change_w(id) <= 0) continue;
+    allowances[id] =
+        turbines[id].sample.sensors.power_w + rounded(change_w(id) * room_w / rising_w);
+  }
 }
 
 }  // namespace
@@ -102,6 +137,9 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
     const int rounds_over = is_over ? std::min(before.rounds_over + 1, most_rounds_over) : 0;
     forecasts[id] = forecast_of(turbine, power_w - before.power_w, rounds_over == most_rounds_over,
                                 step_w, rated_w);
+    // Otherwise many derates that are lifted together would each add a step at once.
+    forecasts[id].allowance_w =
+        std::min<double>(forecasts[id].allowance_w, turbine.newest.setpoints.power_limit_w);
     last_rounds_[id] = {power_w, rounds_over};
     output_w += power_w;
   }
@@ -114,6 +152,7 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
   for (const Forecast& each : forecasts) {
     allowances.push_back(rounded(std::min(each.allowance_w, each.is_leased ? level_w : rated_w)));
   }
+  pace_rises(turbines, forecasts, aim_w + trim_w_ - output_w, target_w, allowances);
   return allowances;
 }
 

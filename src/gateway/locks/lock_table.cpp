@@ -31,6 +31,7 @@ LockTable::LockTable(Ledger& ledger, const Credentials& credentials)
 LamportStamp LockTable::open(std::span<const TurbineId> turbines, const LockDetails& details,
                              Ledger::Settled settled) {
   Json body{{"turbines", turbines}, {"holder", details.holder}, {"reason", details.reason}};
+  body["cycle"] = details.cycle.value;
   if (details.since_utc_ms) body["since_utc_ms"] = *details.since_utc_ms;
   return ledger_.append("lock", body, forever, std::move(settled), peer_timeout).stamp;
 }
@@ -43,7 +44,8 @@ void LockTable::end(std::span<const LockEntryRef> entries) {
 
 void LockTable::apply_lock(const LedgerEntry& entry) {
   const LockDetails details{entry.body.at("holder"), entry.body.at("reason"),
-                            entry.body.value("since_utc_ms", milliseconds_of(entry.at))};
+                            entry.body.value("since_utc_ms", milliseconds_of(entry.at)),
+                            Cycle{entry.body.value("cycle", std::uint64_t{0})}};
   if (!details.holder.starts_with(unknown_holder_prefix)) {
     holders_.emplace(lock_id_of(details.holder), details.holder);
   }
@@ -79,6 +81,31 @@ std::set<LockId> LockTable::open_locks(TurbineId turbine) const {
   std::set<LockId> ids;
   for (const auto& [ref, details] : entries_at(turbine)) ids.insert(lock_id_of(details.holder));
   return ids;
+}
+
+// An unlock leaves the unit's set newer than the entry. So an entry that is open only because this
+// gateway has not heard of its ending is not taken for a lost lock.
+std::set<LockId> LockTable::lost_locks(TurbineId turbine, const TurbineView& view) const {
+  const LockSet& at_unit = view.newest.locks.value;
+  std::set<LockId> ids;
+  for (const auto& [ref, details] : entries_at(turbine)) {
+    const bool cold_started_since = view.newest.version.generation >= details.cycle;
+    // Cycles begin again if every disk is empty, the plant's too.
+    const bool time_began_again =
+        at_unit.changed == Cycle{} && view.cycle + limits::request_lifetime_cycles < details.cycle;
+    const LockId id = lock_id_of(details.holder);
+    if (at_unit.changed < details.cycle && (cold_started_since || time_began_again) &&
+        !at_unit.holds(id)) {
+      ids.insert(id);
+    }
+  }
+  return ids;
+}
+
+std::set<TurbineId> LockTable::turbines_with_open_locks() const {
+  std::set<TurbineId> turbines;
+  for (const auto& [ref, details] : open_) turbines.insert(ref.turbine);
+  return turbines;
 }
 
 std::set<LockId> LockTable::locks_at(TurbineId turbine, const TurbineView& view) const {
@@ -119,7 +146,7 @@ Json LockTable::json(TurbineId turbine, const TurbineView& view) const {
 std::string LockTable::describe(TurbineId turbine, const std::set<LockId>& ids) const {
   std::vector<std::string> parts;
   for (const LockId id : ids) {
-    const auto [holder, reason, since] = details_of(turbine, id);
+    const auto [holder, reason, since, cycle] = details_of(turbine, id);
     parts.push_back(reason.empty() ? holder : fmt::format("{} ({})", holder, reason));
   }
   std::ranges::sort(parts);

@@ -20,6 +20,7 @@ struct LockDetails {
   std::string holder;
   std::string reason;  // empty if it has been lost
   std::optional<std::int64_t> since_utc_ms;
+  Cycle cycle;  // in which it was asked for; zero if that is unknown
 };
 
 // One turbine's part in an entry.
@@ -44,6 +45,10 @@ class LockTable {
 
   [[nodiscard]] std::vector<LockEntryRef> open_entries(TurbineId turbine, LockId id) const;
   [[nodiscard]] std::set<LockId> open_locks(TurbineId turbine) const;
+
+  // The open locks that a deciding unit lacks because it has cold-started from older disks.
+  [[nodiscard]] std::set<LockId> lost_locks(TurbineId turbine, const TurbineView& view) const;
+  [[nodiscard]] std::set<TurbineId> turbines_with_open_locks() const;
 
   // Those reported, and while the unit is not deciding also those that are open.
   [[nodiscard]] std::set<LockId> locks_at(TurbineId turbine, const TurbineView& view) const;

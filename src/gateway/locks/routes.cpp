@@ -68,6 +68,7 @@ void LockRoutes::advance() {
     answer(call);
     return true;
   });
+  find_lost_locks();
   repeat_relocks();
 }
 
@@ -87,7 +88,8 @@ void LockRoutes::post_lock(const Call& call) {
   Submission submission{take_turbines(fields, array_.numbers()), {.run = false}};
   const LockDetails details{take_line(fields, "holder", longest_holder).value_or(call.caller.name),
                             take_line(fields, "reason", longest_reason).value_or(""),
-                            fields.integer<std::int64_t>("since_utc_ms", 0, latest_utc_ms)};
+                            fields.integer<std::int64_t>("since_utc_ms", 0, latest_utc_ms),
+                            array_.clocks(call.now, {}).cycle};
   fields.expect_no_more();
   if (details.reason.empty()) reject("reason", "is needed; say what work the lock is for");
   if (details.holder != call.caller.name) require_engineer(call, "a lock in another's name");
@@ -244,6 +246,31 @@ void LockRoutes::relock(const Call& call, TurbineId turbine) {
                                            table_.describe(turbine, ids_of(missing))});
   }
   relocks_[turbine] = {change, call.now + array_.cycle_length() * relock_cycles, call.now};
+}
+
+// A cold start that nobody had to force gives no warning. If the turbine's disk is old too, only
+// the ledger still knows of the lock.
+void LockRoutes::find_lost_locks() {
+  const LocalTime now = loop_.now();
+  if (now < next_search_) return;
+  next_search_ = now + array_.cycle_length() * limits::report_period_cycles;
+  for (const TurbineId turbine : table_.turbines_with_open_locks()) {
+    if (turbine >= array_.turbines() || relocks_.contains(turbine)) continue;
+    const TurbineView view = view_of(turbine);
+    if (view.reintegrated_replicas == 0) continue;
+    Change change{.run = false};
+    Locks& missing = change.lock.value;
+    for (const LockId id : table_.lost_locks(turbine, view)) {
+      if (view.newest.locks.value.held.size() + missing.size() < limits::locks)
+        missing.push_back(id);
+    }
+    if (missing.empty()) continue;
+    trail_.record(
+        {.action = "lock.restore", .turbines = {turbine}, .who = "the gateway"},
+        {AuditOutcome::done, "sent after a cold start from older disks, as the turbine was " +
+                                 table_.describe(turbine, ids_of(missing))});
+    relocks_[turbine] = {change, now + array_.cycle_length() * relock_cycles, now};
+  }
 }
 
 // The first request may be lost, or expire before the unit has started.

@@ -14,7 +14,7 @@ class LockRoutes {
   LockRoutes(Router& router, Gateway& gateway, const EventLoop& loop, AuditLog& trail,
              OrderRoutes& orders, LockTable& table);
 
-  // Answers the calls that have waited for feedback, and repeats locks after a forced cold start.
+  // Answers the calls that have waited for feedback, and restores the locks that a cold start lost.
   void advance();
 
  private:
@@ -30,7 +30,7 @@ class LockRoutes {
     LocalTime deadline;  // for the turbines' feedback
   };
 
-  // Locks that the ledger knows, and the disk of a forced cold start lacked.
+  // Locks that the ledger knows, and the disks of a cold start lacked.
   struct Relock {
     Change change;
     LocalTime deadline;
@@ -49,6 +49,7 @@ class LockRoutes {
   void name_holders(Result& result) const;
 
   void relock(const Call& call, TurbineId turbine);
+  void find_lost_locks();
   void repeat_relocks();
 
   [[nodiscard]] TurbineView view_of(TurbineId turbine) const {
@@ -63,6 +64,7 @@ class LockRoutes {
   LockTable& table_;
   std::vector<LockCall> awaiting_feedback_;
   std::map<TurbineId, Relock> relocks_;
+  LocalTime next_search_ = LocalTime::min();
 };
 
 }  // namespace tidal::gateway

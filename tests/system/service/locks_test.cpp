@@ -30,7 +30,9 @@ class ALock : public LocalArray {
       const std::vector<std::string>& titles, const std::function<void()>& damage = [] {},
       const std::string& left_frozen = "nothing") {
     std::vector<pid_t> victims;
-    for (const auto& [child, pid] : array_->children()) {
+    for (const auto& each : array_->children()) {
+      const std::string& child = each.first;
+      const pid_t pid = each.second;
       if (std::ranges::none_of(titles, [&](auto& title) { return child.starts_with(title); })) {
         continue;
       }
@@ -106,6 +108,14 @@ TEST_F(ALock, HoldsThroughAFailoverAPowerCutLostGatewaysOlderDisksAndARestore) {
   ASSERT_NO_FATAL_FAILURE(force_cold_start_from_old_disks("replica_missing"));
   crash({"turbine 1 seat 2"});
   expect_it_holds("older disks everywhere but at the gateways");
+
+  tidal({"set", "--turbine", "1", "--power-kw", "6"});
+  crash({"turbine 1", "plant"}, [&] {
+    put_back_old_disks("turbine-1");
+    put_back_old_disks("plant");
+  });
+  ASSERT_TRUE(shows("/power_limit_w", 77'000));
+  expect_it_holds("the same, in a cold start that nobody has to force");
 
   tidal({"set", "--turbine", "1", "--power-kw", "5"});
   EXPECT_THAT(tidal({"restore", folder_ / "before", "--setpoints"}),
