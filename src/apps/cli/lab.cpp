@@ -131,15 +131,19 @@ struct SimFlags {
   bool json = false;
 };
 
+void add_scenario_and_out(CLI::App& command, auto& flags) {
+  command.add_option("scenario", flags.scenario, "The scenario's TOML file")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--out", flags.out, "The folder for records and reports")
+      ->type_name("DIR")
+      ->required();
+}
+
 void add_sim_command(CLI::App& app) {
   auto flags = std::make_shared<SimFlags>();
   auto* command = app.add_subcommand("sim", "Run a scenario in virtual time, and check it");
-  command->add_option("scenario", flags->scenario, "The scenario's TOML file")
-      ->type_name("FILE")
-      ->required();
-  command->add_option("--out", flags->out, "The folder for records and reports")
-      ->type_name("DIR")
-      ->required();
+  add_scenario_and_out(*command, *flags);
   command->add_option("--seed", flags->seed, "Instead of the scenario's own");
   add_horizon_flag(*command, flags->horizon);
   add_trace_flags(*command, flags->trace);
@@ -203,12 +207,7 @@ void drill_and_check(const DrillFlags& flags) {
 void add_drill_command(CLI::App& app) {
   auto flags = std::make_shared<DrillFlags>();
   auto* command = app.add_subcommand("drill", "Run a scenario on real processes, and check it");
-  command->add_option("scenario", flags->scenario, "The scenario's TOML file")
-      ->type_name("FILE")
-      ->required();
-  command->add_option("--out", flags->out, "The folder for records and reports")
-      ->type_name("DIR")
-      ->required();
+  add_scenario_and_out(*command, *flags);
   command->add_option("--turbines", flags->resize.turbines, "Instead of the scenario's own")
       ->check(count_of_turbines());
   command->add_option("--hosts", flags->resize.hosts, "Instead of the scenario's own")

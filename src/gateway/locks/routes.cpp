@@ -41,6 +41,17 @@ void require_engineer(const Call& call, std::string_view action) {
 
 std::set<LockId> ids_of(const Locks& locks) { return {locks.begin(), locks.end()}; }
 
+// The change that adds those of `wanted` which `locks` lacks, as far as there is room.
+Change relock_change(const LockSet& locks, const std::set<LockId>& wanted) {
+  Change change{.run = false};
+  Locks& missing = change.lock.value;
+  for (const LockId id : wanted) {
+    const bool has_room = locks.held.size() + missing.size() < limits::locks;
+    if (has_room && !locks.holds(id)) missing.push_back(id);
+  }
+  return change;
+}
+
 }  // namespace
 
 LockRoutes::LockRoutes(Router& router, Gateway& gateway, const EventLoop& loop, AuditLog& trail,
@@ -228,12 +239,8 @@ void LockRoutes::name_holders(Result& result) const {
 // The turbine's own copy of its locks normally restores them. This is for when that is lost too.
 void LockRoutes::relock(const Call& call, TurbineId turbine) {
   const LockSet on_disk = view_of(turbine).best_available.locks.value;
-  Change change{.run = false};
-  Locks& missing = change.lock.value;
-  for (const LockId id : table_.open_locks(turbine)) {
-    const bool has_room = on_disk.held.size() + missing.size() < limits::locks;
-    if (has_room && !on_disk.holds(id)) missing.push_back(id);
-  }
+  const Change change = relock_change(on_disk, table_.open_locks(turbine));
+  const Locks& missing = change.lock.value;
   if (missing.empty()) return;
   gateway_.send_unawaited(turbine, change, call.now);
 
@@ -258,12 +265,8 @@ void LockRoutes::find_lost_locks() {
     if (turbine >= array_.turbines() || relocks_.contains(turbine)) continue;
     const TurbineView view = view_of(turbine);
     if (view.reintegrated_replicas == 0) continue;
-    Change change{.run = false};
-    Locks& missing = change.lock.value;
-    for (const LockId id : table_.lost_locks(turbine, view)) {
-      if (view.newest.locks.value.held.size() + missing.size() < limits::locks)
-        missing.push_back(id);
-    }
+    const Change change = relock_change(view.newest.locks.value, table_.lost_locks(turbine, view));
+    const Locks& missing = change.lock.value;
     if (missing.empty()) continue;
     trail_.record(
         {.action = "lock.restore", .turbines = {turbine}, .who = "the gateway"},
