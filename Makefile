@@ -25,7 +25,7 @@ FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/targets/*.cpp)))
 .NOTPARALLEL:
 .PHONY: programs run test deb test-deploy bench fuzz format tidy clean configure everything packages
 .PHONY: pin-formats screenshots test-console deb-packages bench-packages
-.PHONY: test-packages test-format test-layers test-units test-mutants test-sanitized test-builds test-realtime
+.PHONY: test-packages test-format test-layers test-units test-mutants test-sanitized test-builds test-realtime test-bugs
 
 programs: configure
 	cmake --build --preset release --target programs
@@ -33,7 +33,7 @@ programs: configure
 run: programs
 	exec build/tidal up --dir run
 
-test: test-packages test-format test-console test-layers test-units test-mutants tidy test-sanitized test-builds test-deploy test-realtime
+test: test-packages test-format test-console test-layers test-units test-mutants tidy test-sanitized test-builds test-deploy test-realtime test-bugs
 	@echo "All checks and tests passed."
 
 deb: deb-packages programs opcua/node_modules
@@ -112,3 +112,6 @@ test-deploy: deb
 test-realtime: everything console/node_modules opcua/node_modules
 	@echo "Real-time tests run alone, on arrays sized to this machine's $$(nproc) cores."
 	ctest --preset realtime
+
+test-bugs: everything console/node_modules opcua/node_modules
+	tests/bugs/run --open --logs build/bug-logs
