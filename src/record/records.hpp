@@ -43,6 +43,7 @@ struct Requested {
   Cycle named_start;                // zero unless the turbine was to wait for it
   std::optional<Setpoints> before;  // as the client was told; only the fields in `change` count
   bool conflict = false;            // why it was refused
+  Since<11, GenerationId> seen_in;
 };
 
 enum class FaultKind : std::uint8_t {
@@ -96,7 +97,7 @@ struct DeferredPauseBegan {};
 using Record =
     std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured, LawFailed,
                  SampleRecord, CommandRecord, LatchChanged, ClockProbe, TrafficTotals, Requested,
-                 Fault, SlowSaveFinished, DeferredPauseBegan, AllowanceGranted>;
+                 Fault, SlowSaveFinished, DeferredPauseBegan, AllowanceGranted, HoldEnded>;
 
 struct Entry {
   TrueTime at;  // for a node's log entry, the `now` of the `advance` that produced it

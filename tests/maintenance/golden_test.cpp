@@ -83,6 +83,13 @@ Request random_request(const GroundState& state, Random& random) {
   if (random.chance(0.1)) request.change.export_share_w = {static_cast<int>(random.below(500'000))};
   if (random.chance(0.1)) request.change.lock.value.push_back(holder);
   if (random.chance(0.2)) request.change.unlock = {holder};
+  if (state.setpoint_state.configuration.format < 11) return request;
+  if (random.chance(0.5)) request.seen_in = state.setpoint_state.generation_id;
+  if (random.chance(0.1)) request.change.displaces = {true};
+  if (request.change.export_share_w.value) {
+    request.change.export_order = {state.setpoint_state.export_order.value + 1 -
+                                   static_cast<int>(random.below(2))};
+  }
   return request;
 }
 
@@ -113,6 +120,14 @@ Inputs random_inputs(const GroundState& state, Random& random) {
                                   state.cycle + static_cast<int>(random.below(400)),
                                   static_cast<std::uint32_t>(random.below(3))}};
   }
+  if (state.setpoint_state.configuration.format < 11) return inputs;
+  if (std::optional<Allowance>& allowance = inputs.allowance.value) {
+    allowance->order = {state.setpoint_state.export_order.value +
+                        static_cast<int>(random.below(2))};
+    allowance->hold_cycles = {static_cast<std::uint16_t>(random.below(100))};
+  }
+  if (random.chance(0.02)) inputs.latched = {{state.cycle, StopCause::watchdog}};
+  inputs.locks_confirmed = {random.chance(0.01)};
   return inputs;
 }
 
@@ -128,6 +143,11 @@ Hash history_of_a_busy_unit(Format format) {
   Random random{1};
   GroundState state{.cycle = Cycle{1}};
   state.setpoint_state.configuration.format = format;
+  if (format >= 11) {
+    state.held_until = {until_confirmed};
+    state.setpoint_state.generation_id = {GenerationId{7}};
+    state.setpoint_state.unique_through = {Revision{}};
+  }
   for (int step = 0; step < 20'000; ++step) {
     state = machine.step(state, hash_of(state), random_inputs(state, random));
   }

@@ -71,7 +71,8 @@ void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other
     replicas_[index].emplace(node_config, ReplicaStart{.incarnation = incarnation,
                                                        .disk = shell.disk,
                                                        .laws = other_laws.value_or(laws_),
-                                                       .build = {.formats = formats}});
+                                                       .build = {.formats = formats},
+                                                       .holds_for_locks = holds_for_locks_});
   }
 }
 

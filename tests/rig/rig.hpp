@@ -46,6 +46,8 @@ class Rig {
 
   void restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other_laws = {},
                Formats formats = {});
+  // The rig has no gateway to confirm locks, so only replicas that start after this wait for one.
+  void hold_for_locks() { holds_for_locks_ = true; }
   void stall(ReplicaIndex index, Duration span) { shells_.at(index).stalled_until = now_ + span; }
   void step_clock(ReplicaIndex index, Duration by) { shells_.at(index).booted -= by; }
 
@@ -78,6 +80,7 @@ class Rig {
   SeaState sea_;
   int horizon_cycles_;
   Laws laws_;
+  bool holds_for_locks_ = false;
   TrueTime now_;
   std::uint64_t incarnations_ = 0;
   std::array<Shell, turbine_node_index + 1> shells_;

@@ -29,10 +29,10 @@ bool agree(const CommandRecord& one, const CommandRecord& other) {
 }  // namespace
 
 Actuator::Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable,
-                   const LockSet& locks)
+                   const LockSet& locks, Format unit_format)
     : timing_(timing),
       ratings_(ratings),
-      feedback_{.durable = durable, .locks = {locks}},
+      feedback_{.durable = durable, .locks = {locks}, .unit_format = {unit_format}},
       stop_(timing, latch) {}
 
 void Actuator::raise_fence(Epoch epoch) { feedback_.fence = std::max(feedback_.fence, epoch); }
@@ -93,6 +93,8 @@ void Actuator::receive(const MajorityCommand& frame, const CommandArrival& arriv
     LockSet& locks = feedback_.locks.value;
     if (command.locks.value.changed >= locks.changed || !locks.is_locked())
       locks = command.locks.value;
+    feedback_.unit_format = std::max(feedback_.unit_format, command.unit_format);
+    is_told_to_stop_ = command.stop.value;
     if (!stop_.permits(command, log)) record.verdict = Verdict::latched;
   }
   log.emplace_back(record);
@@ -139,7 +141,7 @@ Demand Actuator::demand(double speed_rad_s) const {
   const Actuation& last = obeyed_.actuation;
   const auto torque_nm = static_cast<double>(last.torque_nm);
   const bool obeys = is_armed() && !feedback_.locks.value.is_locked();
-  if (obeys) return {last.pitch_mdeg / 1e3, torque_nm, last.brake};
+  if (obeys && !is_told_to_stop_) return {last.pitch_mdeg / 1e3, torque_nm, last.brake};
   if (speed_rad_s < Ratings::braking_speed_rad_s) return Demand{};
   return {Ratings::feathered_deg, std::max(torque_nm, overspeed_torque_nm(ratings_, speed_rad_s)),
           false};

@@ -12,7 +12,8 @@
 // The latch. It holds a safe stop until the stop is released (safe_stop.hpp).
 //
 // The interlock. While the actuator knows of a maintenance lock, it stops the turbine whatever is
-// commanded. Only a majority's newer set of locks changes that (core/unit/interlock.hpp).
+// commanded. Only a majority's newer set of locks changes that (core/unit/interlock.hpp). It
+// carries out an operator's stop in the same way, so that no control law can ignore one.
 //
 // The actuator is also the voter of the triple redundancy. The first command that two replicas have
 // computed is accepted at once. A solo command, from one replica alone, waits for the end of the
@@ -48,7 +49,7 @@ class Actuator {
  public:
   // Starts parked, with the latch, the version and the locks that were saved before a restart.
   Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable,
-           const LockSet& locks = {});
+           const LockSet& locks = {}, Format unit_format = 0);
 
   // Rejects every epoch below this one from now on.
   void raise_fence(Epoch epoch);
@@ -117,8 +118,9 @@ class Actuator {
   SafeStopLatch stop_;
   MissCounter without_command_;
   MissCounter without_majority_;
-  Cycle majority_cycle_;  // the last cycle with a majority command, even a late one
-  CommandRecord obeyed_;  // the last accepted command
+  Cycle majority_cycle_;          // the last cycle with a majority command, even a late one
+  bool is_told_to_stop_ = false;  // by the last majority command
+  CommandRecord obeyed_;          // the last accepted command
 };
 
 }  // namespace tidal

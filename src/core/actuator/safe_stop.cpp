@@ -30,6 +30,9 @@ void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineLogEntries& log) {
 
 bool SafeStopLatch::permits(const Command& command, TurbineLogEntries& log) {
   const Cycle cycle = command.cycle;
+  const LatchedStop& copy = command.latched.value;
+  const bool is_held_by_own = latch_.needs_restart() && latch_.since != command.released_stop;
+  if (copy.is_set() && !is_held_by_own) set(cycle, {copy.since, copy.cause}, log);
   if (latch_.is_set() && command.released_stop != latch_.since) {
     trip(cycle, command.actuation.trip, log);
     if (latch_.recoverable && command.generation != generation_) {

@@ -10,6 +10,9 @@
 // returns from a cold start without the law's memory, when the turbine restarts, or when the budget
 // runs out. The budget is a token bucket. It spares the pitch drive, and makes an operator look at
 // a site that keeps stalling.
+//
+// The turbine saves its latch, but its disk can fail. So the unit saves a copy, and each command
+// carries that until an operator has released it.
 #pragma once
 
 #include "core/actuator/log_entries.hpp"

@@ -37,6 +37,7 @@ struct TurbineDiskState {
   Version durable;
   Assignment assignment;
   Since<10, LockSet> locks;
+  Since<11, Format> unit_format;
 
   friend bool operator==(const TurbineDiskState&, const TurbineDiskState&) = default;
 };
@@ -144,7 +145,7 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
              start.sync),
       object_(std::move(object)),
       actuator_(timetable_.timing, node_config.ratings, saved.latch, saved.durable,
-                saved.locks.value),
+                saved.locks.value, saved.unit_format.value),
       black_box_(timetable_.timing),
       fence_lost_(start.disk_state.has_value()),
       lease_(timetable_.timing.cycle, timetable_.sanitized(saved.used),
@@ -172,6 +173,12 @@ void TurbineNode<Object>::receive(Bytes bytes, LocalTime arrived) {
     actuator_.receive(*solo, arrival_of(from, arrived), log_);
   } else if (const auto* stop = std::get_if<SafeStop>(&frame->message)) {
     actuator_.receive(*stop, arrival_of(from, arrived), log_);
+  } else if (const auto* leap = std::get_if<Leap>(&frame->message)) {
+    // A unit that has a majority does not cold-start, so one replica cannot move its time.
+    const Cycle now = arrival_of(from, arrived).cycle;
+    if (leap->applies_in(now) && actuator_.feedback().relayed.cycle + 1 < now) {
+      clock_.leap(arrived, timetable_, *leap);
+    }
   }
 }
 
@@ -209,9 +216,13 @@ std::optional<Datagram> TurbineNode<Object>::transmit(LocalTime now) {
 template <ControlledObject Object>
 TurbineDiskState TurbineNode<Object>::disk_state() const {
   const Cycle ceiling = lease_.is_leaping() ? ceiling_above(lease_.to_save()) : ceiling_;
-  return {lease_.to_save(),           ceiling,
-          actuator_.feedback().latch, actuator_.feedback().durable,
-          endpoint_.assignment(id_),  actuator_.feedback().locks};
+  return {lease_.to_save(),
+          ceiling,
+          actuator_.feedback().latch,
+          actuator_.feedback().durable,
+          endpoint_.assignment(id_),
+          actuator_.feedback().locks,
+          actuator_.feedback().unit_format};
 }
 
 template <ControlledObject Object>

@@ -7,6 +7,7 @@
 // stay untouched through any number of upgrades. CONTRIBUTING.md says how to add a format.
 #pragma once
 
+#include <compare>
 #include <cstdint>
 
 namespace tidal {
@@ -14,7 +15,7 @@ namespace tidal {
 using Format = std::uint8_t;
 
 inline constexpr Format first_format = 8;    // earlier builds had no rolling upgrade
-inline constexpr Format newest_format = 10;  // adds locks, the export limit and the energy meter
+inline constexpr Format newest_format = 11;  // adds identities for generations and export orders
 
 // The formats that one build supports. Tests lower `newest` to imitate the previous build.
 struct Formats {
@@ -44,6 +45,9 @@ struct Since {
   T value{};
 
   friend constexpr bool operator==(const Since&, const Since&) = default;
+  friend constexpr auto operator<=>(const Since& one, const Since& other) {
+    return one.value <=> other.value;
+  }
 };
 
 // From this format on, a T is encoded as an optional that is empty for T{}, so that it costs one

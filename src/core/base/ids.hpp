@@ -25,12 +25,16 @@ struct Ordinal {
   }
 };
 
-using Cycle = Ordinal<struct CycleTag>;        // one TDMA round; see core/schedule/tdma.hpp
-using Epoch = Ordinal<struct EpochTag>;        // one leader's ballot (Paxos) or term (Raft)
-using Revision = Ordinal<struct RevisionTag>;  // counts a turbine's setpoint changes
+using Cycle = Ordinal<struct CycleTag>;              // one TDMA round; see core/schedule/tdma.hpp
+using Epoch = Ordinal<struct EpochTag>;              // one leader's ballot (Paxos) or term (Raft)
+using Revision = Ordinal<struct RevisionTag>;        // counts a turbine's setpoint changes
+using ExportOrder = Ordinal<struct ExportOrderTag>;  // ranks the orders of an export limit
 
 enum class Hash : std::uint64_t {};
 enum class Incarnation : std::uint64_t {};  // one run of one node, drawn at random
+// Names one generation of a unit, from one cold start to the next. Old disks can take cycles and
+// revisions back, so that their numbers repeat. This is drawn at random, and does not.
+enum class GenerationId : std::uint32_t {};
 enum class RequestId : std::uint64_t {};
 enum class LockId : std::uint32_t {};  // stands for the holder of a maintenance lock; zero for none
 enum class StopId : std::uint32_t {};  // an operator's stop of one turbine; zero for none

@@ -70,6 +70,13 @@ class ArrayClock {
   }
   void raise_floor(ArrayTime floor) { floor_ = std::max(floor_, floor); }
 
+  // Steps forward by whole cycles, as the rest of the unit does. It is unsynchronized until it has
+  // read their clocks again.
+  void leap(LocalTime now, const Timetable& timetable, const Leap& leap) {
+    if (cold_ || timetable.sanitized(leap.to) != leap.to) return;
+    step(now, timetable.start_of(leap.to) - timetable.start_of(leap.from));
+  }
+
   // One round of resynchronization, from the readings so far. Call it once a cycle.
   void correct(LocalTime now);
 

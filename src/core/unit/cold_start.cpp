@@ -5,14 +5,33 @@
 #include "core/unit/reconfiguration.hpp"
 
 namespace tidal {
+namespace {
+
+// A unit waits for a cycle that is no further ahead than this, and leaps to any later one.
+constexpr std::int64_t longest_wait_cycles = 20;
+
+// What sets one generation apart from every other, since incarnations are random.
+struct Origin {
+  Incarnations incarnations;
+  Cycle cycle;
+};
+
+// The last cycle in which anything in this state was decided.
+Cycle latest_cycle_in(const SetpointState& saved) {
+  const Cycle newest_decision =
+      std::max(saved.newest_start, Cycle{limits::lead_time_cycles}) - limits::lead_time_cycles;
+  return std::max({saved.version.generation + 1, saved.configuration.since, newest_decision,
+                   saved.latched.value.since});
+}
+
+}  // namespace
 
 void ColdStartTally::add(ReplicaIndex from, Incarnation incarnation,
                          const ColdStartPromise& promise) {
   const SetpointState& saved = promise.setpoint_state;
   if (promises() == 0 || DiskState{saved}.version() > DiskState{best_}.version()) best_ = saved;
   incarnations_[from] = incarnation;
-  latest_ =
-      std::max({latest_, promise.latest, saved.version.generation + 1, saved.configuration.since});
+  latest_ = std::max({latest_, promise.latest, promise.assigned, latest_cycle_in(saved)});
   if (promise.drain.since > drain_.since) drain_ = promise.drain;
   oldest_common_ = std::max(oldest_common_, promise.formats.oldest());
   newest_common_ = std::min(newest_common_, promise.formats.newest);
@@ -22,11 +41,17 @@ int ColdStartTally::promises() const {
   return replicas_per_unit - static_cast<int>(std::ranges::count(incarnations_, Incarnation{}));
 }
 
-Format ColdStartTally::format(const LockSet& at_turbine) const {
+void ColdStartTally::add(const ActuatorFeedback& turbine) {
+  latest_ = std::max({latest_, turbine.durable.generation + 1, turbine.locks.value.changed});
+  at_turbine_ = turbine.unit_format.value;
+  has_run_before_ = turbine.durable != Version{};
+}
+
+Format ColdStartTally::format(Format of_array) const {
   const Format saved = best_.configuration.format;
-  const Format for_locks = at_turbine != LockSet{} && newest_common_ >= 10 ? 10 : 0;
-  const bool is_new = saved == 0 && promises() == replicas_per_unit;
-  return is_new ? newest_common_ : std::max({saved, oldest_common_, for_locks});
+  if (saved == 0 && promises() == replicas_per_unit) return newest_common_;
+  const Format known = std::max(at_turbine_, saved == 0 ? of_array : Format{0});
+  return std::max({saved, oldest_common_, std::min(known, newest_common_)});
 }
 
 ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
@@ -39,6 +64,14 @@ GroundState ColdStartTally::initial_state(ReplicaIndex leader, const Configurati
   GroundState state{.cycle = latest_, .law = {configuration.law}, .setpoint_state = best_};
   state.setpoint_state.version.generation = latest_;
   state.setpoint_state.configuration = configuration;
+  if (configuration.format >= 11) {
+    SetpointState& setpoints = state.setpoint_state;
+    setpoints.generation_id = {generation_id_from(hash_of(Origin{incarnations_, latest_}))};
+    const Revision kept = best_.version.revision;
+    if (has_run_before_ || best_.version != Version{}) {
+      setpoints.unique_through = {std::min(best_.unique_through.value.value_or(kept), kept)};
+    }
+  }
   state.membership.leader = leader;
   state.membership.drain = {drain_.replica, latest_};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
@@ -54,12 +87,15 @@ GroundState ColdStartTally::initial_state(ReplicaIndex leader, const Configurati
 ColdStartPromise cold_start_promise(const ReplicaContext& replica, const Learner& learner,
                                     Epoch epoch) {
   const Cycle horizon_end = replica.agreement.horizon_end(replica.timetable.timing.horizon_cycles);
-  return {.epoch = epoch,
-          .latest = std::max({replica.sample.cycle, replica.persister.cycle(), horizon_end}),
-          .setpoint_state = replica.persister.state(),
-          .drain = learner.last_decided().membership.drain,
-          .assigned = replica.persister.assignment().since,
-          .formats = replica.build.formats};
+  const bool has_turbine_restarted = replica.sample.feedback.accepted_cycle == Cycle{};
+  const Cycle ceiling = has_turbine_restarted ? replica.persister.ceiling() : Cycle{};
+  return {
+      .epoch = epoch,
+      .latest = std::max({replica.sample.cycle, replica.persister.cycle(), horizon_end, ceiling}),
+      .setpoint_state = replica.persister.state(),
+      .drain = learner.last_decided().membership.drain,
+      .assigned = replica.persister.assignment().since,
+      .formats = replica.build.formats};
 }
 
 bool ColdStart::is_needed(const ReplicaContext& replica) const {
@@ -105,6 +141,11 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   const ReplicaIndex self = replica.self.index;
   tally_.add(self, endpoint.incarnation(), cold_start_promise(replica, learner, prepare->epoch));
   if (tally_.promises() < std::max(2, 1 + replica.detector.audible(replica.cycle()))) return false;
+  tally_.add(replica.sample.feedback);
+  if (tally_.latest() > replica.cycle() + longest_wait_cycles) {
+    leap(replica);
+    return false;
+  }
 
   // A disk may record a move that was never announced, which the new generation carries on. If the
   // schedule no longer has that host, the newest setpoints may have gone with it.
@@ -116,7 +157,7 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   if (!was_moving || lost_a_host) configuration.assignment = current;
   configuration.since = std::max(configuration.since, configuration.assignment.since);
   configuration.law = law_of(replica, configuration);
-  configuration.format = tally_.format(replica.sample.feedback.locks.value);
+  configuration.format = tally_.format(forced_ ? forced_->format : 0);
 
   const ColdStartBlock block = lost_a_host ? ColdStartBlock::setpoints_lost
                                            : tally_.blocked_by(replica.sample.feedback.durable);
@@ -134,12 +175,34 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
     return false;
   }
 
-  agreement.initialize(tally_.initial_state(self, configuration, current.hosts));
+  GroundState state = tally_.initial_state(self, configuration, current.hosts);
+  const bool has_locks_elsewhere = replica.holds_for_locks && !replica.topology.gateways.empty();
+  if (configuration.format >= 11 && has_locks_elsewhere) state.held_until = {until_confirmed};
+  agreement.initialize(state);
   const AcceptedValue& initial = agreement.accepted();
-  replica.log.push_back(ColdStarted{initial.hash, initial.state.cycle, tally_.best(), forced});
+  replica.log.push_back(ColdStarted{initial.hash,
+                                    state.cycle,
+                                    tally_.best(),
+                                    forced,
+                                    state.setpoint_state.generation_id,
+                                    {state.awaits_locks()}});
   replica.log.push_back(Configured{initial.hash, configuration});
   replica.count_branch(forced ? Branch::forced_cold_start : Branch::cold_started);
   return true;
+}
+
+// A node that misses the message is soon alone in its time, and steps to the others. If all three
+// miss it, this replica steps back, and tries again.
+void ColdStart::leap(ReplicaContext& replica) {
+  replica.agreement.withdraw_prepare();
+  leap_ = Leap{replica.cycle(), replica.timetable.sanitized(tally_.latest())};
+  replica.broadcast(*leap_);
+  replica.send(turbine_node_index, *leap_);
+}
+
+void ColdStart::on_leap(const ReplicaContext& replica, const Leap& leap, Cycle now) {
+  const bool is_deciding = replica.persister.cycle() + 1 >= now;
+  if (leap.applies_in(now) && !is_deciding) leap_ = leap;
 }
 
 namespace {
@@ -167,7 +230,8 @@ void ColdStart::end_cycle(const ReplicaContext& replica, const std::optional<Pre
 
 void ColdStart::on_force(const ReplicaContext& replica, const ForceColdStart& order, Cycle now) {
   constexpr std::int64_t valid_cycles = 100;
-  if (blocked_by(replica) != ColdStartBlock::none) forced_ = Forced{order.seen, now + valid_cycles};
+  if (blocked_by(replica) != ColdStartBlock::none)
+    forced_ = Forced{order.seen, order.format.value, now + valid_cycles};
 }
 
 void ColdStart::on_decision() {

@@ -8,10 +8,15 @@
 // a unit cold-starts by itself only with promises from all three replicas. If one is missing, or
 // the turbine has seen a durable revision that no disk now holds, the unit is *blocked* until an
 // engineer has looked at the setpoints and forces the cold start.
+//
+// Stops, locks, moves and generations are all ordered by cycles. But a unit that starts late takes
+// its time from those that are running, and that may lie before what its own disks hold. So the
+// unit's four clocks first *leap* past everything on those disks.
 #pragma once
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "core/unit/context.hpp"
 #include "core/unit/learner.hpp"
@@ -27,10 +32,14 @@ class ColdStartTally {
   [[nodiscard]] Version best() const { return best_.version; }
   [[nodiscard]] const Configuration& best_configuration() const { return best_.configuration; }
 
-  // The saved format, unless a replica no longer speaks it. A new unit takes the newest that all
-  // three speak. A turbine that has been locked shows that its unit was raised to format 10, which
-  // the unit needs in order to take the locks back.
-  [[nodiscard]] Format format(const LockSet& at_turbine = {}) const;
+  // No generation may begin before this cycle.
+  [[nodiscard]] Cycle latest() const { return latest_; }
+  void add(const ActuatorFeedback& turbine);
+
+  // The saved format, or the higher one that the turbine remembers, unless a replica no longer
+  // speaks that. A new unit takes the newest that all three speak. If only two have promised and
+  // their disks are empty, it takes `of_array`.
+  [[nodiscard]] Format format(Format of_array = 0) const;
 
   // Why the promises so far are not enough, if they are not.
   [[nodiscard]] ColdStartBlock blocked_by(Version durable) const;
@@ -46,6 +55,8 @@ class ColdStartTally {
   Format oldest_common_ = first_format;
   Format newest_common_ = newest_format;
   Cycle latest_;
+  Format at_turbine_ = 0;
+  bool has_run_before_ = false;  // as far as the turbine knows
   SetpointState best_;
   Drain drain_;  // the newest that any replica remembers; it is not saved
 };
@@ -76,6 +87,8 @@ class ColdStart {
   // ---- Events ----
 
   void on_force(const ReplicaContext& replica, const ForceColdStart& order, Cycle now);
+  void on_leap(const ReplicaContext& replica, const Leap& leap, Cycle now);
+  std::optional<Leap> take_leap() { return std::exchange(leap_, std::nullopt); }
   void on_decision();
   void on_new_assignment(ReplicaContext& replica);
 
@@ -87,13 +100,17 @@ class ColdStart {
  private:
   struct Forced {
     Version seen;  // the setpoints that the engineer has looked at
+    Format format = 0;
     Cycle until;
   };
 
   [[nodiscard]] bool is_forced(Cycle now) const { return forced_ && now <= forced_->until; }
 
+  void leap(ReplicaContext& replica);
+
   std::optional<Forced> forced_;
-  int declined_cycles_ = 0;  // in which it has refused to help cold-start from two disks
+  std::optional<Leap> leap_;  // that the clock has yet to take
+  int declined_cycles_ = 0;   // in which it has refused to help cold-start from two disks
   bool setpoints_lost_ = false;
   bool is_leaving_ = false;  // some disk says that this replica is to move, so it proposes nothing
   ColdStartTally tally_;

@@ -1,5 +1,7 @@
 #include "core/unit/context.hpp"
 
+#include "core/unit/export_allowance.hpp"
+
 namespace tidal {
 namespace {
 
@@ -32,6 +34,7 @@ Topology::Topology(const NodeConfig& config)
 ReplicaContext::ReplicaContext(const NodeConfig& config, const ReplicaStart& start)
     : self(config.self),
       peers(peers_of(self.index)),
+      holds_for_locks(start.holds_for_locks),
       build(start.build),
       timetable(config.timetable),
       topology(config),
@@ -41,19 +44,25 @@ ReplicaContext::ReplicaContext(const NodeConfig& config, const ReplicaStart& sta
                 {start.laws, timetable.timing.cycle, config.ratings, start.guard}),
       persister(start.disk ? start.disk->setpoint_state
                            : SetpointState{.in_force = {unlimited(config.ratings)}}) {
+  if (start.disk) persister.raise_ceiling(start.disk->ceiling.value);
   build.laws = fingerprints_of(start.laws);
 }
 
 Command command_of(Epoch epoch, const GroundState& state, Version durable) {
   const SetpointState& setpoints = state.setpoint_state;
-  return {.cycle = state.cycle,
-          .epoch = epoch,
-          .actuation = state.actuation,
-          .revision = setpoints.revision_in_force(),
-          .generation = setpoints.version.generation,
-          .durable = durable,
-          .released_stop = setpoints.in_force.released_stop,
-          .locks = setpoints.locks};
+  Command command{.cycle = state.cycle,
+                  .epoch = epoch,
+                  .actuation = state.actuation,
+                  .revision = setpoints.revision_in_force(),
+                  .generation = setpoints.version.generation,
+                  .durable = durable,
+                  .released_stop = setpoints.in_force.released_stop,
+                  .locks = setpoints.locks};
+  if (setpoints.configuration.format < 11) return command;
+  command.stop = {!effective_setpoints(state).run};
+  command.latched = setpoints.latched;
+  command.unit_format = {setpoints.configuration.format};
+  return command;
 }
 
 void ReplicaContext::send_solo_command(const Command& command) {

@@ -9,20 +9,27 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "core/wire/ground_state.hpp"
 
 namespace tidal {
 
+inline auto rank_of(const Allowance& allowance) {
+  return std::pair{allowance.order.value, allowance.priority};
+}
+
 // Like a setpoint, an allowance takes effect after the lead time, and there is room for only one
-// that is waiting. A gateway cannot displace the allowance of a higher priority until that has
-// lapsed.
+// that is waiting. A gateway cannot displace the allowance of a higher order, or else of a higher
+// priority, until that has lapsed. Nor can it serve an older order than that of the share.
 inline bool may_grant(const GroundState& state, const Allowance& allowance, Cycle cycle) {
   const Allowances& allowances = state.allowances.value;
   const Allowance& newest = allowances.newest;
-  return state.setpoint_state.configuration.format >= 10 && allowance.power_w >= 0 &&
+  const SetpointState& setpoints = state.setpoint_state;
+  if (format_to_save(allowance) > setpoints.configuration.format) return false;
+  return allowance.power_w >= 0 && allowance.order >= setpoints.export_order &&
          allowances.newest_from <= cycle && allowance.until >= cycle + limits::lead_time_cycles &&
-         (allowance.priority >= newest.priority || newest.until < cycle);
+         (rank_of(allowance) >= rank_of(newest) || newest.until < cycle);
 }
 
 inline void grant(GroundState& state, Allowance allowance) {
@@ -36,9 +43,13 @@ inline void grant(GroundState& state, Allowance allowance) {
 inline Setpoints effective_setpoints(const GroundState& state) {
   Setpoints setpoints = state.setpoint_state.in_force.setpoints;
   const std::optional<Allowance> allowance = state.allowances.value.in_force(state.cycle);
-  const std::int32_t cap_w =
-      allowance ? allowance->power_w : setpoints.export_share_w.value.value_or(no_export_share);
+  std::int32_t cap_w = setpoints.export_share_w.value.value_or(no_export_share);
+  if (allowance) {
+    const bool has_lapsed = state.cycle > allowance->until;
+    cap_w = has_lapsed ? std::min(cap_w, allowance->power_w) : allowance->power_w;
+  }
   setpoints.power_limit_w = std::min(setpoints.power_limit_w, cap_w);
+  if (state.is_held()) setpoints.run = false;
   return setpoints;
 }
 

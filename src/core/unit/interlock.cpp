@@ -3,10 +3,21 @@
 #include <algorithm>
 
 namespace tidal {
+namespace {
+
+// Old disks can bring back holders who have long unlocked. They must not keep out one who has not.
+void drop_oldest_but(LockSet& locks, const Locks& kept) {
+  const LockId oldest = *std::ranges::find_if(
+      locks.held, [&](LockId id) { return std::ranges::count(kept, id) == 0; });
+  locks.held.erase_if([&](LockId id) { return id == oldest; });
+}
+
+}  // namespace
 
 bool is_barred_by_locks(const LockSet& locks, const Change& change) {
   const bool would_start = change.run.value_or(false) || change.release_stop.has_value();
   if (would_start && locks.is_locked()) return true;
+  if (change.displaces.value) return false;
   const auto added =
       std::ranges::count_if(change.lock.value, [&](LockId id) { return !locks.holds(id); });
   return locks.held.size() + static_cast<std::size_t>(added) > limits::locks;
@@ -17,7 +28,9 @@ void apply_to_locks(LockSet& locks, const Change& change, Cycle cycle) {
   locks.changed = cycle;
   locks.held.erase_if([&](LockId id) { return id == change.unlock.value; });
   for (const LockId id : change.lock.value) {
-    if (!locks.holds(id)) locks.held.push_back(id);
+    if (locks.holds(id)) continue;
+    if (locks.held.full()) drop_oldest_but(locks, change.lock.value);
+    locks.held.push_back(id);
   }
 }
 
@@ -27,12 +40,11 @@ std::optional<Request> relock_request(const SetpointState& state, const LockSet&
                                       Cycle cycle) {
   LockSet locks = state.locks.value;
   const bool is_lost = at_turbine.is_locked() && at_turbine.changed > locks.changed;
-  if (!is_lost || at_turbine.changed >= cycle || state.configuration.format < 10)
-    return std::nullopt;
-  Change change{.run = false};
+  if (!is_lost || at_turbine.changed >= cycle) return std::nullopt;
+  Change change{.run = false, .displaces = {state.configuration.format >= 11}};
   for (const LockId id : at_turbine.held) {
     if (!locks.holds(id) && !locks.held.full()) locks.held.push_back(id);
-    if (locks.holds(id)) change.lock.value.push_back(id);
+    if (locks.holds(id) || change.displaces.value) change.lock.value.push_back(id);
   }
   if (!is_lock(change)) return std::nullopt;
   const Hash id = hash_of(LockSet{cycle, at_turbine.held});

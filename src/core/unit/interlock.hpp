@@ -10,6 +10,11 @@
 // turbine, whose actuator saves it, and holds the turbine stopped whatever is commanded. If the
 // unit then cold-starts from disks that are older than the turbine's set, its leader takes those
 // locks again.
+//
+// If the turbine's disk is old too, no node of the unit can tell that from a power cut. Only the
+// gateways' ledger still has the lock. So every generation begins *held*: it keeps its turbine
+// stopped until a gateway has restored what is missing and sent LocksConfirmed. There is no
+// timeout.
 #pragma once
 
 #include <optional>

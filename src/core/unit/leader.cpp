@@ -33,6 +33,9 @@ void log_step(ReplicaContext& replica, const GroundState& base) {
   if (const Allowances& granted = state.allowances.value; granted != base.allowances.value) {
     replica.log.push_back(AllowanceGranted{hash, granted.newest, granted.newest_from});
   }
+  if (base.awaits_locks() && !state.awaits_locks()) {
+    replica.log.push_back(HoldEnded{hash, state.held_until.value});
+  }
   if (after.configuration != before.configuration) {
     replica.log.push_back(Configured{hash, after.configuration});
   }
@@ -46,6 +49,13 @@ void log_step(ReplicaContext& replica, const GroundState& base) {
       replica.log_event(drained ? EventKind::drained : EventKind::undrained, index);
     }
   }
+}
+
+LatchedStop uncopied_latch(const SetpointState& state, const Latch& latch) {
+  const bool is_known =
+      latch.since == state.latched.value.since || latch.since == state.in_force.released_stop;
+  if (state.configuration.format < 11 || !latch.needs_restart() || is_known) return {};
+  return {latch.since, latch.cause};
 }
 
 }  // namespace
@@ -134,6 +144,9 @@ Inputs Leader::inputs_of_cycle(const ReplicaContext& replica, bool is_healthy) c
       may_grant(base, *allowance_, replica.cycle())) {
     inputs.allowance = {allowance_};
   }
+  const SetpointState& setpoints = base.setpoint_state;
+  inputs.latched = {uncopied_latch(setpoints, replica.sample.feedback.latch)};
+  inputs.locks_confirmed = {base.awaits_locks() && confirmed_ == setpoints.generation_id.value};
   return inputs;
 }
 
@@ -221,9 +234,9 @@ void Leader::on_relayed(ReplicaContext& replica, const Relayed& relayed) const {
   }
 }
 
-// Of those that arrive between two proposals, the highest priority wins, and then the latest.
+// Of those that arrive between two proposals, the highest rank wins, and then the latest.
 void Leader::on_allowance(const Allowance& allowance, Cycle now) {
-  const auto order = [](const Allowance& each) { return std::pair{each.priority, each.until}; };
+  const auto order = [](const Allowance& each) { return std::pair{rank_of(each), each.until}; };
   if (!allowance_ || allowance_->until < now || order(allowance) >= order(*allowance_)) {
     allowance_ = allowance;
   }

@@ -70,6 +70,7 @@ class Leader {
   void on_relayed(ReplicaContext& replica, const Relayed& relayed) const;
   void on_drain_order(const DrainOrder& order) { drain_order_ = order; }
   void on_allowance(const Allowance& allowance, Cycle now);
+  void on_locks_confirmed(GenerationId generation) { confirmed_ = generation; }
   void on_following();  // this replica has accepted another leader's proposal
   void on_reincarnation();
 
@@ -101,6 +102,7 @@ class Leader {
   JoinerBackoff joiner_backoff_;
   std::optional<Cosignature> cosignature_;
   std::optional<Allowance> allowance_;  // waiting to be proposed
+  GenerationId confirmed_{};
   std::optional<DrainOrder> drain_order_;
   Proposal proposal_;
 };

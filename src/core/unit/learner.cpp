@@ -3,6 +3,20 @@
 #include <utility>
 
 namespace tidal {
+namespace {
+
+// A turbine whose disk fails runs on, past the cycle from which that disk would have it resume
+// after a power cut. So its replicas keep such a cycle for it, and renew it every half hour.
+void keep_ceiling_for_turbine(ReplicaContext& replica) {
+  if (!replica.sample.feedback.disk_failing.value || replica.configuration().format < 11) return;
+  const std::int64_t half_hour = 30min / replica.timetable.timing.cycle;
+  const Cycle now = replica.persister.cycle();
+  if (replica.persister.ceiling() < now + half_hour) {
+    replica.persister.raise_ceiling(now + 2 * half_hour);
+  }
+}
+
+}  // namespace
 
 bool Learner::learn(ReplicaContext& replica, const Proposal& proposal) {
   if (!replica.agreement.is_decided()) return false;
@@ -14,6 +28,7 @@ bool Learner::learn(ReplicaContext& replica, const Proposal& proposal) {
   static constexpr Requests unknown;
   const bool has_inputs = proposal.hash == hash && proposal.inputs;
   persister.persist(setpoints, state.cycle, has_inputs ? proposal.inputs->requests : unknown);
+  keep_ceiling_for_turbine(replica);
 
   const ReplicaIndex self = replica.self.index;
   log_admission(replica, state.cycle);
@@ -30,7 +45,8 @@ bool Learner::learn(ReplicaContext& replica, const Proposal& proposal) {
                    .actuation = state.actuation,
                    .law = state.law.fingerprint,
                    .law_fault = state.law.fault,
-                   .allowance = state.allowances.value.in_force(state.cycle)};
+                   .allowance = state.allowances.value.in_force(state.cycle),
+                   .awaits_locks = state.awaits_locks()};
   replica.log.push_back(Decided{.cycle = state.cycle,
                                 .epoch = epoch,
                                 .hash = hash,

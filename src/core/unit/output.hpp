@@ -88,6 +88,8 @@ struct ColdStarted {
   Cycle generation;
   Version from;
   bool forced = false;
+  Since<11, GenerationId> id;
+  Since<11, bool> is_held;  // until a HoldEnded
 };
 
 // The step or cold start with this hash gave the unit this configuration. Comes after its entry.
@@ -107,6 +109,14 @@ struct AllowanceGranted {
   static constexpr Format new_in = 10;
   Hash step{};
   Allowance allowance;
+  Cycle from;
+};
+
+// The step with this hash had the locks confirmed, so the turbine may run from that cycle. Comes
+// after its Stepped.
+struct HoldEnded {
+  static constexpr Format new_in = 11;
+  Hash step{};
   Cycle from;
 };
 
@@ -147,7 +157,7 @@ struct Event {
 };
 
 using ReplicaLogEntry = std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event,
-                                     Configured, LawFailed, AllowanceGranted>;
+                                     Configured, LawFailed, AllowanceGranted, HoldEnded>;
 
 // ---- Rare paths, counted so that a test campaign can show that it has reached each ----
 

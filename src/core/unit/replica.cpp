@@ -52,6 +52,7 @@ void Replica::keep_time(LocalTime now) {
   const Timetable& timetable = context_.timetable;
   Round& round = context_.round;
   clock_.keep_above_floor(now);
+  if (const std::optional<Leap> leap = cold_start_.take_leap()) clock_.leap(now, timetable, *leap);
   if (timetable.cycle_at(clock_.estimate(now)) != round.cycle()) {
     clock_.correct(now);
     round = Round{timetable, timetable.cycle_at(clock_.estimate(now))};
@@ -118,16 +119,17 @@ Inputs Replica::gather_inputs() const {
   if (is_healthy && !inputs.admission && !inputs.drain) {
     inputs.reconfiguration = reconfiguration_.agreed_change(context_);
   }
-  // Lost locks come back before any other request is taken.
   const LockSet& at_turbine = context_.sample.feedback.locks.value;
-  if (const auto relock = relock_request(base.setpoint_state, at_turbine, context_.cycle())) {
-    inputs.requests.push_back(*relock);
-    return inputs;
-  }
-  if (requests_.is_empty()) return inputs;
+  const auto relock = relock_request(base.setpoint_state, at_turbine, context_.cycle());
+  if (!relock && requests_.is_empty()) return inputs;
   const Encoded<Message> so_far{Proposal{.base = base, .inputs = inputs},
                                 base.setpoint_state.configuration.format};
   const std::size_t room_bytes = limits::datagram_bytes - envelope_bytes - so_far.bytes().size();
+  // Lost locks come back before any other request is taken.
+  if (relock) {
+    if (Encoded{*relock}.bytes().size() <= room_bytes) inputs.requests.push_back(*relock);
+    return inputs;
+  }
   inputs.requests =
       requests_.due(base.setpoint_state, context_.persister.log(), context_.cycle(), room_bytes);
   return inputs;
@@ -317,6 +319,7 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
       [&](const ColdStartPromise& promise) {
         cold_start_.on_promise(context_, frame, promise, now);
       },
+      [&](const Leap& leap) { cold_start_.on_leap(context_, leap, now); },
       [&](const Heartbeat& heartbeat) {
         context_.observe(heartbeat.promised);
         if (heartbeat.disagrees_with_both) divergence_.on_peer_disagreeing_with_both(from, now);
@@ -340,6 +343,7 @@ void Replica::on_gateway_frame(const Delivery& frame, Cycle now) {
         }
       },
       [&](const ExportAllowance& lease) { leader_.on_allowance(lease.allowance, now); },
+      [&](const LocksConfirmed& locks) { leader_.on_locks_confirmed(locks.generation); },
       [&](const DrainOrder& order) { leader_.on_drain_order(order); },
       [&](const Reconfiguration& order) { reconfiguration_.on_order(order, now); },
       [&](const ForceColdStart& order) { cold_start_.on_force(context_, order, now); },
@@ -371,6 +375,7 @@ Format least_format(const Message& message, Format decided) {
   const auto at_least = [&](const GroundState& state) {
     return std::max(decided, state.setpoint_state.configuration.format);
   };
+  if (std::holds_alternative<Leap>(message)) return Leap::new_in;
   if (const auto* proposal = std::get_if<Proposal>(&message)) return at_least(proposal->base);
   const auto* promise = std::get_if<Promise>(&message);
   return promise != nullptr && promise->accepted ? at_least(*promise->accepted) : decided;
@@ -404,9 +409,10 @@ namespace {
 // The guess counts only when the entire array starts. It keeps array time from going back behind
 // anything on this disk, even if the turbine has lost its own.
 ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
-  const SetpointState saved = start.disk.value_or(DiskState{}).setpoint_state;
-  const Cycle latest =
-      std::max({saved.version.generation, saved.newest_start, saved.configuration.since});
+  const DiskState disk = start.disk.value_or(DiskState{});
+  const SetpointState& saved = disk.setpoint_state;
+  const Cycle latest = std::max({saved.version.generation, saved.newest_start,
+                                 saved.configuration.since, disk.ceiling.value});
   return timetable.start_of(timetable.sanitized(latest)) +
          std::max(start.now.time_since_epoch(), 0ns);
 }

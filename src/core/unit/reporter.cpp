@@ -83,6 +83,7 @@ void Reporter::send_reports(ReplicaContext& replica, const Learner& learner,
       .configuration_saved = persister.on_disk().configuration == replica.configuration().since,
       .restarts = {persister.state().counted_restarts()},
       .allowance = {decided.allowance},
+      .awaits_locks = {decided.awaits_locks},
       .recorded = black_box_entries_};
   replica.outbox.post(replica.topology.gateways, report);
   black_box_entries_.clear();

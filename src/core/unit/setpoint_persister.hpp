@@ -25,6 +25,7 @@ class SetpointPersister {
     log_.forget_old(cycle);
   }
   void persist(const Assignment& assignment) { disk_state_.assignment = assignment; }
+  void raise_ceiling(Cycle cycle) { disk_state_.ceiling = {std::max(ceiling(), cycle)}; }
 
   // `now` lets a replica retry a failed write even while it decides nothing.
   const DiskState* next_save(Cycle now = {}) {
@@ -51,6 +52,7 @@ class SetpointPersister {
   [[nodiscard]] const SetpointState& state() const { return disk_state_.setpoint_state; }
   [[nodiscard]] Cycle cycle() const { return cycle_; }
   [[nodiscard]] const Assignment& assignment() const { return disk_state_.assignment; }
+  [[nodiscard]] Cycle ceiling() const { return disk_state_.ceiling.value; }
   [[nodiscard]] const RevisionLog& log() const { return log_; }
 
   [[nodiscard]] SavedStop saved_stop() const { return saved_stop_; }

@@ -29,6 +29,21 @@ bool may_have_conflicted(const SetpointState& state, const Request& request) {
           key_may_predate_generation(state, request));
 }
 
+// How much of the unit's history the sender of a conditional request has certainly seen. In another
+// generation, or an unknown one, the number that it names may have meant a revision that is lost.
+Revision surely_seen(const SetpointState& state, const Request& request) {
+  const Revision seen = request.seen.value_or(Revision{});
+  const GenerationId named = request.seen_in.value;
+  if (state.configuration.format < 11 || named == state.generation_id.value) return seen;
+  const Revision if_first_generation = named == GenerationId{} ? seen : Revision{};
+  return std::min(seen, state.unique_through.value.value_or(if_first_generation));
+}
+
+bool is_from_older_export_order(const SetpointState& state, const Change& change) {
+  const ExportOrder order = change.export_order.value;
+  return order != ExportOrder{} && order < state.export_order.value;
+}
+
 void drop_oldest_receipt(SetpointState& state) {
   state.dropped_start = state.start_of(state.receipts.front());
   state.receipts.pop_front();
@@ -67,6 +82,7 @@ bool is_within(const Ratings& ratings, const Change& change) {
   if (is_unlock(change) && (change.run || change.release_stop)) return false;
   if (std::ranges::count(change.lock.value, LockId{}) > 0) return false;
   if (change.export_share_w.value.value_or(0) < 0) return false;
+  if (change.export_order.value != ExportOrder{} && !change.export_share_w.value) return false;
   const Setpoints asked = with({unlimited(ratings)}, change).setpoints;
   return 0 <= asked.power_limit_w && asked.power_limit_w <= ratings.power_w &&
          ratings.lowest_speed_urad_s <= asked.speed_limit_urad_s &&
@@ -92,11 +108,12 @@ bool would_undo_a_stop(const SetpointState& state, const Request& request) {
 }
 
 std::optional<Revision> conflict_of(const SetpointState& state, const Request& request) {
+  if (is_from_older_export_order(state, request.change)) return state.last_set.export_share.value;
   if (!request.seen || is_stop(request.change)) return std::nullopt;
   Revision newest;
   for_each_named(state.last_set, request.change,
                  [&](Revision set) { newest = std::max(newest, set); });
-  return newest > *request.seen ? std::optional{newest} : std::nullopt;
+  return newest > surely_seen(state, request) ? std::optional{newest} : std::nullopt;
 }
 
 bool may_repeat_a_key(const SetpointState& state, const Request& request) {
@@ -154,6 +171,7 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
   ++pending.revisions;
   const bool was_locked = state.locks.value.is_locked();
   apply_to_locks(state.locks.value, request.change, cycle);
+  state.export_order = std::max(state.export_order, request.change.export_order);
 
   if (state.receipts.full()) drop_oldest_receipt(state);
   state.newest_start = start;

@@ -34,7 +34,8 @@ bool would_undo_a_stop(const SetpointState& state, const Request& request);
 // For a conditional request: the newest revision that has set one of its values since the revision
 // that it saw. Revisions only grow, so a repeat meets the same conflict, and needs no receipt. Lost
 // disks can take revisions back, so a generation takes no conditional request that is older than
-// it.
+// it, and a number counts in full only if it is named with its generation. A share of the export
+// limit conflicts in the same way with that of a higher order.
 std::optional<Revision> conflict_of(const SetpointState& state, const Request& request);
 
 // Whether another gateway may have served its idempotency key without its own gateway knowing. Once

@@ -18,9 +18,22 @@ void reconfigure(GroundState& state, const Configuration& wanted, ReplicaIndex p
   if (moved == proposer) return hand_over_lead(state.membership, proposer, state.cycle);
   configuration = wanted;
   configuration.since = state.cycle;
+  GenerationId& generation = state.setpoint_state.generation_id.value;
+  if (configuration.format >= 11 && generation == GenerationId{}) {
+    generation = generation_id_from(state.parent);
+  }
   if (!moved) return;
   configuration.assignment.since = state.cycle;
   vacate(state.membership, *moved, proposer, state.cycle);
+}
+
+// The copy lasts until the restart that names it is in force.
+void copy_latch(SetpointState& state, const LatchedStop& shown) {
+  if (shown.is_set()) {
+    state.latched = {shown};
+    ++state.latched_stops.value;
+  }
+  if (state.latched.value.since == state.in_force.released_stop) state.latched = {};
 }
 
 }  // namespace
@@ -48,6 +61,10 @@ GroundState StateMachine::step(const GroundState& base, Hash base_hash,
   next.parent = base_hash;
   next.membership = next_membership(base.membership, inputs);
   if (inputs.reconfiguration) reconfigure(next, *inputs.reconfiguration, inputs.proposer);
+  copy_latch(next.setpoint_state, inputs.latched.value);
+  if (inputs.locks_confirmed.value && next.awaits_locks()) {
+    next.held_until = {next.cycle + limits::lead_time_cycles};
+  }
   if (inputs.allowance.value) grant(next, *inputs.allowance.value);
   for (const Request& request : inputs.requests) {
     if (is_within(ratings, request.change))
@@ -81,6 +98,7 @@ void StateMachine::run_law(GroundState& state, const PlantInput& sample) const {
   const Cycle released_before = state.setpoint_state.in_force.released_stop;
   state.cycle = sample.cycle;
   advance_to(state.setpoint_state, sample.cycle);
+  if (!state.is_held()) state.held_until = {};
   LawInput input{.sensors = sample.sensors,
                  .setpoints = effective_setpoints(state),
                  .stop_latched = sample.stop != StopCause::none,

@@ -13,23 +13,29 @@ constexpr Duration challenge_spacing = 2ms;
 // machines that claim to be the same instance cannot keep taking the link from each other.
 constexpr Duration silence_before_readdress = 500ms;
 
-// A proposal is the longest message. It carries only the requests that fit, and one always does. If
-// it has a new configuration, it has neither an admission nor a drain, which are shorter. No
-// request both locks and unlocks.
-constexpr std::size_t never_sent_bytes =
-    (limits::requests_per_cycle - 1) * max_encoded_bytes<Request>() +
-    max_encoded_bytes<Admission>() + max_encoded_bytes<DrainOrder>() + sizeof(LockId);
-static_assert(max_frame_bytes - never_sent_bytes <= limits::datagram_bytes);
+// A proposal is the longest message. If it has a new configuration, it has neither an admission nor
+// a drain, which are shorter. It carries only the requests that fit. While it takes none, the
+// pending orders drain, so one always fits within the lead time.
+constexpr std::size_t proposal_without_requests_bytes =
+    max_frame_bytes - limits::requests_per_cycle * max_encoded_bytes<Request>() -
+    max_encoded_bytes<Admission>() - max_encoded_bytes<DrainOrder>();
+static_assert(proposal_without_requests_bytes <= limits::datagram_bytes);
+static_assert(proposal_without_requests_bytes + max_encoded_bytes<Request>() <=
+              limits::datagram_bytes +
+                  limits::lead_time_cycles * max_encoded_bytes<PendingOrders>());
 
 // What a command's signature covers. Builds that speak different formats must agree on it, so it is
-// the command in format 9, unless it has locks to carry. It can never pass for a frame: the short
-// form is shorter than a header, and the long form begins with a zero where a frame has its mark.
+// the command in the oldest format that has room for what it carries. It can never pass for a
+// frame: the short form is shorter than a header, and the long forms begin with a 0 or a 1 where a
+// frame has its mark.
 class SignedBytes {
  public:
   SignedBytes(const Command& command, Format turbine_format) {
+    const bool is_in_11 = command.unit_format.value >= 11 && turbine_format >= 11;
     const bool has_locks = command.locks.value != LockSet{} && turbine_format >= 10;
-    Encoder encoder{buffer_, has_locks ? Format{10} : Format{9}};
-    if (has_locks) encoder.put(std::uint8_t{0});
+    const Format format = is_in_11 ? 11 : has_locks ? 10 : 9;
+    Encoder encoder{buffer_, format};
+    if (format > 9) encoder.put(static_cast<std::uint8_t>(format - 10));
     encoder.put(command);
     size_ = encoder.bytes().size();
   }
@@ -286,8 +292,11 @@ Tag Endpoint::sign(NodeId peer, const Command& command) {
                       SignedBytes{command, theirs == 0 ? newest_format : theirs}.bytes());
 }
 
+// The signature covers the fields of format 11 only if the command names that format.
 bool Endpoint::is_signed_by(NodeId peer, const Command& command, const Tag& signature) {
-  return link_to(peer).peer.has_sealed(SignedBytes{command, newest_format}.bytes(), signature);
+  const bool has_unsigned_fields = command.unit_format.value < 11 && format_to_save(command) >= 11;
+  return !has_unsigned_fields &&
+         link_to(peer).peer.has_sealed(SignedBytes{command, newest_format}.bytes(), signature);
 }
 
 // ---- Which instance of each replica is assigned ----

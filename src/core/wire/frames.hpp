@@ -60,6 +60,8 @@ struct ActuatorFeedback {
   Cycle last_missed;
   Since<10, LockSet> locks;           // that the actuator enforces
   Since<10, std::uint64_t> energy_j;  // the turbine's meter; zero if it has none
+  Since<11, bool> disk_failing;       // its saves fail or hang
+  Since<11, Format> unit_format;      // the highest that a command has named
 };
 
 struct Obeyed {
@@ -97,6 +99,9 @@ struct Command {
   Version durable;      // the newest known to be on two disks; a cold start checks against it
   Cycle released_stop;  // the stop that an operator has released, if any
   Since<10, LockSet> locks;
+  Since<11, bool> stop;            // the turbine must stop, whatever the law has made of that order
+  Since<11, LatchedStop> latched;  // the turbine has shown it, and nobody has released it
+  Since<11, Format> unit_format;   // so that lost disks do not lower it
 };
 
 // A command with two replicas behind it: its sender, and one whose signature it carries. One of
@@ -178,6 +183,18 @@ struct ColdStartPromise {
   Formats formats;
 };
 
+// A cold start has found a disk that is ahead of the unit's time. So all four clocks step forward
+// together, from the one cycle to the other. It counts only while the receiver is near `from`.
+struct Leap {
+  static constexpr Format new_in = 11;
+  Cycle from;
+  Cycle to;
+
+  [[nodiscard]] bool applies_in(Cycle now) const {
+    return from <= now + 1 && now <= from + limits::watchdog_cycles && now < to;
+  }
+};
+
 // Sent in a cycle in which a replica has nothing else to send, or which it has not seen decided.
 struct Heartbeat {
   Epoch promised;
@@ -229,6 +246,13 @@ enum class ColdStartBlock : std::uint8_t {
 // cycles.
 struct ForceColdStart {
   Version seen;
+  Since<11, Format> format;  // of the rest of the array, for a unit that has lost its own
+};
+
+// The unit has every lock that the gateways know of, so this generation may run its turbine.
+struct LocksConfirmed {
+  static constexpr Format new_in = 11;
+  GenerationId generation{};
 };
 
 // `wanted.since` names the configuration that its sender saw. So like a DrainOrder it does nothing
@@ -270,6 +294,7 @@ struct Report {
   bool configuration_saved = false;
   Since<9, std::optional<std::uint32_t>> restarts;
   Since<10, std::optional<Allowance>> allowance;  // in force
+  Since<11, bool> awaits_locks;  // it holds its turbine stopped until it gets LocksConfirmed
   // What samples have brought since the last report.
   Bounded<BlackBoxEntry, limits::report_period_cycles> recorded;
 };
@@ -284,6 +309,6 @@ struct MissingReplicas {
 using Message = std::variant<Challenge, TimeOnly, Sample, MajorityCommand, SoloCommand, SafeStop,
                              Proposal, Vote, Prepare, Promise, ColdStartPromise, Heartbeat, Request,
                              ForceColdStart, Answer, Report, DrainOrder, SavedStop, Reconfiguration,
-                             MissingReplicas, ExportAllowance>;
+                             MissingReplicas, ExportAllowance, LocksConfirmed, Leap>;
 
 }  // namespace tidal

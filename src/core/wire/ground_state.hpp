@@ -48,8 +48,10 @@ struct Change {
   Tuning tuning{};        // a zero leaves that parameter as it is
   LawFamily tuned_for{};  // if that is not the setpoints' own, their tuning is dropped first
   Since<10, std::optional<std::int32_t>> export_share_w;
-  Since<10, Locks> lock;     // only with a stop
-  Since<10, LockId> unlock;  // never with a lock or a start
+  Since<10, Locks> lock;      // only with a stop
+  Since<10, LockId> unlock;   // never with a lock or a start
+  Since<11, bool> displaces;  // restores a lost `lock`, if need be at the cost of older holders
+  Since<11, ExportOrder> export_order;  // that the share is from. It never replaces a higher one's
 
   friend bool operator==(const Change&, const Change&) = default;
 };
@@ -71,6 +73,7 @@ struct Request {
   std::optional<Revision> seen;  // it is refused if a value that it names has been set since
   std::optional<KeyCheck> key;
   StopId known_stop{};  // saved before the request reached a gateway; the only one it can undo
+  Since<11, GenerationId> seen_in;  // the generation of `seen`, if the sender knows it
 };
 
 // Orders the saved copies of one unit's setpoints.
@@ -85,6 +88,8 @@ struct DiskVersion {
   Version setpoints;
   Cycle configuration;
   Cycle assignment;
+  Since<11, std::uint32_t> latched_stops;
+  Since<11, Cycle> ceiling;
 
   friend constexpr auto operator<=>(const DiskVersion&, const DiskVersion&) = default;
 };
@@ -95,6 +100,9 @@ struct VersionedSetpoints {
   Setpoints setpoints;
   Cycle start;
   Since<10, LockSet> locks;
+  Since<11, GenerationId> generation_id;
+  Since<11, std::optional<Revision>> unique_through;
+  Since<11, ExportOrder> export_order;
 };
 
 // Proof that a request became a revision. Every proposal carries some, so they are small.
@@ -130,6 +138,30 @@ struct IsolatedUse {
   }
 };
 
+enum class StopCause : std::uint8_t {
+  none,
+  no_majority,  // a lone replica asked for it
+  watchdog,     // nobody was left to ask
+  overspeed,
+  bad_sensor,
+  faulty_law,
+  last = faulty_law,
+};
+
+constexpr bool is_trip(StopCause cause) {
+  return cause == StopCause::overspeed || cause == StopCause::bad_sensor ||
+         cause == StopCause::faulty_law;
+}
+
+// A safe stop that only an operator's restart releases.
+struct LatchedStop {
+  Cycle since;  // zero for none
+  StopCause cause = StopCause::none;
+
+  [[nodiscard]] bool is_set() const { return since != Cycle{}; }
+  friend bool operator==(const LatchedStop&, const LatchedStop&) = default;
+};
+
 // Which host runs each replica of a unit.
 struct Assignment {
   Cycle since;  // when a replica last moved. While it is zero, the schedule's hosts apply
@@ -163,6 +195,14 @@ struct SetpointState {
   Configuration configuration;
   Since<9, std::uint32_t> restarts;  // of the turbine, by operators; new in format 9
   Since<10, LockSet> locks;          // as of the newest revision, so they bar starts at once
+  Since<11, GenerationId> generation_id;
+  // A cold start may have dropped later revisions that people had seen, and used their numbers
+  // again. None in a unit's first generation.
+  Since<11, std::optional<Revision>> unique_through;
+  Since<11, ExportOrder> export_order;  // of the newest share
+  // A second copy of the turbine's latch, in case the turbine's own disk loses it.
+  Since<11, LatchedStop> latched;
+  Since<11, std::uint32_t> latched_stops;  // counts them, so that each is saved
 
   [[nodiscard]] std::optional<std::uint32_t> counted_restarts() const {
     return configuration.format >= 9 ? std::optional{restarts.value} : std::nullopt;
@@ -182,7 +222,8 @@ struct SetpointState {
     return pending.empty() ? in_force : pending.back().orders;
   }
   [[nodiscard]] VersionedSetpoints newest_setpoints() const {
-    return {version, newest().setpoints, newest_start, locks};
+    return {version,       newest().setpoints, newest_start, locks,
+            generation_id, unique_through,     export_order};
   }
 };
 
@@ -190,9 +231,12 @@ struct SetpointState {
 struct DiskState {
   SetpointState setpoint_state;
   Assignment assignment;  // as announced. During a move, the one in `setpoint_state` is ahead
+  // While the turbine cannot save its own: a cycle that it has not reached. See cycle_lease.hpp.
+  Since<11, Cycle> ceiling;
 
   [[nodiscard]] DiskVersion version() const {
-    return {setpoint_state.version, setpoint_state.configuration.since, assignment.since};
+    return {setpoint_state.version, setpoint_state.configuration.since, assignment.since,
+            setpoint_state.latched_stops, ceiling};
   }
 };
 
@@ -243,6 +287,9 @@ struct Allowance {
   std::int32_t power_w = 0;
   Cycle until;  // its last cycle
   std::uint32_t priority = 0;
+  Since<11, ExportOrder> order;  // that it serves
+  // For this long after it lapses, a higher share is not yet used, so that the others can shed.
+  Since<11, std::uint16_t> hold_cycles;
 
   friend bool operator==(const Allowance&, const Allowance&) = default;
 };
@@ -252,12 +299,17 @@ struct Allowances {
   Allowance newest;
   Cycle newest_from;
 
+  // Includes one that has lapsed, and still holds the cap down.
   [[nodiscard]] std::optional<Allowance> in_force(Cycle cycle) const {
     const Allowance& latest = cycle >= newest_from ? newest : previous;
-    return latest.until != Cycle{} && cycle <= latest.until ? std::optional{latest} : std::nullopt;
+    const bool counts = latest.until != Cycle{} && cycle <= latest.until + latest.hold_cycles.value;
+    return counts ? std::optional{latest} : std::nullopt;
   }
   friend bool operator==(const Allowances&, const Allowances&) = default;
 };
+
+// As GroundState::held_until: no gateway has confirmed the locks yet.
+inline constexpr Cycle until_confirmed{UINT64_MAX};
 
 struct GroundState {
   Cycle cycle;
@@ -267,6 +319,11 @@ struct GroundState {
   Actuation actuation;  // this cycle's
   SetpointState setpoint_state;
   Since<10, Allowances> allowances;
+  // After a cold start the turbine is held stopped before this cycle; see core/unit/interlock.hpp.
+  Since<11, Cycle> held_until;
+
+  [[nodiscard]] bool awaits_locks() const { return held_until.value == until_confirmed; }
+  [[nodiscard]] bool is_held() const { return cycle < held_until.value; }
 };
 
 // In the state's own format, so that every build which speaks that gets the same hash.
@@ -274,25 +331,15 @@ inline Hash hash_of(const GroundState& state) {
   return hash_of(state, state.setpoint_state.configuration.format);
 }
 
+// Never zero.
+constexpr GenerationId generation_id_from(Hash unique) {
+  return static_cast<GenerationId>(static_cast<std::uint64_t>(unique) % UINT32_MAX + 1);
+}
+
 struct Admission {
   ReplicaIndex replica = 0;
   Incarnation incarnation{};
 };
-
-enum class StopCause : std::uint8_t {
-  none,
-  no_majority,  // a lone replica asked for it
-  watchdog,     // nobody was left to ask
-  overspeed,
-  bad_sensor,
-  faulty_law,
-  last = faulty_law,
-};
-
-constexpr bool is_trip(StopCause cause) {
-  return cause == StopCause::overspeed || cause == StopCause::bad_sensor ||
-         cause == StopCause::faulty_law;
-}
 
 // What the control law takes from one sample.
 struct PlantInput {
@@ -318,6 +365,8 @@ struct Inputs {
   Requests requests;
   bool law_diverged = false;  // see DivergenceDetector
   Since<10, std::optional<Allowance>> allowance;
+  Since<11, LatchedStop> latched;  // that the sample shows, unless the state has it already
+  Since<11, bool> locks_confirmed;
 };
 
 }  // namespace tidal

@@ -90,6 +90,9 @@ void Gateway::receive(Bytes bytes, LocalTime arrived) {
   } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
     view_.observe(delivery->from, *report, arrived);
     observe_stop(report->saved_stop);
+    if (confirms_at_once_ && report->awaits_locks.value) {
+      confirm_locks(delivery->from.unit, report->newest.generation_id.value);
+    }
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
     view_.observe(delivery->from.unit, answer->newest, arrived);
@@ -132,8 +135,21 @@ void Gateway::send_to_unit(TurbineId turbine, const auto& message) {
 
 bool Gateway::force_cold_start(TurbineId turbine, Version seen, LocalTime now) {
   if (!is_blocked_at(turbine, seen, now)) return false;
-  send_to_unit(turbine, ForceColdStart{seen});
+  send_to_unit(turbine, ForceColdStart{seen, {format_of_array(now)}});
   return true;
+}
+
+// The highest that any unit has reached. A site where none has ever run is new.
+Format Gateway::format_of_array(LocalTime now) const {
+  Format highest = 0;
+  for (TurbineId turbine = 0; turbine < view_.turbines(); ++turbine) {
+    highest = std::max(highest, view_.turbine(turbine, now).configuration.format);
+  }
+  return highest != 0 ? highest : newest_format;
+}
+
+void Gateway::confirm_locks(TurbineId turbine, GenerationId generation) {
+  send_to_unit(turbine, LocksConfirmed{generation});
 }
 
 void Gateway::control_export(LocalTime now) {
@@ -297,6 +313,9 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
     request.start = pending.result.start;
   }
   if (!pending.submission.seen.empty()) request.seen = pending.submission.seen[subrequest.position];
+  if (!pending.submission.seen_in.empty()) {
+    request.seen_in = {pending.submission.seen_in[subrequest.position]};
+  }
   if (const auto& label = pending.submission.label; label && !label->checks.empty()) {
     request.key = label->checks[subrequest.position];
   }

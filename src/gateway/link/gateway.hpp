@@ -73,6 +73,12 @@ class Gateway {
   bool force_cold_start(TurbineId turbine, Version seen, LocalTime now);
   [[nodiscard]] bool is_blocked_at(TurbineId turbine, Version seen, LocalTime now) const;
 
+  // Tells a unit that holds its turbine after a cold start that it lacks no lock. Sent once.
+  void confirm_locks(TurbineId turbine, GenerationId generation);
+
+  // Answers each report of such a hold at once. That is right only where no ledger of locks exists.
+  void set_confirms_at_once(bool at_once) { confirms_at_once_ = at_once; }
+
   // Sends a request once, even to a unit that is not deciding, and ignores the answers. It waits in
   // the replicas' queues until it expires.
   void send_unawaited(TurbineId turbine, const Change& change, LocalTime now);
@@ -129,10 +135,13 @@ class Gateway {
 
   struct Outgoing {
     NodeId to;
-    std::variant<Request, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance> message;
+    std::variant<Request, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
+                 LocksConfirmed>
+        message;
   };
 
   void send_to_unit(TurbineId turbine, const auto& message);
+  [[nodiscard]] Format format_of_array(LocalTime now) const;
   void control_export(LocalTime now);
   void count(NodeId replica, const Answer& answer, LocalTime now);
   void finish_or_reissue(Subrequests::iterator entry, LocalTime now);
@@ -162,6 +171,7 @@ class Gateway {
   ExportController export_controller_;
   Ticket shares_ticket_;  // of its submission, whose result no caller waits for
   ReportListener listener_;
+  bool confirms_at_once_ = true;
   std::size_t share_;  // of a replica's queue of waiting requests
   Random ids_;
   Laws laws_;

@@ -56,6 +56,7 @@ struct Submission {
   Cycle start;                        // if zero, the gateway takes it from `start_for`
   // A lower bound on when this attempt arrived. By default, when it is submitted.
   std::optional<LocalTime> arrived;
+  std::vector<GenerationId> seen_in;  // empty, or Request::seen_in for each turbine
 };
 
 enum class Reason : std::uint8_t {

@@ -43,6 +43,7 @@ struct UnitEvidence {
   RecordList<DeferredPauseBegan> held_commands;
   RecordList<LawFailed> law_faults;
   RecordList<AllowanceGranted> allowances;
+  RecordList<HoldEnded> ended_holds;
   std::uint32_t count = 0;
 };
 

@@ -39,6 +39,7 @@ GenerationLog open_generation(std::span<const HistoryStep> steps, const UnitEvid
                               std::span<const GenerationLog> earlier) {
   GenerationLog generation{.steps = steps};
   if (generation.cold_start() == nullptr) return generation;
+  if (generation.cold_start()->is_held.value) generation.held_until = until_confirmed;
   const Version from = decided_origin(generation.cold_start()->from, evidence, earlier);
   generation.base = from.revision;
   generation.origin_known = from.revision == Revision{};
@@ -151,6 +152,12 @@ std::vector<GenerationLog> rebuild_generations(const UnitEvidence& evidence,
     for (const HistoryStep& step : generation.steps) {
       const auto granted = granted_by_step.find(step.record->hash);
       if (granted != granted_by_step.end()) generation.allowances.push_back(granted->second);
+      if (generation.held_until == until_confirmed) {
+        const auto ended =
+            std::ranges::find(evidence.ended_holds, step.record->hash, &HoldEnded::step);
+        if (ended != evidence.ended_holds.end())
+          generation.held_until = step.record->cycle + lead_cycles;
+      }
       const auto revisions = assigned_by_step.find(step.record->hash);
       if (revisions == assigned_by_step.end()) continue;
       for (const auto& [revision, assigned] : revisions->second) {
@@ -194,10 +201,16 @@ Setpoints SetpointsInForce::for_law(Cycle cycle) const {
   std::optional<std::int32_t> cap_w = setpoints_.export_share_w.value;
   const auto& granted = generation_.allowances;
   const auto next = std::ranges::upper_bound(granted, cycle, {}, &AllowanceGranted::from);
-  if (next != granted.begin() && cycle <= std::prev(next)->allowance.until) {
-    cap_w = std::prev(next)->allowance.power_w;
+  if (next != granted.begin()) {
+    const Allowance& last = std::prev(next)->allowance;
+    if (cycle <= last.until) {
+      cap_w = last.power_w;
+    } else if (cycle <= last.until + last.hold_cycles.value) {
+      cap_w = std::min(last.power_w, cap_w.value_or(last.power_w));
+    }
   }
   Setpoints capped = setpoints_;
+  if (cycle < generation_.held_until) capped.run = false;
   if (cap_w) capped.power_limit_w = std::min(capped.power_limit_w, *cap_w);
   return capped;
 }

@@ -52,6 +52,7 @@ struct GenerationLog {
   std::vector<AppliedChange> changes;
   std::size_t inherited = 0;                 // how many changes came from earlier generations
   std::vector<AllowanceGranted> allowances;  // oldest first; none outlives its generation
+  Cycle held_until;  // the turbine is held stopped before this cycle, for its locks to be confirmed
 
   [[nodiscard]] const ColdStarted* cold_start() const { return steps.front().cold_start; }
   [[nodiscard]] Cycle first_cycle() const { return steps.front().record->cycle; }
@@ -84,7 +85,8 @@ class SetpointsInForce {
   }
   [[nodiscard]] const Setpoints& setpoints() const { return setpoints_; }
 
-  // The same, with the power limit lowered to the export allowance of `cycle` or else to the share.
+  // The same, with the power limit lowered to the export allowance of `cycle` or else to the share,
+  // and with the turbine stopped while it is held.
   [[nodiscard]] Setpoints for_law(Cycle cycle) const;
 
   // How many restarts have come into force. A change that is not on record may have been one.

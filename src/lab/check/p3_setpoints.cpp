@@ -77,7 +77,9 @@ void check_allowances(const GenerationLog& generation, Findings& findings) {
         from == granted + lead_cycles && allowance.until - granted <= longest_lease_cycles, p3,
         granted, "granted an export allowance for cycles {} to {}", from.value,
         allowance.until.value);
-    findings.expect(allowance.priority >= last.priority || last.until < granted, p3, granted,
+    const bool is_no_lower = std::pair{allowance.order.value, allowance.priority} >=
+                             std::pair{last.order.value, last.priority};
+    findings.expect(is_no_lower || last.until < granted, p3, granted,
                     "an export allowance displaced one of a higher priority");
     last = allowance;
   }
@@ -166,12 +168,22 @@ bool is_conditional(const Requested& request) {
   return request.seen && request.change.run.value_or(true);
 }
 
-// The changes that came after the revision that the operator had seen.
-std::span<const AppliedChange> unseen(std::span<const AppliedChange> changes,
-                                      const Requested& request) {
-  const auto first =
-      std::ranges::upper_bound(changes, request.seen.value_or(Revision{}), {},
-                               [](const AppliedChange& each) { return each.assigned.revision; });
+// The newest revision of this generation that the operator has certainly seen. A number that was
+// seen in another, or in an unknown one, may have meant a revision that a cold start dropped.
+Revision surely_seen(const Requested& request, const GenerationLog& generation) {
+  const Revision seen = request.seen.value_or(Revision{});
+  const ColdStarted* start = generation.cold_start();
+  if (start == nullptr || start->id.value == GenerationId{} || start->id == request.seen_in ||
+      start->from == Version{}) {
+    return seen;
+  }
+  return std::min(seen, start->from.revision);
+}
+
+// The changes that came after that revision.
+std::span<const AppliedChange> unseen(std::span<const AppliedChange> changes, Revision seen) {
+  const auto first = std::ranges::upper_bound(
+      changes, seen, {}, [](const AppliedChange& each) { return each.assigned.revision; });
   return {first, changes.end()};
 }
 
@@ -224,7 +236,7 @@ void check_restart(const UnitRun& run, const Requested& restart, Cycle start, Fi
 }
 
 // Checks the request that made the last of `changes`.
-void check_terms(const Requested& request, std::span<const AppliedChange> changes,
+void check_terms(const Requested& request, Revision seen, std::span<const AppliedChange> changes,
                  Findings& findings) {
   const RevisionAssigned& assigned = changes.back().assigned;
   const std::span<const AppliedChange> earlier = changes.first(changes.size() - 1);
@@ -234,7 +246,7 @@ void check_terms(const Requested& request, std::span<const AppliedChange> change
                     request.named_start.value);
   }
   if (is_conditional(request)) {
-    const bool overwrites = std::ranges::any_of(unseen(earlier, request), [&](const auto& other) {
+    const bool overwrites = std::ranges::any_of(unseen(earlier, seen), [&](const auto& other) {
       return other.change && set_the_same_value(*other.change, request.change);
     });
     findings.expect(!overwrites, p3, assigned.start, "revision {} overwrote a value unseen",
@@ -247,7 +259,8 @@ void check_terms(const Requested& request, std::span<const AppliedChange> change
   }
 }
 
-// A request that was refused for a conflict must really have had one.
+// A request that was refused for a conflict must really have had one. Unless it names the
+// generation, no number after the first cold start's can be told from a lost revision's.
 void check_conflict(const Requested& request, std::span<const GenerationLog> generations,
                     Cycle answered, Findings& findings) {
   const auto may_explain = [&](const AppliedChange& other) {
@@ -255,12 +268,19 @@ void check_conflict(const Requested& request, std::span<const GenerationLog> gen
     const bool is_unlock = other.change->unlock.value != LockId{};
     return set_the_same_value(*other.change, request.change) || (is_unlock && request.change.run);
   };
-  const bool is_real =
-      is_conditional(request) &&
-      std::ranges::any_of(generations, [&](const GenerationLog& generation) {
-        return !generation.origin_known ||
-               std::ranges::any_of(unseen(generation.changes, request), may_explain);
-      });
+  const Revision named = request.seen.value_or(Revision{});
+  Revision unique = named;
+  const auto has_conflict = [&](const GenerationLog& generation) {
+    const ColdStarted* start = generation.cold_start();
+    if (start == nullptr || !generation.origin_known) return true;
+    if (start->from != Version{} || &generation != generations.data()) {
+      unique = std::min(unique, start->from.revision);
+    }
+    const bool counts_in_full = start->id == request.seen_in;
+    return std::ranges::any_of(unseen(generation.changes, counts_in_full ? named : unique),
+                               may_explain);
+  };
+  const bool is_real = is_conditional(request) && std::ranges::any_of(generations, has_conflict);
   findings.expect(is_real, p3, answered, "a request was refused for a conflict that did not exist");
 }
 
@@ -277,7 +297,8 @@ void check_starts(const AnalyzedRun& run, Findings& findings) {
         stop = assigned.revision;
         unsaved_at = std::max(unsaved_at, surely_unsaved_at(run, request));
       } else if (change->run || change->release_stop) {
-        const bool named_it = change->run && request.seen >= stop;
+        const bool named_it =
+            change->run && request.seen && surely_seen(request, generation) >= stop;
         findings.expect(
             named_it || request.sent >= unsaved_at, p3, assigned.start,
             "the stop of revision {} was undone by revision {}, which was sent before it",
@@ -375,8 +396,9 @@ void check_setpoints(const AnalyzedRun& run, Findings& findings) {
     const auto location = find_location(locations, run.generations, request);
     const bool applied = location.has_value();
     if (applied) {
-      const std::span changes{run.generations[location->generation].changes};
-      check_terms(request, changes.first(location->change + 1), findings);
+      const GenerationLog& generation = run.generations[location->generation];
+      check_terms(request, surely_seen(request, generation),
+                  std::span{generation.changes}.first(location->change + 1), findings);
     }
     if (request.conflict) {
       check_conflict(request, run.generations, run.timeline.cycle_at(request.at), findings);

@@ -168,8 +168,10 @@ OperatorRequest Workload::take_race_request() {
 gateway::Submission RequestTracker::submission_for(const OperatorRequest& request) const {
   gateway::Submission submission{request.turbines, request.change};
   if (!request.conditional) return submission;
-  for (const TurbineId turbine : request.turbines)
-    submission.seen.push_back(known_revisions_[turbine]);
+  for (const TurbineId turbine : request.turbines) {
+    submission.seen.push_back(known_[turbine].revision);
+    submission.seen_in.push_back(known_[turbine].generation);
+  }
   return submission;
 }
 
@@ -191,10 +193,15 @@ std::vector<Requested> RequestTracker::conclude(const OperatorRequest& request,
                      .conflict = each.current.has_value()};
     if (each.reissued_as != RequestId{}) record.request = each.reissued_as;
     if (!sent.seen.empty()) record.seen = sent.seen[records.size()];
+    if (!sent.seen_in.empty()) record.seen_in = {sent.seen_in[records.size()]};
     if (each.released_stop != Cycle{}) record.change.release_stop = each.released_stop;
     records.push_back(record);
-    Revision& known = known_revisions_[each.turbine];
-    known = std::max(known, each.current ? each.current->version.revision : each.revision);
+    KnownRevision& known = known_[each.turbine];
+    if (each.current && each.current->generation_id.value != known.generation) {
+      known = {.generation = each.current->generation_id.value};
+    }
+    known.revision =
+        std::max(known.revision, each.current ? each.current->version.revision : each.revision);
   }
   return records;
 }

@@ -69,7 +69,7 @@ class Workload {
 // conditional requests are based, and turns each answer into records.
 class RequestTracker {
  public:
-  explicit RequestTracker(TurbineId turbines) : known_revisions_(turbines) {}
+  explicit RequestTracker(TurbineId turbines) : known_(turbines) {}
 
   [[nodiscard]] gateway::Submission submission_for(const OperatorRequest& request) const;
 
@@ -78,7 +78,12 @@ class RequestTracker {
                                   TrueTime sent_at, const gateway::Result& result);
 
  private:
-  std::vector<Revision> known_revisions_;  // by turbine
+  struct KnownRevision {
+    Revision revision;
+    GenerationId generation{};  // as of the last conflict
+  };
+
+  std::vector<KnownRevision> known_;  // by turbine
 };
 
 // Decides when operators restart a stopped turbine without an event that tells them to.
