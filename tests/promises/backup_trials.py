@@ -1,0 +1,90 @@
+"""What a backup holds, and what a restore may change."""
+
+import asyncio
+
+from lab import CannotSetUp
+from trial import PASSWORD, holders, told, trial
+
+
+async def back_up(t):
+    file = t.site.folder / "backup"
+    status, text = await t.tidal("backup", file)
+    if status:
+        raise CannotSetUp(f"the backup exits with {status}: {text}")
+    return file
+
+
+async def kept_values(t):
+    await asyncio.sleep(0.6)
+    parameters = (await t.must("/parameters"))["turbines"]
+    rows = [await t.row(turbine) for turbine in range(4)]
+    return [[row["power_limit_w"], row["speed_limit_urad_s"], row["run"], holders(row), own["parameters"]] for row, own in zip(rows, parameters)]
+
+
+@trial("G8 A7")
+async def a_backup_brings_everything_back_after_a_total_loss(t):
+    session = await t.user("ada", "operator")
+    token = (await t.must("/tokens", {"name": "scada"}, token=session))["token"]
+    await t.set(0, power_limit_w=(watts := t.watts()), speed_limit_urad_s=t.draw.randrange(500_000, 1_200_000))
+    await t.set(1, run=False)
+    for _ in range(t.draw.randint(1, 3)):
+        await t.lock(2, session)
+    await t.lock(2, holder="bob")
+    if t.draw.random() < 0.5:
+        await t.tidal("law", "rollout", "storm_control", "--turbine", 3, "--untested")
+    await t.must("/parameters", {"turbines": [3], "parameters": {"cut_out_mm_s": t.draw.randrange(2200, 2900)}})
+    await t.must("/logbook", {"text": "a seal at the intake"})
+    await t.shake()
+    before, file = await kept_values(t), await back_up(t)
+    await t.reboot(list(t.site.address), {node: {} for node in t.site.nodes_on(*t.site.address)})
+    await t.whole()
+    status, text = await t.tidal("restore", file, "--setpoints", "--ledgers")
+    t.demand(status == 0, f"the restore exits with {status}: {text}")
+    await t.shake()
+    t.demand((after := await kept_values(t)) == before, f"{before} came back as {after}")
+    for gateway in (0, 1):
+        t.demand((use := await t.call("/session", gateway=gateway, token=token))["status"] == 200, told(use))
+        t.demand((login := await t.call("/session", {"name": "ada", "password": PASSWORD}, gateway))["status"] == 201, told(login))
+        for path, text in ("/logbook", "a seal at the intake"), ("/audit?turbine=0&limit=1000", str(watts)):
+            t.demand(text in str(await t.must(path, gateway=gateway)), f"{path} at g{gateway} lacks {text}")
+    await t.must("/unlock", {"turbines": [2]}, token=login["answer"]["token"])
+    t.demand(holders(row := await t.settled(2)) == ["bob"], f"after Ada's unlock it shows {row}")
+
+
+@trial("G8")
+async def a_damaged_backup_restores_nothing_and_a_partial_one_replaces_nothing(t):
+    file = await back_up(t)
+    sound = file.read_bytes()
+    await t.set(0, run=False)
+    before, damaged = await kept_values(t), t.site.folder / "damaged"
+    for _ in range(6):
+        place = t.draw.randrange(len(sound) - 1)
+        damaged.write_bytes(sound[:place] + t.draw.choice([b"", bytes([sound[place] ^ 1]) + sound[place + 1 :]]))
+        status, text = await t.tidal("restore", damaged, "--setpoints", "--ledgers")
+        t.demand(status != 0 and await kept_values(t) == before, f"damaged at byte {place}, it exits with {status}: {text}")
+    async with t.paused((1, 0), (1, 1), (1, 2)):
+        await asyncio.sleep(0.8)
+        status, text = await t.tidal("backup", file)
+    t.demand(status == 1 and file.read_bytes() == sound, f"with a unit silent, the backup exits with {status}: {text}")
+
+
+@trial("G9")
+async def a_restore_lifts_no_lock_and_undoes_no_revocation(t):
+    gone, demoted = await t.user("ada", "engineer"), await t.user("bea", "engineer")
+    token = await t.must("/tokens", {"name": "scada"})
+    await t.lock(1, holder="ann")
+    file, old = await back_up(t), await t.snapshot()
+    await t.lock(0, holder="bob")
+    await t.lock(1, holder="cyd")
+    await t.must("/accounts/ada", method="DELETE")
+    await t.must("/accounts/bea", {"role": "viewer"}, method="PATCH")
+    await t.must(f"/tokens/{token['id']}", method="DELETE")
+    for _ in range(2):
+        await t.shake(old=old)
+        await t.tidal("restore", file, "--setpoints", "--ledgers")
+        for turbine, names in (0, ["bob"]), (1, ["ann", "cyd"]):
+            t.demand(holders(row := await t.settled(turbine)) == names and not row["run"], f"{names} hold locks, but it shows {row}")
+        for gateway in (0, 1):
+            for secret in gone, token["token"]:
+                t.demand((use := await t.call("/session", gateway=gateway, token=secret))["status"] == 401, told(use))
+            t.demand((use := await t.call("/accounts", gateway=gateway, token=demoted))["status"] in (401, 403), told(use))

@@ -1,0 +1,177 @@
+"""What the trials share. They use turbines 0 to 3, while the load keeps the others busy.
+
+A step that only prepares the case must succeed, or the trial is not set up. Only a demand can break a promise.
+"""
+
+import asyncio
+import contextlib
+import re
+import signal
+
+import lab
+from lab import GATEWAYS, CannotSetUp, need, outcome, results
+
+TRIALS = {}
+PASSWORD = "slack water at noon"
+
+
+class Broken(Exception):
+    pass
+
+
+def trial(promises):
+    def register(function):
+        TRIALS[function.__name__] = promises, function
+
+    return register
+
+
+def told(call):
+    return f"{call['method']} {call['path']} {call['body'] or ''} at g{call['gateway']} got {call['status']} {str(call['answer'])[:400]}"
+
+
+def reason(call):
+    return next((one.get("reason") for one in results(call)), None)
+
+
+def holders(row):
+    return sorted(one["holder"] for one in row.get("locks", []))
+
+
+class Trial:
+    def __init__(self, site, draw):
+        self.site, self.draw, self.demands, self.faults = site, draw, 0, []
+
+    def demand(self, holds, text):
+        self.demands += 1
+        if not holds:
+            raise Broken(text)
+
+    def demand_no_crash(self):
+        for log in self.site.folder.glob("*.log"):
+            death = re.search(r".*(died of signal (?!9\b|15\b)|exited with status (?!0\b)).*", log.read_text())
+            self.demand(not death, f"G1: {log.stem}: {death and death[0]}")
+
+    async def load(self):
+        draw, calls = type(self.draw)(0), set()
+        while True:
+            body = {"turbines": [draw.randrange(4, 8)], "power_limit_w": draw.randrange(150_000, 500_000)}
+            calls = {call for call in calls if not call.done()}
+            if len(calls) < 40:
+                calls.add(asyncio.create_task(self.site.call(draw.randrange(2), "/setpoints", body)))
+            await asyncio.sleep(draw.expovariate(30))
+
+    # ---- Steps ----
+
+    def gateway(self):
+        return self.draw.randrange(2)
+
+    def watts(self):
+        return self.draw.randrange(100_000, 490_000)
+
+    async def call(self, path, body=None, gateway=None, **options):
+        """Asks again while the gateway says that it is catching up."""
+        gateway = self.gateway() if gateway is None else gateway
+        for _ in range(100):
+            call = await self.site.call(gateway, path, body, **options)
+            if call["status"] != 503 or results(call):
+                break
+            await asyncio.sleep(0.1)
+        return call
+
+    async def must(self, path, body=None, gateway=None, **options):
+        for _ in range(4):
+            call = await self.call(path, body, gateway, **options)
+            if call["status"] in (200, 201) and (call["method"] == "GET" or outcome(call) in ("saved", "done")):
+                return call["answer"]
+            await asyncio.sleep(0.5)
+        raise CannotSetUp(told(call))
+
+    async def set(self, turbine, gateway=None, **values):
+        return (await self.must("/setpoints", {"turbines": [turbine]} | values, gateway))["results"][0]
+
+    async def lock(self, turbine, token=None, **more):
+        return await self.must("/lock", {"turbines": [turbine], "reason": "divers"} | more, token=token)
+
+    async def user(self, name, role):
+        """Makes an account, and returns a session of it."""
+        await self.must("/accounts", {"name": name, "role": role, "password": PASSWORD})
+        return (await self.must("/session", {"name": name, "password": PASSWORD}))["token"]
+
+    async def row(self, turbine, fits=lambda row: "revision" in row, what="a turbine's setpoints", gateway=None):
+        gateway = self.gateway() if gateway is None else gateway
+
+        async def look():
+            row = await self.site.row(turbine, gateway)
+            row.pop("replicas", None)
+            return row and fits(row) and row
+
+        return await need(look, what)
+
+    async def settled(self, turbine):
+        """Its row, once no older report can still be shown."""
+        await asyncio.sleep(0.6)
+        return await self.row(turbine)
+
+    async def tidal(self, *words):
+        """(exit status, all that it printed)"""
+        child = await asyncio.create_subprocess_exec(lab.TIDAL, *map(str, words), "--dir", self.site.site, stdin=asyncio.subprocess.DEVNULL,
+                                                     stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT)
+        text = (await child.communicate())[0].decode().strip()
+        return child.returncode, text
+
+    async def raw(self, gateway, request, source="127.0.0.1"):
+        """The status that these bytes get, or 0."""
+        with contextlib.suppress(OSError, TimeoutError, IndexError):
+            async with asyncio.timeout(15):
+                reader, writer = await asyncio.open_connection(self.site.address[f"g{gateway}"], 8080, local_addr=(source, 0))
+                with contextlib.closing(writer):
+                    writer.write(request)
+                    return int((await reader.readline()).split()[1])
+        return 0
+
+    # ---- Faults ----
+
+    async def whole(self):
+        await asyncio.sleep(0.5)  # until no report from before the fault is current
+        await need(self.site.is_whole, "the site to recover", 30)
+
+    @contextlib.asynccontextmanager
+    async def paused(self, *nodes):
+        self.faults.append(f"pause {nodes}")
+        pids = self.site.pids(*nodes)
+        await self.site.freeze(pids)
+        try:
+            yield
+        finally:
+            lab.send(pids, signal.SIGCONT)
+
+    async def snapshot(self):
+        return await self.site.copy_disks(*self.site.nodes_on(*self.site.address))
+
+    async def reboot(self, machines, disks=None, stay_down=()):
+        """`disks` are what some of their nodes then find."""
+        self.faults.append(f"reboot {' '.join(machines)}" + f" with {len(disks or ())} disks replaced" * bool(disks))
+        await self.site.kill(*machines)
+        self.site.write_disks(disks or {})
+        for machine in self.draw.sample(list(machines), len(machines)):
+            if machine not in stay_down:
+                self.site.start(machine)
+
+    async def shake(self, machines=None, old=None):
+        """One machine fails, and may come back with an empty disk or the old one. Or the power is cut."""
+        site, machine = self.site, self.draw.choice(machines or [*self.site.hosts, *GATEWAYS])
+        nodes, how = site.nodes_on(machine), self.draw.choice(["pause", "kept", "empty", "old" if old else "empty", "blackout"])
+        if how == "pause":
+            async with self.paused(*nodes):
+                await asyncio.sleep(self.draw.choice([0.1, 0.7, 2]))
+        else:
+            disks = {node: old[node] if how == "old" else {} for node in nodes if how in ("empty", "old")}
+            await self.reboot(list(site.address) if how == "blackout" else [machine], disks)
+        await self.whole()
+
+    async def latch(self, turbine):
+        """Has the turbine latch a safe stop, and returns the stop's name."""
+        async with self.paused(*((turbine, seat) for seat in self.draw.sample(range(3), 2))):
+            await asyncio.sleep(1.2)
+        return (await self.row(turbine, lambda row: "stop" in row and row["whole_replicas"] == 3, "a latched stop"))["stop"]["since"]
