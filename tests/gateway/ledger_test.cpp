@@ -309,6 +309,7 @@ TEST_F(TwoGateways, WorkWithFullDisksAndWriteItAllLater) {
 
 TEST_F(TwoGateways, HoldUpNoStopAndNoOtherOrderForLongWhileADiskHangs) {
   kill(1);
+  machines[0].hung_workers = 1;
   Database{folder(0) / "audit.db", {}}.transaction([&] {
     EXPECT_EQ(order(0, {{"turbines", {1}}, {"power_limit_w", 1}}), 0);
     pass(6ms);

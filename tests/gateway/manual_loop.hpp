@@ -33,6 +33,11 @@ class ManualLoop : public EventLoop {
     for (const auto& task : tasks) task();
   }
 
+  // Returns once every worker has posted its results, but for as many as the test holds up.
+  void wait_for_workers(int hung) {
+    for (int busy = busy_workers; busy > hung; busy = busy_workers) busy_workers.wait(busy);
+  }
+
   // Gives workers real time, up to half a minute. False if `condition` still does not hold.
   bool turn_until(const std::function<bool()>& condition) {
     const auto deadline = std::chrono::steady_clock::now() + 30s;

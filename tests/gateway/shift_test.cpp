@@ -1,6 +1,4 @@
 // The logbook and the webhook at two gateways, in virtual time.
-#include <thread>
-
 #include "gateway/site.hpp"
 
 namespace tidal::gateway {
@@ -91,17 +89,6 @@ class TheWebhook : public Site {
         machines[gateway].loop.post([=] { ended(*failure); });
       }
     };
-  }
-
-  // The ledger's disk is real, and at full speed one sync would last a second of virtual time. So
-  // the end of each span passes at no more than ten times real time.
-  void pass(Duration span) {
-    constexpr Duration slow_part = 25s;
-    Site::pass(span - slow_part);
-    for (span = std::min(span, slow_part); span > 0s; span -= 10ms) {
-      Site::pass(std::min<Duration>(span, 10ms));
-      std::this_thread::sleep_for(1ms);
-    }
   }
 
   // With only high alarms, which a lost gateway is not.

@@ -74,7 +74,6 @@ Site::Answered Site::call(int gateway, const std::string& method, const std::str
 bool Site::until(const std::function<bool()>& condition) {
   for (int steps = 0; !condition(); ++steps) {
     if (steps == 5'000) return false;
-    std::this_thread::sleep_for(steps * 3us);
     step();
   }
   return true;
@@ -115,6 +114,7 @@ Site::Json Site::trail(int gateway, const std::string& query) {
 void Site::step() {
   for (Machine& machine : machines) {
     if (machine.api && !machine.is_paused) {
+      machine.loop.wait_for_workers(machine.hung_workers);
       machine.loop.turn();
       machine.api->advance();
     }

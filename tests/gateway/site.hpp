@@ -32,6 +32,7 @@ class Site : public testing::Test {
     std::optional<Api> api;
     int incarnations = 0;
     bool is_paused = false;
+    int hung_workers = 0;  // that the test holds up, so that time must pass without them
   };
 
   explicit Site(std::uint16_t gateways = 2);
@@ -48,7 +49,8 @@ class Site : public testing::Test {
   Answered call(int gateway, const std::string& method, const std::string& path,
                 const Json& body = {}, const std::string& token = site_token);
 
-  // Lets time pass, slowly enough for a disk. False after five virtual seconds.
+  // Time waits for the disks, so each job of a worker takes a millisecond on any machine. `until` is
+  // false after five virtual seconds.
   bool until(const std::function<bool()>& condition);
   void pass(Duration span);
   void leap(Duration span);  // with nothing running meanwhile

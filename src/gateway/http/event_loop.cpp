@@ -9,6 +9,7 @@ void Worker::enqueue(Task task) {
   ++*backlog_;
   const std::scoped_lock lock{mutex_};
   tasks_.push_back(std::move(task));
+  if (!std::exchange(is_busy_, true)) ++loop_.busy_workers;
   added_.notify_one();
 }
 
@@ -33,6 +34,11 @@ void Worker::work(const std::stop_token& stop) {
       }
     });
     lock.lock();
+    is_busy_ = !tasks_.empty();
+    if (!is_busy_) {
+      --loop_.busy_workers;
+      loop_.busy_workers.notify_all();
+    }
   }
 }
 

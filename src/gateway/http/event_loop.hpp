@@ -3,6 +3,7 @@
 // loop.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdio>
 #include <deque>
@@ -29,6 +30,10 @@ class EventLoop {
 
   [[nodiscard]] virtual LocalTime now() const = 0;
   [[nodiscard]] virtual UtcTime utc() const = 0;
+
+  // The Workers that have a job whose result they have yet to post. A loop in virtual time waits
+  // for them, or a slow disk would seem to take hours.
+  std::atomic<int> busy_workers = 0;
 };
 
 // Reports a failed disk. The log may be on that same disk, where fmt::print would throw.
@@ -79,6 +84,7 @@ class Worker {
   std::mutex mutex_;
   std::condition_variable_any added_;
   std::deque<Task> tasks_;
+  bool is_busy_ = false;
   std::jthread thread_;
 };
 
