@@ -174,16 +174,16 @@ TEST_F(RecordFiles, SayWhatWasLostEvenIfTheDiskNeverTakesAnotherChunk) {
 TEST_F(RecordFiles, StayInTheOlderFormatUntilTheyHoldSomethingNewAndAreReadInBoth) {
   const auto format_of = [&](std::uint64_t number) { return std::ifstream{file(number)}.get(); };
   write(1, 2);
-  RecordWriter{run(), "host"}.append({.record = SampleRecord{.locks = {{Cycle{3}}}}});
+  RecordWriter{run(), "host"}.append({.record = ColdStarted{.id = {GenerationId{3}}}});
   EXPECT_EQ(format_of(0), oldest_format);
   EXPECT_EQ(format_of(1), newest_format);
 
-  std::vector<Cycle> locks_changed;
+  std::vector<GenerationId> ids;
   losses = read_records(run(), [&](const Entry& found) {
-    const auto* sample = std::get_if<SampleRecord>(&found.record);
-    locks_changed.push_back(sample != nullptr ? sample->locks.value.changed : Cycle{});
+    const auto* start = std::get_if<ColdStarted>(&found.record);
+    ids.push_back(start != nullptr ? start->id.value : GenerationId{});
   });
-  EXPECT_THAT(locks_changed, ElementsAre(Cycle{}, Cycle{}, Cycle{3}));
+  EXPECT_THAT(ids, ElementsAre(GenerationId{}, GenerationId{}, GenerationId{3}));
   EXPECT_THAT(losses.damage, IsEmpty());
 }
 

@@ -63,9 +63,8 @@ TEST(TheOlderFormat, CostsABusyTurbineNoCycle) {
   EXPECT_GT(run.report.figures.setpoints_saved, 500);
 }
 
-// Until the raise an older build must be able to compute every step. The plant stays on that build,
-// so it must go on being commanded without hearing of the lock.
-TEST(ALock, IsTakenOnlyFromTheRaiseOn) {
+// The plant stays on the older build, so it must go on being commanded, and hear of each lock.
+TEST(ALock, ReachesAnOlderTurbineBeforeAndAfterTheRaise) {
   Scenario scenario = scenario_with(R"(
       {at_s = 0.5, do = "install", target = ["host:all", "gateway:all"]},
       {at_s = 0.5, do = "kill", target = ["host:0", "gateway:all"], for_ms = 100},
@@ -73,19 +72,40 @@ TEST(ALock, IsTakenOnlyFromTheRaiseOn) {
       {at_s = 2.5, do = "kill", target = "host:2", for_ms = 100},
       {at_s = 3, do = "lock", holder = "ann", target = "turbine:0"},
       {at_s = 4, do = "raise_format"},
-      {at_s = 5, do = "lock", holder = "ann", target = "turbine:0"})",
+      {at_s = 5, do = "lock", holder = "bob", target = "turbine:0"})",
                                     {.duration_s = 6, .setpoints_per_s = 0});
   scenario.array.older_build = true;
-  const auto run = simulate(scenario);
+  const auto run = play(scenario);
   const UnitEvidence& unit = run.evidence.units.at(0);
   ASSERT_EQ(unit.requests.size(), 2);
-  EXPECT_EQ(unit.requests[0].outcome, RequestOutcome::refused);
+  EXPECT_EQ(unit.requests[0].outcome, RequestOutcome::saved);
   EXPECT_EQ(unit.requests[1].outcome, RequestOutcome::saved);
   EXPECT_EQ(run.report.figures.unserved, 0);
   EXPECT_FALSE(unit.steps.back().setpoints.run);
-  // Such a turbine is outside P8's conditions, and the checker says so.
-  ASSERT_EQ(run.report.violations.size(), 1);
-  EXPECT_THAT(run.report.violations[0].what, testing::HasSubstr("the turbine lacks the lock"));
+  EXPECT_EQ(unit.samples.back().locks.value.held.size(), 2);
+}
+
+// Until the raise an older build must be able to compute every step, so a cold start holds nothing.
+// The plant stays on that build, and must go on being commanded.
+TEST(AHoldForLocks, FollowsAColdStartOnlyFromTheRaiseOn) {
+  Scenario scenario = scenario_with(R"(
+      {at_s = 0.5, do = "install", target = ["host:all", "gateway:all"]},
+      {at_s = 0.5, do = "kill", target = ["host:all", "gateway:all"], for_ms = 100},
+      {at_s = 2, do = "restart_turbine", target = "turbine:0"},
+      {at_s = 4, do = "raise_format"},
+      {at_s = 5, do = "kill", target = "host:all", for_ms = 100},
+      {at_s = 6.5, do = "restart_turbine", target = "turbine:0"},
+      {at_s = 7, do = "lock", holder = "ann", target = "turbine:0"})",
+                                    {.duration_s = 8, .setpoints_per_s = 0});
+  scenario.array.older_build = true;
+  const auto run = play(scenario);
+  const UnitEvidence& unit = run.evidence.units.at(0);
+  std::vector<bool> held;
+  for (const ColdStarted& start : unit.cold_starts) held.push_back(start.is_held.value);
+  EXPECT_THAT(held, ElementsAre(false, false, true));
+  EXPECT_EQ(unit.ended_holds.size(), 1);
+  EXPECT_EQ(unit.requests.back().outcome, RequestOutcome::saved);
+  EXPECT_TRUE(unit.samples.back().locks.value.is_locked());
 }
 
 }  // namespace

@@ -72,12 +72,14 @@ TEST_F(Interlock, RefusesALockThatItHasNoRoomForButNotOneThatItHolds) {
   EXPECT_TRUE(takes(lock(ann)));
 }
 
-TEST_F(Interlock, TakesNoLockThatDoesNotStopAndNoneInAnOlderFormat) {
+TEST_F(Interlock, TakesNoLockThatDoesNotStopAndNoneThatItsFormatLacks) {
   Change running = lock(ann);
   running.run.reset();
   EXPECT_FALSE(takes(running));
-  state.configuration.format = 9;
-  EXPECT_FALSE(takes(lock(ann)));
+  state.configuration.format = 10;
+  Change restoring = lock(ann);
+  restoring.displaces = {true};
+  EXPECT_FALSE(takes(restoring));
 }
 
 TEST_F(Interlock, IsRestoredFromTheTurbineOnlyIfTheTurbinesSetIsTheNewer) {

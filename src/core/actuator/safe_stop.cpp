@@ -30,9 +30,7 @@ void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineLogEntries& log) {
 
 bool SafeStopLatch::permits(const Command& command, TurbineLogEntries& log) {
   const Cycle cycle = command.cycle;
-  const LatchedStop& copy = command.latched.value;
-  const bool is_held_by_own = latch_.needs_restart() && latch_.since != command.released_stop;
-  if (copy.is_set() && !is_held_by_own) set(cycle, {copy.since, copy.cause}, log);
+  if (command.latched.value.is_set()) take_back(command, log);
   if (latch_.is_set() && command.released_stop != latch_.since) {
     trip(cycle, command.actuation.trip, log);
     if (latch_.recoverable && command.generation != generation_) {
@@ -45,6 +43,16 @@ bool SafeStopLatch::permits(const Command& command, TurbineLogEntries& log) {
   if (latch_.is_set()) set(cycle, {}, log);
   generation_ = command.generation;
   return true;
+}
+
+// A stop of the turbine's own keeps its name, or a restart of the older one would release it.
+void SafeStopLatch::take_back(const Command& command, TurbineLogEntries& log) {
+  const LatchedStop& copy = command.latched.value;
+  if (!latch_.is_set() || latch_.since == command.released_stop) {
+    set(command.cycle, {copy.since, copy.cause}, log);
+  } else if (latch_.recoverable) {
+    set(command.cycle, {latch_.since, latch_.cause}, log);
+  }
 }
 
 Duration SafeStopLatch::cost_by(Cycle cycle) const {

@@ -51,6 +51,7 @@ class SafeStopLatch {
 
  private:
   [[nodiscard]] Duration cost_by(Cycle cycle) const;
+  void take_back(const Command& command, TurbineLogEntries& log);
   void set(Cycle cycle, Latch latch, TurbineLogEntries& log);
 
   Timing timing_;
