@@ -23,11 +23,14 @@ class Disk:
         self.on_disk = load(path) if path.exists() else NOTHING
         self.asked = self.on_disk
         self.writer = ThreadPoolExecutor(1)  # A sync can take longer than a cycle.
+        self.queued = None
 
     def save(self, saved):
-        """Returns a future, for the caller who must wait."""
+        """Never waits. The save has worked once `on_disk` shows it."""
         self.asked = saved
-        return self.writer.submit(self._write, saved)
+        if self.queued:
+            self.queued.cancel()  # so that saves do not pile up behind one that hangs
+        self.queued = self.writer.submit(self._write, saved)
 
     def _write(self, saved):
         draft = self.path.with_suffix(".new")

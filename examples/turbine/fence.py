@@ -100,6 +100,12 @@ class Fence:
             self._close_without_command(sampled_on_time)
         self.cycle = None
 
+    def pass_unopened(self, next_cycle):
+        """For a cycle's length in which none may be opened. It counts like a late cycle."""
+        self.stop.pass_unopened(next_cycle)
+        if self.is_running():
+            self._count_empty_cycle(next_cycle, sampled_on_time=False)
+
     def _choose_deputy(self):
         if self.stop.is_latched() or self.without_majority.has_expired():
             return
@@ -121,9 +127,12 @@ class Fence:
         if self.stop_requested:
             self.stop.begin(self.cycle, NO_MAJORITY)
         elif self.is_running():
-            self.empty.add(sampled_on_time)
-            if self.empty.has_expired() or self.without_majority.has_expired():
-                self.stop.begin(self.cycle, WATCHDOG)
+            self._count_empty_cycle(self.cycle, sampled_on_time)
+
+    def _count_empty_cycle(self, cycle, sampled_on_time):
+        self.empty.add(sampled_on_time)
+        if self.empty.has_expired() or self.without_majority.has_expired():
+            self.stop.begin(cycle, WATCHDOG)
 
     def _passes(self, command):
         return command.cycle == self.cycle and self.epoch <= command.epoch < 10 * (self.cycle + 2)

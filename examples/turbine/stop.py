@@ -20,6 +20,7 @@ class Stop:
         self.latch = Latch(*saved[:2], recoverable=False)
         self.generation = 0  # of the last majority command accepted
         self.majority_cycles = 0  # in a row, during this stop
+        self.wakes = 0  # since this stop began
         self.budget_ns = FULL_BUDGET_NS
         self.last_opened = 0
         self.ride_throughs = 0
@@ -30,6 +31,14 @@ class Stop:
     def open(self, cycle):
         earned_ns = (cycle - self.last_opened) * self.cycle_ns // 6
         self.budget_ns, self.last_opened = min(self.budget_ns + earned_ns, FULL_BUDGET_NS), cycle
+        self._grow_older(cycle)
+
+    def pass_unopened(self, next_cycle):
+        self.majority_cycles = 0
+        self._grow_older(next_cycle)
+
+    def _grow_older(self, cycle):
+        self.wakes += 1
         age_ns = self._age_ns(cycle)
         if age_ns > self.ride_through_ns or age_ns + FIXED_COST_NS > self.budget_ns:
             self._end_ride_through(cycle)
@@ -61,10 +70,10 @@ class Stop:
         return self.latch.recoverable and self.majority_cycles == CYCLES_TO_RELEASE
 
     def _age_ns(self, cycle):
-        return (cycle - self.latch.since) * self.cycle_ns
+        return max(cycle - self.latch.since, self.wakes) * self.cycle_ns
 
     def _latch(self, latch):
-        self.latch, self.majority_cycles = latch, 0
+        self.latch, self.majority_cycles, self.wakes = latch, 0, 0
         self.log("latched", cycle=latch.since, cause=latch.cause, recoverable=latch.recoverable)
 
     def _end_ride_through(self, cycle):

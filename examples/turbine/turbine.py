@@ -21,6 +21,9 @@ REPEATED_CYCLES = 2
 LONGEST_UNSAVED_NS = 1.25 * SECOND_NS
 SKIPPED_AT_RESTART_NS = 1.5 * SECOND_NS
 CEILING_AHEAD_NS = 3600 * SECOND_NS
+# How it goes on when its disk does not save.
+OVERDUE_WAKES = 4
+LONGEST_UNSAVED_STEP_NS = 60 * SECOND_NS
 
 
 def log(event, **details):
@@ -34,6 +37,8 @@ class Turbine:
         self.disk = disk
         saved = disk.on_disk
         self.last_opened = saved.cycle
+        self.opened_at_ns = time.monotonic_ns()
+        self.waiting_wakes, self.waiting_since = 0, saved.cycle  # for a save of a later cycle
         self.restarting = saved.cycle > 0
         self.sampled_on_time = False
         self.clock = Clock(config, self.start_of(saved.ceiling + 1) - time.monotonic_ns())
@@ -53,15 +58,21 @@ class Turbine:
     def run(self):
         while True:
             cycle = self.cycle_at(time.monotonic_ns())
-            if self.may_open(cycle):
-                self.open(cycle)
-            else:
-                self.port.send_to_all(frames.TIME_ONLY)
+            self.begin(cycle)
             # Steering in mid-cycle cannot carry the clock back over the start of this one.
             self.listen_until(self.start_of(cycle) + self.cycle_ns // 2)
             self.clock.steer(time.monotonic_ns(), self.start_of(self.last_opened))
             self.listen_until(self.start_of(cycle + 1))
             self.close()
+
+    def begin(self, cycle):
+        if self.may_open(cycle) and self.is_covered_by_disk(cycle):
+            self.open(cycle)
+            return
+        self.fence.pass_unopened(self.last_opened + 1)
+        if self.rotor.is_overspeeding():
+            self.fence.stop.trip(self.last_opened + 1, OVERSPEED)
+        self.port.send_to_all(frames.TIME_ONLY)
 
     def listen_until(self, array_ns):
         # Stepping back from the ceiling puts the cycle's end as much as an hour away.
@@ -88,13 +99,26 @@ class Turbine:
             or (cycle - self.last_opened) * self.cycle_ns > SKIPPED_AT_RESTART_NS
         )
 
+    def is_covered_by_disk(self, cycle):
+        """If the cycle must be saved first, asks for that."""
+        saved = self.disk.on_disk.cycle
+        is_beyond = (cycle - saved) * self.cycle_ns > LONGEST_UNSAVED_NS
+        waited = self.waiting_wakes if saved == self.waiting_since else 0
+        self.waiting_wakes, self.waiting_since = (waited + 1 if is_beyond else 0), saved
+        if not is_beyond or cycle <= self.last_opened + 4:
+            return True
+        self.save(cycle)
+        by_oscillator = self.last_opened + (time.monotonic_ns() - self.opened_at_ns) // self.cycle_ns
+        return (
+            waited >= OVERDUE_WAKES
+            and self.clock.state == frames.SYNCHRONIZED
+            and (cycle - max(by_oscillator, saved)) * self.cycle_ns <= LONGEST_UNSAVED_STEP_NS
+        )
+
     def open(self, cycle):
-        unsaved_ns = (cycle - self.disk.on_disk.cycle) * self.cycle_ns
-        if cycle > self.last_opened + 4 and unsaved_ns > LONGEST_UNSAVED_NS:
-            self.save(cycle).result()
         if self.restarting:
             self.fence.epoch, self.restarting = 10 * cycle, False  # above every earlier epoch
-        self.last_opened = cycle
+        self.last_opened, self.opened_at_ns = cycle, time.monotonic_ns()
         self.fence.open(cycle)
         if self.rotor.is_overspeeding():
             self.fence.stop.trip(cycle, OVERSPEED)
@@ -131,12 +155,12 @@ class Turbine:
             log("locks", cycle=self.last_opened, holders=self.fence.locks.holders)
             due = True
         if due or self.fence.stop.latch != tuple(asked.latch):
-            self.save(self.last_opened)
+            self.save(max(self.last_opened, asked.cycle))
 
     def save(self, cycle):
         ceiling = cycle + CEILING_AHEAD_NS // self.cycle_ns
         latch, durable, locks = self.fence.stop.latch, self.fence.durable, self.fence.locks
-        return self.disk.save(Saved(cycle, ceiling, latch, durable, self.links.assignment, locks))
+        self.disk.save(Saved(cycle, ceiling, latch, durable, self.links.assignment, locks))
 
 
 def main():

@@ -258,14 +258,74 @@ TEST_F(TurbineNodeTest, OpensNoFutureCycleAfterAForwardJump) {
   EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time + 1ms));
 }
 
-TEST_F(TurbineNodeTest, KeepsSendingTimeWhileItWaitsOutABackwardJump) {
+TEST_F(TurbineNodeTest, GoesOnToTheNextCycleWhenItsOscillatorJumpsBack) {
   run(10);
+  answering.clear();                               // so that no replica can correct it
+  for (const Duration jump : {1s, 60s, 3'600s}) {  // the last two are to before cycle 0
+    const Cycle last = sampled();
+    oscillator_error -= jump;
+    wake -= jump;
+    run(5);
+    EXPECT_EQ(sampled(), last + 5);
+    EXPECT_LE(wake - local(), 10ms);
+    EXPECT_THAT(samples.back().feedback.hears, ElementsAre(false, false, false));
+  }
+}
+
+// The turbine is running, and has followed its replicas back to cycles that it has already used.
+class AWaitingTurbine : public TurbineNodeTest {
+ protected:
+  void begin_to_wait(Duration span) {
+    elapsed -= span;
+    oscillator_error += span;
+    for (Cycle last; std::exchange(last, sampled()) != sampled(); tick()) command(sampled());
+    waited_from = sampled();
+  }
+
+  [[nodiscard]] Latch latch() const { return turbine->disk_state().latch; }
+
+  Cycle waited_from;
+};
+
+TEST_F(AWaitingTurbine, KeepsSendingTime) {
+  run(200);
+  begin_to_wait(900ms);
   const std::uint64_t sent_before = turbine->traffic().sent_for_time;
-  oscillator_error -= 1s;
-  wake -= 1s;
   tick();
   EXPECT_LE(wake - local(), 10ms);
   EXPECT_EQ(turbine->traffic().sent_for_time, sent_before + 3);
+}
+
+TEST_F(AWaitingTurbine, IsStoppedByItsWatchdogAndTurnsItsBladesOut) {
+  run(200);
+  begin_to_wait(900ms);
+  run(limits::late_watchdog_cycles);
+  EXPECT_EQ(latch(), (Latch{waited_from + 1, StopCause::watchdog, true}));
+  const double pitch_deg = turbine->object().rotor().pitch_deg();
+  run(40);
+  EXPECT_GT(turbine->object().rotor().pitch_deg(), pitch_deg);
+  EXPECT_EQ(sampled(), waited_from);
+}
+
+TEST_F(AWaitingTurbine, CannotRideThroughAStopThatGrewOldMeanwhile) {
+  run(200);
+  begin_to_wait(900ms);
+  run(limits::late_watchdog_cycles + 51);
+  EXPECT_EQ(latch(), (Latch{waited_from + 1, StopCause::watchdog, false}));
+  EXPECT_EQ(sampled(), waited_from);
+}
+
+TEST_F(AWaitingTurbine, TripsOnOverspeed) {
+  run(200);
+  while (turbine->object().speed_rad_s() < 0.96 * node_config.ratings.trip_speed_rad_s()) {
+    ASSERT_EQ(command(sampled()), Verdict::accepted);  // fine pitch and no load
+    tick();
+  }
+  begin_to_wait(900ms);
+  ASSERT_FALSE(latch().is_set());
+  run(80);
+  EXPECT_EQ(latch(), (Latch{waited_from + 1, StopCause::overspeed}));
+  EXPECT_EQ(sampled(), waited_from);
 }
 
 TEST_F(TurbineNodeTest, RejoinsARunningUnitParkedAndWithItsFenceAboveEveryOldEpoch) {
@@ -304,19 +364,58 @@ TEST_F(TurbineNodeTest, DoesNotFollowItsReplicasBackToWhereItWouldWaitLong) {
   EXPECT_EQ(sampled(), last + 50);
 }
 
-TEST_F(TurbineNodeTest, RunsOnWithoutItsDiskButLeapsOnlyOnceThatIsSaved) {
+TEST_F(TurbineNodeTest, RunsOnWithoutItsDiskEvenAfterAStall) {
+  run(10);
+  disk_works = false;
+  run(500);
+  EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time));
+  for (const Duration stall : {60ms, 10'000ms, 7'200'000ms}) {
+    tick(stall);
+    run(2);
+    EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time));
+    EXPECT_TRUE(turbine->awaits_save());
+  }
+}
+
+TEST_F(TurbineNodeTest, GivesItsDiskAFewCyclesToSaveAGap) {
+  run(10);
+  disk_works = false;
+  run(120);
+  const Cycle last = sampled();
+  tick(100ms);
+  run(2);
+  EXPECT_EQ(sampled(), last);
+  run(2);
+  EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time));
+}
+
+TEST_F(TurbineNodeTest, SkipsNoCyclesUnsavedUnlessItsReplicasConfirmTheTime) {
   run(10);
   disk_works = false;
   run(500);
   const Cycle last = sampled();
-  EXPECT_EQ(last, timetable.cycle_at(stamp().time));
+  answering.clear();
   tick(10s);
   run(20);
   EXPECT_EQ(sampled(), last);
-  EXPECT_TRUE(turbine->awaits_save());
   disk_works = true;
   run(2);
   EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time));
+}
+
+TEST_F(TurbineNodeTest, FollowsALeapOfItsReplicasOnlyOnceThatIsSaved) {
+  run(10);
+  disk_works = false;
+  run(500);
+  const Cycle before = sampled();
+  elapsed += 2h;
+  oscillator_error -= 2h;
+  run(50);
+  EXPECT_LT(sampled(), before + 10);
+  EXPECT_TRUE(turbine->awaits_save());
+  disk_works = true;
+  run(2);
+  EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time + 1ms));
 }
 
 TEST_F(TurbineNodeTest, StaysLatchedAcrossARestartAndThenNeedsAPerson) {

@@ -35,26 +35,15 @@ TEST_F(NoFalseAlarm, ForCyclesThatATurbinesClockJumpedOver) {
   EXPECT_EQ(broken(), "");
 }
 
-// The turbine waits 10 s for its clock to reach the next cycle, and only then can its unit recover.
-class AfterATurbinesClockWentFarBack : public ScriptedUnit {
- protected:
-  std::int64_t breaches_of_p4_after_missing(int cycles) {
-    serve();
-    fault(turbine_node_index, FaultKind::clock, 1ms);
-    serve();
-    turbine_ahead = -10s;
-    idle(cycles);
-    serve(20);
-    return static_cast<std::int64_t>(report().tally(PromiseId::p4).broken);
-  }
-};
-
-TEST_F(AfterATurbinesClockWentFarBack, ItsUnitHasTimeToRecover) {
-  EXPECT_EQ(breaches_of_p4_after_missing(8), 0);
-}
-
-TEST_F(AfterATurbinesClockWentFarBack, ItsUnitHasNoMoreThanTenCycles) {
-  EXPECT_EQ(breaches_of_p4_after_missing(14), 1);
+// The turbine waits 10 s for its clock to reach the next cycle. That wait extends no excuse.
+TEST_F(NoFalseAlarm, ButNoExcuseForATurbineThatWaitsOutItsClock) {
+  serve();
+  fault(turbine_node_index, FaultKind::clock, 1ms);
+  serve();
+  turbine_ahead = -10s;
+  idle(8);
+  serve(20);
+  EXPECT_EQ(report().tally(PromiseId::p4).broken, 1U);
 }
 
 TEST_F(NoFalseAlarm, ForARetryOfARequestThatAColdStartHadDropped) {

@@ -59,8 +59,13 @@ void Actuator::close(TurbineLogEntries& log) {
     log.emplace_back(*requested);
     if (!commanded) stop_.begin(open_->cycle, StopCause::no_majority, log);
   }
-  if (is_armed() && !commanded) count_empty_cycle(log);
+  if (is_armed() && !commanded) count_empty_cycle(open_->cycle, open_->on_time, log);
   open_.reset();
+}
+
+void Actuator::pass_unopened(Cycle next, TurbineLogEntries& log) {
+  stop_.pass_unopened(next, log);
+  if (is_armed()) count_empty_cycle(next, false, log);
 }
 
 void Actuator::receive(const MajorityCommand& frame, const CommandArrival& arrival,
@@ -229,12 +234,12 @@ void Actuator::count_missed_through(Cycle cycle) {
   feedback_.last_missed = cycle;
 }
 
-void Actuator::count_empty_cycle(TurbineLogEntries& log) {
-  without_command_.count(open_->on_time);
+void Actuator::count_empty_cycle(Cycle cycle, bool on_time, TurbineLogEntries& log) {
+  without_command_.count(on_time);
   if (!without_command_.has_expired() && !without_majority_.has_expired()) return;
-  const CommandArrival at_the_end{turbine_node_index, open_->cycle, timing_.cycle - 1ns};
-  log.emplace_back(stop_record(CommandKind::watchdog, open_->cycle, feedback_.fence, at_the_end));
-  stop_.begin(open_->cycle, StopCause::watchdog, log);
+  const CommandArrival at_the_end{turbine_node_index, cycle, timing_.cycle - 1ns};
+  log.emplace_back(stop_record(CommandKind::watchdog, cycle, feedback_.fence, at_the_end));
+  stop_.begin(cycle, StopCause::watchdog, log);
 }
 
 void Actuator::MissCounter::count(bool was_on_time) {

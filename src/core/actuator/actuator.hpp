@@ -60,6 +60,10 @@ class Actuator {
   void open(Cycle cycle, bool on_time, TurbineLogEntries& log);
   void close(TurbineLogEntries& log);
 
+  // Call this for each cycle's length in which the turbine is awake but may open no cycle. The
+  // watchdog counts it as it does a late cycle. A stop that begins now is named after `next`.
+  void pass_unopened(Cycle next, TurbineLogEntries& log);
+
   // The caller must have checked the cosigner's signature. Each call logs one CommandRecord, at
   // once or when the cycle closes. The exceptions are a second majority command of the same epoch,
   // a timely solo command in a cycle with a majority, and a solo command that its sender has
@@ -109,7 +113,7 @@ class Actuator {
   void choose_deputy(TurbineLogEntries& log);
   void accept(const CommandRecord& record, TurbineLogEntries& log);
   void count_missed_through(Cycle cycle);
-  void count_empty_cycle(TurbineLogEntries& log);
+  void count_empty_cycle(Cycle cycle, bool on_time, TurbineLogEntries& log);
 
   Timing timing_;
   Ratings ratings_;

@@ -9,14 +9,24 @@ void SafeStopLatch::open(Cycle cycle, TurbineLogEntries& log) {
   const std::int64_t passed = cycle - std::exchange(last_opened_, cycle);
   const Duration earned = timing_.cycle * std::min(passed, refill_time / timing_.cycle);
   budget_left_ = std::min(budget_left_ + earned / (refill_time / budget), budget);
+  grow_older(cycle, log);
+}
 
+void SafeStopLatch::pass_unopened(Cycle next, TurbineLogEntries& log) {
+  miss_majority();
+  grow_older(next, log);
+}
+
+void SafeStopLatch::grow_older(Cycle cycle, TurbineLogEntries& log) {
   if (!latch_.recoverable) return;
-  const bool too_old = cycle - latch_.since > timing_.ride_through / timing_.cycle;
+  ++wakes_;
+  const bool too_old = age_by(cycle) > timing_.ride_through / timing_.cycle;
   if (too_old || cost_by(cycle) > budget_left_) set(cycle, {latch_.since, latch_.cause}, log);
 }
 
 void SafeStopLatch::begin(Cycle cycle, StopCause cause, TurbineLogEntries& log) {
   if (latch_.is_set()) return;
+  wakes_ = 0;
   set(cycle, {cycle, cause, timing_.ride_through > 0ns && generation_ != Cycle{}}, log);
 }
 
@@ -55,8 +65,14 @@ void SafeStopLatch::take_back(const Command& command, TurbineLogEntries& log) {
   }
 }
 
+// Cycle numbers stand still while a turbine waits for a clock that has stepped back, and wakes do
+// while it sleeps.
+std::int64_t SafeStopLatch::age_by(Cycle cycle) const {
+  return std::max(cycle - latch_.since, wakes_);
+}
+
 Duration SafeStopLatch::cost_by(Cycle cycle) const {
-  return reversal_cost + timing_.cycle * (cycle - latch_.since);
+  return reversal_cost + timing_.cycle * age_by(cycle);
 }
 
 void SafeStopLatch::set(Cycle cycle, Latch latch, TurbineLogEntries& log) {

@@ -36,6 +36,8 @@ class SafeStopLatch {
 
   // Call this for each cycle that is opened.
   void open(Cycle cycle, TurbineLogEntries& log);
+  // And this for each cycle's length in which none may be. A stop ages then too.
+  void pass_unopened(Cycle next, TurbineLogEntries& log);
 
   // Begins a stop for lack of a majority or of commands.
   void begin(Cycle cycle, StopCause cause, TurbineLogEntries& log);
@@ -50,6 +52,8 @@ class SafeStopLatch {
   void miss_majority() { majority_cycles_ = 0; }
 
  private:
+  void grow_older(Cycle cycle, TurbineLogEntries& log);
+  [[nodiscard]] std::int64_t age_by(Cycle cycle) const;
   [[nodiscard]] Duration cost_by(Cycle cycle) const;
   void take_back(const Command& command, TurbineLogEntries& log);
   void set(Cycle cycle, Latch latch, TurbineLogEntries& log);
@@ -58,6 +62,7 @@ class SafeStopLatch {
   Latch latch_;
   Cycle generation_;         // of the last command that was permitted
   int majority_cycles_ = 0;  // consecutive, during this stop
+  std::int64_t wakes_ = 0;   // since this stop began
   Cycle last_opened_;
   Duration budget_left_ = budget;
   std::uint32_t ride_throughs_ = 0;

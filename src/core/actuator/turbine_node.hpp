@@ -6,6 +6,9 @@
 // sample. Commands wait in the socket until then, and are checked against the time at which they
 // arrived, not the time at which they are read. Whatever its clock does, it never opens a cycle
 // twice.
+//
+// The turbine's protection does not depend on that. At every wake, whether or not a cycle may be
+// opened, the rotor is driven, the overspeed switch is read and the watchdog counts.
 #pragma once
 
 #include <array>
@@ -108,7 +111,7 @@ class TurbineNode {
 
   [[nodiscard]] CommandArrival arrival_of(ReplicaIndex from, LocalTime arrived) const;
   bool may_open(Cycle cycle, LocalTime now);
-  void advance_object_to(Cycle cycle);
+  void advance_object(Cycle cycle, Cycle next_to_open);
   Sample open(Cycle cycle, LocalTime now);
   [[nodiscard]] LocalTime next_wake(LocalTime now) const;
 
@@ -127,6 +130,7 @@ class TurbineNode {
   Cycle ceiling_;
   std::int64_t suspect_leaps_ = 0;  // consecutive wakes; see may_open
   LocalTime wake_;
+  Cycle woke_in_;  // the cycle of the last wake, opened or not
   std::array<std::optional<LocalTime>, replicas_per_unit> last_frame_;
   // After each wake every replica is sent the sample or, if there is none, only the time.
   std::optional<Sample> sample_;
@@ -149,9 +153,10 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
       black_box_(timetable_.timing),
       fence_lost_(start.disk_state.has_value()),
       lease_(timetable_.timing.cycle, timetable_.sanitized(saved.used),
-             start.disk_state.has_value()),
+             start.disk_state.has_value(), start.now),
       ceiling_(ceiling_above(timetable_.cycle_at(guess))),
-      wake_(start.now) {
+      wake_(start.now),
+      woke_in_(timetable_.cycle_at(guess)) {
   log_.reserve(reserved_log_entries);
   endpoint_.adopt(id_, saved.assignment);
 }
@@ -184,8 +189,11 @@ void TurbineNode<Object>::receive(Bytes bytes, LocalTime arrived) {
 
 template <ControlledObject Object>
 Wake TurbineNode<Object>::advance(LocalTime now) {
-  // Too early. But if the wake seems more than two cycles away, the oscillator has jumped back.
-  if (now < wake_ && wake_ - now <= 2 * timetable_.timing.cycle) return {wake_};
+  if (now < wake_) {
+    if (wake_ - now <= 2 * timetable_.timing.cycle) return {wake_};  // too early
+    // The oscillator has jumped back. Array time goes on from where this wake was due.
+    clock_.undo_jump(wake_, now);
+  }
 
   actuator_.close(log_);
   if (sample_) {
@@ -195,10 +203,14 @@ Wake TurbineNode<Object>::advance(LocalTime now) {
   clock_.correct(now);
   sample_.reset();
   const Cycle cycle = timetable_.cycle_at(clock_.estimate(now));
-  lease_.cancel_leap();
-  if (may_open(cycle, now) && lease_.covers(cycle)) {
-    advance_object_to(cycle);
+  lease_.on_wake();
+  const bool synchronized = clock_.state(now) == ClockState::synchronized;
+  if (may_open(cycle, now) && lease_.covers(cycle, now, synchronized)) {
+    advance_object(cycle, cycle);
     sample_ = open(cycle, now);
+  } else {
+    actuator_.pass_unopened(lease_.first_unused(), log_);
+    advance_object(cycle, lease_.first_unused());
   }
   next_recipient_ = 0;
   wake_ = next_wake(now);
@@ -246,12 +258,13 @@ bool TurbineNode<Object>::may_open(Cycle cycle, LocalTime now) {
 }
 
 template <ControlledObject Object>
-void TurbineNode<Object>::advance_object_to(Cycle cycle) {
+void TurbineNode<Object>::advance_object(Cycle cycle, Cycle next_to_open) {
   const Duration length = timetable_.timing.cycle;
   const std::int64_t max_steps = std::max<std::int64_t>(longest_catch_up / length, 1);
-  for (std::int64_t left = std::min(cycle - lease_.last_used(), max_steps); left > 0; --left) {
+  const std::int64_t passed = cycle - std::exchange(woke_in_, cycle);
+  for (std::int64_t left = std::clamp<std::int64_t>(passed, 1, max_steps); left > 0; --left) {
     object_.advance(length, actuator_.demand(object_.speed_rad_s()));
-    actuator_.check_overspeed(object_.speed_rad_s(), cycle, log_);
+    actuator_.check_overspeed(object_.speed_rad_s(), next_to_open, log_);
   }
 }
 
@@ -261,7 +274,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   // The fence is not saved, but every epoch from before the restart is below this one. The leader
   // sees the new fence in the sample's feedback, and prepares a higher epoch.
   if (std::exchange(fence_lost_, false)) actuator_.raise_fence(epoch_floor(cycle));
-  lease_.use(cycle);
+  lease_.use(cycle, now);
   clock_.raise_floor(timetable_.start_of(cycle) - longest_step_back);
   ceiling_ = ceiling_above(cycle);
 
@@ -278,7 +291,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   sample.feedback.losing_records = losing_records_;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<LocalTime>& arrived = last_frame_[index];
-    sample.feedback.hears[index] = arrived && now - *arrived <= 2 * timing.cycle;
+    sample.feedback.hears[index] = arrived && abs(now - *arrived) <= 2 * timing.cycle;
   }
   log_.emplace_back(SampleRecord{cycle, sample.sensors, sample.feedback.latch.since, late, on_time,
                                  sample.feedback.durable, sample.feedback.latch.cause,

@@ -77,6 +77,13 @@ class ArrayClock {
     step(now, timetable.start_of(leap.to) - timetable.start_of(leap.from));
   }
 
+  // For an oscillator that reads `now` where it should have read `due`: keeps array time from
+  // jumping with it. No reading can be trusted across the jump.
+  void undo_jump(LocalTime due, LocalTime now) {
+    steered_clock_.step(estimate(due) - estimate(now));
+    for (RemoteClock& remote : remotes_) remote.reading.reset();
+  }
+
   // One round of resynchronization, from the readings so far. Call it once a cycle.
   void correct(LocalTime now);
 

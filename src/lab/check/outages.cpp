@@ -86,13 +86,6 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, const Reintegration& rein
 std::optional<TrueTime> deadline(const UnitRun& run, const Reintegration& reintegration,
                                  const FaultsByStart& faults, const Recorded<Fault>& fault,
                                  TrueTime ended) {
-  if (fault.index == turbine_node_index && fault.kind == FaultKind::clock) {
-    // A turbine whose clock went back opens no cycle until that clock has caught up. If that
-    // outlasts the allowance, its unit still needs a few samples to resume.
-    const TrueTime next_cycle = run.timeline.start_of(run.timeline.cycle_at(ended) + 1);
-    return std::max(ended + recovery_allowance,
-                    next_cycle + discovery_cycles * run.info.timing.cycle);
-  }
   if (fault.index != turbine_node_index || fault.kind != FaultKind::kill) {
     return ended + recovery_allowance;
   }

@@ -53,7 +53,8 @@ class StopTracker {
     is_new_plant_ = true;
   }
 
-  void take(const SampleRecord& sample) {
+  void take(const Recorded<SampleRecord>& sample) {
+    now_ = sample.at;
     open_ = std::max(open_, sample.cycle);
     if (sample.latched_stop != (in_force_ ? current().latch.since : Cycle{})) {
       const bool was_in_force = end(sample.cycle - 1);
@@ -71,8 +72,10 @@ class StopTracker {
     is_new_plant_ = false;
   }
 
-  void take(const LatchChanged& change) {
-    const auto& [cycle, latch] = change;
+  void take(const Recorded<LatchChanged>& change) {
+    now_ = change.at;
+    const Cycle cycle = change.cycle;
+    const Latch& latch = change.latch;
     if (!latch.is_set()) return release(cycle);
     const bool is_new = !in_force_ || latch.since != current().latch.since;
     if (!is_new && (!is_recoverable() || latch.recoverable)) return;
@@ -85,7 +88,11 @@ class StopTracker {
       stop.latched_late = is_trip(latch.cause) || run_.info.timing.ride_through == 0ns;
       return;
     }
-    const RideThroughObstacle reason = obstacle(cycle, budget_.least - slack());
+    RideThroughObstacle reason = obstacle(cycle, budget_.least - slack() - waited(cycle));
+    if (reason == RideThroughObstacle::none &&
+        age(cycle) + waited(cycle) > run_.info.timing.ride_through) {
+      reason = RideThroughObstacle::age;
+    }
     stop.latched = cycle;
     stop.held_needlessly |= reason == RideThroughObstacle::none && run_.info.is_experiment();
     if (!is_new) stop.ended_by = reason;
@@ -101,6 +108,12 @@ class StopTracker {
   [[nodiscard]] Duration age(Cycle cycle) const {
     return run_.info.timing.cycle *
            std::clamp<std::int64_t>(cycle - current().latch.since, 0, run_.cycles_in(1min));
+  }
+  // A stop also ages while its turbine waits for a cycle that it may open.
+  [[nodiscard]] Duration waited(Cycle cycle) const {
+    const Duration length = run_.info.timing.cycle;
+    const Duration passed = length * ((now_ - began_ + length / 2) / length + 1);
+    return std::max(passed - age(cycle), 0ns);
   }
   [[nodiscard]] bool is_too_old(Cycle cycle) const {
     return age(cycle) > run_.info.timing.ride_through;
@@ -143,6 +156,7 @@ class StopTracker {
         {.latch = latch, .cycles = {number_of(cycle), end_of_time}, .takes_over = takes_over});
     if (!latch.recoverable) current().latched = cycle;
     in_force_ = true;
+    began_ = now_;
     majority_streak_ = 0;
   }
 
@@ -159,7 +173,7 @@ class StopTracker {
     stop.objection = objection_to_release(cycle, budget_.most + slack());
     if (!stop.latched) {
       const Duration cost = cost_of_reversal + age(cycle);
-      budget_.least -= cost;
+      budget_.least -= cost + waited(cycle);
       if (!is_restarted(books_, stop.latch.since, cycle)) budget_.most -= cost;
     }
     end(cycle);
@@ -173,6 +187,8 @@ class StopTracker {
 
   std::vector<StopEpisode> stops_;
   bool in_force_ = false;  // whether the last of `stops_` is
+  TrueTime began_;         // when that stop was recorded
+  TrueTime now_;           // of the newest record taken
   Cycle open_;
   int majority_streak_ = 0;             // before the open cycle
   std::optional<Cycle> last_majority_;  // that this plant obeyed
