@@ -44,6 +44,7 @@ Access read_access(const std::filesystem::path& file);
 struct Reply {
   unsigned status = 0;  // zero if no gateway answered, and then `body` says why
   std::string body;
+  TrueTime written;  // by when the kernel had taken all of the request
 };
 
 // The body of a successful reply. Throws InputError for a failure that the user can correct, and

@@ -16,6 +16,8 @@
 
 #include "gateway/http/messages.hpp"
 
+#include "os/clocks.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -53,13 +55,17 @@ asio::ssl::context tls_context(const std::string& host, const std::filesystem::p
   return context;
 }
 
+// Returns when the request had been written.
 template <typename Stream>
-asio::awaitable<void> round_trip(Stream& stream, const http::request<http::string_body>& request,
-                                 http::response<http::string_body>& response) {
+asio::awaitable<TrueTime> round_trip(Stream& stream,
+                                     const http::request<http::string_body>& request,
+                                     http::response<http::string_body>& response) {
   boost::beast::flat_buffer buffer;
   buffer.reserve(64 * 1024);  // or a long body is read 512 bytes at a time
   co_await http::async_write(stream, request, asio::use_awaitable);
+  const TrueTime written = os::true_now();
   co_await http::async_read(stream, buffer, response, asio::use_awaitable);
+  co_return written;
 }
 
 struct ClientConnection {
@@ -115,13 +121,14 @@ class ConnectionPool {
 
     std::unique_ptr<ClientConnection> connection = take_connection();
     http::response<http::string_body> response;
+    TrueTime written;
     try {
       connection->plain.expires_after(timeout);
       if (!connection->plain.socket().is_open()) co_await connect(*connection);
       if (connection->secure) {
-        co_await round_trip(*connection->secure, request, response);
+        written = co_await round_trip(*connection->secure, request, response);
       } else {
-        co_await round_trip(connection->plain, request, response);
+        written = co_await round_trip(connection->plain, request, response);
       }
     } catch (const boost::system::system_error& error) {
       idle_.clear();  // if the gateway has died, its other connections are dead too
@@ -129,7 +136,7 @@ class ConnectionPool {
     }
     connection->idle_since = steady_clock::now();
     if (response.keep_alive()) idle_.push_back(std::move(connection));
-    co_return Reply{response.result_int(), std::move(response.body())};
+    co_return Reply{response.result_int(), std::move(response.body()), written};
   }
 
  private:

@@ -68,6 +68,7 @@ std::optional<Result> result_in(const Reply& reply, bool only_attempt,
   }
   if (!result) return std::nullopt;
   result->change = submission.change;
+  if (only_attempt) result->written = reply.written;
   if (!only_attempt) mark_gateway_refusals_unknown(*result);
   return result;
 }

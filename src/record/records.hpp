@@ -37,7 +37,7 @@ struct Requested {
   Revision revision;
   Cycle start;
   TrueTime due;
-  TrueTime sent;
+  TrueTime sent;         // in a drill, a start or restart is sent once it is written to a gateway
   bool retried = false;  // through another gateway; set only in the simulator
   std::optional<Revision> seen;
   Cycle named_start;                // zero unless the turbine was to wait for it
@@ -94,10 +94,36 @@ struct SlowSaveFinished {
 // Written by the simulator when a deferred pause takes effect.
 struct DeferredPauseBegan {};
 
-using Record =
-    std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured, LawFailed,
-                 SampleRecord, CommandRecord, LatchChanged, ClockProbe, TrafficTotals, Requested,
-                 Fault, SlowSaveFinished, DeferredPauseBegan, AllowanceGranted, HoldEnded>;
+// Written by a controller that finished a wake over a slot after it was due, by its timer or by a
+// datagram. Entry::at is when it finished.
+struct LateWake {
+  static constexpr Format new_in = 11;
+  TrueTime due;
+  std::uint16_t core = 0;          // on which it had gone to sleep
+  std::optional<Duration> queued;  // at most this long on the run queue, if the kernel says
+};
+
+// Written by a drill for each node that was on a core while the machine withheld it, in pieces of
+// any length. Unlike a stall, it makes no node lost. Entry::at is when the span began.
+struct CpuWithheld {
+  static constexpr Format new_in = 11;
+  TrueTime until;
+  Duration amount{};  // at least this much of the span
+  std::uint16_t core = 0;
+  bool is_steal = false;  // by the hypervisor's account, and else by the stall detector's
+};
+
+// Written by a drill when the core migrator has moved a replica.
+struct CoreChanged {
+  static constexpr Format new_in = 11;
+  std::uint16_t from = 0;
+  std::uint16_t to = 0;
+};
+
+using Record = std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured,
+                            LawFailed, SampleRecord, CommandRecord, LatchChanged, ClockProbe,
+                            TrafficTotals, Requested, Fault, SlowSaveFinished, DeferredPauseBegan,
+                            AllowanceGranted, HoldEnded, LateWake, CpuWithheld, CoreChanged>;
 
 struct Entry {
   TrueTime at;  // for a node's log entry, the `now` of the `advance` that produced it

@@ -57,7 +57,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportPeriod, ordered, ramped, limit_w)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, spares, spare_after,
                                    timing, phases, added_turbines, retired_turbines, sync_off, law,
                                    ratings, export_periods, judged_from, judged_until,
-                                   records_dropped, resources)
+                                   records_dropped, resources, steal_percent)
 
 namespace {
 
@@ -86,7 +86,7 @@ nlohmann::json parse_without_stray_fractions(std::istream& file) {
   return Json::parse(file, [&key](int /*depth*/, Json::parse_event_t event, Json& value) {
     if (event == Json::parse_event_t::key) key = value;
     const bool takes_fractions = key.ends_with("_ppm") || key.ends_with("_cores") ||
-                                 key.ends_with("_kib") || key == "steal_s" ||
+                                 key.ends_with("_kib") || key.starts_with("steal_") ||
                                  is_fractional_rating(key);
     if (value.is_number_float() && !takes_fractions) value = "a fraction";
     return true;
@@ -168,8 +168,9 @@ RunInfo read_run_info(const std::filesystem::path& run) {
   if (!file) throw refuse("cannot be read");
   try {
     nlohmann::json written = parse_without_stray_fractions(file);
-    for (const char* key : {"commit", "spares", "spare_after", "added_turbines", "retired_turbines",
-                            "ratings", "export_periods"}) {  // older builds wrote none
+    for (const char* key :
+         {"commit", "spares", "spare_after", "added_turbines", "retired_turbines", "ratings",
+          "export_periods", "steal_percent"}) {  // older builds wrote none
       written.emplace(key, nlohmann::json(RunInfo{}).at(key));
     }
     auto info = written.get<RunInfo>();

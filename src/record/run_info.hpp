@@ -63,6 +63,7 @@ struct RunInfo {
 
   std::uint64_t records_dropped = 0;  // before they reached a writer
   std::optional<ResourceUse> resources;
+  std::optional<double> steal_percent;  // of the window, on the cores of replicas and turbines
 
   [[nodiscard]] bool is_experiment() const {
     return kind == RunKind::simulation || kind == RunKind::drill;

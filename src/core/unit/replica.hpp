@@ -63,6 +63,7 @@ class Replica {
   void flip_state_bit(std::size_t bit, bool anywhere);
   [[nodiscard]] bool is_leading() const;
   [[nodiscard]] const Assignment& assignment() const { return context_.persister.assignment(); }
+  [[nodiscard]] Format format() const { return context_.configuration().format; }
   [[nodiscard]] bool is_assigned() const { return is_assigned_; }
   [[nodiscard]] const BranchCounts& branches() const { return context_.branches; }
 

@@ -123,6 +123,7 @@ struct Result {
   std::vector<TurbineResult> turbines;  // in the order submitted
   Cycle start;                          // the common start cycle, if there was one
   Change change;                        // as it was asked for
+  std::optional<TrueTime> written;      // known to a client that made only one attempt
 
   [[nodiscard]] bool is_late(const TurbineResult& one) const {
     return start != Cycle{} && one.start > start;

@@ -58,11 +58,11 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& unit, std::span<const R
   check_membership(run, findings);
   check_locks(run, findings);
   if (can_judge_gaps(run.info)) {
-    check_continuity(run.service, findings);
+    check_continuity(run.service, run.lateness, findings);
     check_rejoining(run, rejoins, findings);
   }
   return {std::move(findings), Measures{run},
-          judge_final_state(run, run.replayed.served, run.service, run.reintegration),
+          judge_final_state(run, run.replayed.served, run.service, run.reintegration, run.lateness),
           run.replayed.unreplayed};
 }
 
@@ -97,6 +97,7 @@ void add_final_state(RunReport& report, TurbineId turbine, const FinalState& fin
   if (!final_state.commanded) report.uncommanded_turbines.push_back(turbine);
   if (!final_state.fully_redundant) report.degraded_turbines.push_back(turbine);
   if (final_state.stalled) report.stalled_turbines.push_back(turbine);
+  if (final_state.starved) report.starved_turbines.push_back(turbine);
 }
 
 RunReport open_report(const RunInfo& run, const Evidence& evidence) {

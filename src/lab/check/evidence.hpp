@@ -44,6 +44,9 @@ struct UnitEvidence {
   RecordList<LawFailed> law_faults;
   RecordList<AllowanceGranted> allowances;
   RecordList<HoldEnded> ended_holds;
+  RecordList<LateWake> late_wakes;
+  RecordList<CpuWithheld> withheld;
+  RecordList<CoreChanged> core_changes;
   std::uint32_t count = 0;
 };
 

@@ -278,9 +278,12 @@ void check_recovery(const AnalyzedRun& run, Findings& findings) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     for (const CycleRange& out :
          left_alone(run, deciding, index) - run.reintegration.cycles(index)) {
-      findings.expect(count(out) <= allowed || waited_for_disk(run, index, out), p7, first_of(out),
-                      "replica {} was unhindered for {} cycles, and was not reintegrated in any",
-                      index, count(out));
+      if (!findings.expect(
+              count(out) <= allowed || waited_for_disk(run, index, out), p7, first_of(out),
+              "replica {} was unhindered for {} cycles, and was not reintegrated in any", index,
+              count(out))) {
+        findings.count_as_delay(false);  // no one late wake explains so long a wait
+      }
     }
   }
 }
@@ -311,9 +314,12 @@ void check_rejoin_cost(const AnalyzedRun& run, std::span<const Rejoin> rejoins,
   const CycleSet draining = handing_over(run);
   for (const CycleRange& gap : run.service.missed) {
     if (!intersects(rejoining, gap) && !intersects(draining, gap)) continue;
-    findings.expect(intersects(explained, gap), p7, first_of(gap),
-                    "missed while a replica was {}, with nothing else at fault",
-                    intersects(rejoining, gap) ? "rejoining" : "drained or undrained");
+    if (!findings.expect(intersects(explained, gap), p7, first_of(gap),
+                         "missed while a replica was {}, {}",
+                         intersects(rejoining, gap) ? "rejoining" : "drained or undrained",
+                         run.lateness.describe(gap, "with nothing else at fault"))) {
+      findings.count_as_delay(run.lateness.starved_any_in(gap));
+    }
   }
 }
 

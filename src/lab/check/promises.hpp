@@ -27,9 +27,10 @@ struct AnalyzedRun : UnitRun {
   std::vector<GenerationLog> generations = rebuild_generations(evidence, history, timeline);
   Replay replayed;
   std::vector<Outage> outages = find_outages(*this, reintegration, replayed.served);
+  Lateness lateness{*this, outages};
   Votes votes{*this};
   std::vector<StopEpisode> stops = follow_stops(*this, generations, replayed, votes, outages);
-  Service service = measure_service(*this, replayed, stops, outages);
+  Service service = measure_service(*this, replayed, stops, outages, lateness);
 };
 
 // From a replica's restart or move until it is reintegrated.

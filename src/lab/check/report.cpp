@@ -16,6 +16,9 @@ using nlohmann::json;
 constexpr std::size_t gaps_in_evidence_shown = 5;
 constexpr Duration longest_gap_while_running = 500ms;
 
+// Drills on a quiet virtual machine show up to 2%. Those that failed with no fault had over 13%.
+constexpr double heavy_steal_percent = 5;
+
 std::string_view verdict_on(const RunReport& report, PromiseId promise) {
   const bool skipped = std::ranges::any_of(report.not_judged, [&](const NotJudged& part) {
     return std::ranges::count(part.promises, promise) > 0;
@@ -102,7 +105,8 @@ json run_json(const RunInfo& run) {
           {"plant_cores", used(&ResourceUse::plant_cores)},
           {"gateway_cores", used(&ResourceUse::gateway_cores)},
           {"controller_pss_kib", used(&ResourceUse::controller_pss_kib)},
-          {"steal_s", steal_s ? json(*steal_s) : json(nullptr)}};
+          {"steal_s", steal_s ? json(*steal_s) : json(nullptr)},
+          {"steal_percent", run.steal_percent ? json(*run.steal_percent) : json(nullptr)}};
 }
 
 std::string summarize_figures(const RunReport& report) {
@@ -146,6 +150,14 @@ std::string summarize_figures(const RunReport& report) {
         used->controller_cores, used->controller_pss_kib, used->plant_cores, used->gateway_cores,
         used->steal_s ? fmt::format("{:.2f} s", *used->steal_s) : "unknown");
   }
+  if (report.run.kind == RunKind::drill && report.delays.broken > 0) {
+    const std::optional<double> steal = report.run.steal_percent;
+    text += fmt::format(
+        "  machine    withheld CPU from the nodes concerned in {} of {} breaches of service; steal "
+        "on the nodes' cores {}\n",
+        report.delays.starved, report.delays.broken,
+        steal ? fmt::format("{:.1f}%", *steal) : "unknown");
+  }
   return text;
 }
 
@@ -168,6 +180,17 @@ void add_tallies(CheckCounts& sum, const CheckCounts& more) {
 bool RunReport::passed() const {
   return missing_evidence.empty() &&
          std::ranges::all_of(promises, [](const CheckCount& tally) { return tally.broken == 0; });
+}
+
+bool RunReport::was_heavily_starved() const {
+  return run.kind == RunKind::drill && run.steal_percent >= heavy_steal_percent;
+}
+
+bool RunReport::failed_by_starvation() const {
+  std::uint64_t broken = 0;
+  for (const CheckCount& tally : promises) broken += tally.broken;
+  return broken > 0 && broken == delays.broken && missing_evidence.empty() &&
+         (delays.starved == broken || was_heavily_starved());
 }
 
 bool RunReport::kept_running() const {
@@ -203,7 +226,9 @@ json report_json(const RunReport& report) {
       {"stopped_turbines", report.stopped_turbines},
       {"uncommanded_turbines", report.uncommanded_turbines},
       {"unwhole_turbines", report.degraded_turbines},
-      {"stalled_turbines", report.stalled_turbines}};
+      {"stalled_turbines", report.stalled_turbines},
+      {"starved_turbines", report.starved_turbines},
+      {"failed_by_starvation", report.failed_by_starvation()}};
   for (const PromiseId promise : all_promises) {
     const auto [checked, broken] = report.tally(promise);
     out["promises"][name_of(promise)] = {
@@ -258,6 +283,8 @@ std::string summarize(const RunReport& report) {
 
 void Findings::add_to(RunReport& report) const {
   add_tallies(report.promises, tallies_);
+  report.delays.broken += delays_.broken;
+  report.delays.starved += delays_.starved;
   std::ranges::copy(missing_evidence_, std::back_inserter(report.missing_evidence));
   for (const Violation& violation : violations_) keep_if_early(report.violations, violation);
 }

@@ -30,6 +30,12 @@ using CheckCounts = std::array<CheckCount, all_promises.size()>;  // by promise
 
 void add_tallies(CheckCounts& sum, const CheckCounts& more);
 
+// The breaches that a late node could cause: gaps and needless stops (P4), and P7's delays.
+struct DelayCount {
+  std::uint64_t broken = 0;
+  std::uint64_t starved = 0;  // of those, where the machine withheld CPU from the nodes concerned
+};
+
 struct Violation {
   PromiseId promise = PromiseId::p1;
   TurbineId turbine = 0;
@@ -103,6 +109,7 @@ struct RunFigures {
 struct RunReport {
   RunInfo run;  // with its window closed
   CheckCounts promises{};
+  DelayCount delays;
   std::vector<Violation> violations;          // the earliest few of each promise, oldest first
   std::vector<std::string> missing_evidence;  // a run with any has not passed
   std::vector<NotJudged> not_judged;
@@ -114,10 +121,20 @@ struct RunReport {
   std::vector<TurbineId> degraded_turbines;     // with fewer than three reintegrated replicas
   std::vector<TurbineId> stalled_turbines;      // those of the above that stalls alone explain
 
+  // Those that a stall, or CPU withheld from late nodes, cost a stop, a long gap or their recovery.
+  std::vector<TurbineId> starved_turbines;
+
   [[nodiscard]] const CheckCount& tally(PromiseId promise) const {
     return promises.at(static_cast<std::size_t>(promise));
   }
   [[nodiscard]] bool passed() const;
+
+  // Whether the hypervisor withheld so much of the run that overload may explain any delay.
+  [[nodiscard]] bool was_heavily_starved() const;
+
+  // It failed, but only by delays, and its records put each of those down to the machine. That is
+  // the open bug NOISE-3, and still no pass.
+  [[nodiscard]] bool failed_by_starvation() const;
 
   // Every turbine is commanded at the end, and none had a latched stop or over 0.5 s unserved.
   [[nodiscard]] bool kept_running() const;
@@ -160,6 +177,12 @@ class Findings {
     return false;
   }
 
+  // Notes that the last breach was one that a late node could cause.
+  void count_as_delay(bool starved) {
+    ++delays_.broken;
+    if (starved) ++delays_.starved;
+  }
+
   // Counts many checks that held.
   void credit(PromiseId promise, std::uint64_t checks) {
     tallies_.at(static_cast<std::size_t>(promise)).checked += checks;
@@ -178,6 +201,7 @@ class Findings {
 
   TurbineId turbine_;
   CheckCounts tallies_{};
+  DelayCount delays_;
   std::vector<Violation> violations_;
   std::vector<std::string> missing_evidence_;
 };

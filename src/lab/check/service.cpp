@@ -33,8 +33,9 @@ CycleSet without_memory(const UnitRun& run, const std::vector<Outage>& outages) 
 
 class Excuses {
  public:
-  Excuses(const UnitRun& run, const std::vector<Outage>& outages)
-      : judged_(can_judge_gaps(run.info)),
+  Excuses(const UnitRun& run, const std::vector<Outage>& outages, const Lateness& lateness)
+      : lateness_(lateness),
+        judged_(can_judge_gaps(run.info)),
         injected_(beyond_promise(
             outages, [](const Outage& outage) { return !outage.is(FaultKind::machine_stall); })),
         with_stalls_(beyond_promise(outages, [](const Outage&) { return true; })),
@@ -51,6 +52,11 @@ class Excuses {
     const bool in_part =
         excuse == Excuse::machine_stalls && count(with_stalls_ & empty) < count(empty);
     return in_part ? Excuse::none : excuse;
+  }
+
+  // This excuses nothing.
+  [[nodiscard]] bool is_starved(CycleRange gap) const {
+    return lateness_.starved_any_in(gap) && covers(lateness_.beyond_promise(), gap);
   }
 
   [[nodiscard]] bool leave_time_to_release(CycleRange recoverable) const {
@@ -77,6 +83,7 @@ class Excuses {
     });
   }
 
+  const Lateness& lateness_;
   bool judged_;
   CycleSet injected_;
   CycleSet with_stalls_;
@@ -126,16 +133,22 @@ StopVerdict judge_stop(const UnitRun& run, const StopEpisode& stop, const Replay
         (stop.latch.cause == StopCause::overspeed && rotor_was_too_fast(run, since));
     return {stop, is_true ? Excuse::trip : Excuse::none};
   }
-  if (holds(replay.served, since)) return {stop};
+  if (holds(replay.served, since)) return {.stop = stop, .cause = only(since)};
   const Cycle last = last_majority(run, replay.served, since);
   const CycleRange gap = through(last + 1, since);
-  StopVerdict verdict{stop, excuses.of_stop_after(gap), since - std::max(last, excuses.onset(gap))};
+  StopVerdict verdict{stop, excuses.of_stop_after(gap), since - std::max(last, excuses.onset(gap)),
+                      gap};
   if (stop.latched &&
       (stop.ended_by == RideThroughObstacle::age || stop.ended_by == RideThroughObstacle::budget)) {
     verdict.stop.held_needlessly |=
         excuses.leave_time_to_release(through(since + 1, *stop.latched - 1));
   }
-  if (verdict.stop.held_needlessly) verdict.excuse = Excuse::none;
+  if (verdict.stop.held_needlessly) {
+    verdict.excuse = Excuse::none;
+    verdict.cause = through(since + 1, stop.latched.value_or(since + 1));
+  }
+  // A stop that was held though its majority was back is the actuator's fault, whoever was late.
+  verdict.starved = !stop.held_needlessly && excuses.is_starved(verdict.cause);
   return verdict;
 }
 
@@ -211,10 +224,11 @@ bool redundant_until_stalled(const UnitRun& run, const CycleSet& fully_redundant
 }  // namespace
 
 Service measure_service(const UnitRun& run, const Replay& replay,
-                        std::span<const StopEpisode> stops, const std::vector<Outage>& outages) {
+                        std::span<const StopEpisode> stops, const std::vector<Outage>& outages,
+                        const Lateness& lateness) {
   const CycleSet& served = replay.served;
   Service service{.cycles = run.timeline.real_cycles(run.window)};
-  const Excuses excuses{run, outages};
+  const Excuses excuses{run, outages, lateness};
   for (const StopEpisode& stop : stops) {
     if (!stop.inherited && run.in_window(stop.latch.since)) {
       service.stops.push_back(judge_stop(run, stop, replay, excuses));
@@ -226,29 +240,41 @@ Service measure_service(const UnitRun& run, const Replay& replay,
   service.stopped_at_end =
       holds(stopped.rightfully + stopped.needlessly - served, last_of(run.window));
   for (const CycleRange& gap : service.missed) {
-    if (count(gap) > longest_promised_gap) service.long_gaps.push_back({gap, excuses.of(gap)});
+    if (count(gap) <= longest_promised_gap) continue;
+    service.long_gaps.push_back({gap, excuses.of(gap), excuses.is_starved(gap)});
   }
   service.excuse_at_end = excuse_at_end(run, replay, stops, excuses, service);
   service.plant_late = service.missed - cycles_where(run.evidence.samples, &SampleRecord::on_time);
   return service;
 }
 
-void check_continuity(const Service& service, Findings& findings) {
-  findings.credit(PromiseId::p4, count(service.cycles));
-  for (const auto& [cycles, excuse] : service.long_gaps) {
-    findings.expect(excuse != Excuse::none, PromiseId::p4, first_of(cycles),
-                    "missed {} cycles in a row, with at most one replica lost", count(cycles));
+void check_continuity(const Service& service, const Lateness& lateness, Findings& findings) {
+  constexpr PromiseId p4 = PromiseId::p4;
+  constexpr std::string_view nobody_late = "with at most one replica lost";
+  findings.credit(p4, count(service.cycles));
+  for (const auto& [cycles, excuse, starved] : service.long_gaps) {
+    if (findings.expect(excuse != Excuse::none, p4, first_of(cycles),
+                        "missed {} cycles in a row, {}", count(cycles),
+                        lateness.describe(cycles, nobody_late))) {
+      continue;
+    }
+    findings.count_as_delay(starved);
   }
   for (const StopVerdict& each : service.stops) {
-    findings.expect(each.excuse != Excuse::none, PromiseId::p4, each.stop.latch.since, "{}",
-                    is_trip(each.stop.latch.cause) ? "tripped, with no cause in the samples"
-                    : each.stop.held_needlessly    ? "stayed stopped, though it could ride through"
-                                                   : "stopped, with at most one replica lost");
+    const bool is_false_trip = is_trip(each.stop.latch.cause);
+    const std::string what = is_false_trip ? "tripped, with no cause in the samples"
+                             : each.stop.held_needlessly
+                                 ? "stayed stopped, though it could ride through"
+                                 : "stopped, " + lateness.describe(each.cause, nobody_late);
+    if (!findings.expect(each.excuse != Excuse::none, p4, each.stop.latch.since, "{}", what) &&
+        !is_false_trip) {
+      findings.count_as_delay(each.starved);
+    }
   }
 }
 
 FinalState judge_final_state(const UnitRun& run, const CycleSet& served, const Service& service,
-                             const Reintegration& reintegration) {
+                             const Reintegration& reintegration, const Lateness& lateness) {
   const CycleRange closing{run.window.upper() - closing_cycles, run.window.upper()};
   const CycleSet fully_redundant =
       reintegration.cycles(0) & reintegration.cycles(1) & reintegration.cycles(2) & run.window;
@@ -258,6 +284,15 @@ FinalState judge_final_state(const UnitRun& run, const CycleSet& served, const S
   ending.stalled = !(ending.commanded && ending.fully_redundant) &&
                    (ending.commanded || service.excuse_at_end == Excuse::machine_stalls) &&
                    (ending.fully_redundant || redundant_until_stalled(run, fully_redundant));
+  const auto by_machine = [](const auto& loss) {
+    return loss.starved && loss.excuse != Excuse::injected_faults;
+  };
+  const CycleRange lately{closing.lower() - 2 * discovery_cycles, closing.upper()};
+  const bool is_cut_short = !ending.stopped && !(ending.commanded && ending.fully_redundant) &&
+                            intersects(fully_redundant, lately) && lateness.starved_any_in(lately);
+  ending.starved = ending.stalled || is_cut_short ||
+                   std::ranges::any_of(service.stops, by_machine) ||
+                   std::ranges::any_of(service.long_gaps, by_machine);
   return ending;
 }
 

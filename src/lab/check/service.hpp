@@ -8,6 +8,7 @@
 
 #include <vector>
 
+#include "lab/check/lateness.hpp"
 #include "lab/check/stops.hpp"
 
 namespace tidal::lab {
@@ -22,12 +23,15 @@ enum class Excuse : std::uint8_t {
 struct Gap {
   CycleRange cycles;
   Excuse excuse = Excuse::none;
+  bool starved = false;  // it would be excused if starved nodes counted as lost
 };
 
 struct StopVerdict {
   StopEpisode stop;
   Excuse excuse = Excuse::none;
   std::int64_t delay_cycles = 0;  // since the second loss or the last majority, whichever came last
+  CycleRange cause;               // the cycles that led to it, or in which it was needlessly held
+  bool starved = false;           // as for a gap
 };
 
 struct Service {
@@ -42,12 +46,13 @@ struct Service {
 };
 
 Service measure_service(const UnitRun& run, const Replay& replay,
-                        std::span<const StopEpisode> stops, const std::vector<Outage>& outages);
+                        std::span<const StopEpisode> stops, const std::vector<Outage>& outages,
+                        const Lateness& lateness);
 
 // P4 assumes that clock synchronization is on, and needs the faults on record.
 inline bool can_judge_gaps(const RunInfo& run) { return run.is_experiment() && !run.sync_off; }
 
-void check_continuity(const Service& service, Findings& findings);
+void check_continuity(const Service& service, const Lateness& lateness, Findings& findings);
 
 // A unit's state as the window closes. A shared machine may stall at any moment, even after the
 // last operator has finished, so a unit that failed to recover only because of detected stalls is
@@ -57,9 +62,10 @@ struct FinalState {
   bool commanded = false;
   bool fully_redundant = false;
   bool stalled = false;  // it has not recovered, and stalls fully explain that
+  bool starved = false;  // the machine cost it a stop, a long gap, or its last few cycles
 };
 
 FinalState judge_final_state(const UnitRun& run, const CycleSet& served, const Service& service,
-                             const Reintegration& reintegration);
+                             const Reintegration& reintegration, const Lateness& lateness);
 
 }  // namespace tidal::lab

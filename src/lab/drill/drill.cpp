@@ -87,6 +87,7 @@ class Drill {
         fmt::format("Meanwhile cores stalled for {} slots or more {} times, for at most {:.1f} ms. "
                     "Replicas changed cores {} times.",
                     stall_slots, stalls.count, in_ms(stalls.longest), supervisor_.moves().size()));
+    info_.steal_percent = stalls.steal_percent;
     info_.records_dropped = supervisor_.records_dropped();
     write_run_info(options_.out, info_);
     if (!played_out) {

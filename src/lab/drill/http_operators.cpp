@@ -130,6 +130,10 @@ StatusPolls HttpOperators::finish() {
 void HttpOperators::conclude(const OperatorRequest& request, const gateway::Submission& submission,
                              TrueTime sent, const gateway::Result& result) {
   const TrueTime answered = os::true_now();
+  // P3 goes by when a start reached a gateway. The client may first have had to ask for the cycle,
+  // or to connect, and on a busy machine a stop can begin meanwhile.
+  const bool starts = request.change.run == true || request.change.release_stop;
+  if (starts) sent = result.written.value_or(sent);
   std::unique_lock lock{tracker_mutex_};
   const std::vector<Requested> answers = tracker_.conclude(request, submission, sent, result);
   lock.unlock();

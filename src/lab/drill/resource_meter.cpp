@@ -1,10 +1,10 @@
 #include "lab/drill/resource_meter.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <fstream>
 
+#include "lab/drill/steal.hpp"
 #include "os/clocks.hpp"
 
 namespace tidal::lab {
@@ -19,16 +19,9 @@ std::optional<double> pss_kib(pid_t process) {
   return std::nullopt;
 }
 
-// The steal time since boot. The first line of /proc/stat sums all cores, and its eighth number is
-// the steal time.
 std::optional<double> steal_so_far_s() {
-  std::ifstream totals{"/proc/stat"};
-  std::string name;
-  double ticks = 0;
-  totals >> name;
-  for (int column = 0; column < 8; ++column) totals >> ticks;
-  if (!totals) return std::nullopt;
-  return ticks / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  const std::optional<Duration> steal = read_steal().of_machine;
+  return steal ? std::optional{in_s(*steal)} : std::nullopt;
 }
 
 }  // namespace

@@ -5,8 +5,13 @@
 // A stall is a wake that is at least two slots late. That can cost a node its turn, and is far
 // above ordinary jitter. It is recorded from when the thread should have woken, so every stall of
 // three slots is detected, and none is recorded as longer than it was.
+//
+// A core can also be withheld in smaller pieces. The detector adds those up, and samples each
+// core's steal time too. Neither excuses anything: they only tell the machine's lateness from the
+// system's.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <set>
@@ -25,6 +30,7 @@ inline constexpr int stall_slots = 2;
 struct StallSummary {
   std::size_t count = 0;
   Duration longest{};
+  std::optional<double> steal_percent;  // the mean of the watched cores
 };
 
 struct TimeSpan {
@@ -40,6 +46,17 @@ struct TimeSpan {
 std::vector<TimeSpan> stalls_during(const std::vector<TimeSpan>& stalls, TimeSpan stay,
                                     bool at_home, Duration shortest);
 
+// The machine withheld a core for at least `amount` of the span.
+struct Withholding : TimeSpan {
+  Duration amount{};
+};
+
+// Adds a late wake of the detector to the list, unless it is within ordinary jitter.
+void add_piece(std::vector<Withholding>& pieces, TimeSpan late, Duration slot);
+
+// What the kernel's totals of steal time for a core prove, if they rose by `rise` in the span.
+void add_steal(std::vector<Withholding>& steals, TimeSpan span, Duration rise, Duration tick);
+
 class StallDetector {
  public:
   // Watches each of these cores, for the nodes that start there.
@@ -49,7 +66,8 @@ class StallDetector {
   void add(const std::map<os::Core, Instances>& nodes_by_core);  // some may be known already
 
   // Stops watching, and records each stall as a fault of the nodes that were on its core, for as
-  // long as they were there. Returns a summary of the stalls in the run's judged window.
+  // long as they were there. Also records the moves, and the time withheld. Returns a summary of
+  // the stalls in the run's judged window.
   StallSummary finish(RecordBuffer& records, const RunInfo& run,
                       const std::deque<CoreMove>& moves = {});
 
@@ -58,13 +76,26 @@ class StallDetector {
     std::set<Instance> at_home;            // whose home core this is
     std::map<Instance, TrueTime> present;  // the nodes here now, and since when
     std::vector<TimeSpan> stalls;
+    std::vector<Withholding> pieces;
+    std::vector<Withholding> steals;
+    std::map<Instance, std::array<TrueTime, 2>> recorded_until;  // of pieces, and of steals
     std::jthread thread;
   };
 
+  struct StealSample {
+    TrueTime at;
+    std::map<os::Core, Duration> by_core;
+  };
+
   static void watch(const std::stop_token& stop, Duration slot, WatchedCore& watched);
+  void sample_steal(const std::stop_token& stop);
+  std::optional<double> share_out_steal(const RunInfo& run);
+  void end_stay(RecordBuffer& records, os::Core core, Instance node, TrueTime at);
 
   Duration slot_;
   std::map<os::Core, WatchedCore> cores_;
+  std::vector<StealSample> steal_samples_;
+  std::jthread steal_sampler_{[this](const std::stop_token& stop) { sample_steal(stop); }};
 };
 
 }  // namespace tidal::lab

@@ -7,6 +7,7 @@
 
 #include "core/unit/replica.hpp"
 #include "os/law_guard.hpp"
+#include "os/shell/lateness_meter.hpp"
 #include "os/shell/programs.hpp"
 #include "os/shell/shell.hpp"
 #include "os/store.hpp"
@@ -73,6 +74,7 @@ class Controller {
              const std::vector<Core>& cores)
       : index_(args.node.node_config.self.index),
         tick_(args.node.node_config.timetable.timing.tick()),
+        lateness_(args.node.node_config.timetable.timing.slot),
         wake_deadline_(records.wake_deadline()),
         lock_(lock_folder_if_there(args.data_folder)),
         shell_(args.node, records, context),
@@ -113,8 +115,9 @@ class Controller {
       if (const Core here = ::sched_getcpu(); std::exchange(core, here) != here) {
         wake_deadline_.arrived = true_now();
       }
-      wake_deadline_.due.store(next.on_datagram ? next.at : rounded_up(next.at, tick_),
-                               std::memory_order_release);
+      const TrueTime due = next.on_datagram ? next.at : rounded_up(next.at, tick_);
+      record_lateness({due, next.on_datagram}, core);
+      wake_deadline_.due.store(due, std::memory_order_release);
       if (next.on_datagram) {
         shell_.port().await(next.at);
       } else {
@@ -136,6 +139,16 @@ class Controller {
     return next;
   }
 
+  // Outside a drill, the previous build must be able to read the records until the format is
+  // raised.
+  void record_lateness(NextWake next, Core core) {
+    const TrueTime now = true_now();
+    const auto late = lateness_.finish_wake(now, shell_.first_arrival(), next, core);
+    if (late && (shell_.controls() != nullptr || replica_.format() >= LateWake::new_in)) {
+      shell_.record(now, *late);
+    }
+  }
+
   void follow_controls(FaultControls& controls) {
     controls.leading = replica_.is_leading();
     if (replica_.is_assigned()) {
@@ -151,6 +164,7 @@ class Controller {
 
   ReplicaIndex index_;
   Duration tick_;
+  LatenessMeter lateness_;
   WakeDeadline& wake_deadline_;
   Descriptor lock_;
   NodeShell shell_;

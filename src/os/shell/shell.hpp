@@ -31,6 +31,9 @@ class NodeShell {
   [[nodiscard]] bool is_retired() const { return node_configs_.is_withdrawn(); }
   [[nodiscard]] FaultControls* controls() const { return controls_; }
 
+  // When the first datagram of the last `listen` had arrived; the end of time if there was none.
+  [[nodiscard]] TrueTime first_arrival() const { return first_arrival_; }
+
   void listen(Node auto& node, Inbox& inbox) {
     const TrueTime woke = true_now();
     if (woke >= next_probe_) record_measurements(node.clock(), node.traffic(), woke);
@@ -39,6 +42,7 @@ class NodeShell {
     node_configs_.update(node);  // safe here, because the outbox is empty
     for (int batch = 0; batch < batches_per_wake; ++batch) {
       const auto arrivals = port_.receive(inbox);
+      if (batch == 0) first_arrival_ = arrivals.empty() ? TrueTime::max() : arrivals.front().at;
       for (const auto& [bytes, at] : arrivals) node.receive(bytes, oscillator_.read(at));
       if (arrivals.size() < Inbox::capacity) return;
       ::sched_yield();  // a flood at one node must not starve the others on its core
@@ -87,6 +91,7 @@ class NodeShell {
   RecordRing& records_;
   TrueTime advanced_at_;
   TrueTime next_probe_;
+  TrueTime first_arrival_ = TrueTime::max();
 
   FaultControls* controls_;
   std::uint32_t changes_seen_ = 0;

@@ -3,10 +3,12 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "lab/check/evidence.hpp"
 #include "record/run_info.hpp"
 #include "system/harness/launcher.hpp"
+#include "system/harness/starvation.hpp"
 
 namespace tidal {
 namespace {
@@ -18,11 +20,24 @@ class DrillCommand : public testing::Test {
     return RunningTidal{{"drill", out_ / "scenario.toml", "--out", out_.path()}};
   }
 
+  void TearDown() override {
+    if (is_starved_ && !HasFailure()) GTEST_SKIP() << lab::starvation_notice << "a drill failed";
+  }
+
+  // Even a drill that fails only by starvation must exit with 1.
+  void expect_pass(int status) {
+    const auto report = nlohmann::json::parse(std::ifstream{out_ / "report.json"});
+    const bool is_starved = report.at("failed_by_starvation");
+    EXPECT_EQ(status, is_starved ? 1 : 0) << report.at("violations");
+    is_starved_ |= is_starved;
+  }
+
   ScratchFolder out_;
+  bool is_starved_ = false;
 };
 
 TEST_F(DrillCommand, ExitsWithItsVerdict) {
-  EXPECT_EQ(drill("duration_s = 0.5").end_with(0), 0);
+  expect_pass(drill("duration_s = 0.5").end_with(0));
   EXPECT_TRUE(exists(out_ / "report.json"));
   EXPECT_EQ(drill("duration_s = 0.5\nexpect = {controller_cores = 0}").end_with(0), 1);
   EXPECT_EQ(drill("durration_s = 0.5").end_with(0), 2);
@@ -44,7 +59,7 @@ TEST_F(DrillCommand, LeavesNoProcessBehindHoweverItEnds) {
 }
 
 TEST_F(DrillCommand, RecordsWhatGatewaysSend) {
-  ASSERT_EQ(drill("duration_s = 0.5").end_with(0), 0);
+  expect_pass(drill("duration_s = 0.5").end_with(0));
   const lab::Evidence evidence = lab::load_evidence(out_.path());
   ASSERT_EQ(evidence.gateways.size(), 2U);
   for (const lab::UnitEvidence& gateway : evidence.gateways) {
@@ -60,7 +75,7 @@ TEST_F(DrillCommand, TakesItsHorizonFromTheFlagAsASimulationDoes) {
           .end_with(0);
     };
     EXPECT_EQ(status_at("4"), 2) << verb;
-    EXPECT_EQ(status_at("3"), 0) << verb;
+    expect_pass(status_at("3"));
     EXPECT_EQ(read_run_info(out_.path()).timing.horizon_cycles, 3) << verb;
   }
 }

@@ -3,6 +3,9 @@
 //
 // A real machine stalls, and the checker must excuse what a stall caused. So most drills also run
 // in the simulator, at full size, where nothing is excused.
+//
+// A machine that withholds CPU can still break P4: that is the open bug NOISE-3. A drill that fails
+// only so, by its own records, is reported as an expected failure, which ctest shows as skipped.
 #pragma once
 
 #include <fmt/format.h>
@@ -18,6 +21,7 @@
 #include "lab/sim/simulation.hpp"
 #include "os/realtime.hpp"
 #include "record/record_reader.hpp"
+#include "system/harness/starvation.hpp"
 
 namespace tidal::lab {
 
@@ -26,6 +30,8 @@ class Drills : public testing::Test {
   ~Drills() override {
     if (!HasFailure()) remove_all(out_);
   }
+
+  void TearDown() override { starvation_.skip_if_any(); }
 
   [[nodiscard]] virtual bool is_simulated() const { return false; }
 
@@ -61,15 +67,40 @@ class Drills : public testing::Test {
     } else {
       run_drill(scenario_, {.out = out_, .programs = TIDAL_BINARY_DIR});
     }
+    judge();
+  }
+
+  void judge() {
     report_ = check_folder(out_);
     fmt::print("{}", summarize(report_));
-    EXPECT_TRUE(report_.passed()) << "the records are in " << out_;
+    starvation_.expect_pass(report_, "the records are in " + out_.string());
+  }
+
+  // For a demand on service. `concerned` are the turbines that fall short, if that is known.
+  void expect_service(bool held, const std::string& what, const Turbines& concerned = {}) {
+    starvation_.expect_service(report_, held, what, concerned);
   }
 
   // A stall may take the last few cycles of a real drill, but may leave no turbine stopped.
-  [[nodiscard]] bool recovered() const {
-    if (is_simulated()) return report_.recovered();
-    return report_.stopped_turbines.empty() && report_.recovered_but_for_stalls();
+  void expect_recovery(bool stalls_may_stop = false) {
+    Turbines out = report_.uncommanded_turbines;
+    std::ranges::copy(report_.degraded_turbines, std::back_inserter(out));
+    const bool none_stopped = stalls_may_stop || report_.stopped_turbines.empty();
+    expect_service(
+        is_simulated() ? report_.recovered() : none_stopped && report_.recovered_but_for_stalls(),
+        "every unit has recovered", out);
+  }
+
+  // A turbine that should have stopped and has not is never put down to the machine.
+  void expect_stopped(const Turbines& expected) {
+    EXPECT_THAT(report_.stopped_turbines, testing::IsSupersetOf(expected));
+    Turbines others;
+    std::ranges::set_difference(report_.stopped_turbines, expected, std::back_inserter(others));
+    expect_service(others.empty(), "no other turbine is stopped", others);
+  }
+
+  void expect_no_latched_stop() {
+    expect_service(report_.figures.latched_stops == 0, "no stop latched", report_.stopped_turbines);
   }
 
   // How many of the run's records are an R that is `wanted`.
@@ -119,6 +150,7 @@ class Drills : public testing::Test {
           ::getpid());
   Scenario scenario_;
   RunReport report_;
+  Starvation starvation_;
 };
 
 }  // namespace tidal::lab

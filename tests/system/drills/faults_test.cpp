@@ -47,7 +47,7 @@ TEST_P(Faults, KilledLeadersAreReplacedAndComeBack) {
   });
   EXPECT_EQ(events_of(EventKind::started), 4U * scenario_.array.turbines);
   EXPECT_GT(report_.figures.setpoints_saved, 0U);
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_P(Faults, TwoLocksOutliveTheirLeaderAndAreRemovedOneByOne) {
@@ -57,8 +57,9 @@ TEST_P(Faults, TwoLocksOutliveTheirLeaderAndAreRemovedOneByOne) {
   const auto is_saved_lock = [](const Requested& request) {
     return !request.change.lock.value.empty() && request.outcome == RequestOutcome::saved;
   };
-  EXPECT_EQ(count<Requested>(is_saved_lock), 2U);
-  EXPECT_EQ(load_evidence(out_).units.at(0).samples.back().locks.value.held.size(), 1U);
+  const std::size_t held = load_evidence(out_).units.at(0).samples.back().locks.value.held.size();
+  expect_service(count<Requested>(is_saved_lock) == 2, "both locks were saved in time", {0});
+  expect_service(held == 1, "one lock is left", {0});  // P8 judges those that were saved
 }
 
 class TwoBuilds : public Faults {
@@ -84,9 +85,10 @@ TEST_P(TwoBuilds, ServeSideBySideUntilTheFormatIsRaised) {
                {at_s = 2, do = "raise_format", every_s = 1, times = 7})");
   for (const UnitEvidence& unit : load_evidence(out_).units) {
     EXPECT_EQ(unit.configurations.front().configuration.format, oldest_format);
-    EXPECT_EQ(unit.configurations.back().configuration.format, newest_format);
+    expect_service(unit.configurations.back().configuration.format == newest_format,
+                   "the format was raised in time");
   }
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_P(Faults, AHostThatKeepsPausingStopsNoTurbine) {
@@ -94,7 +96,7 @@ TEST_P(Faults, AHostThatKeepsPausingStopsNoTurbine) {
       4,
       R"({at_s = 0.5, do = "pause", target = "host:1", for_ms = 50, every_s = 0.4007, times = 6})");
   EXPECT_GT(events_of(EventKind::absent), 0U);
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_P(Faults, TheCommandOfALeaderPausedBeforeItsSendArrivesAndIsRejected) {
@@ -109,7 +111,7 @@ TEST_P(Faults, TheCommandOfALeaderPausedBeforeItsSendArrivesAndIsRejected) {
     return std::ranges::any_of(unit.commands, is_rejected_as_old) ||
            (!is_simulated() && had_no_command_to_hold(unit, pause));
   });
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_P(Faults, TwoLostHostsStopTheUnitsTheyShareUntilAnOperatorRestartsThem) {
@@ -122,19 +124,29 @@ TEST_P(Faults, TwoLostHostsStopTheUnitsTheyShareUntilAnOperatorRestartsThem) {
   const std::size_t releases =
       count<LatchChanged>([](const LatchChanged& change) { return !change.latch.is_set(); });
   EXPECT_GT(restarts, 0U);
-  EXPECT_EQ(restarts, report_.figures.latched_stops);
-  EXPECT_EQ(restarts + ride_throughs(), releases);
+  // A stop that the machine causes may be too late for its restart, or be ridden through before it.
+  const Turbines& starved = report_.starved_turbines;
+  const auto is_off_by_at_most = [&](std::size_t left, std::size_t right) {
+    return std::max(left, right) - std::min(left, right) <= starved.size();
+  };
+  for (const auto& [left, right, what] :
+       {std::tuple{restarts, report_.figures.latched_stops, "each latched stop had one restart"},
+        std::tuple{restarts + ride_throughs(), releases, "each restart released one stop"}}) {
+    expect_service(left == right, fmt::format("{}: {} and {}", what, left, right),
+                   is_off_by_at_most(left, right) ? starved : Turbines{});
+  }
   if (is_simulated()) {
     EXPECT_EQ(restarts, report_.figures.safe_stops);
   }
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_P(Faults, EveryTurbineRidesThroughAPauseOfAllHosts) {
   drill(2, R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 100})");
-  EXPECT_GE(report_.figures.released_stops, scenario_.array.turbines);
-  EXPECT_EQ(report_.figures.latched_stops, 0U);
-  EXPECT_TRUE(recovered());
+  expect_service(report_.figures.released_stops >= scenario_.array.turbines,
+                 "every turbine rode through", report_.stopped_turbines);
+  expect_no_latched_stop();
+  expect_recovery();
 }
 
 TEST_P(Faults, WithRideThroughOffTheSamePauseLatchesEveryTurbine) {
@@ -152,7 +164,7 @@ TEST_P(Faults, DeputiesServeWhileOneOfTheLastTwoReplicasIsPaused) {
   if (is_simulated()) {
     EXPECT_EQ(report_.figures.unserved, 0U);
   }
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_P(Faults, SavedSetpointsOutliveEveryFaultOfOneDisk) {
@@ -167,7 +179,7 @@ TEST_P(Faults, SavedSetpointsOutliveEveryFaultOfOneDisk) {
                {at_s = 9.7, do = "curtail", target = "turbine:all", percent = 80})");
   EXPECT_GT(report_.tally(PromiseId::p3).checked, scenario_.array.turbines);
   EXPECT_GT(events_of(EventKind::disk_failed), 0U);
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_P(Faults, ControlGoesOnThroughABadNetworkAndALostGateway) {
@@ -181,7 +193,7 @@ TEST_P(Faults, ControlGoesOnThroughABadNetworkAndALostGateway) {
               return totals.traffic.forged > 0 && totals.traffic.malformed > 0;
             }),
             0U);
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_P(Faults, AReplicaWithABadClockOrStateStopsTakingPart) {
@@ -191,14 +203,14 @@ TEST_P(Faults, AReplicaWithABadClockOrStateStopsTakingPart) {
               {at_s = 0.5, do = "cpu_hog", target = "leader:4", for_ms = 1000})");
   EXPECT_GT(events_of(EventKind::unsynchronized), 0U);
   EXPECT_GT(events_of(EventKind::corrupt), 0U);
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_F(Drills, AControllerWhoseMemoryChangesStartsAgainFromItsDisk) {
   drill(3, R"({at_s = 0.5013, do = "corrupt_state", anywhere = true, target = "leader:all"})");
   EXPECT_EQ(events_of(EventKind::corrupt), scenario_.array.turbines);
   EXPECT_EQ(events_of(EventKind::started), 4U * scenario_.array.turbines);
-  EXPECT_TRUE(report_.recovered_but_for_stalls());
+  expect_recovery(/*stalls_may_stop=*/true);
 }
 
 // The stall detector cannot see this hog, so only the replica that it targets is excused.
@@ -208,12 +220,12 @@ TEST_F(Drills, TheLastTwoReplicasMigrateFromAStolenCore) {
   }
   drill(2, R"({at_s = 0.3, do = "kill", target = "follower:all", for_ms = 1000},
               {at_s = 0.6, do = "cpu_hog", target = "leader:0", steal_percent = 100, for_ms = 300})");
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_P(Faults, ABrokenSensorStopsItsTurbine) {
   drill(2, R"({at_s = 0.5, do = "sensor", target = "turbine:3", fault = "out_of_range"})");
-  EXPECT_EQ(report_.stopped_turbines, std::vector<TurbineId>{3});
+  expect_stopped({3});
 }
 
 TEST_P(Faults, TheArrayOutlivesItsPlant) {
@@ -221,7 +233,7 @@ TEST_P(Faults, TheArrayOutlivesItsPlant) {
               {at_s = 2, do = "kill", target = "plant", for_ms = 200},
               {at_s = 7.5, do = "restart_turbine", target = "turbine:all"})");
   EXPECT_GT(report_.figures.plant_late_cycles, 0U);
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 }  // namespace

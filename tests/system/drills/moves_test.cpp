@@ -30,8 +30,9 @@ INSTANTIATE_TEST_SUITE_P(, Moves, testing::Bool(), [](const auto& simulated) {
 TEST_P(Moves, ASpareTakesTheDeadHostsReplicasAndHandsThemBack) {
   drill(5, R"({at_s = 0.2013, do = "kill", target = "host:1", for_ms = 2500},
               {at_s = 3.5, do = "hand_back", target = "host:1"})");
-  EXPECT_EQ(report_.figures.moves, 2 * replicas_on(1));
-  EXPECT_TRUE(recovered());
+  EXPECT_LE(report_.figures.moves, 2 * replicas_on(1));
+  expect_service(report_.figures.moves == 2 * replicas_on(1), "each replica moved twice in time");
+  expect_recovery();
 }
 
 TEST_P(Moves, OnThreeHostsTwoMayDieInTurn) {
@@ -39,8 +40,8 @@ TEST_P(Moves, OnThreeHostsTwoMayDieInTurn) {
   drill(4, R"({at_s = 0.2013, do = "kill", target = "host:0"},
               {at_s = 3.2013, do = "kill", target = "host:1"})");
   EXPECT_EQ(report_.figures.moves, 10U);
-  EXPECT_THAT(report_.stopped_turbines, testing::IsEmpty());
-  EXPECT_EQ(report_.figures.latched_stops, 0U);
+  expect_stopped({});
+  expect_no_latched_stop();
 }
 
 // The spare dies too, and returns with empty disks. The host that was cut off still takes no part.
@@ -49,7 +50,7 @@ TEST_P(Moves, ASpareThatRestartsGetsItsReplicasBack) {
   drill(5, R"({at_s = 0.2013, do = "cut", target = "host:0", for_ms = 2500},
               {at_s = 3.2013, do = "kill", target = "host:3", disk = "empty", for_ms = 300})");
   EXPECT_EQ(report_.figures.moves, 10U);
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 TEST_P(Moves, AnArrayGrowsAndThenRetiresAHostAndATurbine) {
@@ -58,7 +59,7 @@ TEST_P(Moves, AnArrayGrowsAndThenRetiresAHostAndATurbine) {
               {at_s = 3, do = "retire", target = ["host:1", "turbine:2"]})");
   EXPECT_EQ(read_run_info(out_).added_turbines, 3);
   EXPECT_GE(report_.figures.moves, 9U);
-  EXPECT_TRUE(recovered());
+  expect_recovery();
 }
 
 }  // namespace

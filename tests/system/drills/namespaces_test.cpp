@@ -165,15 +165,14 @@ TEST_F(Namespaces, PromisesHoldWhileNftablesCutsOneHostAfterAnother) {
     cut_under_load(records);
     std::this_thread::sleep_for(100ms);
     for (RunningTidal& share : running_) EXPECT_EQ(share.end_with(SIGTERM), 0);
-    stall_detector.finish(records, info_);
+    info_.steal_percent = stall_detector.finish(records, info_).steal_percent;
   }
   write_run_info(out_, info_);
 
-  RunningTidal check{{"check", out_}};
-  EXPECT_EQ(check.end_with(0), 0) << check.output();
-  report_ = check_folder(out_);
+  judge();
+  run_tidal({"check", out_}, report_.passed() ? 0 : 1);
   EXPECT_GT(report_.figures.setpoints_saved, 0U);
-  EXPECT_TRUE(recovered());
+  expect_recovery();
   EXPECT_GE(events_of(EventKind::absent), turbines);
 }
 

@@ -1,0 +1,42 @@
+// Says which of a unit's nodes were late in a breach of service, and why. That never excuses the
+// breach. It tells a fault of the protocol, where every node was punctual, from the system's own
+// backlog, and both from a machine that withheld CPU.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "lab/check/outages.hpp"
+
+namespace tidal::lab {
+
+class Lateness {
+ public:
+  Lateness(const UnitRun& run, const std::vector<Outage>& outages);
+
+  // A node is starved in the cycles that a late wake overlaps and one more, if the machine had just
+  // withheld its core for at least half as long as it was late. A stalled node is starved too.
+  [[nodiscard]] bool starved_any_in(CycleRange cycles) const;
+
+  // The cycles in which two replicas, or the turbine, were each either starved or lost.
+  [[nodiscard]] const CycleSet& beyond_promise() const { return beyond_promise_; }
+
+  // Each node's latest wake in these cycles, as a clause. `otherwise` if none was late.
+  [[nodiscard]] std::string describe(CycleRange cycles, std::string_view otherwise) const;
+
+ private:
+  struct Delay {
+    CycleRange cycles;
+    Duration late{};
+    std::optional<Duration> queued;
+    Duration withheld{};
+
+    [[nodiscard]] bool is_starved() const { return 2 * withheld >= late; }
+  };
+
+  std::array<std::vector<Delay>, turbine_node_index + 1> delays_;
+  CycleSet any_starved_;
+  CycleSet beyond_promise_;
+};
+
+}  // namespace tidal::lab
