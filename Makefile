@@ -33,7 +33,8 @@ programs: configure
 run: programs
 	exec build/tidal up --dir run
 
-test: test-packages test-format test-console test-layers test-units test-mutants tidy test-sanitized test-builds test-deploy test-realtime test-bugs
+# The cheapest first, so that a failure shows early.
+test: test-packages test-format test-console test-layers test-units test-deploy test-realtime tidy test-sanitized test-builds test-mutants test-bugs
 	@echo "All checks and tests passed."
 
 deb: deb-packages programs opcua/node_modules
@@ -110,8 +111,8 @@ test-deploy: deb
 	scripts/promtool test rules deploy/prometheus/alerts_test.yml
 
 test-realtime: everything console/node_modules opcua/node_modules
-	@echo "Real-time tests run alone, on arrays sized to this machine's $$(nproc) cores."
-	ctest --preset realtime
+	@echo "Drills run alone, sized to this machine's $$(nproc) cores. Small arrays run side by side."
+	ctest --preset realtime --parallel $$(scripts/in-a-lane)
 
 test-bugs: everything console/node_modules opcua/node_modules
 	tests/bugs/run --open --logs build/bug-logs

@@ -35,12 +35,15 @@ function(tidal_whole_program target top_layer)
   target_link_options(${target} PRIVATE LINKER:-z,max-page-size=0x200000,-T,${padding})
 endfunction()
 
-# tidal_tests(NAME [REALTIME] [libraries...]): the GoogleTest sources of a folder as one program.
+set(in_a_lane ${PROJECT_SOURCE_DIR}/scripts/in-a-lane ${CMAKE_BINARY_DIR})
+
+# tidal_tests(NAME [REALTIME FILTER] [libraries...]): the GoogleTest sources of a folder as one program.
 # That is the folder NAME if there is one here, and else this folder.
-# REALTIME tests start Tidal's own programs, found in TIDAL_BINARY_DIR, and need the machine to
-# themselves: they carry the label `realtime` and run one at a time, unless they end in /simulated.
+# REALTIME tests start Tidal's own programs, found in TIDAL_BINARY_DIR, and carry the label
+# `realtime` unless they end in /simulated. Those that match FILTER have the machine to themselves,
+# and each of the others has a lane: see scripts/in-a-lane.
 function(tidal_tests name)
-  cmake_parse_arguments(arg REALTIME "" "" ${ARGN})
+  cmake_parse_arguments(arg "" REALTIME "" ${ARGN})
   set(folder .)
   if(IS_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/${name})
     set(folder ${name})
@@ -55,8 +58,14 @@ function(tidal_tests name)
   set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   if(arg_REALTIME)
     target_compile_definitions(${name}_tests PRIVATE TIDAL_BINARY_DIR="${CMAKE_BINARY_DIR}")
-    gtest_discover_tests(${name}_tests ${discovery} NO_PRETTY_VALUES TEST_FILTER -*/simulated
+    gtest_discover_tests(${name}_tests ${discovery} NO_PRETTY_VALUES TEST_FILTER ${arg_REALTIME}
                          PROPERTIES TIMEOUT 600 LABELS realtime RUN_SERIAL TRUE)
+    # CMake 3.25 has no other way to put a command in front of the tests that it discovers.
+    set_property(TARGET ${name}_tests PROPERTY CROSSCOMPILING_EMULATOR ${in_a_lane})
+    gtest_discover_tests(${name}_tests ${discovery} NO_PRETTY_VALUES
+                         TEST_FILTER -*/simulated:${arg_REALTIME}
+                         PROPERTIES TIMEOUT 600 LABELS realtime)
+    set_property(TARGET ${name}_tests PROPERTY CROSSCOMPILING_EMULATOR)
     list(APPEND discovery NO_PRETTY_VALUES TEST_FILTER */simulated)
   endif()
   gtest_discover_tests(${name}_tests ${discovery} PROPERTIES TIMEOUT 600)

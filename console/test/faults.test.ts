@@ -16,8 +16,13 @@ describe("when controllers fail", () => {
   it("shows a lost leader, and who took over", async () => {
     const page = await loggedInPage("olga", "turbine/0");
     const leader = page.getByRole("row", { name: "Leading" }).getByRole("cell").first();
-    const first = await leader.textContent();
-    await button(page, "Kill the leader").click();
+    await leader.waitFor();
+    // A late leader is replaced at any moment, so only the answer says which one was killed.
+    const [answer] = await Promise.all([
+      page.waitForResponse((it) => it.url().endsWith("/demo/faults") && it.status() === 202),
+      button(page, "Kill the leader").click(),
+    ]);
+    const first = `${(await answer.json()).seats[0]}`;
     await page.getByRole("row", { name: new RegExp(`^${first} .* Not heard`) }).waitFor();
     const second = await leader.textContent();
     assert.notEqual(second, first);

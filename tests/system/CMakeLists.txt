@@ -1,4 +1,5 @@
-tidal_tests(system REALTIME tidal_client tidal_site tidal_drill tidal_sim tidal_check tidal_config)
+# Drills size their arrays by the machine's cores.
+tidal_tests(system REALTIME "*/real:Drills.*:Namespaces.*" tidal_client tidal_site tidal_drill tidal_sim tidal_check tidal_config)
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
 target_sources(system_tests PRIVATE ${sources})
 
@@ -13,15 +14,21 @@ else()
   target_compile_definitions(system_tests PRIVATE TIDAL_SIMULATED_TURBINES=400)
 endif()
 
-# script_test(NAME [REALTIME] command...), which runs in this folder.
+# script_test(NAME [REALTIME | SIDE_BY_SIDE] command...), which runs in this folder. Both kinds run
+# in real time: the first has the machine to itself, and the second a lane.
 function(script_test name)
-  cmake_parse_arguments(arg REALTIME "" "" ${ARGN})
+  cmake_parse_arguments(arg "REALTIME;SIDE_BY_SIDE" "" "" ${ARGN})
+  if(arg_SIDE_BY_SIDE)
+    list(PREPEND arg_UNPARSED_ARGUMENTS ${in_a_lane})
+  endif()
   add_test(NAME ${name} COMMAND ${arg_UNPARSED_ARGUMENTS}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(${name} PROPERTIES TIMEOUT 600
                                           ENVIRONMENT TIDAL_BINARY_DIR=${CMAKE_BINARY_DIR})
   if(arg_REALTIME)
-    set_tests_properties(${name} PROPERTIES LABELS realtime RUN_SERIAL TRUE)
+    set_tests_properties(${name} PROPERTIES LABELS realtime RUN_SERIAL TRUE SKIP_RETURN_CODE 77)
+  elseif(arg_SIDE_BY_SIDE)
+    set_tests_properties(${name} PROPERTIES LABELS realtime)
   endif()
 endfunction()
 
@@ -57,12 +64,16 @@ foreach(script faults_test.py ../../bench/maintenance/grow.py ../../bench/machin
 endforeach()
 
 # The tests in console/test, which drive Chromium against arrays under `tidal up`.
+script_test(console.TheTestsCompile SIDE_BY_SIDE
+            npm --prefix ${PROJECT_SOURCE_DIR}/console --silent run compile)
+set_tests_properties(console.TheTestsCompile PROPERTIES FIXTURES_SETUP console)
 file(GLOB suites CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/console/test/*.test.ts)
 foreach(suite ${suites})
   cmake_path(GET suite STEM name)
-  script_test(console.${name} REALTIME
-              npm --prefix ${PROJECT_SOURCE_DIR}/console --silent test build/${name}.test.js)
+  script_test(console.${name} SIDE_BY_SIDE node --enable-source-maps build/${name}.test.js)
+  set_tests_properties(console.${name} PROPERTIES FIXTURES_REQUIRED console
+                                                  WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/console)
 endforeach()
 
-script_test(opcua.AClientBrowsesSubscribesAndWrites REALTIME
+script_test(opcua.AClientBrowsesSubscribesAndWrites SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/bridge.test.js)

@@ -227,5 +227,16 @@ class TheJudge(unittest.TestCase):
         )
 
 
+class Starvation(unittest.TestCase):
+    def test_is_blamed_only_for_service_and_only_in_a_starved_run(self):
+        gap, two_commands = ("service", "a gap"), ("one_command", "two commands")
+        starved, quiet = {"steal_percent": 30}, {"steal_percent": 1}
+        self.assertTrue(verdict.failed_by_starvation([gap], starved))
+        self.assertFalse(verdict.failed_by_starvation([gap, two_commands], starved))
+        self.assertFalse(verdict.failed_by_starvation([gap], quiet))
+        self.assertFalse(verdict.failed_by_starvation([gap], {}))
+        self.assertFalse(verdict.failed_by_starvation([], starved))
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -72,6 +72,7 @@ class StallDetector:
         self._ended, self._parent = multiprocessing.RawValue("b", 0), os.getpid()
         self._sleepers = {core: self._fork(stalls_on, core) for core in os.sched_getaffinity(0)}
         self._tracker = self._fork(track_placements, self._parent)
+        self._began, self._stolen = time.monotonic(), stolen_s_by_core()
 
     def _fork(self, job, argument):
         def run():
@@ -86,10 +87,22 @@ class StallDetector:
 
     def finish(self):
         """`stalls` has each core's as [begin, end]. `cores` has each node, followed by its host if
-        it is a replica, with its placements as [first seen, last seen, cores]."""
+        it is a replica, with its placements as [first seen, last seen, cores]. `steal_percent` is
+        the mean of the cores that nodes were pinned to, or else of all."""
         self._ended.value = 1
         stalls = {str(core): pipe.recv() for core, pipe in self._sleepers.items()}
-        return {"stalls": stalls, "cores": self._tracker.recv()}
+        placed = self._tracker.recv()
+        pinned = {cores[0] for _, stays in placed for *_, cores in stays if len(cores) == 1}
+        cores, stolen = pinned or self._sleepers.keys(), stolen_s_by_core()
+        mean_s = sum(stolen[core] - self._stolen[core] for core in cores) / len(cores)
+        percent = 100 * mean_s / (time.monotonic() - self._began)
+        return {"stalls": stalls, "cores": placed, "steal_percent": percent}
+
+
+def stolen_s_by_core():
+    with open("/proc/stat") as totals:
+        rows = [line.split() for line in totals if line.startswith("cpu")][1:]
+    return {int(row[0][3:]): int(row[8]) / os.sysconf("SC_CLK_TCK") for row in rows}
 
 
 def stalls_on(core, has_ended):

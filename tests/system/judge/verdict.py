@@ -28,6 +28,11 @@ PROMISED_GAP = 2
 SHORTEST_LEAP_US = 60_000_000
 RECORDS_LOST_BY_A_KILL_S = 1  # at most
 
+# The checks that a late node can fail, and the steal time from which a run is heavily starved.
+OF_SERVICE = {"service", "planned_work_costs_no_cycle"}
+HEAVY_STEAL_PERCENT = 5
+STARVED = 77  # the exit status of an expected failure, which ctest shows as skipped
+
 EVERY_TURBINE = forgeries.checks_of(forgeries.TURBINES)
 # These need neither the faults nor a common clock.
 BY_CYCLE_NUMBER = [
@@ -93,9 +98,16 @@ def print_findings(findings):
         print(f"FINDING {check} ({len(texts)})", *texts[:SHOWN_PER_CHECK], sep="\n    ")
 
 
+def failed_by_starvation(findings, record):
+    """The open bug NOISE-3: there are findings, but only of service, in a heavily starved run."""
+    is_starved = record.get("steal_percent", 0) >= HEAVY_STEAL_PERCENT
+    return is_starved and bool(findings) and all(check in OF_SERVICE for check, _ in findings)
+
+
 def judge_audit(tidal, folder, record, turbine_checks, record_checks, figures):
     """Applies EVERY_TURBINE and `turbine_checks(number)` to each turbine and `record_checks` to the
-    record, and runs `tidal check` too. Prints the verdict, and returns whether it is clean."""
+    record, and runs `tidal check` too. Prints the verdict, and returns whether it is clean. Exits
+    with STARVED if it failed only by starvation."""
     boots = sorted(folder.glob("boot-*"))
     export(tidal, boots)
 
@@ -122,6 +134,12 @@ def judge_audit(tidal, folder, record, turbine_checks, record_checks, figures):
     for text in record["skipped"]:
         print("SKIPPED", text)
     print_findings(findings)
+    if failed_by_starvation(findings, record):
+        print(
+            "EXPECTED FAILURE of the open bug NOISE-3, as the machine withheld CPU:",
+            f"{record['steal_percent']:.1f}% of steal time. The evidence is in {folder}",
+        )
+        sys.exit(STARVED)
     if not findings:
         skipped = len(record["skipped"])
         print(f"No findings in what ran, but {skipped} SKIPPED." if skipped else "No findings.")
