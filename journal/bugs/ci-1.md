@@ -8,6 +8,6 @@
 
 **Fix:** The drill dates a start or restart when its client has written it to the gateway's socket, which is what P3 goes by. If a second attempt was made, it keeps the earlier date. The checker's rule is unchanged.
 
-**Test:** `HttpOperators.DateARestartWhenItIsWrittenAndAStopWhenItIsAskedFor`.
+**Test:** `DrillOperators.DateAStartWhenItIsWrittenAndAStopWhenItIsAskedFor`.
 
 **Cost:** none
