@@ -54,9 +54,10 @@ class Excuses {
     return in_part ? Excuse::none : excuse;
   }
 
-  // This excuses nothing.
-  [[nodiscard]] bool is_starved(CycleRange gap) const {
-    return lateness_.starved_any_in(gap) && covers(lateness_.beyond_promise(), gap);
+  // This excuses nothing. `stopped` are the cycles of the stops that starvation caused.
+  [[nodiscard]] bool is_starved(CycleRange gap, const CycleSet& stopped = {}) const {
+    return (lateness_.starved_any_in(gap) || intersects(stopped, gap)) &&
+           covers((lateness_.beyond_promise() & gap) + stopped, gap);
   }
 
   [[nodiscard]] bool leave_time_to_release(CycleRange recoverable) const {
@@ -239,9 +240,13 @@ Service measure_service(const UnitRun& run, const Replay& replay,
   service.missed = service.unserved - stopped.rightfully;
   service.stopped_at_end =
       holds(stopped.rightfully + stopped.needlessly - served, last_of(run.window));
+  CycleSet starved_stops;
+  for (const StopVerdict& each : service.stops) {
+    if (each.starved) starved_stops += hull(each.cause, each.stop.cycles);
+  }
   for (const CycleRange& gap : service.missed) {
     if (count(gap) <= longest_promised_gap) continue;
-    service.long_gaps.push_back({gap, excuses.of(gap), excuses.is_starved(gap)});
+    service.long_gaps.push_back({gap, excuses.of(gap), excuses.is_starved(gap, starved_stops)});
   }
   service.excuse_at_end = excuse_at_end(run, replay, stops, excuses, service);
   service.plant_late = service.missed - cycles_where(run.evidence.samples, &SampleRecord::on_time);
