@@ -3,7 +3,7 @@
 **What is current.** The obvious rule, "stale if nothing has arrived for a while", takes a burst of old frames for live
 data, as after a tab has slept or a network has queued. Comparing a frame's time with the browser's needs the two clocks
 to agree. So the quickest frame of a connection sets their offset, and each other frame is as old as it falls behind
-that one. A delay that is there from a connection's first frame on goes unseen. Pages get the frame through one value,
+that one. A delay from the first frame on went unseen, until [KNOWN-20](bugs/known-20.md). Pages get the frame through one value,
 which is empty once it is 0.7 s old, so no page can forget to check.
 
 With a gateway paused under a page, the mark came after 649 ms at 400 turbines and 749 ms at 12, and the page was live

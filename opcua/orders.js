@@ -2,7 +2,11 @@
 //
 // An order is sent once, with an expiry, so that a gateway which hangs cannot apply it when it
 // wakes. A stop is the exception: it does no harm twice, so every gateway is tried.
+//
+// An order may wait here, and a stop may be saved meanwhile, by any route. So its id, its deadline
+// and the stops that it may lift are fixed when it is received, and not when it is sent.
 import { randomBytes } from "node:crypto";
+import { setImmediate as nextTurn } from "node:timers/promises";
 import { StatusCodes } from "node-opcua";
 import { log } from "./messages.js";
 
@@ -10,6 +14,9 @@ const lifetime_cycles = 40; // a unit takes at most 45
 const order_timeout_ms = 3000;
 const most_under_way = 32; // so that one Write to every turbine does not flood a gateway
 const longest_wait_ms = 3000; // for a turn; an order that is older may no longer be meant
+const tick_ms = 100;
+
+const no_stops = "0:0";
 
 const unknown = StatusCodes.BadTimeout;
 
@@ -41,30 +48,79 @@ export function statusOf({ status, body }) {
   return byReason[body.results[0].reason] ?? StatusCodes.BadInvalidState;
 }
 
+/** Each turbine's newest stops, as a gateway last gave them. They are passed on unread. */
+class KnownStops {
+  byTurbine = [];
+  #gateways;
+  #token;
+  #url;
+  #current = Promise.resolve();
+  #next;
+
+  constructor(gateways, token) {
+    this.#gateways = gateways;
+    this.#token = token;
+  }
+
+  /** Resolves after a call that began later than now. Calls go one at a time, and are shared. */
+  refresh(url) {
+    this.#url = url;
+    return (this.#next ??= this.#current.then(() => {
+      this.#next = undefined;
+      return (this.#current = this.#fetch());
+    }));
+  }
+
+  async #fetch() {
+    const { body } = await this.#gateways.callAt(this.#url, "/cycles", { token: this.#token });
+    await nextTurn(); // an order that is already in a socket came before this answer
+    this.byTurbine = body.known_stops ?? this.byTurbine;
+  }
+}
+
 export class Orders {
   #gateways;
+  #stops;
   #underWay = 0;
   #waiting = [];
+  #socketsRead_ms = performance.now();
 
-  constructor(gateways) {
+  /** `token` is the bridge's own, which only reads. */
+  constructor(gateways, token) {
     this.#gateways = gateways;
+    this.#stops = new KnownStops(gateways, token);
+    // If the bridge was paused, an order may have lain in its socket since the last of these.
+    const noteRead = () => (this.#socketsRead_ms = performance.now());
+    setInterval(() => setImmediate(noteRead), tick_ms).unref();
+  }
+
+  /** Until this has been called after a stop, no order lifts that stop. */
+  learnStops(url) {
+    return this.#stops.refresh(url);
   }
 
   /**
-   * An order is `{path, body, expires, isStop}`. A session's orders for one
-   * turbine are sent one after another, so that a start cannot overtake the stop that follows it.
+   * An order is `{path, body, expires, isStop}`, and must be given as soon as it is received. A
+   * session's orders for one turbine are sent one after another, but a stop waits for none.
    */
   async give(user, order) {
     // JSON would turn NaN into null, which means "no limit".
     const isUnwritable = (value) => typeof value === "number" && !Number.isFinite(value);
     if (Object.values(order.body).some(isUnwritable)) return StatusCodes.BadOutOfRange;
-    const deadline_ms = performance.now() + longest_wait_ms;
+    const receipt = {
+      id: randomBytes(8).toString("hex"),
+      deadline_ms: this.#socketsRead_ms + longest_wait_ms,
+      stops: this.#stops.byTurbine,
+    };
     const queue = String(order.body.turbines);
     const previous = user.queues.get(queue) ?? Promise.resolve();
-    const answered = previous.then(() =>
-      order.isStop ? this.#sendStop(user, order) : this.#sendInTurn(user, order, deadline_ms),
+    const answered = order.isStop
+      ? this.#sendStop(user, order)
+      : previous.then(() => this.#sendInTurn(user, order, receipt));
+    user.queues.set(
+      queue,
+      Promise.allSettled([previous, answered]).then(() => {}),
     );
-    user.queues.set(queue, answered);
     return answered;
   }
 
@@ -72,19 +128,22 @@ export class Orders {
     let status;
     for (const url of this.#gateways.urls) {
       const attempt = await this.#post(url, user, order);
-      if (attempt.isGood()) return attempt;
+      if (attempt.isGood()) {
+        await this.learnStops(url); // so that an order which follows the answer can lift it
+        return attempt;
+      }
       if (status !== unknown) status = attempt;
       if (attempt === StatusCodes.BadUserAccessDenied) break;
     }
     return status;
   }
 
-  async #sendInTurn(user, order, deadline_ms) {
+  async #sendInTurn(user, order, receipt) {
     if (this.#underWay < most_under_way) ++this.#underWay;
     else await new Promise((resolve) => this.#waiting.push(resolve));
     try {
-      if (performance.now() > deadline_ms) return StatusCodes.BadServerTooBusy;
-      return await this.#sendOnce(user, order);
+      if (isOverdue(receipt)) return StatusCodes.BadServerTooBusy;
+      return await this.#sendOnce(user, order, receipt);
     } finally {
       const next = this.#waiting.shift();
       if (next) next();
@@ -93,13 +152,14 @@ export class Orders {
   }
 
   /** Asking for the cycles also finds a gateway that is alive, before anything is at stake. */
-  async #sendOnce(user, order) {
+  async #sendOnce(user, order, receipt) {
     let status = StatusCodes.BadNoCommunication;
     for (const url of this.#gateways.urls) {
       const reply = await this.#gateways.callAt(url, "/cycles", { token: user.token });
       if (reply.status === 401) return statusOf(reply);
       if (!reply.body.cycles?.some(Boolean)) continue;
-      const label = order.expires ? labelFor(order.body.turbines, reply.body.cycles) : {};
+      if (isOverdue(receipt)) return StatusCodes.BadServerTooBusy;
+      const label = order.expires ? labelFor(order.body.turbines, receipt, reply.body.cycles) : {};
       status = await this.#post(url, user, { ...order, body: { ...order.body, ...label } });
       if (status !== StatusCodes.BadNotSupported) break; // else this one is of an earlier build
     }
@@ -116,10 +176,13 @@ export class Orders {
   }
 }
 
-function labelFor(turbines, cycles) {
+const isOverdue = ({ deadline_ms }) => performance.now() > deadline_ms;
+
+function labelFor(turbines, { id, stops }, cycles) {
   return {
-    id: randomBytes(8).toString("hex"),
+    id,
     expires_cycle: turbines.map((turbine) => cycles[turbine] + lifetime_cycles),
+    known_stops: turbines.map((turbine) => stops[turbine] ?? no_stops),
     first_attempt: true,
   };
 }

@@ -18,6 +18,7 @@ import {
   UserTokenType,
 } from "node-opcua";
 import { Farm } from "./address-space.js";
+import { confineConnections } from "./connections.js";
 import { Gateways } from "./gateways.js";
 import { InputError, log } from "./messages.js";
 import { Orders } from "./orders.js";
@@ -62,9 +63,18 @@ class BridgeServer extends OPCUAServer {
     this.#trust = trust;
   }
 
+  /** A session's own `status` will not do: a login that ends late makes a closed one active. */
+  isOpen(session) {
+    return this.engine.getSessions().includes(session);
+  }
+
   isTrusted(session) {
+    return this.trusts(this.#certificates.get(session));
+  }
+
+  trusts(certificate) {
     try {
-      return this.#trust.check(this.#certificates.get(session)) === "trusted";
+      return this.#trust.check(certificate) === "trusted";
     } catch {
       return false; // it has no certificate, or the file has just gone
     }
@@ -87,7 +97,8 @@ class BridgeServer extends OPCUAServer {
   async initialize() {
     await super.initialize();
     this.userManager.isValidUser = async (session, name, password) => {
-      const status = await this.#users.logIn(session, name, password);
+      let status = await this.#users.logIn(session, name, password);
+      if (!this.isOpen(session)) status = StatusCodes.BadSessionClosed;
       this.#refusals.set(session, status);
       return status.isGood();
     };
@@ -194,6 +205,14 @@ function follow(stream, farm, gateways, token) {
   );
 }
 
+/** The stack would begin each method of a Call only when the one before has been answered. */
+async function callAtOnce(engine) {
+  const callInTurn = engine.call.bind(engine);
+  await callInTurn(undefined, []); // the first Call of all would wait while the stack prepares
+  engine.call = async (context, methods) =>
+    (await Promise.all(methods.map((method) => callInTurn(context, [method])))).flat();
+}
+
 export async function serve(settings, trust) {
   const { token, state, period_ms } = settings;
   mkdirSync(state, { recursive: true, mode: 0o700 });
@@ -207,19 +226,24 @@ export async function serve(settings, trust) {
 
   const stream = new LiveStream(gateways, token);
   stream.run();
-  const [frame] = await once(stream, "frame");
-  const orders = new Orders(gateways);
+  const [frame, url] = await once(stream, "frame");
+  const orders = new Orders(gateways, token);
+  await orders.learnStops(url);
+  stream.on("frame", (_, url) => orders.learnStops(url));
   const give = (session, order) => orders.give(users.of(session), order);
   const farm = new Farm(server.engine.addressSpace, frame, { period_ms, give });
   server.engine.write = ({ session }, writes) =>
     Promise.all(writes.map((write) => farm.write(session, write)));
+  await callAtOnce(server.engine);
   await follow(stream, farm, gateways, token);
 
+  confineConnections(server);
   await server.start().catch((error) => {
     const address = `${settings.listen}:${settings.port}`;
     throw new InputError(`cannot listen on ${address} (${error.message}); see --listen and --port`);
   });
   users.watch({
+    isOpen: (session) => server.isOpen(session),
     isTrusted: (session) => server.isTrusted(session),
     close: (session) => server.engine.closeSession(session.authenticationToken, true, "Forcing"),
   });

@@ -1,7 +1,7 @@
 // The one live stream that serves every client, and whether its newest frame is still current.
 //
 // Frames that queued up on the way arrive in a burst, and would pass for live. So, as in the
-// console, a frame's delay is measured against that of the quickest frame of its connection.
+// console, a connection's first frame is dated by the request, and the others by the first.
 import { EventEmitter } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { log } from "./messages.js";
@@ -59,7 +59,8 @@ export class LiveStream extends EventEmitter {
     const { signal } = connection;
     let lastFrame_ms = performance.now();
     let lastReport_ms = lastFrame_ms;
-    let leastOffset_ms = Infinity;
+    const asked_ms = lastFrame_ms;
+    let offset_ms; // between the gateway's clock and ours
     const watchdog = checkOften(() => {
       const now_ms = performance.now();
       if (now_ms - lastFrame_ms > next_gateway_after_ms) connection.abort("it is silent or late");
@@ -71,8 +72,9 @@ export class LiveStream extends EventEmitter {
       if (response.statusCode !== 200) return `it answers ${response.statusCode}`;
       for await (const data of newestEvents(response)) {
         const frame = JSON.parse(data);
-        leastOffset_ms = Math.min(leastOffset_ms, performance.now() - frame.utc_ms);
-        lastFrame_ms = frame.utc_ms + leastOffset_ms;
+        offset_ms ??= asked_ms - frame.utc_ms;
+        offset_ms = Math.min(offset_ms, performance.now() - frame.utc_ms);
+        lastFrame_ms = frame.utc_ms + offset_ms;
         if (frame.turbines.condition.some((condition) => condition !== "stale")) {
           lastReport_ms = lastFrame_ms;
           this.#problems.delete(url);

@@ -29,6 +29,10 @@ const column = (name) => (frame, turbine) => frame.turbines[name][turbine];
 const ifHeard = (read) => (frame, turbine) =>
   frame.turbines.condition[turbine] === "stale" ? null : read(frame, turbine);
 
+/** A frame lists stops only of turbines whose samples arrive. */
+const ifMeasured = (read) => (frame, turbine) =>
+  frame.turbines.condition[turbine] === "silent" ? null : ifHeard(read)(frame, turbine);
+
 const stopOf = (frame, turbine) => frame.stops.find((stop) => stop.turbine === turbine);
 
 const setpoint = (name) => ({
@@ -73,7 +77,7 @@ export const turbineTags = {
   StopCause: {
     type: String,
     about: "Why it needs a restart, or `none`",
-    read: ifHeard((frame, turbine) => stopOf(frame, turbine)?.cause ?? "none"),
+    read: ifMeasured((frame, turbine) => stopOf(frame, turbine)?.cause ?? "none"),
   },
   Locked: {
     type: Boolean,

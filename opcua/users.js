@@ -40,7 +40,7 @@ export class Users {
   }
 
   /** Ends each session whose login has ended, or for which `isTrusted` has become false. */
-  watch({ isTrusted, close }) {
+  watch({ isOpen, isTrusted, close }) {
     const check = async (session, user) => {
       if (!isOpen(session)) return this.#logOut(session);
       const reason = isTrusted(session) ? await this.#checkLogin(user) : "its client is distrusted";
@@ -49,7 +49,8 @@ export class Users {
       close(session);
     };
     const checkAll = async () => {
-      await Promise.all([...this.#bySession].map(([session, user]) => check(session, user)));
+      const complain = (error) => log(`could not check a session: ${error.message}`);
+      await Promise.all([...this.#bySession].map((entry) => check(...entry).catch(complain)));
       setTimeout(checkAll, check_period_ms);
     };
     checkAll();
@@ -85,5 +86,3 @@ export class Users {
     if (user) await this.#gateways.call("/session", { method: "DELETE", token: user.token });
   }
 }
-
-const isOpen = (session) => session.status !== "closed" && session.status !== "disposed";

@@ -27,7 +27,9 @@ export const select = (ids: Iterable<number>) =>
 export const selectAll = () => select(upTo(turbineCount.value));
 
 /** Caps Lock changes nothing: "Shift+S" needs the Shift key itself. */
-export function shortcutOf(event: KeyboardEvent): string {
+export const shortcutOf = (event: KeyboardEvent) => (event.altKey ? "Alt+" : "") + keysOf(event);
+
+function keysOf(event: KeyboardEvent): string {
   const isLetter = /^[a-z]$/i.test(event.key);
   if (event.ctrlKey || event.metaKey)
     return `Ctrl+${isLetter ? event.key.toUpperCase() : event.key}`;
@@ -53,9 +55,8 @@ export function useShortcut(
   latest.current = act;
   useLayoutEffect(() => {
     function onKeyDown(event: KeyboardEvent) {
-      if (shortcutOf(event) !== name || event.altKey || event.repeat || event.defaultPrevented)
-        return;
-      if (isTyping(event)) return;
+      if (shortcutOf(event) !== name || event.repeat || event.defaultPrevented) return;
+      if (!event.altKey && isTyping(event)) return;
       if (!overDialogs && document.querySelector("dialog[open]")) return;
       event.preventDefault();
       latest.current();

@@ -36,6 +36,52 @@ describe("when gateways fail", () => {
     });
   }
 
+  it("sends a lock and a stop with eight tabs open, and keeps them all live", async () => {
+    const page = await loggedInPage("olga", "turbine/4");
+    const tabs = [page];
+    while (tabs.length < 8) {
+      const opened = page.waitForEvent("popup");
+      await page.evaluate(() => void open("#/logbook")); // which inherits the login
+      tabs.push(await opened);
+      await tabs.at(-1)!.getByText("Live from").waitFor();
+    }
+    array.signal("STOP", "gateway 1");
+    for (const tab of tabs) await liveFrom(tab, array.gateways[0]!);
+    await button(page, "Stop").click();
+    await eventually("the stop", async () => (await statusOf(4)).run === false);
+    await button(page, "Lock").click();
+    await page.getByLabel("Reason").fill("divers");
+    await button(page.getByRole("dialog"), "Lock").click();
+    await eventually("the lock", async () => (await statusOf(4)).locks?.length);
+    array.signal("CONT", "gateway 1");
+
+    // One of these has the stream, unless the last has.
+    for (const tab of tabs.slice(0, -1)) await tab.goto("about:blank");
+    array.signal("STOP", "gateway 0");
+    await liveFrom(tabs.at(-1)!, array.gateways[1]!);
+    array.signal("CONT", "gateway 0");
+    await eventually("the unlock", async () => {
+      await array.call("/unlock", { turbines: [4], holder: "olga", reason: "done" });
+      return (await statusOf(4)).locks?.length === 0;
+    });
+  });
+
+  it("sees no conflict in an edit that began while the data was stale", async () => {
+    const { results } = await array.call("/setpoints", { turbines: [0], power_limit_w: 410_000 });
+    const [{ revision }] = results;
+    const page = await loggedInPage("olga", "turbine/0");
+    await panel(page, "Setpoints").getByText("410 kW").waitFor();
+    array.signal("STOP", "tidal-gateway");
+    await page.getByText("Data is stale").waitFor();
+    await page.getByLabel("New power limit").fill("110");
+    array.signal("CONT", "tidal-gateway");
+    await button(page, "Set power limit").click();
+    const sent = page.waitForRequest("**/setpoints");
+    await page.getByRole("dialog").getByText("410 kW").waitFor();
+    await button(page, "Confirm").click();
+    assert.deepEqual((await sent).postDataJSON().if_revision, [revision]);
+  });
+
   it("applies a change once, though its first answer was lost", async () => {
     const page = await loggedInPage("olga", "turbine/1");
     const first = new Promise<number>((resolve) =>

@@ -1,6 +1,7 @@
 // An operator's work on a healthy array.
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
+import type { Locator } from "playwright-core";
 import { eventually, password } from "./array";
 import { button, cell, logIn, panel, setPowerLimit } from "./browser";
 import { array, loggedInPage, statusOf, turbines, useLiveArray, visit } from "./fixture";
@@ -73,6 +74,35 @@ describe("at a healthy array", () => {
     await page.getByRole("dialog").waitFor();
     await page.keyboard.press("Shift+S");
     await eventually("the stop", async () => (await statusOf(2)).run === false);
+  });
+
+  it("stops from a dialog's field for text, in which Shift+S only types", async () => {
+    for (const turbine of [0, 1]) {
+      const page = await loggedInPage("olga", `turbine/${turbine}`);
+      await button(page, "Lock").click();
+      await page.getByLabel("Reason").press("Shift+S");
+      assert.equal(await page.getByLabel("Reason").inputValue(), "S");
+      assert.equal(await panel(page, "Your changes").getByRole("listitem").count(), 0);
+      if (turbine === 0) await page.keyboard.press("Alt+Shift+S");
+      else await button(page.getByRole("dialog"), "Stop turbine 1").click();
+      await eventually("the stop", async () => (await statusOf(turbine)).run === false);
+    }
+  });
+
+  it("widens a selection only by a drag that began in the grid", async () => {
+    const page = await loggedInPage("olga");
+    async function drag(from: Locator, to: Locator) {
+      await from.hover();
+      await page.mouse.down();
+      await to.hover();
+      await page.mouse.up();
+    }
+    await drag(cell(page, 1), cell(page, 2));
+    await panel(page, "Selection").getByText("Turbines 1–2").waitFor();
+    await drag(page.getByLabel("New power limit"), cell(page, 5));
+    const sent = page.waitForRequest("**/setpoints");
+    await button(page, "Stop 2").click();
+    assert.deepEqual((await sent).postDataJSON().turbines, [1, 2]);
   });
 
   it("does not look healthy with every turbine switched off", async () => {

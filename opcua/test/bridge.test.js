@@ -8,8 +8,10 @@ import { join } from "node:path";
 import { after, describe, it } from "node:test";
 import * as ua from "node-opcua";
 import { statusOf } from "../orders.js";
+import { turbineTags } from "../tags.js";
 import { TrustList } from "../trust.js";
 import * as rig from "./rig.js";
+import * as hostile from "./stranger.js";
 
 const { eventually } = rig;
 const { Boolean, Double, String } = ua.DataType;
@@ -37,10 +39,16 @@ async function connect(name, options) {
   return client;
 }
 
-async function write(session, path, dataType, value, attributeId = ua.AttributeIds.Value) {
-  const nodeId = session.id(path);
-  return (await session.write({ nodeId, attributeId, value: { value: { dataType, value } } })).name;
-}
+const writeOf = (session, path, dataType, value, attributeId = ua.AttributeIds.Value) => ({
+  nodeId: session.id(path),
+  attributeId,
+  value: { value: { dataType, value } },
+});
+
+const write = async (session, ...what) => (await session.write(writeOf(session, ...what))).name;
+
+/** Also shows that the bridge has received all that this session sent before. */
+const readOnce = (session) => session.read({ nodeId: session.id("Turbine/0/Run") });
 
 async function call(session, object, method, ...values) {
   const { statusCode } = await session.call({
@@ -156,6 +164,65 @@ describe("the OPC UA bridge", () => {
     assert.throws(() => new TrustList(join(folder, "opcua")).check(chain), /not plain DER/);
   });
 
+  it("outlives a stranger's damaged input, however it is split", async () => {
+    const tooLong = Buffer.from("MSGF\xff\xff\xff\x7f", "latin1");
+    await hostile.sendAtOnce(bridge.url, Buffer.concat([hostile.hello(bridge.url), tooLong]));
+    for (let first = 0; first < 400; first += 40) {
+      await Promise.all(
+        Array.from({ length: 40 }, (_, index) => hostile.sendDamaged(bridge.url, first + index)),
+      );
+    }
+    await readOnce(as.vic);
+    await rig.logIn(await connect("scada"), "vic", password);
+  });
+
+  it("decodes nothing large for a stranger, nor anything huge for a trusted client", async () => {
+    const { ByteString, DataValue, Null } = ua.DataType;
+    const isAnswered = (...array) =>
+      hostile.isAnswered(bridge.url, hostile.callWithArray(...array));
+    const blob = (length) =>
+      Buffer.concat([Buffer.from(Uint32Array.of(length).buffer), Buffer.alloc(length)]);
+    assert.ok(await isAnswered(ByteString, 1, blob(1000)));
+    assert.ok(!(await isAnswered(ByteString, 1, blob(20_000))));
+    assert.ok(!(await isAnswered(DataValue, 1e6, Buffer.alloc(1e6))));
+    assert.ok(!(await isAnswered(Null, 1e6)));
+
+    const session = await rig.logIn(await connect("scada"), "vic", password);
+    const writeBytes = (length) =>
+      write(session, "Turbine/0/Run", ByteString, Buffer.alloc(length));
+    for (let count = 0; count < 3; ++count) assert.equal(await writeBytes(9e5), "BadTypeMismatch");
+    const lost = new Promise((resolve) => session.client.once("connection_lost", resolve));
+    assert.notEqual(await Promise.race([writeBytes(2e6).catch(() => {}), lost]), "BadTypeMismatch");
+    await session.client.disconnect();
+  });
+
+  it("drops a login whose session was closed meanwhile", async () => {
+    await http("POST", "/accounts", { name: "gus", role: "viewer", password });
+    const client = await connect("scada");
+    const send = client.performMessageTransaction.bind(client);
+    const activated = new Promise((resolve) => {
+      client.performMessageTransaction = (request, done) => {
+        if (!(request instanceof ua.ActivateSessionRequest)) return send(request, done);
+        const { authenticationToken } = request.requestHeader;
+        // The login cannot end before the session has, as no gateway answers until then.
+        whilePaused("tidal-gateway", async () => {
+          send(request, (error, answer) => resolve(error ?? answer.responseHeader.serviceResult));
+          await failureOf(client, new ua.GetEndpointsRequest());
+          await failureOf(
+            client,
+            new ua.CloseSessionRequest({ requestHeader: { authenticationToken } }),
+          );
+        });
+      };
+    });
+    rig.logIn(client, "gus", password).catch(() => {});
+    assert.match(`${await activated}`, /Bad/);
+    await untilHealthy();
+    const other = await rig.logIn(await connect("scada"), "gus", password);
+    await http("DELETE", "/accounts/gus");
+    await untilEnded(other);
+  });
+
   it("lists the turbines by name, with units and ranges", async () => {
     const found = await rig.childrenOf(as.vic, [as.vic.id("Turbines")], "Organizes");
     assert.deepEqual(
@@ -244,6 +311,30 @@ describe("the OPC UA bridge", () => {
     await untilShown("Turbine/2/Run", true);
   });
 
+  it("lets no order to run undo a stop that was saved while it waited", async () => {
+    const limits = Array(20).fill(writeOf(as.olga, "Turbine/2/PowerLimit", Double, 400));
+    const written = as.olga.write([...limits, writeOf(as.olga, "Turbine/2/Run", Boolean, true)]);
+    await readOnce(as.olga);
+    assert.equal(await write(as.otto, "Turbine/2/Run", Boolean, false), "Good");
+    await written;
+    assert.equal((await http("GET", "/turbines/2")).run, false);
+    assert.equal(await write(as.olga, "Turbine/2/Run", Boolean, true), "Good");
+  });
+
+  it("gives each method of one Call to its own turbine", async () => {
+    const methods = (name, ...inputArguments) =>
+      ["Turbine/1", "Turbine/2"].map((object) => ({
+        objectId: as.olga.id(object),
+        methodId: as.olga.id(`${object}/${name}`),
+        inputArguments,
+      }));
+    await as.olga.call(methods("Lock", { dataType: String, value: "divers" }));
+    const locked = (await http("GET", "/locks")).locks.map(({ turbine }) => turbine);
+    assert.deepEqual(locked, [1, 2]);
+    const answers = await as.olga.call(methods("Unlock"));
+    for (const { statusCode } of answers) assert.equal(statusCode.name, "Good");
+  });
+
   it("sets and lifts the export limit", async () => {
     assert.equal(await call(as.vic, "Farm", "SetExportLimit", 1, 60), "BadUserAccessDenied");
     assert.equal(await write(as.olga, "Farm/ExportLimit", Double, 2.5), "BadOutOfRange");
@@ -288,6 +379,13 @@ describe("the OPC UA bridge", () => {
     await untilHealthy();
     assert.equal(await call(as.olga, "Turbine/3", "Restart"), "Good");
     await untilShown("Turbine/3/StopCause", "none");
+  });
+
+  it("gives no cause of a stop, not even `none`, while the samples are missing", () => {
+    const frame = (condition) => ({ turbines: { condition: [condition] }, stops: [] });
+    assert.equal(turbineTags.StopCause.read(frame("commanded"), 0), "none");
+    assert.equal(turbineTags.StopCause.read(frame("silent"), 0), null);
+    assert.equal(turbineTags.StopCause.read(frame("stale"), 0), null);
   });
 
   it("stops the whole farm, but not by a turbine's method", async () => {

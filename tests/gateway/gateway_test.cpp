@@ -358,6 +358,15 @@ TEST_F(OrdersToRun, ThatAreRetriesNameTheStopThatTheirLabelKnew) {
   EXPECT_EQ(known_stop(now, label), StopId{76});
 }
 
+TEST_F(OrdersToRun, ThatWaitedAtABridgeNameTheStopThatItKnewEvenAtTheFirstAttempt) {
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
+  run(100ms);
+  RequestLabel label = retry();
+  label.first_attempt = true;
+  label.known_stops = {{StopId{76}}};
+  EXPECT_EQ(known_stop(now, label), StopId{76});
+}
+
 TEST_F(OrdersToRun, ThatRepeatAKeyWhichAnOlderBuildClaimedNameNoStop) {
   for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);

@@ -40,6 +40,11 @@ export function failOver() {
   gateways.value = [...others, first!];
 }
 
+export function moveTo(gateway: string) {
+  if (gateways.value[0] === gateway) return;
+  gateways.value = [gateway, ...gateways.value.filter((other) => other !== gateway)];
+}
+
 export async function fetchGateways() {
   const answer = await get<GetBody<"/api/v1/gateways">>("/gateways");
   const [first] = gateways.value;

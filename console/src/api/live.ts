@@ -1,12 +1,17 @@
 // The gateway's live stream of frames, and whether the newest frame is current or stale.
+//
+// A browser opens at most six connections to a gateway, for all its tabs together, and a stream
+// holds one. With a stream for each tab, none would be left for a stop. So a tab passes its frames
+// on to the others, and opens a stream only while it gets none from them.
 import { batch, computed, signal } from "@preact/signals";
-import { between, Freshness, instant, type Instant } from "./freshness";
+import { before, between, Freshness, instant, type Instant } from "./freshness";
 import {
   callAt,
   failOver,
   fetchGateways,
   gateways,
   get,
+  moveTo,
   sleep,
   type GetBody,
   type Schema,
@@ -17,6 +22,7 @@ export type Frame = Schema<"Frame">;
 
 export const stale_after_ms = 700; // so that stale data is marked within a second, even a tick late
 const give_up_after_ms = 1200;
+const late_after_ms = 500; // a frame that arrives older than this is stale before the next is due
 const cut_off_for_ms = 3000;
 const tick_ms = 100;
 const cycle_offsets_period_ms = 3000;
@@ -81,30 +87,91 @@ async function* eventsOf(body: ReadableStream<BufferSource>): AsyncGenerator<str
   }
 }
 
-/** Ends when the gateway dies, hangs, falls behind, or is cut off from the array. */
-async function watchThrough(gateway: string, ended: AbortSignal) {
+function show(frame: Frame, written: Instant) {
+  batch(() => {
+    newest.value = { frame, written };
+    tick();
+  });
+}
+
+interface SharedFrame {
+  rank: number;
+  gateway: string;
+  data: string;
+  written_wall_ms: number; // tabs share the wall clock, but not the steady one
+}
+
+/** The other tabs at this address. Of two that both have a stream, the higher rank gives it up. */
+class Tabs {
+  private readonly channel = new BroadcastChannel("frames");
+  private readonly rank = Math.random();
+  private shared?: Instant;
+  private received?: Instant;
+
+  constructor(ended: AbortSignal) {
+    this.channel.onmessage = ({ data }) => this.receive(data);
+    ended.addEventListener("abort", () => this.channel.close());
+  }
+
+  get areSending() {
+    return isRecent(this.received);
+  }
+
+  share(gateway: string, data: string, written: Instant) {
+    this.shared = instant();
+    const shared: SharedFrame = {
+      rank: this.rank,
+      gateway,
+      data,
+      written_wall_ms: written.wall_ms,
+    };
+    this.channel.postMessage(shared);
+  }
+
+  private receive({ rank, gateway, data, written_wall_ms }: SharedFrame) {
+    if (rank > this.rank && isRecent(this.shared)) return;
+    const arrived = instant();
+    const age_ms = arrived.wall_ms - written_wall_ms;
+    if (age_ms < 0 || age_ms > stale_after_ms) return;
+    this.received = arrived;
+    moveTo(gateway);
+    show(JSON.parse(data), before(arrived, age_ms));
+  }
+}
+
+const isRecent = (then?: Instant) => !!then && between(then, instant()) <= late_after_ms;
+
+/**
+ * Ends when the gateway dies, hangs, falls behind, or is cut off from the array, or when another tab
+ * takes over.
+ */
+async function watchThrough(gateway: string, tabs: Tabs, ended: AbortSignal) {
   const connection = new AbortController();
-  const freshness = new Freshness();
   let lastFrame = instant();
   let lastArrayData = lastFrame;
-  const watchdog = setInterval(() => {
+  const freshness = new Freshness(lastFrame);
+  const check = () => {
     const isSilent = between(lastFrame, instant()) > give_up_after_ms;
     const isCutOff = between(lastArrayData, instant()) > cut_off_for_ms;
-    if (isSilent || isCutOff || ended.aborted) connection.abort();
-  }, tick_ms);
+    if (isSilent || isCutOff || tabs.areSending || ended.aborted) connection.abort();
+  };
+  const watchdog = setInterval(check, tick_ms);
 
   try {
     const response = await callAt(gateway, "/stream", { signal: connection.signal });
     if (!response.ok) return;
     for await (const data of eventsOf(response.body!)) {
+      if (tabs.areSending) return;
       const frame: Frame = JSON.parse(data);
-      lastFrame = freshness.written(frame.utc_ms, instant());
+      const written = freshness.written(frame.utc_ms, instant());
       if (frame.turbines.condition.some((condition) => condition !== "stale"))
-        lastArrayData = lastFrame;
-      batch(() => {
-        newest.value = { frame, written: lastFrame };
-        tick();
-      });
+        lastArrayData = written;
+      if (isRecent(written)) {
+        lastFrame = written;
+        tabs.share(gateway, data, written);
+      }
+      show(frame, written);
+      check(); // a hidden tab's timers are slow, and other tabs may depend on this one
     }
   } finally {
     clearInterval(watchdog);
@@ -114,16 +181,18 @@ async function watchThrough(gateway: string, ended: AbortSignal) {
 
 export async function watchUntil(ended: AbortSignal) {
   const ignore = () => {}; // whatever went wrong, the remedy is the next gateway
+  const tabs = new Tabs(ended);
   void (async () => {
     for (; !ended.aborted; await sleep(cycle_offsets_period_ms))
       await fetchCycleOffsets().catch(ignore);
   })();
-  while (!ended.aborted) {
-    if (gateways.value.length === 1) await fetchGateways().catch(ignore);
-    await watchThrough(gateways.value[0]!, ended).catch(ignore);
-    if (ended.aborted) return;
+  if (gateways.value.length === 1) await fetchGateways().catch(ignore);
+  for (; !ended.aborted; await sleep(tick_ms)) {
+    if (tabs.areSending) continue;
+    await watchThrough(gateways.value[0]!, tabs, ended).catch(ignore);
+    if (ended.aborted || tabs.areSending) continue;
     failOver();
     void checkSession();
-    await sleep(tick_ms);
+    if (gateways.value.length === 1) await fetchGateways().catch(ignore);
   }
 }

@@ -1,10 +1,12 @@
 // Setpoints for the chosen turbines. Everything is confirmed first, except a stop.
+import { useLayoutEffect } from "preact/hooks";
 import { callOnce, type GetBody, type Schema } from "../api/gateways";
 import { poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
 import { ratings, stopCauses, type Turbine } from "../api/turbines";
+import { turbinesInBrief } from "../format";
 import { useShortcut } from "../navigation";
-import { attempt, confirm } from "../parts/Dialog";
+import { attempt, confirm, pageStop } from "../parts/Dialog";
 import { ExportShare } from "./ExportLimit";
 import { restart, stop } from "./orders";
 import { confirmOrder, turbinesFact, unlessChanged, ValueForm, type Quantity } from "./ValueForm";
@@ -36,6 +38,20 @@ function confirmRestart(latched: readonly Turbine[]) {
   confirm("Restart?", facts, () => restart(stops));
 }
 
+/** In a field for text, Shift+S has to type an S. */
+function useStopEverywhere(ids: readonly number[]) {
+  const run = () => ids.length > 0 && stop(ids);
+  useShortcut("Shift+S", run, { overDialogs: true });
+  useShortcut("Alt+Shift+S", run, { overDialogs: true });
+  useLayoutEffect(() => {
+    pageStop.value =
+      ids.length > 0
+        ? { label: `Stop ${turbinesInBrief(ids).replace(/^T/, "t")}`, run }
+        : undefined;
+    return () => (pageStop.value = undefined);
+  }, [`${ids}`]);
+}
+
 export function Operate({ chosen }: { chosen: readonly Turbine[] }) {
   const latched = chosen.filter((one) => one.stop);
   const halted = chosen.filter((one) => one.run === false);
@@ -52,7 +68,7 @@ export function Operate({ chosen }: { chosen: readonly Turbine[] }) {
       );
     },
   };
-  useShortcut("Shift+S", actions.stop, { overDialogs: true });
+  useStopEverywhere(can ? chosen.map((one) => one.id) : []);
   useShortcut("u", actions.run);
   useShortcut("r", actions.restart);
 

@@ -48,6 +48,23 @@ export const unlessChanged = (seen: readonly Pick<Seen, "revision">[]) => ({
   if_revision: seen.map((one) => one.revision ?? 0),
 });
 
+const isShown = (one: Seen) => one.revision !== undefined;
+
+/**
+ * What an edit starts from: the values last shown before its first keystroke. What others change
+ * from then on is a conflict. A gap in the data, as while the page changes gateway, is no change.
+ */
+function useBase(seen: readonly Seen[], isEditing: boolean): readonly Seen[] {
+  const base = useRef(seen);
+  const isSameEdit =
+    isEditing && `${seen.map((one) => one.id)}` === `${base.current.map((one) => one.id)}`;
+  const earlier = new Map(base.current.filter(isShown).map((one) => [one.id, one]));
+  base.current = seen.map((one) =>
+    isSameEdit || !isShown(one) ? (earlier.get(one.id) ?? one) : one,
+  );
+  return base.current;
+}
+
 interface ValueProps {
   quantity: Quantity;
   seen: readonly Seen[];
@@ -60,20 +77,18 @@ export function ValueForm({ quantity, seen, path, fieldsFor, shortcut }: ValuePr
   const { label, unit, per, digits } = quantity;
   const input = useRef<HTMLInputElement>(null);
   const [typed, setTyped] = useState("");
-  // An edit begins with its first keystroke. What others change from then on is a conflict.
-  const base = useRef(seen);
+  const base = useBase(seen, typed !== "");
   const ids = seen.map((one) => one.id);
-  if (typed === "" || `${ids}` !== `${base.current.map((one) => one.id)}`) base.current = seen;
   useShortcut(shortcut, () => input.current!.focus());
 
   function submit(event: Event) {
     event.preventDefault();
     const value = Math.round(Number(typed) * per);
     const wanted = `${number(value, digits, per)} ${unit}`.trim();
-    const fields = { ...fieldsFor(value), ...unlessChanged(base.current) };
+    const fields = { ...fieldsFor(value), ...unlessChanged(base) };
     confirmOrder(
       { title: `${label} ${wanted}`, path, turbines: ids, fields },
-      { From: `${spread(base.current, quantity)} ${unit}`, To: wanted },
+      { From: `${spread(base, quantity)} ${unit}`, To: wanted },
     );
     setTyped("");
   }

@@ -168,6 +168,7 @@ const shortcuts = {
   ],
   "For the turbines chosen": [
     ["Shift+S", "Stop, without confirmation"],
+    ["Alt+Shift+S", "The same, also while you type text"],
     ["P", "Power limit"],
     ["V", "Speed limit"],
     ["U", "Run, after a stop by order"],

@@ -19,6 +19,9 @@ function ignoreHeldEnter(event: KeyboardEvent) {
   if (event.key === "Enter" && event.repeat) event.preventDefault();
 }
 
+/** The page's Stop button, if it has one. A dialog makes the page inert, and so repeats it. */
+export const pageStop = signal<{ label: string; run: () => void } | undefined>(undefined);
+
 /** The browser's own modal dialog, which keeps the focus inside and closes on Escape. */
 export function Dialog({ title, children, onClose, action }: Props) {
   const dialog = useRef<HTMLDialogElement>(null);
@@ -44,6 +47,11 @@ export function Dialog({ title, children, onClose, action }: Props) {
           <button type="button" onClick={onClose}>
             {action ? "Cancel" : "Close"}
           </button>
+          {pageStop.value && (
+            <button type="button" class="stop" onClick={pageStop.value.run}>
+              {pageStop.value.label}
+            </button>
+          )}
         </footer>
       </form>
     </dialog>

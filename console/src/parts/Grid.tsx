@@ -1,7 +1,7 @@
 // Numbered cells, chosen by pointer or keys as in a file manager. The Tab key stops at it only
 // once.
 import type { ComponentChildren } from "preact";
-import { useEffect, useId, useRef, useState } from "preact/hooks";
+import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { upTo } from "../format";
 import { shortcutOf } from "../navigation";
 
@@ -44,7 +44,7 @@ function useGridSelection({ selected, multiple, onSelect }: Props) {
     if (mode !== "pass") onSelect(new Set([index]));
   }
 
-  return { cursor, moveTo, toggle };
+  return { cursor, moveTo, toggle, isDragging: useRef(false) };
 }
 
 type GridSelection = ReturnType<typeof useGridSelection>;
@@ -78,14 +78,15 @@ const indexAt = (event: Event) =>
 function onPointer(
   event: PointerEvent,
   { cells }: Props,
-  { cursor, moveTo, toggle }: GridSelection,
+  { cursor, moveTo, toggle, isDragging }: GridSelection,
 ) {
   const index = indexAt(event);
   // A finger that comes down may be about to scroll. It selects when it lifts without having done so.
   const selects = event.pointerType === "touch" ? event.type === "pointerup" : event.buttons === 1;
   if (!cells[index] || !selects) return;
   const mode = event.type === "pointerover" ? "extend" : modeOf(event);
-  if (event.type === "pointerover" && index === cursor) return;
+  if (event.type === "pointerdown") isDragging.current = true;
+  if (event.type === "pointerover" && (index === cursor || !isDragging.current)) return;
   moveTo(index, mode);
   if (mode === "pass") toggle(index);
 }
@@ -99,6 +100,13 @@ export function Grid(props: Props) {
     if (selected.size > 0)
       document.getElementById(`${id}-${cursor}`)?.scrollIntoView({ block: "nearest" });
   }, [cursor]);
+  // A press that began elsewhere must not widen the selection, which Stop takes without asking.
+  useLayoutEffect(() => {
+    const endDrag = () => (selection.isDragging.current = false);
+    const events = ["pointerdown", "pointerup", "pointercancel"];
+    for (const name of events) addEventListener(name, endDrag, { capture: true });
+    return () => events.forEach((name) => removeEventListener(name, endDrag, { capture: true }));
+  }, []);
 
   const drawn = (cell: Cell, index: number) => (
     <div

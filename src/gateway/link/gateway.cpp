@@ -292,15 +292,18 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
 
 // The stops that this request may undo. A retry may arrive long after its first attempt, so it may
 // undo only those in its label. An order to run that names the revision it saw needs no label for
-// that, since any later stop is a conflict.
+// that, since any later stop is a conflict. A first attempt that names its stops is held to them,
+// as it may have waited at a bridge.
 KnownStops Gateway::undoable_stops(const PendingSubmission& pending, std::size_t position) const {
   const Submission& submission = pending.submission;
+  if (submission.label && position < submission.label->known_stops.size()) {
+    return submission.label->known_stops[position];
+  }
   if (is_first_attempt(submission) || (submission.change.run && !submission.seen.empty())) {
     return view_.known_stops(submission.turbines[position],
                              submission.arrived.value_or(pending.submitted));
   }
-  const std::vector<KnownStops>& known = submission.label->known_stops;
-  return position < known.size() ? known[position] : KnownStops{};
+  return {};
 }
 
 Request Gateway::request_for(const PendingSubmission& pending, const Subrequest& subrequest,

@@ -1,0 +1,76 @@
+// The bridge's orders, against gateways that answer only when the test lets them.
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import { setImmediate as nextTurn } from "node:timers/promises";
+import { Orders } from "../orders.js";
+import { turbineMethods, turbineTags } from "../tags.js";
+
+class HeldGateways {
+  urls = ["first"];
+  stop = "1:0";
+  posts = [];
+
+  async callAt(_, path, { body }) {
+    if (path === "/cycles") return { status: 200, body: { cycles: [9], known_stops: [this.stop] } };
+    await new Promise((answer) => this.posts.push({ body, answer }));
+    return { status: 200, body: {} };
+  }
+
+  /** No timer is involved, so whatever can be sent has been sent after a few turns. */
+  async next() {
+    for (let turn = 0; turn < 10; ++turn) await nextTurn();
+    assert.equal(this.posts.length, 1);
+    return this.posts.pop();
+  }
+}
+
+async function bridge(test) {
+  test.mock.method(performance, "now", () => 0);
+  const gateways = new HeldGateways();
+  const orders = new Orders(gateways);
+  await orders.learnStops("first");
+  const user = { queues: new Map() };
+  return { gateways, orders, give: (order) => orders.give(user, order) };
+}
+
+const limit = turbineTags.PowerLimit.write(1000, [0]);
+const run = turbineTags.Run.write(true, [0]);
+const stop = turbineTags.Run.write(false, [0]);
+
+for (const [name, start] of Object.entries({ run, restart: turbineMethods.Restart.call([0]) })) {
+  it(`lets an order to ${name} lift only the stops known when it was received`, async (test) => {
+    const { gateways, orders, give } = await bridge(test);
+    give(limit);
+    give(start);
+    const first = await gateways.next();
+    gateways.stop = "2:0";
+    await orders.learnStops("first");
+    first.answer();
+    assert.deepEqual((await gateways.next()).body.known_stops, ["1:0"]);
+  });
+}
+
+it("sends a stop past the orders that wait, and lets the next order lift it", async (test) => {
+  const { gateways, give } = await bridge(test);
+  give(limit);
+  const first = await gateways.next();
+  const stopped = give(stop);
+  const second = await gateways.next();
+  assert.equal(second.body.run, false);
+  gateways.stop = "2:0";
+  second.answer();
+  await stopped;
+  give(run);
+  first.answer();
+  assert.deepEqual((await gateways.next()).body.known_stops, ["2:0"]);
+});
+
+it("drops an order whose time ran out while a gateway was sought", async (test) => {
+  const { gateways, give } = await bridge(test);
+  const callAt = gateways.callAt.bind(gateways);
+  gateways.callAt = (...call) => {
+    performance.now.mock.mockImplementation(() => 4000);
+    return callAt(...call);
+  };
+  assert.equal((await give(limit)).name, "BadServerTooBusy");
+});
