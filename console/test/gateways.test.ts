@@ -62,7 +62,7 @@ describe("when gateways fail", () => {
     array.signal("CONT", "gateway 0");
     await eventually("the unlock", async () => {
       await array.call("/unlock", { turbines: [4], holder: "olga", reason: "done" });
-      return (await statusOf(4)).locks?.length === 0;
+      return (await array.call("/locks")).locks.length === 0;
     });
   });
 

@@ -177,6 +177,78 @@ TEST_F(Alarms, WhatALostGatewayRaisedIsClearedByAnother) {
   EXPECT_THAT(shown("GATEWAY 1"), ElementsAre(testing::StartsWith("Gateway 1: disconnected")));
 }
 
+TEST_F(Alarms, ARaiseThatArrivesLateJoinsNoTwoOccurrences) {
+  const AlarmPoint point{AlarmKind::host_lost, 7};
+  posts[1].is_up = false;
+  dead_hosts = {7};
+  run(2s);
+  const AlarmEvent late{point, cycle(), AlarmEvent::Action::raise, 1};
+  table.add({point, table.active().at(point).raised().cycle, AlarmEvent::Action::acknowledge});
+  dead_hosts = {};
+  run(5500ms);
+  dead_hosts = {7};
+  run(2s);
+  table.add(late);
+  table.refresh();
+  EXPECT_THAT(shown("host"), ElementsAre("Host 7: lost, unacknowledged"));
+}
+
+TEST_F(Alarms, AnAcknowledgementThatArrivesLateCoversNoOccurrenceAfterAllWasWell) {
+  const AlarmPoint point{AlarmKind::host_lost, 7};
+  const Cycle unseen = cycle();
+  posts[1].is_up = false;
+  run(6s);
+  dead_hosts = {7};
+  run(2s);
+  table.add({point, unseen, AlarmEvent::Action::raise, 1});
+  table.add({point, unseen, AlarmEvent::Action::acknowledge});
+  table.refresh();
+  EXPECT_THAT(shown("host"), ElementsAre("Host 7: lost, unacknowledged"));
+}
+
+TEST_F(Alarms, AStopThatComesBackFromAnOldDiskIsANewAlarm) {
+  const Latch old{cycle(), StopCause::overspeed};
+  latches[1] = old;
+  run(1s);
+  table.add({{AlarmKind::safe_stop, 1, old.since}, old.since, AlarmEvent::Action::acknowledge});
+  latches[1] = {};
+  run(1s);
+  latches[1] = old;
+  run(500ms);
+  EXPECT_THAT(shown(), IsEmpty()) << "so far, the reports may only be late";
+  run(5s);
+  EXPECT_THAT(shown(), ElementsAre("Turbine 1: safe stop (overspeed), unacknowledged"));
+}
+
+TEST_F(Alarms, AShelvingThatHasRunOutStaysSoWhenCyclesGoBack) {
+  latches[1] = {cycle(), StopCause::overspeed};
+  const ClockReadings within = snapshot().clocks;
+  table.add({.point = {AlarmKind::safe_stop, 1},
+             .cycle = cycle(),
+             .action = AlarmEvent::Action::shelve,
+             .until = cycle() + 200,
+             .from = cycle()});
+  run(1s);
+  ASSERT_NE(table.shelf_of(table.alarms().back(), within), nullptr);
+  run(2s);
+  EXPECT_EQ(table.shelf_of(table.alarms().back(), within), nullptr);
+}
+
+TEST_F(Alarms, AZoneWhoseHostsAreAllRetiredIsNotLost) {
+  Snapshot seen = snapshot();
+  const GatewayStates gateways{0, {true, true}};
+  const auto south = [&] {
+    return AlarmRules{schedule, seen, gateways, false}.evaluate({AlarmKind::zone_lost, 2});
+  };
+  for (HostId host = 2; host < 40; host += 3) seen.hosts[host].state = HostHealth::unknown;
+  EXPECT_EQ(south(), Evaluation::unknown);
+  for (HostId host = 2; host < 40; host += 3) {
+    seen.hosts[host].replicas.clear();
+    seen.hosts[host].role = HostRole::retired;
+  }
+  EXPECT_EQ(south(), Evaluation::normal);
+}
+
 TEST_F(Alarms, EachStopIsAnAlarmButAllAtOnceAreOne) {
   dead_replicas = {{12, 0}};
   latches[1] = {cycle(), StopCause::overspeed};

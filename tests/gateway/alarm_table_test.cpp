@@ -79,6 +79,25 @@ TEST(AlarmTable, AShelfHoldsRecurrencesAndRunsOutByCyclesWhateverTheWallClockSay
             table.version({.cycle = {10'005'000}, .cycle_length = 10ms}));
 }
 
+TEST(AlarmTable, AShelvingEndsForGoodOnceCyclesAreBeforeItsStartAndANewerOneOutlivesThat) {
+  AlarmEvent shelving = event(shelve, 50'000);
+  shelving.from = {50'000};
+  shelving.until = {55'000};
+  std::vector events{event(raise, 49'000), shelving};
+  const auto at = [](std::uint64_t cycle) { return ClockReadings{{}, {}, {cycle}, 10ms}; };
+  const auto is_shelved = [&] {
+    const AlarmTable table = table_of(events);
+    return table.shelf_of(table.alarms().back(), at(52'000)) != nullptr;
+  };
+  EXPECT_TRUE(table_of(events).shelving_ends(at(52'000), false).empty());
+  events.push_back(table_of(events).shelving_ends(at(100), false).at(0));
+  EXPECT_FALSE(is_shelved());
+  EXPECT_TRUE(table_of(events).shelving_ends(at(100), true).empty());
+  shelving.cycle = {50'001};
+  events.push_back(shelving);
+  EXPECT_TRUE(is_shelved());
+}
+
 TEST(AlarmTable, ForgetsTheOldestButNeverOneThatIsActive) {
   std::vector events{event(raise, 1, 0, 1)};
   for (std::uint64_t count = 1; count <= AlarmTable::most_occurrences + 50; ++count) {

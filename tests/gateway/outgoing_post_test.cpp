@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
 #include <thread>
 
 #include "gateway/http/server.hpp"
@@ -48,6 +50,23 @@ TEST(AnOutgoingPost, SucceedsOnlyOnA2xxInTime) {
   EXPECT_EQ(receiver.post("http://127.0.0.1", "/503"), "it answered 503");
   EXPECT_THAT(receiver.post("http://127.0.0.1", "/hang", 300ms), HasSubstr("timed out"));
   EXPECT_EQ(receiver.post("http://127.0.0.2", "/200"), "cannot connect: Connection refused");
+}
+
+TEST(AnOutgoingPost, GoesByTheAnswerThatFollowsInterimOnes) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context io;
+  tcp::acceptor acceptor{io, {boost::asio::ip::address_v4::loopback(), 0}};
+  const auto url =
+      parse_webhook_url("http://127.0.0.1:" + std::to_string(acceptor.local_endpoint().port()));
+  tcp::socket socket{io};
+  const std::jthread receiver{[&] {
+    acceptor.accept(socket);
+    const std::string answers =
+        "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n"
+        "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
+    boost::asio::write(socket, boost::asio::buffer(answers));
+  }};
+  EXPECT_EQ(send_post(signed_post(url.value(), "", "msg_1", {}, "{}"), 30s), "");
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe): the servers' threads read no variable.

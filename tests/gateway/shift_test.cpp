@@ -145,6 +145,37 @@ TEST_F(TheWebhook, SendsAStopThatBeganJustBeforeItWasOnAndLatchedAfter) {
   EXPECT_THAT(received, SizeIs(1));
 }
 
+TEST_F(TheWebhook, SendsAStopWhateverTheWallClocksSay) {
+  turn_on();
+  machines[1].loop.step_wall_clock(-30 * 24h);
+  stop(0);
+  pass(9s);
+  EXPECT_THAT(received, SizeIs(1));
+
+  machines[0].loop.step_wall_clock(-24h);
+  stop(1);
+  pass(9s);
+  EXPECT_THAT(received, SizeIs(2));
+}
+
+TEST_F(TheWebhook, SendsAStopFromBeforeTheCyclesLeaptAndDoesNotDateItByThem) {
+  turn_on();
+  for (int gateway : {0, 1}) kill(gateway);
+  stop(0);
+  for (Machine& machine : machines) {
+    for (TurbineId turbine = 0; turbine < 2; ++turbine) {
+      machine.array.for_unit(turbine, [](auto& one) { one.offset_cycles = 360'000; });
+    }
+  }
+  const std::int64_t stopped_utc_ms = milliseconds_of(machines[0].loop.utc());
+  pass(1s);
+  start(0, /*waits=*/false);
+  start(1);
+  pass(15s);
+  ASSERT_THAT(received, SizeIs(1));
+  EXPECT_GE(received[0].body["alarms"][0]["raised_utc_ms"], stopped_utc_ms);
+}
+
 TEST_F(TheWebhook, DoesNotWaitForTheEndOfAFloodThatHasNone) {
   turn_on();
   for (int step = 0; step < 11; ++step) {

@@ -45,7 +45,7 @@ function askForLimit(status: Status) {
   ask("Set the export limit", fields, "Next", (form) => {
     const limit_w = Math.round(Number(form.get("limit")) * 1e6);
     const ramp = Number(form.get("ramp"));
-    const ramp_w_s = ramp === ramp_mw_min ? undefined : Math.round((ramp * 1e6) / 60);
+    const ramp_w_s = ramp === ramp_mw_min ? status.ramp_w_s : Math.round((ramp * 1e6) / 60);
     const To = `${exportMegawatts(limit_w)} MW`;
     confirm(`Export limit ${To}?`, { From: limitOf(status), To, Ramp: `${ramp} MW/min` }, () =>
       send(`The export limit is ${To}`, { limit_w, ramp_w_s }),
@@ -60,7 +60,7 @@ function confirmLift(status: Status) {
     Ramp: `${megawattsPerMinute(status.ramp_w_s)} MW/min`,
   };
   confirm("Lift the export limit?", facts, () =>
-    send("The export limit is lifted", { limit_w: null }),
+    send("The export limit is lifted", { limit_w: null, ramp_w_s: status.ramp_w_s }),
   );
 }
 

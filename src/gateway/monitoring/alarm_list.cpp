@@ -12,7 +12,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr const char* ledger_kind = "alarm";
-constexpr Duration events_kept = 90 * 24h;
 constexpr std::size_t events_per_entry = 50;
 
 std::string_view name_of(Subject subject) {
@@ -197,7 +196,7 @@ void SharedAlarms::write(std::span<const AlarmEvent> events, const Ledger::Settl
     for (; !events.empty() && body.size() < events_per_entry; events = events.subspan(1)) {
       body.push_back(to_json(events.front()));
     }
-    ledger_.append(ledger_kind, body, events_kept, events.empty() ? settled : nullptr);
+    ledger_.append(ledger_kind, body, alarm_events_kept, events.empty() ? settled : nullptr);
   }
   table_.refresh();
 }

@@ -10,6 +10,8 @@
 
 namespace tidal::gateway {
 
+inline constexpr Duration alarm_events_kept = 90 * 24h;
+
 std::string_view name_of(Priority priority);
 
 struct AlarmQuery {

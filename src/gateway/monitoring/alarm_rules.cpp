@@ -12,8 +12,12 @@ namespace {
 // every turbine is commanded sooner.
 constexpr Duration start_up = 10s;
 
-// A sample from this long before a stop is not merely late: the cycles have restarted from zero.
-constexpr std::int64_t longest_lag_cycles = 1'000;
+// Another gateway may see a restart, and clear the stop's alarm, a few reports before this one.
+constexpr Duration returned_stop_delay = 2s;
+
+// A stop is dated from its first cycle only if it is this recent. Cycles may have leapt since an
+// older one, which is therefore dated when it is noticed.
+constexpr Duration longest_backdating = 5s;
 
 Evaluation abnormal_if(bool is_wrong) {
   return is_wrong ? Evaluation::abnormal : Evaluation::normal;
@@ -22,6 +26,10 @@ Evaluation abnormal_if(bool is_wrong) {
 // A fault that a larger one explains raises no alarm: the larger has its own.
 Evaluation unless(bool is_explained, Evaluation evaluation) {
   return is_explained && evaluation == Evaluation::abnormal ? Evaluation::unknown : evaluation;
+}
+
+bool is_gone(const HostSnapshot& host) {
+  return host.replicas.empty() && host.role == HostRole::retired;
 }
 
 bool is_released(const AlarmPoint& point, const Snapshot& snapshot) {
@@ -123,7 +131,7 @@ Evaluation AlarmRules::on_replicas_of(TurbineId id) const {
 
 Evaluation AlarmRules::on_host(AlarmKind kind, HostId id) const {
   const HostSnapshot& host = snapshot_.hosts[id];
-  if (host.replicas.empty() && host.role == HostRole::retired) return Evaluation::normal;
+  if (is_gone(host)) return Evaluation::normal;
   if (host.state == HostHealth::unknown) return Evaluation::unknown;
   if (kind == AlarmKind::host_replaced) return abnormal_if(host.replaced_replicas > 0);
   const bool is_lost = host.state == HostHealth::lost;
@@ -142,12 +150,17 @@ Evaluation AlarmRules::on_host(AlarmKind kind, HostId id) const {
 }
 
 Evaluation AlarmRules::on_zone(const Zone& zone) const {
-  Evaluation evaluation = Evaluation::unknown;
+  Evaluation evaluation = Evaluation::normal;
   for (const HostId id : zone.hosts) {
-    const HostHealth state = snapshot_.hosts[id].state;
-    if (state == HostHealth::unknown) continue;
-    if (state != HostHealth::lost) return Evaluation::normal;
-    evaluation = Evaluation::abnormal;
+    const HostSnapshot& host = snapshot_.hosts[id];
+    if (is_gone(host)) continue;
+    if (host.state == HostHealth::lost) {
+      evaluation = Evaluation::abnormal;
+    } else if (host.state != HostHealth::unknown) {
+      return Evaluation::normal;
+    } else if (evaluation == Evaluation::normal) {
+      evaluation = Evaluation::unknown;
+    }
   }
   return evaluation;
 }
@@ -177,71 +190,130 @@ std::vector<AlarmEvent> AlarmDebouncer::review(const Snapshot& snapshot,
   const ClockReadings& now = snapshot.clocks;
   if (!quiet_until_) quiet_until_ = now.local + start_up;
   if (snapshot.summary.commanded == snapshot.summary.turbines) quiet_until_ = now.local;
-  evaluate_all({schedule_, snapshot, gateways, is_history_failing}, now.local);
+  evaluate_all({schedule_, snapshot, gateways, is_history_failing}, now);
 
   std::vector<AlarmEvent> events;
-  for (const auto& [point, cause] : std::exchange(new_stops_, {})) {
-    events.push_back({.point = point,
-                      .cycle = point.stop,
-                      .action = AlarmEvent::Action::raise,
-                      .utc = now.utc_of(point.stop),
-                      .note = std::string{name_of(cause)}});
+  if (now.cycle != Cycle{}) {
+    const bool has_gone_back =
+        std::exchange(last_cycle_, now.cycle) - now.cycle > longest_lag_cycles;
+    events = table_.shelving_ends(now, has_gone_back);
   }
-  if (now.local >= *quiet_until_) raise_points(now, gateways.self, events);
+  raise_stops(snapshot, events);
+  if (now.local >= *quiet_until_) raise_points(now, gateways, events);
   clear_points(snapshot, gateways, events);
   return events;
 }
 
-void AlarmDebouncer::evaluate_all(const AlarmRules& rules, LocalTime now) {
+void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& now) {
+  const std::int64_t off_delay_cycles = alarm_off_delay / now.cycle_length;
+  const bool can_date = now.cycle - Cycle{} > off_delay_cycles;
   for (const AlarmTraits& traits : alarm_traits) {
     if (traits.kind == AlarmKind::safe_stop) continue;
     std::vector<TimedEvaluation>& evaluations =
         evaluations_.at(static_cast<std::size_t>(traits.kind));
     evaluations.resize(rules.count(traits.subject));
     for (AlarmPoint point{traits.kind}; point.subject < evaluations.size(); ++point.subject) {
+      TimedEvaluation& current = evaluations[point.subject];
       const Evaluation evaluation = rules.evaluate(point);
-      if (evaluation != evaluations[point.subject].evaluation)
-        evaluations[point.subject] = {evaluation, now};
+      if (std::exchange(current.evaluation, evaluation) != evaluation) current.since = now.local;
+      if (can_date && has_lasted(point, Evaluation::normal, now.local)) {
+        current.normal_at = now.cycle - off_delay_cycles;
+      }
     }
   }
 }
 
-void AlarmDebouncer::raise_points(const ClockReadings& now, std::uint16_t self,
+// A stop whose alarm has ended can come back, from a turbine's old disk or with a cycle's number
+// that is used again. It is then a new occurrence.
+void AlarmDebouncer::raise_stops(const Snapshot& snapshot, std::vector<AlarmEvent>& events) {
+  const ClockReadings& now = snapshot.clocks;
+  const auto raise = [&](const AlarmPoint& point, Cycle cycle, StopCause cause) {
+    const bool is_recent =
+        cycle <= now.cycle && now.cycle - cycle <= longest_backdating / now.cycle_length;
+    events.push_back({.point = point,
+                      .cycle = cycle,
+                      .action = AlarmEvent::Action::raise,
+                      .utc = is_recent ? now.utc_of(cycle) : now.utc,
+                      .note = std::string{name_of(cause)}});
+  };
+  for (const auto& [point, cause] : std::exchange(new_stops_, {})) raise(point, point.stop, cause);
+
+  auto before = std::exchange(unalarmed_since_, {});
+  for (std::size_t id = 0; id < snapshot.turbines.size(); ++id) {
+    const TurbineView& turbine = snapshot.turbines[id];
+    const Latch& latch = turbine.sample.feedback.latch;
+    const AlarmPoint point{AlarmKind::safe_stop, static_cast<TurbineId>(id), latch.since};
+    const bool is_stopped = turbine.is_measured() && latch.needs_restart();
+    if (!is_stopped || is_released(point, snapshot) || table_.active().contains(point)) continue;
+    const LocalTime since = before.try_emplace(point, now.local).first->second;
+    if (now.local - since < returned_stop_delay) {
+      unalarmed_since_.emplace(point, since);
+    } else {
+      raise(point, table_.next_cycle(point, now.cycle), latch.cause);
+    }
+  }
+}
+
+void AlarmDebouncer::raise_points(const ClockReadings& now, const GatewayStates& gateways,
                                   std::vector<AlarmEvent>& events) const {
+  const std::uint16_t self = gateways.self;
   for (const AlarmTraits& traits : alarm_traits) {
-    const std::size_t subjects = evaluations_.at(static_cast<std::size_t>(traits.kind)).size();
-    for (AlarmPoint point{traits.kind}; point.subject < subjects; ++point.subject) {
+    const auto& evaluations = evaluations_.at(static_cast<std::size_t>(traits.kind));
+    for (AlarmPoint point{traits.kind}; point.subject < evaluations.size(); ++point.subject) {
       if (!has_lasted(point, Evaluation::abnormal, now.local)) continue;
       const auto active = table_.active().find(point);
       if (active != table_.active().end() && active->second.raised_by.contains(self)) continue;
+      // An earlier occurrence, of which only an absent gateway knows, had ended by then.
+      const Cycle normal_at = evaluations[point.subject].normal_at;
+      if (normal_at != Cycle{} && normal_at < now.cycle &&
+          table_.next_cycle(point, normal_at) == normal_at) {
+        clear_for_absent({point, normal_at, AlarmEvent::Action::clear, self, now.utc_of(normal_at)},
+                         gateways, events);
+      }
       events.push_back(
           {point, table_.next_cycle(point, now.cycle), AlarmEvent::Action::raise, self, now.utc});
     }
   }
 }
 
-// A gateway that is down or cut off cannot clear what it raised, so another gateway does that for
-// it.
 void AlarmDebouncer::clear_points(const Snapshot& snapshot, const GatewayStates& gateways,
                                   std::vector<AlarmEvent>& events) const {
   const ClockReadings& now = snapshot.clocks;
-  const auto may_clear_for = [&](std::uint16_t gateway) {
-    return gateway == gateways.self || gateway >= gateways.is_up.size() ||
-           !gateways.is_up[gateway] ||
-           table_.active().contains({AlarmKind::gateway_cut_off, gateway});
-  };
   for (const auto& [point, occurrence] : table_.active()) {
     const bool is_stop = point.kind == AlarmKind::safe_stop;
     if (is_stop ? !is_released(point, snapshot)
                 : !has_lasted(point, Evaluation::normal, now.local)) {
       continue;
     }
+    AlarmEvent clear{point, table_.next_cycle(point, now.cycle), AlarmEvent::Action::clear,
+                     gateways.self, now.utc};
+    bool clears_any = false;
     for (const std::uint16_t raiser : occurrence.raised_by) {
-      if (!is_stop && !may_clear_for(raiser)) continue;
-      events.push_back(
-          {point, table_.next_cycle(point, now.cycle), AlarmEvent::Action::clear, raiser, now.utc});
+      if (is_stop || raiser == gateways.self || raiser >= gateways.is_up.size()) {
+        clear.gateway = raiser;
+        events.push_back(clear);
+        clears_any = true;
+      } else if (is_absent(raiser, gateways)) {
+        clears_any = true;
+      }
     }
+    if (clears_any && !is_stop) clear_for_absent(clear, gateways, events);
   }
+}
+
+// A gateway that is down or cut off cannot clear what it raised, so another does that for it. That
+// includes a raise which has yet to arrive, and would otherwise join this occurrence to the next.
+void AlarmDebouncer::clear_for_absent(AlarmEvent clear, const GatewayStates& gateways,
+                                      std::vector<AlarmEvent>& events) const {
+  for (clear.gateway = 0; clear.gateway < gateways.is_up.size(); ++clear.gateway) {
+    if (is_absent(clear.gateway, gateways)) events.push_back(clear);
+  }
+}
+
+bool AlarmDebouncer::is_absent(std::uint16_t gateway, const GatewayStates& gateways) const {
+  return gateway != gateways.self &&
+         (!gateways.is_up[gateway] ||
+          table_.active().contains({AlarmKind::gateway_cut_off, gateway}));
 }
 
 // A point whose subject the config no longer has counts as normal, so that its alarm clears.

@@ -76,13 +76,18 @@ class AlarmDebouncer {
   struct TimedEvaluation {
     Evaluation evaluation = Evaluation::unknown;
     LocalTime since;
+    Cycle normal_at;  // the latest that was followed by a whole off-delay of being normal
   };
 
-  void evaluate_all(const AlarmRules& rules, LocalTime now);
-  void raise_points(const ClockReadings& now, std::uint16_t self,
+  void evaluate_all(const AlarmRules& rules, const ClockReadings& now);
+  void raise_stops(const Snapshot& snapshot, std::vector<AlarmEvent>& events);
+  void raise_points(const ClockReadings& now, const GatewayStates& gateways,
                     std::vector<AlarmEvent>& events) const;
   void clear_points(const Snapshot& snapshot, const GatewayStates& gateways,
                     std::vector<AlarmEvent>& events) const;
+  void clear_for_absent(AlarmEvent clear, const GatewayStates& gateways,
+                        std::vector<AlarmEvent>& events) const;
+  [[nodiscard]] bool is_absent(std::uint16_t gateway, const GatewayStates& gateways) const;
   [[nodiscard]] bool has_lasted(const AlarmPoint& point, Evaluation evaluation,
                                 LocalTime now) const;
 
@@ -91,6 +96,8 @@ class AlarmDebouncer {
   std::array<std::vector<TimedEvaluation>, alarm_traits.size()>
       evaluations_;  // by kind, then subject
   std::map<AlarmPoint, StopCause> new_stops_;
+  std::map<AlarmPoint, LocalTime> unalarmed_since_;  // stops that are latched, but not active
+  Cycle last_cycle_;
   std::optional<LocalTime> quiet_until_;
 };
 

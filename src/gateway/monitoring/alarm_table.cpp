@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -16,10 +17,12 @@ constexpr std::size_t least_flood = 3;
 
 AlarmPoint without_stop(const AlarmPoint& point) { return {point.kind, point.subject}; }
 
-// The second test ends a shelving that would otherwise last for years if cycles restart from zero.
+// Once cycles have gone back, nobody knows how much of a shelving is left, so it ends. One from an
+// older build has no `from`, and shows that only by having too much left.
 bool is_in_force(const AlarmEvent& shelving, const ClockReadings& now) {
   const std::int64_t left = shelving.until - now.cycle;
-  return left > 0 && left <= (longest_shelving + 1s) / now.cycle_length;
+  return left > 0 && left <= (longest_shelving + 1s) / now.cycle_length &&
+         shelving.from - now.cycle <= longest_lag_cycles;
 }
 
 void apply(const AlarmEvent& event, Occurrence& open) {
@@ -90,7 +93,8 @@ nlohmann::json to_json(const AlarmEvent& event) {
           milliseconds_of(event.utc),
           event.until.value,
           event.by,
-          event.note};
+          event.note,
+          event.from.value};
 }
 
 std::optional<AlarmEvent> alarm_event_from(const nlohmann::json& json) try {
@@ -104,7 +108,8 @@ std::optional<AlarmEvent> alarm_event_from(const nlohmann::json& json) try {
                     .utc = UtcTime{1ms * json.at(6).get<std::int64_t>()},
                     .until = {json.at(7)},
                     .by = json.at(8),
-                    .note = json.at(9)};
+                    .note = json.at(9),
+                    .from = json.size() > 10 ? Cycle{json.at(10)} : Cycle{}};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }
@@ -186,6 +191,17 @@ const AlarmEvent* AlarmTable::shelf_of(const Alarm& alarm, const ClockReadings& 
     if (one.is_latest || !alarm.is_over()) shelving = &found->second;
   }
   return shelving;
+}
+
+// An end sorts just after its own shelving, and so before a newer one that is still on its way.
+std::vector<AlarmEvent> AlarmTable::shelving_ends(const ClockReadings& now, bool of_all) const {
+  std::vector<AlarmEvent> ends;
+  for (const auto& [point, shelving] : shelves_) {
+    if (shelving.until == Cycle{} || (!of_all && is_in_force(shelving, now))) continue;
+    ends.push_back({point, shelving.cycle, AlarmEvent::Action::shelve,
+                    std::numeric_limits<std::uint16_t>::max(), now.utc});
+  }
+  return ends;
 }
 
 std::uint64_t AlarmTable::version(const ClockReadings& now) const {

@@ -6,6 +6,8 @@
 // raises it, and ends when all who raised it have cleared it. So gateways that notice a fault at
 // different moments make one alarm of it, and gateways that disagree cannot make it chatter. An
 // acknowledgement names a raise, and so can never apply to a later occurrence.
+//
+// Cycles can go back, so the end of a shelving is an event too, written by whoever first sees it.
 #pragma once
 
 #include <map>
@@ -41,6 +43,7 @@ struct AlarmEvent {
   Cycle until;       // of a shelving
   std::string by;    // an operator
   std::string note;  // the cause of a stop, or the reason for a shelving
+  Cycle from;        // when a shelving was made; `cycle` may be later, as it only orders events
 
   friend auto operator<=>(const AlarmEvent&, const AlarmEvent&) = default;
 };
@@ -98,6 +101,9 @@ class AlarmTable {
   // The shelving that is in force for the alarm, or null.
   [[nodiscard]] const AlarmEvent* shelf_of(const Alarm& alarm, const ClockReadings& now) const;
 
+  // The events that end for good the shelvings which are not in force, or all of them.
+  [[nodiscard]] std::vector<AlarmEvent> shelving_ends(const ClockReadings& now, bool of_all) const;
+
   // Changes whenever anything above does.
   [[nodiscard]] std::uint64_t version(const ClockReadings& now) const;
 
@@ -114,5 +120,8 @@ class AlarmTable {
 };
 
 inline constexpr Duration longest_shelving = 24h;
+
+// A cycle this long before another is not merely late: the cycles have gone back.
+inline constexpr std::int64_t longest_lag_cycles = 1'000;
 
 }  // namespace tidal::gateway

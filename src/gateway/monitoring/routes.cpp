@@ -176,7 +176,8 @@ void MonitoringRoutes::post_shelve(const Call& call) {
          .utc = now.utc,
          .until = *seconds == 0 ? Cycle{} : now.cycle + 1s * *seconds / now.cycle_length,
          .by = call.caller.name,
-         .note = reason});
+         .note = reason,
+         .from = now.cycle});
   }
   change_alarm(call, alarm,
                {.action = "alarm.shelve", .after = {{"for_s", *seconds}, {"reason", reason}}},

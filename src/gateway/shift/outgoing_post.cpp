@@ -41,7 +41,6 @@ class PostAttempt {
     for (const auto& [name, value] : post.headers) request_.set(name, value);
     request_.keep_alive(false);
     request_.prepare_payload();
-    response_.skip(true);
   }
 
   unsigned status() {
@@ -90,9 +89,15 @@ class PostAttempt {
   unsigned exchange(Stream& stream) {
     http::async_write(stream, request_, keep_result());
     finish("cannot send");
-    http::async_read_header(stream, buffer_, response_, keep_result());
-    finish("no answer");
-    return response_.get().result_int();
+    // Any number of interim answers, 1xx, may come before the final one.
+    unsigned status = 0;
+    do {
+      response_.emplace().skip(true);
+      http::async_read_header(stream, buffer_, *response_, keep_result());
+      finish("no answer");
+      status = response_->get().result_int();
+    } while (http::to_status_class(status) == http::status_class::informational);
+    return status;
   }
 
   struct KeepResult {
@@ -113,7 +118,7 @@ class PostAttempt {
   std::chrono::steady_clock::time_point deadline_;
   error_code result_ = asio::error::timed_out;  // until the step under way ends
   http::request<http::string_body> request_;
-  http::response_parser<http::empty_body> response_;
+  std::optional<http::response_parser<http::empty_body>> response_;
   boost::beast::flat_buffer buffer_;
   asio::ssl::context tls_{asio::ssl::context::tls_client};
   asio::io_context io_{1};

@@ -27,11 +27,12 @@ constexpr Duration longest_retry = 5min;
 constexpr Duration handover = 15s;
 static_assert(handover > Ledger::usual_timeout + post_timeout + peer_timeout);
 
-// A stop is dated from its first cycle, but raised only once it can no longer be ridden through.
+// An older build goes by `since`, and a stop is dated a little before it is raised.
 constexpr auto longest_backdating = 2s;
 
 constexpr auto give_up_after = 7 * 24h;
 constexpr auto entries_kept = 2 * give_up_after;
+constexpr Duration handled_kept = alarm_events_kept + entries_kept;
 
 constexpr std::size_t message_bytes = 16 * 1024;  // after which it only counts the alarms
 constexpr std::size_t raises_per_entry = 200;
@@ -44,6 +45,12 @@ Duration back_off(std::size_t failures) {
 }
 
 std::string message_id(std::string_view unique) { return "msg_" + digest_of(unique).substr(0, 24); }
+
+bool takes(const WebhookSettings& settings, const Alarm& alarm) {
+  const AlarmTraits& traits = alarm.traits();
+  return !settings.url.empty() && traits.priority <= settings.priority &&
+         traits.kind != AlarmKind::webhook_failing;
+}
 
 // Chat services show `text`, and ignore the rest.
 std::string message_body(std::span<const Alarm> alarms, const AlarmList& list,
@@ -80,8 +87,9 @@ Webhook::Webhook(EventLoop& loop, Ledger& ledger, Monitoring& monitoring, std::u
 }
 
 void Webhook::apply_settings(const LedgerEntry& entry) {
-  if (entry.stamp <= settings_stamp_) return;
   const Json& body = entry.body;
+  if (body.at("url").get<std::string>().empty()) turned_off_ = std::max(turned_off_, entry.stamp);
+  if (entry.stamp <= settings_stamp_) return;
   settings_ = {body.at("url"), body.at("secret"), body.at("priority")};
   since_ = UtcTime{1ms * body.at("since_utc_ms").get<std::int64_t>()};
   settings_stamp_ = entry.stamp;
@@ -92,7 +100,9 @@ void Webhook::apply_settings(const LedgerEntry& entry) {
 
 void Webhook::apply_message(const LedgerEntry& entry) {
   WebhookMessage& message = messages_[entry.body.at("id")];
-  if (!message.is_delivered) message = {entry.at, entry.body.at("body"), entry.body.at("alarms")};
+  if (!message.is_delivered && entry.stamp > message.stamp) {
+    message = {loop_.now(), entry.stamp, entry.body.at("body"), entry.body.at("alarms")};
+  }
   give_turn(entry.stamp, entry.body.at("gateway"));
 }
 
@@ -104,7 +114,7 @@ void Webhook::apply_attempt(const LedgerEntry& entry) {
   const std::string failure = entry.body.at("failure");
   give_turn(entry.stamp, failure.empty() ? gateway : gateway + 1);
   if (failure.empty()) {
-    messages_[id] = {.at = entry.at, .is_delivered = true};
+    messages_[id] = {.learned = loop_.now(), .is_delivered = true};
     last_delivery_ = std::max(last_delivery_.value_or(entry.at), entry.at);
     forget_failures(entry.stamp);
     std::erase_if(failures_, [&](const auto& one) { return one.second.message == id; });
@@ -115,7 +125,7 @@ void Webhook::apply_attempt(const LedgerEntry& entry) {
 }
 
 void Webhook::apply_handled(const LedgerEntry& entry) {
-  for (const Json& raise : entry.body) handled_[raise] = entry.at;
+  for (const Json& raise : entry.body) handled_[raise] = loop_.now();
   version_searched_.reset();
 }
 
@@ -164,18 +174,10 @@ void Webhook::find_unsent() {
   }
   unsent_.clear();
   over_on_shelf_.clear();
-  const auto is_new = [&, oldest = oldest_to_send()](const Occurrence& one) {
-    const auto is_handled = [&](const AlarmEvent& raise) {
-      return handled_.contains(id_of(raise));
-    };
-    return one.raised().utc >= oldest && std::ranges::none_of(one.raises, is_handled);
-  };
   std::size_t occurrences = 0;
   for (const Alarm& alarm : table.alarms()) {
-    const AlarmTraits& traits = alarm.traits();
-    if (traits.priority > settings_.priority || traits.kind == AlarmKind::webhook_failing) continue;
-    Alarm part{alarm.id};
-    std::ranges::copy_if(alarm.occurrences, std::back_inserter(part.occurrences), is_new);
+    if (!takes(settings_, alarm)) continue;
+    Alarm part = new_part_of(alarm);
     if (part.occurrences.empty()) continue;
     if (table.shelf_of(alarm, now) == nullptr) {
       occurrences += part.occurrences.size();
@@ -187,6 +189,19 @@ void Webhook::find_unsent() {
   if (unsent_occurrences_ == 0) first_unsent_at_ = loop_.now();
   if (occurrences > unsent_occurrences_) last_unsent_at_ = loop_.now();
   unsent_occurrences_ = occurrences;
+}
+
+// An older build did not mark what came before it, and kept its marks for less long. So a date does
+// count for an alarm that has ended and been acknowledged, of which somebody knows.
+Alarm Webhook::new_part_of(const Alarm& alarm) const {
+  const UtcTime oldest = std::max<UtcTime>(since_, loop_.utc() - give_up_after);
+  const auto is_handled = [&](const AlarmEvent& raise) { return handled_.contains(id_of(raise)); };
+  Alarm part{alarm.id};
+  for (const Occurrence& one : alarm.occurrences) {
+    if (one.cleared && one.acknowledged && one.raised().utc < oldest) continue;
+    if (std::ranges::none_of(one.raises, is_handled)) part.occurrences.push_back(one);
+  }
+  return part;
 }
 
 // The message is written first, so that a crash in between loses no alarm. It is sent once the
@@ -206,10 +221,22 @@ void Webhook::compose() {
   is_busy_ = true;
   mark_handled(std::exchange(unsent_, {}), [this](LedgerReceipt) { is_busy_ = false; });
   unsent_occurrences_ = 0;
+  forget_old();
+}
 
-  const UtcTime expired = loop_.utc() - entries_kept;
-  std::erase_if(messages_, [&](const auto& one) { return one.second.at < expired; });
-  std::erase_if(handled_, [&](const auto& one) { return one.second < expired; });
+void Webhook::forget_old() {
+  const LocalTime now = loop_.now();
+  std::erase_if(messages_,
+                [&](const auto& one) { return now - one.second.learned > entries_kept; });
+  for (const Alarm& alarm : monitoring_.alarms().table().alarms()) {
+    for (const Occurrence& one : alarm.occurrences) {
+      for (const AlarmEvent& raise : one.raises) {
+        if (const auto mark = handled_.find(id_of(raise)); mark != handled_.end())
+          mark->second = now;
+      }
+    }
+  }
+  std::erase_if(handled_, [&](const auto& one) { return now - one.second > handled_kept; });
 }
 
 void Webhook::mark_handled(std::span<const Alarm> alarms, const Ledger::Settled& settled) {
@@ -217,12 +244,12 @@ void Webhook::mark_handled(std::span<const Alarm> alarms, const Ledger::Settled&
   for (const Alarm& alarm : alarms) {
     for (const Occurrence& one : alarm.occurrences) {
       if (raises.size() == raises_per_entry) {
-        ledger_.append(handled_kind, std::exchange(raises, Json::array()), entries_kept);
+        ledger_.append(handled_kind, std::exchange(raises, Json::array()), handled_kept);
       }
       raises.push_back(id_of(one.raised()));
     }
   }
-  ledger_.append(handled_kind, raises, entries_kept, settled);
+  ledger_.append(handled_kind, raises, handled_kept, settled);
 }
 
 void Webhook::post(const std::string& id, std::string body, const PostEnded& ended) {
@@ -241,14 +268,14 @@ void Webhook::record_attempt(const std::string& id, const std::string& failure) 
 }
 
 void Webhook::configure(const WebhookSettings& settings, const Ledger::Settled& settled) {
-  find_unsent();
-  // Alarms that were of too low a priority until now are not sent in hindsight.
-  const bool takes_more = settings_.url.empty() || settings.priority > settings_.priority;
-  UtcTime since = takes_more ? loop_.utc() - longest_backdating : since_;
-  if (const auto* message = undelivered()) since = std::min(since, message->second.at);
-  for (const Alarm& alarm : unsent_) {
-    for (const Occurrence& one : alarm.occurrences) since = std::min(since, one.raised().utc);
+  // Alarms that it did not take until now are not sent in hindsight.
+  monitoring_.alarms().refresh();
+  std::vector<Alarm> earlier;
+  for (const Alarm& alarm : monitoring_.alarms().table().alarms()) {
+    if (takes(settings, alarm) && !takes(settings_, alarm)) earlier.push_back(alarm);
   }
+  if (!earlier.empty()) mark_handled(earlier, {});
+  const UtcTime since = settings_.url.empty() ? loop_.utc() - longest_backdating : since_;
   const Json body{{"url", settings.url},
                   {"secret", settings.secret},
                   {"priority", settings.priority},
@@ -286,14 +313,12 @@ Json Webhook::status() const {
   return json;
 }
 
-UtcTime Webhook::oldest_to_send() const {
-  if (settings_.url.empty()) return UtcTime::max();
-  return std::max<UtcTime>(since_, loop_.utc() - give_up_after);
-}
-
 const Webhook::Messages::value_type* Webhook::undelivered() const {
-  const auto found = std::ranges::find_if(messages_, [oldest = oldest_to_send()](const auto& one) {
-    return !one.second.is_delivered && one.second.at >= oldest;
+  if (settings_.url.empty()) return nullptr;
+  const auto found = std::ranges::find_if(messages_, [&](const auto& one) {
+    const WebhookMessage& message = one.second;
+    return !message.is_delivered && message.stamp > turned_off_ &&
+           loop_.now() - message.learned < give_up_after;
   });
   return found == messages_.end() ? nullptr : &*found;
 }

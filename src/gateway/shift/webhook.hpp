@@ -9,6 +9,9 @@
 // a failure. Each waits one `handover` longer than the one before it, and every new entry starts
 // the wait again. So a gateway acts only when those before it are dead, cut off, or of a build that
 // has no webhook. A message can be delivered twice, but is never lost.
+//
+// An alarm is new until the ledger says that it was handled, whatever its date: a wall clock may be
+// wrong. So turning the webhook on marks as handled the alarms that are there already.
 #pragma once
 
 #include "gateway/monitoring/monitoring.hpp"
@@ -44,7 +47,8 @@ class Webhook {
 
  private:
   struct WebhookMessage {
-    UtcTime at;
+    LocalTime learned;
+    LamportStamp stamp;
     std::string body;  // empty once delivered
     std::size_t alarms = 0;
     bool is_delivered = false;
@@ -65,12 +69,13 @@ class Webhook {
 
   void find_unsent();
   void compose();
+  void forget_old();
   void mark_handled(std::span<const Alarm> alarms, const Ledger::Settled& settled);
   void post(const std::string& id, std::string body, const PostEnded& ended);
   void record_attempt(const std::string& id, const std::string& failure);
 
   [[nodiscard]] bool is_failing() const { return !failures_.empty() && !settings_.url.empty(); }
-  [[nodiscard]] UtcTime oldest_to_send() const;
+  [[nodiscard]] Alarm new_part_of(const Alarm& alarm) const;
   [[nodiscard]] const Messages::value_type* undelivered() const;
 
   EventLoop& loop_;
@@ -82,9 +87,11 @@ class Webhook {
   // From the ledger.
   WebhookSettings settings_;
   LamportStamp settings_stamp_;
-  UtcTime since_;  // older alarms are not sent
+  LamportStamp turned_off_;  // which dropped all earlier messages
+  UtcTime since_;            // when it was turned on
   Messages messages_;
-  std::map<std::string, UtcTime> handled_;  // by raise: what is in a message, or was on the shelf
+  // By raise: what is in a message, was on the shelf, or is from before the webhook took it.
+  std::map<std::string, LocalTime> handled_;
   std::map<LamportStamp, FailedAttempt> failures_;  // since the last delivery or change of settings
   LamportStamp failures_after_;
   std::optional<UtcTime> last_delivery_;
