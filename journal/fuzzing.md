@@ -52,7 +52,8 @@ decision and verdict.
 
 Nearly all of the hundred million stop at the header, the tag or the replay window, as they should. With the tag
 ignored, or the replay window, the outsider fails within its short run in `make test`. `http` starts at the routes: the
-parsing of HTTP itself is Boost.Beast's, and is not fuzzed here.
+parsing of HTTP itself was not fuzzed here, which hid [ACCESS-1](bugs/access-1.md). Now
+`tests/gateway/hostile_input_test.cpp` does that, through a socket.
 
 ## The same bits
 

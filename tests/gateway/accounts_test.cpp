@@ -17,6 +17,21 @@ class Accounts : public Site {
     return call(0, "POST", "session", {{"name", name}, {"password", word}}, "").status;
   }
 
+  std::shared_ptr<Answered> begin(int gateway, const std::string& method, const std::string& path,
+                                  const Json& body, const std::string& token) {
+    return ask(gateway,
+               {method, "/api/v1/" + path, {{"Authorization", "Bearer " + token}}, body.dump()});
+  }
+
+  std::string engineers_session() {
+    add_account(0, "eve", "engineer");
+    return log_in(0, "eve");
+  }
+
+  Json role_of_eve(int gateway) {
+    return call(gateway, "GET", "accounts").body["accounts"][1]["role"];
+  }
+
   Answered from_page(const std::string& method, const std::string& origin,
                      const std::string& host) {
     return *ask(0, {method,
@@ -149,6 +164,102 @@ TEST_F(Accounts, GuessesAreThrottledWithoutLockingTheOwnerOut) {
 
   client_address = "192.0.2.8";
   for (int login = 0; login < 8; ++login) EXPECT_EQ(guess("ada", password), 201);
+}
+
+TEST_F(Accounts, ACallThatWaitedDoesNotOutliveItsCallersRights) {
+  const std::string eve = engineers_session();
+  const Json door{{"name", "door"}, {"role", "engineer"}, {"password", password}};
+  const auto added = begin(0, "POST", "accounts", door, eve);
+  const auto reset = begin(0, "PATCH", "accounts/ada", {{"password", "eve knows this one"}}, eve);
+  call(0, "PATCH", "accounts/eve", {{"role", "viewer"}});
+  pass(1s);
+  EXPECT_EQ(added->status, 403);
+  EXPECT_EQ(reset->status, 403);
+  EXPECT_EQ(guess("ada", password), 201);
+
+  call(0, "PATCH", "accounts/eve", {{"role", "engineer"}});
+  const auto added_late = begin(0, "POST", "accounts", door, eve);
+  call(0, "DELETE", "accounts/eve");
+  pass(1s);
+  EXPECT_EQ(added_late->status, 401);
+  EXPECT_EQ(call(0, "GET", "accounts").body["accounts"].size(), 1);
+}
+
+TEST_F(Accounts, ACallThatWaitedDoesNotRaiseARoleThatWasLoweredMeanwhile) {
+  const std::string eve = engineers_session();
+  const auto waited =
+      begin(0, "PATCH", "accounts/ada", {{"role", "operator"}, {"password", password}}, eve);
+  call(0, "PATCH", "accounts/ada", {{"role", "viewer"}});
+  pass(1s);
+  EXPECT_EQ(waited->status, 409);
+  EXPECT_EQ(call(0, "GET", "accounts").body["accounts"][0]["role"], "viewer");
+}
+
+TEST_F(Accounts, NobodyUndoesHerDemotionOrResetAtAGatewayThatHasYetToHearOfIt) {
+  const std::string eve = engineers_session();
+  cut(0, 1);
+  pass(1500ms);
+  call(0, "PATCH", "accounts/eve", {{"role", "viewer"}, {"password", "set after a break-in"}});
+  const Json stolen{{"password", password}, {"new_password", "the thief's own one"}};
+  EXPECT_EQ(call(1, "POST", "session/password", stolen, eve).status, 200);
+  const Json both{{"role", "engineer"}, {"password", "the thief's own one"}};
+  EXPECT_EQ(call(1, "PATCH", "accounts/eve", both, eve).status, 200);
+  heal();
+  pass(2s);
+  for (const int gateway : {0, 1}) EXPECT_EQ(role_of_eve(gateway), "viewer");
+  EXPECT_EQ(guess("eve", "the thief's own one"), 401);
+  EXPECT_EQ(guess("eve", "set after a break-in"), 201);
+}
+
+TEST_F(Accounts, StrangersWhoFillTheQueueKeepNobodyElseOut) {
+  const auto guess_from_many_addresses = [&] {
+    for (int stranger = 0; stranger < 200; ++stranger) {
+      client_address = "198.51.100." + std::to_string(stranger % 40);
+      begin(0, "POST", "session", {{"name", "u" + std::to_string(stranger)}, {"password", "x"}},
+            "");
+    }
+    client_address = "192.0.2.7";
+  };
+  guess_from_many_addresses();
+  pass(2ms);
+  guess_from_many_addresses();
+  const auto login = begin(0, "POST", "session", {{"name", "ada"}, {"password", password}}, "");
+  const auto reset =
+      begin(0, "POST", "accounts", {{"name", "bob"}, {"role", "viewer"}, {"password", password}},
+            site_token);
+  guess_from_many_addresses();
+  pass(1s);
+  EXPECT_EQ(login->status, 201);
+  EXPECT_EQ(reset->status, 201);
+}
+
+TEST_F(Accounts, APasswordsLengthIsInCharactersAndNotInBytes) {
+  const auto set = [&](int characters) {
+    std::string word;
+    while (characters-- > 0) word += "潮";
+    return call(0, "PATCH", "accounts/ada", {{"password", word}}).status;
+  };
+  EXPECT_EQ(set(11), 400);
+  EXPECT_EQ(set(12), 200);
+  EXPECT_EQ(set(200), 200);
+  EXPECT_EQ(set(201), 400);
+}
+
+TEST_F(Accounts, ALocksReasonCannotSteerATerminal) {
+  const Json lock{{"turbines", {1}},
+                  {"reason",
+                   "x\xc2\x9b"
+                   "2J"}};
+  EXPECT_EQ(call(0, "POST", "lock", lock).status, 400);
+}
+
+TEST_F(Accounts, ABodyOfManyObjectsIsRefusedBeforeItIsAllParsed) {
+  // A parser that reached the end of this would say that it is not JSON.
+  std::string body = R"({"turbines":[)";
+  for (int item = 0; item < 1'000; ++item) body += "{},";
+  const auto answered =
+      ask(0, {"POST", "/api/v1/setpoints", {{"Authorization", "Bearer secret"}}, body});
+  EXPECT_THAT(answered->body.dump(), testing::HasSubstr("too many objects"));
 }
 
 TEST_F(Accounts, BadRequestsChangeNothing) {

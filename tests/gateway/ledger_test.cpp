@@ -41,6 +41,28 @@ class TwoGateways : public Site {
     std::fstream{file}.seekp(static_cast<std::streamoff>(place)) << fresh;
   }
 
+  // Until `make_readable`, a gateway that starts cannot open its accounts.
+  void make_unreadable(int gateway) {
+    fs::rename(folder(gateway) / "accounts.db", folder(gateway) / "hidden");
+    fs::create_directory(folder(gateway) / "accounts.db");
+  }
+  void make_readable(int gateway) {
+    fs::remove(folder(gateway) / "accounts.db");
+    fs::rename(folder(gateway) / "hidden", folder(gateway) / "accounts.db");
+  }
+
+  void restart_with_wall_clock_stepped(int gateway, UtcTime::duration step) {
+    kill(gateway);
+    machines[gateway].loop.step_wall_clock(step);
+    start(gateway);
+  }
+
+  void pause_briefly(int gateway) {
+    machines[gateway].is_paused = true;
+    pass(700ms);
+    machines[gateway].is_paused = false;
+  }
+
   // Gives how many requests turbine 1 has been sent, after a millisecond.
   std::size_t order(int gateway, const Json& body) {
     ask(gateway, {"POST", "/api/v1/setpoints", {{"Authorization", "Bearer secret"}}, body.dump()});
@@ -369,6 +391,127 @@ TEST_F(TwoGateways, PageThroughALongTrailAndCopyItToAnEmptyDisk) {
   }));
 }
 
+TEST_F(TwoGateways, DoNotCatchUpFromOneThatHasNotReadItsDisk) {
+  kill(1);
+  fs::copy(folder(1), folders / "old");
+  start(1);
+  ASSERT_EQ(revoke_at(0)["outcome"], "saved");
+  for (const int gateway : {0, 1}) kill(gateway);
+  fs::remove_all(folder(1));
+  fs::rename(folders / "old", folder(1));
+  make_unreadable(0);
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  pass(3s);
+  for (const int gateway : {0, 1}) EXPECT_EQ(status_with(gateway, token["token"]), 503);
+  EXPECT_EQ(call(1, "GET", "gateways").body["gateways"][0]["in_touch"], false);
+  EXPECT_GT(order(0, {{"turbines", {1}}, {"run", false}}), 0);
+
+  make_readable(0);
+  for (const int gateway : {0, 1}) expect_never_honoured_at(gateway);
+}
+
+TEST_F(TwoGateways, HonourNoTokenUntilTheyHaveReadTheirOwnDiskOrAreTrusted) {
+  kill(0);
+  make_unreadable(0);
+  start(0, /*waits=*/false);
+  pass(3s);
+  EXPECT_EQ(status_with(0, token["token"]), 503) << "its disk may hold a revocation";
+  EXPECT_EQ(status_with(1, token["token"]), 200);
+  EXPECT_EQ(call(0, "POST", "trust").status, 200);
+  EXPECT_EQ(status_with(0, token["token"]), 200);
+  revoke_at(1);
+  EXPECT_EQ(status_with(0, token["token"]), 401);
+}
+
+TEST_F(TwoGateways, DoNotSayCurrentWhileTheOthersEntriesCannotReachThem) {
+  block(1, 0);
+  add_account(1, "bea", "viewer");
+  pass(2s);
+  EXPECT_FALSE(is_current(0));
+  heal();
+  ASSERT_TRUE(until([&] { return is_current(0); }));
+  EXPECT_EQ(trail(0, "action=account.add").size(), 2);
+}
+
+TEST_F(TwoGateways, GoOnAfterAPauseThoughTheOtherDiedWithAnEntryUnsent) {
+  block(1, 0);
+  add_account(1, "bea", "viewer");
+  pass(600ms);
+  kill(1);
+  pass(1s);
+  pause_briefly(0);
+  EXPECT_TRUE(until([&] { return status_with(0, token["token"]) == 200; }));
+}
+
+TEST_F(TwoGateways, LetTheLaterChangeWinThoughAWallClockWasOnceAhead) {
+  restart_with_wall_clock_stepped(0, 365 * 24h);
+  add_account(0, "bea", "viewer");
+  pass(10s);
+  restart_with_wall_clock_stepped(0, -365 * 24h);
+  for (const auto& [first, second] : {std::pair{0, 1}, {1, 0}}) {
+    cut(0, 1);
+    pass(1500ms);
+    for (int entry = 0; entry < 10; ++entry) call(first, "POST", "tokens", {{"name", "t"}});
+    call(first, "PATCH", "accounts/ada", {{"role", "engineer"}});
+    pass(1s);
+    call(second, "PATCH", "accounts/ada", {{"role", "viewer"}});
+    heal();
+    pass(2s);
+    for (const int gateway : {0, 1}) {
+      EXPECT_EQ(call(gateway, "GET", "accounts").body["accounts"][0]["role"], "viewer");
+    }
+  }
+}
+
+TEST_F(TwoGateways, KeepTheTrailAndTheAccountsThoughAWallClockIsACenturyAhead) {
+  restart_with_wall_clock_stepped(1, 100 * 365 * 24h);
+  leap(8 * 24h);
+  pass(3s);
+  EXPECT_EQ(trail(1, "action=account.add").size(), 1);
+  restart_with_wall_clock_stepped(1, -100 * 365 * 24h);
+  EXPECT_EQ(call(1, "GET", "accounts").body["accounts"].size(), 1);
+}
+
+TEST_F(TwoGateways, SetAsideAFileWhoseTablesAreDamaged) {
+  kill(1);
+  overwrite(folder(1) / "audit.db", "through INTEGER", "uhrough INTEGER");
+  start(1);
+  EXPECT_TRUE(fs::exists(folder(1) / "audit.db.damaged"));
+  EXPECT_EQ(trail(1, "action=account.add").size(), 1);
+}
+
+TEST_F(TwoGateways, KeepTheOutcomeOfACallDuringWhichTheTrailWasReplaced) {
+  kill(1);
+  overwrite(folder(1) / "audit.db", "account.add", "account.adc");
+  start(1, /*waits=*/false);
+  order(1, {{"turbines", {1}}, {"run", false}});
+  pass(5s);
+  ASSERT_TRUE(fs::exists(folder(1) / "audit.db.damaged"));
+  for (const int gateway : {0, 1}) {
+    const Json entries = trail(gateway, "turbine=1");
+    ASSERT_EQ(entries.size(), 1);
+    EXPECT_NE(entries[0]["outcome"], "begun");
+  }
+}
+
+class OneGateway : public TwoGateways {
+ protected:
+  OneGateway() : TwoGateways(1) {}
+};
+
+TEST_F(OneGateway, NoticesThatItsWriteAheadLogHasLostARevocation) {
+  ASSERT_EQ(revoke_at(0)["outcome"], "saved");
+  pass(1ms);
+  fs::copy(folder(0), folders / "crashed");  // as closing the file would empty the log
+  kill(0);
+  fs::remove_all(folder(0));
+  fs::rename(folders / "crashed", folder(0));
+  overwrite(folder(0) / "accounts.db-wal", "is_logout", "hs_logout");
+  start(0);
+  EXPECT_EQ(status_with(0, token["token"]), 401);
+  EXPECT_TRUE(fs::exists(folder(0) / "accounts.db.damaged"));
+}
+
 class ThreeGateways : public TwoGateways {
  protected:
   ThreeGateways() : TwoGateways(3) {}
@@ -424,11 +567,12 @@ TEST(ALedgersFile, DropsWhatHasExpiredAndThenTheOldestButRemembersHowFarItCame) 
     segment.rows.push_back({number, number, number, number <= 10 ? 50 : 9'000, "kind", "{}"});
   }
   file.write({segment});
-  file.prune(100, INT64_MAX);
+  file.drop_expired(100, file.versions());
+  file.drop_oldest(INT64_MAX);
   EXPECT_EQ(file.read(7, 0).rows.front().number, 11);
-  file.prune(100, 1'000);
+  file.drop_oldest(1'000);
   EXPECT_GT(file.read(7, 0).rows.front().number, 1'000);
-  file.prune(10'000, INT64_MAX);
+  file.drop_expired(10'000, file.versions());
   EXPECT_TRUE(file.read(7, 0).rows.empty());
   EXPECT_EQ(file.read(7, 0).through, 3'000);
 }
@@ -452,6 +596,104 @@ TEST(ALedger, StartsANewLogAfterDroppingWhatItsDiskWouldNotTake) {
   ASSERT_TRUE(until([&] { return ledger.status().is_current(); }));
   const Ledger::EntryRef ref = ledger.append("kind", {}, 1h);
   EXPECT_TRUE(until([&] { return ledger.survives_crash(ref); }));
+}
+
+// Ledgers alone, whose messages are answered at once.
+class BareLedgers : public testing::Test {
+ protected:
+  Ledger& start(std::uint16_t gateway, const fs::path& file, std::uint16_t gateways = 2) {
+    const auto transport = [this](std::uint16_t to, const std::string& message, auto replied) {
+      loop.post([=, this] { replied(ledgers.at(to) ? ledgers.at(to)->answer(message) : ""); });
+    };
+    Ledger& ledger = ledgers.at(gateway).emplace(
+        loop, LedgerSetup{folder / file, {.grace = 1h}, gateway, gateways, transport});
+    ledger.subscribe("note", [this, gateway](const LedgerEntry&) { ++notes.at(gateway); });
+    return ledger;
+  }
+
+  void pass(Duration span, int hung_workers = 0) {
+    for (const LocalTime end = now + span; now < end; now += 1ms) {
+      loop.wait_for_workers(hung_workers);
+      loop.turn();
+      for (std::optional<Ledger>& ledger : ledgers) {
+        if (ledger) ledger->advance();
+      }
+    }
+  }
+
+  // More than a gateway keeps at hand for the others.
+  void expect_many_notes_to_reach_a_newcomer(int hung_workers) {
+    for (int note = 0; note < 1'100; ++note) ledgers[0]->append("note", note, 1h);
+    pass(6s, hung_workers);
+    start(1, "1.db");
+    pass(1s, hung_workers);
+    EXPECT_EQ(notes[1], 1'100);
+  }
+
+  ScratchFolder folder;
+  LocalTime now;
+  ManualLoop loop{now};
+  std::array<int, 2> notes{};
+  std::array<std::optional<Ledger>, 2> ledgers;
+};
+
+TEST_F(BareLedgers, HaveNotCaughtUpWithOneThatCannotReadItsFile) {
+  Ledger& sound = start(0, "0.db");
+  Ledger& unread = start(1, "absent/1.db");
+  pass(2s);
+  EXPECT_EQ(sound.status().caught_up_at(), std::nullopt);
+  EXPECT_EQ(unread.status().caught_up_at(), std::nullopt);
+  const LocalTime mended = now;
+  create_directory(folder / "absent");
+  pass(2s);
+  EXPECT_GT(sound.status().caught_up_at(), mended);
+}
+
+TEST_F(BareLedgers, PassOnWhatAFailedDiskHasNotTaken) {
+  start(0, "absent/0.db");
+  expect_many_notes_to_reach_a_newcomer(0);
+}
+
+TEST_F(BareLedgers, PassOnWhatAHungDiskHasNotTaken) {
+  start(0, "0.db");
+  pass(100ms);
+  Database{folder / "0.db", {}}.transaction([&] { expect_many_notes_to_reach_a_newcomer(1); });
+}
+
+TEST_F(BareLedgers, KeepAnEntryForItsLifetimeThoughItsWritersClockWasBehind) {
+  Ledger& ledger = start(0, "0.db", 1);
+  const auto rows_on_disk = [&] { return LedgerFile{folder / "0.db"}.read(7, 0).rows.size(); };
+  now += 2h;
+  pass(10ms);
+  const std::int64_t written = milliseconds_of(loop.utc() - 65min);
+  ledger.take({7, 0, 1, {{1, 1, written, written + 3'600'000, "note", "1"}}});
+  pass(2s);
+  now += 59min;
+  pass(2s);
+  EXPECT_EQ(rows_on_disk(), 1);
+  now += 1min;
+  pass(2s);
+  EXPECT_EQ(rows_on_disk(), 0);
+}
+
+TEST_F(BareLedgers, KeepTheTrailsEntryThatSaysThatOthersWereDropped) {
+  Ledger& ledger = start(0, "absent/0.db", 1);
+  AuditTrail trail{loop, ledger, 0, [] { return Cycle{}; }};
+  const auto record = [&](const AuditEvent& event) {
+    trail.record(event, {AuditOutcome::done});
+    ledger.advance();
+    trail.advance();
+  };
+  for (int entry = 0; entry < 1'700; ++entry) {
+    record({.action = "bulk", .subject = std::string(40'000, 'x')});
+  }
+  record({.action = "afterwards"});
+  create_directory(folder / "absent");
+  pass(3s);
+  LedgerFile file{folder / "absent" / "0.db"};
+  for (const char* action : {"audit.overflow", "afterwards"}) {
+    EXPECT_EQ(search_trail(file, {.exactly = {{"action", action}}}).entries.size(), 1) << action;
+  }
 }
 
 TEST(LedgerMessages, KeepTheKeysThatOlderBuildsAndBackupsUse) {

@@ -310,6 +310,24 @@ TEST(Tls, IsTakenOnlyFromTheSitesAuthorityAndForTheRightName) {
   EXPECT_THROW(StreamingServer({}, site / authority_file_name), InputError);
 }
 
+// Or a gateway that woke to find its old connections closed would take a living peer for lost.
+TEST(TheTransportBetweenGateways, TriesANewConnectionWhenAnOldOneHasBeenClosed) {
+  const std::array ports{os::reserve_tcp({test_ip.to_uint(), 0}),
+                         os::reserve_tcp({test_ip.to_uint(), 0})};
+  const std::vector addresses{bound_address(ports[0]), bound_address(ports[1])};
+  const auto answer = [](std::string_view) { return "yes"; };
+  asio::io_context io;
+  TlsTransport asker{io, addresses, 0, "secret", answer};
+  for (int life = 0; life < 2; ++life) {
+    asio::io_context peers_io;
+    const TlsTransport peer{peers_io, addresses, 1, "secret", answer};
+    std::optional<std::string> reply;
+    asker.send(1, "are you there?", [&](const std::string& given) { reply = given; });
+    while (!reply) io.poll(), peers_io.poll();
+    EXPECT_EQ(reply, "yes");
+  }
+}
+
 TEST(TheTransportBetweenGateways, CarriesNothingForOneWithAnotherToken) {
   std::vector<os::Descriptor> ports;
   std::vector<Address> addresses;

@@ -42,6 +42,7 @@ class Site : public testing::Test {
   void kill(int gateway);
   [[nodiscard]] std::filesystem::path folder(int gateway) const;
   void cut(int one, int other);
+  void block(int from, int to) { cuts_.insert({from, to}); }  // `to` can still call `from`
   void heal() { cuts_.clear(); }
 
   // Every answer is checked against spec/openapi.json.
@@ -49,8 +50,8 @@ class Site : public testing::Test {
   Answered call(int gateway, const std::string& method, const std::string& path,
                 const Json& body = {}, const std::string& token = site_token);
 
-  // Time waits for the disks, so each job of a worker takes a millisecond on any machine. `until` is
-  // false after five virtual seconds.
+  // Time waits for the disks, so each job of a worker takes a millisecond on any machine. `until`
+  // is false after five virtual seconds.
   bool until(const std::function<bool()>& condition);
   void pass(Duration span);
   void leap(Duration span);  // with nothing running meanwhile

@@ -39,6 +39,12 @@ Caller Credentials::identify(std::string_view secret) const {
   return {owner.name, std::min(owner.role, found->max_role), found->id, found->name};
 }
 
+AccessRole Credentials::present_role(const Caller& caller) const {
+  if (caller.credential.empty()) return caller.role;
+  const Credential* found = credential(caller.credential);
+  return found == nullptr ? AccessRole::none : std::min(owner_of(*found).role, found->max_role);
+}
+
 // Two gateways may each have made an account of one name. The later hides the earlier.
 const Account* Credentials::account_named(std::string_view name) const {
   const Account* latest = nullptr;
@@ -100,13 +106,18 @@ void Credentials::add_account(const std::string& name, AccessRole role,
                  forever, std::move(settled));
 }
 
-void Credentials::change_account(const Account& account, std::optional<AccessRole> role,
-                                 const std::string& password_hash,
+// A demotion or a new password may be on its way from another gateway. What the holder does to her
+// own account meanwhile must not undo it.
+void Credentials::change_account(const Account& account, const Caller& by,
+                                 std::optional<AccessRole> role, const std::string& password_hash,
                                  const std::string& spared_session, Ledger::Settled settled) {
+  const Account& present = accounts_.at(account.id);
+  const bool is_own = by.name == present.name;
   Json body{{"id", account.id}};
-  if (role) body["role"] = name_of(*role);
+  if (role && (!is_own || *role < present.role)) body["role"] = name_of(*role);
   if (!password_hash.empty()) {
     body.update({{"password_hash", password_hash}, {"spared_session", spared_session}});
+    if (is_own) body["after_reset"] = {present.reset_stamp.tick, present.reset_stamp.log};
   }
   ledger_.append("account", body, forever, std::move(settled));
 }
@@ -159,7 +170,11 @@ void Credentials::apply_account(const LedgerEntry& entry) {
     account.role = role_in(body["role"]);
     account.role_stamp = entry.stamp;
   }
-  if (body.contains("password_hash") && entry.stamp > account.password_stamp) {
+  const Json after = body.value("after_reset", Json{entry.stamp.tick, entry.stamp.log});
+  const LamportStamp reset{after.at(0), after.at(1)};
+  if (body.contains("password_hash") &&
+      std::tie(reset, entry.stamp) > std::tie(account.reset_stamp, account.password_stamp)) {
+    account.reset_stamp = reset;
     account.password_hash = body["password_hash"];
     account.spared_session = body.value("spared_session", "");
     account.password_stamp = entry.stamp;

@@ -2,8 +2,9 @@
 //
 // Ids are never reused, and nothing undoes a revocation. So a revocation wins in whatever order
 // entries arrive, and an account made again under an old name inherits nothing. Of two changes to a
-// role or a password, or two issues of one token, the last writer wins. No secret is stored, only
-// its hash.
+// role or a password, or two issues of one token, the last writer wins, except that a password
+// which the holder set herself gives way to one that somebody else set without her gateway knowing.
+// No secret is stored, only its hash.
 #pragma once
 
 #include <fmt/format.h>
@@ -52,6 +53,7 @@ struct Account {
   LamportStamp made_stamp;
   LamportStamp role_stamp;
   LamportStamp password_stamp;
+  LamportStamp reset_stamp;  // of the last entry in which somebody else set its password
 };
 
 // A session, or a token.
@@ -85,6 +87,9 @@ class Credentials : public Authenticator {
   [[nodiscard]] bool is_current() const override { return ledger_.status().is_current(); }
   [[nodiscard]] std::uint64_t version() const override { return version_; }
 
+  // The role that a caller has now, who was identified earlier.
+  [[nodiscard]] AccessRole present_role(const Caller& caller) const;
+
   [[nodiscard]] const Account* account_named(std::string_view name) const;
   [[nodiscard]] std::vector<const Account*> accounts() const;
   [[nodiscard]] std::vector<std::string> all_names() const;  // of removed accounts too
@@ -98,7 +103,7 @@ class Credentials : public Authenticator {
                    Ledger::Settled settled);
 
   // An empty hash leaves the password as it is.
-  void change_account(const Account& account, std::optional<AccessRole> role,
+  void change_account(const Account& account, const Caller& by, std::optional<AccessRole> role,
                       const std::string& password_hash, const std::string& spared_session,
                       Ledger::Settled settled);
   void remove_account(const Account& account, Ledger::Settled settled);

@@ -34,17 +34,49 @@ PasswordHasher::PasswordHasher(EventLoop& loop, HashCost cost) : cost_(cost), wo
   ensure(::sodium_init() >= 0, "there is no source of random numbers");
 }
 
-bool PasswordHasher::is_busy() const { return worker_.backlog() >= longest_queue; }
+// The margin keeps strangers from taking each other's places, each time with an entry in the trail.
+bool PasswordHasher::has_room(Duration rank) const {
+  return waiting_.size() < longest_queue ||
+         std::ranges::any_of(waiting_, [&](const auto& one) { return one.rank() > 2 * rank; });
+}
+
+template <typename Job, typename Done>
+void PasswordHasher::enqueue(Rank rank, Job job, Done done, Worker::Failed failed) {
+  const auto then_next = [this](auto callback) {
+    return [this, callback](const auto& result) {
+      callback(result);
+      start_next();
+    };
+  };
+  const auto start = [=, this] { worker_.run(job, then_next(done), then_next(failed)); };
+  waiting_.push_back({std::move(rank), start, failed});
+  start_next();
+  if (waiting_.size() <= longest_queue) return;
+  const auto last =
+      std::ranges::minmax_element(waiting_, {}, [](auto& one) { return one.rank(); }).max;
+  const Worker::Failed refuse = std::move(last->failed);
+  waiting_.erase(last);
+  refuse("many are logging in; try again shortly");
+}
+
+void PasswordHasher::start_next() {
+  if (worker_.backlog() > 0 || waiting_.empty()) return;
+  const auto first = std::ranges::min_element(waiting_, {}, [](auto& one) { return one.rank(); });
+  first->start();
+  waiting_.erase(first);
+}
 
 void PasswordHasher::hash(std::string password, std::function<void(const std::string&)> done,
                           Worker::Failed failed) {
-  worker_.run([password = std::move(password), cost = cost_] { return hash_of(password, cost); },
-              std::move(done), std::move(failed));
+  enqueue([] { return Duration{}; },
+          [password = std::move(password), cost = cost_] { return hash_of(password, cost); },
+          std::move(done), std::move(failed));
 }
 
-void PasswordHasher::verify(std::string password, std::string hash, std::function<void(bool)> done,
-                            Worker::Failed failed) {
-  worker_.run(
+void PasswordHasher::verify(std::string password, std::string hash, Rank rank,
+                            std::function<void(bool)> done, Worker::Failed failed) {
+  enqueue(
+      std::move(rank),
       [password = std::move(password), hash = std::move(hash), cost = cost_] {
         if (hash.empty()) return hash_of(password, cost).empty();
         return ::crypto_pwhash_argon2id_str_verify(hash.c_str(), password.data(),
@@ -59,7 +91,18 @@ Duration LoginChecker::wait(const LoginAttempt& attempt) const {
                    successes_.wait(attempt.name, attempt.at)});
 }
 
+// It is above zero, which is the rank of those who are logged in.
+Duration LoginChecker::rank_of(const std::string& address) const {
+  return recent_guesses_.debt(address, last_attempt_) + 1s;
+}
+
+bool LoginChecker::has_room(const LoginAttempt& attempt) const {
+  return passwords_.has_room(recent_guesses_.debt(attempt.from, attempt.at) + 1s);
+}
+
 void LoginChecker::count(const LoginAttempt& attempt) {
+  last_attempt_ = attempt.at;
+  recent_guesses_.take(attempt.from, attempt.at);
   guesses_at_name_.take(name_and_address(attempt), attempt.at);
   guesses_at_any_.take(attempt.from, attempt.at);
 }
@@ -73,10 +116,13 @@ void LoginChecker::check(const LoginAttempt& attempt, Checked checked, Worker::F
     if (!matches || account == nullptr || account->password_hash != hash) return checked(nullptr);
     guesses_at_name_.give_back(name_and_address(attempt));
     guesses_at_any_.give_back(attempt.from);
+    recent_guesses_.give_back(attempt.from);
     successes_.take(attempt.name, attempt.at);
     checked(account);
   };
-  passwords_.verify(attempt.password, hash, conclude, std::move(failed));
+  passwords_.verify(attempt.password, hash,
+                    std::bind_front(&LoginChecker::rank_of, this, attempt.from), conclude,
+                    std::move(failed));
 }
 
 }  // namespace tidal::gateway

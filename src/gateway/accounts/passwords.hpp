@@ -1,5 +1,8 @@
 // Hashing and checking passwords. Argon2id takes 64 MiB and a tenth of a second on purpose, so it
 // runs off the event loop, for one password at a time, and with a bounded queue.
+//
+// Strangers can fill any queue. So those who have guessed wrong least are served first, and take
+// the places of those who have guessed wrong most.
 #pragma once
 
 #include "gateway/accounts/credentials.hpp"
@@ -13,20 +16,35 @@ enum class HashCost : std::uint8_t { full, least };
 
 class PasswordHasher {
  public:
+  // Whose turn it is: the lowest goes first. It is asked again for as long as the job waits.
+  using Rank = std::function<Duration()>;
+
   PasswordHasher(EventLoop& loop, HashCost cost);
 
-  [[nodiscard]] bool is_busy() const;
+  [[nodiscard]] bool has_room(Duration rank) const;
 
+  // For a caller who has shown who she is, and so goes before every login.
   void hash(std::string password, std::function<void(const std::string&)> done,
             Worker::Failed failed);
 
   // An empty hash matches nothing but takes as long, so that timing does not reveal which names
   // exist.
-  void verify(std::string password, std::string hash, std::function<void(bool)> done,
+  void verify(std::string password, std::string hash, Rank rank, std::function<void(bool)> done,
               Worker::Failed failed);
 
  private:
+  struct WaitingHash {
+    Rank rank;
+    std::function<void()> start;
+    Worker::Failed failed;
+  };
+
+  template <typename Job, typename Done>
+  void enqueue(Rank rank, Job job, Done done, Worker::Failed failed);
+  void start_next();
+
   HashCost cost_;
+  std::deque<WaitingHash> waiting_;
   Worker worker_;
 };
 
@@ -52,14 +70,19 @@ class LoginChecker {
 
   // Zero if the attempt may be made now. Then `count` it at once, and `check` it when ready.
   [[nodiscard]] Duration wait(const LoginAttempt& attempt) const;
+  [[nodiscard]] bool has_room(const LoginAttempt& attempt) const;
   void count(const LoginAttempt& attempt);
   void check(const LoginAttempt& attempt, Checked checked, Worker::Failed failed);
 
  private:
+  [[nodiscard]] Duration rank_of(const std::string& address) const;
+
   const Credentials& credentials_;
   PasswordHasher& passwords_;
   RateLimiter guesses_at_name_{5, 30s};
   RateLimiter guesses_at_any_{30, 1s};
+  RateLimiter recent_guesses_{2, 1min};  // limits nothing, but ranks the addresses
+  LocalTime last_attempt_;
   RateLimiter successes_{200, 10s};  // limited too, as the ledger must keep each
 };
 

@@ -26,8 +26,8 @@ std::optional<std::string> take_text(Fields& fields, const char* field) {
   return value->get<std::string>();
 }
 
-void require_room(const PasswordHasher& passwords) {
-  if (!passwords.is_busy()) return;
+void require_room(bool has_room) {
+  if (has_room) return;
   throw HttpError(HttpStatus::too_many_requests, "many are logging in; try again shortly", 1s);
 }
 
@@ -65,7 +65,11 @@ std::string take_password(Fields& fields) {
 
 std::optional<std::string> take_new_password(Fields& fields, const char* field) {
   std::optional<std::string> password = take_text(fields, field);
-  if (password && (password->size() < shortest_password || password->size() > longest_password)) {
+  if (!password) return std::nullopt;
+  // In UTF-8, all but the first byte of a character begin with the bits 10.
+  const auto characters = static_cast<std::size_t>(
+      std::ranges::count_if(*password, [](unsigned char byte) { return byte >> 6U != 0b10; }));
+  if (characters < shortest_password || characters > longest_password) {
     reject(field, fmt::format("must have from {} to {} characters; a few words will do",
                               shortest_password, longest_password));
   }
@@ -108,6 +112,10 @@ class AccountChange {
   static void begin(const Call& call, AuditEvent event,
                     std::function<void(const AccountChange&)> act);
 
+  // Call this just before the change is made, since it has waited. If the caller has lost her role
+  // meanwhile, it refuses the change and returns false.
+  [[nodiscard]] bool is_still_allowed(const Credentials& credentials) const;
+
   void refuse(HttpStatus status, const std::string& detail) const;
   void finish(LedgerReceipt receipt, HttpStatus status, nlohmann::json answer = {}) const;
 
@@ -116,19 +124,35 @@ class AccountChange {
   [[nodiscard]] Worker::Failed when_failed() const;
 
  private:
+  Caller caller_;
   Respond respond_;
   AuditLog::Conclude conclude_;
 };
 
 void AccountChange::begin(const Call& call, AuditEvent event,
                           std::function<void(const AccountChange&)> act) {
-  call.audit(std::move(event),
-             [respond = call.respond, act = std::move(act)](const AuditLog::Conclude& conclude) {
-               AccountChange change;
-               change.respond_ = respond;
-               change.conclude_ = conclude;
-               act(change);
-             });
+  call.audit(std::move(event), [caller = call.caller, respond = call.respond,
+                                act = std::move(act)](const AuditLog::Conclude& conclude) {
+    AccountChange change;
+    change.caller_ = caller;
+    change.respond_ = respond;
+    change.conclude_ = conclude;
+    act(change);
+  });
+}
+
+bool AccountChange::is_still_allowed(const Credentials& credentials) const {
+  const AccessRole role = credentials.present_role(caller_);
+  if (role == AccessRole::none) {
+    refuse(HttpStatus::unauthorized, "the session or token has ended");
+  } else if (role < caller_.role) {
+    refuse(HttpStatus::forbidden, fmt::format("your role is now {}", name_of(role)));
+  } else if (!credentials.is_current()) {
+    refuse(HttpStatus::service_unavailable, "this gateway must catch up first; try again");
+  } else {
+    return true;
+  }
+  return false;
 }
 
 void AccountChange::refuse(HttpStatus status, const std::string& detail) const {
@@ -222,13 +246,10 @@ void AccountRoutes::change_password(const Call& call) {
   fields.expect_no_more();
   if (!chosen) reject("new_password", "is missing");
 
-  const auto set = [this, session = session_of(call).id](
+  const auto set = [this, caller = call.caller, session = session_of(call).id](
                        const Account& account, const AccountChange& change, const auto& hash) {
-    // While the password was being hashed, an engineer may have reset it or removed the account.
-    if (credentials_.credential(session) == nullptr) {
-      return change.refuse(HttpStatus::unauthorized, "the session has ended");
-    }
-    credentials_.change_account(account, {}, hash, session, change.when_settled());
+    if (!change.is_still_allowed(credentials_)) return;
+    credentials_.change_account(account, caller, {}, hash, session, change.when_settled());
   };
   // A wrong password gets 403 here, as 401 would say that the session is over.
   verify_password(call, "password.change",
@@ -244,7 +265,7 @@ void AccountRoutes::verify_password(const Call& call, const char* action,
                                     Verified verified) {
   require_current(credentials_);
   require_no_wait(logins_.wait(attempt));
-  require_room(passwords_);
+  require_room(logins_.has_room(attempt));
   logins_.count(attempt);
 
   const auto checked = [refusal, verified = std::move(verified)](const AccountChange& change,
@@ -284,9 +305,10 @@ void AccountRoutes::add_account(const Call& call) {
   const std::optional<std::string> password = take_new_password(fields, "password");
   fields.expect_no_more();
   if (!role || !password) throw InputError("give a name, a role and a password");
-  require_room(passwords_);
+  require_room(passwords_.has_room({}));
 
   const auto add = [=, this](const AccountChange& change, const std::string& hash) {
+    if (!change.is_still_allowed(credentials_)) return;
     if (credentials_.account_named(name) != nullptr) {
       return change.refuse(HttpStatus::conflict, "there is an account named " + name);
     }
@@ -313,14 +335,22 @@ void AccountRoutes::change_account(const Call& call) {
     event.after["role"] = name_of(*role);
   }
   if (password) {
-    require_room(passwords_);
+    require_room(passwords_.has_room({}));
     event.after["password"] = "changed";
   }
-  const auto set = [=, this](const AccountChange& change, const std::string& hash) {
-    credentials_.change_account(account, role, hash, "", change.when_settled());
+  const auto set = [=, this, caller = call.caller](const AccountChange& change, const auto& hash) {
+    if (!change.is_still_allowed(credentials_)) return;
+    const Account* present = credentials_.account_named(account.name);
+    if (present == nullptr || present->id != account.id) {
+      return change.refuse(HttpStatus::not_found, "the account was removed meanwhile");
+    }
+    if (present->role_stamp != account.role_stamp && role > present->role) {
+      return change.refuse(HttpStatus::conflict, "the account got a lower role meanwhile");
+    }
+    credentials_.change_account(account, caller, role, hash, "", change.when_settled());
   };
   AccountChange::begin(call, event, [=, this](const AccountChange& change) {
-    if (!password) return set(change, "");
+    if (!password) return set(change, std::string{});
     passwords_.hash(*password, std::bind_front(set, change), change.when_failed());
   });
 }
@@ -332,6 +362,7 @@ void AccountRoutes::remove_account(const Call& call) {
                         .subject = account.name,
                         .before = {{"role", name_of(account.role)}}},
                        [this, account](const AccountChange& change) {
+                         if (!change.is_still_allowed(credentials_)) return;
                          credentials_.remove_account(account, change.when_settled());
                        });
 }
@@ -371,6 +402,7 @@ void AccountRoutes::add_token(const Call& call) {
       call,
       {.action = "token.add", .subject = name, .after = {{"role", name_of(role)}, {"days", days}}},
       [=, this, owner = *credentials_.account_named(caller.name)](const AccountChange& change) {
+        if (!change.is_still_allowed(credentials_)) return;
         credentials_.add_token(owner, name, role, days * 24h, secret,
                                std::bind_front(issued, change));
       });
@@ -384,6 +416,7 @@ void AccountRoutes::revoke_token(const Call& call) {
   AccountChange::begin(
       call, {.action = "token.revoke", .subject = token->name, .before = json_of(*token)},
       [this, token = *token](const AccountChange& change) {
+        if (!change.is_still_allowed(credentials_)) return;
         credentials_.revoke(token, change.when_settled());
       });
 }

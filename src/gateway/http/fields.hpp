@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "core/base/errors.hpp"
@@ -22,6 +23,16 @@ inline constexpr std::int64_t largest_ordinal = std::int64_t{1} << 62;  // leave
   throw InputError(fmt::format("\"{:.40}\" {}", field, remedy));
 }
 
+// These could rewrite the terminal of whoever reads the text. UTF-8 has a second set after 0xC2.
+inline bool has_control_characters(std::string_view text) {
+  unsigned char before = 0;
+  for (const unsigned char byte : text) {
+    if ((byte < ' ' && byte != '\n' && byte != '\t') || byte == 0x7F) return true;
+    if (std::exchange(before, byte) == 0xC2 && byte < 0xA0) return true;
+  }
+  return false;
+}
+
 // A JSON object whose fields are taken one by one, so that any left over can be rejected as
 // unknown.
 class Fields {
@@ -29,9 +40,15 @@ class Fields {
   using Json = nlohmann::json;
 
   explicit Fields(std::string_view body) {
+    // At the end of each object the parser searches all of its parent, so thousands take seconds.
+    constexpr std::size_t most_objects = 16;
     std::size_t keys = 0;
-    const auto monitoring = [&keys](int depth, Json::parse_event_t event, const Json&) {
+    std::size_t objects = 0;
+    const auto monitoring = [&](int depth, Json::parse_event_t event, const Json&) {
       if (depth > 2) throw InputError("the body is nested too deeply");
+      if (event == Json::parse_event_t::object_start && ++objects > most_objects) {
+        throw InputError("the body has too many objects");
+      }
       if (depth == 1 && event == Json::parse_event_t::key) ++keys;
       return true;
     };

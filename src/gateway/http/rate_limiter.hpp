@@ -16,9 +16,13 @@ class RateLimiter {
 
   // Zero if the key may act now.
   [[nodiscard]] Duration wait(const std::string& key, LocalTime now) const {
+    return std::max(debt(key, now) - allowance_, Duration{});
+  }
+
+  // How long it will be until all that the key has done is forgotten.
+  [[nodiscard]] Duration debt(const std::string& key, LocalTime now) const {
     const auto found = clear_at_.find(key);
-    if (found == clear_at_.end()) return {};
-    return std::max(found->second - allowance_ - now, Duration{});
+    return found == clear_at_.end() ? Duration{} : std::max(found->second - now, Duration{});
   }
 
   void take(const std::string& key, LocalTime now) {

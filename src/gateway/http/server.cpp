@@ -13,6 +13,7 @@
 #include <boost/beast/ssl/ssl_stream.hpp>
 
 #include "core/base/errors.hpp"
+#include "gateway/http/chunked_body.hpp"
 #include "gateway/http/event_loop.hpp"
 #include "os/tcp_arrival.hpp"
 
@@ -84,6 +85,34 @@ HttpResponse response_to_malformed(error_code error, const HttpLimits& limits) {
                                 fmt::format("a body may have {} bytes", limits.body_bytes))
              : problem_response(HttpStatus::bad_request,
                                 fmt::format("this is not HTTP/1.1: {}", error.message()));
+}
+
+template <typename Stream>
+asio::awaitable<error_code> read_chunks(Stream& stream, boost::beast::flat_buffer& buffer,
+                                        ChunkedBody chunks) {
+  constexpr std::size_t bytes_per_read = 16 * 1024;
+  for (;;) {
+    buffer.consume(chunks.take({static_cast<const char*>(buffer.data().data()), buffer.size()}));
+    if (chunks.has_ended()) co_return chunks.error();
+    const auto [error, read] =
+        co_await stream.async_read_some(buffer.prepare(bytes_per_read), without_throwing);
+    if (error) co_return error;
+    buffer.commit(read);
+  }
+}
+
+template <typename Stream>
+asio::awaitable<error_code> read_request(Stream& stream, boost::beast::flat_buffer& buffer,
+                                         http::request_parser<http::string_body>& parser,
+                                         std::size_t body_bytes) {
+  parser.body_limit(body_bytes);
+  const auto [error, read] =
+      co_await http::async_read_header(stream, buffer, parser, without_throwing);
+  if (error || parser.is_done()) co_return error;
+  if (parser.chunked()) {
+    co_return co_await read_chunks(stream, buffer, ChunkedBody{parser.get().body(), body_bytes});
+  }
+  co_return std::get<0>(co_await http::async_read(stream, buffer, parser, without_throwing));
 }
 
 HttpRequest request_of(http::request<http::string_body>& message, const std::string& from,
@@ -180,9 +209,8 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
   boost::beast::flat_buffer buffer;
   for (bool keep_alive = true; keep_alive;) {
     http::request_parser<http::string_body> parser;
-    parser.body_limit(limits_.body_bytes);
     get_lowest_layer(stream).expires_after(limits_.timeout);
-    const auto [error, read] = co_await http::async_read(stream, buffer, parser, without_throwing);
+    const error_code error = co_await read_request(stream, buffer, parser, limits_.body_bytes);
     if (error && !is_malformed(error)) co_return;
 
     ++unanswered_;
@@ -194,6 +222,11 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
       const LocalTime arrived =
           get_lowest_layer(stream).arrival_of_request(buffer.size() > 0 || holds_bytes(stream));
       response = co_await answer(request_of(message, registration.address(), arrived));
+    }
+    // Its route failed. Every client takes a lost connection for an unknown outcome.
+    if (!response.body) {
+      --unanswered_;
+      co_return;
     }
     registration.touch(response.caller);
 
@@ -212,14 +245,22 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
 }
 
 asio::awaitable<HttpResponse> HttpServer::answer(HttpRequest request) {
-  HttpResponse response;
+  // Shared, because a route that throws may have kept its means to answer.
+  const auto response = std::make_shared<HttpResponse>();
   asio::steady_timer answered{acceptor_.get_executor(), asio::steady_timer::time_point::max()};
-  handler_(request, [&](HttpResponse given) {
-    response = std::move(given);
-    answered.cancel();
-  });
-  if (!response.body) co_await answered.async_wait(without_throwing);
-  co_return response;
+  try {
+    handler_(request, [&answered, awaited = std::weak_ptr{response}](HttpResponse given) {
+      const auto place = awaited.lock();
+      if (!place) return;
+      *place = std::move(given);
+      answered.cancel();
+    });
+  } catch (const std::exception& error) {
+    log_error(fmt::format("a call failed: {}", error.what()));
+    co_return std::move(*response);
+  }
+  if (!response->body) co_await answered.async_wait(without_throwing);
+  co_return std::move(*response);
 }
 
 }  // namespace tidal::gateway

@@ -25,9 +25,8 @@ std::optional<std::string> take_line(Fields& fields, std::string_view name, std:
   const std::optional<Json> given = fields.take(name);
   if (!given) return std::nullopt;
   const std::string text = given->is_string() ? given->get<std::string>() : "";
-  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == '\x7f'; };
   if (text.find_first_not_of(' ') == std::string::npos || text.size() > longest ||
-      std::ranges::any_of(text, is_control)) {
+      has_control_characters(text) || text.find_first_of("\n\t") != std::string::npos) {
     reject(name, fmt::format("must be one line of text, of {} bytes at most", longest));
   }
   return text;

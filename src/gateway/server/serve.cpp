@@ -62,13 +62,21 @@ class GatewayServer : public EventLoop {
     serve_modbus(args.schedule.config.gateways.at(args.index).modbus);
   }
 
+  // An exception that gets here comes from a library's handler for one connection, which ends with
+  // it. The gateway's own turns are noexcept, as its state could not be trusted after one.
   void run() {
     poll();
-    io_.run();
+    while (!io_.stopped()) {
+      try {
+        io_.run();
+      } catch (const std::exception& error) {
+        log_error(std::string{"a connection failed: "} + error.what());
+      }
+    }
   }
 
   void post(std::function<void()> task) override {
-    boost::asio::post(io_, [this, task = std::move(task)] {
+    boost::asio::post(io_, [this, task = std::move(task)]() noexcept {
       task();
       advance();
     });
@@ -113,7 +121,7 @@ class GatewayServer : public EventLoop {
     api_.follow(std::move(args.schedule), std::move(args.names));
   }
 
-  void poll() {
+  void poll() noexcept {
     if (context_.has_new_args()) follow(context_.args<os::GatewayArgs>());
     read_port();
     if (os::true_now() >= totals_recorded_ + totals_period) record_totals();
@@ -139,7 +147,7 @@ class GatewayServer : public EventLoop {
   void ask_gateway(std::uint16_t gateway, std::string message,
                    std::function<void(const std::string&)> replied) {
     transport_.send(gateway, std::move(message),
-                    [this, replied = std::move(replied)](const std::string& reply) {
+                    [this, replied = std::move(replied)](const std::string& reply) noexcept {
                       replied(reply);
                       advance();
                     });

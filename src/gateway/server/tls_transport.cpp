@@ -95,16 +95,19 @@ class TlsTransport::PeerConnections {
   void send(std::uint16_t gateway, std::string message,
             std::function<void(const std::string&)> replied) {
     asio::co_spawn(acceptor_.get_executor(), ask(gateway, std::move(message)),
-                   [this, gateway, replied = std::move(replied)](const std::exception_ptr& failure,
-                                                                 const std::string& reply) {
-                     // If the peer has died, these are dead too.
-                     if (failure) idle_[gateway].clear();
-                     replied(reply);
-                   });
+                   [replied = std::move(replied)](const std::exception_ptr& /*failure*/,
+                                                  const std::string& reply) { replied(reply); });
   }
 
  private:
-  // These two end with an exception when their connection does.
+  using Clock = std::chrono::steady_clock;
+
+  struct IdleConnection {
+    std::unique_ptr<Stream> stream;
+    Clock::time_point last_asked;
+  };
+
+  // These end with an exception when their connection does.
   awaitable<void> serve_connection(tcp::socket socket) {
     Stream stream{std::move(socket), tls_};
     ConnectionLimiter::Registration registration{limiter_, stream.next_layer().socket()};
@@ -118,17 +121,30 @@ class TlsTransport::PeerConnections {
     }
   }
 
+  // The peer may have closed an old connection, or restarted, while this gateway was paused. So
+  // only the failure of a new connection shows that the peer is lost.
   awaitable<std::string> ask(std::uint16_t gateway, std::string message) {
+    const Clock::time_point asked = Clock::now();
     auto& idle = idle_[gateway];
-    std::unique_ptr<Stream> stream;
-    if (idle.empty()) {
-      stream = std::make_unique<Stream>(acceptor_.get_executor(), tls_);
-    } else {
-      stream = std::move(idle.front());  // the oldest, so that none is left to go stale
-      idle.pop_front();
+    idle.remove_if([&](const auto& one) { return asked - one.last_asked > longest_idle / 2; });
+    if (!idle.empty()) {
+      try {
+        auto oldest = std::move(idle.front().stream);  // so that none is left to go stale
+        idle.pop_front();
+        co_return co_await ask_on(std::move(oldest), gateway, message, asked);
+      } catch (const boost::system::system_error& error) {
+        idle.clear();
+        if (error.code() == boost::beast::error::timeout) throw;
+      }
     }
+    auto fresh = std::make_unique<Stream>(acceptor_.get_executor(), tls_);
+    co_return co_await ask_on(std::move(fresh), gateway, std::move(message), asked);
+  }
+
+  awaitable<std::string> ask_on(std::unique_ptr<Stream> stream, std::uint16_t gateway,
+                                std::string message, Clock::time_point asked) {
     boost::beast::tcp_stream& plain = stream->next_layer();
-    plain.expires_after(peer_timeout);
+    plain.expires_at(asked + peer_timeout);
     if (!plain.socket().is_open()) {
       const tcp::endpoint there{asio::ip::address_v4{gateways_[gateway].ip},
                                 gateways_[gateway].port};
@@ -139,7 +155,7 @@ class TlsTransport::PeerConnections {
     }
     co_await write_line(*stream, std::move(message));
     std::string reply = co_await read_line(*stream);
-    idle.push_back(std::move(stream));
+    idle_[gateway].push_back({std::move(stream), asked});
     co_return reply;
   }
 
@@ -149,7 +165,7 @@ class TlsTransport::PeerConnections {
   Answer answer_;
   tcp::acceptor acceptor_;
   ConnectionLimiter limiter_;
-  std::vector<std::list<std::unique_ptr<Stream>>> idle_;  // by gateway
+  std::vector<std::list<IdleConnection>> idle_;  // by gateway
 };
 
 TlsTransport::TlsTransport(asio::io_context& io, std::vector<Address> gateways,

@@ -16,16 +16,6 @@ constexpr const char* ledger_kind = "logbook";
 constexpr std::size_t longest_text = 2'000;
 constexpr std::size_t longest_key = 64;
 
-// These could rewrite the terminal of whoever reads the entry. UTF-8 has a second set after 0xC2.
-bool has_control_characters(std::string_view text) {
-  unsigned char before = 0;
-  for (const unsigned char byte : text) {
-    if ((byte < ' ' && byte != '\n' && byte != '\t') || byte == 0x7F) return true;
-    if (std::exchange(before, byte) == 0xC2 && byte < 0xA0) return true;
-  }
-  return false;
-}
-
 std::string text_in(Fields& fields) {
   const Json given = fields.take("text").value_or(nullptr);
   std::string text = given.is_string() ? boost::trim_copy(given.get<std::string>()) : "";

@@ -27,11 +27,20 @@ void put_unless_empty(Json& body, const char* field, Json value) {
 
 constexpr std::size_t bytes_per_search = std::size_t{4} << 20U;
 
+// A result has its event's tick. It names the event's log under this key if it is in a later one.
+constexpr const char* events_log = "events_log";
+
 // An event, overwritten with its result if it has one.
-Json entry_of(const LedgerFile::RowGroup& group) {
+Json entry_of(LedgerFile& file, const LedgerFile::RowGroup& group) {
   Json entry{{"id", fmt::format("{:x}-{}", group.position.log, group.rows.front().number)},
              {"utc_ms", group.rows.front().utc_ms}};
   for (const LedgerRow& row : group.rows) entry.update(Json::parse(row.body));
+  if (entry.value("outcome", "") != name_of(AuditOutcome::begun)) return entry;
+  for (const LedgerRow& row : file.read_at(group.position.tick)) {
+    const Json result = Json::parse(row.body);
+    if (result.value(events_log, Json{}) == group.position.log) entry.update(result);
+  }
+  entry.erase(events_log);
   return entry;
 }
 
@@ -75,7 +84,7 @@ void AuditTrail::advance() {
                                loop_.now() >= pending_.front().deadline)) {
     act_on_first();
   }
-  if (const std::size_t dropped = ledger_.persister().take_dropped()) {
+  if (const std::size_t dropped = ledger_.take_dropped()) {
     record({.action = "audit.overflow", .who = "the gateway"},
            {AuditOutcome::done,
             fmt::format("its disk took none of {} entries; they are lost unless another "
@@ -88,7 +97,9 @@ void AuditTrail::act_on_first() {
   const PendingAct first = std::move(pending_.front());
   pending_.pop_front();
   first.act([this, ref = first.ref](const AuditResult& result) {
-    ledger_.append_linked(ref, "conclusion", body_of(result), forever, when_saved(result));
+    Json body = body_of(result);
+    if (ledger_.own_log() != ref.stamp.log) body[events_log] = ref.stamp.log;
+    ledger_.append_linked(ref, "conclusion", body, forever, when_saved(result));
   });
 }
 
@@ -126,7 +137,7 @@ AuditPage search_trail(LedgerFile& file, const AuditQuery& query) {
       if (page.entries.size() == query.limit || bytes > bytes_per_search) return page;
       page.next = group.position;
       for (const LedgerRow& row : group.rows) bytes += bytes_of(row);
-      Json entry = entry_of(group);
+      Json entry = entry_of(file, group);
       if (fits(entry, query)) page.entries.push_back(std::move(entry));
     }
   }

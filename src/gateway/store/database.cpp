@@ -128,14 +128,21 @@ sqlite3_stmt* Database::compiled(std::string_view sql) {
     return known->second.get();
   }
   sqlite3_stmt* statement = nullptr;
-  check(sqlite3_prepare_v2(connection_.get(), sql.data(), static_cast<int>(sql.size()), &statement,
-                           nullptr));
+  check_fits_schema(sqlite3_prepare_v2(connection_.get(), sql.data(), static_cast<int>(sql.size()),
+                                       &statement, nullptr));
   statements_[std::string{sql}].reset(statement);
   return statement;
 }
 
 void Database::run_script(const std::string& sql) {
-  check(sqlite3_exec(connection_.get(), sql.c_str(), nullptr, nullptr, nullptr));
+  check_fits_schema(sqlite3_exec(connection_.get(), sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+// The statements are fixed, and fit every sound file. So if one names what the file lacks, such as
+// a column, it is the file that has changed.
+void Database::check_fits_schema(int code) const {
+  if (code != SQLITE_ERROR) return check(code);
+  throw DiskError(fmt::format("{}: {}", file_.string(), sqlite3_errmsg(connection_.get())), true);
 }
 
 void Database::check(int code) const {

@@ -115,6 +115,7 @@ class Database {
            const std::function<void(sqlite3_stmt*)>& on_row);
   sqlite3_stmt* compiled(std::string_view sql);
   void run_script(const std::string& sql);
+  void check_fits_schema(int code) const;
   void check(int code) const;
 
   std::filesystem::path file_;

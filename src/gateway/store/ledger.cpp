@@ -24,7 +24,8 @@ Ledger::Ledger(EventLoop& loop, LedgerSetup setup)
       persister_(loop, setup_.file, setup_.retention, std::bind_front(&Ledger::on_opened, this)) {}
 
 std::vector<LedgerPeer> Ledger::make_peers() {
-  const LedgerPeer::LocalSide local{setup_.gateway, loop_, setup_.transport, own_log_, persister_};
+  const LedgerPeer::LocalSide local{setup_.gateway, loop_,      setup_.transport,
+                                    own_log_,       persister_, clock_};
   std::vector<LedgerPeer> peers;
   for (std::uint16_t gateway = 0; gateway < setup_.gateways; ++gateway) {
     if (gateway != setup_.gateway) peers.emplace_back(gateway, local);
@@ -37,12 +38,10 @@ void Ledger::subscribe(std::string kind, Apply apply) {
   persister_.want_segments();
 }
 
-// Ticks keep up with the wall clock, so that of two concurrent entries the later usually wins.
 Ledger::EntryRef Ledger::append(std::string kind, const nlohmann::json& body, Duration keep,
                                 Settled settled, Duration timeout) {
   const UtcTime at = loop_.utc();
-  const std::int64_t tick =
-      std::max(last_tick_ + 1, std::chrono::microseconds{at.time_since_epoch()}.count());
+  const std::int64_t tick = clock_.next_tick();
   const EntryRef ref = write({{tick}, at}, std::move(kind), body, keep);
   if (settled) waiters_.push_back({ref, loop_.now() + timeout, std::move(settled)});
   return ref;
@@ -81,7 +80,7 @@ bool Ledger::take(LogSegment segment) {
 
 // An entry that this build cannot read is still kept and passed on: a newer build wrote it.
 void Ledger::apply(LogId log, const LedgerRow& row) try {
-  last_tick_ = std::max(last_tick_, row.tick);
+  clock_.observe(row.tick);
   const auto apply = subscribers_.find(row.kind);
   if (apply == subscribers_.end()) return;
   apply->second({{row.tick, log},
@@ -92,23 +91,36 @@ void Ledger::apply(LogId log, const LedgerRow& row) try {
 }
 
 void Ledger::on_opened(const LedgerPersister::FileContents& contents) {
-  // If the file has lost entries of our log, no more can follow them, so start a new log.
-  if (!contents.versions.includes(own_log_.id(), own_log_.last_number())) {
-    orphans_.push_back(std::exchange(own_log_, LocalLog{}).all_cached());
-  }
+  if (!contents.versions.includes(own_log_.id(), own_log_.last_number())) start_new_log();
   held_ = contents.versions;
-  last_tick_ = std::max(last_tick_, contents.last_tick);
+  clock_.observe(contents.last_tick);
   status_.on_file_opened();
   for (const LogSegment& segment : contents.segments) {
     for (const LedgerRow& row : segment.rows) apply(segment.log, row);
   }
 }
 
-void Ledger::advance() {
-  status_.detect_pause();
+// No more can follow entries of our log that the file will never have.
+void Ledger::start_new_log() {
+  orphans_.push_back(std::exchange(own_log_, LocalLog{}).all_cached());
+}
+
+void Ledger::recover_orphans() {
+  if (persister_.needs_opening()) return;
   std::erase_if(orphans_, [&](const LogSegment& orphan) {
     return held_.includes(orphan.log, orphan.after) && take(orphan);
   });
+}
+
+void Ledger::advance() {
+  status_.detect_pause();
+  if (const std::size_t dropped = persister_.take_dropped()) {
+    dropped_ += dropped;
+    // Or a peer would wait for entries that we can no longer send.
+    held_.by_log[own_log_.id()] = persister_.synced().of(own_log_.id());
+    start_new_log();
+  }
+  recover_orphans();
   persister_.advance(/*urgent=*/std::ranges::none_of(peers_, &LedgerPeer::is_connected));
   if (status_.is_ready()) {
     for (LedgerPeer& peer : peers_) peer.advance(/*awaits_sync=*/!waiters_.empty());
@@ -124,7 +136,10 @@ std::string Ledger::answer(std::string_view message) {
   if (sender == peers_.end()) return {};
   sender->on_push();
 
-  LedgerProgress progress{.is_current = status_.is_current(), .is_behind = persister_.is_behind()};
+  LedgerProgress progress{.is_current = status_.is_current(),
+                          .is_behind = persister_.is_behind(),
+                          .is_unread = !status_.has_read_file(),
+                          .tick = clock_.reading()};
   for (LogSegment& segment : push->segments) {
     const LogId log = segment.log;
     take(std::move(segment));
@@ -179,6 +194,11 @@ bool Ledger::survives_crash(EntryRef ref) const {
   return has(persister_.synced(), ref) || std::ranges::any_of(peers_, [&](const LedgerPeer& peer) {
            return has(peer.progress().held, ref);
          });
+}
+
+bool Ledger::is_in_touch(std::uint16_t gateway) const {
+  const auto peer = std::ranges::find(peers_, gateway, &LedgerPeer::gateway);
+  return peer == peers_.end() || (peer->is_connected() && !peer->progress().is_unread);
 }
 
 bool Ledger::is_connected(std::uint16_t gateway) const {

@@ -38,9 +38,6 @@ struct LedgerReceipt {
 // Adds "outcome" ("saved", "one_copy" or "memory_only") and "copies" to an answer.
 nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt);
 
-// Entries expire by wall clocks, which can be years wrong. What must not be lost is kept this long.
-inline constexpr Duration forever = max_duration;
-
 struct LedgerSetup {
   std::filesystem::path file;  // if empty, it is kept in memory
   Retention retention;
@@ -95,6 +92,14 @@ class Ledger {
   // This gateway counts as connected to itself.
   [[nodiscard]] bool is_connected(std::uint16_t gateway) const;
 
+  // It is connected, and has read its file.
+  [[nodiscard]] bool is_in_touch(std::uint16_t gateway) const;
+
+  // How many entries were dropped unwritten since this was last asked. Later ones are in a new log.
+  std::size_t take_dropped() { return std::exchange(dropped_, 0); }
+
+  [[nodiscard]] LogId own_log() const { return own_log_.id(); }
+
   // Whether the entry is on this gateway's disk, or at another gateway.
   [[nodiscard]] bool survives_crash(EntryRef ref) const;
 
@@ -113,6 +118,8 @@ class Ledger {
   EntryRef write(EntryRef ref, std::string kind, const nlohmann::json& body, Duration keep);
   void apply(LogId log, const LedgerRow& row);
   void on_opened(const LedgerPersister::FileContents& contents);
+  void start_new_log();
+  void recover_orphans();
   void settle();
   [[nodiscard]] LedgerReceipt receipt_for(EntryRef ref) const;
   [[nodiscard]] bool is_worth_waiting(EntryRef ref, LedgerReceipt receipt) const;
@@ -121,7 +128,8 @@ class Ledger {
   LedgerSetup setup_;
   std::map<std::string, Apply> subscribers_;
   LocalLog own_log_;
-  std::int64_t last_tick_ = 0;
+  TickClock clock_{loop_};
+  std::size_t dropped_ = 0;
   VersionVector held_;
   // The ends of our earlier logs, until the entries before them are back.
   std::vector<LogSegment> orphans_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <fstream>
 
 #include "core/base/hash.hpp"
 
@@ -34,9 +35,46 @@ void require_intact(bool is_intact) {
   if (!is_intact) throw DiskError("a ledger's file has been changed since it was written", true);
 }
 
+// A count that is left from a file which has gone says nothing about a new one.
+std::filesystem::path count_file_of(const std::filesystem::path& file) {
+  if (file.empty()) return {};
+  std::filesystem::path count_file = file.string() + ".count";
+  if (std::error_code error; !exists(file, error) && !error) remove(count_file, error);
+  return count_file;
+}
+
+std::uint64_t count_of(const VersionVector& versions) {
+  std::uint64_t count = 0;
+  for (const auto& [log, through] : versions.by_log) count += static_cast<std::uint64_t>(through);
+  return count;
+}
+
+std::string count_line(std::uint64_t count) {
+  return fmt::format("{:020} {:020}", count, static_cast<std::uint64_t>(hash_of(count)));
+}
+
+// It is written in place, which even a full disk allows. It needs no sync, as it follows that of
+// the entries, and so is never too high.
+void write_count(const std::filesystem::path& file, std::uint64_t count) {
+  std::fstream stream{file};
+  if (!stream) stream.open(file, std::ios::out);
+  if (!(stream << count_line(count) << std::flush)) {
+    throw DiskError(file.string() + " cannot be written", false);
+  }
+}
+
 }  // namespace
 
-LedgerFile::LedgerFile(const std::filesystem::path& file) : database_(file, migrations) {}
+LedgerFile::LedgerFile(const std::filesystem::path& file)
+    : count_file_(count_file_of(file)), database_(file, migrations) {}
+
+// An older build writes no count, and a power cut may leave half of one.
+void LedgerFile::require_nothing_lost() {
+  std::string line;
+  std::getline(std::ifstream{count_file_}, line);
+  const std::uint64_t count = std::strtoull(line.c_str(), nullptr, 10);
+  require_intact(line != count_line(count) || count <= count_of(versions()));
+}
 
 VersionVector LedgerFile::versions() {
   VersionVector versions;
@@ -54,8 +92,9 @@ int64_t LedgerFile::last_tick() {
 }
 
 void LedgerFile::write(const std::vector<LogSegment>& segments) {
+  VersionVector reached;
   database_.transaction([&] {
-    VersionVector reached = versions();
+    reached = versions();
     for (const LogSegment& segment : segments) {
       if (!reached.extend(segment)) continue;
       const LogId log = segment.log;
@@ -69,6 +108,7 @@ void LedgerFile::write(const std::vector<LogSegment>& segments) {
     }
   });
   database_.sync();
+  if (!count_file_.empty()) write_count(count_file_, count_of(reached));
 }
 
 template <typename... Values>
@@ -126,11 +166,27 @@ std::vector<LedgerFile::RowGroup> LedgerFile::read_before(Position end, int64_t 
   return groups;
 }
 
-void LedgerFile::prune(int64_t utc_ms, int64_t most_bytes) {
-  database_.execute(
-      "DELETE FROM entries WHERE rowid IN "
-      "(SELECT rowid FROM entries WHERE expires_utc_ms < ? LIMIT ?)",
-      utc_ms, rows_per_prune);
+std::vector<LedgerRow> LedgerFile::read_at(int64_t tick) {
+  std::vector<LedgerRow> rows;
+  for (auto& [position, row] : select("tick = ?", tick)) rows.push_back(std::move(row));
+  return rows;
+}
+
+void LedgerFile::drop_expired(int64_t utc_ms, const VersionVector& among) {
+  auto expired = database_.query<LogId, int64_t>(
+      "SELECT life, number FROM entries WHERE expires_utc_ms < ? AND expires_utc_ms - utc_ms < ? "
+      "ORDER BY expires_utc_ms LIMIT ?",
+      utc_ms, forever / 1ms, rows_per_prune);
+  std::erase_if(expired, [&](auto row) { return !among.includes(get<0>(row), get<1>(row)); });
+  if (expired.empty()) return;
+  database_.transaction([&] {
+    for (const auto& [log, number] : expired) {
+      database_.execute("DELETE FROM entries WHERE life = ? AND number = ?", log, number);
+    }
+  });
+}
+
+void LedgerFile::drop_oldest(int64_t most_bytes) {
   const auto [bytes] = database_
                            .query<int64_t>(
                                "SELECT (page_count - freelist_count) * page_size FROM "

@@ -29,6 +29,11 @@ class LedgerFile {
   VersionVector versions();
   std::int64_t last_tick();
 
+  // SQLite takes a damaged frame for the end of its write-ahead log, and silently forgets every
+  // commit from there on. So the number of entries ever written is kept in FILE.count as well, and
+  // this finds the file damaged if it has fewer.
+  void require_nothing_lost();
+
   // Returns once they are synced. A segment that would leave a gap is skipped.
   void write(const std::vector<LogSegment>& segments);
 
@@ -42,14 +47,20 @@ class LedgerFile {
   // first. Empty only if there are no more.
   std::vector<RowGroup> read_before(Position end, std::int64_t until_utc_ms);
 
-  // Drops some of the expired entries, and of the oldest if the file holds more than `most_bytes`.
-  void prune(std::int64_t utc_ms, std::int64_t most_bytes);
+  // The entries with this tick, of any log.
+  std::vector<LedgerRow> read_at(std::int64_t tick);
+
+  // Each drops only some at a time: the expired ones `among` these, and the oldest if the file
+  // holds more than `most_bytes`.
+  void drop_expired(std::int64_t utc_ms, const VersionVector& among);
+  void drop_oldest(std::int64_t most_bytes);
 
  private:
   template <typename... Values>
   std::vector<std::pair<Position, LedgerRow>> select(std::string_view where,
                                                      const Values&... values);
 
+  std::filesystem::path count_file_;  // empty for a ledger in memory
   Database database_;
 };
 

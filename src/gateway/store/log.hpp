@@ -13,12 +13,17 @@
 #include <string>
 #include <vector>
 
+#include "core/base/time.hpp"
+
 namespace tidal::gateway {
 
 // Integers of this many bits survive any JSON reader.
 inline constexpr unsigned exact_json_bits = 52;
 
 using LogId = std::int64_t;  // drawn at random
+
+// Entries expire by wall clocks, which can be years wrong. One that is kept this long never does.
+inline constexpr Duration forever = max_duration;
 
 struct LedgerRow {
   std::int64_t number = 0;

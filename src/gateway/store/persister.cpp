@@ -54,6 +54,27 @@ void LedgerPersister::advance(bool urgent) {
   for (const auto& start : std::exchange(reads_, {})) start();
 }
 
+std::optional<LogSegment> LedgerPersister::unwritten_after(const VersionVector& versions) const {
+  std::optional<LogSegment> found;
+  std::size_t bytes = 0;
+  const auto gather = [&](const std::vector<LogSegment>& segments) {
+    for (const LogSegment& next : segments) {
+      if (bytes > segment_bytes) return;
+      if (found && next.log != found->log) continue;
+      const std::int64_t reached = found ? found->through : versions.of(next.log);
+      if (next.after > reached || next.through <= reached) continue;
+      if (!found) found = LogSegment{next.log, reached};
+      found->through = next.through;
+      for (const LedgerRow& row : next.rows) {
+        if (row.number > reached) bytes += bytes_of(found->rows.emplace_back(row));
+      }
+    }
+  };
+  if (being_written_) gather(*being_written_);
+  gather(unwritten_);
+  return found;
+}
+
 bool LedgerPersister::holds(const VersionVector& versions) const {
   return health_ == FileHealth::intact && !needs_opening_ && synced_.dominates(versions);
 }
@@ -72,6 +93,7 @@ void LedgerPersister::open() {
     if (found == FileHealth::damaged) set_aside();
     try {
       file_.emplace(path_);
+      file_->require_nothing_lost();
       FileContents contents{file_->versions(), file_->last_tick()};
       if (wants_segments_) {
         file_->read_all(
@@ -90,6 +112,9 @@ void LedgerPersister::open() {
     needs_opening_ = has_failed_ = false;
     next_scrub_ = loop_.now();
     synced_ = contents.versions;
+    synced_lately_.clear();
+    past_grace_ = {};
+    note_synced();
     for (const LogSegment& segment : unwritten_) contents.versions.extend(segment);
     opened_(contents);
   };
@@ -101,13 +126,17 @@ void LedgerPersister::write() {
   next_write_ = loop_.now() + write_period;
   const auto batch = std::make_shared<std::vector<LogSegment>>(std::exchange(unwritten_, {}));
   const std::size_t bytes = std::exchange(unwritten_bytes_, 0);
+  being_written_ = batch;
   const auto written = [this, batch] {
+    being_written_.reset();
     working_since_.reset();
     has_failed_ = false;
     for (const LogSegment& segment : *batch) synced_.extend(segment);
+    note_synced();
     if (loop_.now() >= next_prune_) prune();
   };
   const auto failed = [this, batch, bytes](const std::string& why) {
+    being_written_.reset();
     unwritten_.insert(unwritten_.begin(), batch->begin(), batch->end());
     unwritten_bytes_ += bytes;
     fail(why);
@@ -117,14 +146,29 @@ void LedgerPersister::write() {
               failed);
 }
 
+// Only the last note of each short span is kept, so an entry may stay that much longer.
+void LedgerPersister::note_synced() {
+  const LocalTime now = loop_.now();
+  const Duration span = std::max<Duration>(retention_.grace / 60, prune_period);
+  const auto span_of = [&](LocalTime time) { return (time - started_) / span; };
+  if (!synced_lately_.empty() && span_of(synced_lately_.back().first) == span_of(now)) {
+    synced_lately_.pop_back();
+  }
+  synced_lately_.emplace_back(now, synced_);
+}
+
 // A wall clock that is stepped forward must not make years of entries expire.
 void LedgerPersister::prune() {
   next_prune_ = loop_.now() + prune_period;
+  for (; !synced_lately_.empty() && loop_.now() - synced_lately_.front().first >= retention_.grace;
+       synced_lately_.pop_front()) {
+    past_grace_ = std::move(synced_lately_.front().second);
+  }
   const auto uptime = std::chrono::floor<UtcTime::duration>(loop_.now() - started_);
-  const UtcTime now =
-      uptime < retention_.grace ? UtcTime{} : std::min(loop_.utc(), started_utc_ + uptime);
-  const auto job = [this, now](LedgerFile& file) {
-    file.prune(now.time_since_epoch().count(), retention_.most_bytes);
+  const UtcTime now = std::min(loop_.utc(), started_utc_ + uptime);
+  const auto job = [this, now, among = past_grace_](LedgerFile& file) {
+    if (!among.by_log.empty()) file.drop_expired(now.time_since_epoch().count(), among);
+    file.drop_oldest(retention_.most_bytes);
   };
   worker_.run([this, job] { on_file(job); }, [] {}, [](const std::string&) {});
 }

@@ -14,7 +14,8 @@ namespace tidal::gateway {
 
 struct Retention {
   std::int64_t most_bytes = INT64_MAX;
-  // Nothing expires for this long after a start, when the wall clock may be wrong.
+  // Nothing expires for this long after this gateway stored it, or after a start, because the
+  // writer's wall clock or its own may be wrong.
   Duration grace{};
 };
 
@@ -49,6 +50,9 @@ class LedgerPersister {
   }
 
   [[nodiscard]] const VersionVector& synced() const { return synced_; }
+  // A segment that is not yet on the disk, and that follows on from these versions.
+  [[nodiscard]] std::optional<LogSegment> unwritten_after(const VersionVector& versions) const;
+  [[nodiscard]] bool needs_opening() const { return needs_opening_; }
   // Whether all these entries are synced, to a file that has been scrubbed and found intact.
   [[nodiscard]] bool holds(const VersionVector& versions) const;
   [[nodiscard]] bool is_failing() const;
@@ -61,6 +65,7 @@ class LedgerPersister {
  private:
   void open();
   void write();
+  void note_synced();
   void prune();
   void scrub();
   void fail(const std::string& why);
@@ -87,6 +92,10 @@ class LedgerPersister {
   UtcTime started_utc_;
 
   VersionVector synced_;
+  // How far the file had come at earlier times, oldest first, and before the grace began.
+  std::deque<std::pair<LocalTime, VersionVector>> synced_lately_;
+  VersionVector past_grace_;
+  std::shared_ptr<const std::vector<LogSegment>> being_written_;
   std::vector<LogSegment> unwritten_;
   std::size_t unwritten_bytes_ = 0;
   std::size_t dropped_ = 0;

@@ -22,6 +22,25 @@ void from_json(const nlohmann::json& json, LedgerPush& push) {
   push = {json.at("from"), json.at("is_survey"), json.at("stretches")};
 }
 
+// Older builds ignore the last two keys, and do not send them.
+void to_json(nlohmann::json& json, const LedgerProgress& progress) {
+  json = {{"held", progress.held},
+          {"synced", progress.synced},
+          {"is_current", progress.is_current},
+          {"is_behind", progress.is_behind}};
+  if (progress.is_unread) json["is_unread"] = true;
+  if (progress.tick != 0) json["tick"] = progress.tick;
+}
+
+void from_json(const nlohmann::json& json, LedgerProgress& progress) {
+  progress = {json.at("held"),
+              json.at("synced"),
+              json.at("is_current"),
+              json.at("is_behind"),
+              json.value("is_unread", false),
+              json.value("tick", std::int64_t{})};
+}
+
 void LedgerPeer::advance(bool awaits_sync) {
   if (is_awaiting_reply_) return;
   const LocalTime now = local_.loop.now();
@@ -50,9 +69,15 @@ void LedgerPeer::mark_stale() {
 
 bool LedgerPeer::catch_up(const VersionVector& held, LocalTime stale_since) {
   if (!versions_ || !held.dominates(versions_->held)) return false;
-  caught_up_at_ = versions_->asked;
+  const LocalTime asked = versions_->asked;
+  if (!versions_->is_unread) caught_up_at_ = asked;
   versions_.reset();
-  return caught_up_at_ >= stale_since && std::exchange(was_disconnected_, false);
+  return asked >= stale_since && std::exchange(was_disconnected_, false);
+}
+
+bool LedgerPeer::may_bring_more() const {
+  const bool is_overdue = versions_ && local_.loop.now() - versions_->unmet_since > peer_timeout;
+  return is_connected_ && (was_disconnected_ || is_overdue);
 }
 
 void LedgerPeer::on_reply(bool was_anti_entropy, const std::string& reply) {
@@ -62,9 +87,15 @@ void LedgerPeer::on_reply(bool was_anti_entropy, const std::string& reply) {
   if (was_anti_entropy) last_round_ = asked_;
   if (!progress) {
     was_disconnected_ = true;
-  } else if (was_anti_entropy) {
+    if (was_anti_entropy) versions_.reset();  // what it has not sent will not come now
+    return;
+  }
+  local_.clock.observe(progress->tick);
+  if (progress_.is_unread && !progress->is_unread) mark_stale();
+  if (was_anti_entropy) {
     progress_ = std::move(*progress);
-    versions_ = {asked_, progress_.held};
+    const LocalTime unmet_since = versions_ ? versions_->unmet_since : local_.loop.now();
+    versions_ = {asked_, progress_.held, progress_.is_unread, unmet_since};
     if (!progress_.is_behind) read_backlog();
   } else {
     // The reply covers only the logs that were pushed, so keep what we knew of the others.
@@ -74,8 +105,15 @@ void LedgerPeer::on_reply(bool was_anti_entropy, const std::string& reply) {
   }
 }
 
-// Reads from our file the next segment that the peer lacks and that the local log cannot supply.
+// Finds the next segment that the peer lacks and that the local log cannot supply. It is in our
+// file, or still waits for a failing disk.
 void LedgerPeer::read_backlog() {
+  if (local_.persister.is_failing()) {
+    if (auto unwritten = local_.persister.unwritten_after(progress_.held)) {
+      backlog_ = std::move(unwritten);
+      return;
+    }
+  }
   const auto& versions = local_.persister.synced().by_log;
   const auto lacking = std::ranges::find_if(versions, [&](const auto& version) {
     return !progress_.held.includes(version.first, version.second) &&
@@ -156,10 +194,11 @@ bool ReplicationStatus::was_paused() const {
   return !peers_.empty() && loop_.now() - last_turn_ > noticeable_pause;
 }
 
-// We must have asked every peer, and hold all that those who answered held. We can do without a
-// peer that did not answer only if we, or a peer that did answer, have been current all along.
+// We must have read our file, have asked every peer, and hold all that those who answered held. We
+// can do without a peer that did not answer, or has not read its file, only if we, or a peer that
+// did answer, have been current all along.
 bool ReplicationStatus::has_caught_up() const {
-  if (peers_.empty()) return has_opened_;
+  if (!has_opened_ && state_ == Freshness::unproven) return false;
   const auto has_nothing_more = [&](const auto& peer) {
     return peer.has_nothing_more(stale_since_);
   };

@@ -15,6 +15,7 @@
 #include "core/base/time.hpp"
 #include "gateway/store/log.hpp"
 #include "gateway/store/persister.hpp"
+#include "gateway/store/tick_clock.hpp"
 
 namespace tidal::gateway {
 
@@ -36,11 +37,14 @@ struct LedgerProgress {
   VersionVector synced;
   bool is_current = false;
   bool is_behind = false;  // its disk is behind, so it wants no old entries for now
+  bool is_unread = false;  // it has yet to read its file, which may have more than `held`
+  std::int64_t tick = 0;   // the reading of its TickClock
 };
 
 void to_json(nlohmann::json& json, const LedgerPush& push);
 void from_json(const nlohmann::json& json, LedgerPush& push);
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerProgress, held, synced, is_current, is_behind)
+void to_json(nlohmann::json& json, const LedgerProgress& progress);
+void from_json(const nlohmann::json& json, LedgerProgress& progress);
 
 class LedgerPeer {
  public:
@@ -51,6 +55,7 @@ class LedgerPeer {
     const PeerTransport& transport;
     const LocalLog& own_log;
     LedgerPersister& persister;
+    TickClock& clock;
   };
 
   LedgerPeer(std::uint16_t gateway, LocalSide local) : gateway_(gateway), local_(local) {}
@@ -74,7 +79,7 @@ class LedgerPeer {
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   [[nodiscard]] const LedgerProgress& progress() const { return progress_; }
 
-  // We hold all that the peer held at this time.
+  // We hold all that the peer held at this time, on its disk as well.
   [[nodiscard]] std::optional<LocalTime> caught_up_at() const { return caught_up_at_; }
 
   // An anti-entropy round has ended since then and, if the peer answered it, we hold all that it
@@ -83,14 +88,17 @@ class LedgerPeer {
     return last_round_ >= since && !versions_;
   }
 
-  // The peer is connected again, and we have yet to catch up with it.
-  [[nodiscard]] bool may_bring_more() const { return is_connected_ && was_disconnected_; }
+  // The peer is connected, and we have yet to catch up with it since it was not, or it has long had
+  // entries that do not reach us.
+  [[nodiscard]] bool may_bring_more() const;
 
  private:
   // What the peer held at some moment after `asked`.
   struct PeerVersions {
     LocalTime asked;
     VersionVector held;
+    bool is_unread = false;
+    LocalTime unmet_since;  // we have fallen short of each of its replies from then on
   };
 
   void on_reply(bool was_anti_entropy, const std::string& reply);
@@ -122,7 +130,8 @@ class LedgerPeer {
 // have gone on without it. The entry that it lacks might be a revocation. So after opening its
 // file, and after a pause, it treats its copy as stale until it has reached these two levels again:
 //
-//   current    it has caught up with the others, and may answer from memory
+//   current    it has read its file, has caught up with others that have read theirs, and may
+//              answer from memory
 //   complete   all of that is also on a disk that was found intact, so it counts as a copy
 class ReplicationStatus {
  public:
@@ -139,7 +148,9 @@ class ReplicationStatus {
   // An engineer has ordered this copy to be trusted.
   void assume_current() { state_ = Freshness::current; }
 
-  // The file has been read, or has failed, so this gateway can tell others what it holds.
+  [[nodiscard]] bool has_read_file() const { return has_opened_; }
+
+  // The file has been read, or has failed, so this gateway can exchange entries with the others.
   [[nodiscard]] bool is_ready() const { return has_opened_ || persister_.is_failing(); }
 
   [[nodiscard]] bool is_current() const { return state_ == Freshness::current && !was_paused(); }
@@ -149,7 +160,8 @@ class ReplicationStatus {
   // that has asked and had no answer is neither current nor catching up.
   [[nodiscard]] bool is_catching_up() const;
 
-  // We hold all that any other gateway had written by then.
+  // We hold all that any other gateway had written by then. Unlike `is_current`, this is never
+  // assumed: a gateway that is silent, or has not read its file, holds it back.
   [[nodiscard]] std::optional<LocalTime> caught_up_at() const;
 
  private:

@@ -28,7 +28,7 @@ constexpr Retention keys_retention{.grace = key_lifetime};
 // Reads wait in the same queue as writes, which they must not hold up for long.
 constexpr std::size_t longest_queue = 8;
 
-constexpr Retention audit_retention{.most_bytes = std::int64_t{8} << 30U};
+constexpr Retention audit_retention{.most_bytes = std::int64_t{8} << 30U, .grace = forever};
 
 // The ledgers share one transport, so a message begins with the name of its ledger.
 LedgerSetup setup_of(std::string_view name, Retention retention,
@@ -130,10 +130,10 @@ void LedgerRoutes::get_gateways(const Call& call) {
   };
   Json list;
   for (std::uint16_t index = 0; index < static_cast<std::uint16_t>(gateways_.size()); ++index) {
-    const bool is_connected = holds_for_all([&](Ledger& it) { return it.is_connected(index); });
+    const bool is_in_touch = holds_for_all([&](Ledger& it) { return it.is_in_touch(index); });
     list.push_back({{"url", url_of(gateways_[index])},
                     {"this", index == own_index_},
-                    {"in_touch", is_connected}});
+                    {"in_touch", is_in_touch}});
   }
   const bool is_complete = holds_for_all([](Ledger& it) { return it.status().is_complete(); });
   const bool disk_works = holds_for_all([](Ledger& it) { return !it.persister().is_failing(); });
