@@ -66,9 +66,12 @@ function confirmLift(status: Status) {
 
 /** The most urgent thing to say. */
 function remarkOn(status: Status): [string, Severity?] {
-  const { state, lacking, target_w, ramp_left_ms, mean_w } = status;
-  if (state === "unknown") return ["This gateway does not have the order; set it again", "medium"];
+  const { state, lacking, target_w, ramp_left_ms, mean_w, silent, turbines } = status;
   if (status.exceeded) return [`Exceeded: ${exportMegawatts(mean_w!)} MW over 10 s`, "high"];
+  if (state === "unknown" && 2 * silent <= turbines) {
+    return ["This gateway does not have the order; set it again", "medium"];
+  }
+  if (state === "unknown") return ["This gateway hears too few turbines to tell", "medium"];
   if (lacking.length > 0) return [`Not in force: ${turbinesInBrief(lacking)}`, "medium"];
   if (state === "off") return ["The farm may produce all that it can"];
   if (state === "ramping") {
@@ -97,8 +100,8 @@ export function ExportLimit() {
 }
 
 function LimitAgainstOutput({ status }: { status: Status }) {
-  const output_w = frame.value?.summary.power_w;
-  const { target_w, rated_w } = status;
+  const { target_w, rated_w, silent, turbines } = status;
+  const output_w = silent < turbines ? frame.value?.summary.power_w : undefined;
   const full_w = Math.max(target_w === null ? rated_w : 1.25 * target_w, output_w ?? 0, 1);
   const part = (watts: number) => `${(100 * watts) / full_w}%`;
   const [remark, severity] = remarkOn(status);
@@ -106,7 +109,9 @@ function LimitAgainstOutput({ status }: { status: Status }) {
     <>
       <p class="subject">
         {limitOf(status)}
-        <small>output {exportMegawatts(output_w)} MW</small>
+        <small>
+          output {exportMegawatts(output_w)} MW{silent > 0 && `, without ${silent} silent`}
+        </small>
       </p>
       <span class="bar" aria-hidden>
         <i style={{ width: part(output_w ?? 0) }} />

@@ -22,11 +22,15 @@ struct ExportFlags {
 };
 
 std::string export_mw(const nlohmann::json& watts) {
+  if (watts.is_null()) return "unknown";
   return fmt::format("{:.3f} MW", watts.get<double>() / w_per_mw);
 }
 
 std::string export_limit_line(const nlohmann::json& status) {
   if (status["state"] == "unknown") {
+    if (2 * status["silent"].get<int>() > status["turbines"].get<int>()) {
+      return "unknown: this gateway hears too few turbines; try another";
+    }
     return "unknown: the turbines follow an order that this gateway does not have; set it again";
   }
   std::string limit = status["limit_w"].is_null() ? "off" : export_mw(status["limit_w"]);

@@ -8,10 +8,9 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr const char* order_kind = "export_limit";
-// An order's revisions are most of its size, and matter only until its shares are written. So they
-// are an entry of their own, just before the order's, which is not kept for ever.
-constexpr const char* revisions_kind = "export_limit.revisions";
-constexpr Duration revisions_kept = 7 * 24h;
+
+// An order that has waited longer at a gateway that hung may no longer be what its operator wants.
+constexpr Duration order_lifetime = 2s;
 
 constexpr std::int64_t fastest_ramp_w_s = 1'000'000'000'000;
 
@@ -42,6 +41,40 @@ void require_ready(const ArrayView& array, LocalTime now) {
   }
 }
 
+// An older build reads the same entry, and ignores the ordinal and the witnesses.
+Json entry_of(const LimitOrder& order, const std::string& by) {
+  Json witnesses = Json::array();
+  for (const auto& [turbine, generation] : order.witnesses) witnesses.push_back({turbine, generation});
+  return {{"ordinal", order.ordinal.value},
+          {"limit_w", or_null(order.limit_w)},
+          {"ramp_w_s", order.ramp_w_s},
+          {"from_w", order.from_w},
+          {"from_cycle", order.from_cycle.value},
+          {"witnesses", witnesses},
+          {"in_service", order.in_service},
+          {"numbered", order.numbered},
+          {"by", by}};
+}
+
+ExportOrder ordinal_of(const LedgerEntry& entry) {
+  return {entry.body.value("ordinal", std::uint64_t{0})};
+}
+
+LimitOrder order_of(const LedgerEntry& entry) {
+  const Json& body = entry.body;
+  LimitOrder order{.ordinal = ordinal_of(entry),
+                   .ramp_w_s = body.at("ramp_w_s"),
+                   .from_w = body.at("from_w"),
+                   .from_cycle = {body.at("from_cycle")},
+                   .in_service = body.at("in_service"),
+                   .numbered = body.at("numbered")};
+  if (!body.at("limit_w").is_null()) order.limit_w = body["limit_w"].get<std::int64_t>();
+  for (const Json& witness : body.value("witnesses", Json::array())) {
+    order.witnesses.push_back({witness.at(0), witness.at(1)});
+  }
+  return order;
+}
+
 }  // namespace
 
 std::string export_order_json(std::optional<std::int64_t> limit_w,
@@ -57,7 +90,6 @@ ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& lo
       loop_(loop),
       ledger_(ledger) {
   ledger.subscribe(order_kind, std::bind_front(&ExportRoutes::apply_order, this));
-  ledger.subscribe(revisions_kind, std::bind_front(&ExportRoutes::apply_revisions, this));
   router.add({"GET", export_limit_path, AccessRole::view,
               [this](const Call& call) { call.respond(json_response(status_json().dump())); }});
   router.add("POST", export_limit_path, AccessRole::operate, &ExportRoutes::post_order, this);
@@ -69,7 +101,20 @@ void ExportRoutes::post_order(const Call& call) {
   const std::optional<std::int64_t> limit_w = take_limit(fields, before.rated_w);
   const auto ramp_w_s = fields.integer<std::int64_t>("ramp_w_s", 1, fastest_ramp_w_s);
   fields.expect_no_more();
+  const LocalTime arrived = call.request.arrived.value_or(call.now);
+  if (loop_.now() - arrived > order_lifetime) {
+    throw HttpError(HttpStatus::conflict,
+                    "nothing was changed, as the order waited too long at this gateway; see what "
+                    "is in force, and send it again if it is still wanted");
+  }
   require_ready(array_, call.now);
+  const std::optional<LimitOrder> order =
+      controller_.order_for(array_, limit_w, ramp_w_s, arrived, call.now);
+  if (!order) {
+    throw HttpError(HttpStatus::conflict,
+                    "nothing was changed, as a newer order came while this one waited; see what "
+                    "is in force");
+  }
 
   const auto values = [](std::optional<std::int64_t> limit, std::int64_t ramp) {
     return Json{{"export_limit_w", or_null(limit)}, {"ramp_w_s", ramp}};
@@ -80,55 +125,42 @@ void ExportRoutes::post_order(const Call& call) {
               .before = is_known ? values(before.limit_w, before.ramp_w_s) : Json{},
               .after = values(limit_w, ramp_w_s.value_or(before.ramp_w_s))},
              [=, this, by = call.caller.name, respond = call.respond](const auto& conclude) {
-               carry_out(controller_.order_for(array_, limit_w, ramp_w_s, loop_.now()), by, respond,
-                         conclude);
+               carry_out(*order, by, respond, conclude);
              });
 }
 
-void ExportRoutes::carry_out(const ExportOrder& order, const std::string& by,
-                             const Respond& respond, const AuditLog::Conclude& conclude) {
-  Json revisions = Json::array();
-  for (const Revision revision : order.revisions) revisions.push_back(revision.value);
-  const Ledger::EntryRef ref = ledger_.append(revisions_kind, revisions, revisions_kept);
-  const Json body{{"limit_w", or_null(order.limit_w)},
-                  {"ramp_w_s", order.ramp_w_s},
-                  {"from_w", order.from_w},
-                  {"from_cycle", order.from_cycle.value},
-                  {"in_service", order.in_service},
-                  {"numbered", order.numbered},
-                  {"by", by}};
-  ledger_.append_linked(ref, order_kind, body, forever, [=, this](LedgerReceipt receipt) {
-    if (newest_ && newest_->stamp == ref.stamp) controller_.insist(loop_.now());
-    open_.push_back({ref.stamp, receipt, respond, conclude});
-  });
+void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, const Respond& respond,
+                             const AuditLog::Conclude& conclude) {
+  ledger_.append(order_kind, entry_of(order, by), forever,
+                 [=, this, ordinal = order.ordinal](LedgerReceipt receipt) {
+                   if (is_newest(ordinal)) controller_.insist(loop_.now());
+                   open_.push_back({ordinal, receipt, respond, conclude});
+                 });
 }
 
-void ExportRoutes::apply_revisions(const LedgerEntry& entry) {
-  if (entry.stamp <= revisions_stamp_) return;
-  revisions_stamp_ = entry.stamp;
-  revisions_.clear();
-  for (const Json& revision : entry.body) revisions_.push_back({revision});
-}
-
+// Orders rank by their ordinals. One that an older build took has none, and wins only if it came
+// after all that have.
 void ExportRoutes::apply_order(const LedgerEntry& entry) {
-  if (newest_ && entry.stamp <= newest_->stamp) return;
-  const Json& body = entry.body;
-  ExportOrder order{.ramp_w_s = body.at("ramp_w_s"),
-                    .from_w = body.at("from_w"),
-                    .from_cycle = {body.at("from_cycle")},
-                    .in_service = body.at("in_service"),
-                    .numbered = body.at("numbered")};
-  if (!body.at("limit_w").is_null()) order.limit_w = body["limit_w"].get<std::int64_t>();
-  if (revisions_stamp_ == entry.stamp) order.revisions = revisions_;
-  newest_ = entry;
-  controller_.follow(array_, std::move(order), loop_.now());
+  const auto rank = [](const LedgerEntry& each) { return std::pair{ordinal_of(each), each.stamp}; };
+  const bool is_numbered = ordinal_of(entry) != ExportOrder{};
+  std::optional<LedgerEntry>& highest = is_numbered ? numbered_ : unnumbered_;
+  if (!highest || rank(entry) > rank(*highest)) highest = entry;
+  if (is_numbered) last_numbered_ = std::max(last_numbered_, entry.stamp);
+
+  const auto& newest = unnumbered_ && unnumbered_->stamp > last_numbered_ ? unnumbered_ : numbered_;
+  if (!newest || (newest_ && newest_->stamp == newest->stamp)) return;
+  newest_ = newest;
+  controller_.follow(array_, order_of(*newest), loop_.now());
+}
+
+bool ExportRoutes::is_newest(ExportOrder ordinal) const {
+  return newest_ && ordinal_of(*newest_) == ordinal && !controller_.shares().is_superseded();
 }
 
 void ExportRoutes::advance() {
   if (open_.empty()) return;
   for (OpenOrder& order : std::exchange(open_, {})) {
-    const bool is_newest = newest_ && newest_->stamp == order.stamp;
-    if (is_newest && controller_.shares()->is_insisting(loop_.now())) {
+    if (is_newest(order.ordinal) && controller_.shares().is_insisting(loop_.now())) {
       open_.push_back(std::move(order));
     } else {
       answer(order);
@@ -137,12 +169,12 @@ void ExportRoutes::advance() {
 }
 
 void ExportRoutes::answer(const OpenOrder& order) const {
-  if (!newest_ || newest_->stamp != order.stamp) {
+  if (!is_newest(order.ordinal)) {
     const char* why = "a newer order has replaced this one; see what is in force";
     order.conclude({AuditOutcome::done, why});
     return order.respond(problem_response(HttpStatus::conflict, why));
   }
-  if (const std::vector<TurbineId> unsaved = controller_.shares()->unsaved(); !unsaved.empty()) {
+  if (const std::vector<TurbineId> unsaved = controller_.shares().unsaved(); !unsaved.empty()) {
     const std::string why = fmt::format(
         "the order stands, but {} of the turbines, the first being turbine {}, did not confirm "
         "that they have saved it; the gateways keep trying",
@@ -168,7 +200,7 @@ Json ExportRoutes::status_json() const {
             {"ramp_w_s", status.ramp_w_s},
             {"ramp_left_ms", status.ramp_left / 1ms},
             {"rated_w", status.rated_w},
-            {"output_w", status.output_w},
+            {"output_w", or_null(status.output_w)},
             {"mean_w", or_null(status.mean_w)},
             {"turbines", status.turbines},
             {"silent", status.silent},

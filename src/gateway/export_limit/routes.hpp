@@ -24,17 +24,17 @@ class ExportRoutes {
 
  private:
   struct OpenOrder {
-    LamportStamp stamp;
+    ExportOrder ordinal;
     LedgerReceipt receipt;
     Respond respond;
     AuditLog::Conclude conclude;
   };
 
   void post_order(const Call& call);
-  void carry_out(const ExportOrder& order, const std::string& by, const Respond& respond,
+  void carry_out(const LimitOrder& order, const std::string& by, const Respond& respond,
                  const AuditLog::Conclude& conclude);
   void apply_order(const LedgerEntry& entry);
-  void apply_revisions(const LedgerEntry& entry);
+  [[nodiscard]] bool is_newest(ExportOrder ordinal) const;
   void answer(const OpenOrder& order) const;
   [[nodiscard]] nlohmann::json status_json() const;
 
@@ -42,9 +42,10 @@ class ExportRoutes {
   const ArrayView& array_;
   const EventLoop& loop_;
   Ledger& ledger_;
-  std::optional<LedgerEntry> newest_;
-  LamportStamp revisions_stamp_;  // the same as their order's
-  std::vector<Revision> revisions_;
+  std::optional<LedgerEntry> newest_;      // the one that is followed
+  std::optional<LedgerEntry> numbered_;    // of the highest ordinal
+  std::optional<LedgerEntry> unnumbered_;  // the last that an older build took
+  LamportStamp last_numbered_;
   std::vector<OpenOrder> open_;
 };
 

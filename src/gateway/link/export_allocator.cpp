@@ -1,9 +1,11 @@
 #include "gateway/link/export_allocator.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "core/control/arithmetic.hpp"
+#include "core/control/shipped_laws.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -113,7 +115,23 @@ void pace_rises(std::span<const TurbineView> turbines, std::span<const Forecast>
   }
 }
 
+// The shipped laws approach a new cap at this rate.
+double power_ramp_w_s(const TurbineView& turbine) {
+  constexpr std::size_t index = 3;
+  const Parameter& ramp = shipped_parameters[index];
+  return 1e3 * ramp.or_default(turbine.newest.setpoints.tuning[index]);
+}
+
 }  // namespace
+
+// A rotor is held back by torque until its blades have turned.
+Duration longest_shedding(std::span<const TurbineView> turbines, const Ratings& ratings) {
+  double longest_s = 0;
+  for (const TurbineView& turbine : turbines) {
+    longest_s = std::max(longest_s, ratings.power_w / power_ramp_w_s(turbine));
+  }
+  return Duration{1s} * std::llround(longest_s + Ratings::feathered_deg / ratings.pitch_rate_deg_s);
+}
 
 std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView> turbines,
                                                     double silent_w, double target_w,

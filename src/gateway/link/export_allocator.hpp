@@ -21,6 +21,9 @@ namespace tidal::gateway {
 // The farm aims at this part of its limit. The 10 s mean may be 0.5% over the limit or 2% under it.
 inline constexpr double export_aim = 0.995;
 
+// How long the slowest of them may take to come down from rated power.
+Duration longest_shedding(std::span<const TurbineView> turbines, const Ratings& ratings);
+
 class ExportAllocator {
  public:
   // Returns an allowance for each turbine, which is meaningless for one that is not measured.

@@ -29,6 +29,12 @@ constexpr std::int64_t batches_per_period = 100;
 // By default the ramp covers the farm's rated power in this time.
 constexpr std::int64_t full_ramp_s = 30;
 
+// So many units' generations go with an order.
+constexpr std::size_t most_witnesses = 8;
+
+// If taking over did not reach the turbines either, the gateways must not keep swapping.
+constexpr Duration overtaking_period = 30s;
+
 constexpr Duration mean_span = 10s;
 constexpr double tolerated_excess = 0.005;
 constexpr double meter_noise = 1e-4;  // of the farm's rated power, for a limit of zero
@@ -63,6 +69,60 @@ std::optional<std::uint32_t> highest_priority(std::span<const TurbineView> turbi
   return highest;
 }
 
+// What the units' own caps allow, for a gateway that lacks their order. None if the farm is free.
+std::optional<std::int64_t> target_by_caps(std::span<const TurbineView> turbines) {
+  const VersionedSetpoints* newest = newest_share(turbines);
+  double sum_w = 0;
+  for (const TurbineView& turbine : turbines) {
+    if (turbine.state == TurbineState::retired) continue;
+    const VersionedSetpoints& saved = newest != nullptr ? *newest : turbine.newest;
+    const std::optional<std::int32_t> share_w = saved.setpoints.export_share_w.value;
+    if (!share_w) return std::nullopt;
+    const Allowance allowance = turbine.allowance.value_or(Allowance{});
+    const bool is_current = allowance.order.value >= saved.export_order.value;
+    sum_w += std::max(*share_w, is_current ? allowance.power_w : 0);
+  }
+  return std::llround(sum_w / export_aim);
+}
+
+// Format 10 has no generation ids, and there the cycle of the cold start must do.
+std::uint64_t generation_of(const TurbineView& turbine) {
+  return turbine.newest.version.generation.value +
+         static_cast<std::uint64_t>(turbine.newest.generation_id.value);
+}
+
+std::vector<RampWitness> witnesses_among(std::span<const TurbineView> turbines) {
+  std::vector<RampWitness> heard;
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    if (!has_known_format(turbines[id])) continue;
+    heard.push_back({static_cast<TurbineId>(id), generation_of(turbines[id])});
+  }
+  std::vector<RampWitness> witnesses;
+  const std::size_t count = std::min(heard.size(), most_witnesses);
+  for (std::size_t index = 0; index < count; ++index) {
+    witnesses.push_back(heard[index * heard.size() / count]);
+  }
+  return witnesses;
+}
+
+// Whether the cycles have run on unbroken since the order. None if no witness has been heard.
+std::optional<bool> is_unbroken(const LimitOrder& order, const ArrayView& array, LocalTime now) {
+  std::optional<bool> verdict;
+  for (const RampWitness& witness : order.witnesses) {
+    if (witness.turbine >= array.turbines()) continue;
+    const TurbineView turbine = array.turbine(witness.turbine, now);
+    if (!has_known_format(turbine)) continue;
+    if (generation_of(turbine) == witness.generation) return true;
+    verdict = false;
+  }
+  return verdict;
+}
+
+bool is_most_silent(const ArrayView& array, std::span<const TurbineView> turbines) {
+  return 2 * std::ranges::count_if(turbines, &TurbineView::is_measured) <
+         std::ssize(array.numbers().in_service());
+}
+
 }  // namespace
 
 bool ExportController::is_hearing(const ArrayView& array, LocalTime now) {
@@ -79,42 +139,60 @@ std::optional<TurbineId> ExportController::turbine_in_old_format(const ArrayView
 }
 
 // A falling ramp starts from the output, or it would spend its first part above the farm.
-ExportOrder ExportController::order_for(const ArrayView& array, std::optional<std::int64_t> limit_w,
-                                        std::optional<std::int64_t> ramp_w_s, LocalTime now) const {
+std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
+                                                      std::optional<std::int64_t> limit_w,
+                                                      std::optional<std::int64_t> ramp_w_s,
+                                                      LocalTime arrived, LocalTime now) {
   const std::vector<TurbineView> turbines = turbines_at(array, now);
+  note_ordinal(highest_ordinal(turbines), now);
+  const Cycle cycle = array.clocks(now, {}).cycle;
+  const Cycle arrived_in = cycle - std::clamp((now - arrived) / array.cycle_length(),
+                                              std::int64_t{0}, cycle - Cycle{});
+  if (highest_since_ > arrived && tick_of(highest_) > arrived_in) return std::nullopt;
+
   const std::int64_t end_w = limit_w.value_or(rated_w(array));
-  const bool is_known = shares_ && !shares_->is_superseded();
+  const bool is_known = has_order_ && !shares_.is_superseded();
   const std::int64_t old_w = is_known ? target_w(array, now).value_or(rated_w(array))
                                       : sum_of_shares(turbines, array.ratings());
-  const std::int64_t output_w = output_of(turbines) + silent_w(array, turbines);
-  ExportOrder order{.limit_w = limit_w,
+  const std::int64_t output_w = output_of(turbines) + silent_w(array, turbines, now);
+  const double part_of_rated =
+      static_cast<double>(end_w) / static_cast<double>(std::max<std::int64_t>(rated_w(array), 1));
+  note_ordinal(ordinal_for(std::max(tick_of(highest_) + 1, arrived_in), part_of_rated, gateway_),
+               arrived);
+  return LimitOrder{.ordinal = highest_,
+                    .limit_w = limit_w,
                     .ramp_w_s = ramp_w_s.value_or(order_.ramp_w_s),
                     .from_w = std::min(old_w, std::max(end_w, output_w)),
-                    .from_cycle = array.clocks(now, {}).cycle,
+                    .from_cycle = cycle,
+                    .witnesses = witnesses_among(turbines),
                     .in_service = array.numbers().in_service().size(),
                     .numbered = array.turbines()};
-  for (const TurbineView& turbine : turbines) {
-    order.revisions.push_back(turbine.newest.version.revision);
-  }
-  return order;
 }
 
-void ExportController::follow(const ArrayView& array, ExportOrder order, LocalTime now) {
+void ExportController::note_ordinal(ExportOrder ordinal, LocalTime at) {
+  if (ordinal <= highest_) return;
+  highest_ = ordinal;
+  highest_since_ = at;
+}
+
+void ExportController::follow(const ArrayView& array, LimitOrder order, LocalTime now) {
+  note_ordinal(order.ordinal, now);
   order_ = std::move(order);
-  shares_.emplace(order_, array, now);
-  awaits_shares_ = false;
+  shares_ = {order_, array, now};
+  has_order_ = true;
+  has_ramp_ended_ = has_granted_ = awaits_shares_ = false;
   if (!allocator_) acts_from_ = now + period(array) * (renewed_within_periods + gateway_);
 }
 
 void ExportController::insist(LocalTime now) {
-  if (shares_) shares_->insist(now);
+  shares_.insist(now);
   acts_from_ = now;
   if (!allocator_) round_due_ = now;
 }
 
 ExportController::Actions ExportController::advance(const ArrayView& array, LocalTime now) {
   Actions actions;
-  if (shares_ && now >= round_due_) actions.shares = run_round(array, now);
+  if (now >= round_due_) actions.shares = run_round(array, now);
   for (; !queue_.empty() && queue_.front().due <= now; queue_.pop_front()) {
     actions.allowances.push_back({queue_.front().turbine, {queue_.front().allowance}});
   }
@@ -123,38 +201,70 @@ ExportController::Actions ExportController::advance(const ArrayView& array, Loca
 
 void ExportController::conclude(const Result& result) {
   is_writing_ = false;
-  if (std::exchange(awaits_shares_, false) && shares_) shares_->conclude(result);
+  if (std::exchange(awaits_shares_, false)) shares_.conclude(result);
 }
 
+// Without an order, the units' reports wake the gateway often enough.
 std::optional<LocalTime> ExportController::next_due() const {
-  if (!shares_) return std::nullopt;
+  if (!has_order_) return std::nullopt;
   return queue_.empty() ? round_due_ : std::min(round_due_, queue_.front().due);
 }
 
 std::optional<Submission> ExportController::run_round(const ArrayView& array, LocalTime now) {
-  ensure(shares_.has_value(), "a round without an order");
   round_due_ = now + (array.turbines() <= small_farm_turbines ? period(array) / 2 : period(array));
   const std::vector<TurbineView> turbines = turbines_at(array, now);
-  shares_->review(array.numbers(), turbines);
-  const std::optional<std::int64_t> target =
-      shares_->is_superseded() ? std::nullopt : target_w(array, now);
-  std::erase_if(outputs_, [&](const auto& each) { return !target || now - each.at > mean_span; });
-  if (target) outputs_.push_back({now, output_of(turbines), *target});
+  note_ordinal(highest_ordinal(turbines), now);
+  shares_.review(array, turbines, now);
+  const bool is_known = has_order_ && !shares_.is_superseded();
+  const std::optional<std::int64_t> target = is_known ? target_w(array, now) : std::nullopt;
+  if (is_known && target == order_.limit_w && is_unbroken(order_, array, now).has_value()) {
+    has_ramp_ended_ = true;
+  }
+  note_output(array, turbines, is_known ? target : target_by_caps(turbines), now);
+  note_unseen_caps(array, turbines, now);
 
-  const bool was_acting = allocator_.has_value();
-  // This gateway's order may be an old one, so it does not begin until the shares bear it out.
-  const bool may_act = was_acting || shares_->is_confirmed() || shares_->is_insisting(now);
+  // This gateway's order may be an old one, so it does not begin until the units bear it out.
+  const bool may_act = allocator_ || shares_.is_confirmed() || shares_.is_insisting(now);
   if (target && may_act && take_turn(array, turbines, now)) {
     grant(array, turbines, *target, now);
     // The shares are for the end of the ramp, so the first allowances must be in force before them.
-    if (!was_acting) return std::nullopt;
+    if (!std::exchange(has_granted_, true)) return std::nullopt;
   } else {
     allocator_.reset();
   }
   if (is_writing_) return std::nullopt;
-  std::optional<Submission> submission = shares_->next(turbines, now);
+  std::optional<Submission> submission = shares_.next(turbines, now);
   is_writing_ = awaits_shares_ = submission.has_value();
   return submission;
+}
+
+void ExportController::note_output(const ArrayView& array, Turbines turbines,
+                                   std::optional<std::int64_t> target_w, LocalTime now) {
+  std::erase_if(outputs_, [&](const auto& each) { return !target_w || now - each.at > mean_span; });
+  if (!target_w) return;
+  outputs_.push_back({now, output_of(turbines), *target_w, is_most_silent(array, turbines)});
+}
+
+// Another gateway may reach a turbine that this one does not hear. It writes each order's share
+// there, and while it acts it grants as much there as it is seen to grant anywhere.
+void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbines, LocalTime now) {
+  unseen_.resize(turbines.size());
+  if (!has_order_) return;
+  const std::int32_t share_w =
+      share_of(order_, array.turbines(), array.ratings()).value_or(array.ratings().power_w);
+  std::optional<std::int32_t> rivals_w;
+  for (const TurbineView& turbine : turbines) {
+    if (!turbine.is_measured() || !turbine.allowance) continue;
+    if (turbine.allowance->priority % limits::gateways == gateway_) continue;
+    rivals_w = std::max(rivals_w.value_or(0), turbine.allowance->power_w);
+  }
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    UnseenCaps& caps = unseen_[id];
+    caps.share_w = turbines[id].is_measured() ? 0 : std::max(caps.share_w, share_w);
+    if (turbines[id].is_measured() || !rivals_w) continue;
+    caps.allowance_w = std::max(*rivals_w, now < caps.allowance_until ? caps.allowance_w : 0);
+    caps.allowance_until = now + period(array) * periods_per_lease;
+  }
 }
 
 // Whether this gateway is to act. One that hears less than half the farm leaves it to another.
@@ -164,15 +274,20 @@ bool ExportController::take_turn(const ArrayView& array, Turbines turbines, Loca
   const auto is_rival = [&](const TurbineView& turbine) {
     const std::optional<Allowance>& allowance = turbine.allowance;
     return allowance && allowance->until - turbine.cycle > fresh_cycles &&
+           allowance->order.value >= ordinal_at(turbine, order_.ordinal) &&
            (allocator_ ? allowance->priority > priority_ : allowance->priority != priority_);
   };
-  const auto measured = std::ranges::count_if(turbines, &TurbineView::is_measured);
-  if (2 * measured < std::ssize(array.numbers().in_service()) ||
-      std::ranges::any_of(turbines, is_rival)) {
+  const bool has_rival = std::ranges::any_of(turbines, is_rival);
+  const bool overtakes = hears_more_than_rival(array, turbines, now) && has_rival;
+  if (is_most_silent(array, turbines) || (has_rival && !overtakes)) {
     acts_from_ = now + period(array) * (1 + gateway_);
     return false;
   }
-  if (!allocator_ && now < acts_from_) return false;
+  if (overtakes) {
+    overtakes_from_ = now + overtaking_period;
+  } else if (!allocator_ && now < acts_from_) {
+    return false;
+  }
 
   // Like a ballot number, a priority belongs to one gateway.
   const std::uint32_t highest = highest_priority(turbines).value_or(0);
@@ -183,39 +298,75 @@ bool ExportController::take_turn(const ArrayView& array, Turbines turbines, Loca
   return true;
 }
 
+// The acting gateway leaves out more of the turbines that this one hears than this one misses in
+// all, and has done so for a second.
+bool ExportController::hears_more_than_rival(const ArrayView& array, Turbines turbines,
+                                             LocalTime now) {
+  std::int64_t lead = 0;
+  for (const TurbineId id : array.numbers().in_service()) {
+    const TurbineView& turbine = turbines[id];
+    if (!turbine.is_measured()) --lead;
+    if (turbine.is_measured() && leader_of(turbine) && takes_export_limit(turbine) &&
+        !turbine.allowance) {
+      ++lead;
+    }
+  }
+  if (lead <= 0 || !highest_priority(turbines)) {
+    overtakes_from_ = std::max(overtakes_from_, now + period(array) * periods_per_lease / 2);
+  }
+  return now >= overtakes_from_;
+}
+
 void ExportController::grant(const ArrayView& array, Turbines turbines, std::int64_t target_w,
                              LocalTime now) {
   if (!allocator_) allocator_.emplace();
   const std::vector<std::int32_t> allowances =
-      allocator_->allocate(turbines, static_cast<double>(silent_w(array, turbines)),
+      allocator_->allocate(turbines, static_cast<double>(silent_w(array, turbines, now)),
                            static_cast<double>(target_w), array.ratings());
-  granted_.resize(turbines.size());
+  // Once a limit has been lifted, nothing is left to hold back.
+  const Duration hold = order_.limit_w ? longest_shedding(turbines, array.ratings()) : 0s;
+  const auto hold_cycles =
+      static_cast<std::uint16_t>(std::min<std::int64_t>(hold / array.cycle_length(), UINT16_MAX));
   queue_.clear();
   const auto batches = static_cast<std::int64_t>(turbines.size() / allowances_per_batch);
   const Duration spacing = period(array) / std::max(batches_per_period, 4 * batches);
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     if (!turbines[id].is_measured() || !takes_export_limit(turbines[id])) continue;
-    granted_[id] = {allowances[id], turbines[id].cycle + periods_per_lease * period_cycles(array),
-                    priority_};
+    Allowance allowance{allowances[id],
+                        turbines[id].cycle + periods_per_lease * period_cycles(array), priority_};
+    allowance.order = {ordinal_at(turbines[id], order_.ordinal)};
+    if (turbines[id].configuration.format >= 11) allowance.hold_cycles = {hold_cycles};
+    unseen_[id].allowance_w = allowance.power_w;
+    unseen_[id].allowance_until = now + period(array) * periods_per_lease;
     const auto batch = static_cast<std::int64_t>(id / allowances_per_batch);
-    queue_.push_back({now + spacing * batch, static_cast<TurbineId>(id), granted_[id]});
+    queue_.push_back({now + spacing * batch, static_cast<TurbineId>(id), allowance});
   }
 }
 
 ExportStatus ExportController::status(const ArrayView& array, LocalTime now) const {
   const std::vector<TurbineView> turbines = turbines_at(array, now);
-  ExportStatus status{
-      .ramp_w_s = ramp_w_s(array), .rated_w = rated_w(array), .output_w = output_of(turbines)};
+  const std::vector<TurbineId> in_service = array.numbers().in_service();
+  const auto is_unheard = [&](TurbineId id) { return turbines[id].condition == Condition::stale; };
+  const auto unheard = static_cast<std::size_t>(std::ranges::count_if(in_service, is_unheard));
+  ExportStatus status{.ramp_w_s = ramp_w_s(array),
+                      .rated_w = rated_w(array),
+                      .turbines = in_service.size(),
+                      .unheard = 2 * unheard > in_service.size() ? unheard : 0};
   const std::optional<std::int32_t> share = share_of(order_, array.turbines(), array.ratings());
-  for (const TurbineId id : array.numbers().in_service()) {
-    ++status.turbines;
+  for (const TurbineId id : in_service) {
+    const VersionedSetpoints& saved = turbines[id].newest;
     if (!turbines[id].is_measured()) ++status.silent;
-    if (turbines[id].newest.setpoints.export_share_w.value != share) status.lacking.push_back(id);
+    if (saved.setpoints.export_share_w.value != share ||
+        saved.export_order.value > order_.ordinal || (status.unheard > 0 && is_unheard(id))) {
+      status.lacking.push_back(id);
+    }
   }
+  if (status.silent < status.turbines) status.output_w = output_of(turbines);
   if (const auto priority = highest_priority(turbines)) {
     status.gateway = static_cast<std::uint16_t>(*priority % limits::gateways);
   }
-  if (shares_ ? shares_->is_superseded() : !status.is_in_force()) {
+  add_mean(status);
+  if (status.unheard > 0 || (has_order_ ? shares_.is_superseded() : !status.is_in_force())) {
     status.state = ExportState::unknown;
     return status;
   }
@@ -223,18 +374,30 @@ ExportStatus ExportController::status(const ArrayView& array, LocalTime now) con
   status.limit_w = order_.limit_w;
   status.target_w = target_w(array, now);
   if (!status.target_w) return status;
-  const std::int64_t left_w = std::abs(*status.target_w - order_.limit_w.value_or(status.rated_w));
-  status.state = left_w > 0 ? ExportState::ramping : ExportState::limited;
-  status.ramp_left = Duration{1ms} * (left_w * 1'000 / status.ramp_w_s);
-  if (outputs_.empty()) return status;
+  const bool has_arrived = *status.target_w == order_.limit_w.value_or(status.rated_w);
+  status.state = has_arrived ? ExportState::limited : ExportState::ramping;
+  status.ramp_left = ramp_left(array, now);
+  return status;
+}
+
+void ExportController::add_mean(ExportStatus& status) const {
+  if (outputs_.empty()) return;
   std::int64_t sum_w = 0;
   for (const OutputSample& each : outputs_) sum_w += each.output_w;
-  status.mean_w = sum_w / std::ssize(outputs_);
+  const std::int64_t mean_w = sum_w / std::ssize(outputs_);
   const std::int64_t highest_w = std::ranges::max(outputs_, {}, &OutputSample::target_w).target_w;
-  status.is_exceeded = static_cast<double>(*status.mean_w) >
-                       static_cast<double>(highest_w) * (1 + tolerated_excess) +
-                           static_cast<double>(status.rated_w) * meter_noise;
-  return status;
+  status.is_exceeded =
+      static_cast<double>(mean_w) > static_cast<double>(highest_w) * (1 + tolerated_excess) +
+                                        static_cast<double>(status.rated_w) * meter_noise;
+  if (status.is_exceeded || std::ranges::none_of(outputs_, &OutputSample::is_partial)) {
+    status.mean_w = mean_w;
+  }
+}
+
+Duration ExportController::ramp_left(const ArrayView& array, LocalTime now) const {
+  const std::int64_t end_w = order_.limit_w.value_or(rated_w(array));
+  const std::int64_t left_w = std::abs(target_w(array, now).value_or(end_w) - end_w);
+  return Duration{1ms} * (left_w * 1'000 / ramp_w_s(array));
 }
 
 std::vector<TurbineView> ExportController::turbines_at(const ArrayView& array, LocalTime now) {
@@ -246,15 +409,17 @@ std::vector<TurbineView> ExportController::turbines_at(const ArrayView& array, L
 
 // The most that the turbines which are not measured may be producing. Any allowance that has not
 // lapsed may be in force, or else the share.
-std::int64_t ExportController::silent_w(const ArrayView& array, Turbines turbines) const {
+std::int64_t ExportController::silent_w(const ArrayView& array, Turbines turbines,
+                                        LocalTime now) const {
   std::int64_t sum_w = 0;
   for (const TurbineId id : array.numbers().in_service()) {
     const TurbineView& turbine = turbines[id];
     if (turbine.is_measured()) continue;
-    const bool is_leased = id < granted_.size() && turbine.cycle <= granted_[id].until;
+    const UnseenCaps unseen = id < unseen_.size() ? unseen_[id] : UnseenCaps{};
     sum_w += std::max(
         {turbine.newest.setpoints.export_share_w.value.value_or(array.ratings().power_w),
-         turbine.allowance.value_or(Allowance{}).power_w, is_leased ? granted_[id].power_w : 0});
+         turbine.allowance.value_or(Allowance{}).power_w, unseen.share_w,
+         now <= unseen.allowance_until ? unseen.allowance_w : 0});
   }
   return sum_w;
 }
@@ -269,19 +434,20 @@ std::int64_t ExportController::ramp_w_s(const ArrayView& array) const {
                              : std::max<std::int64_t>(rated_w(array) / full_ramp_s, 1);
 }
 
-// It depends only on the order and the cycle, so every gateway has the same. None if the farm is
-// free.
+// It depends only on the order and the units, so every gateway has the same. None if the farm is
+// free. Cycles can be used again after the units have restarted, so that ends the ramp.
 std::optional<std::int64_t> ExportController::target_w(const ArrayView& array,
                                                        LocalTime now) const {
-  if (!shares_) return std::nullopt;
+  if (!has_order_ || has_ramp_ended_) return order_.limit_w;
   const std::int64_t end_w = order_.limit_w.value_or(rated_w(array));
   const std::int64_t cycles = array.clocks(now, {}).cycle - order_.from_cycle;
-  // Cycles start again from zero if the plant loses its disk, which ends the ramp.
-  const double elapsed_s =
-      cycles < -limits::request_lifetime_cycles
-          ? INFINITY
-          : in_s(array.cycle_length()) * static_cast<double>(std::max<std::int64_t>(cycles, 0));
-  const double reach_w = elapsed_s * static_cast<double>(ramp_w_s(array));
+  // In doubt, whichever is lower holds.
+  if (!is_unbroken(order_, array, now).value_or(end_w > order_.from_w) ||
+      cycles < -limits::request_lifetime_cycles) {
+    return order_.limit_w;
+  }
+  const double reach_w = in_s(array.cycle_length()) * static_cast<double>(ramp_w_s(array)) *
+                         static_cast<double>(std::max<std::int64_t>(cycles, 0));
   if (reach_w >= static_cast<double>(std::abs(end_w - order_.from_w))) return order_.limit_w;
   return order_.from_w + std::llround(end_w > order_.from_w ? reach_w : -reach_w);
 }

@@ -8,7 +8,8 @@
 // this needs the gateways to reach each other.
 //
 // Whoever acts counts a turbine that it does not hear at its cap. So if two gateways each hear a
-// different part of the farm, each spends only that part's shares.
+// different part of the farm, each spends only that part's shares. One that is sure to hear more
+// of the farm than the acting one takes over from it.
 #pragma once
 
 #include <deque>
@@ -25,7 +26,7 @@ enum class ExportState : std::uint8_t {
   off,
   ramping,
   limited,
-  unknown,  // the turbines have shares from an order that this gateway does not know
+  unknown,  // the turbines follow an order that this gateway lacks, or it hears too few of them
   last = unknown,
 };
 
@@ -39,11 +40,14 @@ struct ExportStatus {
   std::optional<std::int64_t> target_w;  // how far the ramp has come
   std::int64_t ramp_w_s = 0;
   Duration ramp_left{};
-  std::int64_t rated_w = 0;            // of the turbines in service
-  std::int64_t output_w = 0;           // of those that are measured
-  std::optional<std::int64_t> mean_w;  // of that over the last 10 s, while there is a target
+  std::int64_t rated_w = 0;              // of the turbines in service
+  std::optional<std::int64_t> output_w;  // of those that are measured, if any is
+  // Of that over the last 10 s, while the farm is limited. With most turbines silent there is none,
+  // unless the rest alone exceed the limit.
+  std::optional<std::int64_t> mean_w;
   std::size_t turbines = 0;
   std::size_t silent = 0;
+  std::size_t unheard = 0;  // zero unless most are, and then they count as lacking
   std::vector<TurbineId> lacking;        // not known to have the order's share
   std::optional<std::uint16_t> gateway;  // that grants the allowances
   bool is_exceeded = false;
@@ -61,16 +65,18 @@ class ExportController {
                                                                       LocalTime now);
 
   // An order that ramps from where the farm is now. Without a ramp rate it keeps the last order's.
-  [[nodiscard]] ExportOrder order_for(const ArrayView& array, std::optional<std::int64_t> limit_w,
-                                      std::optional<std::int64_t> ramp_w_s, LocalTime now) const;
+  // None if another order was given after this one arrived.
+  std::optional<LimitOrder> order_for(const ArrayView& array, std::optional<std::int64_t> limit_w,
+                                      std::optional<std::int64_t> ramp_w_s, LocalTime arrived,
+                                      LocalTime now);
 
-  // Takes the newest order in the ledger. Until there is one, this changes nothing at any turbine.
-  void follow(const ArrayView& array, ExportOrder order, LocalTime now);
+  // Takes the newest order in the ledger. Until there is one, this raises no turbine's cap.
+  void follow(const ArrayView& array, LimitOrder order, LocalTime now);
 
   // For the gateway that took that order from an operator, once it is safe in the ledger.
   void insist(LocalTime now);
-  // Null without an order.
-  [[nodiscard]] const ShareWriter* shares() const { return shares_ ? &*shares_ : nullptr; }
+  [[nodiscard]] const ShareWriter& shares() const { return shares_; }
+  [[nodiscard]] Duration ramp_left(const ArrayView& array, LocalTime now) const;
 
   struct Actions {
     UnitOrders<ExportAllowance> allowances;
@@ -89,6 +95,14 @@ class ExportController {
     LocalTime at;
     std::int64_t output_w = 0;
     std::int64_t target_w = 0;
+    bool is_partial = false;  // most turbines were silent
+  };
+
+  // What a turbine may have been given that its reports have not shown.
+  struct UnseenCaps {
+    std::int32_t share_w = 0;  // the highest of the orders since it was last heard
+    std::int32_t allowance_w = 0;
+    LocalTime allowance_until = LocalTime::min();
   };
 
   struct QueuedAllowance {
@@ -98,11 +112,18 @@ class ExportController {
   };
 
   std::optional<Submission> run_round(const ArrayView& array, LocalTime now);
+  void note_ordinal(ExportOrder ordinal, LocalTime at);
+  void note_output(const ArrayView& array, Turbines turbines, std::optional<std::int64_t> target_w,
+                   LocalTime now);
+  void note_unseen_caps(const ArrayView& array, Turbines turbines, LocalTime now);
   bool take_turn(const ArrayView& array, Turbines turbines, LocalTime now);
+  bool hears_more_than_rival(const ArrayView& array, Turbines turbines, LocalTime now);
   void grant(const ArrayView& array, Turbines turbines, std::int64_t target_w, LocalTime now);
+  void add_mean(ExportStatus& status) const;
 
   [[nodiscard]] static std::vector<TurbineView> turbines_at(const ArrayView& array, LocalTime now);
-  [[nodiscard]] std::int64_t silent_w(const ArrayView& array, Turbines turbines) const;
+  [[nodiscard]] std::int64_t silent_w(const ArrayView& array, Turbines turbines,
+ LocalTime now) const;
   [[nodiscard]] static std::int64_t rated_w(const ArrayView& array);
   [[nodiscard]] std::int64_t ramp_w_s(const ArrayView& array) const;
   [[nodiscard]] std::optional<std::int64_t> target_w(const ArrayView& array, LocalTime now) const;
@@ -112,9 +133,13 @@ class ExportController {
   }
 
   std::uint16_t gateway_;
-  ExportOrder order_;
-  std::optional<ShareWriter> shares_;  // once there is an order
-  bool awaits_shares_ = false;         // the present order's, and not an earlier one's
+  ExportOrder highest_;  // of any order that this gateway has seen or made
+  LocalTime highest_since_ = LocalTime::min();
+  bool has_order_ = false;
+  LimitOrder order_;
+  bool has_ramp_ended_ = false;
+  ShareWriter shares_;
+  bool awaits_shares_ = false;  // the present order's, and not an earlier one's
   bool is_writing_ = false;
   LocalTime round_due_;
   std::deque<OutputSample> outputs_;
@@ -122,7 +147,9 @@ class ExportController {
   LocalTime acts_from_;
   std::optional<ExportAllocator> allocator_;  // while this gateway acts
   std::uint32_t priority_ = 0;
-  std::vector<Allowance> granted_;  // the last to each turbine
+  bool has_granted_ = false;                   // under the present order
+  LocalTime overtakes_from_ = LocalTime::min();  // a rival that hears less of the farm
+  std::vector<UnseenCaps> unseen_;             // by turbine
   std::deque<QueuedAllowance> queue_;
 };
 

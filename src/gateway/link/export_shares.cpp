@@ -10,13 +10,52 @@ namespace {
 constexpr std::int64_t insisting_cycles = 300;
 constexpr std::int64_t repair_period_cycles = 150;
 
-std::int32_t as_number(std::optional<std::int32_t> share) {
-  return share.value_or(no_export_share);
+// Below its tick, an ordinal has the limit's rank and then the gateway's number.
+constexpr std::uint64_t limit_ranks = 1'024;
+constexpr std::uint64_t ordinals_per_tick = limit_ranks * limits::gateways;
+
+std::int32_t share_w_of(const VersionedSetpoints& versioned) {
+  return versioned.setpoints.export_share_w.value.value_or(no_export_share);
+}
+
+bool can_be_written(const TurbineView& turbine) {
+  return turbine.condition != Condition::stale && takes_export_limit(turbine);
+}
+
+Submission writing(std::int32_t share_w, ExportOrder ordinal) {
+  Submission submission;
+  submission.change.export_share_w = {share_w};
+  submission.change.export_order = {ordinal};
+  return submission;
+}
+
+// An order that this gateway lacks may have reached only some units before its own gateway failed.
+// Its share goes to those that have a higher one.
+Submission lower_share_of_newest(std::span<const TurbineView> turbines) {
+  const VersionedSetpoints* newest = newest_share(turbines);
+  if (newest == nullptr) return {};
+  Submission submission = writing(share_w_of(*newest), newest->export_order.value);
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    const TurbineView& turbine = turbines[id];
+    if (can_be_written(turbine) && share_w_of(turbine.newest) > share_w_of(*newest) &&
+        ordinal_at(turbine, newest->export_order.value) != ExportOrder{}) {
+      submission.turbines.push_back(static_cast<TurbineId>(id));
+    }
+  }
+  return submission;
 }
 
 }  // namespace
 
-std::optional<std::int32_t> share_of(const ExportOrder& order, TurbineId numbered,
+ExportOrder ordinal_for(Cycle tick, double part_of_rated, std::uint16_t gateway) {
+  const auto rank =
+      static_cast<std::uint64_t>((1 - std::clamp(part_of_rated, 0.0, 1.0)) * (limit_ranks - 1));
+  return {tick.value * ordinals_per_tick + rank * limits::gateways + gateway};
+}
+
+Cycle tick_of(ExportOrder ordinal) { return {ordinal.value / ordinals_per_tick}; }
+
+std::optional<std::int32_t> share_of(const LimitOrder& order, TurbineId numbered,
                                      const Ratings& ratings) {
   if (!order.limit_w) return std::nullopt;
   const std::size_t added = std::max(numbered, order.numbered) - order.numbered;
@@ -25,18 +64,44 @@ std::optional<std::int32_t> share_of(const ExportOrder& order, TurbineId numbere
   return static_cast<std::int32_t>(std::clamp<double>(share_w, 0, ratings.power_w));
 }
 
-ShareWriter::ShareWriter(ExportOrder order, const ArrayView& array, LocalTime now)
+ExportOrder ordinal_at(const TurbineView& turbine, ExportOrder ordinal) {
+  return turbine.configuration.format >= 11 ? ordinal : ExportOrder{};
+}
+
+ExportOrder highest_ordinal(std::span<const TurbineView> turbines) {
+  ExportOrder highest;
+  for (const TurbineView& turbine : turbines) {
+    highest = std::max({highest, turbine.newest.export_order.value,
+                        turbine.allowance.value_or(Allowance{}).order.value});
+  }
+  return highest;
+}
+
+const VersionedSetpoints* newest_share(std::span<const TurbineView> turbines) {
+  // One order's shares differ while the farm grows, and then the lower is the later.
+  const auto rank = [](const TurbineView& turbine) {
+    return std::pair{turbine.newest.export_order.value, -share_w_of(turbine.newest)};
+  };
+  const auto newest = std::ranges::max_element(turbines, {}, rank);
+  if (newest == turbines.end() || rank(*newest).first == ExportOrder{}) return nullptr;
+  return &newest->newest;
+}
+
+ShareWriter::ShareWriter(LimitOrder order, const ArrayView& array, LocalTime now)
     : order_(std::move(order)),
       numbers_(array.numbers()),
       ratings_(array.ratings()),
       cycle_length_(array.cycle_length()),
       shares_(array.turbines()),
-      repair_due_(now + cycles(repair_period_cycles)) {}
+      repair_due_(now + cycles(repair_period_cycles)),
+      written_by_(now + cycles(insisting_cycles)) {}
 
-void ShareWriter::insist(LocalTime now) { insists_until_ = now + cycles(insisting_cycles); }
+void ShareWriter::insist(LocalTime now) {
+  written_by_ = insists_until_ = now + cycles(insisting_cycles);
+}
 
 bool ShareWriter::is_insisting(LocalTime now) const {
-  return now < insists_until_ && !unsaved().empty();
+  return now < insists_until_ && !is_superseded_ && !unsaved().empty();
 }
 
 std::vector<TurbineId> ShareWriter::unsaved() const {
@@ -46,74 +111,87 @@ std::vector<TurbineId> ShareWriter::unsaved() const {
   return turbines;
 }
 
-// For the farm as it is, or as it was before it grew.
-bool ShareWriter::is_from_order(std::optional<std::int32_t> share) const {
-  for (TurbineId numbered = numbers_.count;; --numbered) {
-    if (share == share_of(order_, numbered, ratings_)) return true;
-    if (numbered <= order_.numbered) return false;
-  }
+std::int32_t ShareWriter::share_w() const {
+  return share_of(order_, numbers_.count, ratings_).value_or(no_export_share);
 }
 
-void ShareWriter::review(const TurbineNumbers& numbers, std::span<const TurbineView> turbines) {
-  numbers_ = numbers;
+bool ShareWriter::awaits(std::size_t id, LocalTime now) const {
+  return now < insists_until_ && !shares_[id].is_saved;
+}
+
+// Without ordinals, an order is in doubt while most turbines have lower shares than it gives them.
+void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> turbines,
+                         LocalTime now) {
+  numbers_ = array.numbers();
+  ratings_ = array.ratings();
+  cycle_length_ = array.cycle_length();
   shares_.resize(turbines.size());
-  std::size_t own = 0;
-  std::size_t others = 0;
-  bool has_conflict = false;
+  std::size_t heard = 0;
+  std::size_t lower = 0;
   for (std::size_t id = 0; id < turbines.size(); ++id) {
-    if (turbines[id].condition == Condition::stale) continue;
-    const bool is_own = is_from_order(turbines[id].newest.setpoints.export_share_w.value);
-    ++(is_own ? own : others);
-    if (is_own) shares_[id].has_conflict = false;
-    has_conflict = has_conflict || shares_[id].has_conflict;
+    const TurbineView& turbine = turbines[id];
+    if (awaits(id, now)) shares_[id].ordered_at = turbine.newest.version.revision;
+    if (turbine.condition == Condition::stale) continue;
+    ++heard;
+    const bool is_numbered = ordinal_at(turbine, order_.ordinal) != ExportOrder{};
+    if (!is_numbered && share_w_of(turbine.newest) < share_w()) ++lower;
   }
-  is_confirmed_ = own >= others;
-  is_superseded_ = has_conflict && !is_confirmed_;
+  const bool is_outranked = highest_ordinal(turbines) > order_.ordinal;
+  is_confirmed_ = !is_outranked && 2 * lower <= heard;
+  is_superseded_ = is_outranked || (!is_confirmed_ && now >= written_by_);
 }
 
-// The revision on which to make the write conditional, or none if there is nothing to write.
-std::optional<Revision> ShareWriter::condition_for(TurbineId id, const TurbineView& turbine,
-                                                   LocalTime now) const {
-  if (turbine.condition == Condition::stale || !takes_export_limit(turbine)) return std::nullopt;
-  const Revision present = turbine.newest.version.revision;
-  if (now < insists_until_ && !shares_[id].is_saved) return present;
-
-  const std::optional<std::int32_t> share = turbine.newest.setpoints.export_share_w.value;
-  const std::optional<std::int32_t> wanted = share_of(order_, numbers_.count, ratings_);
-  if (share == wanted || is_superseded_ || now < repair_due_) return std::nullopt;
-  if (is_from_order(share)) return present;
-  if (!shares_[id].has_conflict) {
-    return id < order_.revisions.size() ? order_.revisions[id] : Revision{};
+Submission ShareWriter::numbered_writes(std::span<const TurbineView> turbines,
+                                        LocalTime now) const {
+  if (highest_ordinal(turbines) > order_.ordinal) {
+    return now < repair_due_ ? Submission{} : lower_share_of_newest(turbines);
   }
-  // Most turbines follow this order, but this one has another's share. Which order is the newer is
-  // unknown, so its share is only ever lowered. That is safe, and cannot go back and forth.
-  if (as_number(wanted) < as_number(share)) return present;
-  return std::nullopt;
-}
-
-std::optional<Submission> ShareWriter::next(std::span<const TurbineView> turbines, LocalTime now) {
-  if (is_submitted_) return std::nullopt;
-  Submission submission;
-  submission.change.export_share_w = {as_number(share_of(order_, numbers_.count, ratings_))};
-  for (std::size_t index = 0; index < turbines.size(); ++index) {
-    const auto id = static_cast<TurbineId>(index);
-    const std::optional<Revision> seen = condition_for(id, turbines[id], now);
-    if (!seen) continue;
-    submission.turbines.push_back(id);
-    submission.seen.push_back(*seen);
+  Submission submission = writing(share_w(), order_.ordinal);
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    const TurbineView& turbine = turbines[id];
+    if (!can_be_written(turbine) || ordinal_at(turbine, order_.ordinal) == ExportOrder{}) continue;
+    const bool is_wrong = turbine.newest.export_order.value < order_.ordinal ||
+                          share_w_of(turbine.newest) > share_w();
+    if (awaits(id, now) || (is_wrong && now >= repair_due_)) {
+      submission.turbines.push_back(static_cast<TurbineId>(id));
+    }
   }
-  if (submission.turbines.empty()) return std::nullopt;
-  is_submitted_ = true;
-  repair_due_ = now + cycles(repair_period_cycles);
   return submission;
 }
 
+Submission ShareWriter::unnumbered_writes(std::span<const TurbineView> turbines,
+                                          LocalTime now) const {
+  Submission submission = writing(share_w(), {});
+  if (highest_ordinal(turbines) > order_.ordinal) return submission;
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    const TurbineView& turbine = turbines[id];
+    if (!can_be_written(turbine) || ordinal_at(turbine, order_.ordinal) != ExportOrder{}) continue;
+    const std::int32_t present_w = share_w_of(turbine.newest);
+    if (!awaits(id, now) && (present_w == share_w() || now < repair_due_)) continue;
+    std::optional<Revision> seen = turbine.newest.version.revision;
+    if (!awaits(id, now) && present_w < share_w()) seen = shares_[id].ordered_at;
+    if (!seen) continue;
+    submission.turbines.push_back(static_cast<TurbineId>(id));
+    submission.seen.push_back(*seen);
+  }
+  return submission;
+}
+
+// While the farm's format is being raised, the two kinds of unit take turns.
+std::optional<Submission> ShareWriter::next(std::span<const TurbineView> turbines, LocalTime now) {
+  Submission numbered = numbered_writes(turbines, now);
+  Submission unnumbered = unnumbered_writes(turbines, now);
+  if (numbered.turbines.empty() && unnumbered.turbines.empty()) return std::nullopt;
+  was_numbered_ = !numbered.turbines.empty() && (unnumbered.turbines.empty() || !was_numbered_);
+  repair_due_ = now + cycles(repair_period_cycles);
+  return std::move(was_numbered_ ? numbered : unnumbered);
+}
+
 void ShareWriter::conclude(const Result& result) {
-  is_submitted_ = false;
+  if (result.change.export_order.value > order_.ordinal) return;
   for (const TurbineResult& one : result.turbines) {
-    ShareState& share = shares_[one.turbine];
-    share.is_saved = share.is_saved || one.outcome == RequestOutcome::saved;
-    share.has_conflict = share.has_conflict || one.reason == Reason::conflict;
+    if (one.outcome == RequestOutcome::saved) shares_[one.turbine] = {.is_saved = true};
+    if (one.reason == Reason::conflict) shares_[one.turbine].ordered_at.reset();
   }
 }
 

@@ -170,7 +170,9 @@ Evaluation AlarmRules::on_array(AlarmKind kind) const {
   if (kind == AlarmKind::webhook_failing) return abnormal_if(gateways_.is_webhook_failing);
   if (is_cut_off_) return Evaluation::unknown;
   const ExportStatus& limit = snapshot_.export_limit;
-  return abnormal_if(kind == AlarmKind::export_exceeded ? limit.is_exceeded : !limit.is_in_force());
+  if (kind == AlarmKind::export_exceeded ? limit.is_exceeded : limit.lacking.size() > limit.unheard)
+    return Evaluation::abnormal;
+  return limit.unheard > 0 ? Evaluation::unknown : Evaluation::normal;
 }
 
 Evaluation AlarmRules::on_gateway(AlarmKind kind, std::uint16_t index) const {

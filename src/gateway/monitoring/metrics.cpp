@@ -82,8 +82,8 @@ void add_export_limit(Exposition& out, const ExportStatus& status) {
   watts("export_limit_watts", "The farm's export limit, if it has one.", status.limit_w);
   watts("export_target_watts", "How far the ramp to that has come.", status.target_w);
   watts("export_mean_watts", "The farm's output over 10 s, while it has a target.", status.mean_w);
-  out.metric("export_exceeded", "Whether that is more than 0.5% over the target.")
-      .value(status.is_exceeded);
+  out.metric("export_exceeded", "Whether that is more than 0.5% over the target.");
+  if (status.is_exceeded || status.unheard == 0) out.value(status.is_exceeded);
   out.metric("export_lacking_turbines", "Turbines that are not known to have their share.")
       .value(status.lacking.size());
 }

@@ -192,23 +192,25 @@ bool GatewayProcess::has_stored(Hash key) const {
   return std::ranges::count(claims_on_disk_, key, &gateway::KeyClaim::key) > 0;
 }
 
-std::optional<Duration> GatewayProcess::set_export_limit(std::size_t number,
-                                                         std::optional<std::int64_t> limit_w,
+std::optional<Duration> GatewayProcess::set_export_limit(std::optional<std::int64_t> limit_w,
                                                          std::optional<std::int64_t> ramp_w_s) {
   gateway::ExportController& controller = gateway_->export_controller();
   if (!gateway::ExportController::is_hearing(gateway_->view(), local_now()) ||
       gateway::ExportController::turbine_in_old_format(gateway_->view(), local_now())) {
     return std::nullopt;
   }
-  store({number, controller.order_for(gateway_->view(), limit_w, ramp_w_s, local_now())});
+  const auto order =
+      controller.order_for(gateway_->view(), limit_w, ramp_w_s, local_now(), local_now());
+  if (!order) return std::nullopt;
+  store(*order);
   controller.insist(local_now());
-  return controller.status(gateway_->view(), local_now()).ramp_left;
+  return controller.ramp_left(gateway_->view(), local_now());
 }
 
-void GatewayProcess::store(const NumberedExportOrder& order) {
-  if (order.number <= export_order_on_disk_.number) return;
+void GatewayProcess::store(const gateway::LimitOrder& order) {
+  if (order.ordinal <= export_order_on_disk_.ordinal) return;
   export_order_on_disk_ = order;
-  gateway_->export_controller().follow(gateway_->view(), order.order, local_now());
+  gateway_->export_controller().follow(gateway_->view(), order, local_now());
   interrupt();
 }
 
@@ -219,8 +221,8 @@ gateway::GatewayNodeConfig GatewayProcess::node_config() const {
 void GatewayProcess::boot(DiskFate disk) {
   gateway_.emplace(node_config(), incarnation(), installed());
   if (disk == DiskFate::empty) export_order_on_disk_ = {};
-  if (export_order_on_disk_.number != 0) {
-    gateway_->export_controller().follow(gateway_->view(), export_order_on_disk_.order,
+  if (export_order_on_disk_.ordinal != ExportOrder{}) {
+    gateway_->export_controller().follow(gateway_->view(), export_order_on_disk_,
                                          local_now());
   }
   keys_.emplace(static_cast<std::uint8_t>(id().unit), env().schedule.gateways.size(), view());

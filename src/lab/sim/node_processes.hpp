@@ -106,15 +106,11 @@ class GatewayProcess final : public SimulatedProcess {
   void store(const gateway::KeyClaim& claim);
   [[nodiscard]] bool has_stored(Hash key) const;
 
-  struct NumberedExportOrder {
-    std::size_t number = 0;  // the higher is the newer; zero for no order
-    gateway::ExportOrder order;
-  };
   // Returns how long the ramp will take, unless the gateway refuses the order.
-  std::optional<Duration> set_export_limit(std::size_t number, std::optional<std::int64_t> limit_w,
+  std::optional<Duration> set_export_limit(std::optional<std::int64_t> limit_w,
                                            std::optional<std::int64_t> ramp_w_s);
-  void store(const NumberedExportOrder& order);
-  [[nodiscard]] const NumberedExportOrder& export_order() const { return export_order_on_disk_; }
+  void store(const gateway::LimitOrder& order);
+  [[nodiscard]] const gateway::LimitOrder& export_order() const { return export_order_on_disk_; }
 
  private:
   void boot(DiskFate disk) override;
@@ -132,7 +128,7 @@ class GatewayProcess final : public SimulatedProcess {
   std::optional<gateway::Gateway> gateway_;
   std::optional<gateway::KeyTable> keys_;
   std::vector<gateway::KeyClaim> claims_on_disk_;
-  NumberedExportOrder export_order_on_disk_;
+  gateway::LimitOrder export_order_on_disk_;
   std::vector<std::function<void()>> held_calls_;
   std::map<gateway::Ticket, Done> callers_;
   std::map<gateway::Ticket, Reconfigured> engineers_;

@@ -141,7 +141,7 @@ void SimulatedOperators::set_export_limit(std::optional<std::int64_t> limit_w,
                                           std::optional<std::int64_t> ramp_w_s) {
   GatewayProcess* asked = running_gateway(export_periods_.size());
   if (asked == nullptr) return;
-  const auto ramp = asked->set_export_limit(export_periods_.size() + 1, limit_w, ramp_w_s);
+  const auto ramp = asked->set_export_limit(limit_w, ramp_w_s);
   if (!ramp) return;
   export_periods_.push_back({env_.now(), env_.now() + *ramp, limit_w});
   copy_export_orders();
