@@ -15,10 +15,11 @@ The gateways have no majority, so they elect nobody. An allowance's priority is 
 number, and the units fence by it. Fixed priorities would have made a standby wait for the dead
 gateway's leases to lapse, and the farm would have dipped to its shares.
 
-A share does not say which order it came from, so a gateway with an old ledger could undo a newer
-order. Trusting a "current" ledger does not help: both sides of a partition are current, and so is a
-restored backup. Instead an order names each turbine's revision, and its writes are conditional on
-those.
+A gateway with an old ledger must not undo a newer order. Trusting a "current" ledger does not help:
+both sides of a partition are current, and so is a restored backup. At first an order named each
+turbine's revision, and its writes were conditional on those. But a gateway cannot name the revision of
+a turbine that it does not hear, and a share's value does not say which order it came from. That made
+[six bugs](bugs/farm-2.md). Now an order has an ordinal, which the units save and check.
 
 ## Figures
 
@@ -55,6 +56,6 @@ machine that was busy with builds, and missed no cycle.
   blades still turning, and showed 58% under the limit. It now allows nine seconds for the run-up.
 - The level assumed that turbines shed power as fast as others add it. An outside audit lifted the
   derates of six turbines in eight at once, and the mean was 2.3% over; in virtual time, up to 3.2%.
-  Rises now share only the room that is already free, which gives −1.78% to −0.39%. That took several
-  tries against the tests' own seeds: pacing one or two turbines cost small farms over 2% in a storm.
-  It has not been repeated with other seeds, or on a real array.
+  Pacing three or more that rise was tuned on the tests' own seeds, and failed on others. The allocator
+  now never promises power twice, and evens the turbines out slowly; see [FARM-8](bugs/farm-8.md). The
+  figures above are of the allocator before that.

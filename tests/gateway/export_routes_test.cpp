@@ -33,6 +33,7 @@ class ExportRoutesTest : public Site {
         VersionedSetpoints& newest = replica.report.newest;
         newest.version.revision = newest.version.revision + 1;
         newest.setpoints = with({newest.setpoints}, requests(id).back().change).setpoints;
+        newest.export_order = requests(id).back().change.export_order;
       });
     }
     for (ReplicaIndex index = 0; index < 2; ++index)
@@ -44,6 +45,25 @@ class ExportRoutesTest : public Site {
     save_share(0);
     save_share(1);
     ASSERT_TRUE(until([&] { return answer->status == 200; }));
+  }
+
+  void produce(std::int32_t each_w) {
+    for (const TurbineId id : every_turbine(2)) {
+      machines[0].array.for_unit(id, [=](auto& it) { it.report.sample.sensors.power_w = each_w; });
+    }
+  }
+
+  void for_replicas(int gateway, auto change) {
+    for (const TurbineId id : every_turbine(2)) machines[gateway].array.for_unit(id, change);
+  }
+
+  // Through gateway 1, which waited for so long before it read the order.
+  std::shared_ptr<Answered> order_at_other(const Json& body, Duration waited = 0s) {
+    return ask(1, {.method = "POST",
+                   .target = "/api/v1/export-limit",
+                   .headers = {{"Authorization", "Bearer secret"}},
+                   .body = body.dump(),
+                   .arrived = machines[1].array.now - waited});
   }
 
   Json status(int gateway) { return call(gateway, "GET", "export-limit").body; }
@@ -94,11 +114,6 @@ TEST_F(ExportRoutesTest, SaysWhichTurbineLacksItsShareAndRaisesAnAlarm) {
 }
 
 TEST_F(ExportRoutesTest, RaisesAnAlarmOnlyWhileTheOutputIsOverTheLimit) {
-  const auto produce = [&](std::int32_t each_w) {
-    for (const TurbineId id : every_turbine(2)) {
-      machines[0].array.for_unit(id, [=](auto& it) { it.report.sample.sensors.power_w = each_w; });
-    }
-  };
   produce(251'000);
   limit_to_half();
   pass(17s);
@@ -109,6 +124,81 @@ TEST_F(ExportRoutesTest, RaisesAnAlarmOnlyWhileTheOutputIsOverTheLimit) {
   const auto metrics = ask(0, {"GET", "/metrics", {{"Authorization", "Bearer secret"}}});
   EXPECT_THAT(*metrics->response.body, HasSubstr("\ntidal_export_limit_watts 500000\n"));
   EXPECT_THAT(*metrics->response.body, HasSubstr("\ntidal_export_exceeded 1\n"));
+}
+
+TEST_F(ExportRoutesTest, RaisesThatAlarmAtAGatewayThatLacksTheOrder) {
+  for_replicas(0, [](auto& it) {
+    it.report.newest.version.revision = {1};
+    it.report.newest.setpoints.export_share_w = {100'000};
+  });
+  produce(100'000);
+  pass(12s);
+  EXPECT_EQ(status(0)["state"], "unknown");
+  EXPECT_THAT(alarms(0), testing::Not(HasSubstr("export_exceeded")));
+  produce(200'000);
+  pass(12s);
+  EXPECT_THAT(alarms(0), HasSubstr("export_exceeded"));
+}
+
+TEST_F(ExportRoutesTest, RefusesAnOrderThatWaitedTooLongOrWhileANewerWasGiven) {
+  pass(3s);
+  EXPECT_EQ(order_at_other({{"limit_w", 900'000}}, 2'500ms)->status, 409);
+  limit_to_half();
+  pass(200ms);
+  EXPECT_EQ(order_at_other({{"limit_w", nullptr}}, 1'500ms)->status, 409);
+  pass(1s);
+  for (const int gateway : {0, 1}) EXPECT_EQ(status(gateway)["limit_w"], 500'000);
+}
+
+TEST_F(ExportRoutesTest, KeepsTheLaterOrderWhenGatewaysReconnectWhateverTheirClocksSay) {
+  cut(0, 1);
+  machines[1].loop.step_wall_clock(60s);
+  order_at_other({{"limit_w", 900'000}});
+  pass(6s);
+  limit_to_half();
+  heal();
+  pass(4s);
+  for (const int gateway : {0, 1}) EXPECT_EQ(status(gateway)["limit_w"], 500'000);
+}
+
+TEST_F(ExportRoutesTest, DoesNotPlayARampAgainWhenItsCyclesComeRound) {
+  produce(500'000);
+  pass(200ms);
+  const auto answer = order({{"limit_w", 500'000}, {"ramp_w_s", 100'000}});
+  save_share(0);
+  save_share(1);
+  pass(1s);
+  EXPECT_EQ(status(0)["state"], "ramping");
+  pass(5s);
+  kill(0);
+  for_replicas(0, [](auto& it) {
+    it.offset_cycles = -600;
+    it.report.newest.version.generation = {900};
+  });
+  machines[0].array.run(1s);
+  start(0);
+  pass(500ms);
+  EXPECT_EQ(status(0)["target_w"], 500'000);
+}
+
+TEST_F(ExportRoutesTest, ShowsNoLimitAndNoOutputOnceItHearsNoTurbine) {
+  produce(240'000);
+  limit_to_half();
+  pass(2s);
+  for_replicas(0, [](auto& it) { it.reports = false; });
+  pass(2s);
+  const Json shown = status(0);
+  EXPECT_EQ(shown["state"], "unknown");
+  EXPECT_EQ(shown["in_force"], false);
+  for (const char* name : {"limit_w", "output_w", "mean_w"}) EXPECT_TRUE(shown[name].is_null());
+  const auto metrics = ask(0, {"GET", "/metrics", {{"Authorization", "Bearer secret"}}});
+  EXPECT_THAT(*metrics->response.body, testing::Not(HasSubstr("\ntidal_export_exceeded")));
+}
+
+TEST(ExportOrdinal, PutsTheLowerOfTwoSimultaneousLimitsFirstAndIsUnique) {
+  EXPECT_GT(ordinal_for(Cycle{7}, 0.2, 0), ordinal_for(Cycle{7}, 0.3, 3));
+  EXPECT_GT(ordinal_for(Cycle{8}, 1, 0), ordinal_for(Cycle{7}, 0, 3));
+  EXPECT_NE(ordinal_for(Cycle{7}, 0.2, 0), ordinal_for(Cycle{7}, 0.2, 1));
 }
 
 TEST_F(ExportRoutesTest, KeepsTheOrderOnEachGatewaysDisk) {

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "core/base/random.hpp"
 #include "core/unit/export_allowance.hpp"
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/link/export_controller.hpp"
@@ -26,9 +27,11 @@ class LimitedFarm {
   };
 
   // The sea first runs for `head_start`, and then the turbines do for 20 s.
-  LimitedFarm(TurbineId count, SeaProfile profile, Duration head_start = 0s) : view_(count, cycle) {
+  LimitedFarm(TurbineId count, SeaProfile profile, Duration head_start = 0s, std::uint64_t seed = 0)
+      : view_(count, cycle) {
     for (TurbineId id = 0; id < count; ++id) {
-      Turbine& turbine = turbines.emplace_back(Turbine{ClosedLoop{{profile, 0.1, id + 1ULL}}});
+      Turbine& turbine =
+          turbines.emplace_back(Turbine{ClosedLoop{{profile, 0.1, 1'000 * seed + id + 1}}});
       turbine.loop.model.advance(head_start, {});
       turbine.state.setpoint_state.configuration.format = newest_format;
     }
@@ -43,7 +46,8 @@ class LimitedFarm {
   Duration order(std::optional<double> part_of_rated, std::optional<std::int64_t> ramp_w_s) {
     std::optional<std::int64_t> limit_w;
     if (part_of_rated) limit_w = std::llround(*part_of_rated * rated_w());
-    controller_.follow(view_, controller_.order_for(view_, limit_w, ramp_w_s, now()), now());
+    controller_.follow(view_, controller_.order_for(view_, limit_w, ramp_w_s, now(), now()).value(),
+                       now());
     controller_.insist(now());
     const Duration ramp = controller_.status(view_, now()).ramp_left;
     periods_.push_back({true_now(), true_now() + ramp, limit_w});
@@ -91,7 +95,7 @@ class LimitedFarm {
         offered_power_w(reference_model, turbine.setpoints(), sensors.flow_mm_s / 1e3);
     turbine.output.add(true_now(), sensors.power_w, is_generating ? offered_w : 0);
     if (!turbine.reports || (cycle_.value + id) % limits::report_period_cycles != 0) return;
-    const Report report{
+    Report report{
         .cycle = cycle_,
         .role = Role::leading,
         .synchronized = true,
@@ -102,6 +106,7 @@ class LimitedFarm {
         .newest = {{Cycle{1}, Revision{cycle_.value}}, turbine.setpoints()},
         .configuration = turbine.state.setpoint_state.configuration,
         .allowance = {turbine.state.allowances.value.in_force(cycle_)}};
+    report.newest.export_order = turbine.state.setpoint_state.export_order;
     view_.observe(NodeId::replica(id, 0), report, now());
   }
 
@@ -114,6 +119,7 @@ class LimitedFarm {
     for (const TurbineId id : actions.shares->turbines) {
       Orders& orders = turbines[id].state.setpoint_state.in_force;
       orders = with(orders, actions.shares->change);
+      turbines[id].state.setpoint_state.export_order = actions.shares->change.export_order;
       result.turbines.push_back({id, RequestOutcome::saved});
     }
     controller_.conclude(result);
@@ -201,6 +207,49 @@ TEST(ExportControl, StaysUnderTheLimitWhenMostDeratesAreLiftedAtOnce) {
   }
 }
 
+class DrawnFarm : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  // Most turbines are derated or stopped under a settled limit, and then all are let go at once.
+  void lift_most(LimitedFarm& farm, double part_of_rated) {
+    const bool stops = random.chance(0.3);
+    const auto derate_w = static_cast<std::int32_t>(random.chance(0.5) ? 0 : random.below(60'000));
+    for (TurbineId id = 0; id < held_back; ++id) {
+      farm.turbines[id].setpoints().run = !stops;
+      farm.turbines[id].setpoints().power_limit_w = derate_w;
+    }
+    farm.limit(part_of_rated);
+    farm.run(42s);
+    for (auto& turbine : farm.turbines) {
+      turbine.setpoints().run = true;
+      turbine.setpoints().power_limit_w = reference_model.power_w;
+    }
+  }
+
+  Random random{GetParam()};
+  const TurbineId count = static_cast<TurbineId>(2 + random.below(random.chance(0.8) ? 7 : 30));
+  const TurbineId held_back = static_cast<TurbineId>(1 + random.below(count - 1));
+};
+
+// The others can give the limit by themselves, so no ramp of a turbine's own excuses a dip.
+TEST_P(DrawnFarm, KeepsWithinBothBoundsWhenTurbinesAreLetGo) {
+  LimitedFarm farm{count, SeaProfile::flood, 0s, GetParam()};
+  lift_most(farm, random.between(0.1, 0.9) * (count - held_back) / count);
+  farm.run(40s);
+  expect_within_band(farm);
+}
+
+TEST_P(DrawnFarm, StaysUnderItsLimitWhenTurbinesAreLetGoAsTheLastGatewayFails) {
+  LimitedFarm farm{count, random.chance(0.3) ? SeaProfile::storm : SeaProfile::flood, 0s,
+                   GetParam()};
+  lift_most(farm, 0.02 * std::pow(45, random.fraction()));
+  farm.run(10ms * random.below(random.chance(0.5) ? 40 : 500));
+  farm.has_gateway = false;
+  farm.run(35s);
+  EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5);
+}
+
+INSTANTIATE_TEST_SUITE_P(ExportControl, DrawnFarm, testing::Range<std::uint64_t>(5'000, 5'030));
+
 TEST(ExportControl, GivesWhatStoppedAndDeratedTurbinesLeaveToTheOthers) {
   for (const TurbineId count : std::to_array<TurbineId>({8, 40})) {
     LimitedFarm farm{count, SeaProfile::flood};
@@ -256,13 +305,13 @@ TEST(ExportControl, FollowsTheRampDownAndUpAndOff) {
   constexpr std::int64_t ramp_w_s = 100'000;
   LimitedFarm farm{20, SeaProfile::flood};
   for (const std::optional<double> part : {std::optional{0.2}, {0.6}, {}}) {
-    const auto from_w = static_cast<double>(farm.status().output_w);
+    const auto from_w = static_cast<double>(farm.status().output_w.value());
     const double sign = part == 0.2 ? -1 : 1;
     const Duration ramp = farm.order(part, ramp_w_s);
     for (int second = 1; second <= 20; ++second) {
       farm.run(1s);
-      EXPECT_NEAR(static_cast<double>(farm.status().output_w), from_w + sign * ramp_w_s * second,
-                  1.5 * ramp_w_s);
+      EXPECT_NEAR(static_cast<double>(farm.status().output_w.value()),
+                  from_w + sign * ramp_w_s * second, 1.5 * ramp_w_s);
     }
     farm.run(ramp - 15s);
   }
@@ -270,6 +319,15 @@ TEST(ExportControl, FollowsTheRampDownAndUpAndOff) {
   for (auto& turbine : farm.turbines) {
     EXPECT_EQ(effective_setpoints(turbine.state), unlimited(reference_model));
   }
+}
+
+TEST(ExportControl, HoldsNoTurbineBackOnceTheLimitIsLiftedWithNoRamp) {
+  LimitedFarm farm{4, SeaProfile::flood};
+  farm.limit(0.2);
+  farm.run(5s);
+  farm.limit(std::nullopt, 1'000'000'000'000);
+  farm.run(3s);
+  EXPECT_EQ(effective_setpoints(farm.turbines[0].state), unlimited(reference_model));
 }
 
 TEST(ExportControl, AllowsForATurbineThatIgnoresItsCapAndSaysWhenItCannot) {

@@ -1,6 +1,7 @@
 // The export limit in the whole simulated system, while gateways fail and disagree.
 #include <gmock/gmock.h>
 
+#include "lab/check/check.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -102,6 +103,118 @@ TEST(ExportLimit, ReachesATurbineThatMissedTheOrderEvenIfItsGatewayHasDied) {
                                    {at_s = 6, do = "kill", target = "gateway:1"})",
       12);
   EXPECT_THAT(shares_kw(run, 1), ElementsAre(-1, 248, 398));
+}
+
+// Orders go to the gateways in turn, so the second goes to one that never heard most of the farm.
+TEST(ExportLimit, IsNotAbandonedIfItsGatewayMissedTheOrderBefore) {
+  const auto run = play_limited(R"(
+      {at_s = 0.2, do = "cut", target = ["unit:1", "unit:2", "unit:3"], from = "gateway:1", for_ms = 9000},
+      {at_s = 4, do = "export_limit", mw = 0.4})",
+                                14);
+  for (TurbineId turbine = 0; turbine < 4; ++turbine) {
+    EXPECT_THAT(shares_kw(run, turbine), ElementsAre(-1, 248, 99)) << turbine;
+  }
+}
+
+TEST(ExportLimit, IsLiftedAtATurbineThatRestartedGatewaysHadNeverHeard) {
+  const auto run = play_limited(R"(
+      {at_s = 3, do = "cut", target = "unit:1", from = "gateway:all", for_ms = 8000},
+      {at_s = 4, do = "kill", target = "gateway:all", for_ms = 100},
+      {at_s = 6, do = "export_limit"})",
+                                15);
+  EXPECT_THAT(shares_kw(run, 1), ElementsAre(-1, 248, -1));
+}
+
+// Gateway 1 hangs with the second order, and never learns of the third from the other's ledger.
+TEST(ExportLimit, IsNotOverwrittenByAReplacedOrder) {
+  const auto run = play_limited(R"(
+      {at_s = 3, do = "cut", target = "gateway:0", from = "gateway:1"},
+      {at_s = 4, do = "export_limit", mw = 1.8},
+      {at_s = 4.01, do = "pause", target = "gateway:1", for_ms = 1500},
+      {at_s = 4.5, do = "export_limit", mw = 0.4})",
+                                12);
+  for (TurbineId turbine = 0; turbine < 4; ++turbine) {
+    EXPECT_THAT(shares_kw(run, turbine), ElementsAre(-1, 248, 99)) << turbine;
+  }
+}
+
+TEST(ExportLimit, IsNotTakenUpAnOlderRampToTheSameLimit) {
+  const auto run = play(R"({at_s = 20, do = "export_limit", mw = 0.5, ramp_mw_min = 0.1},
+                           {at_s = 22, do = "cut", target = "gateway:0", from = "gateway:1"},
+                           {at_s = 23, do = "export_limit", mw = 0.5, ramp_mw_min = 600},
+                           {at_s = 30, do = "kill", target = "gateway:1"})",
+                        {.turbines = 4, .hosts = 4, .duration_s = 38, .setpoints_per_s = 0});
+  EXPECT_LT(output_from(run, 29s).second, 0.505);
+}
+
+TEST(ExportLimit, IsPassedOnByAGatewayThatLacksTheOrderIfItIsLower) {
+  const auto run = play_limited(R"(
+      {at_s = 3, do = "cut", target = ["gateway:0", "unit:2", "unit:3"], from = "gateway:1"},
+      {at_s = 4, do = "export_limit", mw = 0.4})",
+                                9);
+  EXPECT_THAT(shares_kw(run, 3), ElementsAre(-1, 248, 99));
+}
+
+// Gateway 0 acts, and cannot see that the other has raised the shares of three turbines in eight.
+TEST(ExportLimit, HoldsWhenTheActingGatewayIsCutFromSomeUnits) {
+  for (const char* then : {"", R"(, {at_s = 21, do = "kill", target = "gateway:1"})"}) {
+    const auto run = play(fmt::format(R"(
+        {{at_s = 1, do = "export_limit", mw = 0.4, ramp_mw_min = 600}},
+        {{at_s = 18, do = "cut", target = ["unit:5", "unit:6", "unit:7"], from = "gateway:0"}},
+        {{at_s = 20, do = "export_limit", mw = 2}} {})",
+                                      then),
+                          {.turbines = 8, .hosts = 4, .duration_s = 34, .setpoints_per_s = 0});
+    const auto [lowest_mw, highest_mw] = output_from(run, 30s);
+    EXPECT_GT(lowest_mw, 1.96) << then;
+    EXPECT_LT(highest_mw, 2.01) << then;
+  }
+}
+
+TEST(ExportLimit, IsTakenOverByAGatewayThatHearsMoreOfTheFarm) {
+  const auto run =
+      play_limited(R"({at_s = 3, do = "cut", target = "unit:3", from = "gateway:0"})", 12);
+  EXPECT_THAT(granting_gateways(run), ElementsAre(0, 1));
+}
+
+TEST(ExportLimit, HoldsWhenDeratesAreLiftedAsTheLastGatewayFails) {
+  const auto run = play(R"(
+      {at_s = 0.5, do = "curtail", percent = 0, for_ms = 32000, target = ["turbine:0", "turbine:1", "turbine:2"]},
+      {at_s = 1, do = "export_limit", mw = 0.45, ramp_mw_min = 600},
+      {at_s = 32.55, do = "kill", target = "gateway:all"})",
+                        {.turbines = 4, .hosts = 4, .duration_s = 52, .setpoints_per_s = 0});
+  EXPECT_LE(run.report.figures.export_over_percent_max.value_or(100), 0.5);
+  EXPECT_GT(output_from(run, 50s).first, 0.44);
+}
+
+TEST(ExportLimit, HoldsThroughAnUpgradeAndCanBeChangedBeforeAndAfterIt) {
+  Scenario scenario = scenario_with(R"(
+      {at_s = 1, do = "export_limit", mw = 0.4, ramp_mw_min = 600},
+      {at_s = 3, do = "export_limit", mw = 1},
+      {at_s = 5, do = "install", target = ["host:all", "gateway:all"]},
+      {at_s = 5, do = "kill", target = "gateway:all", for_ms = 200},
+      {at_s = 6, do = "kill", target = "host:0", for_ms = 200},
+      {at_s = 8, do = "kill", target = "host:1", for_ms = 200},
+      {at_s = 10, do = "kill", target = "host:2", for_ms = 200},
+      {at_s = 12, do = "raise_format"},
+      {at_s = 24, do = "export_limit", mw = 0.8})",
+                                    {.turbines = 4, .duration_s = 27, .setpoints_per_s = 0});
+  scenario.array.older_build = true;
+  const auto run = play(scenario);
+  EXPECT_THAT(shares_kw(run, 0), ElementsAre(-1, 99, 248, 199));
+  EXPECT_LT(output_from(run, 0s).second, 1.02);
+  EXPECT_EQ(run.evidence.units[0].allowances.front().allowance.order.value, ExportOrder{});
+  EXPECT_NE(run.evidence.units[0].allowances.back().allowance.order.value, ExportOrder{});
+}
+
+TEST(ExportLimit, FailsTheCheckIfItWasExceeded) {
+  const auto run =
+      play_limited(R"({at_s = 2, do = "curtail", percent = 0, target = "turbine:2"})", 34);
+  RunInfo info = run.report.run;
+  info.export_periods.front().limit_w = 980'000;
+  const RunReport report = check(info, run.evidence);
+  EXPECT_FALSE(report.passed());
+  ASSERT_EQ(report.violations.size(), 1);
+  EXPECT_THAT(report.violations[0].what, testing::HasSubstr("over its export limit"));
 }
 
 TEST(ExportLimit, IsSharedAnewWhenTheFarmGrows) {

@@ -44,7 +44,8 @@ void require_ready(const ArrayView& array, LocalTime now) {
 // An older build reads the same entry, and ignores the ordinal and the witnesses.
 Json entry_of(const LimitOrder& order, const std::string& by) {
   Json witnesses = Json::array();
-  for (const auto& [turbine, generation] : order.witnesses) witnesses.push_back({turbine, generation});
+  for (const auto& [turbine, generation] : order.witnesses)
+    witnesses.push_back({turbine, generation});
   return {{"ordinal", order.ordinal.value},
           {"limit_w", or_null(order.limit_w)},
           {"ramp_w_s", order.ramp_w_s},

@@ -58,7 +58,9 @@ std::optional<ReplicaIndex> leader_of(const TurbineView& turbine) {
 
 std::optional<std::int32_t> export_cap_of(const TurbineView& turbine) {
   if (turbine.allowance) return turbine.allowance->power_w;
-  return turbine.newest.setpoints.export_share_w.value;
+  const std::optional<std::int32_t> share_w = turbine.newest.setpoints.export_share_w.value;
+  return turbine.held_to_w ? std::min(share_w.value_or(no_export_share), *turbine.held_to_w)
+                           : share_w;
 }
 
 std::int32_t power_limit_of(const TurbineView& turbine) {
@@ -198,6 +200,10 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   view.state = state_of(view);
   view.restarts = unit.restarts;
   if (unit.allowance && view.cycle <= unit.allowance->until) view.allowance = unit.allowance;
+  if (unit.allowance && !view.allowance &&
+      view.cycle <= unit.allowance->until + unit.allowance->hold_cycles.value) {
+    view.held_to_w = unit.allowance->power_w;
+  }
   const std::optional<LocalTime>& oldest = unit.release_times.front();
   view.stops_often = oldest && now - *oldest < frequent_stops_window;
   if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);

@@ -142,6 +142,7 @@ struct TurbineView {
   LawFault law_fault = LawFault::none;
   std::optional<std::uint32_t> restarts;  // by operators, once its unit's format counts them
   std::optional<Allowance> allowance;     // as last decided, until it lapses
+  std::optional<std::int32_t> held_to_w;  // by an allowance that has just lapsed
 
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
@@ -156,7 +157,8 @@ inline bool takes_export_limit(const TurbineView& turbine) {
   return turbine.configuration.format >= ExportAllowance::new_in;
 }
 
-// What the farm's export limit allows the turbine now: its allowance, or else its share.
+// What the farm's export limit allows the turbine now: its allowance, or else its share as far
+// as a lapsed allowance lets it rise.
 std::optional<std::int32_t> export_cap_of(const TurbineView& turbine);
 
 // The most power that the turbine may produce: the lower of its setpoint and that cap, or zero if

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <utility>
 
 #include "core/control/arithmetic.hpp"
@@ -10,19 +11,18 @@
 namespace tidal::gateway {
 namespace {
 
-// A step is this part of a turbine's power, or of an equal share if that is more. Its bounds are
-// parts of rated power; the upper is about what the shipped laws can add in one round, and is the
-// step of a turbine that is held, since the level already allows for its rise.
-constexpr double step_of_power = 0.2;
-constexpr double least_step = 0.002;
-constexpr double most_step = 0.06;
+// As a part of rated power, about what the shipped laws can add or shed in one round.
+constexpr double step_of_rated = 0.06;
 
-// A turbine is held at its allowance if it is less than this part of a step below it.
-constexpr double held_within = 0.1;
+// A turbine is at its allowance if it is within this part of its power, or of rated power.
+constexpr double margin_of_power = 0.02;
+constexpr double least_margin = 0.0002;
 
-// A turbine that stays a step above its allowance for this many rounds is not expected to follow
-// the level. Judging it sooner would catch those that are merely on their way down, and the level
-// would oscillate.
+// An allowance shows in the reports after about this many rounds.
+constexpr double rounds_of_delay = 2;
+
+// A turbine that stays above its allowance for this many rounds, and is not on its way down, is not
+// expected to follow it.
 constexpr int most_rounds_over = 10;
 
 // The trim's bounds are parts of the target. With the upper, the aim is still below the target.
@@ -30,55 +30,77 @@ constexpr double trim_gain = 0.05;
 constexpr double least_trim = -0.1;
 constexpr double most_trim = 0.003;
 
-// While others have this part of the target still to shed, no turbine rises into the room for it.
-constexpr double paced_above = 0.02;
-// One or two that rise do not outrun the others for long, and to pace them would only lose energy.
-constexpr int least_paced = 3;
+// These two are parts of the target. The first lets turbines below their allowances follow the
+// flow, and adds 0.4% to the mean if they all use it for a whole lease. The second is the most that
+// turbines may have still to shed while others already rise to replace it.
+constexpr double most_overbooked = 0.02;
+constexpr double most_in_transfer = 0.008;
 
 constexpr int bisections = 24;
 
-// What a turbine will produce in the next round is the level, kept within these bounds.
-struct Forecast {
-  double least_w = 0;
-  double most_w = 0;
-  double allowance_w = 0;  // unless the level is lower
-  bool is_leased = false;  // allowances are reaching it
-  bool is_held = false;    // it would give more if its allowance were raised
+enum class Uptake : std::uint8_t {
+  none,   // it is not generating
+  free,   // it gives what the flow offers, which is less than its allowance
+  held,   // it would give more if its allowance were raised
+  fixed,  // allowances do not reach it, or it does not follow them
 };
 
-Forecast forecast_of(const TurbineView& turbine, double trend_w, bool ignores_cap, double step_w,
-                     double rated_w) {
-  const double power_w = std::max(turbine.sample.sensors.power_w, 0);
-  const double drifting_w = std::max(power_w + trend_w, 0.0);
-  if (!turbine.allowance) {
-    // Its first allowance leaves it where it is.
-    const double cap_w = export_cap_of(turbine).value_or(no_export_share);
-    return {drifting_w, drifting_w, std::min(cap_w, power_w + step_w)};
-  }
-  if (turbine.state == TurbineState::stopping) {
-    return {0, std::max(std::min(drifting_w, power_w - step_w), 0.0), power_w, true};
-  }
-  if (turbine.state != TurbineState::generating ||
-      power_w < turbine.allowance->power_w - held_within * step_w) {
-    return {0, drifting_w, std::max(power_w, drifting_w) + step_w, true};
-  }
-  if (ignores_cap) return {drifting_w, drifting_w, power_w, true};
-  const double raised_w = power_w + most_step * rated_w;
-  const double own_limit_w = turbine.newest.setpoints.power_limit_w;
-  return {0, std::min(raised_w, std::max(own_limit_w, drifting_w)), raised_w, true, true};
+struct TurbinePlan {
+  Uptake uptake = Uptake::none;
+  double planned_w = 0;    // its allowance, as the round builds it up
+  double lingering_w = 0;  // what it may go on giving in the next round, whatever that is
+  double reachable_w = 0;  // in the next round
+  double own_limit_w = 0;
+
+  [[nodiscard]] double committed_w() const { return std::max(planned_w, lingering_w); }
+};
+
+using TurbinePlans = std::span<TurbinePlan>;
+
+double power_of(const TurbineView& turbine) { return std::max(turbine.sample.sensors.power_w, 0); }
+
+double margin_for(const TurbineView& turbine, double rated_w) {
+  return std::max(margin_of_power * power_of(turbine), least_margin * rated_w);
 }
 
-// The highest level, up to `rated_w`, at which the expected total is within the budget.
-double level_for(std::span<const Forecast> forecasts, double budget_w, double rated_w) {
-  const auto fits = [&](double level_w) {
-    double total_w = 0;
-    for (const Forecast& each : forecasts)
-      total_w += std::clamp(level_w, each.least_w, each.most_w);
-    return total_w <= budget_w;
+// A turbine keeps as much of its last allowance as it is expected to use.
+TurbinePlan plan_for(const TurbineView& turbine, double trend_w, double last_w, bool ignores_cap,
+                     double rated_w) {
+  const double power_w = power_of(turbine);
+  const double step_w = step_of_rated * rated_w;
+  const double drifting_w = std::max(power_w + trend_w * (trend_w > 0 ? rounds_of_delay : 1), 0.0);
+  const double cap_w = export_cap_of(turbine).value_or(no_export_share);
+  TurbinePlan plan{
+      .planned_w = std::min(last_w, drifting_w),
+      .lingering_w = std::min(power_w, drifting_w),
+      .own_limit_w = std::min<double>(turbine.newest.setpoints.power_limit_w, rated_w)};
+  plan.reachable_w = std::min(std::max(power_w, drifting_w) + step_w, plan.own_limit_w);
+  if (!turbine.allowance || ignores_cap) {
+    plan.uptake = Uptake::fixed;
+    plan.planned_w = ignores_cap ? drifting_w : std::min(drifting_w, std::max(cap_w, power_w));
+  } else if (turbine.state == TurbineState::stopping) {
+    plan.planned_w = plan.lingering_w = std::max(std::min(drifting_w, power_w - step_w), 0.0);
+  } else if (turbine.state == TurbineState::generating) {
+    const bool is_held = power_w >= std::min(cap_w, last_w) - margin_for(turbine, rated_w);
+    plan.uptake = is_held ? Uptake::held : Uptake::free;
+    if (is_held) plan.planned_w = std::min(last_w, std::max(plan.own_limit_w, plan.lingering_w));
+  }
+  return plan;
+}
+
+double sum_over(TurbinePlans plans, auto figure) {
+  double sum_w = 0;
+  for (const TurbinePlan& plan : plans) sum_w += std::invoke(figure, plan);
+  return sum_w;
+}
+
+// The highest power, up to `high_w`, for which the turbines' changes sum to no more than `room_w`.
+double highest_within(TurbinePlans plans, double room_w, double high_w, auto change_w) {
+  const auto fits = [&](double power_w) {
+    return sum_over(plans, [&](const auto& plan) { return change_w(plan, power_w); }) <= room_w;
   };
-  if (fits(rated_w)) return rated_w;
+  if (fits(high_w)) return high_w;
   double low_w = 0;
-  double high_w = rated_w;
   for (int left = bisections; left > 0; --left) {
     const double middle_w = (low_w + high_w) / 2;
     (fits(middle_w) ? low_w : high_w) = middle_w;
@@ -86,33 +108,56 @@ double level_for(std::span<const Forecast> forecasts, double budget_w, double ra
   return low_w;
 }
 
-// A turbine can add power faster than another sheds it. So when much is to move between turbines,
-// those that rise share only the room that is already free.
-void pace_rises(std::span<const TurbineView> turbines, std::span<const Forecast> forecasts,
-                double room_w, double target_w, std::span<std::int32_t> allowances) {
-  const auto change_w = [&](std::size_t id) {
-    const double expected_w = std::min<double>(allowances[id], forecasts[id].most_w);
-    return forecasts[id].is_held ? expected_w - turbines[id].sample.sensors.power_w : 0;
+// All that can follow shed together, since that is the fastest.
+void cut_to(TurbinePlans plans, double budget_w) {
+  const double excess_w = sum_over(plans, &TurbinePlan::planned_w) - budget_w;
+  const double following_w = sum_over(
+      plans, [](const auto& plan) { return plan.uptake == Uptake::fixed ? 0 : plan.planned_w; });
+  if (excess_w <= 0 || following_w <= 0) return;
+  for (TurbinePlan& plan : plans) {
+    if (plan.uptake != Uptake::fixed) plan.planned_w *= std::max(1 - excess_w / following_w, 0.0);
+  }
+}
+
+// Shares what is not yet committed of the budget equally, up to each turbine's ceiling.
+void raise_to(TurbinePlans plans, double budget_w, double rated_w, auto ceiling_w) {
+  const double room_w = budget_w - sum_over(plans, &TurbinePlan::committed_w);
+  if (room_w <= 0) return;
+  const auto rise_w = [&](const TurbinePlan& plan, double by_w) {
+    return std::clamp(std::invoke(ceiling_w, plan) - plan.planned_w, 0.0, by_w);
   };
-  double rising_w = 0;
-  double shedding_w = 0;
-  int rising = 0;
-  for (std::size_t id = 0; id < turbines.size(); ++id) {
-    (change_w(id) > 0 ? rising_w : shedding_w) += std::abs(change_w(id));
-    if (change_w(id) > 0) ++rising;
+  const double by_w = highest_within(plans, room_w, rated_w, rise_w);
+  for (TurbinePlan& plan : plans) plan.planned_w += rise_w(plan, by_w);
+}
+
+auto reach_of(Uptake uptake) {
+  return [=](const TurbinePlan& plan) { return plan.uptake == uptake ? plan.reachable_w : 0; };
+}
+
+// Moves the held turbines towards one common level (max-min fairness), and keeps their total.
+void even_out(TurbinePlans plans, double most_moved_w, double rated_w) {
+  const auto change_w = [](const TurbinePlan& plan, double level_w) {
+    if (plan.uptake != Uptake::held) return 0.0;
+    return std::min(level_w, std::max(plan.reachable_w, plan.planned_w)) - plan.planned_w;
+  };
+  const double level_w = highest_within(plans, 0, rated_w, change_w);
+  const double above_w =
+      sum_over(plans, [&](const auto& plan) { return std::max(-change_w(plan, level_w), 0.0); });
+  if (above_w <= 0 || most_moved_w <= 0) return;
+  for (TurbinePlan& plan : plans) {
+    plan.planned_w += change_w(plan, level_w) * std::min(most_moved_w / above_w, 1.0);
   }
-  room_w = std::max(room_w, 0.0);
-  if (rising < least_paced || shedding_w <= paced_above * target_w || rising_w <= room_w) return;
-  for (std::size_t id = 0; id < turbines.size(); ++id) {
-    // One that is not held may only be on its way up to its last allowance.
-    if (const std::optional<Allowance>& last = turbines[id].allowance;
-        last && !forecasts[id].is_held) {
-      allowances[id] = std::min(allowances[id], last->power_w);
-    }
-    if (change_w(id) <= 0) continue;
-    allowances[id] =
-        turbines[id].sample.sensors.power_w + rounded(change_w(id) * room_w / rising_w);
-  }
+}
+
+void share_out(TurbinePlans plans, double budget_w, double target_w, double rated_w) {
+  cut_to(plans, budget_w);
+  const double transfer_w = most_in_transfer * target_w;
+  const double shedding_w =
+      sum_over(plans, &TurbinePlan::committed_w) - sum_over(plans, &TurbinePlan::planned_w);
+  raise_to(plans, budget_w + std::min(shedding_w, transfer_w), rated_w, reach_of(Uptake::held));
+  even_out(plans, transfer_w - shedding_w, rated_w);
+  raise_to(plans, budget_w + most_overbooked * target_w, rated_w, reach_of(Uptake::free));
+  raise_to(plans, budget_w, rated_w, &TurbinePlan::own_limit_w);
 }
 
 // The shipped laws approach a new cap at this rate.
@@ -137,40 +182,41 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
                                                     double silent_w, double target_w,
                                                     const Ratings& ratings) {
   const double rated_w = ratings.power_w;
-  const double equal_share_w = target_w / static_cast<double>(turbines.size());
-  const double aim_w = target_w * export_aim - silent_w;
   last_rounds_.resize(turbines.size());
-
-  std::vector<Forecast> forecasts(turbines.size());
+  std::vector<TurbinePlan> plans(turbines.size());
   double output_w = 0;
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
     const std::optional<LastRound> last = std::exchange(last_rounds_[id], std::nullopt);
     if (!turbine.is_measured()) continue;
-    const double power_w = turbine.sample.sensors.power_w;
-    const double step_w = std::clamp(step_of_power * std::max(power_w, equal_share_w),
-                                     least_step * rated_w, most_step * rated_w);
-    const LastRound before = last.value_or(LastRound{power_w});
-    const bool is_over = turbine.allowance && power_w > turbine.allowance->power_w + step_w;
+    const double power_w = power_of(turbine);
+    const double cap_w =
+        std::min<double>(export_cap_of(turbine).value_or(no_export_share), rated_w);
+    const LastRound before = last.value_or(LastRound{power_w, cap_w});
+    const double trend_w = power_w - before.power_w;
+    const double margin_w = margin_for(turbine, rated_w);
+    const bool is_over =
+        turbine.allowance && power_w > cap_w + margin_w && trend_w > -margin_w / 10;
     const int rounds_over = is_over ? std::min(before.rounds_over + 1, most_rounds_over) : 0;
-    forecasts[id] = forecast_of(turbine, power_w - before.power_w, rounds_over == most_rounds_over,
-                                step_w, rated_w);
-    // Otherwise many derates that are lifted together would each add a step at once.
-    forecasts[id].allowance_w =
-        std::min<double>(forecasts[id].allowance_w, turbine.newest.setpoints.power_limit_w);
-    last_rounds_[id] = {power_w, rounds_over};
+    plans[id] =
+        plan_for(turbine, trend_w, before.allowance_w, rounds_over == most_rounds_over, rated_w);
+    last_rounds_[id] = {power_w, cap_w, rounds_over};
     output_w += power_w;
   }
 
+  const double aim_w = target_w * export_aim - silent_w;
   trim_w_ = std::clamp(trim_w_ + trim_gain * (aim_w - output_w), least_trim * target_w,
                        most_trim * target_w);
-  const double level_w = level_for(forecasts, aim_w + trim_w_, rated_w);
-  std::vector<std::int32_t> allowances;
-  allowances.reserve(forecasts.size());
-  for (const Forecast& each : forecasts) {
-    allowances.push_back(rounded(std::min(each.allowance_w, each.is_leased ? level_w : rated_w)));
+  share_out(plans, aim_w + trim_w_, target_w, rated_w);
+  std::vector<std::int32_t> allowances(turbines.size());
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    std::optional<LastRound>& round = last_rounds_[id];
+    if (!round) continue;
+    // One that ignores its cap is counted at its output, but is not allowed that.
+    const double most_w = round->rounds_over == most_rounds_over ? round->allowance_w : rated_w;
+    round->allowance_w = std::min(plans[id].planned_w, most_w);
+    allowances[id] = rounded(round->allowance_w);
   }
-  pace_rises(turbines, forecasts, aim_w + trim_w_ - output_w, target_w, allowances);
   return allowances;
 }
 

@@ -1,13 +1,10 @@
 // Divides the farm's export target among its turbines, a few times a second, from their measured
 // power alone.
 //
-// It uses water-filling (max-min fairness): every turbine may produce up to one common level, and
-// the level is chosen so that the expected total meets the target. A turbine that is held at its
-// allowance is expected to follow the level. Any other has no more to give, and is expected to keep
-// to its trend. So what stopped, derated or becalmed turbines leave goes to the rest.
-//
-// No allowance is more than one step above what is expected of its turbine. That bounds how far the
-// farm can overshoot between two rounds, when a lull ends or many turbines start together.
+// A turbine can add power faster than another sheds it, and the gateway may fail at any moment. So
+// power is never promised twice: counting each turbine at its allowance or its output, whichever is
+// more, the farm stays within 2% of its aim. Room that a turbine leaves goes at once to those that
+// are held at their allowances. Making those equal is in no hurry, so it moves a little at a time.
 #pragma once
 
 #include <cstdint>
@@ -34,7 +31,8 @@ class ExportAllocator {
  private:
   struct LastRound {
     double power_w = 0;
-    int rounds_over = 0;  // in a row, in which it was well above its allowance
+    double allowance_w = 0;
+    int rounds_over = 0;  // in a row, in which it stayed above its allowance
   };
 
   std::vector<std::optional<LastRound>> last_rounds_;  // by turbine

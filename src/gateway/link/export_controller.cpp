@@ -118,6 +118,12 @@ std::optional<bool> is_unbroken(const LimitOrder& order, const ArrayView& array,
   return verdict;
 }
 
+// A limit that is lifted with no ramp leaves these, until another allowance replaces them.
+bool has_hold(const TurbineView& turbine) {
+  return turbine.is_measured() &&
+         (turbine.held_to_w || turbine.allowance.value_or(Allowance{}).hold_cycles.value > 0);
+}
+
 bool is_most_silent(const ArrayView& array, std::span<const TurbineView> turbines) {
   return 2 * std::ranges::count_if(turbines, &TurbineView::is_measured) <
          std::ssize(array.numbers().in_service());
@@ -146,8 +152,8 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
   const std::vector<TurbineView> turbines = turbines_at(array, now);
   note_ordinal(highest_ordinal(turbines), now);
   const Cycle cycle = array.clocks(now, {}).cycle;
-  const Cycle arrived_in = cycle - std::clamp((now - arrived) / array.cycle_length(),
-                                              std::int64_t{0}, cycle - Cycle{});
+  const Cycle arrived_in =
+      cycle - std::clamp((now - arrived) / array.cycle_length(), std::int64_t{0}, cycle - Cycle{});
   if (highest_since_ > arrived && tick_of(highest_) > arrived_in) return std::nullopt;
 
   const std::int64_t end_w = limit_w.value_or(rated_w(array));
@@ -225,8 +231,9 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
 
   // This gateway's order may be an old one, so it does not begin until the units bear it out.
   const bool may_act = allocator_ || shares_.is_confirmed() || shares_.is_insisting(now);
-  if (target && may_act && take_turn(array, turbines, now)) {
-    grant(array, turbines, *target, now);
+  const bool has_work = target || (is_known && std::ranges::any_of(turbines, has_hold));
+  if (has_work && may_act && take_turn(array, turbines, now)) {
+    grant(array, turbines, target.value_or(rated_w(array)), now);
     // The shares are for the end of the ramp, so the first allowances must be in force before them.
     if (!std::exchange(has_granted_, true)) return std::nullopt;
   } else {
@@ -416,10 +423,10 @@ std::int64_t ExportController::silent_w(const ArrayView& array, Turbines turbine
     const TurbineView& turbine = turbines[id];
     if (turbine.is_measured()) continue;
     const UnseenCaps unseen = id < unseen_.size() ? unseen_[id] : UnseenCaps{};
-    sum_w += std::max(
-        {turbine.newest.setpoints.export_share_w.value.value_or(array.ratings().power_w),
-         turbine.allowance.value_or(Allowance{}).power_w, unseen.share_w,
-         now <= unseen.allowance_until ? unseen.allowance_w : 0});
+    sum_w +=
+        std::max({turbine.newest.setpoints.export_share_w.value.value_or(array.ratings().power_w),
+                  turbine.allowance.value_or(Allowance{}).power_w, unseen.share_w,
+                  now <= unseen.allowance_until ? unseen.allowance_w : 0});
   }
   return sum_w;
 }

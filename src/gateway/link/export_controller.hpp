@@ -47,7 +47,7 @@ struct ExportStatus {
   std::optional<std::int64_t> mean_w;
   std::size_t turbines = 0;
   std::size_t silent = 0;
-  std::size_t unheard = 0;  // zero unless most are, and then they count as lacking
+  std::size_t unheard = 0;               // zero unless most are, and then they count as lacking
   std::vector<TurbineId> lacking;        // not known to have the order's share
   std::optional<std::uint16_t> gateway;  // that grants the allowances
   bool is_exceeded = false;
@@ -123,7 +123,7 @@ class ExportController {
 
   [[nodiscard]] static std::vector<TurbineView> turbines_at(const ArrayView& array, LocalTime now);
   [[nodiscard]] std::int64_t silent_w(const ArrayView& array, Turbines turbines,
- LocalTime now) const;
+                                      LocalTime now) const;
   [[nodiscard]] static std::int64_t rated_w(const ArrayView& array);
   [[nodiscard]] std::int64_t ramp_w_s(const ArrayView& array) const;
   [[nodiscard]] std::optional<std::int64_t> target_w(const ArrayView& array, LocalTime now) const;
@@ -147,9 +147,9 @@ class ExportController {
   LocalTime acts_from_;
   std::optional<ExportAllocator> allocator_;  // while this gateway acts
   std::uint32_t priority_ = 0;
-  bool has_granted_ = false;                   // under the present order
+  bool has_granted_ = false;                     // under the present order
   LocalTime overtakes_from_ = LocalTime::min();  // a rival that hears less of the farm
-  std::vector<UnseenCaps> unseen_;             // by turbine
+  std::vector<UnseenCaps> unseen_;               // by turbine
   std::deque<QueuedAllowance> queue_;
 };
 

@@ -100,6 +100,18 @@ void add_final_state(RunReport& report, TurbineId turbine, const FinalState& fin
   if (final_state.starved) report.starved_turbines.push_back(turbine);
 }
 
+// The limit is the whole farm's, so a breach is booked to the first turbine and the last cycle.
+void check_export_limit(RunReport& report) {
+  constexpr double tolerated_percent = 0.5;
+  const std::optional<double> over_percent = report.figures.export_over_percent_max;
+  if (!over_percent) return;
+  Findings findings{0};
+  findings.expect(*over_percent <= tolerated_percent, PromiseId::p3, report.figures.last_cycle,
+                  "in this run the farm's 10 s mean was up to {:.2f}% over its export limit",
+                  *over_percent);
+  findings.add_to(report);
+}
+
 RunReport open_report(const RunInfo& run, const Evidence& evidence) {
   RunReport report{.run = run, .missing_evidence = evidence.losses.damage};
   if (run.records_dropped > 0) {
@@ -187,6 +199,7 @@ RunReport check(const RunInfo& run, const EvidenceReader& reader, Laws laws) {
   report.figures = measures.figures(info);
   report.figures.first_cycle = first_of(array.windows.common);
   report.figures.last_cycle = last_of(array.windows.common);
+  check_export_limit(report);
   return report;
 }
 

@@ -222,8 +222,7 @@ void GatewayProcess::boot(DiskFate disk) {
   gateway_.emplace(node_config(), incarnation(), installed());
   if (disk == DiskFate::empty) export_order_on_disk_ = {};
   if (export_order_on_disk_.ordinal != ExportOrder{}) {
-    gateway_->export_controller().follow(gateway_->view(), export_order_on_disk_,
-                                         local_now());
+    gateway_->export_controller().follow(gateway_->view(), export_order_on_disk_, local_now());
   }
   keys_.emplace(static_cast<std::uint8_t>(id().unit), env().schedule.gateways.size(), view());
   for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->observe(claim, local_now());
