@@ -1,0 +1,14 @@
+# FARM-3: A replaced export order overwrites the shares of a newer one
+
+**State:** fixed
+
+**Showed:** A gateway was paused with 1.8 MW, and 0.4 MW was saved through the other. The first woke and wrote
+its shares.
+
+**Cause:** For its first seconds a gateway wrote on whatever revision a unit had.
+
+**Fix:** The ordinals of [FARM-2](farm-2.md). The unit refuses the older share.
+
+**Test:** `ExportLimit.IsNotOverwrittenByAReplacedOrder`.
+
+**Cost:** None.

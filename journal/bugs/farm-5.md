@@ -1,0 +1,13 @@
+# FARM-5: An older order with the same limit and a slower ramp takes the farm back up
+
+**State:** fixed
+
+**Showed:** A gateway that had missed the faster order took the farm to 3 MW under a limit of 1 MW.
+
+**Cause:** An order was recognized by the value of its share.
+
+**Fix:** The ordinals of [FARM-2](farm-2.md). Allowances carry them too.
+
+**Test:** `ExportLimit.IsNotTakenUpAnOlderRampToTheSameLimit`.
+
+**Cost:** None. It needs format 11.

@@ -1,0 +1,15 @@
+# FARM-7, PROMISES-7: A finished ramp plays again when cycles go back
+
+**State:** fixed
+
+**Showed:** After lost or old disks the farm rose to over twice its limit, with no order and no alarm.
+
+**Cause:** The target was a function of the cycle alone.
+
+**Fix:** An order names the generations of up to eight units. Once those that are heard all have another, the
+ramp is over, at any gateway and after any restart. While none is heard, the lower of the ramp and the limit
+holds.
+
+**Test:** `ExportRoutesTest.DoesNotPlayARampAgainWhenItsCyclesComeRound`.
+
+**Cost:** A cold start of the whole farm ends a ramp at once, as a power cut already did.
