@@ -7,7 +7,8 @@ unit holds 4 bytes for each lock, a hash of its holder's name, and the gateways'
 **Why a hash, and not a random id.** With a random id, a lost ledger leaves a lock that nobody owns.
 With a hash, any gateway can tell whose it is from the accounts, and a repeated request adds no second
 lock. The price is that all who use the site token share one lock, and that two names may collide: with
-200 accounts, about one site in 200,000 has such a pair.
+200 accounts, about one site in 200,000 has such a pair. The later account of a pair now
+[holds under another name](bugs/orders-22.md).
 
 **The entry comes first.** If it were written after the unit's answer, a gateway that died in between
 would leave a lock with no reason. So the lock waits for the ledger, normally for one sync of two disks

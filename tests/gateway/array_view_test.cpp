@@ -146,6 +146,51 @@ TEST_F(TheView, FollowsAUnitWhoseCycleNumbersHaveStartedAgain) {
   EXPECT_LT(view(0).sample.cycle, Cycle{100});
 }
 
+TEST_F(TheView, FollowsAGenerationThatBeganInTheSameCycleAsTheLast) {
+  for (const GenerationId id : {GenerationId{7}, GenerationId{}}) {  // before format 11 it is zero
+    VersionedSetpoints locked{.version = {{900}, {1}}, .setpoints = {.run = false}};
+    locked.locks.value.held.push_back(LockId{5});
+    locked.generation_id = {id == GenerationId{} ? id : GenerationId{6}};
+    for_unit(0, [&](Replica& one) { one.report.newest = locked; });
+    run(500ms);
+    ASSERT_TRUE(view(0).newest.locks.value.is_locked());
+
+    for_unit(0, [&](Replica& one) {
+      one.report.newest = {.version = {{900}}, .setpoints = {.run = true}, .generation_id = {id}};
+    });
+    run(500ms);
+    EXPECT_FALSE(view(0).newest.locks.value.is_locked());
+    EXPECT_THAT(detail(), Not(HasSubstr(R"("run":false)")));
+  }
+}
+
+TEST_F(TheView, TakesNothingFromAJoinerWhoseDiskIsFromALaterCycle) {
+  for_unit(0, [](Replica& one) { one.report.newest.version = {{900}, {3}}; });
+  run(100ms);
+  replica(0, 2).report.role = Role::joining;
+  replica(0, 2).report.newest.version = {{5000}, {9}};
+  for (int look = 0; look < 10; ++look) {
+    run(100ms);
+    EXPECT_EQ(view(0).newest.version.revision, Revision{3});
+  }
+}
+
+TEST_F(TheView, ShowsNoSetpointsThatOnlyALoneReplicaHasReported) {
+  const auto shows_setpoints = [&] {
+    return nlohmann::json::parse(detail()).contains("power_limit_w");
+  };
+  for_unit(0, [](Replica& one) { one.decides = false; });
+  replica(0, 0).reports = false;
+  run(1s);
+  EXPECT_TRUE(shows_setpoints()) << "two members leave no majority elsewhere";
+  replica(0, 1).report.role = Role::joining;
+  run(100ms);
+  EXPECT_FALSE(shows_setpoints());
+  replica(0, 1).reports = false;
+  run(1s);
+  EXPECT_FALSE(shows_setpoints());
+}
+
 TEST_F(TheView, StopsGuessingTheCycleOfAUnitThatHasLongBeenSilent) {
   ArrayView fresh{2, 10ms};
   fresh.observe(NodeId::replica(0, 0), {.cycle = {900}, .synchronized = true}, now);

@@ -19,8 +19,9 @@ class MaintenanceLocks : public Site {
   MaintenanceLocks() {
     for (const TurbineId turbine : every_turbine(2)) {
       report(turbine, [](Report& it) {
-        it.configuration.format = 10;
+        it.configuration.format = 11;
         it.newest.version = {{900}, {1}};
+        it.newest.generation_id = {GenerationId{1}};
       });
     }
     add_account(0, "olga", "operator");
@@ -119,6 +120,49 @@ class MaintenanceLocks : public Site {
     return call(gateway, "POST", "turbines/1/reform", {{"formation", 900}, {"revision", 1}}).status;
   }
 
+  // The unit and its turbine start again from disks that have these locks.
+  void cold_start(Cycle generation, const LockSet& locks = {}) {
+    const GenerationId id{++generations};
+    report(1, [&](Report& it) {
+      it.newest = {.version = {generation, {1}}, .locks = {locks}, .generation_id = {id}};
+      it.sample.feedback.locks = {locks};
+      it.awaits_locks = {true};
+    });
+    for (Machine& machine : machines) machine.array.replica(1, 0).confirmations.clear();
+  }
+
+  const Report& unit() { return machines[0].array.replica(1, 0).report; }
+  bool holds(const std::string& name) { return unit().newest.locks.value.holds(lock_id_of(name)); }
+
+  bool is_confirmed() {
+    return std::ranges::any_of(machines, [&](Machine& machine) {
+      return std::ranges::count(machine.array.replica(1, 0).confirmations,
+                                unit().newest.generation_id.value) > 0;
+    });
+  }
+
+  // The unit serves both gateways, until the span is over or it has been confirmed.
+  void serve(Duration span) {
+    for (; span > 0s; span -= 1ms) {
+      if (unit().awaits_locks.value && is_confirmed()) {
+        return report(1, [](Report& it) { it.awaits_locks = {false}; });
+      }
+      for (const int gateway : {0, 1}) decide(gateway, 1);
+      pass(1ms);
+    }
+  }
+
+  void serve_until_confirmed() {
+    serve(10s);
+    ASSERT_FALSE(unit().awaits_locks.value);
+  }
+
+  void wait_until_caught_up() {
+    pass(1500ms);
+    ASSERT_TRUE(until([&] { return is_current(0) && is_current(1); }));
+  }
+
+  std::uint32_t generations = 1;
   const Json one{{"turbines", {1}}};
   bool turbine_obeys = true;
   std::string olga, otto, erin;
@@ -289,7 +333,7 @@ TEST_F(MaintenanceLocks, ThatTheDiskLacksGoAheadOfAForcedColdStartAndAreRepeated
   ASSERT_TRUE(decide_until([&] { return replica.report.newest.locks.value.is_locked(); }, 1));
   pass(200ms);
   EXPECT_EQ(locks(1)[0]["reason"], "divers");
-  EXPECT_EQ(audited("lock.restore")["who"], "site token");
+  EXPECT_EQ(audited("lock.restore&who=site%20token")["who"], "site token");
   EXPECT_THAT(requests(1, 1), IsEmpty());
 }
 
@@ -304,6 +348,204 @@ TEST_F(MaintenanceLocks, AreNotForgottenForAnUnlockThatDidNotKnowOfThem) {
   ASSERT_TRUE(decide_until([&] { return !locks(1).empty(); }, 1));
   heal();
   EXPECT_TRUE(until([&] { return locks(0)[0]["reason"] == "second"; }));
+}
+
+TEST_F(MaintenanceLocks, AreRestoredWhateverTheCyclesOfTheOldDisksAndOnlyThenConfirmed) {
+  lock(olga, "divers");
+  for (const Cycle generation : {Cycle{20}, Cycle{900}, Cycle{900}, Cycle{90'000}}) {
+    pass(200ms);
+    cold_start(generation, {.changed = generation + 5});
+    pass(1s);
+    EXPECT_FALSE(is_confirmed());
+    EXPECT_EQ(locks(1)[0]["reason"], "divers");
+    serve_until_confirmed();
+    EXPECT_TRUE(holds("olga"));
+  }
+}
+
+TEST_F(MaintenanceLocks, AreRestoredThoughAnotherHasLockedAndUnlockedSince) {
+  lock(olga, "divers");
+  pass(200ms);
+  cold_start({1000});
+  report(1, [&](Report& it) {
+    it.newest.version.revision = {40};
+    it.newest.locks.value.changed = machines[0].array.cycle() + 50;
+  });
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, AreRestoredByGatewaysThatHaveRestartedToo) {
+  lock(olga, "divers");
+  wait_until_caught_up();
+  for (const int gateway : {0, 1}) kill(gateway);
+  cold_start({20});
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, AreRestoredInPlaceOfSixOldHoldersButOfNoOpenLock) {
+  lock(olga, "divers");
+  lock(otto, "oil");
+  pass(200ms);
+  LockSet old;
+  old.held.push_back(lock_id_of("otto"));
+  while (!old.held.full()) old.held.push_back(static_cast<LockId>(old.held.size()));
+  cold_start({1000}, old);
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+  EXPECT_TRUE(holds("otto"));
+}
+
+TEST_F(MaintenanceLocks, AreNotConfirmedByAGatewayThatIsApartFromTheOther) {
+  cut(0, 1);
+  lock(olga, "divers", 1);
+  machines[1].is_paused = true;
+  cold_start({1000});
+  serve(12s);
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_EQ(call(0, "GET", "turbines/1").body["state"], "awaiting_locks");
+  EXPECT_THAT(call(0, "GET", "alarms").body.dump(), HasSubstr("locks_unconfirmed"));
+  const Answered start = post(site_token, "setpoints", {{"turbines", {1}}, {"run", true}});
+  EXPECT_EQ(start.body["results"][0]["reason"], "locked");
+
+  heal();
+  machines[1].is_paused = false;
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, AreNotConfirmedByAGatewayWithAnEmptyDiskWhileTheOtherIsAway) {
+  lock(olga, "divers");
+  wait_until_caught_up();
+  for (const int gateway : {0, 1}) kill(gateway);
+  remove_all(folder(0));
+  cold_start({1000});
+  start(0, /*waits=*/false);
+  EXPECT_EQ(call(0, "POST", "trust").status, 200);
+  serve(3s);
+  EXPECT_FALSE(is_confirmed());
+
+  start(1, /*waits=*/false);
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, AreConfirmedByAnEngineerOnceThoseOnRecordAreRestored) {
+  lock(olga, "divers");
+  kill(1);
+  cold_start({1000});
+  serve(1s);
+  const Json order{{"turbines", "all"}, {"reason", "permits checked"}};
+  EXPECT_EQ(call(0, "POST", "confirm-locks", order, olga).status, 403);
+  EXPECT_EQ(call(0, "POST", "confirm-locks", one, erin).status, 400);
+  EXPECT_FALSE(is_confirmed());
+
+  const auto answer = begin(erin, "confirm-locks", order);
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+  ASSERT_TRUE(until([&] { return answer->status == 200; }));
+  EXPECT_EQ(answer->body["confirmed"], Json({1}));
+  EXPECT_EQ(answer->body["not_awaiting"], Json({0}));
+  EXPECT_EQ(audited("lock.confirm")["who"], "erin");
+
+  cold_start({2000});
+  serve(3s);
+  EXPECT_FALSE(is_confirmed()) << "the order was for one cold start";
+}
+
+TEST_F(MaintenanceLocks, StayRemovedThoughTheGatewaysWereApartAndOneNeverSawIt) {
+  cut(0, 1);
+  lock(olga, "divers");
+  machines[0].is_paused = true;
+  pass(200ms);
+  EXPECT_EQ(post(olga, "unlock", one, 1).status, 200);
+  cold_start({1000});
+  pass(200ms);
+  heal();
+  machines[0].is_paused = false;
+  serve_until_confirmed();
+  serve(6s);
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, StayRemovedThoughTheUnlockWasNeverAnswered) {
+  lock(olga, "divers");
+  report(1, [](Report& it) {
+    it.newest.version.revision = it.newest.version.revision + 1;
+    it.newest.locks = it.sample.feedback.locks = {};
+  });
+  pass(300ms);
+  cold_start({1000});
+  serve_until_confirmed();
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, KeepTheirRecordIfAnUnlockOvertakesThem) {
+  lock(olga, "oil");
+  machines[1].is_paused = true;
+  const auto slow_lock = begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}});
+  pass(50ms);
+  ASSERT_EQ(post(olga, "unlock", one).status, 200);
+  ASSERT_EQ(slow_lock->status, 0);
+  ASSERT_TRUE(decide_until([&] { return slow_lock->status == 200; }));
+  pass(300ms);
+  EXPECT_EQ(locks(0)[0]["reason"], "divers");
+}
+
+TEST_F(MaintenanceLocks, AreNotSaidToBeNoneWhereTheGatewayCannotTell) {
+  const auto silence = [&](TurbineId turbine) {
+    machines[0].array.for_unit(turbine, [](ScriptedArray::Replica& it) { it.reports = false; });
+    pass(1s);
+    return call(0, "GET", "locks");
+  };
+  EXPECT_EQ(silence(1).body["unknown"], Json({1}));
+  EXPECT_EQ(silence(0).status, 503);
+}
+
+TEST_F(MaintenanceLocks, AreNotSharedByNamesWithTheSameHash) {
+  ASSERT_EQ(lock_id_of("finn.gray22"), lock_id_of("luke.watson98"));
+  for (const char* name : {"finn.gray22", "luke.watson98"}) add_account(0, name, "operator");
+  const std::string luke = log_in(0, "luke.watson98");
+  lock(log_in(0, "finn.gray22"), "divers");
+  lock(luke, "paperwork");
+  EXPECT_EQ(post(luke, "unlock", one).status, 200);
+  const Json by_name{{"turbines", {1}}, {"holder", "luke.watson98"}, {"reason", "gone"}};
+  EXPECT_EQ(post(erin, "unlock", by_name).status, 400);
+  EXPECT_EQ(locks(0)[0]["reason"], "divers");
+}
+
+TEST_F(MaintenanceLocks, AreNotInheritedByANewAccountOrAProgramsToken) {
+  lock(erin, "divers");
+  lock(site_token, "oil");
+  call(0, "DELETE", "accounts/erin");
+  add_account(0, "erin", "operator");
+  const Answered token = call(0, "POST", "tokens", {{"name", "scada"}, {"role", "operator"}});
+  for (const std::string& caller : {log_in(0, "erin"), token.body.value("token", "")}) {
+    EXPECT_EQ(post(caller, "unlock", one).status, 409);
+    EXPECT_EQ(lock(caller, "own").body["holder"],
+              call(0, "GET", "session", {}, caller).body["holder"]);
+    EXPECT_EQ(post(caller, "unlock", one).status, 200);
+  }
+  EXPECT_EQ(locks(0).size(), 2);
+}
+
+TEST_F(MaintenanceLocks, LeaveNoLongRowInTheLedgerHoweverOftenTheyAreRepeated) {
+  for (int count = 0; count < 20; ++count) lock(olga, "divers");
+  post(olga, "unlock", one);
+  wait_until_caught_up();
+  int endings = 0;
+  const Json logs = call(0, "GET", "ledgers/accounts").body["by_life"];
+  for (const Json& log : logs) {
+    const Json segment = call(0, "GET", "ledgers/accounts?life=" + log[0].dump()).body;
+    for (const Json& row : segment["rows"]) {
+      if (row["kind"] != "lock_ended") continue;
+      ++endings;
+      EXPECT_EQ(Json::parse(row["body"].get<std::string>())["entries"].size(), 1);
+    }
+  }
+  EXPECT_GT(endings, 0);
 }
 
 }  // namespace

@@ -21,8 +21,9 @@ using testing::HasSubstr;
 
 // In the order of docs/modbus.md. Turbine N is put in state N.
 const std::vector<std::string> states{
-    "unheard", "no_samples", "held",       "safe_stop", "not_commanded",  "switched_off",
-    "parked",  "starting",   "generating", "stopping",  "riding_through", "retired"};
+    "unheard",        "no_samples", "held",          "safe_stop",  "not_commanded",
+    "switched_off",   "parked",     "starting",      "generating", "stopping",
+    "riding_through", "retired",    "awaiting_locks"};
 const std::vector<std::string> modes{"parked", "starting", "generating", "stopping"};
 
 class EveryScreen : public testing::Test, protected ScriptedArray {
@@ -31,7 +32,7 @@ class EveryScreen : public testing::Test, protected ScriptedArray {
     for (TurbineId id = 0; id < states.size(); ++id) {
       for_unit(id, [&](Replica& one) { put_in(states[id], one); });
     }
-    take_stage({.retired_turbines = {static_cast<TurbineId>(states.size() - 1)}});
+    take_stage({.retired_turbines = {11}});
     run(1s);
   }
 
@@ -43,6 +44,7 @@ class EveryScreen : public testing::Test, protected ScriptedArray {
     one.reports = state != "unheard";
     one.receives_samples = state != "no_samples";
     one.decides = state != "held" && state != "not_commanded";
+    report.awaits_locks = {state == "awaiting_locks"};
     if (state == "held") report.blocked_by = ColdStartBlock::replica_missing;
     if (state == "safe_stop") report.sample.feedback.latch = {{1000}, StopCause::watchdog};
     if (state == "riding_through")
@@ -121,24 +123,24 @@ TEST_F(EveryScreen, CountsTheSameReleasedStopsAndDeputyCommands) {
   EXPECT_EQ(metric(R"(turbine_deputy_commands_total{turbine="8"})"), 70);
   EXPECT_EQ(modbus::turbine_block(view(8))[19], 2);
   EXPECT_EQ(modbus::turbine_block(view(8))[24], 70);
-  EXPECT_EQ(frame()["summary"]["released_stops"], 10);
-  EXPECT_EQ(totals()[19], 10);
+  EXPECT_EQ(frame()["summary"]["released_stops"], 11);
+  EXPECT_EQ(totals()[19], 11);
   EXPECT_EQ(totals()[24], 70);
-  EXPECT_THAT(page(), HasSubstr("10 stops ridden through   70 deputy commands"));
+  EXPECT_THAT(page(), HasSubstr("11 stops ridden through   70 deputy commands"));
 }
 
-// Nine turbines are measured, and one of them is switched off.
+// Ten turbines are measured, and one of them is switched off.
 TEST_F(EveryScreen, GivesTheSamePowerAndLimit) {
-  EXPECT_EQ(status()["summary"]["power_limit_w"], 2'400'000);
-  EXPECT_EQ(frame()["power_limit_w"], 2'400'000);
-  EXPECT_EQ(metric("power_limit_watts"), 2'400'000);
-  EXPECT_EQ(totals()[7], 2400);
+  EXPECT_EQ(status()["summary"]["power_limit_w"], 2'700'000);
+  EXPECT_EQ(frame()["power_limit_w"], 2'700'000);
+  EXPECT_EQ(metric("power_limit_watts"), 2'700'000);
+  EXPECT_EQ(totals()[7], 2700);
   EXPECT_EQ(totals()[15], 6000) << "a writable register reads back what was set";
 
   EXPECT_EQ(frame()["summary"]["power_w"], 211'000);
   EXPECT_EQ(metric("power_watts"), 211'000);
   EXPECT_EQ(totals()[5], 211);
-  EXPECT_THAT(page(), HasSubstr("0.21 MW, limit 2.40"));
+  EXPECT_THAT(page(), HasSubstr("0.21 MW, limit 2.70"));
 }
 
 TEST_F(EveryScreen, CountsTheSameReintegratedReplicas) {
@@ -157,7 +159,7 @@ TEST_F(EveryScreen, CountsTheSameReintegratedReplicas) {
   }
 }
 
-// Eight units decide. One of their leaders is known only through its followers.
+// Nine units decide. One of their leaders is known only through its followers.
 TEST_F(EveryScreen, CountsTheSameLeaders) {
   replica(8, 0).reports = false;
   run(1s);
@@ -167,7 +169,7 @@ TEST_F(EveryScreen, CountsTheSameLeaders) {
     EXPECT_EQ(metric(fmt::format(R"(host_leaders{{host="{}"}})", host.host)), host.leading);
     leaders += host.leading;
   }
-  EXPECT_EQ(leaders, 8);
+  EXPECT_EQ(leaders, 9);
 }
 
 TEST_F(EveryScreen, SaysSoWhenTheWholeFarmIsSwitchedOff) {
@@ -183,7 +185,7 @@ TEST_F(EveryScreen, SaysSoWhenTheWholeFarmIsSwitchedOff) {
   EXPECT_EQ(metric(R"(turbine_states{state="switched_off"})"), states.size() - 1);
   EXPECT_EQ(totals()[11], states.size() - 1);
   EXPECT_EQ(totals()[14], 0);
-  EXPECT_THAT(page(), ContainsRegex("0 generating +11 switched off"));
+  EXPECT_THAT(page(), ContainsRegex("0 generating +12 switched off"));
 }
 
 }  // namespace

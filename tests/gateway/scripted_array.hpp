@@ -25,6 +25,7 @@ class ScriptedArray {
     std::vector<ForceColdStart> overrides;
     std::vector<DrainOrder> drain_orders;
     std::vector<Configuration> wanted;
+    std::vector<GenerationId> confirmations;  // of locks
   };
 
   // Long enough for the challenges, and then a report from everyone.
@@ -116,6 +117,8 @@ class ScriptedArray {
           receiver.drain_orders.push_back(*order);
         } else if (const auto* change = std::get_if<Reconfiguration>(&delivery->message)) {
           receiver.wanted.push_back(change->wanted);
+        } else if (const auto* confirmed = std::get_if<LocksConfirmed>(&delivery->message)) {
+          receiver.confirmations.push_back(confirmed->generation);
         }
       }
       if (const auto challenge = receiver.endpoint.next_challenge(now)) {

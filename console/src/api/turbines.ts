@@ -58,6 +58,7 @@ const states: Record<Schema<"TurbineState">, State> = {
   starting: { label: "Starting" },
   generating: { label: "Generating" },
   stopping: { label: "Stopping" },
+  awaiting_locks: { label: "Awaiting locks", severity: "medium" },
   retired: { label: "Retired" },
 };
 

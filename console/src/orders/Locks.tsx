@@ -57,7 +57,7 @@ function confirmLock(id: number) {
   );
 }
 
-const isMine = (lock: Lock) => lock.holder === identity.value?.name;
+const isMine = (lock: Lock) => lock.holder === (identity.value?.holder ?? identity.value?.name);
 
 function confirmUnlock(id: number, lock: Lock) {
   const { holder, reason = "Not known" } = lock;
@@ -81,12 +81,19 @@ function confirmUnlock(id: number, lock: Lock) {
 
 export function Locks({ id, unit }: { id: number; unit: Resource<Schema<"Turbine">> }) {
   const locks = unit.value?.locks ?? [];
+  const isKnown = unit.value?.revision !== undefined && !unit.value.awaits_locks;
   const tools = may("operator") && !locks.some(isMine) && (
     <button onClick={() => confirmLock(id)}>Lock</button>
   );
   return (
     <Panel title="Maintenance locks" class="locks" source={unit} tools={tools}>
-      {unit.value && locks.length === 0 && <p class="muted">None</p>}
+      {unit.value?.awaits_locks && (
+        <p>
+          It stays stopped after its cold start until every gateway has told of its locks. Bring
+          back the one that is away, or have an engineer use <code>tidal confirm-locks</code>.
+        </p>
+      )}
+      {unit.value && locks.length === 0 && <p class="muted">{isKnown ? "None" : "Not known"}</p>}
       {locks.length > 0 && (
         <>
           <ul>

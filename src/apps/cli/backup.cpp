@@ -1,10 +1,14 @@
 // `tidal backup` and `tidal restore` copy what cannot be made again out of a running array, and
-// back into one: each turbine's locks, setpoints and parameters, the accounts, and the audit trail.
+// back into one: each turbine's locks, law, setpoints and parameters, the accounts, and the audit
+// trail.
 //
 // A backup is lines of JSON, of which the last is a hash of the others. Setpoints are restored like
 // any other change, so they are saved, audited and get new revisions. A ledger's entries are
 // restored as if they came from another gateway, so no later entry is undone. Locks are only ever
 // added, and before any setpoint is restored.
+//
+// A restore checks the file, the caller and the array before it changes anything. After that, what
+// one turbine cannot take keeps only that turbine from starting.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -16,6 +20,7 @@
 #include "apps/cli/gateway_flags.hpp"
 #include "client/terminal.hpp"
 #include "core/base/hash.hpp"
+#include "gateway/maintenance/fleet.hpp"
 #include "gateway/monitoring/status.hpp"
 #include "gateway/orders/json.hpp"
 #include "gateway/orders/setpoints.hpp"
@@ -30,6 +35,9 @@ using LineSink = std::function<void(const Json&)>;
 
 constexpr Duration backup_retry_period = 100ms;
 constexpr int backup_retries = 100;
+
+// Quoting at most doubles this, which then still fits a request's body.
+constexpr std::size_t piece_bytes = 120 * 1024;
 
 Hash chained_hash(Hash before, std::string_view line) {
   return hash_of(std::array{before, hash_bytes(std::as_bytes(std::span{line}))});
@@ -55,7 +63,7 @@ void write_backup(const std::filesystem::path& file,
 }
 
 // Gives `take` no line unless the hash of all is right.
-void read_backup(const std::filesystem::path& file, const LineSink& take) {
+void read_backup(const std::filesystem::path& file, std::string_view doing, const LineSink& take) {
   std::ifstream stream{file};
   if (!stream) os::fail_to("read " + file.string(), "name a backup's file");
   std::size_t lines = 0;
@@ -68,7 +76,7 @@ void read_backup(const std::filesystem::path& file, const LineSink& take) {
   }
   stream.seekg(0);
   for (std::size_t done = 0; done < lines && std::getline(stream, line); ++done) {
-    show_progress("restoring", static_cast<double>(done) / static_cast<double>(lines));
+    show_progress(doing, static_cast<double>(done) / static_cast<double>(lines));
     take(Json::parse(line));
   }
 }
@@ -125,17 +133,19 @@ Json send_with_retries(gateway::Client& client, const std::string& method, const
 std::string ledger_path(std::string_view name) { return fmt::format("/api/v1/ledgers/{}", name); }
 
 // For each turbine {"setpoints": ..., "parameters": ...}, or null if they are not known. A
-// retired turbine has an empty object.
-Json values_in_force(gateway::Client& client) {
+// retired turbine has an empty object. `laws` gets the name of each turbine's law, or null.
+Json values_in_force(gateway::Client& client, Json& laws) {
   const Json status = send_with_retries(client, "GET", gateway::status_path).at("turbines");
   const Json parameters = send_with_retries(client, "GET", "/api/v1/parameters").at("turbines");
   Json all;
   for (std::size_t turbine = 0; turbine < status.size(); ++turbine) {
     const Json& shown = status[turbine];
     Json& values = all[turbine];
+    laws[turbine] = parameters.at(turbine).value("law", Json{});
     if (shown.value("state", "") == "retired") values = Json::object();
     // A blocked unit shows what is on some disk, which may be older than what was saved.
-    const bool is_known = shown.value("formation", 0UL) != 0 && !shown.contains("hold");
+    const bool is_known = shown.value("formation", 0UL) != 0 && !shown.contains("hold") &&
+                          !shown.contains("awaits_locks");
     if (!is_known || !parameters.at(turbine).contains("parameters")) continue;
     values["parameters"]["parameters"] = parameters[turbine]["parameters"];
     gateway::for_each_setpoint(
@@ -144,15 +154,17 @@ Json values_in_force(gateway::Client& client) {
   return all;
 }
 
-// A gateway of a build without locks has no such route.
-Json locks_in_force(gateway::Client& client) {
+// A gateway of a build without locks has no such route. One that hears no turbine cannot tell.
+std::optional<Json> locks_in_force(gateway::Client& client) {
   gateway::Reply reply = client.get("/api/v1/locks");
-  if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::not_found) return Json::array();
+  const gateway::HttpStatus status{reply.status};
+  if (status == gateway::HttpStatus::not_found) return Json::array();
+  if (status == gateway::HttpStatus::service_unavailable) return std::nullopt;
   return Json::parse(body_of(std::move(reply))).at("locks");
 }
 
 void restore_locks(gateway::Client& client, const Json& wanted, BackupCounts& counts) {
-  const Json present = locks_in_force(client);
+  const Json present = locks_in_force(client).value_or(Json::array());
   for (const Json& lock : wanted) {
     const auto is_same = [&](const Json& other) {
       return other.at("turbine") == lock.at("turbine") && other.at("holder") == lock.at("holder") &&
@@ -165,10 +177,9 @@ void restore_locks(gateway::Client& client, const Json& wanted, BackupCounts& co
     if (lock.contains("since_utc_ms")) body["since_utc_ms"] = lock["since_utc_ms"];
     const gateway::Reply reply = client.send("POST", "/api/v1/lock", body.dump());
     const std::optional<gateway::Result> result = gateway::result_from(reply.body);
-    if (!result) throw InputError(body_of(reply));
-    if (result->succeeded()) {
+    if (result && result->succeeded()) {
       ++counts.locks;
-    } else if (result->count(gateway::Reason::retired) == 0) {
+    } else if (!result || result->count(gateway::Reason::retired) == 0) {
       counts.left_out.insert(lock.at("turbine").get<TurbineId>());
     }
   }
@@ -191,43 +202,136 @@ gateway::Submission restore_unless_locked(gateway::Client& client,
   return rest;
 }
 
-// Turbines that need the same change get it together.
-void restore_values(gateway::Client& client, const Json& wanted, const Json& locks,
-                    BackupCounts& counts) {
-  const Json present = values_in_force(client);
-  if (present.size() < wanted.size()) {
-    throw InputError(fmt::format("the backup is of {} turbines, and this array has {}",
-                                 wanted.size(), present.size()));
-  }
-  std::map<Json, std::vector<TurbineId>> by_change;
-  for (TurbineId turbine = 0; turbine < static_cast<TurbineId>(wanted.size()); ++turbine) {
-    if (present[turbine] == Json::object()) continue;
-    if (wanted[turbine].is_null()) counts.left_out.insert(turbine);
-    for (const auto& part : wanted[turbine].items()) {
-      if (present[turbine].is_null() || present[turbine].at(part.key()) != part.value()) {
-        by_change[part.value()].push_back(turbine);
-      }
+using Groups = std::map<Json, std::vector<TurbineId>>;  // turbines that need the same change
+
+// The backup's first line, as far as it differs from what the array has.
+class ValueRestore {
+ public:
+  // Changes nothing. Throws InputError if the backup is not for this array.
+  ValueRestore(gateway::Client& client, const Json& line, BackupCounts& counts)
+      : client_(client),
+        counts_(counts),
+        wanted_(line.at("turbines")),
+        wanted_laws_(line.value("laws", Json::array())),
+        locks_(line.value("locks", Json::array())),
+        ratings_(
+            gateway::summary_from(send_with_retries(client, "GET", gateway::summary_path).dump())
+                .value_or(gateway::Summary{})
+                .ratings) {
+    present_ = values_in_force(client, present_laws_);
+    if (present_.size() < wanted_.size()) {
+      throw InputError(fmt::format("the backup is of {} turbines, and this array has {}",
+                                   wanted_.size(), present_.size()));
+    }
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      if (present_[turbine] == Json::object()) wanted_[turbine] = Json::object();
+      if (wanted_[turbine].is_null()) counts.left_out.insert(turbine);
+      if (wanted_[turbine].contains("setpoints")) fit_to_ratings(wanted_[turbine]["setpoints"]);
     }
   }
-  const Ratings ratings =
-      gateway::summary_from(send_with_retries(client, "GET", gateway::summary_path).dump())
-          .value_or(gateway::Summary{})
-          .ratings;
-  std::vector<gateway::Submission> submissions;  // all are parsed first, since one may be refused
-  for (const auto& [values, turbines] : by_change) {
-    Json body = values;
+
+  // What stops a turbine comes first, and what may start one comes last.
+  void run() {
+    restore_locks(client_, locks_, counts_);
+    restore_setpoints(/*running=*/false);
+    restore_laws();
+    for (const auto& [values, turbines] : differing("parameters")) submit(values, turbines);
+    restore_setpoints(/*running=*/true);
+    counts_.turbines = wanted_.size() - counts_.left_out.size();
+  }
+
+ private:
+  // A limit that nobody has set is the rating of its day, which may have been lowered since.
+  void fit_to_ratings(Json& setpoints) const {
+    gateway::for_each_setpoint(
+        [&](const char* name, auto /*in_setpoints*/, auto /*in_change*/, auto... range) {
+          if constexpr (sizeof...(range) > 0) {
+            setpoints[name] = std::clamp<std::int32_t>(setpoints.at(name), range...);
+          }
+        },
+        ratings_);
+  }
+
+  [[nodiscard]] Groups differing(const char* part) const {
+    Groups groups;
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      if (!wanted_[turbine].contains(part)) continue;
+      const Json& values = wanted_[turbine][part];
+      if (present_[turbine].is_null() || present_[turbine].value(part, Json{}) != values) {
+        groups[values].push_back(turbine);
+      }
+    }
+    return groups;
+  }
+
+  // A turbine that lacks its law or its parameters is not started.
+  void restore_setpoints(bool running) {
+    Groups groups;
+    for (const auto& [values, turbines] : differing("setpoints")) {
+      if (values.at("run") != running) continue;
+      for (const TurbineId turbine : turbines) {
+        Json own = values;
+        if (running && counts_.left_out.contains(turbine)) own.erase("run");
+        groups[own].push_back(turbine);
+      }
+    }
+    for (const auto& [values, turbines] : groups) submit(values, turbines);
+  }
+
+  void restore_laws() {
+    Groups groups;
+    for (TurbineId turbine = 0; turbine < wanted_laws_.size(); ++turbine) {
+      const Json& law = wanted_laws_[turbine];
+      if (wanted_[turbine].contains("parameters") && law != present_laws_[turbine]) {
+        groups[law].push_back(turbine);
+      }
+    }
+    for (const auto& [law, turbines] : groups) {
+      const gateway::Reply reply =
+          client_.reconfigure(gateway::law_switch_path, to_json(gateway::LawSwitch{turbines, law}));
+      // Parameters are shown for the law that runs, so what was read of them no longer counts.
+      for (const TurbineId turbine : turbines) present_[turbine]["parameters"] = nullptr;
+      if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::ok) continue;
+      fmt::print(stderr, "Not restored: {}\n", gateway::detail_of(reply.body));
+      counts_.left_out.insert(turbines.begin(), turbines.end());
+    }
+  }
+
+  void submit(Json body, const std::vector<TurbineId>& turbines) try {
     body["turbines"] = turbines;
-    const gateway::TurbineNumbers numbers{static_cast<TurbineId>(wanted.size())};
-    submissions.push_back(values.contains("parameters")
-                              ? gateway::parse_parameters(body.dump(), numbers)
-                              : gateway::parse_setpoints(body.dump(), numbers, ratings));
+    const gateway::Submission submission =
+        body.contains("parameters") ? gateway::parse_parameters(body.dump(), numbers_)
+                                    : gateway::parse_setpoints(body.dump(), numbers_, ratings_);
+    const gateway::Submission rest = restore_unless_locked(client_, submission, counts_);
+    if (!rest.turbines.empty()) restore_unless_locked(client_, rest, counts_);
+  } catch (const InputError& error) {
+    fmt::print(stderr, "Not restored: {}\n", error.what());
+    counts_.left_out.insert(turbines.begin(), turbines.end());
   }
-  restore_locks(client, locks, counts);
-  for (const gateway::Submission& submission : submissions) {
-    const gateway::Submission rest = restore_unless_locked(client, submission, counts);
-    if (!rest.turbines.empty()) restore_unless_locked(client, rest, counts);
+
+  gateway::Client& client_;
+  BackupCounts& counts_;
+  Json wanted_;
+  Json wanted_laws_;  // empty in a backup of an older build
+  Json locks_;
+  Ratings ratings_;
+  gateway::TurbineNumbers numbers_{static_cast<TurbineId>(wanted_.size())};
+  Json present_;
+  Json present_laws_;
+};
+
+void restore_segment(gateway::Client& client, const std::string& ledger, const Json& segment) {
+  const std::string text = segment.dump(-1, ' ', /*ensure_ascii=*/true);
+  if (text.size() <= piece_bytes) {
+    send_with_retries(client, "POST", ledger_path(ledger), text);
+    return;
   }
-  counts.turbines = wanted.size() - counts.left_out.size();
+  for (std::size_t offset = 0; offset < text.size(); offset += piece_bytes) {
+    send_with_retries(
+        client, "POST",
+        fmt::format("{}?total={}&offset={}", ledger_path(ledger), text.size(), offset),
+        Json(text.substr(offset, piece_bytes)).dump());
+  }
 }
 
 void copy_ledger(gateway::Client& client, const char* ledger, const LineSink& put,
@@ -273,8 +377,13 @@ bool back_up(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   std::filesystem::path file = flags.file;
   BackupCounts counts;
-  Json values = values_in_force(client);
-  const Json locks = locks_in_force(client);
+  Json laws;
+  Json values = values_in_force(client, laws);
+  const std::optional<Json> known_locks = locks_in_force(client);
+  const Json locks = known_locks.value_or(Json::array());
+  for (Json& one : values) {
+    if (!known_locks && !one.empty()) one = nullptr;
+  }
   counts.locks = locks.size();
   // A lock may be newer than the values, and an older build restores the values alone.
   for (const Json& lock : locks) {
@@ -292,7 +401,7 @@ bool back_up(const BackupFlags& flags) {
     file += ".partial";
   }
   write_backup(file, [&](const LineSink& put) {
-    put({{"turbines", values}, {"locks", locks}});
+    put({{"turbines", values}, {"laws", laws}, {"locks", locks}});
     for (const char* ledger : {"accounts", "audit"}) {
       copy_ledger(client, ledger, put, counts);
     }
@@ -300,30 +409,50 @@ bool back_up(const BackupFlags& flags) {
   return counts.print("Backed up", flags.gateway.json());
 }
 
+// Throws InputError if the gateways would refuse the caller halfway.
+void check_rights(gateway::Client& client, const BackupFlags& flags) {
+  if (flags.ledgers) send_with_retries(client, "GET", ledger_path("accounts"));
+  if (send_with_retries(client, "GET", "/api/v1/session").at("role") != "engineer") {
+    throw InputError("a restore needs an engineer, or the site token; nothing was restored");
+  }
+}
+
+void restore_ledgers(gateway::Client& client, const std::string& file, BackupCounts& counts) {
+  std::map<std::string, gateway::VersionVector> restored;
+  read_backup(file, "restoring", [&](const Json& line) {
+    if (!line.contains("ledger")) return;
+    const gateway::LogSegment segment = line.at("stretch");
+    restore_segment(client, line["ledger"], line["stretch"]);
+    restored[line["ledger"]].extend(segment);
+    counts.entries += segment.rows.size();
+  });
+  for (const auto& [ledger, versions] : restored) wait_until_on_disk(client, ledger, versions);
+}
+
 bool restore(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   BackupCounts counts;
-  std::map<std::string, gateway::VersionVector> restored;
-  read_backup(flags.file, [&](const Json& line) {
-    if (flags.setpoints && line.contains("turbines")) {
-      restore_values(client, line["turbines"], line.value("locks", Json::array()), counts);
-    } else if (flags.ledgers && line.contains("ledger")) {
-      const std::string ledger = line["ledger"];
-      const gateway::LogSegment segment = line.at("stretch");
-      send_with_retries(client, "POST", ledger_path(ledger), line["stretch"].dump());
-      restored[ledger].extend(segment);
-      counts.entries += segment.rows.size();
+  std::optional<ValueRestore> values;
+  read_backup(flags.file, "checking", [&](const Json& line) {
+    if (flags.setpoints && line.contains("turbines")) values.emplace(client, line, counts);
+    if (flags.ledgers && line.contains("ledger") && !gateway::is_plausible(line.at("stretch"))) {
+      throw InputError(flags.file + " has entries that no gateway takes; nothing was restored");
     }
   });
-  for (const auto& [ledger, versions] : restored) wait_until_on_disk(client, ledger, versions);
+  check_rights(client, flags);
+  try {
+    if (values) values->run();
+    if (flags.ledgers) restore_ledgers(client, flags.file, counts);
+  } catch (const InputError& error) {  // which would promise that nothing has changed
+    throw std::runtime_error(fmt::format("the restore is incomplete; repeat it: {}", error.what()));
+  }
   return counts.print("Restored", flags.gateway.json());
 }
 
 void add_backup_command(CLI::App& app) {
   const auto flags = std::make_shared<BackupFlags>();
   CLI::App* command = app.add_subcommand(
-      "backup",
-      "Copy setpoints, parameters, locks, accounts and the audit trail out of a running array");
+      "backup", "Copy setpoints, laws, locks, accounts and the audit trail out of a running array");
   command->add_option("file", flags->file, "To write; keep it as secret as a password")
       ->type_name("FILE")
       ->required();
@@ -342,7 +471,7 @@ void add_restore_command(CLI::App& app) {
       ->required();
   auto* parts = command->add_option_group("Parts")->require_option(1, 2);
   parts->add_flag("--setpoints", flags->setpoints,
-                  "Set setpoints and parameters as they were, and add the locks that are missing; "
+                  "Set setpoints, laws and parameters as they were, and add the missing locks; "
                   "this may start or stop turbines, but lifts no lock");
   parts->add_flag("--ledgers", flags->ledgers,
                   "Add the accounts, tokens and audit entries that the gateways lack");

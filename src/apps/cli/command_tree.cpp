@@ -24,7 +24,8 @@ struct CommandGroup {
 std::vector<CommandGroup> command_groups() {
   return {
       {"Watch the farm", {"status", "alarms", "history", "stops", "report", "logbook"}},
-      {"Run the farm", {"set", "curtail", "export-limit", "restart", "lock", "unlock", "locks"}},
+      {"Run the farm",
+       {"set", "curtail", "export-limit", "restart", "lock", "unlock", "locks", "confirm-locks"}},
       {"Log in, and manage access", {"login", "logout", "account", "token", "audit"}},
       {"Change the control", {"parameters", "law", "force-cold-start"}},
       {"Maintain the machines",

@@ -1,4 +1,4 @@
-// The commands for maintenance locks: lock, unlock and locks.
+// The commands for maintenance locks: lock, unlock, locks and confirm-locks.
 #include <fmt/format.h>
 
 #include "apps/cli/commands.hpp"
@@ -120,11 +120,17 @@ void add_unlock_command(CLI::App& app) {
 }
 
 std::string locks_page(std::string_view json, const SiteNames& names) {
-  const Json locks = Json::parse(json).at("locks");
-  if (locks.empty()) return "No turbine is locked.\n";
+  const Json answer = Json::parse(json);
+  const Json& locks = answer.at("locks");
+  const auto unknown = answer.value("unknown", std::vector<TurbineId>{});
+  if (locks.empty() && unknown.empty()) return "No turbine is locked.\n";
   std::string text;
   for (const Json& lock : locks) {
     text += fmt::format("turbine {}: {}\n", names.turbine(lock.at("turbine")), lock_text(lock));
+  }
+  if (!unknown.empty()) {
+    text += fmt::format("This gateway cannot tell whether turbines {} have other locks.\n",
+                        selection_text(unknown, names.turbines));
   }
   return text + isolation_notice + '\n';
 }
@@ -133,9 +139,50 @@ void add_locks_command(CLI::App& app) {
   const auto flags = std::make_shared<GatewayFlags>();
   CLI::App* command = app.add_subcommand("locks", "List the maintenance locks: who, why and when");
   flags->add_to(*command);
-  command->footer("Example: tidal locks");
-  command->callback(
-      [flags] { flags->get_and_print("/api/v1/locks", flags->with_names(locks_page)); });
+  command->footer("Example: tidal locks\n\nExits with 1 if a turbine's locks are not known.");
+  command->callback([flags] {
+    const std::string body = body_of(flags->connect().get("/api/v1/locks"));
+    fmt::print("{}", flags->render(body, flags->with_names(locks_page)));
+    fail_unless(Json::parse(body).value("unknown", Json::array()).empty());
+  });
+}
+
+void confirm_locks(const LockFlags& flags) {
+  gateway::Client client = flags.order.connect();
+  const Json request{{"turbines", flags.order.turbines(client)}, {"reason", *flags.reason}};
+  const std::string body =
+      body_of(client.send("POST", "/api/v1/confirm-locks",
+                          request.dump(-1, ' ', false, Json::error_handler_t::replace)));
+  const Json answer = Json::parse(body);
+  const SiteNames names = flags.order.names(client);
+  std::string text;
+  for (const auto& [field, words] :
+       {std::pair{"confirmed", "confirmed; they follow their setpoints and locks"},
+        {"not_awaiting", "were not waiting"},
+        {"unknown", "still waiting, or not heard; look at them, and try again"}}) {
+    const std::vector<TurbineId> turbines = answer.at(field);
+    if (turbines.empty()) continue;
+    text += fmt::format("turbines {}: {}\n", selection_text(turbines, names.turbines), words);
+  }
+  fmt::print("{}", flags.order.json() ? body + '\n' : text);
+  fail_unless(answer.at("unknown").empty());
+}
+
+void add_confirm_command(CLI::App& app) {
+  const auto flags = std::make_shared<LockFlags>();
+  CLI::App* command = app.add_subcommand(
+      "confirm-locks", "Let turbines start after a cold start, though a gateway is away");
+  command->add_option("--reason", flags->reason, "How you know that nobody is at work on them")
+      ->type_name("TEXT")
+      ->required();
+  command->footer(
+      "Example: tidal confirm-locks --all --reason \"permits checked; nobody is out\"\n\n"
+      "For engineers. The gateway restores the locks that it knows of, and the other turbines may\n"
+      "start at once. A lock that only the missing gateway knows of is not restored until that is\n"
+      "back, so check your permits first, and lock what must stay stopped. A gateway that has\n"
+      "restarted alone takes only the site token.");
+  flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
+  command->callback([flags] { confirm_locks(*flags); });
 }
 
 }  // namespace
@@ -144,6 +191,7 @@ void add_lock_commands(CLI::App& app) {
   add_lock_command(app);
   add_unlock_command(app);
   add_locks_command(app);
+  add_confirm_command(app);
 }
 
 }  // namespace tidal

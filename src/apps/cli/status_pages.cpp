@@ -29,6 +29,7 @@ std::string state_remark(const Json& turbine) {
                ? fmt::format("last heard {} s ago", scaled(turbine, "age_ms", 1e3, 1))
                : "never heard";
   }
+  if (turbine.contains("awaits_locks")) return "kept stopped until its locks are confirmed";
   if (!turbine.value("run", true)) return "ordered to stop";
   if (turbine.value("released_stops", 0U) == 0) return "";
   return plain(turbine, "released_stops") + " ridden through" +
@@ -94,6 +95,7 @@ char symbol_of(const Json& turbine) {
     case retired: return ' ';
     case safe_stop: return 'S';
     case riding_through: return 'R';
+    case awaiting_locks: return 'W';
     case held:
     case not_commanded: return '!';
     case switched_off: return is_degraded ? 'o' : '-';
@@ -116,7 +118,8 @@ std::string map_of(const Json& turbines, const SiteNames& names) {
   }
   return text +
          "\n\n. healthy   - switched off   o replica lost   S safe stop   ! not commanded   ? no "
-         "data\nR riding through a stop   r has often done so lately   L locked\n";
+         "data\nR riding through a stop   r has often done so lately   L locked   W awaiting "
+         "locks\n";
 }
 
 std::string refusal_of(const Json& replica) {
@@ -153,6 +156,12 @@ std::string advice_on_blocked_start(const Json& turbine) {
                                       "{} --generation {} --revision {}`\n",
                                       plain(turbine, "turbine"), plain(block, "formation"),
                                       plain(block, "revision")));
+}
+
+std::string advice_on_awaited_locks() {
+  return pasteable(
+      "After a cold start a turbine stays stopped until every gateway has told of its locks.\n"
+      "Bring back the gateway that is away, or see `tidal confirm-locks --help`.\n");
 }
 
 std::string event_text(const Json& event, const SiteNames& names) {
@@ -237,6 +246,9 @@ std::string array_page(std::string_view json, const SiteNames& names) {
                                     [](const Json& turbine) { return turbine.contains("locks"); });
   if (locked > 0)
     text += pasteable(fmt::format("{} locked; `tidal locks` shows by whom and why\n", locked));
+  if (const int awaiting = states.value("awaiting_locks", 0); awaiting > 0) {
+    text += fmt::format("{} awaiting locks. {}", awaiting, advice_on_awaited_locks());
+  }
   if (turbines.size() > most_table_rows) text += map_of(turbines, names);
 
   // When there is no room for all, those that need attention come first.
@@ -244,7 +256,7 @@ std::string array_page(std::string_view json, const SiteNames& names) {
   for (const Json& turbine : turbines) order.push_back(&turbine);
   if (order.size() > most_table_rows) {
     std::ranges::stable_sort(order, {}, [](const Json* turbine) {
-      return std::string_view{"S!?RroL-."}.find(symbol_of(*turbine));
+      return std::string_view{"S!?WRroL-."}.find(symbol_of(*turbine));
     });
     order.resize(most_table_rows / 2);
   }
@@ -276,6 +288,7 @@ std::string turbine_page(std::string_view json, const SiteNames& names) {
       "replica  {:>{}}  role            epoch   decided  hash              clock us  build\n",
       "host", column_width("host", names.hosts));
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica, names);
+  if (turbine.contains("awaits_locks")) text += '\n' + advice_on_awaited_locks();
   return turbine.contains("hold") ? text + '\n' + advice_on_blocked_start(turbine) : text;
 }
 

@@ -117,7 +117,8 @@ LaunchPlan launch_in(const fs::path& folder, const SiteConfig& site) {
 bool every_gateway_sees_service(const gateway::Access& access) {
   return std::ranges::all_of(access.gateways, [&](const std::string& url) {
     const auto seen = gateway::Client{access.only(url)}.summary();
-    return seen && seen->commanded + seen->stopped >= seen->turbines;
+    return seen && seen->commanded + seen->stopped >= seen->turbines &&
+           seen->count(gateway::TurbineState::awaiting_locks) == 0;
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "core/base/errors.hpp"
 #include "gateway/http/fields.hpp"
+#include "gateway/link/lock_holder.hpp"
 #include "site/secrets.hpp"
 
 namespace tidal::gateway {
@@ -68,9 +69,27 @@ std::vector<const Account*> Credentials::accounts() const {
   return live;
 }
 
-std::vector<std::string> Credentials::all_names() const {
+// A unit knows a holder only by a hash of its name. So an account adds the start of its id if an
+// earlier one, removed or not, has a name with the same hash.
+std::string Credentials::holder_of(const Account& account) const {
+  const bool is_taken = std::ranges::any_of(accounts_, [&](const auto& other) {
+    return other.second.made_stamp < account.made_stamp &&
+           lock_id_of(other.second.name) == lock_id_of(account.name);
+  });
+  return is_taken ? fmt::format("{}#{}", account.name, account.id.substr(0, 6)) : account.name;
+}
+
+// Tokens that were made with the site token go to many programs, which have no account in common.
+std::string Credentials::holder_of(const Caller& caller) const {
+  const Credential* used = credential(caller.credential);
+  if (used == nullptr) return caller.name;
+  const Account& owner = owner_of(*used);
+  return owner.name == site_token_name ? "token " + used->name : holder_of(owner);
+}
+
+std::vector<std::string> Credentials::all_holders() const {
   std::vector<std::string> names;
-  for (const auto& [id, account] : accounts_) names.push_back(account.name);
+  for (const auto& [id, account] : accounts_) names.push_back(holder_of(account));
   return names;
 }
 

@@ -92,7 +92,10 @@ class Credentials : public Authenticator {
 
   [[nodiscard]] const Account* account_named(std::string_view name) const;
   [[nodiscard]] std::vector<const Account*> accounts() const;
-  [[nodiscard]] std::vector<std::string> all_names() const;  // of removed accounts too
+  // The name under which a caller holds maintenance locks. It is nobody else's, and never was.
+  [[nodiscard]] std::string holder_of(const Caller& caller) const;
+  [[nodiscard]] std::string holder_of(const Account& account) const;
+  [[nodiscard]] std::vector<std::string> all_holders() const;  // of removed accounts too
   [[nodiscard]] const Credential* credential(const std::string& id) const;  // null unless valid
   [[nodiscard]] std::vector<const Credential*> tokens() const;
   [[nodiscard]] const Account& owner_of(const Credential& credential) const {

@@ -215,10 +215,12 @@ void AccountRoutes::log_in(const Call& call) {
   fields.expect_no_more();
 
   const auto open = [this](const Account& account, const AccountChange& change) {
+    const std::string holder = credentials_.holder_of(account);
     credentials_.open_session(
         account, [=](const std::string& secret, const Credential& session, LedgerReceipt receipt) {
           Json answer = identity(account.name, account.role, &session);
           answer["token"] = secret;
+          answer["holder"] = holder;
           change.finish(receipt, HttpStatus::created, answer);
         });
   };
@@ -228,8 +230,9 @@ void AccountRoutes::log_in(const Call& call) {
 
 void AccountRoutes::get_identity(const Call& call) const {
   const Caller& caller = call.caller;
-  call.respond(json_response(
-      identity(caller.name, caller.role, credentials_.credential(caller.credential)).dump()));
+  Json answer = identity(caller.name, caller.role, credentials_.credential(caller.credential));
+  answer["holder"] = credentials_.holder_of(caller);
+  call.respond(json_response(answer.dump()));
 }
 
 void AccountRoutes::log_out(const Call& call) {

@@ -25,7 +25,7 @@ std::optional<LossCause> cause_of_standstill(const TurbineView& turbine) {
   if (turbine.newest.locks.value.is_locked() || turbine.sample.feedback.locks.value.is_locked()) {
     return LossCause::lock;
   }
-  if (turbine.condition != Condition::commanded) return LossCause::fault;
+  if (turbine.condition != Condition::commanded || turbine.awaits_locks) return LossCause::fault;
   if (!turbine.newest.setpoints.run) return LossCause::stop;
   return std::nullopt;
 }

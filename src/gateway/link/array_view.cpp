@@ -39,6 +39,7 @@ TurbineState state_of(const TurbineView& view) {
   if (view.sample.feedback.latch.needs_restart()) return safe_stop;
   if (view.sample.feedback.latch.is_set()) return riding_through;
   if (!view.mode) return not_commanded;
+  if (view.awaits_locks) return awaiting_locks;
   if (!view.newest.setpoints.run) return view.mode == Mode::parked ? switched_off : stopping;
   switch (*view.mode) {
     case Mode::parked: return parked;
@@ -100,9 +101,9 @@ void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived)
     unit.cycle = report.cycle;
     unit.cycle_reported = arrived;
   }
+  observe(replica.unit, report.newest, arrived, is_deciding(report));
   update_sample(unit, report, arrived);
   if (is_deciding(report)) update_decisions(unit, report, arrived);
-  observe(replica.unit, report.newest, arrived);
 }
 
 void ArrayView::update_majority(UnitRecord& unit, const Report& report, LocalTime arrived) const {
@@ -141,10 +142,6 @@ void ArrayView::update_releases(UnitRecord& unit, LocalTime arrived) {
 
 void ArrayView::update_decisions(UnitRecord& unit, const Report& report, LocalTime arrived) const {
   unit.mode = report.actuation.mode;
-  if (arrived - unit.generation_reported >= stale_after() &&
-      report.newest.version.generation < unit.newest.version.generation) {
-    unit.newest = {};
-  }
   if (report.decided > unit.membership_decided ||
       arrived - unit.membership_reported >= stale_after()) {
     unit.membership = report.membership;
@@ -153,18 +150,43 @@ void ArrayView::update_decisions(UnitRecord& unit, const Report& report, LocalTi
     unit.law_fault = report.law_fault;
     unit.restarts = report.restarts.value;
     unit.allowance = report.allowance.value;
+    unit.awaits_locks = report.awaits_locks.value;
     unit.membership_decided = report.decided;
     unit.membership_reported = arrived;
   }
 }
 
-void ArrayView::observe(TurbineId turbine, const VersionedSetpoints& versioned, LocalTime arrived) {
+// Versions rise within a generation, but a cold start from old disks can begin at any. So whatever
+// the deciding replicas report replaces a version that none of them has reported for a while.
+void ArrayView::observe(TurbineId turbine, const VersionedSetpoints& versioned, LocalTime arrived,
+                        bool is_deciding) {
   UnitRecord& unit = units_[turbine];
-  if (versioned.version.generation >= unit.newest.version.generation)
-    unit.generation_reported = arrived;
-  if (versioned.version <= unit.newest.version) return;
+  const bool is_same = generation_of(versioned) == generation_of(unit.newest);
+  const bool is_outdated =
+      !unit.newest_reported || arrived - *unit.newest_reported >= stale_after();
+  const bool is_higher = versioned.version > unit.newest.version;
+  const bool may_go_back = !is_same || versioned.generation_id.value == GenerationId{};
+  const bool replaces =
+      is_higher ? is_same || is_deciding || is_outdated : may_go_back && is_deciding && is_outdated;
+  if (is_deciding && (replaces || (is_same && versioned.version == unit.newest.version))) {
+    unit.newest_reported = arrived;
+  }
+  if (!replaces) return;
+  // Stops are named by cycles, which now repeat.
+  if (!is_same && !is_higher) unit.stops = {};
+  if (!is_same) unit.membership_decided = {};
   unit.newest = versioned;
   ++setpoint_updates_;
+}
+
+// Two members are a majority, so nothing can have been decided without one of them.
+bool ArrayView::has_setpoints(const UnitRecord& unit, LocalTime now) const {
+  if (unit.newest_reported && now - *unit.newest_reported < stale_after()) return true;
+  const auto members = std::ranges::count_if(unit.replicas, [&](const auto& received) {
+    return is_fresh(received, now) && received->report.role != Role::joining &&
+           generation_of(received->report.newest) == generation_of(unit.newest);
+  });
+  return members >= 2;
 }
 
 TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
@@ -195,6 +217,8 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   // A joining replica that is cut off may still report a block that the others have overcome.
   if (is_reporting_decisions(unit, now)) view.blocked_by = ColdStartBlock::none;
   view.condition = condition_of(turbine, now);
+  view.has_setpoints = view.condition != Condition::stale && has_setpoints(unit, now);
+  view.awaits_locks = unit.awaits_locks && is_reporting_decisions(unit, now);
   // The law knows nothing of a safe stop, and keeps trying to start a braked rotor.
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);
@@ -252,7 +276,8 @@ Summary ArrayView::summary(LocalTime now) const {
     summary.released_stops += feedback.released_stops;
     summary.deputy_commands += feedback.deputy_commands;
     summary.power_w += view.sample.sensors.power_w;
-    if (view.newest.setpoints.run) summary.power_limit_w += view.newest.setpoints.power_limit_w;
+    const Setpoints& setpoints = view.newest.setpoints;
+    if (view.has_setpoints && setpoints.run) summary.power_limit_w += setpoints.power_limit_w;
   }
   return summary;
 }

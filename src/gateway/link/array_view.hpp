@@ -62,6 +62,19 @@ struct TurbineNumbers {
   }
 };
 
+// A unit's life from one cold start to the next. Old disks take cycles back, so two of these can
+// only be told apart: their order is for maps. The id is zero before format 11.
+struct Generation {
+  Cycle began;
+  GenerationId id{};
+
+  friend constexpr auto operator<=>(const Generation&, const Generation&) = default;
+};
+
+inline Generation generation_of(const VersionedSetpoints& versioned) {
+  return {versioned.version.generation, versioned.generation_id.value};
+}
+
 struct ReceivedReport {
   Report report;
   LocalTime arrived;
@@ -96,13 +109,14 @@ enum class TurbineState : std::uint8_t {
   stopping,
   riding_through,  // in a safe stop that its unit may still release by itself
   retired,         // permanently; only its history is left
-  last = retired,
+  awaiting_locks,  // kept stopped after a cold start, until its locks are confirmed
+  last = awaiting_locks,
 };
 
 constexpr std::string_view name_of(TurbineState state) {
   return name_among(state, "unheard", "no_samples", "held", "safe_stop", "not_commanded",
                     "switched_off", "parked", "starting", "generating", "stopping",
-                    "riding_through", "retired");
+                    "riding_through", "retired", "awaiting_locks");
 }
 
 inline constexpr std::size_t turbine_states = static_cast<std::size_t>(TurbineState::last) + 1;
@@ -126,7 +140,10 @@ struct TurbineView {
   Sample sample;                // the newest that any replica has reported
   std::optional<Mode> mode;     // the control law's, while the actuator obeys it
   std::uint8_t reintegrated_replicas = 0;
-  bool stops_often = false;  // as far as this gateway has observed
+  // Whether `newest` is current. If not, replicas that this gateway cannot hear may know better.
+  bool has_setpoints = false;
+  bool awaits_locks = false;  // see gateway/locks/restorer.hpp
+  bool stops_often = false;   // as far as this gateway has observed
   ColdStartBlock blocked_by = ColdStartBlock::none;
   // The newest setpoints among the replicas that report now. A forced cold start would use these.
   VersionedSetpoints best_available;
@@ -203,7 +220,9 @@ class ArrayView {
   void follow(TurbineNumbers numbers);
 
   void observe(NodeId replica, const Report& report, LocalTime arrived);
-  void observe(TurbineId turbine, const VersionedSetpoints& versioned, LocalTime arrived);
+  // `is_deciding` is false if the sender may have them only from its disk, which may be of any age.
+  void observe(TurbineId turbine, const VersionedSetpoints& versioned, LocalTime arrived,
+               bool is_deciding = true);
   void observe(NodeId replica, SavedStop saved, LocalTime arrived) {
     units_[replica.unit].stops.observe(replica.index, saved.stop, arrived);
   }
@@ -265,7 +284,8 @@ class ArrayView {
     Cycle membership_decided;
     LocalTime membership_reported;
     VersionedSetpoints newest;
-    LocalTime generation_reported;  // when a replica last reported the generation of `newest`
+    std::optional<LocalTime> newest_reported;  // when a deciding replica last reported as much
+    bool awaits_locks = false;
     Sample sample;
     LocalTime sample_taken;
     std::optional<std::uint32_t> released_stops;  // in the last sample that was current
@@ -281,6 +301,7 @@ class ArrayView {
   static void update_releases(UnitRecord& unit, LocalTime arrived);
   void update_decisions(UnitRecord& unit, const Report& report, LocalTime arrived) const;
 
+  [[nodiscard]] bool has_setpoints(const UnitRecord& unit, LocalTime now) const;
   [[nodiscard]] Condition condition_of(TurbineId turbine, LocalTime now) const;
   [[nodiscard]] Cycle median_cycle(LocalTime now) const;
   [[nodiscard]] bool is_reporting(const UnitRecord& unit, LocalTime now) const;

@@ -95,7 +95,8 @@ void Gateway::receive(Bytes bytes, LocalTime arrived) {
     }
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
-    view_.observe(delivery->from.unit, answer->newest, arrived);
+    view_.observe(delivery->from.unit, answer->newest, arrived,
+                  answer->outcome == Outcome::on_disk);
     count(delivery->from, *answer, arrived);
   }
 }
@@ -263,7 +264,9 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   // A gateway that has just started cannot choose a start cycle until it has had a report.
   if (!pending.has_start && view.cycle != Cycle{}) choose_start(pending, now);
   Reason reason = check(turbine, pending, subrequest, now);
-  if (reason == Reason::unheard && now < pending.submitted + cycles(first_report_wait_cycles)) {
+  const bool may_pass =
+      reason == Reason::unheard || (reason == Reason::locked && view.awaits_locks);
+  if (may_pass && now < pending.submitted + cycles(first_report_wait_cycles)) {
     subrequest.has_room = has_room(turbine, pending, subrequest);
     if (subrequest.has_room) return postpone(entry, now + cycles(1));
     reason = Reason::busy;
@@ -392,6 +395,8 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   if ((is_lock(change) || is_unlock(change)) && view.configuration.format < 10) {
     return view.configuration.format == 0 ? Reason::unheard : Reason::old_format;
   }
+  const bool would_start = change.run.value_or(false) || change.release_stop.has_value();
+  if (would_start && is_barred_ && is_barred_(turbine)) return Reason::locked;
   if (subrequest.expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
     return Reason::expiry_too_far;
   }

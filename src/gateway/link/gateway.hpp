@@ -79,6 +79,9 @@ class Gateway {
   // Answers each report of such a hold at once. That is right only where no ledger of locks exists.
   void set_confirms_at_once(bool at_once) { confirms_at_once_ = at_once; }
 
+  // Refuses starts and restarts for the turbines that may have a lock which their unit lacks.
+  void bar_starts(std::function<bool(TurbineId)> is_barred) { is_barred_ = std::move(is_barred); }
+
   // Sends a request once, even to a unit that is not deciding, and ignores the answers. It waits in
   // the replicas' queues until it expires.
   void send_unawaited(TurbineId turbine, const Change& change, LocalTime now);
@@ -172,6 +175,7 @@ class Gateway {
   Ticket shares_ticket_;  // of its submission, whose result no caller waits for
   ReportListener listener_;
   bool confirms_at_once_ = true;
+  std::function<bool(TurbineId)> is_barred_;
   std::size_t share_;  // of a replica's queue of waiting requests
   Random ids_;
   Laws laws_;

@@ -12,6 +12,44 @@ namespace {
 
 using Json = nlohmann::json;
 
+// So that a row stays far below the size of a segment.
+constexpr std::size_t turbines_per_row = 500;
+
+// Longer than a lock's request can take, and than a backup takes to bring an old entry's ending.
+constexpr Duration settling_time = 5s;
+
+template <typename T>
+std::vector<std::span<const T>> rows_of(std::span<const T> all) {
+  std::vector<std::span<const T>> rows;
+  for (; !all.empty(); all = all.subspan(rows.back().size())) {
+    rows.push_back(all.first(std::min(all.size(), turbines_per_row)));
+  }
+  return rows;
+}
+
+Json json_of(std::span<const LockPosition> positions) {
+  Json body;
+  for (const auto& [turbine, generation, revision] : positions) {
+    body["turbines"].push_back(turbine);
+    body["positions"].push_back({generation.began.value, generation.id, revision.value});
+  }
+  return body;
+}
+
+// An older build wrote only the turbines.
+std::vector<LockPosition> positions_in(const Json& body) {
+  std::vector<LockPosition> positions;
+  for (const TurbineId turbine : body.at("turbines")) {
+    LockPosition position{turbine};
+    if (body.contains("positions")) {
+      const Json& at = body["positions"].at(positions.size());
+      position = {turbine, {{at.at(0)}, at.at(1)}, {at.at(2)}};
+    }
+    positions.push_back(position);
+  }
+  return positions;
+}
+
 }  // namespace
 
 std::set<LockId> reported_locks(const TurbineView& view) {
@@ -22,36 +60,85 @@ std::set<LockId> reported_locks(const TurbineView& view) {
   return ids;
 }
 
-LockTable::LockTable(Ledger& ledger, const Credentials& credentials)
-    : ledger_(ledger), credentials_(credentials) {
+LockTable::LockTable(const EventLoop& loop, Ledger& ledger, const Credentials& credentials)
+    : loop_(loop), ledger_(ledger), credentials_(credentials) {
   ledger.subscribe("lock", std::bind_front(&LockTable::apply_lock, this));
   ledger.subscribe("lock_ended", std::bind_front(&LockTable::apply_ending, this));
+  ledger.subscribe("unlock", std::bind_front(&LockTable::apply_unlocks, this));
 }
 
-LamportStamp LockTable::open(std::span<const TurbineId> turbines, const LockDetails& details,
-                             Ledger::Settled settled) {
-  Json body{{"turbines", turbines}, {"holder", details.holder}, {"reason", details.reason}};
-  body["cycle"] = details.cycle.value;
-  if (details.since_utc_ms) body["since_utc_ms"] = *details.since_utc_ms;
-  return ledger_.append("lock", body, forever, std::move(settled), peer_timeout).stamp;
+// Oldest first.
+auto LockTable::entries_at(TurbineId turbine) const {
+  return boost::make_iterator_range(open_.lower_bound({turbine, {INT64_MIN}}),
+                                    open_.lower_bound({turbine, {INT64_MAX}}));
+}
+
+// A log is saved in order, so the last row's receipt holds for all.
+std::vector<LockEntryRef> LockTable::open(std::span<const LockPosition> positions,
+                                          const LockDetails& details,
+                                          const Ledger::Settled& settled) {
+  std::vector<LockEntryRef> refs;
+  for (const std::span<const LockPosition> row : rows_of(positions)) {
+    Json body = json_of(row);
+    body.update({{"holder", details.holder}, {"reason", details.reason}});
+    if (details.since_utc_ms) body["since_utc_ms"] = *details.since_utc_ms;
+    const bool is_last = refs.size() + row.size() == positions.size();
+    const LamportStamp stamp =
+        ledger_.append("lock", body, forever, is_last ? settled : nullptr, peer_timeout).stamp;
+    for (const LockPosition& one : row) refs.push_back({one.turbine, stamp});
+  }
+  return refs;
+}
+
+// The new entry is written even if nothing has been learned, because an unlock that overtook the
+// request may have ended the first. An unknown outcome replaces only entries that know no more.
+void LockTable::replace(std::span<const LockEntryRef> earlier,
+                        std::span<const LockPosition> outcomes, const LockDetails& details) {
+  std::map<TurbineId, LockPosition> by_turbine;
+  for (const LockPosition& one : outcomes) by_turbine[one.turbine] = one;
+  std::vector<LockEntryRef> replaced;
+  for (const LockEntryRef ref : earlier) {
+    const auto outcome = by_turbine.find(ref.turbine);
+    const auto entry = open_.find(ref);
+    if (outcome == by_turbine.end() || entry == open_.end()) continue;
+    if (outcome->second.revision != Revision{} ||
+        (entry->second.held_at == Revision{} &&
+         entry->second.generation == outcome->second.generation)) {
+      replaced.push_back(ref);
+    }
+  }
+  open(outcomes, details, {});
+  end(replaced);
 }
 
 void LockTable::end(std::span<const LockEntryRef> entries) {
-  Json list;
-  for (const auto& [turbine, stamp] : entries) list.push_back({turbine, stamp.tick, stamp.log});
-  if (!list.empty()) ledger_.append("lock_ended", {{"entries", list}}, forever);
+  for (const std::span<const LockEntryRef> row : rows_of(entries)) {
+    Json list;
+    for (const auto& [turbine, stamp] : row) list.push_back({turbine, stamp.tick, stamp.log});
+    ledger_.append("lock_ended", {{"entries", list}}, forever);
+  }
 }
 
+void LockTable::record_unlocks(LockId id, std::span<const LockPosition> unlocks) {
+  for (const std::span<const LockPosition> row : rows_of(unlocks)) {
+    Json body = json_of(row);
+    body["id"] = id;
+    ledger_.append("unlock", body, forever);
+  }
+}
+
+// An entry that comes while the gateway catches up has had its outcome, and its ending comes too.
 void LockTable::apply_lock(const LedgerEntry& entry) {
   const LockDetails details{entry.body.at("holder"), entry.body.at("reason"),
-                            entry.body.value("since_utc_ms", milliseconds_of(entry.at)),
-                            Cycle{entry.body.value("cycle", std::uint64_t{0})}};
-  if (!details.holder.starts_with(unknown_holder_prefix)) {
-    holders_.emplace(lock_id_of(details.holder), details.holder);
-  }
-  for (const TurbineId turbine : entry.body.at("turbines")) {
+                            entry.body.value("since_utc_ms", milliseconds_of(entry.at))};
+  const LockId id = lock_id_of(details.holder);
+  if (!details.holder.starts_with(unknown_holder_prefix)) holders_.emplace(id, details.holder);
+  for (const auto& [turbine, generation, revision] : positions_in(entry.body)) {
+    const bool is_settled = revision != Revision{} && !ledger_.status().is_current();
+    const OpenEntry opened{details, id, generation, revision,
+                           loop_.now() + (is_settled ? 0s : settling_time)};
     const LockEntryRef ref{turbine, entry.stamp};
-    if (!ended_.contains(ref)) open_.emplace(ref, details);
+    if (!ended_.contains(ref) && !was_unlocked(turbine, opened)) open_.emplace(ref, opened);
   }
 }
 
@@ -63,40 +150,72 @@ void LockTable::apply_ending(const LedgerEntry& entry) {
   }
 }
 
-// Oldest first.
-auto LockTable::entries_at(TurbineId turbine) const {
-  return boost::make_iterator_range(open_.lower_bound({turbine, {INT64_MIN}}),
-                                    open_.lower_bound({turbine, {INT64_MAX}}));
+void LockTable::apply_unlocks(const LedgerEntry& entry) {
+  const LockId id = entry.body.at("id");
+  for (const auto& [turbine, generation, revision] : positions_in(entry.body)) {
+    Revision& last = last_unlocks_[{turbine, id, generation}];
+    last = std::max(last, revision);
+    for (const LockEntryRef ref : open_entries(turbine, id)) {
+      if (was_unlocked(turbine, open_.at(ref))) open_.erase(ref);
+    }
+  }
+}
+
+bool LockTable::was_unlocked(TurbineId turbine, const OpenEntry& entry) const {
+  const auto unlock = last_unlocks_.find({turbine, entry.id, entry.generation});
+  return entry.held_at != Revision{} && unlock != last_unlocks_.end() &&
+         entry.held_at < unlock->second;
+}
+
+void LockTable::reconcile(const ArrayView& array) {
+  const LocalTime now = loop_.now();
+  std::vector<LockEntryRef> removed;
+  for (auto& [ref, entry] : open_) {
+    if (ref.turbine >= array.turbines()) continue;
+    const TurbineView view = array.turbine(ref.turbine, now);
+    if (view.reintegrated_replicas == 0) continue;
+    const LockSet& at_unit = view.newest.locks.value;
+    const Generation generation = generation_of(view.newest);
+    const Revision revision = view.newest.version.revision;
+    const bool was_held = entry.generation == generation && entry.held_at != Revision{};
+    if (at_unit.holds(entry.id)) {
+      if (!was_held) entry.held_at = revision;
+      entry.generation = generation;
+      entry.settled_by = std::min(entry.settled_by, now);
+    } else if (was_held && revision >= entry.held_at && !at_unit.held.full()) {
+      removed.push_back(ref);
+    } else if (was_held && revision >= entry.held_at) {
+      entry.generation = {};  // a restored lock may have displaced it, so it counts as lost
+    }
+  }
+  end(removed);
 }
 
 std::vector<LockEntryRef> LockTable::open_entries(TurbineId turbine, LockId id) const {
   std::vector<LockEntryRef> refs;
-  for (const auto& [ref, details] : entries_at(turbine)) {
-    if (lock_id_of(details.holder) == id) refs.push_back(ref);
+  for (const auto& [ref, entry] : entries_at(turbine)) {
+    if (entry.id == id) refs.push_back(ref);
   }
   return refs;
 }
 
 std::set<LockId> LockTable::open_locks(TurbineId turbine) const {
   std::set<LockId> ids;
-  for (const auto& [ref, details] : entries_at(turbine)) ids.insert(lock_id_of(details.holder));
+  for (const auto& [ref, entry] : entries_at(turbine)) ids.insert(entry.id);
   return ids;
 }
 
-// An unlock leaves the unit's set newer than the entry. So an entry that is open only because this
-// gateway has not heard of its ending is not taken for a lost lock.
-std::set<LockId> LockTable::lost_locks(TurbineId turbine, const TurbineView& view) const {
-  const LockSet& at_unit = view.newest.locks.value;
+// In format 10 a generation has no id, and two of them can pass for one. A revision that has gone
+// back then shows it, unless the entry is so new that the unit's report may be older.
+std::set<LockId> LockTable::lost_locks(TurbineId turbine, const TurbineView& view,
+                                       LocalTime by) const {
   std::set<LockId> ids;
-  for (const auto& [ref, details] : entries_at(turbine)) {
-    const bool cold_started_since = view.newest.version.generation >= details.cycle;
-    // Cycles begin again if every disk is empty, the plant's too.
-    const bool time_began_again =
-        at_unit.changed == Cycle{} && view.cycle + limits::request_lifetime_cycles < details.cycle;
-    const LockId id = lock_id_of(details.holder);
-    if (at_unit.changed < details.cycle && (cold_started_since || time_began_again) &&
-        !at_unit.holds(id)) {
-      ids.insert(id);
+  for (const auto& [ref, entry] : entries_at(turbine)) {
+    const bool went_back =
+        view.newest.version.revision < entry.held_at && entry.settled_by <= loop_.now();
+    const bool is_other = entry.generation != generation_of(view.newest) || went_back;
+    if (is_other && entry.settled_by <= by && !view.newest.locks.value.holds(entry.id)) {
+      ids.insert(entry.id);
     }
   }
   return ids;
@@ -104,28 +223,38 @@ std::set<LockId> LockTable::lost_locks(TurbineId turbine, const TurbineView& vie
 
 std::set<TurbineId> LockTable::turbines_with_open_locks() const {
   std::set<TurbineId> turbines;
-  for (const auto& [ref, details] : open_) turbines.insert(ref.turbine);
+  for (const auto& [ref, entry] : open_) turbines.insert(ref.turbine);
   return turbines;
 }
 
 std::set<LockId> LockTable::locks_at(TurbineId turbine, const TurbineView& view) const {
   std::set<LockId> ids = reported_locks(view);
-  if (view.reintegrated_replicas == 0 && view.state != TurbineState::retired) {
-    ids.merge(open_locks(turbine));
-  }
+  if (view.state == TurbineState::retired) return ids;
+  ids.merge(view.reintegrated_replicas == 0 ? open_locks(turbine) : lost_locks(turbine, view));
   return ids;
+}
+
+std::optional<std::string> LockTable::colliding_holder(TurbineId turbine,
+                                                       const std::string& holder) const {
+  if (holder.starts_with(unknown_holder_prefix)) return std::nullopt;
+  for (const LockEntryRef ref : open_entries(turbine, lock_id_of(holder))) {
+    const std::string& other = open_.at(ref).details.holder;
+    if (other != holder && !other.starts_with(unknown_holder_prefix)) return other;
+  }
+  return std::nullopt;
 }
 
 LockDetails LockTable::details_of(TurbineId turbine, LockId id) const {
   const std::vector<LockEntryRef> refs = open_entries(turbine, id);
-  LockDetails details = refs.empty() ? LockDetails{} : open_.at(refs.back());
+  LockDetails details = refs.empty() ? LockDetails{} : open_.at(refs.back()).details;
+  if (!refs.empty() && !details.holder.starts_with(unknown_holder_prefix)) return details;
   details.holder = holder_of(id);
   return details;
 }
 
 std::string LockTable::holder_of(LockId id) const {
   if (const auto known = holders_.find(id); known != holders_.end()) return known->second;
-  for (const std::string& name : credentials_.all_names()) {
+  for (const std::string& name : credentials_.all_holders()) {
     if (lock_id_of(name) == id) return name;
   }
   return unknown_holder(id);
@@ -146,7 +275,7 @@ Json LockTable::json(TurbineId turbine, const TurbineView& view) const {
 std::string LockTable::describe(TurbineId turbine, const std::set<LockId>& ids) const {
   std::vector<std::string> parts;
   for (const LockId id : ids) {
-    const auto [holder, reason, since, cycle] = details_of(turbine, id);
+    const auto [holder, reason, since] = details_of(turbine, id);
     parts.push_back(reason.empty() ? holder : fmt::format("{} ({})", holder, reason));
   }
   std::ranges::sort(parts);

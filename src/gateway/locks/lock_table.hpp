@@ -2,11 +2,19 @@
 //
 // A unit's state says whether its turbine is locked (core/unit/interlock.hpp). The ledger adds the
 // text, and is one more copy for a unit that has lost its disks. An entry is written before its
-// lock is requested, and is *open* until the request is refused or the lock removed. So when an
+// lock is requested, and is replaced by a second one once the request has an outcome. So when an
 // outcome is unknown, the ledger errs towards a lock.
 //
 // The open entries are an observed-remove set (Shapiro and others, 2011): an ending names the very
 // entries that it ends. So in whatever order entries arrive, no ending touches a later lock.
+//
+// A unit may lack an open entry's lock. Old disks take cycles and revisions back, so neither can
+// tell why. But within one generation a unit forgets nothing. So each entry has a generation, and
+// the revision at which the unit is known to have held its lock there:
+//
+//   the same generation, and it was held      an unlock has removed it, so the entry is ended
+//   the same generation, and it was not       the unit has not taken it
+//   any other generation                      it is *lost*, and must be restored
 #pragma once
 
 #include <set>
@@ -20,7 +28,6 @@ struct LockDetails {
   std::string holder;
   std::string reason;  // empty if it has been lost
   std::optional<std::int64_t> since_utc_ms;
-  Cycle cycle;  // in which it was asked for; zero if that is unknown
 };
 
 // One turbine's part in an entry.
@@ -31,30 +38,47 @@ struct LockEntryRef {
   friend constexpr auto operator<=>(const LockEntryRef&, const LockEntryRef&) = default;
 };
 
+// Where in one unit's history a lock or an unlock stands.
+struct LockPosition {
+  TurbineId turbine = 0;
+  Generation generation;  // zero if the gateway had not heard the unit
+  Revision revision;      // zero if it is not known to have been decided
+};
+
 // The locks that the unit or its turbine has reported.
 std::set<LockId> reported_locks(const TurbineView& view);
 
 class LockTable {
  public:
-  LockTable(Ledger& ledger, const Credentials& credentials);
+  LockTable(const EventLoop& loop, Ledger& ledger, const Credentials& credentials);
 
-  // `settled` is called as by Ledger::append, within a second.
-  LamportStamp open(std::span<const TurbineId> turbines, const LockDetails& details,
-                    Ledger::Settled settled);
+  // Before a lock is requested. `settled` is called as by Ledger::append, within a second.
+  std::vector<LockEntryRef> open(std::span<const LockPosition> positions,
+                                 const LockDetails& details, const Ledger::Settled& settled);
+  // After it, for the turbines that did not refuse. Also ends those of `earlier` that add nothing.
+  void replace(std::span<const LockEntryRef> earlier, std::span<const LockPosition> outcomes,
+               const LockDetails& details);
   void end(std::span<const LockEntryRef> entries);
+  // Ends the holder's entries from before these unlocks, even those that have yet to arrive here.
+  void record_unlocks(LockId id, std::span<const LockPosition> unlocks);
+
+  // Compares the entries with what the deciding units report, and ends those that were removed.
+  void reconcile(const ArrayView& array);
 
   [[nodiscard]] std::vector<LockEntryRef> open_entries(TurbineId turbine, LockId id) const;
   [[nodiscard]] std::set<LockId> open_locks(TurbineId turbine) const;
-
-  // The open locks that a deciding unit lacks because it has cold-started from older disks.
-  [[nodiscard]] std::set<LockId> lost_locks(TurbineId turbine, const TurbineView& view) const;
   [[nodiscard]] std::set<TurbineId> turbines_with_open_locks() const;
 
-  // Those reported, and while the unit is not deciding also those that are open.
+  // With `by`, only those whose entries have been here for so long that no ending is on its way.
+  [[nodiscard]] std::set<LockId> lost_locks(TurbineId turbine, const TurbineView& view,
+                                            LocalTime by = LocalTime::max()) const;
+
+  // Those reported or lost, and while the unit is not deciding all that are open.
   [[nodiscard]] std::set<LockId> locks_at(TurbineId turbine, const TurbineView& view) const;
 
-  // From the newest open entry. Without one there is only the holder's name.
-  [[nodiscard]] LockDetails details_of(TurbineId turbine, LockId id) const;
+  // Another name with an open entry there, which the unit could not tell from this one.
+  [[nodiscard]] std::optional<std::string> colliding_holder(TurbineId turbine,
+                                                            const std::string& holder) const;
 
   // `locks_at` as a list of the objects that spec/openapi.json calls Lock. Null if there are none.
   [[nodiscard]] nlohmann::json json(TurbineId turbine, const TurbineView& view) const;
@@ -63,15 +87,30 @@ class LockTable {
   [[nodiscard]] std::string describe(TurbineId turbine, const std::set<LockId>& ids) const;
 
  private:
+  struct OpenEntry {
+    LockDetails details;
+    LockId id{};
+    // As in the ledger, until this gateway sees the lock held in another generation.
+    Generation generation;
+    Revision held_at;
+    LocalTime settled_by;
+  };
+
   void apply_lock(const LedgerEntry& entry);
   void apply_ending(const LedgerEntry& entry);
+  void apply_unlocks(const LedgerEntry& entry);
+  [[nodiscard]] bool was_unlocked(TurbineId turbine, const OpenEntry& entry) const;
+  // From the newest open entry. Without one there is only the holder's name.
+  [[nodiscard]] LockDetails details_of(TurbineId turbine, LockId id) const;
   [[nodiscard]] std::string holder_of(LockId id) const;
   [[nodiscard]] auto entries_at(TurbineId turbine) const;
 
+  const EventLoop& loop_;
   Ledger& ledger_;
   const Credentials& credentials_;
-  std::map<LockEntryRef, LockDetails> open_;
+  std::map<LockEntryRef, OpenEntry> open_;
   std::set<LockEntryRef> ended_;
+  std::map<std::tuple<TurbineId, LockId, Generation>, Revision> last_unlocks_;
   std::map<LockId, std::string> holders_;  // of every entry, open or not
 };
 

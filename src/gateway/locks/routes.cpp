@@ -17,9 +17,6 @@ constexpr std::int64_t latest_utc_ms = 10'000'000'000'000;
 // Feedback normally comes with the next report.
 constexpr std::int64_t feedback_wait_cycles = 5 * limits::report_period_cycles;
 
-// Well beyond the 100 cycles for which an order to force a cold start is valid.
-constexpr std::int64_t relock_cycles = 1000;
-
 // The text is shown on terminals, so it may hold no control characters.
 std::optional<std::string> take_line(Fields& fields, std::string_view name, std::size_t longest) {
   const std::optional<Json> given = fields.take(name);
@@ -40,31 +37,23 @@ void require_engineer(const Call& call, std::string_view action) {
 
 std::set<LockId> ids_of(const Locks& locks) { return {locks.begin(), locks.end()}; }
 
-// The change that adds those of `wanted` which `locks` lacks, as far as there is room.
-Change relock_change(const LockSet& locks, const std::set<LockId>& wanted) {
-  Change change{.run = false};
-  Locks& missing = change.lock.value;
-  for (const LockId id : wanted) {
-    const bool has_room = locks.held.size() + missing.size() < limits::locks;
-    if (has_room && !locks.holds(id)) missing.push_back(id);
-  }
-  return change;
-}
-
 }  // namespace
 
-LockRoutes::LockRoutes(Router& router, Gateway& gateway, const EventLoop& loop, AuditLog& trail,
-                       OrderRoutes& orders, LockTable& table)
-    : gateway_(gateway),
+LockRoutes::LockRoutes(Router& router, const ArrayView& array, const EventLoop& loop,
+                       const Credentials& credentials, Dispatcher& dispatcher, LockTable& table,
+                       LockRestorer& restorer)
+    : array_(array),
       loop_(loop),
-      trail_(trail),
-      dispatcher_(orders.dispatcher()),
-      table_(table) {
+      credentials_(credentials),
+      dispatcher_(dispatcher),
+      table_(table),
+      restorer_(restorer) {
   router.add("GET", "/api/v1/locks", AccessRole::view, &LockRoutes::get_locks, this);
   router.add("POST", "/api/v1/lock", AccessRole::operate, &LockRoutes::post_lock, this);
   router.add("POST", "/api/v1/unlock", AccessRole::operate, &LockRoutes::post_unlock, this);
+  router.add("POST", "/api/v1/confirm-locks", AccessRole::engineer, &LockRoutes::post_confirmation,
+             this);
   dispatcher_.set_annotator(std::bind_front(&LockRoutes::name_holders, this));
-  orders.before_forced_cold_start(std::bind_front(&LockRoutes::relock, this));
 }
 
 void LockRoutes::advance() {
@@ -78,32 +67,43 @@ void LockRoutes::advance() {
     answer(call);
     return true;
   });
-  find_lost_locks();
-  repeat_relocks();
 }
 
 void LockRoutes::get_locks(const Call& call) const {
   Json list = Json::array();
+  std::vector<TurbineId> unknown;
+  bool hears_any = false;
   for (const TurbineId turbine : array_.numbers().in_service()) {
-    for (Json& lock : table_.json(turbine, view_of(turbine))) {
+    const TurbineView view = view_of(turbine);
+    hears_any |= view.condition != Condition::stale;
+    if (!view.has_setpoints || view.awaits_locks) unknown.push_back(turbine);
+    for (Json& lock : table_.json(turbine, view)) {
       lock["turbine"] = turbine;
       list.push_back(std::move(lock));
     }
   }
-  call.respond(json_response(Json{{"locks", list}}.dump()));
+  if (!hears_any) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway hears no turbine, so it cannot tell which are locked; try "
+                    "another, or see the status for the locks that it has on record",
+                    1s);
+  }
+  call.respond(json_response(Json{{"locks", list}, {"unknown", unknown}}.dump()));
 }
 
 void LockRoutes::post_lock(const Call& call) {
   Fields fields{call.request.body};
   Submission submission{take_turbines(fields, array_.numbers()), {.run = false}};
-  const LockDetails details{take_line(fields, "holder", longest_holder).value_or(call.caller.name),
-                            take_line(fields, "reason", longest_reason).value_or(""),
-                            fields.integer<std::int64_t>("since_utc_ms", 0, latest_utc_ms),
-                            array_.clocks(call.now, {}).cycle};
+  const std::string own = credentials_.holder_of(call.caller);
+  LockDetails details{take_line(fields, "holder", longest_holder).value_or(own),
+                      take_line(fields, "reason", longest_reason).value_or(""),
+                      fields.integer<std::int64_t>("since_utc_ms", 0, latest_utc_ms)};
   fields.expect_no_more();
   if (details.reason.empty()) reject("reason", "is needed; say what work the lock is for");
-  if (details.holder != call.caller.name) require_engineer(call, "a lock in another's name");
+  if (details.holder != own) require_engineer(call, "a lock in another's name");
   if (details.since_utc_ms) require_engineer(call, "a lock with a date of its own");
+  require_distinct(details.holder, submission.turbines);
+  if (!details.since_utc_ms) details.since_utc_ms = milliseconds_of(loop_.utc());
   submission.change.lock.value.push_back(lock_id_of(details.holder));
 
   call.audit({.action = "lock",
@@ -111,35 +111,58 @@ void LockRoutes::post_lock(const Call& call) {
               .after = {{"holder", details.holder}, {"reason", details.reason}},
               .is_stop = true},
              [=, this, respond = call.respond](const AuditLog::Conclude& conclude) {
-               lock({submission, details.holder, respond, conclude}, details);
+               lock({submission, details, respond, conclude});
              });
+}
+
+// Accounts never collide, but an engineer may give any name.
+void LockRoutes::require_distinct(const std::string& holder,
+                                  std::span<const TurbineId> turbines) const {
+  for (const TurbineId turbine : turbines) {
+    if (const std::optional<std::string> other = table_.colliding_holder(turbine, holder)) {
+      reject("holder", fmt::format("cannot be told from {}, who has locked turbine {}; have an "
+                                   "engineer give another name",
+                                   *other, turbine));
+    }
+  }
+}
+
+void LockRoutes::note_beginning(LockCall& call) const {
+  for (const TurbineId turbine : call.submission.turbines) {
+    call.asked_in[turbine] = generation_of(view_of(turbine).newest);
+    std::ranges::copy(table_.open_entries(turbine, lock_id_of(call.details.holder)),
+                      std::back_inserter(call.earlier));
+  }
 }
 
 // The lock is requested even if no disk took its entry: a failing gateway must still stop a
 // turbine.
-void LockRoutes::lock(const LockCall& call, const LockDetails& details) {
-  const auto pending = std::make_shared<LockCall>(call);
-  const std::vector<TurbineId>& turbines = call.submission.turbines;
-  const LamportStamp stamp = table_.open(turbines, details, [this, pending](LedgerReceipt receipt) {
+void LockRoutes::lock(LockCall call) {
+  note_beginning(call);
+  std::vector<LockPosition> asked;
+  for (const auto& [turbine, generation] : call.asked_in) asked.push_back({turbine, generation});
+  const auto pending = std::make_shared<LockCall>(std::move(call));
+  pending->opened = table_.open(asked, pending->details, [this, pending](LedgerReceipt receipt) {
     pending->receipt = receipt;
     dispatcher_.submit(pending->submission, [this, pending](Result result) {
       pending->result = std::move(result);
       on_result(std::move(*pending));
     });
   });
-  for (const TurbineId turbine : turbines) pending->entries.push_back({turbine, stamp});
 }
 
 void LockRoutes::post_unlock(const Call& call) {
   Fields fields{call.request.body};
   Submission submission{take_turbines(fields, array_.numbers())};
-  const std::string holder = take_line(fields, "holder", longest_holder).value_or(call.caller.name);
+  const std::string own = credentials_.holder_of(call.caller);
+  const std::string holder = take_line(fields, "holder", longest_holder).value_or(own);
   const std::optional<std::string> reason = take_line(fields, "reason", longest_reason);
   fields.expect_no_more();
-  if (holder != call.caller.name) {
+  if (holder != own) {
     require_engineer(call, "removing another's lock");
     if (!reason) reject("reason", "is needed to remove another's lock");
   }
+  require_distinct(holder, submission.turbines);
   submission.change.unlock = {lock_id_of(holder)};
   submission.arrived = call.request.arrived.value_or(call.now);
 
@@ -148,20 +171,20 @@ void LockRoutes::post_unlock(const Call& call) {
               .before = {{"holder", holder}},
               .after = reason ? Json{{"reason", *reason}} : Json{}},
              [=, this, respond = call.respond](const AuditLog::Conclude& conclude) {
-               unlock({submission, holder, respond, conclude});
+               unlock({submission, {holder}, respond, conclude});
              });
 }
 
-// An open entry without a lock is what an unlock leaves behind when its outcome is unknown. A
-// repeat is therefore sent all the same, and ends that entry.
+// An open entry without a lock is what a lock leaves behind when its outcome is unknown. An unlock
+// is therefore sent all the same, and ends that entry.
 void LockRoutes::unlock(LockCall call) {
   const LockId id = call.submission.change.unlock.value;
+  note_beginning(call);
   call.result = unsent(call.submission, RequestOutcome::refused, Reason::not_locked);
   std::erase_if(call.submission.turbines, [&](TurbineId turbine) {
     const TurbineView view = view_of(turbine);
-    const std::vector<LockEntryRef> entries = table_.open_entries(turbine, id);
-    call.entries.insert(call.entries.end(), entries.begin(), entries.end());
-    return entries.empty() && view.reintegrated_replicas > 0 && !reported_locks(view).contains(id);
+    return table_.open_entries(turbine, id).empty() && view.reintegrated_replicas > 0 &&
+           !reported_locks(view).contains(id);
   });
   if (call.submission.turbines.empty()) return on_result(std::move(call));
 
@@ -177,24 +200,18 @@ void LockRoutes::unlock(LockCall call) {
 
 void LockRoutes::on_result(LockCall call) {
   const bool is_locking = is_lock(call.submission.change);
-  std::set<TurbineId> without_lock;
+  is_locking ? record_lock(call) : record_unlock(call);
   for (TurbineResult& one : call.result.turbines) {
-    if (one.outcome == (is_locking ? RequestOutcome::refused : RequestOutcome::saved)) {
-      without_lock.insert(one.turbine);
-    }
     const std::set<LockId> held = ids_of(view_of(one.turbine).newest.locks.value.held);
     const std::string state = table_.describe(one.turbine, held);
     if (one.reason == Reason::not_locked) {
-      one.detail = fmt::format("{} holds no lock on it; it is {}", call.holder, state);
+      one.detail = fmt::format("{} holds no lock on it; it is {}", call.details.holder, state);
     } else if (one.reason == Reason::stopped_since) {
       one.detail = "it was locked or stopped again meanwhile; look at it, and unlock it anew";
     } else if (!is_locking && one.outcome == RequestOutcome::saved && !held.empty()) {
       one.detail = "still " + state;
     }
   }
-  std::erase_if(call.entries,
-                [&](LockEntryRef ref) { return !without_lock.contains(ref.turbine); });
-  table_.end(call.entries);
 
   AuditResult audited = audit_result_of(call.result);
   audited.before = {};  // which are setpoints
@@ -203,15 +220,50 @@ void LockRoutes::on_result(LockCall call) {
   awaiting_feedback_.push_back(std::move(call));
 }
 
+// An answer's revision is placed in a generation only if the unit was in it before and after.
+void LockRoutes::record_lock(const LockCall& call) {
+  std::vector<LockPosition> outcomes;
+  for (const TurbineResult& one : call.result.turbines) {
+    if (one.outcome == RequestOutcome::refused) continue;
+    const VersionedSetpoints newest = view_of(one.turbine).newest;
+    LockPosition& position = outcomes.emplace_back(one.turbine, call.asked_in.at(one.turbine));
+    if (one.outcome != RequestOutcome::saved) continue;
+    if (position.generation == generation_of(newest)) {
+      position.revision = one.revision;
+    } else if (newest.locks.value.holds(lock_id_of(call.details.holder))) {
+      position = {one.turbine, generation_of(newest), newest.version.revision};
+    }
+  }
+  table_.replace(call.earlier, outcomes, call.details);
+  table_.end(call.opened);
+}
+
+void LockRoutes::record_unlock(const LockCall& call) {
+  std::set<TurbineId> unlocked;
+  std::vector<LockPosition> positions;
+  for (const TurbineResult& one : call.result.turbines) {
+    if (one.outcome != RequestOutcome::saved) continue;
+    unlocked.insert(one.turbine);
+    const Generation generation = generation_of(view_of(one.turbine).newest);
+    if (generation == call.asked_in.at(one.turbine)) {
+      positions.push_back({one.turbine, generation, one.revision});
+    }
+  }
+  std::vector<LockEntryRef> ended = call.earlier;
+  std::erase_if(ended, [&](LockEntryRef ref) { return !unlocked.contains(ref.turbine); });
+  table_.end(ended);
+  table_.record_unlocks(call.submission.change.unlock.value, positions);
+}
+
 bool LockRoutes::is_confirmed(const LockCall& call, const TurbineResult& one) const {
   const TurbineView view = view_of(one.turbine);
-  const bool is_held = view.sample.feedback.locks.value.holds(lock_id_of(call.holder));
+  const bool is_held = view.sample.feedback.locks.value.holds(lock_id_of(call.details.holder));
   return view.is_measured() && is_held == is_lock(call.submission.change);
 }
 
 void LockRoutes::answer(const LockCall& call) const {
   auto body = nlohmann::ordered_json::parse(to_json(call.result));
-  body["holder"] = call.holder;
+  body["holder"] = call.details.holder;
   if (call.receipt) body["record"] = with_receipt({}, *call.receipt);
   for (std::size_t position = 0; const TurbineResult& one : call.result.turbines) {
     auto& entry = body["results"][position++];
@@ -225,81 +277,38 @@ void LockRoutes::answer(const LockCall& call) const {
 void LockRoutes::name_holders(Result& result) const {
   for (TurbineResult& one : result.turbines) {
     if (one.reason != Reason::locked && !one.is_skipped()) continue;
-    const std::set<LockId> held = reported_locks(view_of(one.turbine));
+    const TurbineView view = view_of(one.turbine);
+    const std::set<LockId> held = table_.locks_at(one.turbine, view);
     if (is_lock(result.change)) {
       one.reason = Reason::too_many_locks;
     } else if (!held.empty()) {
       one.reason = Reason::locked;
       one.detail = table_.describe(one.turbine, held);
+    } else if (one.reason == Reason::locked && view.awaits_locks) {
+      one.detail = "it may be locked, as no gateway has confirmed its locks since its cold start";
     }
   }
 }
 
-// The turbine's own copy of its locks normally restores them. This is for when that is lost too.
-void LockRoutes::relock(const Call& call, TurbineId turbine) {
-  const LockSet on_disk = view_of(turbine).best_available.locks.value;
-  const Change change = relock_change(on_disk, table_.open_locks(turbine));
-  const Locks& missing = change.lock.value;
-  if (missing.empty()) return;
-  gateway_.send_unawaited(turbine, change, call.now);
+void LockRoutes::post_confirmation(const Call& call) {
+  Fields fields{call.request.body};
+  const std::vector<TurbineId> turbines = take_turbines(fields, array_.numbers());
+  const std::optional<std::string> reason = take_line(fields, "reason", longest_reason);
+  fields.expect_no_more();
+  if (!reason) reject("reason", "is needed; say how you know that nobody is at work on them");
 
-  if (!relocks_.contains(turbine)) {
-    trail_.record({.action = "lock.restore",
-                   .turbines = {turbine},
-                   .who = call.caller.name,
-                   .from = call.request.from},
-                  {AuditOutcome::done, "sent ahead of a forced cold start, as the turbine was " +
-                                           table_.describe(turbine, ids_of(missing))});
-  }
-  relocks_[turbine] = {change, call.now + array_.cycle_length() * relock_cycles, call.now};
-}
-
-// A cold start that nobody had to force gives no warning. If the turbine's disk is old too, only
-// the ledger still knows of the lock.
-void LockRoutes::find_lost_locks() {
-  const LocalTime now = loop_.now();
-  if (now < next_search_) return;
-  next_search_ = now + array_.cycle_length() * limits::report_period_cycles;
-  for (const TurbineId turbine : table_.turbines_with_open_locks()) {
-    if (turbine >= array_.turbines() || relocks_.contains(turbine)) continue;
-    const TurbineView view = view_of(turbine);
-    if (view.reintegrated_replicas == 0) continue;
-    const Change change = relock_change(view.newest.locks.value, table_.lost_locks(turbine, view));
-    const Locks& missing = change.lock.value;
-    if (missing.empty()) continue;
-    trail_.record(
-        {.action = "lock.restore", .turbines = {turbine}, .who = "the gateway"},
-        {AuditOutcome::done, "sent after a cold start from older disks, as the turbine was " +
-                                 table_.describe(turbine, ids_of(missing))});
-    relocks_[turbine] = {change, now + array_.cycle_length() * relock_cycles, now};
-  }
-}
-
-// The first request may be lost, or expire before the unit has started.
-void LockRoutes::repeat_relocks() {
-  const LocalTime now = loop_.now();
-  for (auto next = relocks_.begin(); next != relocks_.end();) {
-    const auto entry = next++;
-    const TurbineId turbine = entry->first;
-    Relock& relock = entry->second;
-    if (!relock.due || now < *relock.due) continue;
-    const TurbineView view = view_of(turbine);
-    if (view.reintegrated_replicas > 0) {
-      relock.change.lock.value.erase_if([&](LockId id) {
-        return view.newest.locks.value.holds(id) || table_.open_entries(turbine, id).empty();
-      });
-    }
-    if (!is_lock(relock.change) || now >= relock.deadline) {
-      relocks_.erase(entry);
-    } else if (view.reintegrated_replicas > 0) {
-      relock.due.reset();
-      dispatcher_.submit({{turbine}, relock.change}, [this, turbine](const Result& /*result*/) {
-        const auto found = relocks_.find(turbine);
-        if (found == relocks_.end()) return;
-        found->second.due = loop_.now() + array_.cycle_length() * limits::report_period_cycles;
-      });
-    }
-  }
+  const auto act = [=, this, arrived = call.request.arrived.value_or(call.now),
+                    respond = call.respond](const AuditLog::Conclude& conclude) {
+    restorer_.confirm_by_order(turbines, arrived, [=](const LockRestorer::OrderResult& result) {
+      const Json body{{"confirmed", result.confirmed},
+                      {"not_awaiting", result.not_awaiting},
+                      {"unknown", result.unknown}};
+      const bool is_done = result.unknown.empty();
+      conclude({is_done ? AuditOutcome::done : AuditOutcome::unknown, body.dump()});
+      respond(json_response(body.dump()));
+    });
+  };
+  call.audit({.action = "lock.confirm", .turbines = turbines, .after = {{"reason", *reason}}}, act);
 }
 
 }  // namespace tidal::gateway

@@ -57,7 +57,7 @@ constexpr std::int32_t pitch_step_mdeg = 10;
 
 // Enumerators go out as their numbers.
 static_assert(static_cast<int>(Condition::commanded) == 5 &&
-              static_cast<int>(TurbineState::retired) == 11 &&
+              static_cast<int>(TurbineState::awaiting_locks) == 12 &&
               static_cast<int>(Mode::stopping) == 3 &&
               static_cast<int>(StopCause::faulty_law) == 5);
 
@@ -120,8 +120,10 @@ Block turbine_block(const TurbineView& turbine) {
       word(feedback.latch.needs_restart() ? feedback.latch.cause : StopCause::none);
   block[at::released_stops] = word(feedback.released_stops % no_value);
   block[at::deputy_commands] = word(feedback.deputy_commands % no_value);
-  block[at::revision] = word(turbine.newest.version.revision.value % no_value);
   put_32(block, at::cycle_32, turbine.sample.cycle.value);
+  if (!turbine.has_setpoints) return block;
+
+  block[at::revision] = word(turbine.newest.version.revision.value % no_value);
   block[at::power_limit] = word(setpoints.power_limit_w / power_step_w);
   block[at::speed_limit] = word(setpoints.speed_limit_urad_s / speed_step_urad_s);
   block[at::run] = word(setpoints.run);
@@ -144,18 +146,22 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
 
   // The register that curtails reads back what was set, whether or not the turbines may run.
   std::int64_t setpoints_w = 0;
+  std::int64_t known = 0;
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     const TurbineView turbine = array.turbine(id, now);
-    if (turbine.is_measured()) setpoints_w += turbine.newest.setpoints.power_limit_w;
+    if (!turbine.is_measured() || !turbine.has_setpoints) continue;
+    setpoints_w += turbine.newest.setpoints.power_limit_w;
+    ++known;
   }
-  block[at::quality] = word(summary.stale == 0 ? Quality::good : Quality::partial);
+  block[at::quality] =
+      word(known == static_cast<std::int64_t>(summary.turbines) ? Quality::good : Quality::partial);
   put_32(block, at::total_power_32, summary.power_w / total_power_step_w);
   put_32(block, at::total_limit_32, summary.power_limit_w / total_power_step_w);
   put_32(block, at::cycle_32, summary.cycle.value);
   block[at::released_stops] = word(summary.released_stops % no_value);
   block[at::deputy_commands] = word(summary.deputy_commands % no_value);
-  block[at::power_limit] =
-      word(setpoints_w / measured * array_limit_steps / array.ratings().power_w);
+  if (known == 0) return block;
+  block[at::power_limit] = word(setpoints_w / known * array_limit_steps / array.ratings().power_w);
   return block;
 }
 

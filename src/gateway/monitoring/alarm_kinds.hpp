@@ -33,6 +33,7 @@ enum class AlarmKind : std::uint8_t {
   host_replaced,
   spare_lost,
   webhook_failing,
+  locks_unconfirmed,
 };
 
 enum class Priority : std::uint8_t { high, medium, low, last = low };
@@ -104,6 +105,9 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
     {AlarmKind::webhook_failing, "webhook_failing", Subject::array, Priority::medium, 30s,
      "the webhook is failing",
      "Tell whoever is on call by other means. Its panel, or `tidal webhook`, says why."},
+    {AlarmKind::locks_unconfirmed, "locks_unconfirmed", Subject::array, Priority::high, 10s,
+     "turbines stay stopped until their locks are confirmed",
+     "Bring back the gateway that is away, or have an engineer use `tidal confirm-locks`."},
 });
 
 constexpr const AlarmTraits& traits_of(AlarmKind kind) {

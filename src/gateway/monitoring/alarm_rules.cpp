@@ -169,6 +169,9 @@ Evaluation AlarmRules::on_array(AlarmKind kind) const {
   if (kind == AlarmKind::frequent_stops) return abnormal_if(snapshot_.summary.stops_often > 0);
   if (kind == AlarmKind::webhook_failing) return abnormal_if(gateways_.is_webhook_failing);
   if (is_cut_off_) return Evaluation::unknown;
+  if (kind == AlarmKind::locks_unconfirmed) {
+    return abnormal_if(std::ranges::any_of(snapshot_.turbines, &TurbineView::awaits_locks));
+  }
   const ExportStatus& limit = snapshot_.export_limit;
   if (kind == AlarmKind::export_exceeded ? limit.is_exceeded : limit.lacking.size() > limit.unheard)
     return Evaluation::abnormal;

@@ -233,7 +233,9 @@ void EventExtractor::compare(TurbineId id, const TurbineView& before, const Turb
     add_event("restart", after.sample.cycle, nlohmann::json::object());
   }
   const VersionedSetpoints& newest = after.newest;
-  if (newest.version.revision != before.newest.version.revision) {
+  if (newest.version.revision != before.newest.version.revision ||
+      (generation_of(newest) != generation_of(before.newest) &&
+       newest.setpoints != before.newest.setpoints && newest.version.revision != Revision{})) {
     nlohmann::json details{{"revision", newest.version.revision.value}};
     for_each_setpoint([&](const char* name, auto in_setpoints, auto... /*rest*/) {
       details[name] = newest.setpoints.*in_setpoints;

@@ -70,9 +70,12 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
   put(text, R"(,"age_ms":{})", *view.age / 1ms);
   if (view.condition == Condition::stale) return;
 
-  put_setpoints(text, view.newest);
-  if (const auto share_w = export_share_of(view)) put(text, R"(,"export_share_w":{})", *share_w);
-  if (const auto cap_w = export_cap_of(view)) put(text, R"(,"export_cap_w":{})", *cap_w);
+  if (view.has_setpoints) {
+    put_setpoints(text, view.newest);
+    if (const auto share_w = export_share_of(view)) put(text, R"(,"export_share_w":{})", *share_w);
+    if (const auto cap_w = export_cap_of(view)) put(text, R"(,"export_cap_w":{})", *cap_w);
+  }
+  if (view.awaits_locks) text += R"(,"awaits_locks":true)";
   if (const Format format = view.configuration.format) put(text, R"(,"format":{})", format);
   if (view.is_measured()) put_measurements(text, view.sample);
   if (view.law != Hash{}) put(text, R"(,"law":"{}")", law_name(view.law));
@@ -98,7 +101,7 @@ void put_report(std::string& text, const Report& report) {
 }
 
 bool always(View /*turbine*/) { return true; }
-bool is_reporting(View turbine) { return turbine.condition != Condition::stale; }
+bool has_setpoints(View turbine) { return turbine.has_setpoints; }
 bool is_measured(View turbine) { return turbine.is_measured(); }
 
 std::string column(const Snapshot& snapshot, std::string_view name, auto is_known, auto value_of) {
@@ -121,12 +124,12 @@ std::vector<std::string> columns_of(const Snapshot& snapshot) {
     return column(snapshot, name, is_measured, [=](View it) { return it.sample.sensors.*field; });
   };
   const auto version = [&](std::string_view name, auto field) {
-    return column(snapshot, name, is_reporting,
+    return column(snapshot, name, has_setpoints,
                   [=](View it) { return (it.newest.version.*field).value; });
   };
   const auto watts = [&](std::string_view name, auto value_of) {
     return column(
-        snapshot, name, [=](View it) { return is_reporting(it) && value_of(it); },
+        snapshot, name, [=](View it) { return has_setpoints(it) && value_of(it); },
         [=](View it) { return value_of(it).value_or(0); });
   };
   std::vector columns{
@@ -148,7 +151,7 @@ std::vector<std::string> columns_of(const Snapshot& snapshot) {
       version("revision", &Version::revision),
   };
   for_each_setpoint([&](const char* name, auto in_setpoints, auto... /*rest*/) {
-    columns.push_back(column(snapshot, name, is_reporting,
+    columns.push_back(column(snapshot, name, has_setpoints,
                              [=](View it) { return it.newest.setpoints.*in_setpoints; }));
   });
   return columns;

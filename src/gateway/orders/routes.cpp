@@ -27,8 +27,8 @@ AuditEvent audit_event_of(const std::string& action, const Submission& submissio
   Json before;
   for (const TurbineId turbine : submission.turbines) {
     const TurbineView view = array.turbine(turbine, now);
-    const bool is_known = view.condition != Condition::stale;
-    before.push_back(is_known ? values_json(view.newest.setpoints, submission.change) : Json{});
+    before.push_back(view.has_setpoints ? values_json(view.newest.setpoints, submission.change)
+                                        : Json{});
   }
   return {.action = action,
           .turbines = submission.turbines,

@@ -134,7 +134,7 @@ std::string law_json(const ArrayView& array, LocalTime now) {
   for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
     const TurbineView view = array.turbine(turbine, now);
     Json& entry = body["turbines"].emplace_back(Json{{"turbine", turbine}});
-    if (view.condition == Condition::stale) continue;
+    if (!view.has_setpoints) continue;
     entry["revision"] = view.newest.version.revision.value;
     const InstalledLaw* law = view.law == Hash{} ? &laws.front() : find_law(laws, view.law);
     if (law == nullptr) continue;

@@ -43,7 +43,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
              [&] { return gateway.view().clocks(loop.now(), loop.utc()).cycle; }),
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
-      locks_(ledgers_.accounts(), credentials_),
+      locks_(loop, ledgers_.accounts(), credentials_),
       monitoring_(gateway, loop, ledgers_.accounts(),
                   {setup_.index, setup_.schedule, setup_.folder, setup_.names}),
       calls_(loop),
@@ -55,7 +55,9 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       order_routes_(router_, gateway, loop, ledgers_.keys(),
                     {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
                      gateway.view()}),
-      lock_routes_(router_, gateway, loop, trail_, order_routes_, locks_),
+      lock_restorer_(gateway, loop, trail_, order_routes_, ledgers_.accounts(), locks_),
+      lock_routes_(router_, gateway.view(), loop, credentials_, order_routes_.dispatcher(), locks_,
+                   lock_restorer_),
       monitoring_routes_(router_, gateway.view(), monitoring_, locks_),
       export_routes_(router_, gateway, loop, ledgers_.accounts()),
       maintenance_routes_(router_, gateway, loop, monitoring_, setup_.index),
@@ -87,6 +89,7 @@ void Api::advance() {
   ledgers_.keys().advance();
   order_routes_.advance();
   lock_routes_.advance();
+  lock_restorer_.advance();
   maintenance_routes_.advance();
   export_routes_.advance();
   router_.advance();

@@ -70,6 +70,7 @@ class Api {
   AccountRoutes account_routes_;
   LedgerRoutes ledger_routes_;
   OrderRoutes order_routes_;
+  LockRestorer lock_restorer_;
   LockRoutes lock_routes_;
   MonitoringRoutes monitoring_routes_;
   ExportRoutes export_routes_;

@@ -25,6 +25,12 @@ void put_unless_empty(Json& body, const char* field, Json value) {
   if (!is_empty) body[field] = std::move(value);
 }
 
+// An error may quote its whole request, and an entry is kept for ever.
+std::string clipped(const std::string& text) {
+  constexpr std::size_t longest = 16 * 1024;
+  return text.size() <= longest ? text : text.substr(0, longest) + "...";
+}
+
 constexpr std::size_t bytes_per_search = std::size_t{4} << 20U;
 
 // A result has its event's tick. It names the event's log under this key if it is in a later one.
@@ -107,7 +113,7 @@ Json AuditTrail::body_of(const AuditResult& result) const {
   Json body{{"outcome", name_of(result.outcome)}};
   const Cycle cycle = result.cycle == Cycle{} ? cycle_() : result.cycle;
   if (cycle != Cycle{}) body["cycle"] = cycle.value;
-  put_unless_empty(body, "detail", result.detail);
+  put_unless_empty(body, "detail", clipped(result.detail));
   put_unless_empty(body, "before", result.before);
   return body;
 }

@@ -181,7 +181,9 @@ void LedgerRoutes::get_segment(const Call& call) {
 
 void LedgerRoutes::post_segment(const Call& call) {
   Ledger& ledger = ledger_in(call);
-  std::optional<LogSegment> segment = parsed<LogSegment>(call.request.body);
+  const bool is_piece = call.number("total").has_value();
+  if (is_piece && !add_piece(call)) return call.respond(json_response("{}"));
+  std::optional<LogSegment> segment = parsed<LogSegment>(is_piece ? pieces_ : call.request.body);
   if (!segment || !is_plausible(*segment)) {
     throw InputError("the body must be what a GET with `life` gave");
   }
@@ -189,7 +191,23 @@ void LedgerRoutes::post_segment(const Call& call) {
   if (!ledger.take(std::move(*segment))) {
     throw HttpError(HttpStatus::conflict, "earlier entries of this log are missing");
   }
+  if (is_piece) std::string{}.swap(pieces_);
   call.respond(json_response("{}"));
+}
+
+// A row may be longer than a body, so a segment may come in pieces. True once it is whole.
+bool LedgerRoutes::add_piece(const Call& call) {
+  constexpr std::int64_t longest_segment = std::int64_t{1} << 28U;
+  const auto total = static_cast<std::size_t>(call.number("total", 1, longest_segment).value_or(0));
+  const auto offset = static_cast<std::size_t>(call.number("offset").value_or(0));
+  const std::optional<std::string> piece = parsed<std::string>(call.request.body);
+  if (!piece) throw InputError("with `total`, the body must be a string");
+  if (offset > pieces_.size()) {
+    throw HttpError(HttpStatus::conflict, "earlier pieces are missing; send them all again");
+  }
+  pieces_.resize(offset);
+  pieces_ += *piece;
+  return pieces_.size() >= total;
 }
 
 // Reading one shows every password's hash, and writing one can forge anything.

@@ -45,12 +45,14 @@ class LedgerRoutes {
   void get_audit(const Call& call);
   void get_segment(const Call& call);
   void post_segment(const Call& call);
+  bool add_piece(const Call& call);
 
   Ledger& ledger_in(const Call& call);
 
   Ledgers& ledgers_;
   std::vector<GatewayConfig> gateways_;  // a copy, as the plan is replaced at each reload
   std::uint16_t own_index_;
+  std::string pieces_;  // of a segment that is being restored
 };
 
 }  // namespace tidal::gateway

@@ -128,6 +128,56 @@ TEST_F(Accounts, ABackupIsRestoredIntoAnEmptySite) {
   tidal({"login", "ada", "--password-file", password_file});
 }
 
+TEST_F(Accounts, ABackupIsRestoredWithItsLawItsLongEntriesAndLowerRatings) {
+  const std::string backup = folder_ / "backup";
+  start(folder_ / "old");
+  tidal({"law", "rollout", "storm_control", "--all", "--untested"});
+  tidal({"parameters", "set", "cut_out_mm_s=2200", "--all"});
+  tidal({"lock", "--turbine", "1", "--reason", "divers"});
+  // As an older build may have left it on a disk.
+  const Json entry{{"action", "long"}, {"detail", std::string(70'000, '"')}};
+  const Json row{{"number", 1},          {"tick", 1},
+                 {"utc_ms", 1},          {"kind", "deed"},
+                 {"body", entry.dump()}, {"expires_utc_ms", 1LL << 42U}};
+  const std::string text = Json{{"life", 7}, {"after", 0}, {"through", 1}, {"rows", {row}}}.dump();
+  for (std::size_t offset = 0; offset < text.size(); offset += 100'000) {
+    const std::string path = fmt::format("ledgers/audit?total={}&offset={}", text.size(), offset);
+    const std::string piece = Json(text.substr(offset, 100'000)).dump();
+    ASSERT_EQ(gateway::Client{access_}.send("POST", "/api/v1/" + path, piece).status, 200);
+  }
+  const auto has_long_entry = [&] {
+    return ask(0, access_.token, "/api/v1/audit?action=long").body.size() > 140'000;
+  };
+  ASSERT_TRUE(eventually(has_long_entry));
+  const TurbineId turbines = get("/api/v1/summary")["turbines"];
+  tidal({"backup", backup});
+  array_.reset();
+
+  const LoopbackLease lease{loopback_config(turbines, 3)};
+  SiteConfig site{lease.config()};
+  site.array.ratings.power_w = 470'000;
+  write_private_file(folder_ / "array.toml", to_toml(site));
+  start(folder_ / "new", {"--config", folder_ / "array.toml"});
+  tidal({"restore", backup, "--setpoints", "--ledgers"});
+  EXPECT_TRUE(eventually([&] {
+    const Json turbine = get("/api/v1/parameters")["turbines"][0];
+    return turbine["law"] == "storm_control" && turbine["parameters"]["cut_out_mm_s"] == 2200 &&
+           get("/api/v1/turbines/1").contains("locks") && has_long_entry();
+  }));
+  EXPECT_EQ(get("/api/v1/turbines/1")["power_limit_w"], 470'000);
+}
+
+TEST_F(Accounts, ARestoreThatItsCallerMayNotFinishChangesNothing) {
+  start(folder_ / "run");
+  tidal({"account", "add", "ada", "--role", "engineer", "--password-file", password_file});
+  tidal({"backup", folder_ / "backup"});
+  tidal({"set", "--turbine", "1", "--stop"});
+  ASSERT_TRUE(eventually([&] { return get("/api/v1/turbines/1")["run"] == false; }));
+  tidal({"login", "ada", "--password-file", password_file});
+  tidal({"restore", folder_ / "backup", "--setpoints", "--ledgers"}, 2);
+  EXPECT_EQ(get("/api/v1/turbines/1")["run"], false);
+}
+
 TEST_F(Accounts, OnlyTlsIsServedOffLoopback) {
   const LoopbackLease lease{loopback_config(1, 3)};
   SiteConfig site{lease.config()};

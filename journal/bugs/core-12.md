@@ -1,0 +1,23 @@
+# CORE-12, PROMISES-3: A locked turbine starts after old disks
+
+**State:** fixed
+
+**Showed:** With old disks at every replica and the turbine, a locked turbine began to start. With
+the gateways 15 s late it reached full power, and an order to run was saved.
+
+**Cause:** No node of a unit can tell that from a power cut, and the unit obeyed `run` from its
+first cycle.
+
+**Fix:** After every cold start the unit keeps its turbine stopped until a gateway confirms that
+generation's locks. A gateway confirms once it holds all that every other gateway held after it saw
+the cold start, and the unit has each lost lock. Being `current` is not enough: a gateway stays
+current while it is cut off from one that takes locks. Until then gateways refuse starts, the state
+is `awaiting_locks`, and after 10 s there is an alarm. There is no timeout. An engineer can confirm
+with `tidal confirm-locks`, which is audited.
+
+**Test:** `MaintenanceLocks.AreNotConfirmedByAGatewayThatIsApartFromTheOther`,
+`AreNotConfirmedByAGatewayWithAnEmptyDiskWhileTheOtherIsAway` and
+`AreConfirmedByAnEngineerOnceThoseOnRecordAreRestored`.
+
+**Cost:** A black start takes a few tenths of a second longer. While any gateway is away, a cold start needs an engineer. Format 11; a new
+state, alarm and route.

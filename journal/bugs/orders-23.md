@@ -1,0 +1,15 @@
+# ORDERS-23: A saved lock loses its record to an unlock that overtakes it
+
+**State:** fixed
+
+**Showed:** A lock waited for the ledger, and an unlock under the same name ended its entry. The
+lock was then saved with no reason or date, and no gateway would have restored it.
+
+**Cause:** The unlock ended entries whose locks were not yet decided.
+
+**Fix:** A lock that is not refused writes a new entry once it has its outcome. No earlier unlock
+can name that one.
+
+**Test:** `MaintenanceLocks.KeepTheirRecordIfAnUnlockOvertakesThem`.
+
+**Cost:** See [CORE-2](core-2.md).

@@ -1,0 +1,170 @@
+#include "gateway/locks/restorer.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+// Twice in each report period, so that a black start is not kept waiting.
+constexpr std::int64_t turn_cycles = limits::report_period_cycles / 2;
+
+constexpr Duration order_lifetime = 2s;
+
+// The change that adds `wanted` to `locks`, as far as there is room. If `kept` is given, the
+// holders that it does not name make room.
+Change relock_change(const LockSet& locks, const std::set<LockId>& wanted,
+                     const std::optional<std::set<LockId>>& kept = {}) {
+  Change change{.run = false};
+  Locks& named = change.lock.value;
+  change.displaces = {kept && locks.held.size() + wanted.size() > limits::locks};
+  for (const LockId id : locks.held) {
+    if (change.displaces.value && kept->contains(id)) named.push_back(id);
+  }
+  const std::size_t room = limits::locks - (change.displaces.value ? 0 : locks.held.size());
+  for (const LockId id : wanted) {
+    if (named.size() < room && !locks.holds(id)) named.push_back(id);
+  }
+  return change;
+}
+
+std::set<LockId> added_by(const Change& change, const LockSet& locks) {
+  std::set<LockId> ids{change.lock.value.begin(), change.lock.value.end()};
+  std::erase_if(ids, [&](LockId id) { return locks.holds(id); });
+  return ids;
+}
+
+}  // namespace
+
+LockRestorer::LockRestorer(Gateway& gateway, const EventLoop& loop, AuditLog& trail,
+                           OrderRoutes& orders, Ledger& ledger, LockTable& table)
+    : gateway_(gateway),
+      loop_(loop),
+      trail_(trail),
+      dispatcher_(orders.dispatcher()),
+      ledger_(ledger),
+      table_(table) {
+  orders.before_forced_cold_start(std::bind_front(&LockRestorer::send_ahead, this));
+  gateway.set_confirms_at_once(false);
+  gateway.bar_starts(std::bind_front(&LockRestorer::may_be_locked, this));
+}
+
+void LockRestorer::advance() {
+  if (loop_.now() < next_turn_) return;
+  next_turn_ = loop_.now() + array_.cycle_length() * turn_cycles;
+  table_.reconcile(array_);
+  note_waits();
+  for (const TurbineId turbine : table_.turbines_with_open_locks()) {
+    if (turbine < array_.turbines()) restore(turbine);
+  }
+  for (const auto& [turbine, wait] : waits_) confirm(turbine, wait);
+  std::erase_if(orders_, [&](Order& order) { return try_to_finish(order); });
+}
+
+void LockRestorer::note_waits() {
+  for (TurbineId turbine = 0; turbine < array_.turbines(); ++turbine) {
+    const TurbineView view = view_of(turbine);
+    const auto known = waits_.find(turbine);
+    if (!view.awaits_locks) {
+      waits_.erase(turbine);
+    } else if (known == waits_.end() || known->second.generation != generation_of(view.newest)) {
+      waits_[turbine] = {generation_of(view.newest), loop_.now()};
+      ledger_.start_anti_entropy();
+    }
+  }
+}
+
+bool LockRestorer::has_every_entry(const Wait& wait) const {
+  return ledger_.status().is_current() && ledger_.status().caught_up_at() >= wait.first_seen;
+}
+
+void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
+  if (!has_every_entry(wait) && !is_ordered(wait)) return;
+  if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
+  gateway_.confirm_locks(turbine, wait.generation.id);
+}
+
+// An entry's ending may be at another gateway. While the turbine is kept stopped, there is time to
+// wait for that one. If it may run, the lock is restored as soon as the others have been asked.
+void LockRestorer::restore(TurbineId turbine) {
+  const TurbineView view = view_of(turbine);
+  if (view.reintegrated_replicas == 0 || restoring_.contains(turbine)) return;
+  if (table_.lost_locks(turbine, view).empty()) audited_.erase(turbine);
+  const auto wait = waits_.find(turbine);
+  const bool is_urgent = wait != waits_.end() && is_ordered(wait->second);
+  const bool is_informed =
+      wait != waits_.end() ? has_every_entry(wait->second) : !ledger_.status().is_catching_up();
+  if (!is_informed && !is_urgent) return;
+
+  const LockSet& at_unit = view.newest.locks.value;
+  const Change change = relock_change(
+      at_unit, table_.lost_locks(turbine, view, is_urgent ? LocalTime::max() : loop_.now()),
+      view.configuration.format >= 11 ? std::optional{table_.open_locks(turbine)} : std::nullopt);
+  const std::set<LockId> added = added_by(change, at_unit);
+  if (added.empty()) return;
+  audit({.turbines = {turbine}, .who = "the gateway"}, "after a cold start from older disks",
+        added);
+  restoring_.insert(turbine);
+  dispatcher_.submit({{turbine}, change},
+                     [this, turbine](const Result& /*result*/) { restoring_.erase(turbine); });
+}
+
+// A unit in format 10 does not wait for its locks, so they must be there when it starts.
+void LockRestorer::send_ahead(const Call& call, TurbineId turbine) {
+  const LockSet on_disk = view_of(turbine).best_available.locks.value;
+  const Change change = relock_change(on_disk, table_.open_locks(turbine));
+  const std::set<LockId> added = added_by(change, on_disk);
+  if (added.empty()) return;
+  gateway_.send_unawaited(turbine, change, call.now);
+  audit({.turbines = {turbine}, .who = call.caller.name, .from = call.request.from},
+        "ahead of a forced cold start", added);
+}
+
+// Once, however often the request has to be repeated.
+void LockRestorer::audit(AuditEvent event, std::string_view when, const std::set<LockId>& ids) {
+  const TurbineId turbine = event.turbines.front();
+  if (std::exchange(audited_[turbine], ids) == ids) return;
+  event.action = "lock.restore";
+  trail_.record(event, {AuditOutcome::done, fmt::format("sent {}, as the turbine was {}", when,
+                                                        table_.describe(turbine, ids))});
+}
+
+// The unit cannot refuse a start for a lock that it lacks.
+bool LockRestorer::may_be_locked(TurbineId turbine) const {
+  const TurbineView view = view_of(turbine);
+  return view.awaits_locks ||
+         (view.reintegrated_replicas > 0 && !table_.lost_locks(turbine, view).empty());
+}
+
+void LockRestorer::confirm_by_order(std::span<const TurbineId> turbines, LocalTime arrived,
+                                    Done done) {
+  Order order{.deadline = loop_.now() + order_lifetime, .done = std::move(done)};
+  for (const TurbineId turbine : turbines) {
+    const TurbineView view = view_of(turbine);
+    const auto wait = waits_.find(turbine);
+    if (wait != waits_.end() && wait->second.first_seen <= arrived) {
+      wait->second.ordered_until = order.deadline;
+      order.awaited[turbine] = wait->second.generation;
+    } else if (view.reintegrated_replicas > 0 && !view.awaits_locks) {
+      order.result.not_awaiting.push_back(turbine);
+    } else {
+      order.result.unknown.push_back(turbine);
+    }
+  }
+  orders_.push_back(std::move(order));
+}
+
+bool LockRestorer::try_to_finish(Order& order) const {
+  std::erase_if(order.awaited, [&](const auto& awaited) {
+    const TurbineView view = view_of(awaited.first);
+    const bool is_confirmed = view.reintegrated_replicas > 0 && !view.awaits_locks &&
+                              generation_of(view.newest) == awaited.second;
+    if (is_confirmed) order.result.confirmed.push_back(awaited.first);
+    return is_confirmed;
+  });
+  if (!order.awaited.empty() && loop_.now() < order.deadline) return false;
+  for (const auto& [turbine, generation] : order.awaited) order.result.unknown.push_back(turbine);
+  std::ranges::sort(order.result.confirmed);
+  std::ranges::sort(order.result.unknown);
+  order.done(order.result);
+  return true;
+}
+
+}  // namespace tidal::gateway

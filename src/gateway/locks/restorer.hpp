@@ -1,0 +1,79 @@
+// Gives a unit back the locks that a cold start has lost, and then lets its turbine start.
+//
+// If a unit and its turbine all start from old disks, none of them can tell that from a power cut.
+// So after a cold start the turbine stays stopped until a gateway has *confirmed* its locks. An
+// entry may be at one gateway alone, and nothing shows what a gateway that is away has. So a
+// gateway confirms only when it holds all that every other gateway held after that cold start, and
+// the unit has each lock that it had lost. Otherwise the turbine waits, without a limit, for the
+// other gateway or for an engineer's order.
+#pragma once
+
+#include "gateway/locks/lock_table.hpp"
+#include "gateway/orders/routes.hpp"
+
+namespace tidal::gateway {
+
+class LockRestorer {
+ public:
+  struct OrderResult {
+    std::vector<TurbineId> confirmed;
+    std::vector<TurbineId> not_awaiting;
+    std::vector<TurbineId> unknown;  // still waiting, or not heard
+  };
+  using Done = std::function<void(const OrderResult&)>;
+
+  LockRestorer(Gateway& gateway, const EventLoop& loop, AuditLog& trail, OrderRoutes& orders,
+               Ledger& ledger, LockTable& table);
+  LockRestorer(const LockRestorer&) = delete;
+  LockRestorer& operator=(const LockRestorer&) = delete;
+  ~LockRestorer() { gateway_.bar_starts({}); }
+
+  void advance();
+
+  // Goes by this gateway's ledger as it is. The order is only for cold starts that were known when
+  // it arrived, and lapses when `done` is called, within two seconds.
+  void confirm_by_order(std::span<const TurbineId> turbines, LocalTime arrived, Done done);
+
+ private:
+  // A unit's wait for its locks to be confirmed.
+  struct Wait {
+    Generation generation;
+    LocalTime first_seen;
+    LocalTime ordered_until = LocalTime::min();
+  };
+
+  struct Order {
+    OrderResult result;
+    std::map<TurbineId, Generation> awaited;
+    LocalTime deadline;
+    Done done;
+  };
+
+  void note_waits();
+  void confirm(TurbineId turbine, const Wait& wait);
+  void restore(TurbineId turbine);
+  void send_ahead(const Call& call, TurbineId turbine);
+  void audit(AuditEvent event, std::string_view when, const std::set<LockId>& ids);
+  bool try_to_finish(Order& order) const;
+  [[nodiscard]] bool is_ordered(const Wait& wait) const { return loop_.now() < wait.ordered_until; }
+  [[nodiscard]] bool has_every_entry(const Wait& wait) const;
+  [[nodiscard]] bool may_be_locked(TurbineId turbine) const;
+  [[nodiscard]] TurbineView view_of(TurbineId turbine) const {
+    return array_.turbine(turbine, loop_.now());
+  }
+
+  Gateway& gateway_;
+  const ArrayView& array_ = gateway_.view();
+  const EventLoop& loop_;
+  AuditLog& trail_;
+  Dispatcher& dispatcher_;
+  Ledger& ledger_;
+  LockTable& table_;
+  std::map<TurbineId, Wait> waits_;
+  std::vector<Order> orders_;
+  std::set<TurbineId> restoring_;                  // a request is on its way
+  std::map<TurbineId, std::set<LockId>> audited_;  // until they are back
+  LocalTime next_turn_ = LocalTime::min();
+};
+
+}  // namespace tidal::gateway
