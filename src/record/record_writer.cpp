@@ -53,11 +53,12 @@ void cut_at(int file, std::uint64_t offset) {
 }  // namespace
 
 RecordWriter::RecordWriter(const fs::path& run, std::string name,
-                           std::optional<std::uint64_t> cap_bytes)
+                           std::optional<std::uint64_t> cap_bytes, IfUnwritable if_unwritable)
     : folder_(records_folder(run)), name_(std::move(name)), cap_bytes_(cap_bytes) {
   const Segments earlier = find_segments(folder_)[name_];
   for (const auto& [number, path] : earlier) segments_.push_back({number, fs::file_size(path)});
-  if (!start_segment() && errno != ENOSPC && errno != EDQUOT) {
+  if (!start_segment() && if_unwritable == IfUnwritable::refuse && errno != ENOSPC &&
+      errno != EDQUOT) {
     throw InputError(fmt::format("{}: cannot write records ({}); choose a writable folder",
                                  folder_.string(), std::generic_category().message(errno)));
   }

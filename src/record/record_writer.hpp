@@ -14,13 +14,16 @@
 
 namespace tidal {
 
+enum class IfUnwritable : std::uint8_t { refuse, go_on };
+
 class RecordWriter {
  public:
   // Writes `run`/records/`name`.N.rec, numbered after any files that an earlier writer of that name
   // left. With a cap, the oldest files are deleted to stay under it, which the reader detects.
-  // Throws InputError if the folder is not writable, but not if the disk is merely full.
+  // To refuse a folder that is not writable, it throws InputError. A full disk is never refused.
   RecordWriter(const std::filesystem::path& run, std::string name,
-               std::optional<std::uint64_t> cap_bytes = std::nullopt);
+               std::optional<std::uint64_t> cap_bytes = std::nullopt,
+               IfUnwritable if_unwritable = IfUnwritable::refuse);
   ~RecordWriter();
   RecordWriter(const RecordWriter&) = delete;
   RecordWriter& operator=(const RecordWriter&) = delete;

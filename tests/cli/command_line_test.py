@@ -215,6 +215,18 @@ class Completion(InAFolder):
         self.assertFalse((self.folder / "ran").exists())
 
 
+class Files(InAFolder):
+    def test_output_that_cannot_be_written_is_a_failure(self):
+        done = self.run_here(["sh", "-c", '"$0" --version > /dev/full', TIDAL])
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("output", done.stderr)
+
+    def test_up_refuses_the_folder_of_a_site(self):
+        self.make_site()
+        self.assertIn("tidal init", self.tidal("up --dir site --turbines 1 --hosts 3", 2).stderr)
+        self.assertTrue((self.folder / "site/access.json").exists())
+
+
 class Terminal(InAFolder):
     def test_progress_is_drawn_on_a_terminal_and_erased_and_a_pipe_gets_none(self):
         (self.folder / "calm.toml").write_text(CALM)

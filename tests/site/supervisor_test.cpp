@@ -1,14 +1,17 @@
 // The supervisor's decisions that need no processes. tests/system has the tests with real ones.
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <numeric>
 #include <set>
 
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "os/realtime.hpp"
+#include "os/scratch_folder.hpp"
 #include "site/supervisor/child_monitor.hpp"
 #include "site/supervisor/core_plan.hpp"
+#include "site/supervisor/launch_plan.hpp"
 
 namespace tidal {
 namespace {
@@ -27,6 +30,51 @@ CorePlan plan_for(int core_count) {
   std::vector<os::Core> cores(core_count);
   for (int i = 0; i < core_count; ++i) cores[i] = 2 * i + 1;
   return plan_cores(schedule, nodes, cores);
+}
+
+class AGatewaysFolder : public testing::Test {
+ protected:
+  // Gives what the folder of the gateway with this number holds, once it is ready to start.
+  std::string start(std::uint16_t gateway) {
+    const LaunchPlan launch{
+        .schedule = plan(config), .share = {.gateways = {gateway}}, .data = data.path()};
+    ProcessSpec spec = planned_processes(launch).front();
+    spec.program = "/bin/sh";
+    prepare(spec, launch.schedule);
+    std::string ledger;
+    std::ifstream{spec.data_folder / "ledger"} >> ledger;
+    return ledger;
+  }
+
+  void fill(const char* folder) {
+    create_directories(data / folder);
+    std::ofstream{data / folder / "ledger"} << folder;
+  }
+
+  const ScratchFolder data;
+  const LoopbackLease lease{loopback_config(1, 3)};
+  ArrayConfig config = lease.config();
+};
+
+TEST_F(AGatewaysFolder, IsKeptWhenAnEarlierGatewayIsTakenOut) {
+  fill("gateway-1");
+  config.gateways.erase(config.gateways.begin());
+  EXPECT_EQ(start(0), "gateway-1");
+}
+
+TEST_F(AGatewaysFolder, IsKeptWhenTheGatewaysChangePlaces) {
+  start(0);
+  fill("gateway-0");
+  std::ranges::reverse(config.gateways);
+  EXPECT_EQ(start(1), "gateway-0");
+}
+
+TEST_F(AGatewaysFolder, IsNotTakenByAnotherThatSharesItsDisk) {
+  fill("gateway-1");
+  EXPECT_EQ(start(0), "");
+  EXPECT_EQ(start(1), "gateway-1");
+  remove_all(data / "gateway-0");
+  EXPECT_EQ(start(0), "");
 }
 
 TEST(CorePlan, AUnitsReplicasShareACoreOnlyIfThereAreFewerThanThree) {

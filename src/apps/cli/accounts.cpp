@@ -103,6 +103,11 @@ void log_in(const GatewayFlags& flags, const std::string& name, const std::strin
 
   Json session{{"gateways", access.gateways}, {"token", answer.at("token")}};
   if (!access.authority.empty()) session["authority"] = fs::absolute(access.authority);
+  if (const auto file = flags.access_file()) {
+    session["follows"] = *file;
+  } else if (const auto last = saved_session(); last && last->gateways == access.gateways) {
+    session["follows"] = Json::parse(std::ifstream{session_file()}).value("follows", "");
+  }
   fs::create_directories(session_file().parent_path());
   write_private_file(session_file(), session.dump(2) + '\n');
   answer.erase("token");

@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "apps/cli/commands.hpp"
 #include "client/maintenance.hpp"
@@ -51,7 +52,12 @@ fs::path session_file() {
 std::optional<gateway::Access> saved_session() {
   std::error_code absent;
   if (!fs::exists(session_file(), absent)) return std::nullopt;
-  return gateway::read_access(session_file());
+  gateway::Access session = gateway::read_access(session_file());
+  // Each run of `tidal up` has new ports, so a session that was opened by a folder follows it.
+  const std::string moved =
+      nlohmann::json::parse(std::ifstream{session_file()}).value("follows", "");
+  if (fs::exists(moved, absent)) session.gateways = gateway::read_access(moved).gateways;
+  return session;
 }
 
 void GatewayFlags::add_to(CLI::App& command) {
@@ -77,6 +83,11 @@ void GatewayFlags::add_to(CLI::App& command) {
       ->type_name("FILE")
       ->group(group)
       ->envname("TIDAL_CA");
+}
+
+std::optional<fs::path> GatewayFlags::access_file() const {
+  const fs::path file = folder() / "access.json";
+  return gateways_.empty() && exists(file) ? std::optional{absolute(file)} : std::nullopt;
 }
 
 gateway::Access GatewayFlags::addresses() const {
@@ -109,6 +120,10 @@ gateway::Access GatewayFlags::access() const {
   } else if (const auto session = saved_session(); session && covers_gateways(*session)) {
     access.token = session->token;
     if (access.authority.empty()) access.authority = session->authority;
+  } else if (static bool has_warned = false;
+             session && !access.token.empty() && !std::exchange(has_warned, true)) {
+    (void)std::fputs("tidal: your login is for other gateways, so this uses the site token\n",
+                     stderr);
   }
   if (access.token.empty()) {
     throw InputError(

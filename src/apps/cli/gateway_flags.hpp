@@ -31,7 +31,8 @@ class GatewayFlags {
   void add_to(CLI::App& command);
 
   [[nodiscard]] std::filesystem::path folder() const { return dir_.empty() ? "run" : dir_; }
-  [[nodiscard]] gateway::Access addresses() const;  // which may lack a token
+  [[nodiscard]] std::optional<std::filesystem::path> access_file() const;  // if one is used
+  [[nodiscard]] gateway::Access addresses() const;                         // which may lack a token
   [[nodiscard]] gateway::Access access() const;
   [[nodiscard]] gateway::Client connect() const { return gateway::Client{access()}; }
   [[nodiscard]] bool json() const { return json_; }

@@ -51,12 +51,24 @@ LaunchPlan launch_for(const ShareOptions& options, const SiteConfig& site) {
   return launch;
 }
 
+// These are read only at the start.
+void require_same_files(const SiteFiles& now, const SiteFiles& next) {
+  const auto fixed = [](const SiteFiles& files) {
+    return std::tie(files.data, files.gateway_token, files.certificate, files.records_cap_mib);
+  };
+  if (fixed(now) == fixed(next)) return;
+  throw InputError(
+      "the config changes data, gateway_token, certificate or records_cap_mib, which takes a "
+      "restart");
+}
+
 class RunningShare {
  public:
   explicit RunningShare(const ShareOptions& options)
       : config_file_(options.config),
         config_text_(read_text_file(config_file_)),
-        launch_(launch_for(options, parse_config(config_text_, config_file_))) {
+        first_site_(parse_config(config_text_, config_file_)),
+        launch_(launch_for(options, first_site_)) {
     publish();
   }
 
@@ -108,6 +120,7 @@ class RunningShare {
       text = read_text_file(config_file_);
       const SiteConfig site = parse_config(text, config_file_);
       require_successor(launch_.schedule.config, site.array);
+      require_same_files(first_site_.files, site.files);
       Schedule schedule = plan(site.array);
       Keyring keyring = read_keyring(site.files.keyring, launch_.share, schedule);
       if (!is_within_one_step(launch_.keyring, keyring)) {
@@ -156,6 +169,7 @@ class RunningShare {
 
   std::filesystem::path config_file_;
   std::string config_text_;
+  SiteConfig first_site_;
   LaunchPlan launch_;
   Supervisor supervisor_{launch_};
   std::optional<ProbeResponder> responder_;

@@ -1,5 +1,5 @@
 #include <cstdio>
-#include <exception>
+#include <stdexcept>
 
 #include "apps/cli/commands.hpp"
 #include "client/terminal.hpp"
@@ -15,6 +15,13 @@ int print_error(const std::exception& error, int status) {
   clear_progress();
   (void)std::fprintf(stderr, "tidal: %s\n", pasteable(error.what()).c_str());
   return status;
+}
+
+// Short output is only written now, and may be all that the caller wanted, such as a new token.
+int status_after_output(int status) {
+  if ((std::fflush(stdout) == 0 && std::ferror(stdout) == 0) || status != 0) return status;
+  throw std::runtime_error(
+      "the output could not be written, though the command was carried out; see to its disk");
 }
 
 int run_command_line(CLI::App& app, int argc, char** argv) {
@@ -72,7 +79,7 @@ int main(int argc, char** argv) {
   std::optional<CLI::App> app;
   try {
     app.emplace("Time-triggered, replicated control of a tidal turbine array.", "tidal");
-    return tidal::run_command_line(*app, argc, argv);
+    return tidal::status_after_output(tidal::run_command_line(*app, argc, argv));
   } catch (const tidal::InputError& error) {
     return tidal::print_error(error, tidal::exit_bad_input);
   } catch (const std::exception& error) {

@@ -25,6 +25,7 @@ inline void log_line(std::string_view text, std::string_view ending = "\n") {
   const std::string_view clear_line = stdout_is_terminal() ? "\r\033[K" : "";
   (void)std::fputs(fmt::format("{}{}{}", clear_line, text, ending).c_str(), stdout);
   (void)std::fflush(stdout);
+  std::clearerr(stdout);
 }
 
 // Warns if the processes will have no real-time priority.

@@ -60,20 +60,64 @@ ArrayConfig fitted_config(const UpOptions& options) {
   return with_loopback_spares(loopback_config(turbines, hosts), options.spares);
 }
 
-// Once an array has grown or shrunk, its disks fit only the config that lists those stages.
+// The turbines, machines and stages of `staged`, with all else from `settings`.
+ArrayConfig with_settings(ArrayConfig staged, const ArrayConfig& settings) {
+  staged.timing = settings.timing;
+  staged.ratings = settings.ratings;
+  staged.spare_after = settings.spare_after;
+  staged.gateways = settings.gateways;
+  return staged;
+}
+
+// A config may be the array's as it was before any of its stages, as it is, or with a stage more.
+SiteConfig with_stages_of(const ArrayConfig& last, SiteConfig site) {
+  ArrayConfig staged = with_settings(last, site.array);
+  const bool is_earlier = config_version(site.array) < config_version(staged);
+  try {
+    require_successor(is_earlier ? site.array : staged, is_earlier ? staged : site.array);
+  } catch (const InputError&) {
+    throw InputError(fmt::format(
+        "--config has other machines or turbines than this array, which has been through stages; "
+        "begin from its {}, or give another --dir",
+        up_config_name));
+  }
+  if (!is_earlier) return site;
+  for (std::size_t host = 0; host < site.array.hosts.size(); ++host) {
+    staged.hosts[host].ports = site.array.hosts[host].ports;
+  }
+  std::ranges::copy(site.array.plants, staged.plants.begin());
+  site.array = std::move(staged);
+  return site;
+}
+
+// Once an array has grown or shrunk, its disks fit only a config that lists those stages. Nothing
+// else is kept from the last run, whose flags may have allowed what this one's do not.
 SiteConfig config_to_run(const UpOptions& options) {
   const fs::path file = options.folder / up_config_name;
   if (std::error_code absent; fs::exists(file, absent)) {
     if (SiteConfig last = read_config(file); !last.array.earlier_stages.empty()) {
+      SiteConfig site =
+          options.config
+              ? with_stages_of(last.array, read_config(*options.config))
+              : SiteConfig{with_settings(last.array, loopback_config(1, replicas_per_unit)),
+                           {},
+                           options.no_names ? SiteNames{} : last.names};
       log_line(fmt::format("This array has been through stages, so its size is taken from {}.",
                            file.string()));
-      return {last.array, {.records_cap_mib = last.files.records_cap_mib}, last.names};
+      return site;
     }
   }
   if (options.config) return read_config(*options.config);
   SiteConfig site{fitted_config(options)};
   if (!options.no_names) site.names = demo_names(site.array.turbines, site.array.hosts.size());
   return site;
+}
+
+// A run replaces access.json, and would start a second array under the site's keys and token.
+void refuse_site_folder(const fs::path& folder) {
+  if (std::error_code absent; !fs::exists(machine_folder(folder, ""), absent)) return;
+  throw InputError(
+      fmt::format("{} is a site's folder, from `tidal init`; give another --dir", folder.string()));
 }
 
 SiteConfig with_options(SiteConfig site, const UpOptions& options) {
@@ -282,6 +326,7 @@ void watch_until_terminated(Supervisor& supervisor, LiveConfig& config,
 
 void run_array(const UpOptions& options) {
   os::catch_termination();
+  refuse_site_folder(options.folder);
   SiteConfig site = config_to_run(options);
   std::optional<LoopbackLease> lease;
   if (!options.config) site.array = lease.emplace(site.array).config();

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <map>
 
 #include "core/schedule/array_config.hpp"
@@ -39,6 +40,26 @@ void require_certificate(std::uint16_t gateway, const LaunchPlan& launch) {
       "gateway {} is to serve on {}, which needs TLS, but {} cannot be read; `tidal init` "
       "makes one",
       gateway, config.http_address, launch.certificate.string()));
+}
+
+std::string gateway_folder_name(std::size_t gateway) { return fmt::format("gateway-{}", gateway); }
+
+// A gateway's folder is named by its number, which changes when the config loses or gains an
+// earlier gateway. So the folder says whose it is, and a gateway that finds none under its number
+// takes its own back, or else one under a number that the config no longer has.
+void claim_gateway_folder(std::uint16_t gateway, const std::filesystem::path& folder,
+                          const Schedule& schedule) {
+  constexpr const char* owner_file = "address";
+  const std::string address = to_string(schedule.gateways[gateway]);
+  std::error_code broken;  // a gateway without a disk must still relay a stop order
+  for (std::size_t number = 0; number < limits::gateways && !exists(folder, broken); ++number) {
+    const std::filesystem::path other = folder.parent_path() / gateway_folder_name(number);
+    std::string owner;
+    std::ifstream{other / owner_file} >> owner;
+    if (owner == address || number >= schedule.gateways.size()) rename(other, folder, broken);
+  }
+  create_directories(folder, broken);
+  std::ofstream{folder / owner_file} << address << '\n';
 }
 
 // A plant's turbines, retired or not, by the stage that added them.
@@ -121,7 +142,7 @@ std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch) {
     specs.push_back({.nodes = {{NodeId::gateway(gateway)}},
                      .title = fmt::format("gateway {}", gateway),
                      .program = launch.programs / "tidal-gateway",
-                     .data_folder = launch.data / fmt::format("gateway-{}", gateway)});
+                     .data_folder = launch.data / gateway_folder_name(gateway)});
   }
   return specs;
 }
@@ -145,9 +166,7 @@ void prepare(const ProcessSpec& spec, const Schedule& schedule) {
     if (gateway.modbus.port != 0) {
       os::reserve_tcp({parse_ip(gateway.modbus.address).value_or(0), gateway.modbus.port});
     }
-    std::error_code broken;  // a gateway without a disk must still relay a stop order
-    std::filesystem::create_directories(spec.data_folder, broken);
-    return;
+    return claim_gateway_folder(node.unit, spec.data_folder, schedule);
   }
   os::lock_folder(spec.data_folder);
   if (spec.first().is_replica()) {

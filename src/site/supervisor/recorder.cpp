@@ -29,8 +29,8 @@ bool shows_service(const Record& record) {
 
 Recorder::Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path& run,
                    std::string name, std::optional<std::uint64_t> cap_bytes,
-                   std::vector<os::Core> cores)
-    : writer_(run, std::move(name), cap_bytes) {
+                   std::vector<os::Core> cores, IfUnwritable if_unwritable)
+    : writer_(run, std::move(name), cap_bytes, if_unwritable) {
   (void)std::signal(SIGXFSZ, SIG_IGN);  // treat a limit on file size like a full disk
   for (const NodeId node : nodes) {
     if (node.is_turbine()) uncommanded_.insert(node);

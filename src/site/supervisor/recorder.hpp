@@ -20,7 +20,8 @@ class Recorder {
  public:
   // Also watches the records for the first command of each turbine in `nodes`. Throws InputError.
   Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path& run, std::string name,
-           std::optional<std::uint64_t> cap_bytes, std::vector<os::Core> cores);
+           std::optional<std::uint64_t> cap_bytes, std::vector<os::Core> cores,
+           IfUnwritable if_unwritable);
 
   // Adds a ring, which is never freed. The window refers to the memory that `descriptor` names.
   std::pair<os::MemoryWindow, os::RecordRing&> add_ring();

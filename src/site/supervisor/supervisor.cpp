@@ -22,6 +22,11 @@ std::string writer_name(const Share& share) {
   return fmt::format("gateway-{}", fmt::join(share.gateways, "-"));
 }
 
+// A gateway without a disk must still relay a stop order. Other nodes have state to save.
+IfUnwritable if_unwritable(const Share& share) {
+  return share.hosts.empty() && share.plants.empty() ? IfUnwritable::go_on : IfUnwritable::refuse;
+}
+
 std::vector<HostId> spares_of(const LaunchPlan& launch) {
   std::vector<HostId> spares = launch.share.hosts;
   std::erase_if(spares, [&](HostId host) { return !launch.schedule.is_spare(host); });
@@ -60,6 +65,21 @@ void require_same_address(Instance node, const Schedule& now, const Schedule& ne
                                to_string(now.address_of(node)), to_string(next.address_of(node))));
 }
 
+// A gateway reads only at its start where the others are, and how it serves HTTP and Modbus.
+void require_same_gateways(std::uint16_t own, const Schedule& now, const Schedule& next) {
+  const auto read_at_start = [own](const Schedule& schedule) {
+    const GatewayConfig& gateway = schedule.config.gateways.at(own);
+    return std::tuple{schedule.gateways,    gateway_urls(schedule.config),
+                      gateway.http_address, gateway.modbus.address,
+                      gateway.modbus.port,  gateway.modbus.writes_as};
+  };
+  if (read_at_start(now) == read_at_start(next)) return;
+  throw InputError(
+      fmt::format("the config changes a gateway's address, or HTTP or Modbus at gateway {}, which "
+                  "takes a restart",
+                  own));
+}
+
 constexpr Duration poll_period = 10ms;
 
 // Time for the replicas to reintegrate, so that the next fault is not a double fault.
@@ -74,7 +94,7 @@ struct Supervisor::SupervisorState {
         cores(cores_for(launch)),
         ordinary_cores(pinned ? cores.housekeeping : os::allowed_cores()),
         recorder(launch.share.nodes(launch.schedule), launch.run, writer_name(launch.share),
-                 launch.records_cap_bytes, ordinary_cores),
+                 launch.records_cap_bytes, ordinary_cores, if_unwritable(launch.share)),
         migrator(cores.housekeeping, launch.schedule.config.timing, launch.lab != nullptr) {
     const std::scoped_lock lock{changing};
     for (const ProcessSpec& spec : specs) run(spec);
@@ -168,6 +188,9 @@ struct Supervisor::SupervisorState {
       for (const Instance node : spec.nodes) {
         if (table.find(node)) require_same_address(node, launch.schedule, next.schedule);
       }
+    }
+    for (const std::uint16_t gateway : next.share.gateways) {
+      require_same_gateways(gateway, launch.schedule, next.schedule);
     }
     for (const HostId spare : spares_of(next)) {
       const Instance monitor{NodeId::monitor(spare), spare};

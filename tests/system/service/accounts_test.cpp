@@ -61,6 +61,16 @@ TEST_F(Accounts, AUserActsUnderTheirOwnNameAndWithinTheirRole) {
   EXPECT_THAT(tidal({"account", "list"}), HasSubstr("ada"));
 }
 
+TEST_F(Accounts, ALoginOutlastsARestartOfUp) {
+  start(folder_ / "run");
+  tidal({"account", "add", "vic", "--role", "viewer", "--password-file", password_file});
+  tidal({"login", "vic", "--password-file", password_file});
+  array_.reset();
+  start(folder_ / "run");
+  EXPECT_THAT(tidal({"set", "--turbine", "1", "--stop"}, 1), HasSubstr("does not have the role"));
+  EXPECT_EQ(RunningTidal{{"logout"}}.end_with(0), 0);
+}
+
 TEST_F(Accounts, ARevocationHoldsThoughEachGatewayLosesItsDisk) {
   start(folder_ / "run");
   const Json kept = Json::parse(tidal({"token", "add", "kept", "--json"}));

@@ -7,6 +7,7 @@
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/array_config.hpp"
+#include "core/schedule/stage.hpp"
 #include "site/init.hpp"
 #include "site/keys.hpp"
 #include "site/machines.hpp"
@@ -81,6 +82,36 @@ TEST_F(Growth, AnArrayGrowsAndShrinksAsItRunsAndStartsAgainAsItWasLeft) {
   ASSERT_EQ(array_->end_with(SIGTERM), 0);
   start(folder_ / "run", first_size);
   expect_in_service({0, 2, 3, 4});
+}
+
+TEST_F(Growth, ALaterRunKeepsTheMachinesButObeysItsOwnFlagsAndConfig) {
+  start(folder_ / "run",
+        {"--turbines", "2", "--hosts", "3", "--modbus-writes-as", "scada", "--horizon", "3"});
+  tidal({"grow", "--turbines", "3"});
+  const auto in_force = [&] { return read_config(run_ / up_config_name).array; };
+  array_.reset();
+  start(folder_ / "run");
+  EXPECT_EQ(in_force().turbines, 3);
+  EXPECT_EQ(in_force().gateways[0].modbus.writes_as, "");
+  EXPECT_EQ(in_force().timing.horizon_cycles, 0);
+  array_.reset();
+
+  const fs::path file = folder_ / "array.toml";
+  write_private_file(file, to_toml({loopback_config(5, 3)}));
+  RunningTidal other{up_command(run_, {"--config", file})};
+  ASSERT_TRUE(
+      eventually([&] { return other.output().find("other machines") != std::string::npos; }));
+  EXPECT_EQ(other.end_with(0), 2);
+
+  const LoopbackLease lease{in_force()};
+  SiteConfig first{after_stages(lease.config(), 0)};
+  first.array.spare_after = 77s;
+  write_private_file(file, to_toml({lease.config()}));
+  fs::copy_file(file, run_ / up_config_name, fs::copy_options::overwrite_existing);
+  write_private_file(file, to_toml(first));
+  start(folder_ / "run", {"--config", file});
+  EXPECT_EQ(in_force().turbines, 3);
+  EXPECT_EQ(in_force().spare_after, 77s);
 }
 
 TEST_F(Growth, APlanThatDoesNotVerifyChangesNothing) {

@@ -217,6 +217,33 @@ TEST_F(Host, ABackupOfBlockedUnitsDoesNotReplaceACompleteOne) {
   EXPECT_TRUE(exists(folder_ / "backup.partial"));
 }
 
+TEST_F(Host, AReloadIsRefusedIfItChangesWhatOnlyARestartWouldApply) {
+  SiteConfig site{lease_.config()};
+  site.array.gateways[0].modbus.writes_as = "scada";
+  write_private_file(folder_ / "array.toml", to_toml(site));
+  const RunningTidal machine{share("--gateway", 0)};
+  ASSERT_TRUE(eventually([&] { return machine.output().find("Running") != std::string::npos; }));
+  const auto reload = [&](const SiteConfig& next) {
+    const std::size_t printed = machine.output().size();
+    write_private_file(folder_ / "array.toml", to_toml(next));
+    machine.signal(SIGHUP);
+    EXPECT_TRUE(
+        eventually([&] { return machine.output().find("keyring", printed) != std::string::npos; }));
+    return machine.output().substr(printed);
+  };
+  EXPECT_THAT(reload({lease_.config()}), HasSubstr("takes a restart"));
+  EXPECT_THAT(reload({site.array, {.records_cap_mib = 5}}), HasSubstr("takes a restart"));
+  EXPECT_THAT(reload(site), HasSubstr("is in force"));
+}
+
+TEST_F(Host, AGatewayServesThoughItCanWriteNothing) {
+  write_private_file(folder_ / "data", "a file where its folder should be");
+  const RunningTidal machine{share("--gateway", 0)};
+  gateway::Client client{access_};
+  EXPECT_TRUE(eventually([&] { return client.get("/api/v1/summary").status == 200; }))
+      << machine.output();
+}
+
 TEST_F(Host, ItsRecordsCanBeExported) {
   RunningTidal plant{share("--plant", 0)};
   ASSERT_TRUE(eventually([&] { return plant.output().find("Running") != std::string::npos; }));

@@ -1,0 +1,14 @@
+# DOCS-11: After `tidal up` is run again, a login is silently passed over
+
+**State:** fixed
+
+**Showed:** A viewer's stop was saved, and audited as `site token`.
+
+**Cause:** Each run has new ports, and a session was used only for the URLs at which it was opened.
+
+**Fix:** A session that was opened through a folder follows that folder's `access.json`. A command
+that uses the site token although a login for other gateways exists says so.
+
+**Test:** `Accounts.ALoginOutlastsARestartOfUp`, among the tests with real processes.
+
+**Cost:** `session.json` has one more key.

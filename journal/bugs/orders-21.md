@@ -1,0 +1,19 @@
+# ORDERS-21: Once a wall clock has been ahead, the earlier change can win for as long
+
+**State:** fixed
+
+**Showed:** An account that was promoted at one gateway, and 3 s later demoted at the other, ended
+as an engineer.
+
+**Cause:** Ticks never come back. Once they were ahead of the wall clock they only counted entries,
+so the busier gateway won.
+
+**Fix:** Ticks go on at the pace of the steady clock from the highest that is known, and each reply
+carries its gateway's reading. So the later change wins for every subject of the ledger, whatever
+the wall clocks said before the gateways parted.
+
+**Test:** `TwoGateways.LetTheLaterChangeWinThoughAWallClockWasOnceAhead`.
+
+**Cost:** Ticks that are once ahead stay ahead, which nothing shows. An older build orders the
+entries alike, but its own ticks still only count. A wall clock that is stepped ahead while the
+gateways are apart still wins.

@@ -1,0 +1,13 @@
+# ORDERS-24: Some damage to a ledger is taken for a failing disk, and never repaired
+
+**State:** fixed
+
+**Showed:** After a bit flipped in a column's name, the gateway stayed `catching_up` and `failing`.
+
+**Cause:** Only two of SQLite's errors counted as damage.
+
+**Fix:** A fixed statement that does not fit the file's tables counts as damage too.
+
+**Test:** `TwoGateways.SetAsideAFileWhoseTablesAreDamaged`.
+
+**Cost:** None.

@@ -1,0 +1,15 @@
+# ORDERS-25: A start with the wall clock 74 years ahead or more empties the trail for good
+
+**State:** fixed
+
+**Showed:** At 80 years ahead a gateway dropped its whole trail, and never fetched it again. After a
+week the accounts would have gone too.
+
+**Cause:** What was to be kept for ever expired after 73 years.
+
+**Fix:** An entry with that lifetime never expires. This goes by the stored row, so it covers
+existing files.
+
+**Test:** `TwoGateways.KeepTheTrailAndTheAccountsThoughAWallClockIsACenturyAhead`.
+
+**Cost:** None.

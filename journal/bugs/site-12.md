@@ -1,0 +1,15 @@
+# SITE-12: Taking out the first gateway loses all accounts and the audit trail
+
+**State:** fixed
+
+**Showed:** The remaining gateway started empty, and said `current`.
+
+**Cause:** Its folder is named by its position in the config.
+
+**Fix:** The folder holds its gateway's address. A gateway that has no folder under its number
+renames the one with its address, or else one under a number that the config no longer has.
+
+**Test:** `AGatewaysFolder.*`.
+
+**Cost:** One more file, `address`. A folder that only an older build has used lacks it, and is
+taken over only by the second rule.

@@ -1,0 +1,15 @@
+# SITE-20: A gateway whose disk is read-only exits with 2 and stays down
+
+**State:** fixed
+
+**Showed:** The service did not start, so it relayed no stop.
+
+**Cause:** The writer of records forgave only a full disk.
+
+**Fix:** A share that has only gateways starts whatever is wrong with its folder. It counts and
+reports its records as lost, and tries again.
+
+**Test:** `Host.AGatewayServesThoughItCanWriteNothing`.
+
+**Cost:** A gateway's folder with the wrong owner now shows as `"disk": "failing"` and in the log,
+and not as a refusal to start.
