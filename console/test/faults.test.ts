@@ -16,7 +16,12 @@ describe("when controllers fail", () => {
   it("shows a lost leader, and who took over", async () => {
     const page = await loggedInPage("olga", "turbine/0");
     const leader = page.getByRole("row", { name: "Leading" }).getByRole("cell").first();
-    await leader.waitFor();
+    const shown = await leader.textContent();
+    const change = (replica: string | null) =>
+      page
+        .getByRole("list", { name: "Leader changes" })
+        .getByTitle(`Replica ${replica} leads`)
+        .last();
     // A late leader is replaced at any moment, so only the answer says which one was killed.
     const [answer] = await Promise.all([
       page.waitForResponse((it) => it.url().endsWith("/demo/faults") && it.status() === 202),
@@ -26,11 +31,8 @@ describe("when controllers fail", () => {
     await page.getByRole("row", { name: new RegExp(`^${first} .* Not heard`) }).waitFor();
     const second = await leader.textContent();
     assert.notEqual(second, first);
-    await page
-      .getByRole("list", { name: "Leader changes" })
-      .getByTitle(`Replica ${second} leads`)
-      .last()
-      .waitFor();
+    await change(second).waitFor();
+    if (first !== shown) await change(first).waitFor(); // the one that was killed did lead
   });
 
   it("shows a stop that was ridden through, and the limits in force", async () => {

@@ -181,13 +181,18 @@ describe("on a shift", () => {
     assert.equal(await page.getByRole("gridcell", { selected: true }).count(), 0);
 
     // A button that appeared under the finger would be pressed by the same tap.
-    await cell(page, "A05").evaluate((box) => box.scrollIntoView({ block: "end" }));
+    // So nothing may move: not for a cell that is partly out of sight, nor for a panel's warning.
+    await cell(page, "A05").evaluate((box) => {
+      box.scrollIntoView({ block: "end" });
+      box.closest("main")!.scrollTop -= 20;
+    });
     const place = await button(page, "Stop").boundingBox();
-    await cell(page, "A05").tap();
+    const box = (await cell(page, "A05").boundingBox())!;
+    await page.touchscreen.tap(box.x + 20, box.y + 20);
     await panel(page, "Selection").getByText("Turbine A05").waitFor();
-    const now = (await button(page, "Stop").boundingBox())!;
-    assert.deepEqual({ ...now, y: 0 }, { ...place, y: 0 });
-    assert.ok(Math.abs(now.y - place!.y) <= 1, "it may move only by the rounding of a scroll");
+    await page.route("**/history?*", (route) => route.abort());
+    await panel(page, "Tide").getByText("Stale").waitFor();
+    assert.deepEqual(await button(page, "Stop").boundingBox(), place);
 
     await page.getByRole("navigation").getByText("Alarms").tap();
     const alarm = page.getByRole("row").filter({ hasText: "Turbine A05: safe stop" });

@@ -100,6 +100,37 @@ TEST_F(TheHistory, IsNotOverwrittenIfTheWallClockWentBackWhileTheGatewayWasDown)
   EXPECT_THAT(last(5s)["power_w"], ElementsAre(100, 100, nullptr, 200, 200));
 }
 
+TEST_F(TheHistory, IsDatedRightlyOnceAClockThatWasWrongSinceTheRestartIsCorrected) {
+  for (const auto error : {24h, -24h}) {
+    const ClockReadings before = now;
+    record(3s, 100);
+    pass(5s);
+    now.utc += error;
+    restart();
+    const ClockReadings after = now;
+    record(3s, 200);
+    now.utc -= error;
+    record(3s, 300);
+    EXPECT_EQ(history->time_of(before.cycle + 100, now)["utc_ms"],
+              milliseconds_of(before.utc + 1s));
+    EXPECT_EQ(history->time_of(after.cycle + 100, now)["utc_ms"],
+              milliseconds_of(after.utc - error + 1s));
+    EXPECT_THAT(last(13s)["power_w"], ElementsAre(100, 100, nullptr, nullptr, nullptr, nullptr,
+                                                  nullptr, nullptr, 200, 200, 200, 300, 300));
+  }
+}
+
+TEST_F(TheHistory, KeepsADowntimeThatTheCyclesConfirmWhenAClockThatWasAlwaysWrongIsCorrected) {
+  const ClockReadings before = now;
+  record(3s, 100);
+  pass(5h);
+  restart();
+  record(3s, 200);
+  now.utc -= 1h;
+  record(3s, 200);
+  EXPECT_EQ(history->time_of(before.cycle, now)["utc_ms"], milliseconds_of(before.utc - 1h));
+}
+
 TEST_F(TheHistory, DatesCyclesFromBeforeABlackout) {
   record(5s, 100);
   const ClockReadings before = now;

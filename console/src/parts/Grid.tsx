@@ -44,7 +44,13 @@ function useGridSelection({ selected, multiple, onSelect }: Props) {
     if (mode !== "pass") onSelect(new Set([index]));
   }
 
-  return { cursor, moveTo, toggle, isDragging: useRef(false) };
+  return {
+    cursor,
+    moveTo,
+    toggle,
+    isDragging: useRef(false),
+    pointedAt: useRef<number | undefined>(undefined),
+  };
 }
 
 type GridSelection = ReturnType<typeof useGridSelection>;
@@ -78,7 +84,7 @@ const indexAt = (event: Event) =>
 function onPointer(
   event: PointerEvent,
   { cells }: Props,
-  { cursor, moveTo, toggle, isDragging }: GridSelection,
+  { cursor, moveTo, toggle, isDragging, pointedAt }: GridSelection,
 ) {
   const index = indexAt(event);
   // A finger that comes down may be about to scroll. It selects when it lifts without having done so.
@@ -87,6 +93,7 @@ function onPointer(
   const mode = event.type === "pointerover" ? "extend" : modeOf(event);
   if (event.type === "pointerdown") isDragging.current = true;
   if (event.type === "pointerover" && (index === cursor || !isDragging.current)) return;
+  pointedAt.current = index;
   moveTo(index, mode);
   if (mode === "pass") toggle(index);
 }
@@ -96,8 +103,11 @@ export function Grid(props: Props) {
   const id = useId();
   const selection = useGridSelection(props);
   const { cursor } = selection;
+  // The page must not move under a pointer, as something else would then be pressed.
   useEffect(() => {
-    if (selected.size > 0)
+    const isPointedAt = selection.pointedAt.current === cursor;
+    selection.pointedAt.current = undefined;
+    if (selected.size > 0 && !isPointedAt)
       document.getElementById(`${id}-${cursor}`)?.scrollIntoView({ block: "nearest" });
   }, [cursor]);
   // A press that began elsewhere must not widen the selection, which Stop takes without asking.

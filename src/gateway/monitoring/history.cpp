@@ -84,6 +84,7 @@ void History::write(std::vector<HistoryBatch> batches) {
   const ClockReadings now = batches.back().clocks;
   Database& database = open(now).database;
   Timeline& timeline = open(now).timeline;
+  timeline.revise_downtime(now);
   database.transaction([&] {
     timeline.record(now);
     std::vector<std::vector<Readings>> snapshots;

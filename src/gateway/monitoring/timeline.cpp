@@ -1,5 +1,9 @@
 #include "gateway/monitoring/timeline.hpp"
 
+#include <fmt/format.h>
+
+#include <utility>
+
 namespace tidal::gateway {
 namespace {
 
@@ -9,15 +13,48 @@ constexpr HistoryTime least_downtime = 2s;
 // Array time drifts from the gateway's, so a new anchor is recorded every few minutes.
 constexpr std::int64_t tolerated_drift_cycles = 2;
 
+// By way of a time that no row has, or a row could replace one that has yet to move.
+void move_rows(Database& database, const char* table, std::int64_t after, std::int64_t by) {
+  constexpr std::int64_t aside = std::int64_t{1} << 60;
+  const std::string update =
+      fmt::format("UPDATE OR REPLACE {} SET at = at + ? WHERE at > ?", table);
+  database.execute(update, aside, after);
+  database.execute(update, by - aside, aside / 2);
+}
+
 }  // namespace
 
 Timeline::Timeline(Database& database, const ClockReadings& now) : database_(database) {
   HistoryTime time = now.utc.time_since_epoch();
   for (const auto& [last, utc_ms] :
        database.query<std::int64_t, std::int64_t>("SELECT at, utc FROM last_seen")) {
-    time = HistoryTime{last} + std::max(now.utc - UtcTime{HistoryTime{utc_ms}}, least_downtime);
+    const UtcTime last_utc{HistoryTime{utc_ms}};
+    const HistoryTime downtime = std::max(now.utc - last_utc, least_downtime);
+    restart_ = {HistoryTime{last}, last_utc, now.local, downtime, downtime};
+    time = HistoryTime{last} + downtime;
   }
   ahead_of_local_ = time - present(now);
+}
+
+// A downtime below zero means that the clock was just as wrong before the restart.
+void Timeline::revise_downtime(const ClockReadings& now) {
+  if (!restart_) return;
+  const HistoryTime measured = now.utc - restart_->last_seen_utc -
+                               std::chrono::floor<HistoryTime>(now.local - restart_->started);
+  const HistoryTime downtime =
+      measured < -least_downtime ? restart_->first_downtime : std::max(measured, least_downtime);
+  const auto shift =
+      std::chrono::duration_cast<std::chrono::seconds>(downtime - restart_->downtime);
+  if (shift == 0s) return;
+  database_.transaction([&] {
+    const auto last_second = std::chrono::floor<std::chrono::seconds>(restart_->last_seen);
+    move_rows(database_, "trends", last_second.count(), shift.count());
+    for (const char* table : {"events", "stops", "anchors", "last_seen"}) {
+      move_rows(database_, table, restart_->last_seen.count(), HistoryTime{shift}.count());
+    }
+  });
+  restart_->downtime += shift;
+  ahead_of_local_ += shift;
 }
 
 void Timeline::record(const ClockReadings& now) {
@@ -28,8 +65,15 @@ void Timeline::record(const ClockReadings& now) {
       "SELECT cycle, at FROM anchors ORDER BY rowid DESC LIMIT 1");
   for (const auto& [cycle, at] : newest) {
     const Cycle expected = Cycle{cycle} + (present(now) - HistoryTime{at}) / now.cycle_length;
-    if (std::abs(now.cycle - expected) <= tolerated_drift_cycles) return;
+    const std::int64_t drift_cycles = std::abs(now.cycle - expected);
+    // Cycles that ran on meanwhile confirm the downtime.
+    if (restart_ && !std::exchange(restart_->has_seen_cycles, true) &&
+        drift_cycles <= 2 * least_downtime / now.cycle_length) {
+      restart_.reset();
+    }
+    if (drift_cycles <= tolerated_drift_cycles) return;
   }
+  if (restart_) restart_->has_seen_cycles = true;
   database_.execute("INSERT INTO anchors VALUES (?, ?)", now.cycle.value, present(now).count());
 }
 

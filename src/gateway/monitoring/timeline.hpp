@@ -3,8 +3,11 @@
 // long the gateway was down.
 //
 // Answers are converted to UTC by counting back from the present. So correcting the wall clock
-// corrects all of history with it, and never leaves an overlap or a hole.
+// corrects all of history with it, and never leaves an overlap or a hole. A clock that is wrong
+// only since the restart has misjudged the downtime too, so that is worked out again when it steps.
 #pragma once
+
+#include <optional>
 
 #include "gateway/link/array_view.hpp"
 #include "gateway/store/database.hpp"
@@ -19,6 +22,9 @@ class Timeline {
   // Continues from what the database holds.
   Timeline(Database& database, const ClockReadings& now);
 
+  // If the wall clock now gives another downtime, moves all that was recorded since the restart.
+  void revise_downtime(const ClockReadings& now);
+
   // Records how the three clocks relate.
   void record(const ClockReadings& now);
 
@@ -32,8 +38,18 @@ class Timeline {
   }
 
  private:
+  struct Restart {
+    HistoryTime last_seen;  // before it
+    UtcTime last_seen_utc;
+    LocalTime started;
+    HistoryTime first_downtime;  // by the wall clock as it was then
+    HistoryTime downtime;
+    bool has_seen_cycles = false;
+  };
+
   Database& database_;
   HistoryTime ahead_of_local_{};
+  std::optional<Restart> restart_;  // while the downtime rests on the wall clock alone
 };
 
 }  // namespace tidal::gateway
