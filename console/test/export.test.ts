@@ -36,4 +36,18 @@ describe("the export limit", () => {
     await page.goto(`${array.gateways[0]}/#/audit`);
     await page.getByText("off, ramp 60 MW/min").first().waitFor();
   });
+
+  it("sends the ramp that it showed, and replaces no order that it did not show", async () => {
+    const page = await loggedInPage("olga", "array");
+    const { ramp_w_s } = await array.call("/export-limit");
+    await button(page, "Change").click();
+    await page.getByLabel("Limit, in MW", { exact: true }).fill("0.3");
+    await array.tidal("export-limit", "1.4MW", "--ramp", "10kW/min");
+    await button(page, "Next").click();
+    const sent = page.waitForRequest((request) => request.method() === "POST");
+    await button(page, "Confirm").click();
+    assert.equal((await sent).postDataJSON().ramp_w_s, ramp_w_s);
+    await page.getByText("someone else changed the export limit first").waitFor();
+    assert.equal((await array.call("/export-limit")).limit_w, 1_400_000);
+  });
 });

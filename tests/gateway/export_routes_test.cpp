@@ -89,6 +89,19 @@ TEST_F(ExportRoutesTest, AnswersOnlyOnceEveryShareIsSavedAndAuditsTheOrderOnce) 
   EXPECT_EQ(entries[0]["after"]["export_limit_w"], 500'000);
 }
 
+TEST_F(ExportRoutesTest, RefusesAnOrderThatNamesAnotherThanTheNewest) {
+  const Json before = status(0)["order"];
+  limit_to_half();
+  const auto lift_if = [&](const Json& seen) {
+    return order_at_other({{"limit_w", nullptr}, {"if_order", seen}});
+  };
+  EXPECT_EQ(lift_if(before)->status, 409);
+  EXPECT_EQ(lift_if(7)->status, 400);
+  EXPECT_EQ(status(1)["limit_w"], 500'000);
+  lift_if(status(0)["order"]);
+  EXPECT_TRUE(until([&] { return status(1)["limit_w"].is_null(); }));
+}
+
 TEST_F(ExportRoutesTest, RefusesBadOrdersViewersAndOldFormatsAndChangesNothing) {
   for (const char* body :
        {"{}", R"({"limit_w":-1})", R"({"limit_w":1000001})", R"({"limit_w":"off"})",

@@ -17,8 +17,11 @@ const timeout_ms = 20_000;
 const limitOf = ({ state, limit_w }: Status) =>
   state === "unknown" ? "Unknown" : limit_w === null ? "Off" : `${exportMegawatts(limit_w)} MW`;
 
-const send = (done: string, body: Schema<"ExportOrder">) =>
-  attempt(done, callOnce("/export-limit", { method: "POST", body, timeout_ms }));
+/** All that was confirmed is sent, and only replaces the order that was `shown`. */
+function send(done: string, shown: Status, limit_w: number | null, ramp_w_s: number) {
+  const body: Schema<"ExportOrder"> = { limit_w, ramp_w_s, if_order: shown.order };
+  return attempt(done, callOnce("/export-limit", { method: "POST", body, timeout_ms }));
+}
 
 function askForLimit(status: Status) {
   const ramp_mw_min = Number(megawattsPerMinute(status.ramp_w_s));
@@ -48,7 +51,7 @@ function askForLimit(status: Status) {
     const ramp_w_s = ramp === ramp_mw_min ? status.ramp_w_s : Math.round((ramp * 1e6) / 60);
     const To = `${exportMegawatts(limit_w)} MW`;
     confirm(`Export limit ${To}?`, { From: limitOf(status), To, Ramp: `${ramp} MW/min` }, () =>
-      send(`The export limit is ${To}`, { limit_w, ramp_w_s }),
+      send(`The export limit is ${To}`, status, limit_w, ramp_w_s),
     );
   });
 }
@@ -60,7 +63,7 @@ function confirmLift(status: Status) {
     Ramp: `${megawattsPerMinute(status.ramp_w_s)} MW/min`,
   };
   confirm("Lift the export limit?", facts, () =>
-    send("The export limit is lifted", { limit_w: null, ramp_w_s: status.ramp_w_s }),
+    send("The export limit is lifted", status, null, status.ramp_w_s),
   );
 }
 

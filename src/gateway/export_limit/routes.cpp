@@ -61,6 +61,10 @@ ExportOrder ordinal_of(const LedgerEntry& entry) {
   return {entry.body.value("ordinal", std::uint64_t{0})};
 }
 
+std::string name_of_order(const std::optional<LedgerEntry>& entry) {
+  return entry ? fmt::format("{:x}-{:x}", entry->stamp.tick, entry->stamp.log) : "none";
+}
+
 LimitOrder order_of(const LedgerEntry& entry) {
   const Json& body = entry.body;
   LimitOrder order{.ordinal = ordinal_of(entry),
@@ -101,7 +105,14 @@ void ExportRoutes::post_order(const Call& call) {
   Fields fields{call.request.body};
   const std::optional<std::int64_t> limit_w = take_limit(fields, before.rated_w);
   const auto ramp_w_s = fields.integer<std::int64_t>("ramp_w_s", 1, fastest_ramp_w_s);
+  const std::optional<Json> seen = fields.take("if_order");
   fields.expect_no_more();
+  if (seen && !seen->is_string()) reject("if_order", "must be the `order` that the status showed");
+  if (seen && *seen != name_of_order(newest_)) {
+    throw HttpError(HttpStatus::conflict,
+                    "nothing was changed, as someone else changed the export limit first; see what "
+                    "is in force");
+  }
   const LocalTime arrived = call.request.arrived.value_or(call.now);
   if (loop_.now() - arrived > order_lifetime) {
     throw HttpError(HttpStatus::conflict,
@@ -196,6 +207,7 @@ void ExportRoutes::answer(const OpenOrder& order) const {
 Json ExportRoutes::status_json() const {
   const ExportStatus status = controller_.status(array_, loop_.now());
   Json json{{"state", name_of(status.state)},
+            {"order", name_of_order(newest_)},
             {"limit_w", or_null(status.limit_w)},
             {"target_w", or_null(status.target_w)},
             {"ramp_w_s", status.ramp_w_s},
