@@ -111,6 +111,7 @@ test-deploy: deb
 	scripts/promtool test rules deploy/prometheus/alerts_test.yml
 
 test-realtime: everything console/node_modules opcua/node_modules
+	@scripts/promtool --version >/dev/null  # fetches it now, since a test has no way out of its lane
 	@echo "Drills run alone, sized to this machine's $$(nproc) cores. Small arrays run side by side."
 	ctest --preset realtime --parallel $$(scripts/in-a-lane)
 

@@ -32,8 +32,9 @@ struct Impairment {
 
   static constexpr Impairment cut() { return {.loss_percent = 100}; }
   [[nodiscard]] bool is_cut() const { return loss_percent >= 100; }
-  [[nodiscard]] bool is_light_loss() const {
-    return loss_percent <= 1 && delay == 0ns && jitter == 0ns && reorder_percent == 0;
+  // `spare` is how much later a datagram may be, and still keep the planned network delay.
+  [[nodiscard]] bool is_light_loss(Duration spare) const {
+    return loss_percent <= 1 && delay + jitter <= std::max(spare, 0ns) && reorder_percent == 0;
   }
   friend bool operator==(const Impairment&, const Impairment&) = default;
 };

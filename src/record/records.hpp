@@ -82,7 +82,7 @@ struct Fault {
   std::optional<TrueTime> until;  // none if it lasted to the end
   bool deferred = false;    // a pause that waits for a command to be sent, so it may never begin
   bool silenced = false;    // a cut that leaves the node only replicas that are also cut off
-  bool light_loss = false;  // a degrade that loses 1% or less at random, and delays nothing
+  bool light_loss = false;  // a degrade that loses 1% or less at random, within the delay
 };
 
 // Written by the simulator when a save that a slow disk delayed finishes. The fault itself may have

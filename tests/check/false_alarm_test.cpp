@@ -127,5 +127,46 @@ TEST_F(NoFalseAlarm, ForAnAdmitterWhoseOnlyPartWasToProposeAValueAgain) {
   EXPECT_EQ(report().tally(PromiseId::p7).broken, 0);
 }
 
+TEST_F(NoFalseAlarm, ForAnOlderBuildThatRecordedAColdStartsAdmissionAfterItsProposal) {
+  const auto admission = std::ranges::find_if(entries, [](const Entry& entry) {
+    const Event* event = std::get_if<Event>(&entry.record);
+    return event != nullptr && event->kind == EventKind::admitted && entry.node.index == 0;
+  });
+  const auto decision = std::ranges::find_if(
+      entries, [](const Entry& entry) { return std::holds_alternative<Decided>(entry.record); });
+  std::rotate(admission, std::next(admission), decision);
+  EXPECT_EQ(broken(), "");
+  for (Entry& entry : entries) {
+    if (auto* start = std::get_if<ColdStarted>(&entry.record)) start->id.value = GenerationId{1};
+  }
+  EXPECT_EQ(broken(), "P7");
+}
+
+TEST_F(NoFalseAlarm, ForLimitsThatAnEarlierRunSavedUnderOtherRatings) {
+  info.kind = RunKind::service;
+  info.ratings.power_w /= 2;
+  EXPECT_THAT(broken(), testing::HasSubstr("P3"));
+  for (Entry& entry : entries) {
+    if (auto* start = std::get_if<ColdStarted>(&entry.record)) start->from.generation = Cycle{7};
+  }
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(NoFalseAlarm, ForATurbineThatIsRetiredAsTheRunBegins) {
+  info.retired_turbines[0] = *info.judged_from + 3ms;
+  EXPECT_TRUE(report().passed()) << summarize(report());
+}
+
+TEST_F(NoFalseAlarm, ForATurbineThatIsAddedAndRetiredBeforeItsFirstCommand) {
+  entries.clear();
+  info.added_turbines = 1;
+  idle(20);
+  info.retired_turbines[0] = now();
+  EXPECT_TRUE(report().passed()) << summarize(report());
+  idle(700);
+  info.retired_turbines[0] = now();
+  EXPECT_FALSE(report().passed());
+}
+
 }  // namespace
 }  // namespace tidal::lab

@@ -253,6 +253,8 @@ TEST(ScenarioRunner, RecordsWhetherADegradeIsNothingButLightLoss) {
   EXPECT_TRUE(is_light("loss_percent = 1"));
   EXPECT_FALSE(is_light("loss_percent = 1.1"));
   EXPECT_FALSE(is_light("loss_percent = 1, delay_ms = 3"));
+  EXPECT_TRUE(is_light("delay_ms = 0.04, jitter_ms = 0.04"));  // and the healthy 70 us make 150
+  EXPECT_FALSE(is_light("delay_ms = 0.04, jitter_ms = 0.041"));
 }
 
 TEST(ScenarioRunner, ATurbineCutFromAnyLeaderLosesItsOwnWhichIsCharged) {

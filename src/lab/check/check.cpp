@@ -18,8 +18,30 @@ struct UnitVerdict {
   std::uint64_t unreplayed = 0;
 };
 
+// A plant that runs records its clock, even in cycles that it does not open.
+void look_for_early_end(const UnitRun& run, Findings& findings) {
+  constexpr Duration longest_silence = 500ms;
+  TrueTime last = *run.info.judged_from;
+  for (const auto& probe : run.evidence.probes) {
+    if (probe.index == turbine_node_index) last = std::max(last, probe.at);
+  }
+  if (!run.evidence.samples.empty()) last = std::max(last, run.evidence.samples.back().at);
+  for (const auto& fault : run.faults) {
+    const bool halts = fault.kind == FaultKind::kill || fault.kind == FaultKind::pause ||
+                       fault.kind == FaultKind::machine_stall;
+    if (fault.index != turbine_node_index || !halts) continue;
+    if (!fault.until) return;
+    last = std::max(last, *fault.until + (fault.kind == FaultKind::kill ? recovery_allowance : 0s));
+  }
+  if (const Duration silence = *run.info.judged_until - last; silence > longest_silence) {
+    findings.add_missing_evidence(
+        fmt::format("its records end {:.1f} s before the run does", in_s(silence)));
+  }
+}
+
 void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
   const UnitEvidence& evidence = run.evidence;
+  if (run.info.is_experiment()) look_for_early_end(run, findings);
   if (boost::icl::is_empty(run.window))
     findings.add_missing_evidence("no complete cycle lies in the window");
   // A stop that a turbine starts with cannot be lifted while it is locked.
@@ -47,12 +69,15 @@ void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
 UnitVerdict check_unit(TurbineId turbine, const UnitRun& unit, std::span<const Rejoin> rejoins,
                        Laws laws) {
   Findings findings{turbine};
-  look_for_missing_evidence(unit, findings);
+  const bool never_served =
+      unit.info.retired_turbines.contains(turbine) && boost::icl::is_empty(unit.window);
+  if (!never_served) look_for_missing_evidence(unit, findings);
   const AnalyzedRun run{unit, laws, findings};
 
   check_fence(run, findings);
   check_agreement(run, findings);
   check_setpoints(run, findings);
+  check_effects(run, findings);
   check_silence(run, findings);
   check_safe_stops(run, findings);
   check_membership(run, findings);

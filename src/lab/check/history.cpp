@@ -43,6 +43,7 @@ GenerationLog open_generation(std::span<const HistoryStep> steps, const UnitEvid
   const Version from = decided_origin(generation.cold_start()->from, evidence, earlier);
   generation.base = from.revision;
   generation.origin_known = from.revision == Revision{};
+  generation.began_unlimited = from == Version{};
   for (const GenerationLog& source : earlier) {
     if (source.cold_start() == nullptr || source.cold_start()->generation != from.generation)
       continue;
@@ -50,6 +51,7 @@ GenerationLog open_generation(std::span<const HistoryStep> steps, const UnitEvid
     if (kept < 0 || kept > std::ssize(source.changes)) continue;
     generation.base = source.base;
     generation.origin_known = source.origin_known;
+    generation.began_unlimited = source.began_unlimited;
     generation.changes.assign(source.changes.begin(), source.changes.begin() + kept);
   }
   generation.inherited = generation.changes.size();
@@ -177,7 +179,7 @@ std::vector<GenerationLog> rebuild_generations(const UnitEvidence& evidence,
 }
 
 SetpointsInForce::SetpointsInForce(const GenerationLog& generation, const Ratings& ratings)
-    : generation_(generation), setpoints_(unlimited(ratings)), known_(generation.origin_known) {}
+    : generation_(generation), setpoints_(unlimited(ratings)), known_(generation.began_unlimited) {}
 
 void SetpointsInForce::advance_to(const Stepped& step) {
   apply_through(step.cycle);

@@ -48,6 +48,7 @@ struct AppliedChange {
 struct GenerationLog {
   std::span<const HistoryStep> steps;  // never empty
   bool origin_known = false;           // every revision up to `base` is accounted for
+  bool began_unlimited = false;        // and not from an earlier run's disks, under other ratings
   Revision base;                       // the revision before the first of `requested`
   std::vector<AppliedChange> changes;
   std::size_t inherited = 0;                 // how many changes came from earlier generations

@@ -77,6 +77,10 @@ void Measures::add_service(const AnalyzedRun& run) {
     counts_.longest_unserved = std::max(counts_.longest_unserved, count(gap));
     counts_.resume_cycles_max = std::max(counts_.resume_cycles_max, cycles_to_resume(run, gap));
   }
+  for (const Lapse& lapse : run.info.is_experiment() ? find_lapses(run) : std::vector<Lapse>{}) {
+    const auto cycles = static_cast<std::uint64_t>(run.cycles_in(lapse.length));
+    counts_.longest_unserved = std::max(counts_.longest_unserved, cycles);
+  }
   for (const CommandRecord& command : run.evidence.commands) {
     if (is_obeyed_deputy(command) && run.in_window(command.cycle)) ++counts_.deputy_commands;
   }

@@ -7,9 +7,6 @@
 namespace tidal::lab {
 namespace {
 
-// The longest that clocks which all start cold take to agree.
-constexpr Duration cold_start_allowance = 4s;
-
 // Faults are recorded as they end, so they need sorting by start.
 using FaultsByStart = std::vector<std::reference_wrapper<const Recorded<Fault>>>;
 

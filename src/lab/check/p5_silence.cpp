@@ -53,7 +53,7 @@ bool is_too_soon(const UnitRun& run, const Outage& clock, TrueTime instant) {
 }
 
 // The cycles in which a wrong clock cannot be detected, because another node of the unit is lost
-// too.
+// too. They end when the wrong clock's own node is back, however long the other stays away.
 CycleSet blind_cycles(const std::vector<Outage>& outages) {
   CycleSet blind;
   for (const Outage& clock : outages) {
@@ -61,8 +61,10 @@ CycleSet blind_cycles(const std::vector<Outage>& outages) {
     const CycleRange wrong{clock.lost.lower(), clock.lost.upper() + cycles_to_notice};
     for (const Outage& other : outages) {
       if (&other == &clock || !intersects(other.lost, wrong)) continue;
-      blind += CycleRange{std::max(wrong.lower(), other.lost.lower()),
-                          other.lost.upper() + cycles_to_notice};
+      const bool is_asleep = other.index() == clock.index() && other.is(FaultKind::pause);
+      const std::int64_t end =
+          is_asleep ? other.lost.upper() : std::min(other.lost.upper(), wrong.upper());
+      blind += CycleRange{std::max(wrong.lower(), other.lost.lower()), end + cycles_to_notice};
     }
   }
   return blind;

@@ -10,6 +10,7 @@ namespace {
 constexpr PromiseId p6 = PromiseId::p6;
 constexpr int most_cycles_to_stop = 5;
 constexpr int most_late_cycles_to_stop = 20;
+constexpr int longest_lapse_cycles = 50;  // in true time, of which a late plant opens only some
 
 // The cycles that a fault covers from start to end. If a turbine steps its clock forward, a cycle
 // seems to start before the previous one has ended, and a replica that is back within that overlap
@@ -177,6 +178,31 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
   }
 }
 
+// How long the plant ran in this span, until it was first killed. A new one waits for a command.
+Duration time_awake(const UnitRun& run, TrueTime from, TrueTime until) {
+  using Span = boost::icl::right_open_interval<std::int64_t>;  // in nanoseconds
+  const auto span = [](TrueTime first, TrueTime end) {
+    return Span{first.time_since_epoch().count(), end.time_since_epoch().count()};
+  };
+  boost::icl::interval_set<std::int64_t, std::less, Span> awake{span(from, until)};
+  for (const auto& fault : run.faults) {
+    if (fault.index != turbine_node_index || fault.until.value_or(until) < from) continue;
+    const bool sleeps = fault.kind == FaultKind::pause || fault.kind == FaultKind::machine_stall;
+    if (!sleeps && fault.kind != FaultKind::kill) continue;
+    awake -= span(fault.at, sleeps ? fault.until.value_or(until) : until);
+  }
+  return Duration{boost::icl::length(awake)};
+}
+
+// The limits above count cycles, and a turbine that opens none would never reach them.
+void check_time_without_control(const UnitRun& run, Findings& findings) {
+  if (!run.info.is_experiment()) return;
+  for (const auto& [since, length] : find_lapses(run)) {
+    findings.expect(false, p6, since, "ran on for {:.1f} s with neither a command nor a stop",
+                    in_s(length));
+  }
+}
+
 // The plant saves a stop asynchronously, so only a stop that it had time to save must survive its
 // restart.
 void check_stops_outlive_plant(const AnalyzedRun& run, Findings& findings) {
@@ -203,11 +229,34 @@ void check_stops_outlive_plant(const AnalyzedRun& run, Findings& findings) {
 
 }  // namespace
 
+std::vector<Lapse> find_lapses(const UnitRun& run) {
+  const Duration longest = longest_lapse_cycles * run.info.timing.cycle;
+  std::vector<Lapse> lapses;
+  const auto judge = [&](const Recorded<CommandRecord>& last, TrueTime until) {
+    if (until - last.at <= longest) return;
+    for (const auto& change : run.evidence.latches) {
+      if (change.latch.is_set() && change.at >= last.at) until = std::min(until, change.at);
+    }
+    if (const Duration length = time_awake(run, last.at, until); length > longest) {
+      lapses.push_back({last.cycle, length});
+    }
+  };
+  const Recorded<CommandRecord>* last = nullptr;
+  for (const auto& command : run.evidence.commands) {
+    if (!is_accepted_control(command)) continue;
+    if (last != nullptr) judge(*last, std::min(command.at, *run.info.judged_until));
+    last = &command;
+  }
+  if (last != nullptr) judge(*last, *run.info.judged_until);
+  return lapses;
+}
+
 void check_safe_stops(const AnalyzedRun& run, Findings& findings) {
   const CycleSet down = two_down(run);
   check_no_guess(run, down, findings);
   check_survivor_asks(run, down, findings);
   check_actuator_stops(run, findings);
+  check_time_without_control(run, findings);
   for (const StopEpisode& stop : run.stops) {
     findings.expect(!stop.latched_late, p6, stop.latch.since,
                     "the stop was left recoverable when it should have latched");

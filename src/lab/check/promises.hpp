@@ -42,6 +42,15 @@ struct Rejoin {
 // The rejoins that began in the window.
 std::vector<Rejoin> find_rejoins(const UnitRun& run, const Reintegration& reintegration);
 
+// A running turbine went far longer than P6 allows, in true time, with neither a command nor a
+// stop.
+struct Lapse {
+  Cycle since;
+  Duration length{};
+};
+
+std::vector<Lapse> find_lapses(const UnitRun& run);  // needs the faults on record
+
 // Each request as its client first sent it.
 std::map<RequestId, const Requested*> first_attempts(const UnitEvidence& evidence);
 
@@ -108,6 +117,7 @@ class ReplicaFlag {
 void check_fence(const AnalyzedRun& run, Findings& findings);       // P1
 void check_agreement(const AnalyzedRun& run, Findings& findings);   // P2
 void check_setpoints(const AnalyzedRun& run, Findings& findings);   // P3
+void check_effects(const AnalyzedRun& run, Findings& findings);     // P3
 void check_silence(const AnalyzedRun& run, Findings& findings);     // P5
 void check_safe_stops(const AnalyzedRun& run, Findings& findings);  // P6
 void check_membership(const AnalyzedRun& run, Findings& findings);  // P7, for safety

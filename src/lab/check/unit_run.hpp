@@ -12,6 +12,9 @@ namespace tidal::lab {
 // How long a replica may take to be reintegrated, once no fault hinders it.
 inline constexpr Duration recovery_allowance = 2s;
 
+// The longest that clocks which all start cold take to agree.
+inline constexpr Duration cold_start_allowance = 4s;
+
 // How long the plant may take to save a stop or a lock.
 inline constexpr Duration plant_time_to_save = 500ms;
 

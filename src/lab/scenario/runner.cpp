@@ -13,6 +13,11 @@
 namespace tidal::lab {
 namespace {
 
+// How much more a healthy link could take, and still be as quick as the plan assumes.
+Duration spare_delay(const Scenario& scenario) {
+  return scenario.timing.network_delay - scenario.network.delay - scenario.network.jitter;
+}
+
 Instances within_scope(Instances selected, TargetScope scope, Executor& executor) {
   if (scope == TargetScope::nodes || scope == TargetScope::processes || scope == TargetScope::hosts)
     return selected;
@@ -219,7 +224,8 @@ std::vector<Entry> ScenarioRunner::faults_of(std::uint32_t index, const Firing& 
                                     executor_.leader_of(node.unit) == node.index,
                       .deferred = pause != nullptr && pause->before_send,
                       .silenced = firing.links && silences(*firing.links, hit, everyone_),
-                      .light_loss = firing.links && firing.links->impairment.is_light_loss()};
+                      .light_loss = firing.links &&
+                                    firing.links->impairment.is_light_loss(spare_delay(scenario_))};
     faults.push_back({.node = node, .record = fault, .host = hit.host});
   }
   return faults;
