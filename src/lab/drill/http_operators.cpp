@@ -139,7 +139,9 @@ void HttpOperators::conclude(const OperatorRequest& request, const gateway::Subm
   lock.unlock();
   for (std::size_t place = 0; place < answers.size(); ++place) {
     const gateway::TurbineResult& each = result.turbines[place];
-    if (each.reason == gateway::Reason::not_stopped) continue;  // there was nothing to restart
+    // There was nothing to restart, unless an earlier attempt has done it.
+    if (each.reason == gateway::Reason::not_stopped && each.outcome == RequestOutcome::refused)
+      continue;
     if (each.outcome == RequestOutcome::saved) acknowledgements_.add(each.turbine);
     records_.add({answered, NodeId::turbine(each.turbine), answers[place]});
   }

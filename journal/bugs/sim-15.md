@@ -1,0 +1,13 @@
+# SIM-15: The checker fails a run in which a turbine is retired at once
+
+**State:** fixed
+
+**Showed:** Seed 7180270105003373 retires a turbine after 3 ms, and was said to lack evidence. A turbine that was added, and retired before its first command, broke P4.
+
+**Cause:** An empty window counted as missing evidence. The window of an added turbine without a command began at time zero.
+
+**Fix:** A retired turbine may have an empty window. An added one has that if it is retired within 6 s of its first sample, without a command.
+
+**Test:** `NoFalseAlarm.ForATurbineThatIsRetiredAsTheRunBegins`, `NoFalseAlarm.ForATurbineThatIsAddedAndRetiredBeforeItsFirstCommand`.
+
+**Cost:** none

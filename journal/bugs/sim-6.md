@@ -1,0 +1,13 @@
+# SIM-6: The checker stops comparing clocks for as long as a second fault lasts
+
+**State:** fixed
+
+**Showed:** With a follower dead, a clock step of 1 µs hid a synchronized clock that was 50 ms off seven seconds later.
+
+**Cause:** The cycles in which a wrong clock cannot be detected ended with the other node's outage, which may be never.
+
+**Fix:** They end when the node whose clock was faulted is back, unless that node is paused. Clocks are still compared only every 50 ms, so a shorter breach can go unseen.
+
+**Test:** `FalsePasses.AWrongClockLongAfterAClockFaultWhileAReplicaStaysDead`.
+
+**Cost:** none
