@@ -56,6 +56,13 @@ bool sync_folder(const std::filesystem::path& folder) {
   return ::fsync(open_folder(folder).number()) == 0;
 }
 
+bool is_file_at(const std::filesystem::path& path, const Descriptor& file) {
+  struct stat named {};
+  struct stat opened {};
+  return ::stat(path.c_str(), &named) == 0 && ::fstat(file.number(), &opened) == 0 &&
+         named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
+}
+
 bool write_all(const Descriptor& file, std::size_t offset, Bytes bytes) {
   return ::pwrite(file.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
          std::ssize(bytes);
@@ -168,7 +175,9 @@ bool DiskFile::sync() {
   if (controls_ != nullptr) std::this_thread::sleep_for(controls_->disk_delay.load());
   if (has_fault(DiskFault::failing) || !prepare() || ::fdatasync(file_.number()) != 0) return false;
   if (controls_ != nullptr) controls_->unsynced_offset = 0;
-  return true;
+  // A file that has been deleted or replaced still takes writes, but no restart will find them.
+  prepared_ = is_file_at(path_, file_);
+  return prepared_;
 }
 
 // Allocates all the file's blocks, so that later saves change no metadata and need no free space,

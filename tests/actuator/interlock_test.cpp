@@ -45,5 +45,25 @@ TEST_F(InterlockTest, IsNotLiftedByADeputyOrARestartOfTheTurbine) {
   EXPECT_TRUE(is_parked());
 }
 
+TEST_F(ActuatorTest, CarriesOutAnOrderToStopThatTheLawIgnores) {
+  Command ignoring = command();
+  ignoring.stop = {true};
+  ASSERT_EQ(serve(ignoring), Verdict::accepted);
+  EXPECT_EQ(actuator.demand(1.0).pitch_deg, Ratings::feathered_deg);
+  EXPECT_TRUE(actuator.demand(0.0).brake);
+  serve();
+  EXPECT_EQ(actuator.demand(1.0).pitch_deg, 9.0);
+}
+
+TEST_F(ActuatorTest, KeepsTheNameOfItsOwnStopWhenItIsGivenAnOlderOneBack) {
+  serve();
+  lose_majority();
+  const Cycle own = latch().since;
+  Command remembering = command();
+  remembering.latched = {{Cycle{60}, StopCause::overspeed}};
+  EXPECT_EQ(serve(remembering), Verdict::latched);
+  EXPECT_EQ(latch(), (Latch{own, StopCause::no_majority, false}));
+}
+
 }  // namespace
 }  // namespace tidal

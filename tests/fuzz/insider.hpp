@@ -62,6 +62,7 @@ class Insider {
   void upgrade(ReplicaIndex index, Laws laws) { rig_.restart(index, true, laws); }
   void stall(ReplicaIndex index, Duration span) { rig_.stall(index, span); }
 
+  Rig& rig() { return rig_; }
   [[nodiscard]] const Rig& rig() const { return rig_; }
   [[nodiscard]] const gateway::Gateway& gateway() const { return gateway_; }
   [[nodiscard]] LocalTime now() const { return LocalTime{rig_.now().time_since_epoch()}; }

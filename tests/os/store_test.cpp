@@ -190,5 +190,17 @@ TEST(LockFolder, AdmitsOneHolderAtATime) {
   EXPECT_NO_THROW(lock_folder(folder / "data"));
 }
 
+TEST(DiskFile, CallsNothingSavedInAFileThatWasDeletedAndMakesANewOne) {
+  const ScratchFolder folder;
+  DiskFile file{folder / "store", Numbers::file_bytes()};
+  Numbers store{file};
+  ASSERT_TRUE(save(store, 1));
+  std::filesystem::remove(folder / "store");
+  EXPECT_FALSE(save(store, 2));
+  EXPECT_TRUE(save(store, 3));
+  DiskFile again{folder / "store", Numbers::file_bytes()};
+  EXPECT_EQ(Numbers{again}.found(), 3U);
+}
+
 }  // namespace
 }  // namespace tidal::os

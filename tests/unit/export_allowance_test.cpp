@@ -54,5 +54,25 @@ TEST_F(AnExportAllowance, KeepsOutALowerPriorityUntilItLapses) {
   EXPECT_TRUE(may_grant(state, lower, Cycle{1'101}));
 }
 
+TEST_F(AnExportAllowance, OfAnOlderOrderIsRefusedAndOfANewerOneDisplacesAnyPriority) {
+  state.setpoint_state.configuration.format = 11;
+  state.setpoint_state.export_order = {ExportOrder{5}};
+  grant(state, {.power_w = 350, .until = Cycle{1'100}, .priority = 9, .order = {ExportOrder{4}}});
+  EXPECT_EQ(limit_in(1'003), 100);
+  grant(state, {.power_w = 250, .until = Cycle{1'100}, .priority = 9, .order = {ExportOrder{5}}});
+  EXPECT_EQ(limit_in(1'006), 250);
+  grant(state, {.power_w = 50, .until = Cycle{1'100}, .priority = 1, .order = {ExportOrder{6}}});
+  EXPECT_EQ(limit_in(1'009), 50);
+}
+
+TEST_F(AnExportAllowance, ThatLapsesLowersTheCapAtOnceButRaisesItOnlyAfterItsHold) {
+  state.setpoint_state.configuration.format = 11;
+  grant(state, {.power_w = 250, .until = Cycle{1'100}, .hold_cycles = {50}});
+  EXPECT_EQ(limit_in(1'101), 100);
+  grant(state, {.power_w = 30, .until = Cycle{1'200}, .hold_cycles = {50}});
+  EXPECT_EQ(limit_in(1'250), 30);
+  EXPECT_EQ(limit_in(1'251), 100);
+}
+
 }  // namespace
 }  // namespace tidal

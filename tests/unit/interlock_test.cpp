@@ -123,5 +123,18 @@ TEST(ALockedUnit, TakesItsLockBackAfterAForcedColdStartFromEmptyDisks) {
   EXPECT_GT(proposals, 10);
 }
 
+TEST_F(Interlock, MakesRoomForTheTurbinesLockAmongHoldersThatOldDisksBroughtBack) {
+  state.configuration.format = 11;
+  for (std::uint32_t old = 10; old < 10 + limits::locks; ++old)
+    ASSERT_TRUE(takes(lock(LockId{old})));
+  cycle = cycle + 10;
+  const LockSet at_turbine{cycle, lock(ann).lock.value};
+  const std::optional<Request> relock = relock_request(state, at_turbine, cycle + 1);
+  ASSERT_TRUE(relock && takes(*relock));
+  for (std::uint32_t old = 10; old < 10 + limits::locks; ++old) takes(unlock(LockId{old}));
+  EXPECT_TRUE(state.locks.value.holds(ann));
+  EXPECT_FALSE(takes(start));
+}
+
 }  // namespace
 }  // namespace tidal

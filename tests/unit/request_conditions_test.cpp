@@ -301,5 +301,40 @@ TEST_F(RequestConditions, SavedParametersAreNotHandedToALawThatMeansOthers) {
             (Setpoints{.power_limit_w = 5, .tuning = {0, 7}, .tuned_for = LawFamily{2}}));
 }
 
+// Revision 2 was shown, and lost in a power cut. The new revision 2 is a stop.
+TEST_F(RequestConditions, ARevisionNumberThatMayHaveBeenUsedTwiceCountsOnlyWithItsGeneration) {
+  constexpr GenerationId lost{1};
+  constexpr GenerationId present{2};
+  step({request(power)});
+  setpoint_state.configuration.format = 11;
+  setpoint_state.generation_id = {present};
+  setpoint_state.unique_through = {Revision{1}};
+  step({request(stop)});
+  const auto conflicts = [&](const Change& change, GenerationId seen_in) {
+    Request asked = if_unchanged(change, 2);
+    asked.seen_in = {seen_in};
+    return conflict_of(setpoint_state, asked).has_value();
+  };
+  EXPECT_TRUE(conflicts({.run = true}, lost));
+  EXPECT_TRUE(conflicts({.run = true}, GenerationId{}));
+  EXPECT_FALSE(conflicts({.run = true}, present));
+  EXPECT_FALSE(conflicts(power, lost));
+}
+
+TEST_F(RequestConditions, AShareNeverReplacesThatOfAHigherExportOrder) {
+  setpoint_state.configuration.format = 11;
+  const auto share = [&](std::int32_t power_w, std::uint64_t order) {
+    return request({.export_share_w = {power_w}, .export_order = {ExportOrder{order}}});
+  };
+  step({share(100, 5)});
+  const Request older = share(400, 4);
+  step({older});
+  save();
+  EXPECT_EQ(setpoint_state.newest().setpoints.export_share_w.value, 100);
+  EXPECT_EQ(answer_to(older).value().outcome, Outcome::conflict);
+  step({share(200, 6)});
+  EXPECT_EQ(setpoint_state.newest().setpoints.export_share_w.value, 200);
+}
+
 }  // namespace
 }  // namespace tidal

@@ -110,7 +110,8 @@ ColdStartBlock ColdStart::blocked_by(const ReplicaContext& replica) const {
   if (replica.persister.cycle() + limits::watchdog_cycles > now) return ColdStartBlock::none;
   const bool someone_restarted =
       !replica.agreement.is_member() || replica.detector.joining(now) > 0;
-  if (someone_restarted && !replica.hears_both_peers()) return ColdStartBlock::replica_missing;
+  const bool lacks_one = !replica.hears_both_peers() || has_waited_in_vain();
+  if (someone_restarted && lacks_one) return ColdStartBlock::replica_missing;
   return setpoints_lost_ ? ColdStartBlock::setpoints_lost : ColdStartBlock::none;
 }
 
@@ -140,7 +141,11 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   if (!prepare || !prepare->cold_start) return false;
   const ReplicaIndex self = replica.self.index;
   tally_.add(self, endpoint.incarnation(), cold_start_promise(replica, learner, prepare->epoch));
-  if (tally_.promises() < std::max(2, 1 + replica.detector.audible(replica.cycle()))) return false;
+  if (tally_.promises() == replicas_per_unit) futile_cycles_ = 0;
+  const bool has_all_audible = tally_.promises() > replica.detector.audible(replica.cycle());
+  const bool is_forced_from_these = is_forced(replica.cycle()) && forced_->seen == tally_.best();
+  const bool waits_for_more = !has_all_audible && !(has_waited_in_vain() && is_forced_from_these);
+  if (tally_.promises() < 2 || waits_for_more) return false;
   tally_.add(replica.sample.feedback);
   if (tally_.latest() > replica.cycle() + longest_wait_cycles) {
     leap(replica);
@@ -163,7 +168,7 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
                                            : tally_.blocked_by(replica.sample.feedback.durable);
   setpoints_lost_ = block == ColdStartBlock::setpoints_lost;
   const bool is_blocked = block != ColdStartBlock::none;
-  const bool forced = is_blocked && is_forced(replica.cycle()) && forced_->seen == tally_.best();
+  const bool forced = is_blocked && is_forced_from_these;
   if (is_blocked && !forced) {
     if (setpoints_lost_) replica.count_branch(Branch::blocked_by_lost_setpoints);
     agreement.withdraw_prepare();
@@ -220,12 +225,19 @@ bool leaves_out_a_live_replica(const ReplicaContext& replica, const Prepare& pre
 bool ColdStart::may_promise(const ReplicaContext& replica, const Prepare& prepare) const {
   constexpr int own_attempts = 10;
   if (leaves_out_a_live_replica(replica, prepare) && declined_cycles_ < own_attempts) return false;
+  // The replica that goes first may not have the order to force, so each that has gets a turn.
+  const bool is_own_turn = replica.cycle().value % replicas_per_unit == replica.self.index;
+  const bool goes_later = replica.self.index > owner_of(prepare.epoch);
+  if (is_forced(replica.cycle()) && has_waited_in_vain() && is_own_turn && goes_later) return false;
   return replica.persister.has_saved_assignment();
 }
 
 void ColdStart::end_cycle(const ReplicaContext& replica, const std::optional<Prepare>& pending) {
   if (pending && leaves_out_a_live_replica(replica, *pending)) ++declined_cycles_;
   if (replica.is_cycle_decided() || !replica.hears_both_peers()) declined_cycles_ = 0;
+  if (is_needed(replica) && replica.has_sample() && replica.is_synchronized()) {
+    futile_cycles_ = std::min(futile_cycles_ + 1, longest_futile_cycles);
+  }
 }
 
 void ColdStart::on_force(const ReplicaContext& replica, const ForceColdStart& order, Cycle now) {
@@ -236,6 +248,7 @@ void ColdStart::on_force(const ReplicaContext& replica, const ForceColdStart& or
 
 void ColdStart::on_decision() {
   setpoints_lost_ = is_leaving_ = false;
+  futile_cycles_ = 0;
   forced_.reset();
 }
 

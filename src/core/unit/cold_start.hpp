@@ -7,7 +7,8 @@
 // An acknowledged revision is on two disks, and any disk may be old or empty without knowing it. So
 // a unit cold-starts by itself only with promises from all three replicas. If one is missing, or
 // the turbine has seen a durable revision that no disk now holds, the unit is *blocked* until an
-// engineer has looked at the setpoints and forces the cold start.
+// engineer has looked at the setpoints and forces the cold start. A replica that is heard but has
+// not promised for half a second counts as missing: it may lack a sample, a clock or a disk.
 //
 // Stops, locks, moves and generations are all ordered by cycles. But a unit that starts late takes
 // its time from those that are running, and that may lie before what its own disks hold. So the
@@ -98,6 +99,8 @@ class ColdStart {
   }
 
  private:
+  static constexpr int longest_futile_cycles = 50;
+
   struct Forced {
     Version seen;  // the setpoints that the engineer has looked at
     Format format = 0;
@@ -106,11 +109,13 @@ class ColdStart {
 
   [[nodiscard]] bool is_forced(Cycle now) const { return forced_ && now <= forced_->until; }
 
+  [[nodiscard]] bool has_waited_in_vain() const { return futile_cycles_ == longest_futile_cycles; }
   void leap(ReplicaContext& replica);
 
   std::optional<Forced> forced_;
   std::optional<Leap> leap_;  // that the clock has yet to take
   int declined_cycles_ = 0;   // in which it has refused to help cold-start from two disks
+  int futile_cycles_ = 0;     // in which a cold start was needed, since it last had three promises
   bool setpoints_lost_ = false;
   bool is_leaving_ = false;  // some disk says that this replica is to move, so it proposes nothing
   ColdStartTally tally_;

@@ -45,6 +45,7 @@ class FailureDetector {
     peer.saved = vote.saved;
     peer.wanted = vote.wanted;
     peer.voted = vote.cycle;
+    peer.disk_tested = vote.disk_tested.value;
     if (vote.healthy && vote.can_lead) peer.healthy = vote.cycle;
   }
   // In the steady state, a peer that took part and sent no vote is still active and healthy.
@@ -130,6 +131,7 @@ class FailureDetector {
   [[nodiscard]] const DiskVersion& saved_by(ReplicaIndex index) const {
     return peers_[index].saved;
   }
+  [[nodiscard]] bool has_tested_disk(ReplicaIndex index) const { return peers_[index].disk_tested; }
   [[nodiscard]] bool wants(ReplicaIndex index, const Configuration& configuration,
                            Cycle last) const {
     const PeerState& peer = peers_[index];
@@ -151,6 +153,7 @@ class FailureDetector {
 
     Incarnation joining_as{};
     DiskVersion saved;
+    bool disk_tested = false;
     std::optional<Configuration> wanted;
     std::int64_t silent_cycles = 0;
   };

@@ -64,14 +64,15 @@ void Follower::vote(ReplicaContext& replica, Endpoint& endpoint, const Status& s
             .healthy = status.is_healthy,
             .saved = replica.persister.on_disk(),
             .wanted = status.wanted,
-            .forwarded = status.forwarded};
+            .forwarded = status.forwarded,
+            .disk_tested = {replica.persister.has_passed_test(cycle)}};
   const bool steady = proposal_.steady;
   if (!steady) vote.signature = endpoint.sign(NodeId::turbine(replica.self.unit), command);
 
   const bool has_saved_more = std::exchange(last_voted_disk_, vote.saved) != vote.saved;
   const bool is_news = !steady || has_saved_more || vote.cycle != cycle || !vote.can_lead ||
                        !vote.healthy || vote.hears_joiner || vote.forwarded || vote.wanted ||
-                       replica.round.wants_readings;
+                       vote.disk_tested.value || replica.round.wants_readings;
   const bool is_second = (replica.self.index + 1) % replicas_per_unit == leader;
   for (const ReplicaIndex peer : replica.peers) {
     const auto period = static_cast<std::uint64_t>(

@@ -51,6 +51,18 @@ void log_step(ReplicaContext& replica, const GroundState& base) {
   }
 }
 
+// Votes in the older format do not say whether a disk has been tested.
+std::array<bool, replicas_per_unit> able_to_save(const ReplicaContext& replica, bool is_healthy) {
+  const GroundState& base = replica.agreement.accepted().state;
+  std::array able = replica.detector.healthy(
+      base.cycle, is_healthy && replica.persister.has_passed_test(replica.cycle()));
+  if (replica.configuration().format < 11) return able;
+  for (const ReplicaIndex peer : replica.peers) {
+    able[peer] = able[peer] && replica.detector.has_tested_disk(peer);
+  }
+  return able;
+}
+
 LatchedStop uncopied_latch(const SetpointState& state, const Latch& latch) {
   const bool is_known =
       latch.since == state.latched.value.since || latch.since == state.in_force.released_stop;
@@ -137,7 +149,7 @@ Inputs Leader::inputs_of_cycle(const ReplicaContext& replica, bool is_healthy) c
   if (inputs.admission && !may_admit(replica, inputs.admission->replica)) inputs.admission.reset();
 
   if (drain_order_ &&
-      may_drain(base.membership, *drain_order_, detector.healthy(base.cycle, is_healthy))) {
+      may_drain(base.membership, *drain_order_, able_to_save(replica, is_healthy))) {
     inputs.drain = drain_order_;
   }
   if (allowance_ && *allowance_ != base.allowances.value.newest &&

@@ -69,7 +69,7 @@ void ReconfigurationPolicy::on_order(const Reconfiguration& order, Cycle now) {
   ordered_ = Ordered{order.wanted, now + order_valid_cycles};
 }
 
-void ReconfigurationPolicy::choose(const ReplicaContext& replica, const Endpoint& endpoint,
+void ReconfigurationPolicy::choose(ReplicaContext& replica, const Endpoint& endpoint,
                                    LocalTime now) {
   const bool is_member = replica.agreement.is_member();
   if (ordered_ && (replica.cycle() > ordered_->until || !is_member)) ordered_.reset();
@@ -80,6 +80,11 @@ void ReconfigurationPolicy::choose(const ReplicaContext& replica, const Endpoint
   } else {
     wanted_ = move_to_spare(replica, endpoint, now);
   }
+  // A move can be finished only if both replicas that stay can save it.
+  const auto moved = wanted_ ? moved_replica(replica.configuration(), *wanted_) : std::nullopt;
+  if (!moved || moved == replica.self.index) return;
+  replica.persister.test_disk(replica.cycle());
+  if (!replica.persister.has_passed_test(replica.cycle())) wanted_.reset();
 }
 
 std::optional<Configuration> ReconfigurationPolicy::agreed_change(

@@ -33,7 +33,7 @@ class ReconfigurationPolicy {
   void on_order(const Reconfiguration& order, Cycle now);
 
   // Call at the close of each cycle.
-  void choose(const ReplicaContext& replica, const Endpoint& endpoint, LocalTime now);
+  void choose(ReplicaContext& replica, const Endpoint& endpoint, LocalTime now);
   [[nodiscard]] const std::optional<Configuration>& wanted() const { return wanted_; }
 
   // For the leader: the change to propose, if there is one.

@@ -344,7 +344,10 @@ void Replica::on_gateway_frame(const Delivery& frame, Cycle now) {
       },
       [&](const ExportAllowance& lease) { leader_.on_allowance(lease.allowance, now); },
       [&](const LocksConfirmed& locks) { leader_.on_locks_confirmed(locks.generation); },
-      [&](const DrainOrder& order) { leader_.on_drain_order(order); },
+      [&](const DrainOrder& order) {
+        if (order.replica) context_.persister.test_disk(now);
+        leader_.on_drain_order(order);
+      },
       [&](const Reconfiguration& order) { reconfiguration_.on_order(order, now); },
       [&](const ForceColdStart& order) { cold_start_.on_force(context_, order, now); },
       [](const auto& /*only its time stamps matter*/) {},

@@ -1,5 +1,9 @@
 // Tracks which decided setpoints are on this replica's disk, and says what to write next. There is
 // one write at a time, and the cycle never waits for it.
+//
+// A disk that nobody writes to can break unnoticed, and one that hangs never says so. So a write
+// that is overdue counts as failing, and a disk is *tested* with a fresh write before the unit
+// gives up another replica's.
 #pragma once
 
 #include <algorithm>
@@ -29,10 +33,13 @@ class SetpointPersister {
 
   // `now` lets a replica retry a failed write even while it decides nothing.
   const DiskState* next_save(Cycle now = {}) {
-    now_ = std::max(now, cycle_);
+    const Cycle before = std::exchange(now_, std::max(now, cycle_));
+    if (saving_ && now_ != before) ++saving_cycles_;
     const bool just_failed =
         failed_ == disk_state_.version() && std::abs(now_ - failed_in_) < retry_cycles;
-    if (saving_ || saved_ == disk_state_.version() || just_failed) return nullptr;
+    const bool is_wanted = saved_ != disk_state_.version() || test_ == Test::wanted || failed_;
+    if (saving_ || !is_wanted || just_failed) return nullptr;
+    if (test_ == Test::wanted) test_ = Test::running;
     saving_ = disk_state_.version();
     saving_stop_ = state().last_stop;
     return &disk_state_;
@@ -46,6 +53,19 @@ class SetpointPersister {
     failed_ = synced ? std::nullopt : saving_;
     failed_in_ = std::max(now_, cycle_);
     saving_.reset();
+    saving_cycles_ = 0;
+    if (test_ == Test::running) test_ = synced ? Test::passed : Test::wanted;
+  }
+
+  // Has the state written again, unless that was asked for lately.
+  void test_disk(Cycle now) {
+    const bool is_under_way = test_ == Test::wanted || test_ == Test::running;
+    if (is_under_way || has_passed_test(now)) return;
+    test_ = Test::wanted;
+    tested_in_ = now;
+  }
+  [[nodiscard]] bool has_passed_test(Cycle now) const {
+    return test_ == Test::passed && std::abs(now - tested_in_) <= 2 * overdue_cycles;
   }
 
   // The newest state that is known to be decided, and its cycle. At first it is the disk's.
@@ -68,7 +88,7 @@ class SetpointPersister {
   [[nodiscard]] bool has_saved_assignment() const {
     return saved_.assignment == assignment().since;
   }
-  [[nodiscard]] bool is_failing() const { return failed_.has_value(); }
+  [[nodiscard]] bool is_failing() const { return failed_ || saving_cycles_ > overdue_cycles; }
   [[nodiscard]] bool has_saved(Revision revision) const { return covers(saved(), revision); }
   [[nodiscard]] bool failed_to_save(Revision revision) const {
     return failed_ && covers(failed_->setpoints, revision);
@@ -81,6 +101,9 @@ class SetpointPersister {
 
  private:
   static constexpr std::int64_t retry_cycles = 10;
+  static constexpr std::int64_t overdue_cycles = 100;
+
+  enum class Test : std::uint8_t { none, wanted, running, passed };
 
   [[nodiscard]] bool covers(Version version, Revision revision) const {
     return version.generation == state().version.generation && version.revision >= revision;
@@ -94,6 +117,9 @@ class SetpointPersister {
   StopId saving_stop_{};
   SavedStop saved_stop_;
   StopId announced_stop_{};
+  std::int64_t saving_cycles_ = 0;  // for which the write under way has lasted
+  Test test_ = Test::none;
+  Cycle tested_in_;
   Cycle now_;
   Cycle failed_in_;
   RevisionLog log_;

@@ -153,6 +153,7 @@ struct Vote {
   DiskVersion saved;
   std::optional<Configuration> wanted;  // which it is ready to adopt
   std::optional<Request> forwarded;     // one that seems not to have reached the leader
+  Since<11, bool> disk_tested;          // by a write since it was asked about a drain
 };
 
 // Phase 1a: "this cycle has no leader; promise me this epoch". Sending it binds nobody.

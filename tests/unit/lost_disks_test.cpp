@@ -1,0 +1,172 @@
+// What a unit and its turbine keep for each other, when disks come back old or empty.
+#include <gtest/gtest.h>
+
+#include "fuzz/insider.hpp"
+
+namespace tidal::fuzz {
+namespace {
+
+constexpr std::int32_t feathered_mdeg = 90'000;
+
+class AUnit : public testing::Test {
+ protected:
+  void run(Duration span) {
+    unit.run(span, [this](const Rig::Frame& frame, const Message& message) {
+      if (const auto* sent = std::get_if<Sample>(&message)) sample = *sent;
+      if (frame.to != Insider::gateway_id) return;
+      if (const auto* sent = std::get_if<Report>(&message)) report = *sent;
+    });
+  }
+  void order(const Change& change) {
+    unit.perform(change);
+    run(200ms);
+  }
+  void restart_replicas(bool keep_disks) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      unit.perform(Restart{index, keep_disks});
+    }
+  }
+  void cut_power(bool turbine_keeps_disk) {
+    restart_replicas(true);
+    unit.perform(Restart{turbine_node_index, turbine_keeps_disk});
+  }
+  void tell_replicas(const Message& message) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      unit.perform(Forge{.from = Insider::gateway_id, .to = index, .message = message});
+    }
+  }
+  Latch latch_a_stop() {
+    for (const Duration span : {1000ms, 300ms}) {
+      unit.perform(Mute{0});
+      unit.perform(Mute{1});
+      run(span);
+    }
+    EXPECT_TRUE(sample.feedback.latch.needs_restart());
+    return sample.feedback.latch;
+  }
+  [[nodiscard]] bool is_commanded() const {
+    return sample.feedback.accepted_cycle + 1 == sample.cycle;
+  }
+
+  Insider unit = Insider::running();
+  Sample sample;
+  Report report;
+};
+
+// Its clocks start 40 s before its disks, as when it takes its time from units that booted first.
+TEST_F(AUnit, LeapsPastItsDisksSoThatASavedStopIsInForce) {
+  run(60s);
+  order({.run = false});
+  const Cycle stopped_from = report.newest.start;
+  cut_power(false);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    unit.rig().step_clock(index, -40s);
+  }
+  run(8s);
+  ASSERT_TRUE(is_commanded());
+  EXPECT_GT(sample.cycle, stopped_from);
+  EXPECT_EQ(unit.rig().last_obeyed().revision, Revision{2});
+  EXPECT_EQ(sample.sensors.pitch_mdeg, feathered_mdeg);
+}
+
+TEST_F(AUnit, TakesNoLeapWhileItDecides) {
+  run(10ms);
+  const Cycle before = sample.cycle;
+  const Leap leap{before, before + 100'000};
+  for (const ReplicaIndex to : {ReplicaIndex{1}, ReplicaIndex{2}, turbine_node_index}) {
+    unit.perform(Forge{.from = {Rig::unit, 0}, .to = to, .message = leap});
+  }
+  run(200ms);
+  EXPECT_LE(sample.cycle, before + 21);
+  EXPECT_EQ(sample.feedback.missed_cycles, 0);
+}
+
+TEST_F(AUnit, NamesTwoGenerationsApartThatBeginInOneCycleFromTheSameDisks) {
+  const Insider image = unit;
+  std::vector<VersionedSetpoints> starts;
+  for (const bool other_incarnations : {false, true}) {
+    unit = image;
+    if (other_incarnations) restart_replicas(true);
+    cut_power(true);
+    run(6s);
+    starts.push_back(report.newest);
+  }
+  ASSERT_EQ(starts[0].version, starts[1].version);
+  EXPECT_NE(starts[0].generation_id, starts[1].generation_id);
+}
+
+TEST_F(AUnit, HoldsItsTurbineAfterAColdStartUntilThatGenerationsLocksAreConfirmed) {
+  run(100ms);
+  const GenerationId earlier = report.newest.generation_id.value;
+  unit.rig().hold_for_locks();
+  cut_power(true);
+  run(1s);
+  unit.perform(Mute{gateway_node_index});
+  run(20s);
+  tell_replicas(LocksConfirmed{earlier});
+  run(5s);
+  ASSERT_TRUE(is_commanded());
+  EXPECT_TRUE(report.awaits_locks.value);
+  EXPECT_EQ(sample.sensors.pitch_mdeg, feathered_mdeg);
+
+  unit.perform(Mute{gateway_node_index});
+  run(3s);
+  EXPECT_FALSE(report.awaits_locks.value);
+  EXPECT_LT(sample.sensors.pitch_mdeg, feathered_mdeg);
+  EXPECT_EQ(report.newest.version.revision, Revision{1});
+}
+
+TEST_F(AUnit, GivesALatchedStopBackToATurbineThatHasLostIt) {
+  const Latch latch = latch_a_stop();
+  unit.perform(Restart{turbine_node_index, false});
+  run(3s);
+  EXPECT_EQ(sample.feedback.latch, latch);
+
+  order({.release_stop = latch.since});
+  EXPECT_FALSE(sample.feedback.latch.is_set());
+  unit.perform(Restart{turbine_node_index, false});
+  run(3s);
+  EXPECT_TRUE(is_commanded());
+}
+
+TEST_F(AUnit, KeepsItsCopyOfALatchedStopThroughAPowerCut) {
+  const Latch latch = latch_a_stop();
+  cut_power(false);
+  run(8s);
+  EXPECT_EQ(sample.feedback.latch, latch);
+  EXPECT_EQ(sample.sensors.pitch_mdeg, feathered_mdeg);
+}
+
+TEST_F(AUnit, ForcedFromTwoEmptyDisksKeepsTheFormatThatItsTurbineRemembers) {
+  unit.perform(Mute{2});
+  restart_replicas(false);
+  run(1s);
+  tell_replicas(ForceColdStart{});
+  run(500ms);
+  EXPECT_EQ(report.configuration.format, newest_format);
+}
+
+TEST_F(AUnit, ForcedFromEmptyDisksEverywhereTakesTheFormatOfTheArray) {
+  unit.perform(Mute{2});
+  restart_replicas(false);
+  unit.perform(Restart{turbine_node_index, false});
+  run(6s);
+  tell_replicas(ForceColdStart{.format = {newest_format}});
+  run(500ms);
+  EXPECT_EQ(report.configuration.format, newest_format);
+}
+
+TEST_F(AUnit, SaysFromWhichRevisionOnAColdStartMayHaveUsedNumbersAgain) {
+  run(100ms);
+  EXPECT_EQ(report.newest.unique_through.value, std::nullopt);
+  for (const int limit_w : {1'000, 2'000}) {
+    cut_power(true);
+    run(6s);
+    order({.power_limit_w = limit_w});
+    EXPECT_EQ(report.newest.unique_through.value, Revision{1});
+  }
+  EXPECT_EQ(report.newest.version.revision, Revision{3});
+}
+
+}  // namespace
+}  // namespace tidal::fuzz
