@@ -129,20 +129,24 @@ TEST(Spares, AReplicaThatFellSilentWhileThePlantWasAwayIsNotReintegratedAgain) {
   EXPECT_EQ(moves_to(3, run), 1);
 }
 
+// The disk first fills just after it has been tested for the move.
 TEST(Spares, AMoveWaitsForADiskThatFillsAgainAndAgain) {
   const auto run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
-      {at_s = 0.5, do = "full_disk", target = "host:1", for_ms = 2500},
+      {at_s = 0.5, do = "slow_disk", target = "host:1", delay_ms = 100, for_ms = 170},
+      {at_s = 0.67, do = "full_disk", target = "host:1", for_ms = 2330},
       {at_s = 2.9, do = "full_disk", target = "host:1", for_ms = 2500})",
                         {.duration_s = 6, .setpoints_per_s = 0, .spares = 1});
   EXPECT_EQ(moves_to(3, run), 1);
   EXPECT_TRUE(run.report.recovered());
 }
 
-// With host 2 dead as well, the new plant finds only one member.
+// With host 2 dead as well, the new plant finds only one member. The disk fills just after it has
+// been tested for the move.
 TEST(Spares, AReplicaThatIsVacantWhenThePlantDiesCountsAsALostReplica) {
   const auto run = play(R"({at_s = 0.1, do = "kill", target = "host:0", for_ms = 900},
-      {at_s = 2.9, do = "full_disk", target = "host:1", for_ms = 500},
+      {at_s = 2.9, do = "slow_disk", target = "host:1", delay_ms = 100, for_ms = 150},
       {at_s = 3, do = "hand_back", target = "host:0"},
+      {at_s = 3.05, do = "full_disk", target = "host:1", for_ms = 350},
       {at_s = 3.3, do = "kill", target = "plant", for_ms = 10},
       {at_s = 4, do = "kill", target = "host:2", for_ms = 2000})",
                         {.duration_s = 8, .setpoints_per_s = 0, .spares = 1});

@@ -137,6 +137,17 @@ TEST_F(AUnit, KeepsItsCopyOfALatchedStopThroughAPowerCut) {
   EXPECT_EQ(sample.sensors.pitch_mdeg, feathered_mdeg);
 }
 
+// The turbine's disk would have it resume an hour after its last save, but it may have run longer.
+TEST_F(AUnit, KeepsACeilingForATurbineWhoseSavesFail) {
+  unit.rig().fail_turbine_saves();
+  run(10s);
+  ASSERT_TRUE(sample.feedback.disk_failing.value);
+  const Cycle last = sample.cycle;
+  cut_power(false);
+  run(8s);
+  EXPECT_GT(sample.cycle, last + 30min / 10ms);
+}
+
 TEST_F(AUnit, ForcedFromTwoEmptyDisksKeepsTheFormatThatItsTurbineRemembers) {
   unit.perform(Mute{2});
   restart_replicas(false);
