@@ -82,7 +82,7 @@ const Traffic& Rig::traffic(ReplicaIndex index) const {
 
 void Rig::wake(ReplicaIndex index, const Network& network) {
   if (index == turbine_node_index) {
-    turbine_->on_saved(turbine_->disk_state().used);
+    if (turbine_saves_) turbine_->on_saved(turbine_->disk_state().used);
     return serve(*turbine_, index, network);
   }
   Replica& replica = *replicas_[index];

@@ -48,6 +48,7 @@ class Rig {
                Formats formats = {});
   // The rig has no gateway to confirm locks, so only replicas that start after this wait for one.
   void hold_for_locks() { holds_for_locks_ = true; }
+  void fail_turbine_saves(bool fail = true) { turbine_saves_ = !fail; }
   void stall(ReplicaIndex index, Duration span) { shells_.at(index).stalled_until = now_ + span; }
   void step_clock(ReplicaIndex index, Duration by) { shells_.at(index).booted -= by; }
 
@@ -81,6 +82,7 @@ class Rig {
   int horizon_cycles_;
   Laws laws_;
   bool holds_for_locks_ = false;
+  bool turbine_saves_ = true;
   TrueTime now_;
   std::uint64_t incarnations_ = 0;
   std::array<Shell, turbine_node_index + 1> shells_;

@@ -143,6 +143,7 @@ TEST_F(AUnit, KeepsACeilingForATurbineWhoseSavesFail) {
   run(10s);
   ASSERT_TRUE(sample.feedback.disk_failing.value);
   const Cycle last = sample.cycle;
+  unit.rig().fail_turbine_saves(false);
   cut_power(false);
   run(8s);
   EXPECT_GT(sample.cycle, last + 30min / 10ms);
