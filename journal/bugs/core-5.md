@@ -1,0 +1,17 @@
+# CORE-5: A cold start waits for ever for a replica that is heard but cannot promise
+
+**State:** fixed
+
+**Showed:** With one replica cut from the plant, or unable to save a move, or with a fast clock, the
+unit never started. It showed no block, and could not be forced.
+
+**Cause:** The proposer waited for every replica that it could hear, and only a silent one counted
+as missing.
+
+**Fix:** After 50 cycles in which a cold start was needed and never had three promises, each replica
+reports `replica_missing`, and a force goes ahead with two. A replica that has the order gets a turn
+even if the first in line lacks it. The fast clock also needed [SIM-3](sim-3.md).
+
+**Test:** `AColdStart.CanBeForcedWithoutAReplicaThatIsHeardButHasNoSamples`.
+
+**Cost:** None.
