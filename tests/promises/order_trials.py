@@ -167,6 +167,27 @@ async def a_lock_outlives_old_disks_while_the_gateways_are_away(t):
     t.demand(holders(row := await t.settled(0)) == ["ann"], f"Ann's lock is not shown in {row}")
 
 
+@trial("P8")
+async def a_start_that_waits_for_a_cold_start_lifts_no_lock(t):
+    site = t.site
+    old = await t.snapshot()
+    if (await t.lock(0)).get("record", {}).get("outcome") != "saved":
+        raise CannotSetUp("the lock's record is not on two disks")
+    disks = {node: files for node, files in old.items() if node[0] != "gateway"}
+    for turn in range(3):
+        late, starts = site.machine_of((0, t.draw.randrange(3))), []
+        await t.reboot(list(site.address), disks, stay_down=[late])
+        await t.row(0, lambda row: "hold" in row, "a blocked cold start")
+        await asyncio.sleep(1)
+        site.start(late)
+        for n in range(100):
+            starts.append(asyncio.create_task(site.call(t.gateway(), "/setpoints", RUN, key=t.draw.choice([None, f"{turn}-{n}"]))))
+            await asyncio.sleep(0.01)
+        for start in await asyncio.gather(*starts):
+            t.demand(outcome(start) != "saved", f"under a lock, and the key {start['key']}, {told(start)}")
+        await t.whole()
+
+
 @trial("P6")
 async def a_latched_stop_outlives_the_plants_disk(t):
     old = await t.snapshot()

@@ -1,0 +1,16 @@
+# NEW-AUDIT-1: After old disks, a keyed start that is sent just before the cold start is saved under a lock
+
+**State:** open, not reached
+
+**Showed:** The promise check, with seed 9034. Both gateways had a lock that the unit's and the turbine's old disks lacked. A keyed
+order to run was sent while the cold start was still blocked, and was answered `saved`. The turbine did not move, for it was held until
+the lock was back. But P8 also says that the unit takes no start.
+
+**Cause:** Only the gateway refuses starts at a unit that awaits its locks, and only once it has that unit's report. A start that is
+already on its way is decided in the first cycles after the cold start.
+
+**Fix:** None yet.
+
+**Test:** `tests/bugs/promises/repro/start_that_waits_for_a_cold_start_is_saved_under_a_lock.sh`, as an expected failure.
+
+**Cost:** none
