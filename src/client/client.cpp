@@ -55,6 +55,12 @@ Access read_access(const std::filesystem::path& file) {
 }
 
 std::string body_of(Reply reply) {
+  if (reply.may_have_been_read && reply.status == 0) {
+    throw std::runtime_error(
+        fmt::format("unknown: no answer came, so a change may have been made; look before you "
+                    "repeat it ({})",
+                    reply.body));
+  }
   if (reply.status == 0) throw std::runtime_error("no gateway answers; " + reply.body);
   const HttpStatus status{reply.status};
   if (status == HttpStatus::ok || status == HttpStatus::created) return std::move(reply.body);
@@ -104,9 +110,14 @@ class Client::Impl {
   // This call must not go to two gateways at once, so a harmless one first finds a live gateway.
   awaitable<Reply> send(std::string method, std::string path, std::string body) {
     co_await ask("GET", "/healthz", {});
-    co_return co_await gateways_.ask(std::move(method), std::move(path), std::move(body),
-                                     one_at_a_time(send_timeout));
+    if (method == "GET") {
+      co_return co_await gateways_.ask("GET", std::move(path), {}, one_at_a_time(send_timeout));
+    }
+    co_return co_await gateways_.send_once(std::move(method), std::move(path), std::move(body),
+                                           send_timeout);
   }
+
+  awaitable<Cycles> cycles() { return cycles_.current(); }
 
   awaitable<Result> submit(Submission submission) {
     return submit_through(gateways_, cycles_, std::move(submission));
@@ -164,6 +175,8 @@ Result Client::submit(Submission submission) {
 Reply Client::send(std::string method, std::string path, std::string json) {
   return impl_->wait_for(impl_->send(std::move(method), std::move(path), std::move(json)));
 }
+
+void Client::prefer_best_informed() { impl_->wait_for(impl_->cycles()); }
 
 Reply Client::set_drained(HostId host, bool drained) {
   return impl_->wait_for(impl_->set_drained(host, drained));

@@ -44,7 +44,8 @@ Access read_access(const std::filesystem::path& file);
 struct Reply {
   unsigned status = 0;  // zero if no gateway answered, and then `body` says why
   std::string body;
-  TrueTime written;  // by when the kernel had taken all of the request
+  TrueTime written;                 // by when the kernel had taken all of the request
+  bool may_have_been_read = false;  // it got no answer, but a gateway may have acted on it
 };
 
 // The body of a successful reply. Throws InputError for a failure that the user can correct, and
@@ -66,8 +67,14 @@ class Client {
   // Leave the submission's label empty. The result has an entry for each turbine, whatever happens.
   Result submit(Submission submission);
 
-  // These ask the next gateway only after the previous one has failed or timed out.
+  // For a change without a label. Once a gateway may have read it, it is not repeated, as the
+  // repeat would be a new order.
   Reply send(std::string method, std::string path, std::string json = {});
+
+  // Makes the gateway that hears the most units the first choice, for a change that needs them.
+  void prefer_best_informed();
+
+  // These ask the next gateway only after the previous one has failed or timed out.
   Reply set_drained(HostId host, bool drained);
 
   // So do these changes of the units' configuration, which may take minutes.

@@ -122,9 +122,11 @@ class ConnectionPool {
     std::unique_ptr<ClientConnection> connection = take_connection();
     http::response<http::string_body> response;
     TrueTime written;
+    bool is_connected = false;
     try {
       connection->plain.expires_after(timeout);
       if (!connection->plain.socket().is_open()) co_await connect(*connection);
+      is_connected = true;
       if (connection->secure) {
         written = co_await round_trip(*connection->secure, request, response);
       } else {
@@ -132,7 +134,8 @@ class ConnectionPool {
       }
     } catch (const boost::system::system_error& error) {
       idle_.clear();  // if the gateway has died, its other connections are dead too
-      co_return Reply{.body = fmt::format("{}: {}", url_, connection->explain(error.code()))};
+      co_return Reply{.body = fmt::format("{}: {}", url_, connection->explain(error.code())),
+                      .may_have_been_read = is_connected};
     }
     connection->idle_since = steady_clock::now();
     if (response.keep_alive()) idle_.push_back(std::move(connection));
@@ -232,7 +235,8 @@ asio::awaitable<Reply> GatewayPool::ask(std::string method, std::string path, st
                                         CallTimeouts timeouts) {
   Reply last;
   HedgedCall call{std::move(method), std::move(path), body, body, timeouts};
-  call.accept = [&, is_read = call.method == "GET"](Reply reply, bool /*only_attempt*/) {
+  const bool is_read = call.method == "GET";
+  call.accept = [&](Reply reply, bool /*only_attempt*/) {
     const bool is_older = is_from_older_build(reply);
     if (last.status == 0 || (reply.status != 0 && !is_older)) last = std::move(reply);
     if (is_from_older_build(last)) return false;
@@ -241,8 +245,29 @@ asio::awaitable<Reply> GatewayPool::ask(std::string method, std::string path, st
     return last.status != 0 && HttpStatus{last.status} != HttpStatus::service_unavailable;
   };
   co_await make(std::move(call));
+  last.may_have_been_read &= !is_read;
   co_return last;
 }
+
+asio::awaitable<Reply> GatewayPool::send_once(std::string method, std::string path,
+                                              std::string body, Duration timeout) {
+  Reply last;
+  for (std::size_t attempt = 0; attempt < gateways_.size(); ++attempt) {
+    PooledGateway& gateway = best();
+    Reply reply = co_await gateway.connections.exchange(method, path, body, timeout);
+    const bool is_declined =
+        is_from_older_build(reply) || HttpStatus{reply.status} == HttpStatus::service_unavailable;
+    if (reply.status != 0 && !is_declined) co_return reply;
+    gateway.demote();
+    if (reply.may_have_been_read) co_return reply;
+    if (last.status == 0 || (reply.status != 0 && !is_from_older_build(reply))) {
+      last = std::move(reply);
+    }
+  }
+  co_return last;
+}
+
+std::size_t GatewayPool::size() const { return gateways_.size(); }
 
 void GatewayPool::demote_best() { best().demote(); }
 

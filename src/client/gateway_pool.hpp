@@ -55,6 +55,12 @@ class GatewayPool {
   boost::asio::awaitable<Reply> ask(std::string method, std::string path, std::string body,
                                     CallTimeouts timeouts);
 
+  // For a change that has no label. It goes to the next gateway only if the last did not take it.
+  boost::asio::awaitable<Reply> send_once(std::string method, std::string path, std::string body,
+                                          Duration timeout);
+
+  [[nodiscard]] std::size_t size() const;
+
   // For a while, the gateway that would be asked first is asked last.
   void demote_best();
 

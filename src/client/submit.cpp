@@ -24,8 +24,7 @@ constexpr int refresh_attempts = 5;  // a report period apart, for gateways that
 constexpr std::int64_t turbines_per_further_cycle = 25;
 constexpr std::int64_t longest_hedge_delay_cycles = lifetime_cycles / 2;
 
-// A unit reports that a stop has expired only once it has a majority again, so one is usually
-// enough.
+// Gateways reissue a stop for as long as one outage is ridden through, but another may follow.
 constexpr int stop_reissues = 2;
 
 // Why a gateway rejected the HTTP request itself, if it did.
@@ -73,6 +72,19 @@ std::optional<Result> result_in(const Reply& reply, bool only_attempt,
   return result;
 }
 
+// What an earlier answer left open, a later one may settle. And "saved" is always true.
+void merge(Result& known, Result later) {
+  if (later.turbines.size() != known.turbines.size()) return;
+  if (known.count(RequestOutcome::saved) == 0) known.start = later.start;
+  for (std::size_t position = 0; TurbineResult & one : known.turbines) {
+    TurbineResult& other = later.turbines[position++];
+    const bool settles =
+        one.outcome == RequestOutcome::unknown && other.outcome != RequestOutcome::unknown;
+    const bool saves = one.outcome != RequestOutcome::saved && other.is_saved_in_full();
+    if (settles || saves) one = std::move(other);
+  }
+}
+
 // Under one new label.
 asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
                               Submission submission) {
@@ -88,7 +100,9 @@ asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
   }
   label.expiries = expiries_for(turbines, cycles);
   if (is_start(submission.change) && now.known_stops.size() == cycles.size()) {
-    for (const TurbineId turbine : turbines) label.known_stops.push_back(now.known_stops[turbine]);
+    for (const TurbineId turbine : turbines) {
+      submission.known_stops.push_back(now.known_stops[turbine]);
+    }
   }
   submission.start = start_for(submission, cycles);
 
@@ -98,15 +112,20 @@ asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
                   .retry_body = to_json(submission),
                   .timeouts = {now.length * delay, now.length * attempt_timeout_cycles}};
   label.first_attempt = true;
+  submission.known_stops.clear();  // they may be old, and a first attempt's arrival dates it
   call.body = to_json(submission);
 
   std::optional<Result> best;
   call.accept = [&](const Reply& reply, bool only_attempt) {
     std::optional<Result> result = result_in(reply, only_attempt, submission);
+    if (best) mark_gateway_refusals_unknown(*best);
     if (!result) return false;
-    const std::size_t unknown = result->count(RequestOutcome::unknown);
-    if (!best || unknown < best->count(RequestOutcome::unknown)) best = std::move(result);
-    return unknown == 0;
+    if (best) {
+      merge(*best, std::move(*result));
+    } else {
+      best = std::move(result);
+    }
+    return best->count(RequestOutcome::unknown) == 0;
   };
   co_await gateways.make(std::move(call));
   co_return best ? std::move(*best)
@@ -154,8 +173,7 @@ asio::awaitable<void> CycleEstimate::refresh() {
   asked_at_ = steady_clock::now();
   asio::steady_timer pause{gateways_.executor()};
   for (int attempt = 0; attempt < refresh_attempts; ++attempt) {
-    const Reply reply = co_await gateways_.ask("GET", "/api/v1/cycles", {}, hedged(cycle_length()));
-    std::optional<Cycles> cycles = cycles_from(reply.body);
+    std::optional<Cycles> cycles = co_await ask_best_informed();
     if (!cycles) co_return;
     if (cycles->by_turbine.front() != Cycle{}) {
       reported_ = std::move(*cycles);
@@ -165,6 +183,21 @@ asio::awaitable<void> CycleEstimate::refresh() {
     gateways_.demote_best();  // that gateway has had no report from the array yet
     pause.expires_after(cycles->length * limits::report_period_cycles);
     co_await pause.async_wait(asio::use_awaitable);
+  }
+}
+
+// A gateway that is cut off from units still answers. So the others are asked too, and the one that
+// hears the most is left as the first choice.
+asio::awaitable<std::optional<Cycles>> CycleEstimate::ask_best_informed() {
+  std::size_t fewest_unheard = SIZE_MAX;
+  for (std::size_t asked = 1;; ++asked) {
+    const Reply reply = co_await gateways_.ask("GET", "/api/v1/cycles", {}, hedged(cycle_length()));
+    std::optional<Cycles> cycles = cycles_from(reply.body);
+    if (!cycles || cycles->unheard.empty()) co_return cycles;
+    fewest_unheard = std::min(fewest_unheard, cycles->unheard.size());
+    const bool is_best = asked >= gateways_.size() && cycles->unheard.size() == fewest_unheard;
+    if (is_best || asked == 2 * gateways_.size()) co_return cycles;
+    gateways_.demote_best();
   }
 }
 

@@ -24,6 +24,7 @@ class CycleEstimate {
 
  private:
   boost::asio::awaitable<void> refresh();
+  boost::asio::awaitable<std::optional<Cycles>> ask_best_informed();
   [[nodiscard]] bool is_fresh() const;
 
   GatewayPool& gateways_;
@@ -32,8 +33,8 @@ class CycleEstimate {
   std::chrono::steady_clock::time_point asked_at_;
 };
 
-// The result has an entry for each turbine, whatever happens. Of several gateways' answers, it is
-// the one with the fewest unknown outcomes. A stop that expires is issued again, under a new id.
+// The result has an entry for each turbine, whatever happens. It is what all the gateways' answers
+// prove together. A stop that expires is issued again, under a new id.
 boost::asio::awaitable<Result> submit_through(GatewayPool& gateways, CycleEstimate& cycles,
                                               Submission submission);
 

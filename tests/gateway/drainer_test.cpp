@@ -108,6 +108,32 @@ TEST_F(ADrain, IsRefusedUnsentWhileAnotherReplicasDiskFails) {
   EXPECT_TRUE(replica(0, 0).drain_orders.empty());
 }
 
+TEST_F(ADrain, ThatWaitsIsEndedByAnUndrainAtAnyGateway) {
+  replica(1, other(1)).report.disk_failing = true;
+  run(warm_up);
+  begin();
+  run(50ms);
+  gateway.drainer().begin(schedule.replicas_on(0), false, now);
+  ASSERT_FALSE(result_after(50ms)) << "the undrain must be decided";
+  decide(0, {}, 0);
+  decide(1, {}, 0);
+  replica(1, other(1)).report.disk_failing = false;
+  run(3s);
+  EXPECT_EQ(gateway.drainer().take_finished().size(), 2);
+  for (const DrainOrder& order : replica(0, 0).drain_orders) EXPECT_FALSE(order.replica);
+}
+
+TEST(ADrainsAnswer, CallsHostsByTheirNames) {
+  const SiteNames names{.hosts = {"ctl-01", "ctl-02", "ctl-03"}};
+  const std::vector<UnitHosts> hosts{{0, 1, 2}};
+  EXPECT_EQ(answer_for(DrainResult{}, 2, true, hosts, names).detail,
+            "host ctl-03 is drained, and may be stopped");
+  const DrainResult refused{{}, DrainOutcome::refused, {{0, ObstacleKind::other_drained, 2}}};
+  EXPECT_EQ(answer_for(refused, 1, true, hosts, names).detail,
+            "host ctl-02 must not be stopped: turbine 0 would be left with one replica, as host "
+            "ctl-03 is drained; undrain that first");
+}
+
 TEST_F(ADrain, IsUnknownIfAUnitNeitherObeysItNorItsUndoing) {
   begin();
   EXPECT_EQ(result_after(4s).value().outcome, DrainOutcome::unknown);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/unit/setpoint_state.hpp"
 #include "gateway/link/gateway.hpp"
 #include "gateway/link/key_table.hpp"
 #include "gateway/scripted_array.hpp"
@@ -189,12 +190,106 @@ TEST_F(Stops, AreNotIssuedAgainIfTheyMayHaveBeenApplied) {
   EXPECT_EQ(last_sent().id, first);
 }
 
-// Another gateway may be refusing the same id at this moment.
-TEST_F(Stops, WithALabelAreLeftToTheirClientToIssueAgain) {
-  submit(stop, RequestLabel{RequestId{42}, {cycle() + 45}, /*first_attempt=*/true});
-  run(limits::longest_ride_through);
-  answer({0, 1}, Outcome::expired);
-  EXPECT_THAT(results(), Ended(refused, Reason::expired));
+// Or one gateway could refuse what another gets saved, or each get its own copy saved.
+TEST_F(Stops, WithALabelAreIssuedAgainAlikeByEveryAttemptUntilNoOutageCanBeRiddenThrough) {
+  const RequestLabel label{RequestId{42}, {cycle() + lifetime_cycles}};
+  const auto issued_until_refused = [&] {
+    std::vector<std::pair<RequestId, Cycle>> issued;
+    submit(stop, label);
+    std::vector<TurbineResult> ended;
+    while ((ended = results()).empty()) {
+      issued.emplace_back(last_sent().id, last_sent().expiry);
+      answer({0, 1}, Outcome::expired);
+      run(1ms);
+    }
+    EXPECT_THAT(ended, Ended(refused, Reason::expired));
+    return issued;
+  };
+  const Cycle outage_ends = cycle() + limits::longest_ride_through / 10ms;
+  run(1500ms);
+  const auto issued = issued_until_refused();
+  EXPECT_GT(issued.back().second, outage_ends + lifetime_cycles);
+  EXPECT_NE(issued.at(1).first, issued[0].first);
+  run(700ms);
+  EXPECT_EQ(issued_until_refused(), issued);
+}
+
+TEST_F(Stops, WhoseKeyTheUnitCannotCheckGoAsTheGatewaysOwnUnlessTheyCarryValues) {
+  RequestLabel label = retry();
+  label.checks = {{.alone = true}};
+  const auto submit_unchecked = [&](const Change& change) {
+    submit(change, label);
+    EXPECT_TRUE(last_sent().key);
+    answer({0, 0}, Outcome::unchecked);
+    answer({0, 1}, Outcome::unchecked);
+    run(1ms);
+  };
+  submit_unchecked({.power_limit_w = 5, .run = false});
+  EXPECT_THAT(results(), Ended(unknown, Reason::key_unchecked));
+  submit_unchecked(stop);
+  EXPECT_FALSE(last_sent().key);
+  EXPECT_NE(last_sent().id, label.id);
+}
+
+TEST_F(Stops, WithAKeyOutlastAnOutageThoughTheUnitIsNewerThanWhatTheGatewaysHaveShared) {
+  for_unit(0, [&](Replica& one) { one.report.newest.version.generation = cycle(); });
+  RequestLabel label = retry();
+  label.checks = {{.shared_until = cycle() - 1}};
+  submit(stop, label);
+  run(500ms);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+    answer({0, index}, Outcome::forgotten);
+  run(1ms);
+  EXPECT_THAT(results(), IsEmpty());
+  EXPECT_GT(last_sent().expiry, cycle());
+}
+
+TEST_F(Stops, GoAheadOfValuesThatHaveAConditionAndSayIfThoseConflict) {
+  gateway.submit({.turbines = {0}, .change = {.power_limit_w = 5, .run = false}, .seen = {{1}}},
+                 now);
+  run(1ms);
+  EXPECT_EQ(last_sent().change, stop);
+  answer({0, 0}, Outcome::on_disk);
+  answer({0, 1}, Outcome::on_disk);
+  run(1ms);
+  EXPECT_EQ(last_sent().change, Change{.power_limit_w = 5});
+  EXPECT_EQ(last_sent().seen, Revision{1});
+  answer({0, 0}, Outcome::conflict);
+  answer({0, 1}, Outcome::conflict);
+  const Result result = gateway.take_finished().at(0).result;
+  EXPECT_THAT(result.turbines, Ended(saved, Reason::conflict));
+  EXPECT_FALSE(result.succeeded());
+}
+
+TEST_F(Stops, AreNotSavedByTheAnswersToAnotherRequestWithTheirId) {
+  submit(less_power, retry());
+  const Request other = last_sent();
+  submit(stop, retry());
+  for_unit(0, [&](Replica& one) {
+    say(one,
+        Answer{
+            .request = other.id, .outcome = Outcome::on_disk, .receipt = {receipt_id_of(other)}});
+  });
+  const std::vector<Finished> finished = gateway.take_finished();
+  ASSERT_THAT(finished, SizeIs(1));
+  EXPECT_EQ(finished[0].result.change, less_power);
+}
+
+TEST_F(Requests, HaveIdsThatDependOnASecret) {
+  const auto first_id = [&](const SiteKey& key) {
+    Gateway other{gateway_node_config_of(0, schedule, key, os::installed_laws()), Incarnation{7}};
+    other.submit({{0}, {.power_limit_w = -1}}, now);
+    other.advance(now);
+    return other.take_finished().at(0).result.id;
+  };
+  EXPECT_NE(first_id({1}), first_id({2}));
+}
+
+TEST_F(Requests, DoNotTakeTheirExpiryFromAReplicaWhoseReportsAreSlow) {
+  replica(0, 2).offset_cycles = -60;
+  run(1s);
+  submit(less_power);
+  EXPECT_EQ(replica(0, 0).requests.at(0).expiry, cycle() + lifetime_cycles);
 }
 
 TEST_F(Stops, AreRefusedForLackOfAMajorityOnlyIfTheTurbineIsLatched) {
@@ -313,16 +408,20 @@ class OrdersToRun : public Requests {
     return replica(0, 0).requests.back().known_stop;
   }
 
-  // For an order that comes now, while the gateways are connected.
-  StopId known_stop_under(KeyTable& keys, Hash key) {
-    const Submission order{{0}, {.run = true}};
-    for (int round = 0; round < 2; ++round) keys.advance(now, now);
-    keys.note_arrival(key, order, now);
-    keys.claim(key, {}, order, now);
-    keys.mark_shared(key);
-    gateway.submit(keys.labelled(order, key, now).value(), now);
+  StopId known_stop_of(const Submission& order) {
+    gateway.submit(order, now);
     run(1ms);
     return replica(0, 0).requests.back().known_stop;
+  }
+
+  // For an order that comes now, while the gateways are connected.
+  StopId known_stop_under(KeyTable& keys, Hash key, std::vector<KnownStops> named = {}) {
+    const Submission order{
+        .turbines = {0}, .change = {.run = true}, .known_stops = std::move(named)};
+    for (int round = 0; round < 2; ++round) keys.advance(now, now);
+    keys.claim(key, {}, order, now);
+    keys.mark_shared(key);
+    return known_stop_of(keys.labelled(order, key, now).value());
   }
 };
 
@@ -353,9 +452,22 @@ TEST_F(OrdersToRun, ThatAreRetriesAreNotDatedByTheirExpiry) {
 TEST_F(OrdersToRun, ThatAreRetriesNameTheStopThatTheirLabelKnew) {
   for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);
-  RequestLabel label = retry();
-  label.known_stops = {{StopId{76}}};
-  EXPECT_EQ(known_stop(now, label), StopId{76});
+  EXPECT_EQ(known_stop_of({.turbines = {0},
+                           .change = {.run = true},
+                           .label = retry(),
+                           .known_stops = {{StopId{76}}}}),
+            StopId{76});
+}
+
+TEST_F(OrdersToRun, ThatAreRetriesRelyOnTheirRevisionOnlyIfTheUnitTellsGenerationsApart) {
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
+  for (const Format format : {Format{10}, Format{11}}) {
+    configure(0, {.format = format});
+    run(100ms);
+    EXPECT_EQ(known_stop_of({{0}, {.run = true}, retry(), {Revision{4}}}),
+              format == 11 ? stop : StopId{});
+    run(1s);
+  }
 }
 
 TEST_F(OrdersToRun, ThatWaitedAtABridgeNameTheStopThatItKnewEvenAtTheFirstAttempt) {
@@ -363,8 +475,11 @@ TEST_F(OrdersToRun, ThatWaitedAtABridgeNameTheStopThatItKnewEvenAtTheFirstAttemp
   run(100ms);
   RequestLabel label = retry();
   label.first_attempt = true;
-  label.known_stops = {{StopId{76}}};
-  EXPECT_EQ(known_stop(now, label), StopId{76});
+  EXPECT_EQ(known_stop_of({.turbines = {0},
+                           .change = {.run = true},
+                           .label = label,
+                           .known_stops = {{StopId{76}}}}),
+            StopId{76});
 }
 
 TEST_F(OrdersToRun, ThatRepeatAKeyWhichAnOlderBuildClaimedNameNoStop) {
@@ -376,22 +491,34 @@ TEST_F(OrdersToRun, ThatRepeatAKeyWhichAnOlderBuildClaimedNameNoStop) {
   EXPECT_EQ(known_stop_under(keys, Hash{1}), StopId{});
 }
 
-// The other gateway has had no report from turbine 0, and takes it to be in step with turbine 1.
-TEST_F(OrdersToRun, ThatRepeatAKeyAreNotDatedByTheCycleThatTheFirstGatewayGuessed) {
-  ScriptedArray other;
-  other.for_unit(0, [](Replica& one) { one.reports = false; });
-  other.for_unit(1, [](Replica& one) { one.offset_cycles = 100; });
-  other.run(warm_up);
-  KeyTable others_keys{1, 2, other.gateway.view()};
+// No gateway knows of the first attempt, which may have reached one before the stop.
+TEST_F(OrdersToRun, UnderAKeyNameOnlyTheStopThatTheirBodyDoes) {
   KeyTable keys{0, 2, gateway.view()};
-  const Hash key{1};
-  const Submission order{{0}, {.run = true}};
-  keys.observe(others_keys.note_arrival(key, order, other.now).value(), now);
-
   for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);
-  EXPECT_EQ(known_stop_under(keys, key), StopId{});
-  EXPECT_EQ(known_stop_under(keys, Hash{2}), stop);
+  EXPECT_EQ(known_stop_under(keys, Hash{1}), StopId{});
+  EXPECT_EQ(known_stop_under(keys, Hash{2}, {{stop}}), stop);
+}
+
+TEST_F(Requests, WithAKeyAreNotClaimedForAnHourAfterAUseWhoseClaimIsLost) {
+  const Submission order{{0}, less_power};
+  const Cycle used = cycle();
+  for_unit(0, [&](Replica& one) { one.report.isolated_use = {{.gateway = 1, .latest = used}}; });
+  run(200ms);
+  KeyTable lost{0, 2, gateway.view()};
+  KeyTable kept{0, 2, gateway.view()};
+  kept.observe({.gateway = 1, .expiries = {used + 40}, .turbines = {0}}, now);
+  for (int round = 0; round < 2; ++round) {
+    lost.advance(now, now);
+    kept.advance(now, now);
+  }
+  EXPECT_NE(kept.claim(Hash{1}, {}, order, now), nullptr);
+  EXPECT_EQ(lost.claim(Hash{1}, {}, order, now), nullptr);
+  EXPECT_NE(lost.claim(Hash{2}, {}, {{1}, less_power}, now), nullptr);
+
+  for_unit(0, [](Replica& one) { one.offset_cycles = key_lifetime / 10ms; });
+  run(100ms);
+  EXPECT_NE(lost.claim(Hash{1}, {}, order, now), nullptr);
 }
 
 TEST_F(Requests, ToRestartDoNotNameALaterStopThoughTheTurbinesClockHasJumpedSince) {

@@ -47,7 +47,8 @@ class FakeGateway {
     return socket;
   }
 
-  RequestLabel first_label() { return first_label_.get_future().get(); }
+  Submission first_submission() { return first_submission_.get_future().get(); }
+  RequestLabel first_label() { return first_submission().label.value(); }
 
   // Returns whether it is idle, and so could end.
   bool close() {
@@ -72,16 +73,16 @@ class FakeGateway {
       return respond(
           json_response(to_json(Cycles{10ms, {Cycle{1000}}, {{StopId{7}, Cycle{990}}}})));
     }
-    const RequestLabel label = parse_setpoints(request.body, {1}, reference_model).label.value();
-    if (++submissions_ == 1) first_label_.set_value(label);
-    const Result saved{label.id, {{.outcome = RequestOutcome::saved}}};
+    const Submission submission = parse_setpoints(request.body, {1}, reference_model);
+    if (++submissions_ == 1) first_submission_.set_value(submission);
+    const Result saved{submission.label.value().id, {{.outcome = RequestOutcome::saved}}};
     if (manner_ == Manner::saves) respond(json_response(to_json(saved)));
     if (manner_ == Manner::waits) waiting_ = respond;
   }
 
   Manner manner_;
   int submissions_ = 0;
-  std::promise<RequestLabel> first_label_;
+  std::promise<Submission> first_submission_;
   asio::io_context io_;
   HttpServer server_;
   Respond waiting_;
@@ -155,7 +156,8 @@ TEST(TheClient, RetriesAnOrderToRunWithTheStopsThatItKnewBeforeItsFirstAttempt) 
   FakeGateway working;
   Client client{{{hanging.url(), working.url()}, "secret"}};
   ASSERT_TRUE(client.submit({{0}, {.run = true}}).succeeded());
-  EXPECT_EQ(working.first_label().known_stops, (std::vector<KnownStops>{{StopId{7}, Cycle{990}}}));
+  EXPECT_EQ(working.first_submission().known_stops,
+            (std::vector<KnownStops>{{StopId{7}, Cycle{990}}}));
 }
 
 // Two gateways that each have the same submission, and answer it when told to.

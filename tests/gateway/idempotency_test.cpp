@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "gateway/link/lock_holder.hpp"
 #include "gateway/site.hpp"
 
 namespace tidal::gateway {
@@ -120,11 +121,134 @@ TEST_F(ABusyTurbine, LeavesAKeyGoodForALaterAttempt) {
   EXPECT_EQ(await(later).status, 200);
 }
 
-// Or a power cut could take the note of an attempt that was answered, and its repeat undo a stop.
-TEST_F(ABusyTurbine, TurnsAwayAKeyedOrderToRunOnlyOnceTheLedgerHasItsNote) {
+// A call that waited in the socket of a gateway that hung.
+class AHeldCall : public IdempotencyKeys {
+ protected:
+  Pending hold(const Json& body, bool is_keyed = false) {
+    HttpRequest request{
+        "POST", "/api/v1/setpoints", {{"Authorization", "Bearer secret"}}, body.dump()};
+    if (is_keyed) request.headers.emplace_back("Idempotency-Key", "once");
+    request.arrived = machines[0].array.now;
+    machines[0].is_paused = hangs;
+    pass(2s);
+    machines[0].is_paused = false;
+    return ask(0, request);
+  }
+
+  bool hangs = true;
+};
+
+TEST_F(AHeldCall, IsNotSentWhenTheGatewayWakes) {
+  EXPECT_EQ(await(hold(first)).status, 409);
+  EXPECT_EQ(await(hold(first, /*is_keyed=*/true)).status, 504);
+  EXPECT_THAT(sent(0, 0), testing::IsEmpty());
+}
+
+TEST_F(AHeldCall, StillStopsTheTurbineButSetsNothingElse) {
+  const Pending stop = hold({{"turbines", {0}}, {"run", false}, {"power_limit_w", 5}});
+  answer(0, 0, Outcome::on_disk);
+  EXPECT_EQ(await(stop).status, 409);
+  EXPECT_EQ(stop->body["results"][0]["outcome"], "saved");
+  EXPECT_THAT(sent(0, 0), testing::Each(testing::Field(&Request::change, Change{.run = false})));
+}
+
+// Calls that come in a row are dated by the one before them, which may be long ago.
+TEST_F(AHeldCall, ThatOnlySeemsOldIsSent) {
+  hangs = false;
+  hold(first);
+  EXPECT_TRUE(comes_to_send(0, 0));
+}
+
+TEST_F(IdempotencyKeys, AnOrderToRunThatNamesNoStopIsToldWhatToSend) {
   const Pending run = post(0, {{"turbines", {0}}, {"run", true}});
-  EXPECT_EQ(run->status, 0);
-  expect_busy(await(run), 503, "unknown");
+  answer(0, 0, Outcome::stopped_since);
+  EXPECT_THAT(await(run).body["detail"].get<std::string>(), testing::HasSubstr("known_stops"));
+  const Answered restart = await(post(0, {{"turbines", {0}}}, "restart"));
+  EXPECT_EQ(restart.status, 400);
+  EXPECT_THAT(restart.body["detail"].get<std::string>(), testing::HasSubstr("known_stops"));
+}
+
+TEST_F(IdempotencyKeys, AnUnlockThatNamesItsStopsIsHeldToThem) {
+  machines[0].array.configure(1, {.format = 11});
+  machines[0].array.for_unit(1, [](auto& one) {
+    one.report.newest.version = {Cycle{900}};
+    one.report.newest.locks.value.held.push_back(lock_id_of("olga"));
+    one.report.saved_stop = {StopId{9}};
+  });
+  pass(200ms);
+  post(0,
+       {{"turbines", {0, 1}},
+        {"holder", "olga"},
+        {"reason", "gone"},
+        {"known_stops", {"9:0", "8:0"}}},
+       "unlock");
+  ASSERT_TRUE(comes_to_send(0, 1));
+  EXPECT_EQ(sent(0, 1).at(0).known_stop, StopId{8});
+}
+
+TEST_F(IdempotencyKeys, AGatewayThatCannotCheckAKeySendsABareStopAndNoOther) {
+  cut(0, 1);
+  kill(0);
+  start(0, /*waits=*/false);
+  const Answered with_limit =
+      await(post(0, {{"turbines", {0}}, {"run", false}, {"power_limit_w", 5}}));
+  EXPECT_EQ(with_limit.body["results"][0]["reason"], "key_unchecked");
+  EXPECT_THAT(sent(0, 0), testing::IsEmpty());
+  const Pending bare = post(0, {{"turbines", {0}}, {"run", false}});
+  answer(0, 0, Outcome::on_disk);
+  EXPECT_EQ(await(bare).status, 200);
+}
+
+TEST_F(IdempotencyKeys, AStopThatExpiresIsIssuedAgainAndInTheEndRefused) {
+  const Pending stop = post(0, {{"turbines", {0}}, {"run", false}});
+  int issued = 0;
+  for (; stop->status == 0 && issued < 10; ++issued) {
+    answer(0, 0, Outcome::expired);
+    pass(450ms);
+  }
+  EXPECT_GE(issued, 3);
+  EXPECT_EQ(stop->status, 409);
+}
+
+TEST_F(IdempotencyKeys, ARepeatForAllGetsTheFirstAnswerThoughATurbineWasRetired) {
+  const Json all{{"turbines", "all"}, {"power_limit_w", 5}, {"if_revision", {1, 2}}};
+  const Pending order = post(0, all);
+  answer(0, 0, Outcome::on_disk);
+  answer(0, 1, Outcome::on_disk);
+  ASSERT_EQ(await(order).status, 200);
+  ScriptedArray& array = machines[0].array;
+  GatewayNodeConfig smaller =
+      gateway_node_config_of(0, array.schedule, SiteKey{1, 2, 3}, os::installed_laws());
+  smaller.retired_turbines = {1};
+  array.gateway.relink(smaller);
+  EXPECT_EQ(await(post(0, all)).body, order->body);
+}
+
+TEST_F(IdempotencyKeys, ARevisionGoesToTheUnitWithItsGenerationWhichTheAnswerGives) {
+  machines[0].array.for_unit(0, [](auto& one) {
+    one.report.newest = {.version = {Cycle{900}}, .generation_id = {GenerationId{0xab}}};
+  });
+  Json edit = first;
+  edit.update({{"if_revision", 4}, {"if_generation", "000000cd"}});
+  const Pending order = post(0, edit);
+  answer(0, 0, Outcome::conflict);
+  EXPECT_EQ(sent(0, 0).at(0).seen_in.value, GenerationId{0xcd});
+  EXPECT_EQ(await(order).body["results"][0]["current"]["generation"], "000000ab");
+}
+
+TEST_F(IdempotencyKeys, AForcedColdStartIsInItsTurbinesTrailWithTheValuesThatWereAccepted) {
+  machines[0].array.for_unit(1, [](auto& one) {
+    one.decides = false;
+    one.report.blocked_by = ColdStartBlock::setpoints_lost;
+    one.report.newest = {{Cycle{900}, Revision{3}}, {.power_limit_w = 400'000}};
+  });
+  pass(1s);
+  ASSERT_EQ(call(0, "POST", "turbines/1/reform", {{"formation", 900}, {"revision", 3}}).status,
+            202);
+  Json entries;
+  ASSERT_TRUE(until([&] { return !(entries = trail(0, "turbine=1")).empty(); }));
+  EXPECT_EQ(entries[0]["after"]["power_limit_w"], 400'000);
+  EXPECT_EQ(entries[0]["after"]["revision"], 3);
 }
 
 TEST_F(IdempotencyKeys, TwoBodiesAtOnceAreNotBothSent) {
@@ -169,7 +293,7 @@ TEST_F(IdempotencyKeys, AUnitsRefusalStandsWhereNoOtherGatewayClaimedTheKey) {
 }
 
 TEST_F(IdempotencyKeys, ATurbineThatARestartSkippedIsSkippedByEveryRepeat) {
-  const Json both{{"turbines", {0, 1}}};
+  const Json both{{"turbines", {0, 1}}, {"known_stops", {"0:1010", "0:1010"}}};
   const auto stop = [&](TurbineId turbine) {
     for (Machine& machine : machines) {
       machine.array.for_unit(turbine, [](auto& replica) {
@@ -190,7 +314,7 @@ TEST_F(IdempotencyKeys, ATurbineThatARestartSkippedIsSkippedByEveryRepeat) {
 }
 
 TEST_F(IdempotencyKeys, ARepeatElsewhereNamesTheStopsThatTheFirstAttemptKnewAndNoLaterOne) {
-  const Json both{{"turbines", {0, 1}}, {"run", true}};
+  const Json both{{"turbines", {0, 1}}, {"run", true}, {"known_stops", {"7:0", "0:0"}}};
   const auto save_stop = [&](TurbineId turbine, StopId stop) {
     for (Machine& machine : machines) {
       machine.array.for_unit(turbine, [&](auto& replica) { replica.report.saved_stop = {stop}; });

@@ -2,16 +2,19 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <boost/asio/co_spawn.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/use_future.hpp>
 #include <boost/asio/write.hpp>
+#include <deque>
 #include <future>
 #include <thread>
 
 #include "client/client.hpp"
+#include "client/gateway_pool.hpp"
 #include "gateway/http/event_loop.hpp"
 #include "gateway/http/server.hpp"
 #include "gateway/orders/json.hpp"
@@ -110,6 +113,75 @@ TEST(AClient, TakesAChangeToTheNextGatewayOnlyIfTheFirstLacksItsRoute) {
   EXPECT_EQ(Client{both}.send("POST", "/new").status, 200);
   EXPECT_EQ(Client{both}.send("POST", "/old").status, 404);
   io.stop();
+}
+
+// Two gateways that answer as a test tells them to, and a client that prefers the first.
+class AClientOfTwoGateways : public testing::Test {
+ protected:
+  using Handler = std::function<void(const HttpRequest&, const Respond&)>;
+
+  ~AClientOfTwoGateways() override { io_.stop(); }
+
+  Client client_of(Handler first, Handler second) {
+    Access access{.token = "token"};
+    for (Handler* handle : {&first, &second}) {
+      const HttpServer& server = servers_.emplace_back(io_, test_address, 0, std::move(*handle));
+      access.gateways.push_back(fmt::format("http://{}:{}", test_address, server.port()));
+    }
+    thread_ = std::jthread{[this] { io_.run(); }};
+    return Client{access};
+  }
+
+  // Gives these outcomes to each order.
+  static Handler answering(std::vector<TurbineResult> outcomes, std::string unheard = "[]") {
+    return [=](const HttpRequest& request, const Respond& respond) {
+      if (request.method == "GET") {
+        return respond(json_response(
+            R"({"cycle_us": 1000000, "cycles": [1000, 1000], "unheard": )" + unheard + "}"));
+      }
+      const Result result{RequestId{1}, outcomes};
+      respond(json_response(to_json(result), status_of(result)));
+    };
+  }
+
+  asio::io_context io_;
+  std::deque<HttpServer> servers_;
+  std::jthread thread_;
+};
+
+TEST_F(AClientOfTwoGateways, AChangeThatOneRefusedIsNotCalledRefusedOnceTheOtherWasAsked) {
+  using enum RequestOutcome;
+  const TurbineResult in_doubt{1, unknown, Reason::disk_failed};
+  Client client = client_of(answering({{0, refused, Reason::busy}, in_doubt}),
+                            answering({{0, saved}, in_doubt}));
+  EXPECT_EQ(client.submit({{0, 1}, {.power_limit_w = 5}}).turbines.at(0).outcome, saved);
+}
+
+TEST_F(AClientOfTwoGateways, TheOneThatHearsTheUnitsGetsTheOrder) {
+  using enum RequestOutcome;
+  Client client = client_of(answering({{0, refused, Reason::unheard}}, "[0, 1]"),
+                            answering({{0, saved}}, "[1]"));
+  EXPECT_TRUE(client.submit({{0}, {.run = false}}).succeeded());
+}
+
+TEST(AClient, DoesNotRepeatAChangeWhoseAnswerIsLostAndCallsItUnknown) {
+  asio::io_context io;
+  tcp::acceptor dying{io, {test_ip, 0}};
+  const std::jthread reads_and_dies{[&] {
+    tcp::socket socket = dying.accept();
+    StreamingServer::read_through(socket, "\r\n\r\n");
+  }};
+  const StreamingServer sound{{}};
+  const auto url_of = [](std::uint16_t port) {
+    return fmt::format("http://{}:{}", test_address, port);
+  };
+  GatewayPool pool{io.get_executor(),
+                   {{url_of(dying.local_endpoint().port()), url_of(sound.port())}, "token"},
+                   0};
+  auto reply = asio::co_spawn(io, pool.send_once("POST", "/unlock", "{}", 1h), asio::use_future);
+  io.run();
+  EXPECT_THAT([&] { body_of(reply.get()); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("unknown")));
 }
 
 // Through a gateway at which turbine 1 lets the first `expiries` requests expire.

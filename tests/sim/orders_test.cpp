@@ -89,9 +89,9 @@ TEST(Stops, AreNotUndoneByOrdersThatAPausedGatewayHeldOrByTheirRetries) {
       R"({at_s = 0.5, do = "pause", target = "gateway:any", for_ms = 300, every_s = 0.7, times = 26})");
 }
 
-// Gateway 0 starts while gateway 1 is paused, so it can only store the keys that are repeated to
+// Gateway 0 starts while gateway 1 is paused, so it knows of no key but those repeated to
 // it. Gateway 1 then dies with their first attempts unread.
-TEST(Stops, MayBeUndoneByAKeyWhoseFirstAttemptIsLostAfterItsSecondWasAnswered) {
+TEST(Stops, AreNotUndoneByAKeyWhoseFirstAttemptIsLostAfterItsSecondWasAnswered) {
   Scenario scenario = scenario_with(R"(
       {at_s = 0.5, do = "pause", target = "gateway:1", for_ms = 900, every_s = 3, times = 12},
       {at_s = 0.51, do = "kill", target = "gateway:0", for_ms = 5, every_s = 3, times = 12},

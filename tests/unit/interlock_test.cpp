@@ -32,7 +32,7 @@ class Interlock : public testing::Test {
     cycle = cycle + 1;
     advance_to(state, cycle);
     if (is_within(reference_model, asked.change)) assign_revision(state, asked, cycle);
-    return revision_of(state, asked.id).has_value();
+    return revision_of(state, asked).has_value();
   }
   bool takes(const Change& change) { return takes(request(change)); }
 

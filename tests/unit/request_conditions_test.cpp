@@ -54,7 +54,7 @@ class RequestConditions : public testing::Test {
   }
 
   Cycle start_of(const Request& asked) const {
-    return revision_of(setpoint_state, asked.id).value_or(AssignedRevision{}).start;
+    return revision_of(setpoint_state, asked).value_or(AssignedRevision{}).start;
   }
 
   std::uint64_t requests = 0;
@@ -63,6 +63,73 @@ class RequestConditions : public testing::Test {
   SetpointPersister persister{SetpointState{}};
   RequestQueue queue;
 };
+
+TEST_F(RequestConditions, AnIdThatIsUsedAgainNamesAnotherRequest) {
+  setpoint_state.configuration.format = 11;
+  const Request first = request(power);
+  Request other = first;
+  other.change = stop;
+  step({first, other, first});
+  EXPECT_FALSE(setpoint_state.newest().setpoints.run);
+  step({request({.run = true}), other});
+  EXPECT_EQ(setpoint_state.version.revision, Revision{3});
+  other.expiry = other.expiry + 1;
+  step({other});
+  EXPECT_FALSE(setpoint_state.newest().setpoints.run);
+}
+
+TEST_F(RequestConditions, ARequestThatWasTakenInTheOlderFormatIsNotTakenAgainInTheNewer) {
+  setpoint_state.configuration.format = 10;
+  const Request first = request(power);
+  step({first});
+  setpoint_state.configuration.format = 11;
+  step({first});
+  EXPECT_EQ(setpoint_state.version.revision, Revision{1});
+}
+
+TEST_F(RequestConditions, ARevisionOfAnotherGenerationCountsOnlyAsFarAsItsNumberIsUnique) {
+  setpoint_state.configuration.format = 11;
+  step({request(power)});
+  setpoint_state.generation_id = {GenerationId{2}};
+  setpoint_state.unique_through = {Revision{1}};
+  step({request(stop)});
+  const auto conflicts = [&](const Change& change, GenerationId seen_in) {
+    Request conditional = if_unchanged(change, 2);
+    conditional.seen_in = {seen_in};
+    return conflict_of(setpoint_state, conditional).has_value();
+  };
+  EXPECT_TRUE(conflicts({.run = true}, GenerationId{1}));
+  EXPECT_TRUE(conflicts({.run = true}, GenerationId{}));
+  EXPECT_FALSE(conflicts({.run = true}, GenerationId{2}));
+  EXPECT_FALSE(conflicts(power, GenerationId{1}));
+}
+
+TEST_F(RequestConditions, AStopsKeyIsCheckedLikeAnyOther) {
+  setpoint_state.configuration.format = 11;
+  setpoint_state.isolated_use = {.gateway = 1, .latest = cycle};
+  Request repeat = request({.power_limit_w = 5, .run = false});
+  repeat.key = {.gateway = 0, .alone = true, .shared_until = cycle - 1};
+  step({repeat});
+  EXPECT_EQ(answer_to(repeat).value().outcome, Outcome::unchecked);
+}
+
+TEST_F(RequestConditions, AStopThatExpiredInTheLongestOutageIsKnownNotToHaveApplied) {
+  step({request(power)});
+  const Request late = request(stop);
+  cycle = cycle + 120;
+  step({late});
+  EXPECT_EQ(answer_to(late).value().outcome, Outcome::expired);
+}
+
+TEST_F(RequestConditions, NoStartIsPromisedThatLiesBeforeTheLastColdStart) {
+  const Request first = request(power);
+  step({first});
+  cycle = cycle + 20;
+  setpoint_state.version.generation = cycle;
+  step();
+  save();
+  EXPECT_EQ(answer_to(first).value().outcome, Outcome::forgotten);
+}
 
 TEST_F(RequestConditions, OfTwoEditsOfOneValueInOneCycleTheSecondIsAConflict) {
   const Request second = if_unchanged({.power_limit_w = 2000}, 0);

@@ -189,7 +189,7 @@ class BusyUnit {
   int cycles_to_stop(int age_cycles = 0) {
     const Request stop{RequestId{999'999}, now + (45 - age_cycles), {.run = false}};
     int cycles = 0;
-    for (; !applied().contains(stop.id) && cycles < 50; ++cycles) {
+    for (; !applied().contains(receipt_id_of(stop)) && cycles < 50; ++cycles) {
       if (cycles % 3 == 0) send(stop);
       run(1);
     }

@@ -58,9 +58,9 @@ TEST(SetpointState, DropsItsOldestReceiptsToTakeMoreAndSoTakesAStopWhenFull) {
   }
   advance_to(setpoint_state, cycle);
   assign_revision(setpoint_state, {RequestId{999}, cycle, {.run = false}}, cycle);
-  EXPECT_EQ(revision_of(setpoint_state, RequestId{999}).value().revision, Revision{601});
-  EXPECT_TRUE(revision_of(setpoint_state, RequestId{570}));
-  EXPECT_FALSE(revision_of(setpoint_state, RequestId{569}));
+  EXPECT_EQ(revision_of(setpoint_state, {.id = RequestId{999}}).value().revision, Revision{601});
+  EXPECT_TRUE(revision_of(setpoint_state, {.id = RequestId{570}}));
+  EXPECT_FALSE(revision_of(setpoint_state, {.id = RequestId{569}}));
   EXPECT_EQ(setpoint_state.dropped_start, Cycle{50});
 }
 

@@ -52,6 +52,16 @@ void warn_about_lock(const Json& answer, const SiteNames& names) {
   }
 }
 
+// To lock again does no harm, so a lock is repeated if its answer is lost. But then only "saved" is
+// the whole truth.
+gateway::Reply send_lock(gateway::Client& client, const std::string& order) {
+  gateway::Reply first = client.send("POST", "/api/v1/lock", order);
+  if (!first.may_have_been_read) return first;
+  gateway::Reply second = client.send("POST", "/api/v1/lock", order);
+  const std::optional<gateway::Result> result = gateway::result_from(second.body);
+  return result && result->count(RequestOutcome::refused) == 0 ? second : first;
+}
+
 // Exits with 1 unless it is saved.
 void send_lock_order(const LockFlags& flags, bool is_locking) {
   gateway::Client client = flags.order.connect();
@@ -59,9 +69,10 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   Json body{{"turbines", turbines}};
   if (flags.reason) body["reason"] = *flags.reason;
   if (flags.holder) body["holder"] = *flags.holder;
+  const std::string order = body.dump(-1, ' ', false, Json::error_handler_t::replace);
+  client.prefer_best_informed();
   const gateway::Reply reply =
-      client.send("POST", is_locking ? "/api/v1/lock" : "/api/v1/unlock",
-                  body.dump(-1, ' ', false, Json::error_handler_t::replace));
+      is_locking ? send_lock(client, order) : client.send("POST", "/api/v1/unlock", order);
   const std::optional<gateway::Result> result = gateway::result_from(reply.body);
   if (!result) throw InputError(body_of(reply));
 

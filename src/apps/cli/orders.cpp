@@ -28,7 +28,7 @@ using Json = nlohmann::json;
 std::string result_line(const gateway::TurbineResult& one, const gateway::Result& result,
                         const SiteNames& names) {
   const std::string turbine = names.turbine(one.turbine);
-  if (one.current) {
+  if (one.current && one.detail.empty()) {
     return fmt::format("turbine {}: refused: someone else has set that; revision {} has {}\n",
                        turbine, one.current->version.revision.value,
                        gateway::values_json(one.current->setpoints, result.change).dump());
@@ -36,7 +36,7 @@ std::string result_line(const gateway::TurbineResult& one, const gateway::Result
   if (one.is_skipped()) {
     return fmt::format("turbine {}: needs no restart: {}\n", turbine, explain(one.reason));
   }
-  if (one.outcome != RequestOutcome::saved) {
+  if (!one.is_saved_in_full()) {
     return fmt::format("turbine {}: {}: {}\n", turbine, name_of(one.outcome), explain(one));
   }
   return fmt::format("turbine {}: saved as revision {}, in force from cycle {}{}\n", turbine,
@@ -67,25 +67,42 @@ std::string result_page(const gateway::Result& result, const SiteNames& names) {
   return text;
 }
 
+// What the operator saw, for an order that could overwrite what someone else has set.
+struct SeenFlags {
+  std::optional<std::uint64_t> revision;
+  std::string generation;
+
+  void add_to(CLI::App& command) {
+    const auto check = [](const std::string& text) {
+      return gateway::generation_from(text) ? "" : "copy it from `tidal status --turbine N`";
+    };
+    CLI::Option* if_revision =
+        command
+            .add_option(
+                "--if-revision", revision,
+                "Refuse if a value named has been set since this revision, as in `tidal status`")
+            ->type_name("N");
+    command
+        .add_option("--if-generation", generation, "The generation that went with that revision")
+        ->type_name("ID")
+        ->check(check)
+        ->needs(if_revision);
+  }
+};
+
 // Exits with 1 unless the change is saved.
-void submit_order(const OrderFlags& flags, const Change& change,
-                  std::optional<std::uint64_t> if_revision = {}) {
+void submit_order(const OrderFlags& flags, const Change& change, const SeenFlags& seen = {}) {
   gateway::Client client = flags.connect();
   const std::vector<TurbineId> turbines = flags.turbines(client);
   gateway::Submission submission{turbines, change};
-  if (if_revision) submission.seen.assign(turbines.size(), Revision{*if_revision});
+  if (seen.revision) submission.seen.assign(turbines.size(), Revision{*seen.revision});
+  if (const auto generation = gateway::generation_from(seen.generation)) {
+    submission.seen_in.assign(turbines.size(), *generation);
+  }
   const gateway::Result result = client.submit(std::move(submission));
   fmt::print("{}",
              flags.json() ? to_json(result) + '\n' : result_page(result, flags.names(client)));
   fail_unless(result.succeeded());
-}
-
-// For an order that could overwrite what someone else has set.
-void add_if_revision_flag(CLI::App& command, std::optional<std::uint64_t>& revision) {
-  command
-      .add_option("--if-revision", revision,
-                  "Refuse if a value named has been set since this revision, as in `tidal status`")
-      ->type_name("N");
 }
 
 Ratings fetch_ratings(const GatewayFlags& flags) {
@@ -100,7 +117,7 @@ struct SetFlags {
   std::optional<double> speed_rad_s;
   bool run = false;
   bool stop = false;
-  std::optional<std::uint64_t> if_revision;
+  SeenFlags seen;
 };
 
 constexpr double urad_per_rad = 1e6;
@@ -138,8 +155,8 @@ void add_set_command(CLI::App& app) {
   command->add_flag("--stop", flags->stop, "Feather and park, until --run")->excludes(run);
   command->footer("Example: tidal set --turbine A01..A04,17 --power 300kW");
   flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
-  add_if_revision_flag(*command, flags->if_revision);
-  command->callback([flags] { submit_order(flags->order, change_of(*flags), flags->if_revision); });
+  flags->seen.add_to(*command);
+  command->callback([flags] { submit_order(flags->order, change_of(*flags), flags->seen); });
 }
 
 void add_curtail_command(CLI::App& app) {
@@ -226,7 +243,7 @@ void add_parameters_command(CLI::App& app) {
   struct ParametersFlags {
     OrderFlags order;
     std::vector<std::string> assignments;
-    std::optional<std::uint64_t> if_revision;
+    SeenFlags seen;
   };
   const auto flags = std::make_shared<ParametersFlags>();
   CLI::App* show = app.add_subcommand("parameters", "Show or change the control law's parameters");
@@ -239,19 +256,19 @@ void add_parameters_command(CLI::App& app) {
       ->type_name("NAME=VALUE")
       ->required();
   flags->order.add_with_turbines_to(*set, OrderFlags::NoTurbine::is_an_error);
-  add_if_revision_flag(*set, flags->if_revision);
+  flags->seen.add_to(*set);
 
   show->callback([flags, set] {
     if (!set->parsed()) {
       return flags->order.get_and_print("/api/v1/parameters",
                                         flags->order.with_names(parameters_page));
     }
-    submit_order(flags->order, tuning_from_words(flags->assignments), flags->if_revision);
+    submit_order(flags->order, tuning_from_words(flags->assignments), flags->seen);
   });
 }
 
 // A unit honours the order for only a second, and the order may be lost on its way. So it is
-// repeated until the cold start is no longer blocked.
+// repeated until the unit has started. A unit that falls silent is not blocked either.
 bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen) {
   constexpr Duration retry_period = 200ms;
   constexpr int attempts = 15;
@@ -264,17 +281,22 @@ bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen
                "refused: the unit's cold start is not blocked at this generation and revision\n");
     return false;
   }
-  bool blocked = true;
-  for (int attempt = 0; blocked && attempt < attempts; ++attempt) {
-    client.post(path + "/reform", gateway::to_json(seen));
+  const auto is_deciding = [&] {
+    const Json status = Json::parse(body_of(client.get(path)));
+    return !status.contains("hold") && status.value("whole_replicas", 0) > 0;
+  };
+  bool has_started = false;
+  for (int attempt = 0; !has_started && attempt < attempts; ++attempt) {
+    if (blocked_at() == seen) client.post(path + "/reform", gateway::to_json(seen));
     std::this_thread::sleep_for(retry_period);
-    blocked = blocked_at().has_value();
+    has_started = is_deciding();
   }
   flags.print(client.get(path), flags.with_names(turbine_page));
-  if (blocked)
+  if (!has_started) {
     fmt::print(stderr,
                "the unit has not started; it needs two replicas that can reach each other\n");
-  return !blocked;
+  }
+  return has_started;
 }
 
 void add_force_cold_start_command(CLI::App& app) {

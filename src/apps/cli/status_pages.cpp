@@ -275,6 +275,10 @@ std::string turbine_page(std::string_view json, const SiteNames& names) {
       plain(turbine, "cycle"), scaled(turbine, "speed_limit_urad_s", 1e6, 3),
       turbine.value("law", "unknown"), plain(turbine, "format"), plain(turbine, "restarts"),
       counts_line(turbine), table_heading(names), table_row(turbine, names));
+  if (turbine.contains("generation")) {
+    text += fmt::format("to change it only as shown here: --if-revision {} --if-generation {}\n\n",
+                        plain(turbine, "revision"), turbine.value("generation", ""));
+  }
   if (turbine.contains("export_cap_w")) {
     text += fmt::format("the export limit allows it {} kW now; its saved share is {} kW\n\n",
                         scaled(turbine, "export_cap_w", 1e3, 0),

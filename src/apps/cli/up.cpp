@@ -158,12 +158,32 @@ LaunchPlan launch_in(const fs::path& folder, const SiteConfig& site) {
   return launch;
 }
 
-bool every_gateway_sees_service(const gateway::Access& access) {
+bool every_gateway_sees_service(const gateway::Access& access, bool excuses_blocked) {
   return std::ranges::all_of(access.gateways, [&](const std::string& url) {
     const auto seen = gateway::Client{access.only(url)}.summary();
-    return seen && seen->commanded + seen->stopped >= seen->turbines &&
-           seen->count(gateway::TurbineState::awaiting_locks) == 0;
+    if (!seen) return false;
+    const std::size_t served = seen->commanded + seen->stopped;
+    if (excuses_blocked) return served + seen->count(gateway::TurbineState::held) >= seen->turbines;
+    return served >= seen->turbines && seen->count(gateway::TurbineState::awaiting_locks) == 0;
   });
+}
+
+// Clients are let in once the whole array is in service. But a unit that does not start must not
+// keep them from the others, nor from the command that frees it.
+bool is_time_to_announce(const Supervisor& supervisor, const gateway::Access& access,
+                         Duration waited) {
+  constexpr Duration wait_for_blocked = 10s;  // any unit is blocked until its replicas have started
+  constexpr Duration longest_wait = 60s;
+  if (waited >= longest_wait) return true;
+  if (supervisor.all_commanded_at()) return every_gateway_sees_service(access, false);
+  return waited >= wait_for_blocked && every_gateway_sees_service(access, true);
+}
+
+void warn_of_turbines_out_of_service(const std::optional<gateway::Summary>& seen) {
+  if (!seen || seen->commanded + seen->stopped >= seen->turbines) return;
+  log_line(
+      pasteable(fmt::format("{} of {} turbines are not under control; `tidal status` says why.",
+                            seen->turbines - seen->commanded - seen->stopped, seen->turbines)));
 }
 
 // Returns the path of the authority's certificate, which is empty if no gateway needs TLS.
@@ -313,9 +333,11 @@ void watch_until_terminated(Supervisor& supervisor, LiveConfig& config,
   gateway::Client client{access};
   StatusLine line;
   int attempts = 0;
+  const TrueTime began = os::true_now();
   for (bool announced = false; !os::termination_requested();) {
-    if (!announced && supervisor.all_commanded_at() && every_gateway_sees_service(access)) {
+    if (!announced && is_time_to_announce(supervisor, access, os::true_now() - began)) {
       announced = announce(access, modbus_port, folder, ++attempts < login_attempts);
+      if (announced) warn_of_turbines_out_of_service(client.summary());
     }
     if (supervisor.any_refused_to_start()) throw InputError("the array cannot start without it");
     config.follow(supervisor);

@@ -13,7 +13,7 @@ constexpr int troubled_cycles_to_stand_down = 3;
 constexpr int steady_cycles_to_sleep = 50;  // see journal/three-wakes.md
 
 // Logs what the step from `base` to the accepted value has done.
-void log_step(ReplicaContext& replica, const GroundState& base) {
+void log_step(ReplicaContext& replica, const GroundState& base, const Requests& requests) {
   const auto& [epoch, state, hash] = replica.agreement.accepted();
   const SetpointState& before = base.setpoint_state;
   const SetpointState& after = state.setpoint_state;
@@ -27,8 +27,10 @@ void log_step(ReplicaContext& replica, const GroundState& base) {
   }
   for (std::int64_t back = after.version.revision - before.version.revision; back > 0; --back) {
     const Receipt& receipt = *(after.receipts.end() - back);
-    replica.log.push_back(RevisionAssigned{
-        hash, receipt.request, after.version.revision + (1 - back), after.start_of(receipt)});
+    const Request* request = request_of(receipt, requests);
+    replica.log.push_back(RevisionAssigned{hash, request != nullptr ? request->id : receipt.request,
+                                           after.version.revision + (1 - back),
+                                           after.start_of(receipt)});
   }
   if (const Allowances& granted = state.allowances.value; granted != base.allowances.value) {
     replica.log.push_back(AllowanceGranted{hash, granted.newest, granted.newest_from});
@@ -184,7 +186,7 @@ void Leader::propose(ReplicaContext& replica, Endpoint& endpoint,
   drain_order_.reset();  // obeyed or not: its gateway repeats it for as long as it is wanted
   if (inputs && inputs->allowance.value) allowance_.reset();
   replica.round.proposed = true;
-  if (inputs) log_step(replica, proposal_.base);
+  if (inputs) log_step(replica, proposal_.base, inputs->requests);
   replica.broadcast(proposal_);
 
   // Without deputies the turbine cannot obey this copy, and needs it only to read the clock.

@@ -29,6 +29,10 @@ std::optional<Answer> answer_to(const Request& request, const SetpointPersister&
   const VersionedSetpoints newest = persister.state().newest_setpoints();
   if (const auto assigned = persister.log().revision_of(request)) {
     const auto [revision, start] = *assigned;
+    // A generation that left no trace on any disk may have run without it since that start.
+    if (start < newest.version.generation) {
+      return Answer{.request = request.id, .outcome = Outcome::forgotten, .newest = newest};
+    }
     const bool saved = persister.has_saved(revision);
     if (!saved && !persister.failed_to_save(revision)) return std::nullopt;
     return Answer{request.id, saved ? Outcome::on_disk : Outcome::disk_failed, revision, start,
@@ -63,8 +67,9 @@ bool may_be_taken(const auto& waiting, const SetpointState& state, const Revisio
 }  // namespace
 
 void RequestQueue::receive(const Request& request, NodeId from, Cycle now, Cycle checked_through) {
-  auto entry = std::find_if(waiting_.begin(), waiting_.end(),
-                            [&](const Waiting& each) { return each.request.id == request.id; });
+  auto entry = std::find_if(waiting_.begin(), waiting_.end(), [&](const Waiting& each) {
+    return each.request.id == request.id && receipt_id_of(each.request) == receipt_id_of(request);
+  });
   if (entry == waiting_.end()) {
     const bool full = waiting_.size() == limits::waiting_requests;
     if (full && !is_stop(request.change)) return;
@@ -126,8 +131,9 @@ bool RequestQueue::answer(const SetpointPersister& persister, Outbox& outbox) {
   int answered = 0;
   std::erase_if(waiting_, [&](const Waiting& each) {
     if (answered == answers_per_call) return false;
-    const auto answer = answer_to(each.request, persister);
+    auto answer = answer_to(each.request, persister);
     if (!answer) return false;
+    answer->receipt = {receipt_id_of(each.request)};
     outbox.post(each.gateways, *answer);
     ++answered;
     return true;

@@ -8,6 +8,11 @@ namespace {
 constexpr std::size_t most_entries =
     limits::requests_per_cycle * (limits::receipt_kept_cycles + limits::lead_time_cycles + 1);
 
+// A stop that expires in an outage can be issued again only if the log still covers it afterwards.
+// So the last few revisions are kept for longer than any outage is ridden through.
+constexpr std::ptrdiff_t lasting_entries = 2 * limits::receipts;
+constexpr std::int64_t lasting_cycles = 3 * limits::receipt_kept_cycles;
+
 // A state gives the setpoints of only the last revision of each cycle, from those in force onwards.
 std::optional<Setpoints> setpoints_in(const SetpointState& state, Revision wanted) {
   Revision revision = state.revision_in_force();
@@ -37,11 +42,9 @@ void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
     const Receipt& receipt = *(state.receipts.end() - (state.version.revision - version_.revision));
     LoggedRevision entry{receipt.request, state.start_of(receipt),
                          setpoints_in(state, version_.revision + 1)};
-    const auto* request = std::find_if(requests.begin(), requests.end(), [&](const Request& each) {
-      return each.id == entry.request;
-    });
+    const Request* request = request_of(receipt, requests);
     const std::optional<Setpoints> before = setpoints_of(version_.revision);
-    if (!entry.setpoints && before && request != requests.end()) {
+    if (!entry.setpoints && before && request != nullptr) {
       entry.setpoints = with({*before}, request->change).setpoints;
     }
     if (entries_.size() == most_entries) drop_oldest(1);
@@ -52,16 +55,18 @@ void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
 
 void RevisionLog::forget_old(Cycle now) {
   const auto kept = std::find_if(entries_.begin(), entries_.end(), [&](const LoggedRevision& each) {
-    return now - each.start <= limits::receipt_kept_cycles;
+    const bool is_lasting = &entries_.back() - &each < lasting_entries;
+    return now - each.start <= (is_lasting ? lasting_cycles : limits::receipt_kept_cycles);
   });
   if (kept != entries_.begin()) drop_oldest(static_cast<std::size_t>(kept - entries_.begin()));
 }
 
 // Most requests that are asked about are among the newest.
 std::optional<AssignedRevision> RevisionLog::revision_of(const Request& request) const {
-  const auto found =
-      std::find_if(entries_.rbegin(), entries_.rend(),
-                   [&](const LoggedRevision& each) { return each.request == request.id; });
+  const auto is_its = [&, bound = receipt_id_of(request)](const LoggedRevision& each) {
+    return each.request == bound || each.request == request.id;
+  };
+  const auto found = std::find_if(entries_.rbegin(), entries_.rend(), is_its);
   if (found == entries_.rend()) return std::nullopt;
   return AssignedRevision{version_.revision - (found - entries_.rbegin()), found->start};
 }

@@ -117,7 +117,7 @@ std::optional<Revision> conflict_of(const SetpointState& state, const Request& r
 }
 
 bool may_repeat_a_key(const SetpointState& state, const Request& request) {
-  return request.key && !is_stop(request.change) &&
+  return request.key && (!is_stop(request.change) || state.configuration.format >= 11) &&
          state.isolated_use.latest_but_for(request.key->gateway) > request.key->shared_until;
 }
 
@@ -131,7 +131,7 @@ bool is_due(const SetpointState& state, const Request& request, Cycle cycle) {
     return false;
   if (is_barred_by_locks(state.locks.value, request.change)) return false;
   return cycle <= request.expiry && is_within_reach(request, cycle) &&
-         !revision_of(state, request.id) && (!is_early || is_stop(request.change)) &&
+         !revision_of(state, request) && (!is_early || is_stop(request.change)) &&
          !conflict_of(state, request) && !may_have_conflicted(state, request) &&
          !may_repeat_a_key(state, request) && !would_undo_a_stop(state, request);
 }
@@ -175,7 +175,8 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
 
   if (state.receipts.full()) drop_oldest_receipt(state);
   state.newest_start = start;
-  state.receipts.push_back({request.id, static_cast<std::uint8_t>(start.value)});
+  const RequestId receipt = state.configuration.format >= 11 ? receipt_id_of(request) : request.id;
+  state.receipts.push_back({receipt, static_cast<std::uint8_t>(start.value)});
   state.version.revision = state.version.revision + 1;
   for_each_named(state.last_set, request.change,
                  [&](Revision& set) { set = state.version.revision; });
@@ -187,9 +188,26 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
     record_isolated_use(state.isolated_use, request.key->gateway, cycle);
 }
 
-std::optional<AssignedRevision> revision_of(const SetpointState& state, RequestId request) {
-  const auto* found = std::find_if(state.receipts.begin(), state.receipts.end(),
-                                   [&](const Receipt& each) { return each.request == request; });
+// Attempts may differ in the stop that a restart finds, and in the expiry that a key is given.
+RequestId receipt_id_of(const Request& request) {
+  Request same{.id = request.id, .change = request.change};
+  if (!request.key) same.expiry = request.expiry;
+  if (same.change.release_stop) same.change.release_stop = Cycle{};
+  return static_cast<RequestId>(hash_of(same, 11));
+}
+
+const Request* request_of(const Receipt& receipt, const Requests& requests) {
+  const auto* found = std::find_if(requests.begin(), requests.end(), [&](const Request& each) {
+    return receipt.request == each.id || receipt.request == receipt_id_of(each);
+  });
+  return found == requests.end() ? nullptr : found;
+}
+
+std::optional<AssignedRevision> revision_of(const SetpointState& state, const Request& request) {
+  const auto is_its = [&, bound = receipt_id_of(request)](const Receipt& each) {
+    return each.request == bound || each.request == request.id;
+  };
+  const auto* found = std::find_if(state.receipts.begin(), state.receipts.end(), is_its);
   if (found == state.receipts.end()) return std::nullopt;
   return AssignedRevision{state.version.revision + (found + 1 - state.receipts.end()),
                           state.start_of(*found)};

@@ -65,6 +65,13 @@ struct AssignedRevision {
   Cycle start;
 };
 
-std::optional<AssignedRevision> revision_of(const SetpointState& state, RequestId request);
+// What a receipt holds from format 11 on. It covers the change and the expiry, so an id that is
+// used again never gets the answer to another request. An older receipt holds the request's own id.
+RequestId receipt_id_of(const Request& request);
+
+// Null if it is none of these.
+const Request* request_of(const Receipt& receipt, const Requests& requests);
+
+std::optional<AssignedRevision> revision_of(const SetpointState& state, const Request& request);
 
 }  // namespace tidal

@@ -225,6 +225,7 @@ struct Answer {
   VersionedSetpoints newest;        // so that a gateway never shows less than it has acknowledged
   std::optional<Setpoints> before;  // just before the revision, if the sender knows them
   Since<10, bool> locked;           // it has expired, and locks stand in its way
+  Since<11, RequestId> receipt;     // tells apart two requests that were given one id
 };
 
 // The newest operator's stop on the sender's disk. It goes to every gateway as soon as it is there,
@@ -296,6 +297,7 @@ struct Report {
   Since<9, std::optional<std::uint32_t>> restarts;
   Since<10, std::optional<Allowance>> allowance;  // in force
   Since<11, bool> awaits_locks;  // it holds its turbine stopped until it gets LocksConfirmed
+  Since<11, IsolatedUse> isolated_use;
   // What samples have brought since the last report.
   Bounded<BlackBoxEntry, limits::report_period_cycles> recorded;
 };

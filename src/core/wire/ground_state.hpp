@@ -136,6 +136,7 @@ struct IsolatedUse {
   [[nodiscard]] Cycle latest_but_for(std::uint8_t one) const {
     return one == gateway ? latest_of_others : latest;
   }
+  friend bool operator==(const IsolatedUse&, const IsolatedUse&) = default;
 };
 
 enum class StopCause : std::uint8_t {

@@ -60,6 +60,11 @@ class Fields {
     if (keys != object_.size()) throw InputError("the body gives a field twice");
   }
 
+  [[nodiscard]] bool has(std::string_view name, const Json& value) const {
+    const auto found = object_.find(name);
+    return found != object_.end() && *found == value;
+  }
+
   std::optional<Json> take(std::string_view name) {
     known_.emplace_back(name);
     const auto found = object_.find(name);

@@ -97,13 +97,24 @@ void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived)
   UnitRecord& unit = units_[replica.unit];
   update_majority(unit, report, arrived);
   unit.replicas[replica.index] = ReceivedReport{report, arrived};
-  if (is_deciding(report) || (report.synchronized && !is_reporting_decisions(unit, arrived))) {
+  if (is_deciding(report) ? !is_overtaken(unit, report, arrived)
+                          : report.synchronized && !is_reporting_decisions(unit, arrived)) {
     unit.cycle = report.cycle;
     unit.cycle_reported = arrived;
   }
   observe(replica.unit, report.newest, arrived, is_deciding(report));
   update_sample(unit, report, arrived);
   if (is_deciding(report)) update_decisions(unit, report, arrived);
+}
+
+// Whether another replica has just shown a later cycle, so that this report came by a slow link.
+bool ArrayView::is_overtaken(const UnitRecord& unit, const Report& report,
+                             LocalTime arrived) const {
+  return std::ranges::any_of(unit.replicas, [&](const std::optional<ReceivedReport>& other) {
+    if (!other || !is_deciding(other->report)) return false;
+    const std::int64_t age = (arrived - other->arrived) / cycle_length_;
+    return age <= 2 * limits::report_period_cycles && other->report.cycle + age > report.cycle + 2;
+  });
 }
 
 void ArrayView::update_majority(UnitRecord& unit, const Report& report, LocalTime arrived) const {

@@ -296,6 +296,8 @@ class ArrayView {
     std::optional<Allowance> allowance;
   };
 
+  [[nodiscard]] bool is_overtaken(const UnitRecord& unit, const Report& report,
+                                  LocalTime arrived) const;
   void update_majority(UnitRecord& unit, const Report& report, LocalTime arrived) const;
   void update_sample(UnitRecord& unit, const Report& report, LocalTime arrived) const;
   static void update_releases(UnitRecord& unit, LocalTime arrived);

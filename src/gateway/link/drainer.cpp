@@ -15,7 +15,7 @@ using Orders = UnitOrders<DrainOrder>;
 bool is_deciding(const TurbineView& view) { return view.reintegrated_replicas > 0; }
 
 // What prevents switching off this replica's host, as far as its unit is concerned.
-std::optional<DrainObstacle> find_obstacle(NodeId replica, std::optional<Cycle> ordered_against,
+std::optional<DrainObstacle> find_obstacle(NodeId replica, std::optional<Cycle> found,
                                            const TurbineView& view) {
   const auto& [drained, since] = view.drain;
   if (!is_deciding(view)) return DrainObstacle{replica.unit, ObstacleKind::no_answer};
@@ -28,7 +28,7 @@ std::optional<DrainObstacle> find_obstacle(NodeId replica, std::optional<Cycle> 
     }
   }
   if (!drained) {
-    const bool superseded = ordered_against && ordered_against != since;
+    const bool superseded = found != since;
     return DrainObstacle{replica.unit,
                          superseded ? ObstacleKind::superseded : ObstacleKind::no_answer};
   }
@@ -66,9 +66,10 @@ bool refuse(DrainJob& job, std::vector<DrainObstacle> obstacles, LocalTime now) 
 bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& orders) {
   std::vector<DrainObstacle> obstacles;
   bool looks_possible = true;
-  for (const auto& [replica, ordered_against] : job.tasks) {
+  for (auto& [replica, ordered_against, found] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
-    const auto obstacle = find_obstacle(replica, ordered_against, view);
+    if (!found && is_deciding(view)) found = view.drain.since;
+    const auto obstacle = find_obstacle(replica, found, view);
     if (!obstacle) continue;
     obstacles.push_back(*obstacle);
     looks_possible =
@@ -87,7 +88,7 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
     return refuse(job, std::move(obstacles), now);
   }
 
-  for (auto& [replica, ordered_against] : job.tasks) {
+  for (auto& [replica, ordered_against, found] : job.tasks) {
     const Drain drain = array.turbine(replica.unit, now).drain;
     if (!looks_possible || drain.replica) continue;
     ordered_against = drain.since;
@@ -98,8 +99,14 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
 
 bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& orders) {
   std::vector<DrainObstacle> waiting;
-  for (const auto& [replica, ordered_against] : job.tasks) {
+  const bool is_rollback = job.result.outcome == DrainOutcome::refused;
+  for (auto& [replica, ordered_against, found] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
+    // A drain may be waiting at any gateway, and only a decision tells it that it is superseded.
+    if (!is_rollback && !found && is_deciding(view)) {
+      found = view.drain.since;
+      if (!view.drain.replica) ordered_against = found;
+    }
     // An order that is still in flight is voided by any other that is decided first.
     const bool in_force =
         view.drain.replica == replica.index || ordered_against == view.drain.since;

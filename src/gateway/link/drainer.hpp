@@ -49,6 +49,7 @@ struct DrainJob {
   struct ReplicaTask {
     NodeId replica;
     std::optional<Cycle> ordered_against;  // the Drain::since that this job's order named
+    std::optional<Cycle> found;            // the first that it saw; any later order supersedes it
   };
 
   std::vector<ReplicaTask> tasks;

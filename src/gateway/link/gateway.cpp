@@ -1,6 +1,7 @@
 #include "gateway/link/gateway.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "core/unit/interlock.hpp"
@@ -42,6 +43,55 @@ bool is_latched(const TurbineView& view) {
   return view.is_measured() && view.sample.feedback.latch.needs_restart();
 }
 
+// A stop that is sent alone never waits for a condition. So values that have one follow it.
+bool is_sent_in_two(const Submission& submission) {
+  return is_stop(submission.change) && !is_bare_stop(submission.change) &&
+         (!submission.seen.empty() || submission.is_overdue);
+}
+
+// The ids of the requests that follow from one. Every gateway works out the same.
+enum class Successor : std::uint8_t { reissue, values };
+RequestId id_after(RequestId id, Successor successor) {
+  const std::array parts{static_cast<std::uint64_t>(id), static_cast<std::uint64_t>(successor)};
+  return RequestId{static_cast<std::uint64_t>(hash_of(parts)) | 1U};
+}
+
+// For a refusal that a fuller request might not have met.
+std::string advice_on(const TurbineResult& result, const Submission& submission,
+                      std::size_t position) {
+  if (result.reason == Reason::stopped_since && !is_first_attempt(submission) &&
+      submission.known_stops.empty()) {
+    return "what may be a repeat lifts only the stops that it names; look at the turbine, and send "
+           "a new order with its known_stops from /api/v1/cycles";
+  }
+  if (!result.current || submission.seen.empty()) return {};
+  const GenerationId named =
+      submission.seen_in.empty() ? GenerationId{} : submission.seen_in[position];
+  const std::optional<Revision> unique = result.current->unique_through.value;
+  if (named == result.current->generation_id.value || !unique ||
+      *unique >= submission.seen[position])
+    return {};
+  return "that revision number may be from before its unit last restarted; look at the turbine, "
+         "and give its generation along with the revision";
+}
+
+TurbineResult with_values(TurbineResult stop, const TurbineResult& values) {
+  if (values.outcome == RequestOutcome::saved) {
+    TurbineResult both = values;
+    if (both.before && stop.before) both.before->run = stop.before->run;
+    if (!stop.before) both.before.reset();
+    return both;
+  }
+  const bool is_refused = values.outcome == RequestOutcome::refused;
+  if (!is_refused) stop.outcome = RequestOutcome::unknown;
+  stop.reason = values.reason;
+  stop.current = values.current;
+  stop.detail = is_refused ? "only the stop, and not the other values: "
+                           : "the stop is saved, but perhaps not the other values: ";
+  stop.detail += explain(values.reason);
+  return stop;
+}
+
 }  // namespace
 
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
@@ -69,7 +119,8 @@ Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, 
       view_(node_config.turbines, node_config.cycle_length, node_config.ratings),
       export_controller_(node_config.self.unit),
       share_(limits::waiting_requests / std::max<std::size_t>(node_config.gateways, 2)),
-      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(node_config.self.unit)),
+      id_key_(node_config.peers.at(0).key),
+      id_count_{static_cast<std::uint64_t>(incarnation), 0},
       laws_(node_config.laws) {
   view_.follow({node_config.turbines, node_config.retired_turbines});
 }
@@ -126,6 +177,14 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
   pending.submission = std::move(submission);
   submissions_.emplace(last_ticket_, std::move(pending));
   return last_ticket_;
+}
+
+// Whoever could predict an id could use it first. So it is made with a secret, for which any link's
+// key will do: the text is shorter than any frame.
+RequestId Gateway::new_id() {
+  ++id_count_[1];
+  const Tag tag = authenticate(id_key_, Encoded{id_count_}.bytes());
+  return RequestId{std::bit_cast<std::array<std::uint64_t, 2>>(tag)[0] | 1U};
 }
 
 void Gateway::send_to_unit(TurbineId turbine, const auto& message) {
@@ -217,24 +276,61 @@ void Gateway::count(NodeId replica, const Answer& answer, LocalTime now) {
     const auto entry = next++;
     Subrequest& subrequest = entry->second;
     if (!subrequest.request || subrequest.request->id != answer.request) continue;
+    const RequestId receipt = answer.receipt.value;
+    if (receipt != RequestId{} && receipt != receipt_id_of(*subrequest.request)) continue;
     subrequest.tally.count(replica.index, answer);
-    if (subrequest.tally.is_final()) finish_or_reissue(entry, now);
+    if (subrequest.tally.is_final()) conclude(entry, subrequest.tally.result(), now);
   }
 }
 
-// A stop must outlast an outage that is ridden through, or the turbine would run again. An expired
-// request never applies, so whoever made its id may issue it again. That takes a new id, or a late
-// answer to the old request would be counted for the new one.
-void Gateway::finish_or_reissue(Subrequests::iterator entry, LocalTime now) {
+void Gateway::conclude(Subrequests::iterator entry, const TurbineResult& result, LocalTime now) {
   Subrequest& subrequest = entry->second;
   const PendingSubmission& pending = submissions_.at(entry->first.second);
-  const TurbineResult result = subrequest.tally.result();
-  const bool is_own_stop = is_stop(pending.submission.change) && !pending.submission.label;
-  if (!is_own_stop || !result.has_expired() || now >= end_of_ride_through(pending)) {
+  if (subrequest.saved_stop) return finish(entry, with_values(*subrequest.saved_stop, result));
+  if (result.outcome == RequestOutcome::saved && is_sent_in_two(pending.submission)) {
+    subrequest.saved_stop = result;
+  } else if (!is_stop(pending.submission.change) || !reissue(subrequest, pending, result, now)) {
     return finish(entry, result);
   }
-  subrequest = {.position = subrequest.position, .due = subrequest.due, .reissued_as = new_id()};
+  subrequest.request.reset();
+  subrequest.tally = {};
   postpone(entry, now);
+}
+
+// A stop must outlast an outage that is ridden through, or the turbine would run again. An expired
+// request never applies, so another may take its place, under a new id. Any gateway may have a
+// labelled stop, so its successors are the same at all of them, and so is their number.
+bool Gateway::reissue(Subrequest& subrequest, const PendingSubmission& pending,
+                      const TurbineResult& result, LocalTime now) {
+  // To stop a turbine again does less harm than to leave it running.
+  const bool leaves_label = is_bare_stop(pending.submission.change) &&
+                            is_key_in_doubt(subrequest, pending, result.reason, now);
+  if (!leaves_label && !result.has_expired()) return false;
+  subrequest.has_left_label |= leaves_label;
+  if (!pending.submission.label || subrequest.has_left_label) {
+    if (!leaves_label && now >= end_of_ride_through(pending)) return false;
+    subrequest.reissued_as = new_id();
+    return true;
+  }
+  const Duration covered = cycles(lifetime_cycles * subrequest.reissues++);
+  if (pending.submitted + covered >= end_of_ride_through(pending)) return false;
+  const bool is_first = subrequest.reissued_as == RequestId{};
+  subrequest.reissued_as =
+      id_after(is_first ? pending.result.id : subrequest.reissued_as, Successor::reissue);
+  subrequest.expiry = subrequest.expiry + lifetime_cycles;
+  return true;
+}
+
+// A unit that has cold-started since the gateways last shared their keys cannot rule out an earlier
+// use, and so never says "expired". That matters only while an outage can still be ridden through.
+bool Gateway::is_key_in_doubt(const Subrequest& subrequest, const PendingSubmission& pending,
+                              Reason reason, LocalTime now) const {
+  if (!subrequest.request || !subrequest.request->key) return false;
+  const TurbineView view = view_.turbine(pending.submission.turbines[subrequest.position], now);
+  return reason == Reason::key_unchecked ||
+         (reason == Reason::forgotten &&
+          subrequest.request->key->shared_until < view.newest.version.generation &&
+          cycles(view.cycle - subrequest.expiry) < limits::longest_ride_through);
 }
 
 // By then, an outage that began before the submission is over, or has latched its stop.
@@ -274,12 +370,16 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   if (reason != Reason::none) {
     // This gateway has sent nothing, but on a retry another may have.
     const bool certain = is_first_attempt(pending.submission) || reason == Reason::out_of_range;
-    return finish(entry, {.outcome = certain ? RequestOutcome::refused : RequestOutcome::unknown,
-                          .reason = reason});
+    const RequestOutcome outcome = certain ? RequestOutcome::refused : RequestOutcome::unknown;
+    const TurbineResult result{.outcome = outcome, .reason = reason};
+    return finish(entry,
+                  subrequest.saved_stop ? with_values(*subrequest.saved_stop, result) : result);
   }
 
   subrequest.has_room = true;
-  if (!pending.submission.label) subrequest.expiry = view.cycle + lifetime_cycles;
+  if ((!pending.submission.label || subrequest.has_left_label) && !subrequest.saved_stop) {
+    subrequest.expiry = view.cycle + lifetime_cycles;
+  }
   subrequest.request = request_for(pending, subrequest, view);
   subrequest.request->known_stop = undoable_stops(pending, subrequest.position).saved;
   // A replica with a slow disk can still answer for as long as it keeps the receipt.
@@ -293,20 +393,18 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   send_request(entry, now);
 }
 
-// The stops that this request may undo. A retry may arrive long after its first attempt, so it may
-// undo only those in its label. An order to run that names the revision it saw needs no label for
-// that, since any later stop is a conflict. A first attempt that names its stops is held to them,
-// as it may have waited at a bridge.
+// The stops that this request may undo. One that names them is held to them, as it may have waited
+// elsewhere. A retry may arrive long after its first attempt, so its arrival shows nothing. But an
+// order to run that names the revision it saw meets any later stop as a conflict, provided that its
+// unit can tell generations apart.
 KnownStops Gateway::undoable_stops(const PendingSubmission& pending, std::size_t position) const {
   const Submission& submission = pending.submission;
-  if (submission.label && position < submission.label->known_stops.size()) {
-    return submission.label->known_stops[position];
-  }
-  if (is_first_attempt(submission) || (submission.change.run && !submission.seen.empty())) {
-    return view_.known_stops(submission.turbines[position],
-                             submission.arrived.value_or(pending.submitted));
-  }
-  return {};
+  if (position < submission.known_stops.size()) return submission.known_stops[position];
+  const TurbineId turbine = submission.turbines[position];
+  const bool is_conditional = submission.change.run && !submission.seen.empty() &&
+                              view_.turbine(turbine, pending.submitted).configuration.format >= 11;
+  if (!is_first_attempt(submission) && !is_conditional) return {};
+  return view_.known_stops(turbine, submission.arrived.value_or(pending.submitted));
 }
 
 Request Gateway::request_for(const PendingSubmission& pending, const Subrequest& subrequest,
@@ -322,8 +420,15 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
   if (!pending.submission.seen_in.empty()) {
     request.seen_in = {pending.submission.seen_in[subrequest.position]};
   }
-  if (const auto& label = pending.submission.label; label && !label->checks.empty()) {
+  const std::optional<RequestLabel>& label = pending.submission.label;
+  if (label && !label->checks.empty() && !subrequest.has_left_label) {
     request.key = label->checks[subrequest.position];
+  }
+  if (subrequest.saved_stop) {
+    request.id = id_after(request.id, Successor::values);
+    request.change.run.reset();
+  } else if (is_sent_in_two(pending.submission)) {
+    request.change = {.run = false};
   }
   if (request.change.release_stop) request.change.release_stop = view.sample.feedback.latch.since;
   return request;
@@ -332,7 +437,7 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
 void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
   const Subrequest& subrequest = entry->second;
   if (now >= subrequest.deadline || !subrequest.request)
-    return finish(entry, subrequest.tally.result());
+    return conclude(entry, subrequest.tally.result(), now);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (subrequest.tally.awaits(index)) {
       outbox_.push_back({NodeId::replica(entry->first.first, index), *subrequest.request});
@@ -364,6 +469,8 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
   if (subrequest.request && is_first_attempt(pending.submission)) {
     result.released_stop = subrequest.request->change.release_stop.value_or(Cycle{});
   }
+  if (result.detail.empty())
+    result.detail = advice_on(result, pending.submission, subrequest.position);
   pending.result.turbines[subrequest.position] = result;
   timers_.erase({subrequest.due, entry->first});
   subrequests_.erase(entry);
@@ -383,6 +490,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   const Change& change = submission.change;
   if (!is_valid(change, view_.ratings(), laws_)) return Reason::out_of_range;
   if (view_.numbers().is_retired(turbine)) return Reason::retired;
+  if (submission.is_overdue && (!is_stop(change) || subrequest.saved_stop)) return Reason::expired;
   const TurbineView view = view_.turbine(turbine, now);
   // A retry is sent even without a majority, since the remaining replicas may know its outcome. So
   // is a stop, while the turbine may still resume by itself.

@@ -18,7 +18,6 @@
 #include <set>
 #include <vector>
 
-#include "core/base/random.hpp"
 #include "gateway/link/array_view.hpp"
 #include "gateway/link/drainer.hpp"
 #include "gateway/link/export_controller.hpp"
@@ -52,7 +51,7 @@ struct Finished {
 
 class Gateway {
  public:
-  // The incarnation is random and never zero. It also seeds the request ids that the gateway makes.
+  // The incarnation is random and never zero. It also goes into the request ids that it makes.
   Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats = {});
 
   void receive(Bytes bytes, LocalTime arrived);
@@ -131,6 +130,9 @@ class Gateway {
     AnswerTally tally;
     RequestId reissued_as{};  // zero while it has the submission's id
     bool has_room = false;    // it counts against this gateway's share of the unit's queue
+    int reissues = 0;
+    bool has_left_label = false;              // it is a stop whose key could not be checked
+    std::optional<TurbineResult> saved_stop;  // while the values that came with it follow
   };
 
   using SubrequestKey = std::pair<TurbineId, Ticket>;
@@ -147,9 +149,13 @@ class Gateway {
   [[nodiscard]] Format format_of_array(LocalTime now) const;
   void control_export(LocalTime now);
   void count(NodeId replica, const Answer& answer, LocalTime now);
-  void finish_or_reissue(Subrequests::iterator entry, LocalTime now);
+  void conclude(Subrequests::iterator entry, const TurbineResult& result, LocalTime now);
+  bool reissue(Subrequest& subrequest, const PendingSubmission& pending,
+               const TurbineResult& result, LocalTime now);
+  [[nodiscard]] bool is_key_in_doubt(const Subrequest& subrequest, const PendingSubmission& pending,
+                                     Reason reason, LocalTime now) const;
   [[nodiscard]] LocalTime end_of_ride_through(const PendingSubmission& pending) const;
-  RequestId new_id() { return RequestId{ids_.next() | 1U}; }
+  RequestId new_id();
   void choose_start(PendingSubmission& pending, LocalTime now) const;
   void begin(Subrequests::iterator entry, LocalTime now);
   [[nodiscard]] KnownStops undoable_stops(const PendingSubmission& pending,
@@ -177,7 +183,8 @@ class Gateway {
   bool confirms_at_once_ = true;
   std::function<bool(TurbineId)> is_barred_;
   std::size_t share_;  // of a replica's queue of waiting requests
-  Random ids_;
+  LinkKey id_key_;
+  std::array<std::uint64_t, 2> id_count_;  // the incarnation, and how many it has made
   Laws laws_;
   Ticket last_ticket_;
   std::map<Ticket, PendingSubmission> submissions_;

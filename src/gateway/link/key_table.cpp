@@ -13,24 +13,8 @@ constexpr std::size_t most_bytes = std::size_t{256} << 20U;
 
 constexpr std::size_t overhead_bytes = 200;
 
-std::size_t bytes_of(const std::vector<KnownStops>& known) {
-  return overhead_bytes + sizeof(KnownStops) * known.size();
-}
-
 std::size_t bytes_of(const KeyClaim& claim) {
-  return bytes_of(claim.known_stops) + 2 * sizeof(Cycle) * claim.expiries.size();
-}
-
-// Intersects two lists, and says whether any stop was dropped. Lists of different lengths have
-// nothing in common.
-bool keep_common(std::vector<KnownStops>& known, const std::vector<KnownStops>& other) {
-  const std::vector<KnownStops> before = known;
-  for (std::size_t position = 0; position < known.size(); ++position) {
-    const KnownStops theirs = other.size() == known.size() ? other[position] : KnownStops{};
-    if (known[position].saved != theirs.saved) known[position].saved = {};
-    if (known[position].latched != theirs.latched) known[position].latched = {};
-  }
-  return known != before;
+  return overhead_bytes + (2 * sizeof(Cycle) + sizeof(TurbineId)) * claim.expiries.size();
 }
 
 bool has_no_stop_latched(const TurbineView& view) {
@@ -49,10 +33,6 @@ void KeyTable::advance(std::optional<LocalTime> caught_up_at, LocalTime now) {
   for (; !by_age_.empty() && now - by_age_.front().first > key_lifetime; by_age_.pop_front()) {
     bytes_ -= bytes_of(entries_.extract(by_age_.front().second).mapped().claim);
   }
-  while (!notes_by_age_.empty() && now - notes_by_age_.front().first > key_lifetime) {
-    bytes_ -= bytes_of(notes_.extract(notes_by_age_.front().second).mapped());
-    notes_by_age_.pop_front();
-  }
 }
 
 bool KeyTable::is_misused(Hash key, Hash body) const {
@@ -64,6 +44,8 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
   if (const KeyEntry* entry = find(key)) return &entry->claim;
   const std::vector<Cycle> cycles = array_.cycles(now);
   if (!shared_ || cycles.front() == Cycle{} || bytes_ > most_bytes) return nullptr;
+  const auto is_in_doubt = [&](TurbineId turbine) { return has_lost_claim(turbine, now); };
+  if (std::ranges::any_of(submission.turbines, is_in_doubt)) return nullptr;
   KeyClaim claim{key, body, self_, start_for(submission, cycles),
                  expiries_for(submission.turbines, cycles)};
   for (std::size_t position = 0; position < submission.turbines.size(); ++position) {
@@ -74,31 +56,19 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
       claim.expiries[position] = skip_turbine;
     }
   }
-  if (notes_.contains(key)) claim.known_stops = notes_.at(key);
+  claim.turbines = submission.turbines;
+  claim.is_for_all = submission.is_for_all;
+  claim.is_stop = is_stop(submission.change);
   return &add({claim}, now);
 }
 
-std::optional<KeyClaim> KeyTable::note_arrival(Hash key, const Submission& submission,
-                                               LocalTime now) {
-  if (!is_start(submission.change)) return std::nullopt;
-  const auto known = array_.known_stops(submission.turbines, submission.arrived.value_or(now));
-  return add_note(key, known, now) ? note_of(key) : std::nullopt;
-}
-
-std::optional<KeyClaim> KeyTable::note_of(Hash key) const {
-  if (!notes_.contains(key)) return std::nullopt;
-  return KeyClaim{.key = key, .gateway = self_, .known_stops = notes_.at(key)};
-}
-
-// Returns whether the note changed anything. A full table records only that the key may undo no
-// stop.
-bool KeyTable::add_note(Hash key, const std::vector<KnownStops>& known, LocalTime now) {
-  const auto [position, is_new] = notes_.try_emplace(key);
-  if (!is_new) return keep_common(position->second, known);
-  if (bytes_ <= most_bytes) position->second = known;
-  bytes_ += bytes_of(position->second);
-  notes_by_age_.emplace_back(now, key);
-  return true;
+std::optional<TurbineNumbers> KeyTable::all_as_claimed(Hash key) const {
+  const KeyEntry* entry = find(key);
+  if (entry == nullptr || !entry->claim.is_for_all) return std::nullopt;
+  TurbineNumbers numbers{array_.turbines()};
+  std::ranges::set_difference(every_turbine(numbers.count), entry->claim.turbines,
+                              std::back_inserter(numbers.retired));
+  return numbers;
 }
 
 void KeyTable::mark_shared(Hash key) {
@@ -113,9 +83,9 @@ bool KeyTable::is_shared(Hash key) const {
 }
 
 void KeyTable::observe(const KeyClaim& claim, LocalTime now) {
-  if (claim.expiries.empty()) {
-    add_note(claim.key, claim.known_stops, now);
-  } else if (const auto found = entries_.find(claim.key); found != entries_.end()) {
+  if (claim.expiries.empty()) return;  // an older build's note of an arrival
+  if (const auto found = entries_.find(claim.key); found != entries_.end()) {
+    note_reach(claim);
     KeyEntry& entry = found->second;
     entry.has_competitor |= entry.claim != claim;
     entry.has_conflict |= entry.claim.body != claim.body;
@@ -125,25 +95,21 @@ void KeyTable::observe(const KeyClaim& claim, LocalTime now) {
   }
 }
 
-std::optional<Submission> KeyTable::labelled(Submission submission, Hash key, LocalTime now) {
+std::optional<Submission> KeyTable::labelled(Submission submission, Hash key, LocalTime now) const {
   const KeyEntry* entry = find(key);
   if (entry == nullptr || entry->has_conflict) return std::nullopt;
   const KeyClaim& claim = entry->claim;
-  RequestLabel label{id_for(key, claim.body), claim.expiries};
-  // Units do not check a stop's key, and a stop does not wait to learn whether its gateway is
-  // alone.
-  if (!is_stop(submission.change)) {
-    for (const Cycle shared_until : claim.shared_until) {
-      label.checks.push_back({claim.gateway, !entry->is_shared, shared_until});
-    }
+  // Before format 11, units do not check a stop's key.
+  const auto checks_stops = [&](TurbineId turbine) {
+    return array_.turbine(turbine, now).configuration.format >= 11;
+  };
+  if (is_stop(submission.change) && !entry->is_shared &&
+      !std::ranges::all_of(submission.turbines, checks_stops)) {
+    return std::nullopt;
   }
-  if (is_start(submission.change)) {
-    add_note(key, claim.known_stops, now);
-    if (!entry->is_shared) {
-      const LocalTime last_exchange = shared_ ? shared_->taken : LocalTime::min();
-      add_note(key, array_.known_stops(submission.turbines, last_exchange), now);
-    }
-    label.known_stops = notes_.at(key);
+  RequestLabel label{id_for(key, claim.body), claim.expiries};
+  for (const Cycle shared_until : claim.shared_until) {
+    label.checks.push_back({claim.gateway, !entry->is_shared, shared_until});
   }
   submission.label = std::move(label);
   submission.start = claim.start;
@@ -170,7 +136,38 @@ const KeyTable::KeyEntry* KeyTable::find(Hash key) const {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
+// The claim for another gateway's use may still be on its way. Until then the unit is on guard.
+bool KeyTable::has_lost_claim(TurbineId turbine, LocalTime now) const {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& received = array_.replica(turbine, index);
+    if (!array_.is_fresh(received, now)) continue;
+    const IsolatedUse& use = received->report.isolated_use.value;
+    const bool is_recent =
+        received->report.cycle - use.latest < key_lifetime / array_.cycle_length();
+    const bool is_due = use.gateway == self_ || (shared_ && turbine < shared_->decided.size() &&
+                                                 use.latest <= shared_->decided[turbine]);
+    if (use.latest == Cycle{} || !is_recent || !is_due) continue;
+    const auto reach = reach_.find({turbine, use.gateway});
+    if (reach == reach_.end() || reach->second < use.latest) return true;
+  }
+  return false;
+}
+
+void KeyTable::note_reach(const KeyClaim& claim) {
+  const bool is_from_older_build = claim.turbines.size() != claim.expiries.size();
+  const std::vector<TurbineId> turbines =
+      is_from_older_build ? every_turbine(array_.turbines()) : claim.turbines;
+  const std::int64_t reissued =
+      claim.is_stop ? limits::longest_ride_through / array_.cycle_length() + 2 * lifetime_cycles
+                    : 0;
+  for (std::size_t position = 0; position < turbines.size(); ++position) {
+    Cycle& reach = reach_[{turbines[position], claim.gateway}];
+    reach = std::max(reach, claim.expiries[is_from_older_build ? 0 : position] + reissued);
+  }
+}
+
 const KeyClaim& KeyTable::add(const KeyEntry& entry, LocalTime now) {
+  note_reach(entry.claim);
   by_age_.emplace_back(now, entry.claim.key);
   bytes_ += bytes_of(entry.claim);
   return entries_.emplace(entry.claim.key, entry).first->second.claim;

@@ -16,11 +16,12 @@
 // gateway that has not read the ledger up to then. So two partitioned gateways never both apply a
 // key, and the second answers that the outcome is unknown.
 //
-// A repeat must not undo a stop that the first attempt could not have undone. Nobody can tell which
-// attempt was the first, so each writes an *arrival note* of the stops that were known when it
-// arrived, and the key may undo only the stops that are in every note. A gateway that is alone may
-// be missing a note: the first attempt may have been waiting at another gateway ever since the two
-// last exchanged ledgers. It therefore adds a note dated at that exchange.
+// A claim that was made alone is on one disk, and may be lost with it. The unit's record then shows
+// a use that no claim explains, and no key is claimed for that turbine until the lost one's hour is
+// over.
+//
+// A key does not show when it was first sent, and its first attempt may be lost or still unread. So
+// no attempt is dated by its arrival: a keyed order undoes only the stops that its body names.
 #pragma once
 
 #include <deque>
@@ -38,9 +39,11 @@ struct KeyClaim {
   Hash body{};
   std::uint8_t gateway = 0;
   Cycle start;
-  std::vector<Cycle> expiries;          // these three are in the order of the submission's turbines
-  std::vector<Cycle> shared_until;      // see KeyCheck
-  std::vector<KnownStops> known_stops;  // only for an order to start
+  std::vector<Cycle> expiries;      // these three are in the order of the submission's turbines
+  std::vector<Cycle> shared_until;  // see KeyCheck
+  std::vector<TurbineId> turbines;  // empty from an older build
+  bool is_for_all = false;
+  bool is_stop = false;  // so it may be reissued beyond its expiries
 
   friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
 };
@@ -59,27 +62,23 @@ class KeyTable {
   [[nodiscard]] bool is_misused(Hash key, Hash body) const;
 
   // The key's claim, which is made if there is none. Null if the table is full, or if this gateway
-  // has not caught up since it started and so may be missing claims.
+  // may be missing claims: it has not caught up since it started, or some have been lost.
   const KeyClaim* claim(Hash key, Hash body, const Submission& submission, LocalTime now);
 
-  // Call as soon as a request is read, since its claim may be made late or never. For an order to
-  // start, returns the arrival note to write to the ledger, if it adds anything. A note is a claim
-  // with only `known_stops`.
-  std::optional<KeyClaim> note_arrival(Hash key, const Submission& submission, LocalTime now);
-
-  // The intersection of the key's arrival notes. None if it was never an order to start.
-  [[nodiscard]] std::optional<KeyClaim> note_of(Hash key) const;
+  // What "all" meant when the key was claimed. None unless it was claimed for all turbines.
+  [[nodiscard]] std::optional<TurbineNumbers> all_as_claimed(Hash key) const;
 
   // Shared means that every gateway has the claim, and this one has any competing claim.
   void mark_shared(Hash key);
   [[nodiscard]] bool is_shared(Hash key) const;
 
-  // Takes a claim or an arrival note from the ledger.
+  // Takes a claim from the ledger.
   void observe(const KeyClaim& claim, LocalTime now);
 
   // The submission with its key's label, to be sent once the claim is on a disk. None if the key
-  // has no claim, or has claims for different requests.
-  [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key, LocalTime now);
+  // has no claim, has claims for different requests, or needs a check that a unit cannot make.
+  [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key,
+                                                   LocalTime now) const;
 
   // Weakens the result where the same key, sent under another gateway's label, could contradict it:
   // a refusal becomes unknown.
@@ -100,7 +99,8 @@ class KeyTable {
   };
 
   [[nodiscard]] const KeyEntry* find(Hash key) const;
-  bool add_note(Hash key, const std::vector<KnownStops>& known, LocalTime now);
+  [[nodiscard]] bool has_lost_claim(TurbineId turbine, LocalTime now) const;
+  void note_reach(const KeyClaim& claim);
   const KeyClaim& add(const KeyEntry& entry, LocalTime now);
   [[nodiscard]] DecidedCycles decided_cycles(LocalTime now) const;
 
@@ -111,8 +111,8 @@ class KeyTable {
   std::optional<DecidedCycles> next_shared_;
   std::map<Hash, KeyEntry> entries_;
   std::deque<std::pair<LocalTime, Hash>> by_age_;
-  std::map<Hash, std::vector<KnownStops>> notes_;  // the intersection of each key's arrival notes
-  std::deque<std::pair<LocalTime, Hash>> notes_by_age_;
+  // By turbine and gateway, the last cycle in which a claim that is known here can have been used.
+  std::map<std::pair<TurbineId, std::uint8_t>, Cycle> reach_;
   std::size_t bytes_ = 0;
 };
 

@@ -29,7 +29,7 @@ constexpr auto wordings = std::to_array<Wording>({
     {"not_stopped", "no safe stop is latched"},
     {"other_stop",
      "the stop that is latched is not the one named, or may be newer than the restart"},
-    {"expired", "its controllers did not decide it before it expired"},
+    {"expired", "it expired before its controllers decided it"},
     {"one_disk", "it was decided, but only one disk is known to hold it"},
     {"disk_failed", "it was decided, but a controller's disk could not save it"},
     {"forgotten", "it is too old for its controllers to tell what became of it"},
@@ -40,7 +40,7 @@ constexpr auto wordings = std::to_array<Wording>({
     {"start_too_far", "the start is too far ahead of the turbines' cycle"},
     {"key_unchecked",
      "it was not applied now, but this gateway cannot tell whether another has served that "
-     "Idempotency-Key"},
+     "Idempotency-Key; look at the turbine, and send it without a key"},
     {"other_law", "it runs a control law that does not take these parameters"},
     {"stopped_since",
      "it may have been sent before the last stop; look at the turbine, and send it anew if it "
@@ -71,11 +71,15 @@ std::size_t Result::count(Reason reason) const {
 
 bool Result::succeeded() const {
   const auto is_done = [](const TurbineResult& one) {
-    return one.outcome == RequestOutcome::saved || one.is_skipped();
+    return one.is_saved_in_full() || one.is_skipped();
   };
   const auto done = std::ranges::count_if(turbines, is_done);
   const auto left_out = std::ranges::count_if(turbines, &TurbineResult::is_left_out_for_locks);
   return done + (done > 0 ? left_out : 0) == std::ssize(turbines);
+}
+
+bool is_bare_stop(const Change& change) {
+  return is_stop(change) && !change.power_limit_w && !change.speed_limit_urad_s;
 }
 
 Result unsent(const Submission& submission, RequestOutcome outcome, Reason reason) {
@@ -167,6 +171,7 @@ TurbineResult AnswerTally::result() const {
   if (const Answer* saved = on_two_disks()) {
     TurbineResult result{
         .outcome = RequestOutcome::saved, .revision = saved->revision, .start = saved->start};
+    result.generation = saved->newest.generation_id.value;
     for (const std::optional<Answer>& answer : answers_) {
       if (answer && answer->before && answer->start == saved->start) result.before = answer->before;
     }

@@ -43,9 +43,6 @@ struct RequestLabel {
   // No other gateway has had it, so this one may refuse it without sending it.
   bool first_attempt = false;
   std::vector<KeyCheck> checks;  // one for each turbine, if the request has an idempotency key
-  // Empty, or for each turbine the stops that were known before the first attempt. A retry undoes
-  // no other stop.
-  std::vector<KnownStops> known_stops;
 };
 
 struct Submission {
@@ -57,6 +54,12 @@ struct Submission {
   // A lower bound on when this attempt arrived. By default, when it is submitted.
   std::optional<LocalTime> arrived;
   std::vector<GenerationId> seen_in;  // empty, or Request::seen_in for each turbine
+  // Empty, or for each turbine the only stops that it may undo. Without them, a first attempt may
+  // undo those that were known when it arrived, and any other attempt none.
+  std::vector<KnownStops> known_stops;
+  bool is_for_all = false;  // `turbines` is what "all" meant when it was first received
+  // It waited in a gateway that hung, so its sender may have given up. Only a stop still applies.
+  bool is_overdue = false;
 };
 
 enum class Reason : std::uint8_t {
@@ -91,7 +94,7 @@ enum class Reason : std::uint8_t {
 struct TurbineResult {
   TurbineId turbine = 0;
   RequestOutcome outcome = RequestOutcome::unknown;
-  Reason reason = Reason::none;  // unless saved
+  Reason reason = Reason::none;  // if saved, why only its stop was
   Revision revision;             // these two if saved
   Cycle start;
   Cycle released_stop;              // the stop that a restart named
@@ -100,10 +103,15 @@ struct TurbineResult {
   std::optional<VersionedSetpoints> current;  // on a conflict
   // The new id of a stop that expired here; the other fields describe that attempt.
   RequestId reissued_as{};
-  std::string detail;  // says more than the reason can, such as who has locked the turbine
+  GenerationId generation{};  // of `revision`
+  std::string detail;         // says more than the reason can, such as who has locked the turbine
 
   [[nodiscard]] bool has_expired() const {
     return outcome == RequestOutcome::refused && reason == Reason::expired;
+  }
+
+  [[nodiscard]] bool is_saved_in_full() const {
+    return outcome == RequestOutcome::saved && reason == Reason::none;
   }
 
   // A restart found the turbine running. That is reported as refused, but is not a failure.
@@ -141,6 +149,9 @@ struct Result {
 inline bool is_first_attempt(const Submission& submission) {
   return !submission.label || submission.label->first_attempt;
 }
+
+// Whether it stops the turbine, and sets no value besides.
+bool is_bare_stop(const Change& change);
 
 // The result of a submission that was sent to none of its turbines.
 Result unsent(const Submission& submission, RequestOutcome outcome, Reason reason);

@@ -157,6 +157,7 @@ void LockRoutes::post_unlock(const Call& call) {
   const std::string own = credentials_.holder_of(call.caller);
   const std::string holder = take_line(fields, "holder", longest_holder).value_or(own);
   const std::optional<std::string> reason = take_line(fields, "reason", longest_reason);
+  submission.known_stops = take_known_stops(fields, submission.turbines.size());
   fields.expect_no_more();
   if (holder != own) {
     require_engineer(call, "removing another's lock");
@@ -181,11 +182,16 @@ void LockRoutes::unlock(LockCall call) {
   const LockId id = call.submission.change.unlock.value;
   note_beginning(call);
   call.result = unsent(call.submission, RequestOutcome::refused, Reason::not_locked);
-  std::erase_if(call.submission.turbines, [&](TurbineId turbine) {
+  Submission& order = call.submission;
+  for (auto position = std::ssize(order.turbines); position-- > 0;) {
+    const TurbineId turbine = order.turbines[position];
     const TurbineView view = view_of(turbine);
-    return table_.open_entries(turbine, id).empty() && view.reintegrated_replicas > 0 &&
-           !reported_locks(view).contains(id);
-  });
+    const bool has_no_lock = table_.open_entries(turbine, id).empty() &&
+                             view.reintegrated_replicas > 0 && !reported_locks(view).contains(id);
+    if (!has_no_lock) continue;
+    order.turbines.erase(order.turbines.begin() + position);
+    if (!order.known_stops.empty()) order.known_stops.erase(order.known_stops.begin() + position);
+  }
   if (call.submission.turbines.empty()) return on_result(std::move(call));
 
   dispatcher_.submit(call.submission, [this, call](const Result& sent) mutable {

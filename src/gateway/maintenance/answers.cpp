@@ -17,10 +17,11 @@ constexpr std::string_view name_of(ObstacleKind kind) {
                     "no_answer");
 }
 
-std::string explain(const DrainObstacle& obstacle, HostId other) {
+std::string explain(const DrainObstacle& obstacle, HostId other_host, const SiteNames& names) {
   using enum ObstacleKind;
-  const std::string alone =
-      fmt::format("turbine {} would be left with one replica", obstacle.turbine);
+  const std::string turbine = names.turbine(obstacle.turbine);
+  const std::string other = names.host(other_host);
+  const std::string alone = fmt::format("turbine {} would be left with one replica", turbine);
   switch (obstacle.kind) {
     case other_drained:
       return fmt::format("{}, as host {} is drained; undrain that first", alone, other);
@@ -29,15 +30,12 @@ std::string explain(const DrainObstacle& obstacle, HostId other) {
           "{}, as the one on host {} is not reintegrated or has a failing disk; fix that first",
           alone, other);
     case superseded:
-      return fmt::format("another engineer's order reached turbine {} first; look again",
-                         obstacle.turbine);
+      return fmt::format("another engineer's order reached turbine {} first; look again", turbine);
     case still_leading:
-      return fmt::format("no other replica of turbine {} is steady enough to lead",
-                         obstacle.turbine);
+      return fmt::format("no other replica of turbine {} is steady enough to lead", turbine);
     case no_answer: break;
   }
-  return fmt::format("the unit of turbine {} does not answer; try again when it does",
-                     obstacle.turbine);
+  return fmt::format("the unit of turbine {} does not answer; try again when it does", turbine);
 }
 
 std::string_view state_after(bool draining, bool holds_replicas) {
@@ -51,9 +49,9 @@ constexpr std::string_view name_of(FailureKind kind) {
                     "overtaken");
 }
 
-std::string explain(const GoalFailure& failure, const GoalWording& words) {
+std::string explain(const GoalFailure& failure, const GoalWording& words, const SiteNames& names) {
   using enum FailureKind;
-  const HostId host = failure.host.value_or(no_host);
+  const std::string host = names.host(failure.host.value_or(no_host));
   switch (failure.kind) {
     case no_answer: return "its unit is not deciding; try again when it is";
     case unhealthy:
@@ -71,13 +69,14 @@ std::string explain(const GoalFailure& failure, const GoalWording& words) {
 }  // namespace
 
 MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draining,
-                             std::span<const UnitHosts> replica_hosts) {
+                             std::span<const UnitHosts> replica_hosts, const SiteNames& names) {
   if (result.outcome == DrainOutcome::done) {
     const auto holds_one = [&](const UnitHosts& hosts) {
       return std::ranges::count(hosts, host) > 0;
     };
-    std::string detail = fmt::format(
-        "host {} {}", host, state_after(draining, std::ranges::any_of(replica_hosts, holds_one)));
+    std::string detail =
+        fmt::format("host {} {}", names.host(host),
+                    state_after(draining, std::ranges::any_of(replica_hosts, holds_one)));
     const Json json{{"host", host}, {"outcome", "done"}, {"detail", detail}};
     return {HttpStatus::ok, std::move(detail), json.dump()};
   }
@@ -88,9 +87,9 @@ MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draini
   const bool refused = result.outcome == DrainOutcome::refused;
   MaintenanceAnswer answer{refused ? HttpStatus::conflict : HttpStatus::gateway_timeout};
   const DrainObstacle& first = result.obstacles.front();
-  answer.detail = fmt::format("host {} {}: {}", host,
+  answer.detail = fmt::format("host {} {}: {}", names.host(host),
                               refused ? "must not be stopped" : "may be drained in part",
-                              explain(first, host_in(first)));
+                              explain(first, host_in(first), names));
 
   Json json = problem(answer.status, answer.detail);
   json.update({{"host", host}, {"outcome", refused ? "refused" : "unknown"}});
@@ -103,7 +102,8 @@ MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draini
   return answer;
 }
 
-MaintenanceAnswer answer_for(const ReconfigurationResult& result, const GoalWording& words) {
+MaintenanceAnswer answer_for(const ReconfigurationResult& result, const GoalWording& words,
+                             const SiteNames& names) {
   const std::size_t asked = result.reached.size() + result.failures.size() + result.untried.size();
   MaintenanceAnswer answer{.detail = asked == 0 ? "nothing needs to change"
                                                 : fmt::format("{} of {} turbines {}",
@@ -113,7 +113,8 @@ MaintenanceAnswer answer_for(const ReconfigurationResult& result, const GoalWord
   if (!result.failures.empty()) {
     const GoalFailure& first = result.failures.front();
     answer.status = HttpStatus::conflict;
-    answer.detail += fmt::format("; not turbine {}, as {}", first.turbine, explain(first, words));
+    answer.detail +=
+        fmt::format("; not turbine {}, as {}", first.turbine, explain(first, words, names));
     json = problem(answer.status, answer.detail);
   }
   json.update(
@@ -121,7 +122,7 @@ MaintenanceAnswer answer_for(const ReconfigurationResult& result, const GoalWord
   for (const GoalFailure& failure : result.failures) {
     Json& entry = json["setbacks"].emplace_back(Json{{"turbine", failure.turbine},
                                                      {"reason", name_of(failure.kind)},
-                                                     {"detail", explain(failure, words)}});
+                                                     {"detail", explain(failure, words, names)}});
     if (failure.host) entry["host"] = *failure.host;
   }
   answer.json = json.dump();

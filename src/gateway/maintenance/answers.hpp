@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "config/site_names.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/link/drainer.hpp"
 #include "gateway/link/reconfigurer.hpp"
@@ -17,7 +18,8 @@ struct MaintenanceAnswer {
 };
 
 MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draining,
-                             std::span<const UnitHosts> replica_hosts /* by turbine */);
+                             std::span<const UnitHosts> replica_hosts /* by turbine */,
+                             const SiteNames& names = {});
 
 // The wording that differs between one kind of goal and another.
 struct GoalWording {
@@ -25,7 +27,8 @@ struct GoalWording {
   std::string not_ready = "its unit does not take the change; try again";
 };
 
-MaintenanceAnswer answer_for(const ReconfigurationResult& result, const GoalWording& words);
+MaintenanceAnswer answer_for(const ReconfigurationResult& result, const GoalWording& words,
+                             const SiteNames& names = {});
 
 // For a terminal: the answer's detail and, if several units failed, a line for each cause.
 std::string reconfiguration_page(std::string_view json);

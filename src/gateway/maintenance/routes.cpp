@@ -98,10 +98,11 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
                     "too many drains are under way; take one host at a time");
   }
   if (const auto turbine = unit_possibly_on(host, array_, monitoring_.schedule(), call.now)) {
-    throw HttpError(HttpStatus::service_unavailable,
-                    fmt::format("host {} may hold a replica of turbine {}, whose unit does not "
-                                "answer; try again when it does",
-                                host, *turbine));
+    throw HttpError(
+        HttpStatus::service_unavailable,
+        fmt::format("host {} may hold a replica of turbine {}, whose unit does not "
+                    "answer; try again when it does",
+                    monitoring_.names().host(host), monitoring_.names().turbine(*turbine)));
   }
   const HostSnapshot before = monitoring_.snapshot().hosts[host];
   call.audit({.action = draining ? "host.drain" : "host.undrain",
@@ -117,8 +118,8 @@ void MaintenanceRoutes::begin_drain(HostId host, bool draining, const Respond& r
   const Ticket ticket = gateway_.drainer().begin(
       replicas_running_on(host, array_, monitoring_.schedule(), now), draining, now);
   drains_[ticket] = [this, host, draining, respond, conclude](const DrainResult& result) {
-    const MaintenanceAnswer answer =
-        answer_for(result, host, draining, monitoring_.snapshot().replica_hosts);
+    const MaintenanceAnswer answer = answer_for(
+        result, host, draining, monitoring_.snapshot().replica_hosts, monitoring_.names());
     conclude({outcome_of(result), answer.detail});
     respond(json_response(answer.json, answer.status));
   };
@@ -195,8 +196,8 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
   for (const Goal& goal : goals) event.turbines.push_back(goal.turbine);
   call.audit(std::move(event), [=, this, respond = call.respond](const auto& conclude) {
     const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
-    reconfigurations_[ticket] = [words, respond, conclude](const auto& result) {
-      const MaintenanceAnswer answer = answer_for(result, words);
+    reconfigurations_[ticket] = [this, words, respond, conclude](const auto& result) {
+      const MaintenanceAnswer answer = answer_for(result, words, monitoring_.names());
       conclude({outcome_of(result), answer.detail});
       respond(json_response(answer.json, answer.status));
     };

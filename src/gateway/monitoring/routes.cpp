@@ -79,8 +79,14 @@ void MonitoringRoutes::describe_schedule() {
 }
 
 void MonitoringRoutes::get_cycles(const Call& call) const {
-  const Cycles cycles{array_.cycle_length(), array_.cycles(call.now),
-                      array_.known_stops(every_turbine(array_.turbines()), call.now)};
+  Cycles cycles{array_.cycle_length(), array_.cycles(call.now),
+                array_.known_stops(every_turbine(array_.turbines()), call.now)};
+  for (const TurbineId turbine : array_.numbers().in_service()) {
+    const auto is_heard = [&](ReplicaIndex index) {
+      return array_.is_fresh(array_.replica(turbine, index), call.now);
+    };
+    if (!is_heard(0) && !is_heard(1) && !is_heard(2)) cycles.unheard.push_back(turbine);
+  }
   call.respond(json_response(to_json(cycles)));
 }
 

@@ -29,6 +29,9 @@ void put(std::string& text, fmt::format_string<Values...> format, Values&&... va
 void put_setpoints(std::string& text, const VersionedSetpoints& versioned) {
   const Version& version = versioned.version;
   put(text, R"(,"formation":{},"revision":{})", version.generation.value, version.revision.value);
+  if (versioned.generation_id.value != GenerationId{}) {
+    put(text, R"(,"generation":"{}")", text_of(versioned.generation_id.value));
+  }
   for_each_setpoint([&](const char* name, auto in_setpoints, auto... /*rest*/) {
     put(text, R"(,"{}":{})", name, versioned.setpoints.*in_setpoints);
   });
@@ -149,6 +152,12 @@ std::vector<std::string> columns_of(const Snapshot& snapshot) {
       watts("export_cap_w", export_cap_of),
       version("formation", &Version::generation),
       version("revision", &Version::revision),
+      column(
+          snapshot, "generation",
+          [](View it) {
+            return has_setpoints(it) && it.newest.generation_id.value != GenerationId{};
+          },
+          [](View it) { return '"' + text_of(it.newest.generation_id.value) + '"'; }),
   };
   for_each_setpoint([&](const char* name, auto in_setpoints, auto... /*rest*/) {
     columns.push_back(column(snapshot, name, has_setpoints,
@@ -163,6 +172,7 @@ std::string to_json(const Cycles& cycles) {
   std::string text = fmt::format(R"({{"cycle_us":{},"cycles":[)", cycles.length / 1us);
   for (const Cycle cycle : cycles.by_turbine) put(text, "{},", cycle.value);
   text.back() = ']';
+  text += R"(,"unheard":)" + nlohmann::json(cycles.unheard).dump();
   return text + R"(,"known_stops":)" + known_stops_json(cycles.known_stops).dump() + '}';
 }
 
@@ -229,6 +239,7 @@ std::optional<Cycles> cycles_from(std::string_view json) try {
   Cycles cycles{body.at("cycle_us").get<std::int32_t>() * 1us};
   for (const auto& cycle : body.at("cycles")) cycles.by_turbine.push_back({cycle});
   cycles.known_stops = known_stops_from(body.value("known_stops", nlohmann::json::array()));
+  cycles.unheard = body.value("unheard", cycles.unheard);
   if (cycles.length <= 0ns || cycles.by_turbine.empty()) return std::nullopt;
   return cycles;
 } catch (const std::exception&) {

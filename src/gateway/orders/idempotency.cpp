@@ -3,7 +3,6 @@
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/accounts/credentials.hpp"
 #include "gateway/orders/json.hpp"
-#include "gateway/orders/setpoints.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -19,18 +18,18 @@ constexpr Duration claim_timeout = 150ms;
 // Beyond this the oldest answers are dropped. Their keys still do not apply again.
 constexpr std::size_t most_answer_bytes = std::size_t{64} << 20U;
 
+// A gateway's loop turns every millisecond.
+constexpr Duration shortest_hang = 100ms;
+
 // Clients choose the text, so they must not be able to make two collide.
 Hash hash_of_text(std::string_view text) {
   return std::bit_cast<std::array<Hash, 2>>(digest<16>(text))[0];
 }
 
 Json json_of(const KeyClaim& claim) {
-  Json body{{"key", claim.key},
-            {"body", claim.body},
-            {"gateway", claim.gateway},
-            {"start", claim.start.value},
-            {"known_stops", known_stops_json(claim.known_stops)},
-            {"turbines", Json::array()}};
+  Json body{{"key", claim.key},           {"body", claim.body},        {"gateway", claim.gateway},
+            {"start", claim.start.value}, {"numbers", claim.turbines}, {"all", claim.is_for_all},
+            {"stop", claim.is_stop},      {"turbines", Json::array()}};
   for (std::size_t position = 0; position < claim.expiries.size(); ++position) {
     body["turbines"].push_back(
         {claim.expiries[position].value, claim.shared_until[position].value});
@@ -40,7 +39,9 @@ Json json_of(const KeyClaim& claim) {
 
 KeyClaim claim_from(const Json& body) {
   KeyClaim claim{body.at("key"), body.at("body"), body.at("gateway"), {body.at("start")}};
-  claim.known_stops = known_stops_from(body.value("known_stops", Json::array()));
+  claim.turbines = body.value("numbers", claim.turbines);
+  claim.is_for_all = body.value("all", false);
+  claim.is_stop = body.value("stop", false);
   for (const Json& turbine : body.at("turbines")) {
     claim.expiries.push_back({turbine.at(0)});
     claim.shared_until.push_back({turbine.at(1)});
@@ -50,12 +51,39 @@ KeyClaim claim_from(const Json& body) {
 
 }  // namespace
 
-std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission) {
+bool Dispatcher::has_waited_too_long(std::optional<LocalTime> arrived) const {
+  const LocalTime now = loop_.now();
+  const LocalTime woken = now - advanced_ >= shortest_hang ? now : woken_;
+  return arrived && *arrived < woken &&
+         now - *arrived > gateway_.view().cycle_length() * lifetime_cycles;
+}
+
+void Dispatcher::advance() {
+  const LocalTime now = loop_.now();
+  if (now - std::exchange(advanced_, now) >= shortest_hang) woken_ = now;
+  for (auto& [ticket, result] : gateway_.take_finished()) {
+    if (annotate_) annotate_(result);
+    waiting_.extract(ticket).mapped()(std::move(result));
+  }
+}
+
+std::optional<Hash> key_of(const Call& call) {
   const std::string key{call.header("Idempotency-Key")};
   if (key.empty()) return std::nullopt;
   if (key.size() > longest_key) throw InputError("an Idempotency-Key may have 255 characters");
+  return hash_of_text(call.caller.name + '\n' + key);
+}
+
+std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission) {
+  const std::optional<Hash> key = key_of(call);
+  if (!key) return std::nullopt;
   if (submission.label) throw InputError("give an Idempotency-Key or an id, not both");
-  return KeyedCall{hash_of_text(call.caller.name + '\n' + key), hash_of_text(to_json(submission))};
+  if (submission.change.release_stop == the_latched_stop && submission.known_stops.empty()) {
+    throw InputError(
+        "a restart with an Idempotency-Key must say which stops it lifts; copy each turbine's "
+        "known_stops from /api/v1/cycles into it");
+  }
+  return KeyedCall{*key, hash_of_text(to_json(submission))};
 }
 
 Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatcher& dispatcher)
@@ -92,35 +120,18 @@ std::optional<HttpResponse> Idempotency::earlier_answer(const KeyedCall& call) c
   return found == answers_.end() ? std::nullopt : std::optional{found->second};
 }
 
-void Idempotency::note_arrival(const KeyedCall& call, const Submission& submission) {
-  if (const auto note = keys_.note_arrival(call.key, submission, loop_.now())) {
-    ledger_.append("claim", json_of(*note), key_lifetime);
-  }
-}
-
-void Idempotency::reject_unclaimed(const KeyedCall& call, const Result& result, const Done& done) {
-  const std::optional<KeyClaim> note = keys_.note_of(call.key);
-  if (!note) return done(result);
-  const auto settled = [result, done](LedgerReceipt /*receipt*/) { done(result); };
-  ledger_.append("claim", json_of(*note), key_lifetime, settled, claim_timeout);
-}
-
 // A repeat writes the claim again, because it too may be sent only once a disk holds the claim.
 void Idempotency::submit(const KeyedCall& call, const Submission& submission, const Done& done) {
+  if (!is_claimed(call) && !is_bare_stop(submission.change) &&
+      dispatcher_.has_waited_too_long(submission.arrived)) {
+    return done(unsent(submission, RequestOutcome::unknown, Reason::expired));
+  }
   const KeyClaim* claim = keys_.claim(call.key, call.body, submission, loop_.now());
-  const auto proceed = [=, this] { send(call, submission, done); };
-  if (claim == nullptr) {
-    return is_stop(submission.change) ? proceed()
-                                      : reject_unclaimed(call, unchecked(submission), done);
-  }
+  if (claim == nullptr) return send_unchecked(call, submission, done);
 
-  // A stop waits for no ledger. To stop a turbine twice is the lesser harm.
-  if (is_stop(submission.change)) {
-    ledger_.append("claim", json_of(*claim), key_lifetime);
-    return proceed();
-  }
+  const auto proceed = [=, this] { send(call, submission, done); };
   const auto listen = [=, this](LedgerReceipt receipt) {
-    if (receipt.copies == 0) return done(unchecked(submission));
+    if (receipt.copies == 0) return send_unchecked(call, submission, done);
     if (!receipt.everywhere || keys_.is_shared(call.key)) return proceed();
     waiting_calls_.push_back({call.key, loop_.now(), proceed});
     ledger_.start_anti_entropy();
@@ -128,20 +139,37 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
   ledger_.append("claim", json_of(*claim), key_lifetime, listen, claim_timeout);
 }
 
-// An unknown outcome is not stored, so that a repeat asks the units again.
 void Idempotency::send(const KeyedCall& call, const Submission& submission, const Done& done) {
   const std::optional<Submission> labelled = keys_.labelled(submission, call.key, loop_.now());
-  if (!labelled && !is_stop(submission.change)) return done(unchecked(submission));
-  dispatcher_.submit(labelled.value_or(submission), [this, call, done](Result result) {
+  if (!labelled) return send_unchecked(call, submission, done);
+  dispatcher_.submit(*labelled, [this, call, done](Result result) {
     keys_.allow_for_competing_claims(result, call.key);
-    if (result.count(RequestOutcome::unknown) == 0) {
-      const Json answer{{"id", id_for(call.key, call.body)},
-                        {"status", status_of(result)},
-                        {"text", to_json(result)}};
-      ledger_.append("answer", answer, key_lifetime);
-    }
+    keep_answer(call, result);
     done(std::move(result));
   });
+}
+
+// A bare stop goes as the gateway's own, since to stop a turbine again does less harm than to leave
+// it running. Another gateway may have sent it too, so no refusal is certain.
+void Idempotency::send_unchecked(const KeyedCall& call, const Submission& submission,
+                                 const Done& done) {
+  if (!is_bare_stop(submission.change)) return done(unchecked(submission));
+  dispatcher_.submit(submission, [this, call, done](Result result) {
+    for (TurbineResult& one : result.turbines) {
+      if (one.outcome == RequestOutcome::refused) one.outcome = RequestOutcome::unknown;
+    }
+    keep_answer(call, result);
+    done(std::move(result));
+  });
+}
+
+// An unknown outcome is not stored, so that a repeat asks the units again.
+void Idempotency::keep_answer(const KeyedCall& call, const Result& result) {
+  if (result.count(RequestOutcome::unknown) > 0) return;
+  const Json answer{{"id", id_for(call.key, call.body)},
+                    {"status", status_of(result)},
+                    {"text", to_json(result)}};
+  ledger_.append("answer", answer, key_lifetime);
 }
 
 void Idempotency::apply_answer(const LedgerEntry& entry) {

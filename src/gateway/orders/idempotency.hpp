@@ -25,24 +25,26 @@ class Dispatcher {
 
   // `done` is called once, from a later `advance`.
   void submit(Submission submission, Done done) {
+    if (!submission.label) submission.is_overdue = has_waited_too_long(submission.arrived);
     waiting_.emplace(gateway_.submit(std::move(submission), loop_.now()), std::move(done));
   }
+
+  // Whether this process has hung since a call arrived, and the call is older than a request may
+  // be. Its age alone proves nothing: calls that come in a row are dated by the one before them.
+  [[nodiscard]] bool has_waited_too_long(std::optional<LocalTime> arrived) const;
 
   // `annotate` may add to each result what the link cannot know.
   void set_annotator(std::function<void(Result&)> annotate) { annotate_ = std::move(annotate); }
 
-  void advance() {
-    for (auto& [ticket, result] : gateway_.take_finished()) {
-      if (annotate_) annotate_(result);
-      waiting_.extract(ticket).mapped()(std::move(result));
-    }
-  }
+  void advance();
 
  private:
   Gateway& gateway_;
   const EventLoop& loop_;
   std::map<Ticket, Done> waiting_;
   std::function<void(Result&)> annotate_;
+  LocalTime advanced_ = loop_.now();
+  LocalTime woken_ = advanced_;  // when it last came out of a hang
 };
 
 // Digests of a key together with its account, and of the request that was made under it.
@@ -51,7 +53,8 @@ struct KeyedCall {
   Hash body{};
 };
 
-// None if the call has no such header. Throws InputError for a bad one.
+// Both give none if the call has no such header, and throw InputError for a bad one.
+std::optional<Hash> key_of(const Call& call);
 std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission);
 
 class Idempotency {
@@ -69,14 +72,8 @@ class Idempotency {
   // later.
   void submit(const KeyedCall& call, const Submission& submission, const Done& done);
 
-  // Call as soon as the request is read: see KeyTable::note_arrival.
-  void note_arrival(const KeyedCall& call, const Submission& submission);
-
-  // Answers a call that has no claim. An order to start first waits for its arrival note to reach a
-  // disk, or a power cut could make the client's repeat look like a new order.
-  void reject_unclaimed(const KeyedCall& call, const Result& result, const Done& done);
-
   [[nodiscard]] bool is_claimed(const KeyedCall& call) const { return keys_.is_claimed(call.key); }
+  [[nodiscard]] const KeyTable& keys() const { return keys_; }
 
  private:
   // A call whose claim has reached every gateway, and that waits to receive any claims of theirs.
@@ -87,6 +84,8 @@ class Idempotency {
   };
 
   void send(const KeyedCall& call, const Submission& submission, const Done& done);
+  void send_unchecked(const KeyedCall& call, const Submission& submission, const Done& done);
+  void keep_answer(const KeyedCall& call, const Result& result);
   void apply_answer(const LedgerEntry& entry);
 
   EventLoop& loop_;

@@ -39,8 +39,7 @@ std::optional<RequestLabel> take_label(Fields& fields, std::size_t count) {
   const std::optional<Json> text = fields.take("id");
   const std::optional<Json> expiry = fields.take("expires_cycle");
   const auto first_attempt = fields.flag("first_attempt");
-  const std::optional<Json> known = fields.take("known_stops");
-  if (!text && !expiry && !first_attempt && !known) return std::nullopt;
+  if (!text && !expiry && !first_attempt) return std::nullopt;
 
   const auto id =
       text && text->is_string() ? request_id_from(text->get<std::string>()) : std::nullopt;
@@ -51,21 +50,45 @@ std::optional<RequestLabel> take_label(Fields& fields, std::size_t count) {
                        "turbine's cycle, and keep both the same in every retry",
                        lifetime_cycles));
   }
-  RequestLabel label{*id, one_for_each<Cycle>("expires_cycle", *expiry, count, 1),
-                     first_attempt.value_or(false)};
-  if (known) label.known_stops = known_stops_from(*known);
-  if (known && label.known_stops.size() != count) {
-    reject("known_stops", "must have one entry for each turbine");
+  return RequestLabel{*id, one_for_each<Cycle>("expires_cycle", *expiry, count, 1),
+                      first_attempt.value_or(false)};
+}
+
+// Null stands for a unit that has none.
+std::vector<GenerationId> generations_from(const Json& given, std::size_t count) {
+  std::vector<GenerationId> generations;
+  for (std::size_t position = 0; position < count; ++position) {
+    const Json& item = given.is_array() && given.size() == count ? given[position] : given;
+    const auto one = item.is_string() ? generation_from(item.get<std::string>()) : std::nullopt;
+    if (!one && !item.is_null()) {
+      reject("if_generation", "must be the turbine's generation, or a list with one for each");
+    }
+    generations.push_back(one.value_or(GenerationId{}));
   }
-  return label;
+  return generations;
+}
+
+void put_generation(OrderedJson& object, GenerationId generation) {
+  if (generation != GenerationId{}) object["generation"] = text_of(generation);
+}
+
+GenerationId generation_in(const OrderedJson& object) {
+  return generation_from(object.value("generation", "")).value_or(GenerationId{});
 }
 
 Submission complete(Fields& fields, const Change& change, const TurbineNumbers& turbines) {
+  const bool is_for_all = fields.has("turbines", "all");
   Submission submission{take_turbines(fields, turbines), change};
+  submission.is_for_all = is_for_all;
   const std::size_t count = submission.turbines.size();
   submission.label = take_label(fields, count);
+  submission.known_stops = take_known_stops(fields, count);
   if (const std::optional<Json> seen = fields.take("if_revision")) {
     submission.seen = one_for_each<Revision>("if_revision", *seen, count, 0);
+  }
+  if (const std::optional<Json> seen_in = fields.take("if_generation")) {
+    if (submission.seen.empty()) reject("if_generation", "must come with if_revision");
+    submission.seen_in = generations_from(*seen_in, count);
   }
   submission.start = fields.ordinal<Cycle>("start_cycle", 1).value_or(Cycle{});
   fields.expect_no_more();
@@ -76,16 +99,17 @@ OrderedJson entry_of(const TurbineResult& one, const Result& result) {
   OrderedJson entry{{"turbine", one.turbine}, {"outcome", name_of(one.outcome)}};
   if (one.outcome == RequestOutcome::saved) {
     entry["revision"] = one.revision.value;
+    put_generation(entry, one.generation);
     entry["start_cycle"] = one.start.value;
-  } else {
-    entry["reason"] = name_of(one.reason);
   }
+  if (!one.is_saved_in_full()) entry["reason"] = name_of(one.reason);
   if (!one.detail.empty()) entry["detail"] = one.detail;
   if (result.is_late(one)) entry["late"] = true;
   if (one.before) entry["previous"] = values_json(*one.before, result.change);
   if (one.current) {
     entry["current"] = values_json(one.current->setpoints, result.change);
     entry["current"]["revision"] = one.current->version.revision.value;
+    put_generation(entry["current"], one.current->generation_id.value);
   }
   if (one.released_stop != Cycle{}) entry["stop"] = one.released_stop.value;
   // The new expiry is nested, so that a client which ignores reissues cannot pair it with the old
@@ -109,10 +133,12 @@ TurbineResult from_entry(const OrderedJson& entry) {
     one.reissued_as = request_id_from(reissued->at("id").get<std::string>()).value_or(RequestId{});
     one.expiry = {reissued->value("expires_cycle", none)};
   }
+  one.generation = generation_in(entry);
   one.detail = entry.value("detail", "");
   if (entry.contains("previous")) one.before = values_from(entry["previous"]);
   if (const auto current = entry.find("current"); current != entry.end()) {
     one.current = {{.revision = {current->at("revision")}}, values_from(*current)};
+    one.current->generation_id = {generation_in(*current)};
   }
   return one;
 }
@@ -136,6 +162,14 @@ std::vector<TurbineId> take_turbines(Fields& fields, const TurbineNumbers& turbi
     chosen.push_back(turbine);
   }
   return chosen;
+}
+
+std::vector<KnownStops> take_known_stops(Fields& fields, std::size_t count) {
+  const std::optional<Json> given = fields.take("known_stops");
+  if (!given) return {};
+  std::vector<KnownStops> known = known_stops_from(*given);
+  if (known.size() != count) reject("known_stops", "must have one entry for each turbine");
+  return known;
 }
 
 Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,
@@ -202,6 +236,13 @@ std::string to_json(const Submission& submission) {
   Json body = values_json(change);
   body["turbines"] = submission.turbines;
   for (const Revision seen : submission.seen) body["if_revision"].push_back(seen.value);
+  // A gateway of an older build rejects the field, but none is left once units have generations.
+  const auto is_known = [](GenerationId one) { return one != GenerationId{}; };
+  if (std::ranges::any_of(submission.seen_in, is_known)) {
+    for (const GenerationId one : submission.seen_in) {
+      body["if_generation"].push_back(is_known(one) ? Json(text_of(one)) : Json{});
+    }
+  }
   if (submission.start != Cycle{}) body["start_cycle"] = submission.start.value;
   if (change.release_stop && *change.release_stop != the_latched_stop) {
     body["stop"] = change.release_stop->value;
@@ -210,7 +251,9 @@ std::string to_json(const Submission& submission) {
     body["id"] = to_text(label->id);
     for (const Cycle expiry : label->expiries) body["expires_cycle"].push_back(expiry.value);
     body["first_attempt"] = label->first_attempt;
-    if (!label->known_stops.empty()) body["known_stops"] = known_stops_json(label->known_stops);
+  }
+  if (!submission.known_stops.empty()) {
+    body["known_stops"] = known_stops_json(submission.known_stops);
   }
   return body.dump();
 }

@@ -15,6 +15,7 @@ namespace tidal::gateway {
 class Fields;
 
 std::vector<TurbineId> take_turbines(Fields& fields, const TurbineNumbers& turbines);
+std::vector<KnownStops> take_known_stops(Fields& fields, std::size_t count);
 Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,
                            const Ratings& ratings);
 Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines,

@@ -15,6 +15,15 @@ AuditOutcome outcome_of(const Result& result) {
   return result.count(RequestOutcome::saved) > 0 ? AuditOutcome::partial : AuditOutcome::refused;
 }
 
+Json versioned_json(const VersionedSetpoints& versioned) {
+  const Version version = versioned.version;
+  Json values{{"formation", version.generation.value}, {"revision", version.revision.value}};
+  for_each_setpoint([&](const char* name, auto in_setpoints, auto... /*rest*/) {
+    values[name] = versioned.setpoints.*in_setpoints;
+  });
+  return values;
+}
+
 }  // namespace
 
 Json shortened(const Json& list) {
@@ -61,11 +70,12 @@ AuditResult audit_result_of(const Result& result) {
 OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledger& ledger,
                          KeyTable keys)
     : gateway_(gateway),
+      loop_(loop),
       dispatcher_(gateway, loop),
       idempotency_(loop, ledger, std::move(keys), dispatcher_) {
-  const auto add_order = [&](const std::string& action, AccessRole least, auto parse) {
+  const auto add_order = [&](const std::string& action, AccessRole least, const Parse& parse) {
     router.add({"POST", "/api/v1/" + action, least, [=, this](const Call& call) {
-                  post_order(action, parse(call.request.body, gateway_.view().numbers()), call);
+                  post_order(action, submission_in(call, parse), call);
                 }});
   };
   const auto rated = [this](auto parse) {
@@ -89,18 +99,22 @@ void OrderRoutes::advance() {
   dispatcher_.advance();
 }
 
+// A repeat for "all" is for the turbines that its first attempt found.
+Submission OrderRoutes::submission_in(const Call& call, const Parse& parse) const {
+  const std::optional<Hash> key = key_of(call);
+  const auto claimed = key ? idempotency_.keys().all_as_claimed(*key) : std::nullopt;
+  return parse(call.request.body, claimed.value_or(gateway_.view().numbers()));
+}
+
 void OrderRoutes::post_order(const std::string& action, Submission submission, const Call& call) {
   submission.arrived = call.request.arrived.value_or(call.now);
   const std::optional<KeyedCall> keyed = keyed_call_of(call, submission);
-  if (keyed) idempotency_.note_arrival(*keyed, submission);
   // This comes before the audit trail, which records only a few such refusals a second, and before
   // the key is claimed, which would fix an expiry that a later attempt could not meet.
   const bool is_new = keyed ? !idempotency_.is_claimed(*keyed) : is_first_attempt(submission);
   if (is_new && gateway_.has_no_room_for(submission)) {
     const RequestOutcome outcome = keyed ? RequestOutcome::unknown : RequestOutcome::refused;
-    const Result busy = unsent(submission, outcome, Reason::busy);
-    const auto done = [this, respond = call.respond](const Result& it) { answer(respond, it); };
-    return keyed ? idempotency_.reject_unclaimed(*keyed, busy, done) : done(busy);
+    return answer(call.respond, unsent(submission, outcome, Reason::busy));
   }
   call.audit(audit_event_of(action, submission, gateway_.view(), call.now),
              std::bind_front(&OrderRoutes::carry_out, this, submission, keyed, call.respond));
@@ -116,8 +130,8 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
 
   if (idempotency_.is_misused(*keyed)) {
     const char* why =
-        "this Idempotency-Key was used for another request, or for all turbines when "
-        "those were others; see what is in force before you use a new key";
+        "this Idempotency-Key was used for another request; see what is in force before you use a "
+        "new key";
     respond(problem_response(HttpStatus::unprocessable_content, why));
     conclude({AuditOutcome::refused, why});
   } else if (const std::optional<HttpResponse> earlier = idempotency_.earlier_answer(*keyed)) {
@@ -144,15 +158,24 @@ void OrderRoutes::answer(const Respond& respond, const Result& result) {
 void OrderRoutes::post_forced_cold_start(const Call& call) {
   const auto turbine = static_cast<TurbineId>(call.index("turbine", gateway_.view().turbines()));
   const Version seen = parse_forced_cold_start(call.request.body);
-  if (prepare_cold_start_ && gateway_.is_blocked_at(turbine, seen, call.now)) {
-    prepare_cold_start_(call, turbine);
-  }
-  call.respond(
-      gateway_.force_cold_start(turbine, seen, call.now)
-          ? json_response(to_json(seen), HttpStatus::accepted)
-          : problem_response(HttpStatus::conflict,
-                             "the turbine's `hold` does not show this formation and revision; "
-                             "look at it again"));
+  const char* why = "the turbine's `hold` does not show this formation and revision; look again";
+  if (!gateway_.is_blocked_at(turbine, seen, call.now)) throw HttpError(HttpStatus::conflict, why);
+  if (prepare_cold_start_) prepare_cold_start_(call, turbine);
+
+  const auto force = [=, this, respond = call.respond](const AuditLog::Conclude& conclude) {
+    if (!gateway_.force_cold_start(turbine, seen, loop_.now())) {
+      respond(problem_response(HttpStatus::conflict, why));
+      return conclude({AuditOutcome::refused, why});
+    }
+    respond(json_response(to_json(seen), HttpStatus::accepted));
+    conclude({AuditOutcome::done, "the unit was ordered to start from these setpoints"});
+  };
+  const TurbineView view = gateway_.view().turbine(turbine, call.now);
+  call.audit({.action = "turbines.reform",
+              .turbines = {turbine},
+              .before = versioned_json(view.newest),
+              .after = versioned_json(view.best_available)},
+             force);
 }
 
 }  // namespace tidal::gateway

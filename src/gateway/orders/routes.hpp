@@ -38,6 +38,9 @@ class OrderRoutes {
   void before_forced_cold_start(ColdStartHook prepare) { prepare_cold_start_ = std::move(prepare); }
 
  private:
+  using Parse = std::function<Submission(std::string_view body, const TurbineNumbers&)>;
+
+  [[nodiscard]] Submission submission_in(const Call& call, const Parse& parse) const;
   void post_order(const std::string& action, Submission submission, const Call& call);
   void carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
                  const Respond& respond, const AuditLog::Conclude& conclude);
@@ -45,6 +48,7 @@ class OrderRoutes {
   void post_forced_cold_start(const Call& call);
 
   Gateway& gateway_;
+  const EventLoop& loop_;
   Dispatcher dispatcher_;
   Idempotency idempotency_;
   OutcomeCounts outcomes_{};

@@ -1,5 +1,6 @@
 #include "gateway/orders/setpoints.hpp"
 
+#include <charconv>
 #include <map>
 #include <sstream>
 
@@ -122,6 +123,18 @@ std::string text_of(Hash fingerprint) {
   return fmt::format("{:016x}", static_cast<std::uint64_t>(fingerprint));
 }
 
+std::string text_of(GenerationId generation) {
+  return fmt::format("{:08x}", static_cast<std::uint32_t>(generation));
+}
+
+std::optional<GenerationId> generation_from(std::string_view text) {
+  std::uint32_t bits = 0;
+  const char* end = text.data() + text.size();
+  const bool is_all_hex = std::from_chars(text.data(), end, bits, 16).ptr == end;
+  if (text.size() != 2 * sizeof bits || !is_all_hex || bits == 0) return std::nullopt;
+  return GenerationId{bits};
+}
+
 std::string law_name(Hash fingerprint) {
   const InstalledLaw* law = find_law(os::installed_laws(), fingerprint);
   return law != nullptr ? std::string{law->name} : text_of(fingerprint);
@@ -136,6 +149,8 @@ std::string law_json(const ArrayView& array, LocalTime now) {
     Json& entry = body["turbines"].emplace_back(Json{{"turbine", turbine}});
     if (!view.has_setpoints) continue;
     entry["revision"] = view.newest.version.revision.value;
+    const GenerationId generation = view.newest.generation_id.value;
+    if (generation != GenerationId{}) entry["generation"] = text_of(generation);
     const InstalledLaw* law = view.law == Hash{} ? &laws.front() : find_law(laws, view.law);
     if (law == nullptr) continue;
     ++running[law];

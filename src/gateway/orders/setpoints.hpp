@@ -37,6 +37,8 @@ nlohmann::json known_stops_json(std::span<const KnownStops> known);
 std::vector<KnownStops> known_stops_from(const nlohmann::json& texts);
 
 std::string text_of(Hash fingerprint);
+std::string text_of(GenerationId generation);
+std::optional<GenerationId> generation_from(std::string_view text);
 
 // The law's name, or its fingerprint if this build lacks it.
 std::string law_name(Hash fingerprint);

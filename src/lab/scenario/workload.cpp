@@ -121,8 +121,7 @@ void Workload::vary(OperatorRequest& request) {
   request.curtailment = variety_.chance(std::min(0.1, 1.0 / static_cast<double>(turbines_.size())));
   if (request.curtailment) request.turbines = turbines_;
   request.conditional = variety_.chance(0.5);
-  // A stop is applied even where its key cannot be checked, so a repeat may apply again.
-  request.keyed = variety_.chance(0.3) && request.change.run.value_or(true);
+  request.keyed = variety_.chance(0.3);
 }
 
 OperatorRequest Workload::take_dispatch() {

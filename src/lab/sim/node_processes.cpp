@@ -188,10 +188,6 @@ void GatewayProcess::store(const gateway::KeyClaim& claim) {
   keys_->observe(claims_on_disk_.emplace_back(claim), local_now());
 }
 
-bool GatewayProcess::has_stored(Hash key) const {
-  return std::ranges::count(claims_on_disk_, key, &gateway::KeyClaim::key) > 0;
-}
-
 std::optional<Duration> GatewayProcess::set_export_limit(std::optional<std::int64_t> limit_w,
                                                          std::optional<std::int64_t> ramp_w_s) {
   gateway::ExportController& controller = gateway_->export_controller();

@@ -104,7 +104,6 @@ class GatewayProcess final : public SimulatedProcess {
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
   gateway::KeyTable& keys() { return *keys_; }
   void store(const gateway::KeyClaim& claim);
-  [[nodiscard]] bool has_stored(Hash key) const;
 
   // Returns how long the ramp will take, unless the gateway refuses the order.
   std::optional<Duration> set_export_limit(std::optional<std::int64_t> limit_w,

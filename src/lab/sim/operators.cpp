@@ -31,10 +31,16 @@ constexpr double chance_of_break = 0.03;  // both chances are per period
 constexpr double chance_of_repair = 0.1;
 constexpr Duration write_time = 3ms;
 
+void send_unchecked(GatewayProcess& asked, const gateway::Submission& submission,
+                    const GatewayProcess::Done& done) {
+  if (!gateway::is_bare_stop(submission.change)) return done(gateway::unchecked(submission));
+  asked.submit(submission, done);
+}
+
 void send(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
           const GatewayProcess::Done& done) {
   const auto labelled = asked.keys().labelled(submission, key, asked.local_now());
-  if (!labelled) return done(gateway::unchecked(submission));
+  if (!labelled) return send_unchecked(asked, submission, done);
   asked.submit(*labelled, [&asked, key, done](gateway::Result result) {
     asked.keys().allow_for_competing_claims(result, key);
     done(result);
@@ -55,11 +61,8 @@ KeyReplication::KeyReplication(Environment& env, std::deque<GatewayProcess>& gat
 
 void KeyReplication::submit(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
                             const GatewayProcess::Done& done) {
-  if (const auto arrival = asked.keys().note_arrival(key, submission, asked.local_now())) {
-    asked.store(unshared_.emplace_back(*arrival));
-  }
   const gateway::KeyClaim* made = asked.keys().claim(key, {}, submission, asked.local_now());
-  if (made == nullptr) return done(gateway::unchecked(submission));
+  if (made == nullptr) return send_unchecked(asked, submission, done);
 
   const auto settle = [=, this, &asked, claim = *made] {
     asked.store(claim);
@@ -107,10 +110,11 @@ void SimulatedOperators::request(OperatorRequest request) {
   if (request.lead_cycles != 0) {
     call.submission.start = gateway::common_cycle(call.submission, cycles) + request.lead_cycles;
   }
+  if (!request.plain) {
+    call.submission.known_stops = asked->view().known_stops(request.turbines, asked->local_now());
+  }
   if (!request.keyed && !request.plain) {
     call.submission.label = {call.id, gateway::expiries_for(request.turbines, cycles)};
-    call.submission.label->known_stops =
-        asked->view().known_stops(request.turbines, asked->local_now());
     call.submission.start = gateway::start_for(call.submission, cycles);
   }
   attempt(calls_[call.id] = call);
@@ -199,7 +203,6 @@ void SimulatedOperators::raise_format() {
 
 void SimulatedOperators::finish() {
   for (const auto& [id, call] : std::exchange(calls_, {})) give_up(call, RequestOutcome::unknown);
-  while (!unread_.empty()) settle_unread(unread_.begin()->first);
 }
 
 void SimulatedOperators::attempt(PendingRequest& call) {
@@ -210,9 +213,6 @@ void SimulatedOperators::attempt(PendingRequest& call) {
   if (asked == nullptr) return;
   call.gateway = asked;
   call.gateway_incarnation = asked->incarnation();
-  call.attempted = env_.now();
-  if (call.request.keyed && !asked->is_running())
-    unread_[call.id] = {asked, call.gateway_incarnation};
   const auto on_result = [this, id = call.id,
                           number = ++call.attempts](const gateway::Result& result) {
     const auto open = calls_.find(id);
@@ -222,7 +222,6 @@ void SimulatedOperators::attempt(PendingRequest& call) {
   if (call.submission.label) call.submission.label->first_attempt = call.attempts == 1;
   call.submission.arrived = asked->local_now();
   asked->when_awake([this, asked, call, on_result] {
-    if (call.attempts == 1) settle_unread(call.id);
     if (call.request.keyed)
       return keys_.submit(*asked, key_of(call.id), call.submission, on_result);
     asked->submit(call.submission, on_result);
@@ -239,7 +238,6 @@ void SimulatedOperators::poll() {
       give_up(calls_.extract(open).mapped(), RequestOutcome::unknown);
     } else if (!call.gateway->is_running() ||
                call.gateway->incarnation() != call.gateway_incarnation) {
-      if (is_lost_without_trace(call)) call.sent = env_.now();
       if (!call.request.plain) attempt(call);
     } else if (!call.request.plain && is_cut_off(call)) {
       attempt(call);
@@ -264,17 +262,9 @@ bool SimulatedOperators::is_cut_off(const PendingRequest& call) {
   return !has_reports(*call.gateway) && has_reports(next);
 }
 
-// Whether the call's gateway died before any gateway had stored its key. A key carries no time, so
-// to the gateways the next attempt is then the first.
-bool SimulatedOperators::is_lost_without_trace(const PendingRequest& call) const {
-  const auto knows = [&](const GatewayProcess& each) { return each.has_stored(key_of(call.id)); };
-  return call.request.keyed && call.gateway->incarnation() != call.gateway_incarnation &&
-         std::ranges::none_of(gateways_, knows);
-}
-
 // A client with a key may repeat its request at any time, as if the answer had been lost.
 void SimulatedOperators::conclude(const PendingRequest& call, const gateway::Result& result) {
-  if (!defer_record(call, result)) record(call, result);
+  record(call, result);
   if (!call.request.keyed || call.attempts > 2) return;
   env_.queue.after(draw_between(env_.random, 1ms, longest_until_repeat), [this, call] {
     PendingRequest& repeat = calls_[call.id] = call;
@@ -283,35 +273,13 @@ void SimulatedOperators::conclude(const PendingRequest& call, const gateway::Res
   });
 }
 
-// A second attempt may be answered, without anything being sent to the unit, while the first still
-// waits unread in a paused gateway. Which attempt's time counts as the order's is known only once
-// the first has been read or lost, so the record is deferred until then.
-bool SimulatedOperators::defer_record(const PendingRequest& call, const gateway::Result& result) {
-  const auto first = unread_.find(call.id);
-  const bool sent_nothing = std::ranges::all_of(result.turbines, [](const auto& one) {
-    return one.reason == gateway::Reason::key_unchecked;
-  });
-  if (first == unread_.end() || call.attempts != 2 || !sent_nothing) return false;
-  first->second.answered = {call, result};
-  return true;
-}
-
-// The order keeps the time of its first attempt, unless that attempt has died with its gateway.
-void SimulatedOperators::settle_unread(RequestId id) {
-  const auto first = unread_.extract(id);
-  if (!first || !first.mapped().answered) return;
-  auto& [call, result] = *first.mapped().answered;
-  if (first.mapped().gateway->incarnation() != first.mapped().gateway_incarnation) {
-    call.sent = call.attempted;
-  }
-  record(call, result);
-}
-
 void SimulatedOperators::record(const PendingRequest& call, const gateway::Result& result) {
-  settle_unread(call.id);
   std::size_t place = 0;
   for (Requested& record : tracker_.conclude(call.request, call.submission, call.sent, result)) {
-    if (call.request.keyed) record.request = gateway::id_for(key_of(call.id), {});
+    // A stop may have gone under another id than its key's.
+    if (call.request.keyed && (record.request == call.id || record.request == RequestId{})) {
+      record.request = gateway::id_for(key_of(call.id), {});
+    }
     record.retried = call.attempts > 1;
     // A gateway that does not know the key chooses its own start cycle.
     if (call.request.keyed && record.retried) record.named_start = {};

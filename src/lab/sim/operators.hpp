@@ -68,25 +68,13 @@ class SimulatedOperators final : public OperatorActions {
     std::uint32_t attempts = 0;  // answers to all but the latest are ignored
     GatewayProcess* gateway = nullptr;
     Incarnation gateway_incarnation{};
-    TrueTime attempted{};  // when the latest attempt was made
-  };
-
-  // The first attempt of a keyed call, while it waits at a paused gateway.
-  struct UnreadAttempt {
-    const GatewayProcess* gateway = nullptr;
-    Incarnation gateway_incarnation{};
-    std::optional<std::pair<PendingRequest, gateway::Result>>
-        answered;  // the second attempt, not yet recorded
   };
 
   void attempt(PendingRequest& call);
   void poll();
   void copy_export_orders();
   bool is_cut_off(const PendingRequest& call);
-  [[nodiscard]] bool is_lost_without_trace(const PendingRequest& call) const;
   void conclude(const PendingRequest& call, const gateway::Result& result);
-  bool defer_record(const PendingRequest& call, const gateway::Result& result);
-  void settle_unread(RequestId id);
   void record(const PendingRequest& call, const gateway::Result& result);
   void give_up(const PendingRequest& call, RequestOutcome outcome);
   [[nodiscard]] bool is_run(TurbineId turbine) const {
@@ -100,7 +88,6 @@ class SimulatedOperators final : public OperatorActions {
   RequestTracker tracker_;
   std::vector<TurbineId> turbines_;
   std::map<RequestId, PendingRequest> calls_;
-  std::map<RequestId, UnreadAttempt> unread_;
   RestartPolicy restart_policy_;
   std::vector<ExportPeriod> export_periods_;
 };

@@ -1,0 +1,13 @@
+# DOCS-10: `tidal drain ctl-03` answers with "host 2"
+
+**State:** fixed
+
+**Showed:** Names count from 1 and numbers from 0, so the answer seemed to be about another host.
+
+**Cause:** The gateway worded it with numbers.
+
+**Fix:** The answers to drains and moves use the names. Their JSON fields keep the numbers.
+
+**Test:** `ADrainsAnswer.CallsHostsByTheirNames`.
+
+**Cost:** None.

@@ -1,0 +1,15 @@
+# DOCS-4: One blocked unit keeps `tidal up` from letting clients in
+
+**State:** fixed
+
+**Showed:** There was no `access.json`, so no command worked, not even a stop or the one that frees
+the unit.
+
+**Cause:** It waited without limit for every turbine.
+
+**Fix:** After 10 s it stops waiting for blocked units, and after a minute for anything. It says how
+many turbines are not under control.
+
+**Test:** Its script, in `tests/bugs`.
+
+**Cost:** None.

@@ -1,0 +1,21 @@
+# KNOWN-2, CORE-8, ORDERS-13: `if_revision` undoes a stop once revision numbers have gone back
+
+**State:** fixed
+
+**Showed:** An operator saw a revision that a power cut or older disks then lost. A stop was saved
+under the same number or a lower one, and the operator's order to run overwrote it.
+
+**Cause:** The unit compared bare numbers, and the gateway waived the known stops for any order with
+`if_revision`.
+
+**Fix:** Each cold start draws an id for its generation, and the state keeps the last number that
+cannot have been used twice. A revision of another generation, or of none, counts only up to that
+number. Answers and the status show `generation`, and orders take `if_generation`. The gateway
+waives the known stops only for a unit in format 11.
+
+**Test:** `OrdersToRun.ThatAreRetriesRelyOnTheirRevisionOnlyIfTheUnitTellsGenerationsApart`,
+`IdempotencyKeys.ARevisionGoesToTheUnitWithItsGenerationWhichTheAnswerGives`,
+`RequestConditions.ARevisionOfAnotherGenerationCountsOnlyAsFarAsItsNumberIsUnique`.
+
+**Cost:** Format 11. After a cold start, `if_revision` without `if_generation` can conflict
+needlessly, and the answer then says so.

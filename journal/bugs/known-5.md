@@ -1,0 +1,19 @@
+# KNOWN-5: A keyed stop applies twice, and so does any value beside it
+
+**State:** fixed
+
+**Showed:** The repeat of a stop with a limit, at a gateway that had been down, overwrote a newer
+limit.
+
+**Cause:** Stops bypassed the ledger and the unit's check of keys.
+
+**Fix:** A keyed stop takes the path of any keyed change, and from format 11 the unit checks it. If
+the key cannot be checked, a stop with values is not applied. A bare stop is then made anew under
+the gateway's own id, since a second stop does less harm than none. So a bare stop can still stop a
+turbine twice, by choice. The campaign draws keyed stops.
+
+**Test:** `IdempotencyKeys.AGatewayThatCannotCheckAKeySendsABareStopAndNoOther`,
+`Stops.WhoseKeyTheUnitCannotCheck…`, `RequestConditions.AStopsKeyIsCheckedLikeAnyOther`.
+
+**Cost:** A keyed stop waits for the ledger: a few milliseconds, and 0.3 s at most. A stop without a
+key does not.

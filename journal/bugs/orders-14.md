@@ -1,0 +1,14 @@
+# ORDERS-14: A keyed stop that expires is unknown for good
+
+**State:** fixed
+
+**Showed:** Twenty repeats were all `unknown`, and the turbine ran.
+
+**Cause:** A stop's claim was never marked as shared, so every refusal was weakened.
+
+**Fix:** The claim is shared like any other ([KNOWN-5](known-5.md)), and the stop is reissued
+([KNOWN-6](known-6.md)).
+
+**Test:** `IdempotencyKeys.AStopThatExpiresIsIssuedAgainAndInTheEndRefused`.
+
+**Cost:** None beyond theirs.

@@ -1,0 +1,14 @@
+# ORDERS-4: A keyed order to run lifts a later stop after a 503
+
+**State:** fixed
+
+**Showed:** A gateway that had just woken answered 503, and the repeat at the other gateway lifted a
+stop that was saved in between.
+
+**Cause:** The 503 came before the arrival note was written.
+
+**Fix:** That of [KNOWN-1](known-1.md): nothing rests on a record of the first attempt any more.
+
+**Test:** `OrdersToRun.UnderAKeyNameOnlyTheStopThatTheirBodyDoes`.
+
+**Cost:** None beyond that of KNOWN-1.

@@ -1,0 +1,15 @@
+# ORDERS-9: `tidal set` prints "refused" for what its retry applied
+
+**State:** fixed
+
+**Showed:** One gateway refused a turbine as busy, and the retry at the other applied the change
+there.
+
+**Cause:** The client kept one whole answer, the first with the fewest unknowns.
+
+**Fix:** Answers are merged turbine by turbine, and a gateway's own refusal becomes unknown once
+another has been asked.
+
+**Test:** `AClientOfTwoGateways.AChangeThatOneRefusedIsNotCalledRefusedOnceTheOtherWasAsked`.
+
+**Cost:** None.
