@@ -52,7 +52,8 @@ need a backup.
 
 **A wall clock that is wrong from the start** made a gateway delete its tokens, and it never asked for them again.
 Keeping tokens for ever would let a clock that is far behind revive every expired one. So nothing is deleted from the
-accounts in a gateway's first week, nor a key in its first hour.
+accounts in a gateway's first week, nor a key in its first hour. Since [ORDERS-20](bugs/orders-20.md) those spans also
+run from when the gateway stored each entry.
 
 **What the tests found.**
 - A revocation was called saved while its audit entry was still only in the other gateway's memory. A test that killed

@@ -15,3 +15,4 @@ which a checkpoint after each commit would have needed.
 **Cost:** One more small file for each ledger, which an older build ignores. It is not synced, so a
 power cut may leave it some seconds low, and damage to just those last entries would then pass. As
 with any damage, a site's only gateway needs a backup afterwards.
+If an older build replaces a file during a rollback, remove its count before upgrading again.

@@ -121,7 +121,7 @@ class GatewayServer : public EventLoop {
     api_.follow(std::move(args.schedule), std::move(args.names));
   }
 
-  void poll() noexcept {
+  void poll() noexcept {  // NOLINT(bugprone-exception-escape): see `run`
     if (context_.has_new_args()) follow(context_.args<os::GatewayArgs>());
     read_port();
     if (os::true_now() >= totals_recorded_ + totals_period) record_totals();

@@ -55,24 +55,22 @@ void LedgerPersister::advance(bool urgent) {
 }
 
 std::optional<LogSegment> LedgerPersister::unwritten_after(const VersionVector& versions) const {
-  std::optional<LogSegment> found;
+  LogSegment found;
   std::size_t bytes = 0;
-  const auto gather = [&](const std::vector<LogSegment>& segments) {
-    for (const LogSegment& next : segments) {
-      if (bytes > segment_bytes) return;
-      if (found && next.log != found->log) continue;
-      const std::int64_t reached = found ? found->through : versions.of(next.log);
-      if (next.after > reached || next.through <= reached) continue;
-      if (!found) found = LogSegment{next.log, reached};
-      found->through = next.through;
-      for (const LedgerRow& row : next.rows) {
-        if (row.number > reached) bytes += bytes_of(found->rows.emplace_back(row));
-      }
+  const auto gather = [&](const LogSegment& next) {
+    const bool is_first = found.through == found.after;
+    if (bytes > segment_bytes || (!is_first && next.log != found.log)) return;
+    const std::int64_t reached = is_first ? versions.of(next.log) : found.through;
+    if (next.after > reached || next.through <= reached) return;
+    if (is_first) found = {next.log, reached};
+    found.through = next.through;
+    for (const LedgerRow& row : next.rows) {
+      if (row.number > reached) bytes += bytes_of(found.rows.emplace_back(row));
     }
   };
-  if (being_written_) gather(*being_written_);
-  gather(unwritten_);
-  return found;
+  if (being_written_) std::ranges::for_each(*being_written_, gather);
+  std::ranges::for_each(unwritten_, gather);
+  return found.through == found.after ? std::nullopt : std::optional{std::move(found)};
 }
 
 bool LedgerPersister::holds(const VersionVector& versions) const {
