@@ -19,8 +19,9 @@ period that has ended, and keeps the more complete row.
 **A wrong guess.** We first thought that copying rows was harmless. But a gap's energy is spread evenly,
 and a copy has the true amount. Take a blackout of five hours, after which one gateway stays down for five
 more. It spreads the energy over ten hours, copies the last five from its peer, and reports one and a half
-times the meter. So a copy now remembers what it displaced, and the difference goes back to what is left of
-the gap (`EnergyLog::share_out_surplus`).
+times the meter. We then had a copy remember what it displaced, and that was wrong too: rows hold guesses
+and local labels, and [five more cases](bugs/farm-15.md) counted energy twice or lost it. Gateways now
+exchange meter readings, and rows only for availability and losses.
 
 **Another.** Other counters here restart from zero, so a lower value means "all of this is new". A meter
 that restarts from its saved value is lower by a second's energy, and that rule would have counted its whole

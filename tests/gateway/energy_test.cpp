@@ -1,6 +1,7 @@
 // Energy, availability and losses, from the readings of simulated turbines to the report.
 #include <gmock/gmock.h>
 
+#include "core/base/random.hpp"
 #include "gateway/energy/report.hpp"
 #include "gateway/site.hpp"
 #include "plant/closed_loop.hpp"
@@ -80,6 +81,24 @@ TEST_F(OneReading, TheWayBackToPowerIsChargedToWhatStoppedIt) {
   EXPECT_THAT(with_power(100'000), is(TimeCategory::full_performance));
 }
 
+TEST_F(OneReading, ARestartBetweenTwoReadingsIsAFault) {
+  with_power(500'000);
+  view.state = TurbineState::starting;
+  EXPECT_THAT(with_power(0), is(TimeCategory::technical_standby, {{LossCause::fault, 500'000}}));
+}
+
+TEST_F(OneReading, ASpeedLimitsLossIsChargedNeitherToTheExportLimitNorToAnEarlierStop) {
+  view.newest.setpoints.speed_limit_urad_s = view.sample.sensors.rotor_speed_urad_s = 400'000;
+  const auto lost_to_derate = is(TimeCategory::partial_performance, {{LossCause::derate, 350'000}});
+  view.allowance = Allowance{.power_w = 180'000};
+  EXPECT_THAT(with_power(150'000), lost_to_derate);
+  view.allowance.reset();
+  view.condition = Condition::stopped;
+  with_power(0);
+  view.condition = Condition::commanded;
+  EXPECT_THAT(with_power(150'000), lost_to_derate);
+}
+
 TEST(PowerCurve, IsCloseToWhatAnUnlimitedTurbineProduces) {
   ClosedLoop turbine{SeaState{.profile = SeaProfile::slack}};
   for (int hour = 0; hour < 3; ++hour) {  // from slack water to the tide's peak
@@ -102,7 +121,10 @@ EnergyReading reading_at(Duration time, std::uint64_t meter_j, double power_w = 
 }
 
 std::int64_t energy_between(std::uint64_t before_j, Duration span, std::uint64_t after_j) {
-  return totals_between(reading_at(0s, before_j), reading_at(span, after_j), rules).energy_j;
+  const EnergyReading before = reading_at(0s, before_j);
+  const EnergyReading after = reading_at(span, after_j);
+  return is_observed(before, after, rules) ? totals_between(before, after, rules).energy_j
+                                           : gap_between(0, before, after, rules).energy_j;
 }
 
 TEST(Meter, IsBelievedOverThePowerSensor) {
@@ -118,13 +140,19 @@ TEST(Meter, PowerIsIntegratedWhereThereIsNoneOrItJumps) {
 
 TEST(Meter, AfterAResetInAGapOnlyWhatItHasCountedSinceIsKnown) {
   const EnergyTotals totals =
-      totals_between(reading_at(0s, 5'000'000'000), reading_at(1h, 9'000'000), rules);
+      gap_between(0, reading_at(0s, 5'000'000'000), reading_at(1h, 9'000'000), rules).totals();
   EXPECT_EQ(totals.energy_j, 9'000'000);
   EXPECT_EQ(totals.metered_ms, 0);
 }
 
 TEST(Meter, GoingBackToItsSavedValueIsNotTakenForAReset) {
   EXPECT_EQ(energy_between(1'000'000'000, 1h, 999'600'000), 0);
+}
+
+TEST(Meter, AJumpIsNotBelievedBecauseCyclesLeaptWhenTheSiteRestarted) {
+  EnergyReading after = reading_at(5s, 5'000'000 + 900 * 3'600'000ULL);
+  after.cycle = after.cycle + 1h / 10ms;
+  EXPECT_EQ(gap_between(0, reading_at(0s, 5'000'000), after, rules).energy_j, 0);
 }
 
 // ---- The log ----
@@ -134,21 +162,31 @@ class EnergyOnDisk : public testing::Test {
  protected:
   using Json = nlohmann::ordered_json;
 
-  static void observe(EnergyLog& log, Duration from, Duration to) {
+  // The gateway's clock is `ahead`, and the meter has lost `lost_j` in restarts.
+  static void observe(EnergyLog& log, Duration from, Duration to, UtcTime::duration ahead = {},
+                      std::int64_t lost_j = 0) {
     std::vector<EnergyReading> readings;
     for (Duration time = from; time <= to; time += 30s) {
-      readings.push_back(reading_at(time, 1 + 400'000 * std::max((time - 3h) / 1s, 0L)));
+      readings.push_back(reading_at(time, 1 + 400'000 * std::max((time - 3h) / 1s, 0L) - lost_j));
+      readings.back().at += ahead;
     }
     log.record({{0, readings}}, readings.back().at);
   }
 
   static void backfill(EnergyLog& log, EnergyLog& other, PeriodLength length, UtcTime to) {
-    for (std::vector<EnergyRow> rows;
-         !(rows = other.first_period(length, log.merged_until(1, length), to)).empty();) {
-      log.merge(1, length, rows);
+    const UtcTime from = length == one_day ? UtcTime{} : first_detailed_day(to);
+    while (const auto period =
+               other.first_period(length, std::max(from, log.merged_until(1, length)), to)) {
+      log.merge(1, length, *period, to);
     }
-    log.share_out_surplus();
   }
+
+  void exchange(Duration until) {
+    backfill(own, other, ten_minutes, midnight + std::chrono::floor<UtcTime::duration>(until));
+    backfill(other, own, ten_minutes, midnight + std::chrono::floor<UtcTime::duration>(until));
+  }
+
+  static double kwh(EnergyLog& log) { return report(log, midnight + 23h)["energy_kwh"]; }
 
   static Json report(EnergyLog& log, UtcTime now, CalendarUnit unit = CalendarUnit::day) {
     const std::string name = CalendarPeriod{unit, midnight}.name();
@@ -188,10 +226,9 @@ TEST_F(EnergyOnDisk, DaysAndMonthsAddUpAndOutliveTheDetail) {
   EXPECT_EQ(year["steps"][2]["energy_kwh"], 400 * (31 * 24 - 23));
   EXPECT_EQ(report(own, now, CalendarUnit::month)["steps"][1]["energy_kwh"], 400 * 24);
   EXPECT_EQ(report(own, now)["energy_kwh"], 400);
-  EXPECT_THAT(own.rows(ten_minutes, midnight, midnight + 48h), testing::IsEmpty());
 
-  backfill(other, own, one_day, first_detailed_day(now));
   backfill(other, own, ten_minutes, now);
+  backfill(other, own, one_day, first_detailed_day(now));
   EXPECT_EQ(report(other, now, CalendarUnit::year), year) << "at a gateway with a new disk";
 }
 
@@ -215,9 +252,140 @@ TEST_F(EnergyOnDisk, WhatWasCopiedWhileCutOffIsNotCountedAgainFromTheMeter) {
   observe(other, 0h, 6h);
   backfill(own, other, ten_minutes, midnight + 5h);
   observe(own, 5h + 5min, 6h);
-  own.share_out_surplus();
   EXPECT_NEAR(report(own, midnight + 6h)["energy_kwh"], 1'200, 0.001);
   EXPECT_EQ(report(own, midnight + 6h)["gap_s"], 300);
+}
+
+TEST_F(EnergyOnDisk, DetailGoesOnceThereAreEnoughNewerDays) {
+  for (int day = 0; day <= 35; ++day) observe(own, day * 24h + 4h, day * 24h + 5h);
+  EXPECT_THAT(own.rows(ten_minutes, midnight, midnight + 48h), testing::IsEmpty());
+  const Json month = report(own, midnight + 36 * 24h, CalendarUnit::month);
+  EXPECT_NEAR(month["steps"][1]["energy_kwh"], 400 * 24, 0.001);
+}
+
+TEST_F(EnergyOnDisk, AWallClockThatIsFarAheadErasesNothing) {
+  observe(own, 3h, 5h);
+  observe(own, 5h + 30s, 5h + 1min, 40 * 24h);
+  observe(own, 5h + 90s, 6h);
+  EXPECT_EQ(report(own, midnight + 6h)["steps"][20]["coverage"], 1);
+  EXPECT_NEAR(kwh(own), 1'200, 7);
+}
+
+// The meter goes back by a second in the blackout, so only the gateway that returns late meters it.
+TEST_F(EnergyOnDisk, AGuessOfAGatewayThatReturnedLateIsNeverCopied) {
+  const std::int64_t lost_j = 400'000LL * 3'601;
+  observe(own, 3h, 5h);
+  observe(other, 3h, 5h);
+  observe(own, 6h, 8h, {}, lost_j);
+  observe(other, 7h + 5min, 8h, {}, lost_j);
+  exchange(8h);
+  for (EnergyLog* log : {&own, &other}) EXPECT_NEAR(kwh(*log), 1'600, 0.2);
+}
+
+TEST_F(EnergyOnDisk, ANewDiskTakesNoGuessForTimeThatItSawItself) {
+  observe(other, 1h, 2h);
+  observe(own, 3h, 6h);
+  observe(other, 5h + 5min, 6h);
+  exchange(6h);
+  for (EnergyLog* log : {&own, &other}) EXPECT_NEAR(kwh(*log), 1'200, 0.001);
+}
+
+TEST_F(EnergyOnDisk, AGapThatIsFilledBitByBitIsCountedOnce) {
+  for (EnergyLog* log : {&own, &other}) observe(*log, 0h, 1h);
+  observe(other, 3h, 4h + 8min);
+  observe(own, 4h + 5min, 4h + 8min);
+  exchange(4h);
+  EXPECT_NEAR(kwh(own), 400 * 68 / 60.0, 0.001);
+  for (EnergyLog* log : {&own, &other}) observe(*log, 4h + 510s, 5h);
+  exchange(5h);
+  EXPECT_NEAR(kwh(own), 800, 0.001);
+  EXPECT_EQ(report(own, midnight + 5h), report(other, midnight + 5h));
+}
+
+TEST_F(EnergyOnDisk, AGatewayThatWasCutOffIsRightAsSoonAsItReadsAgain) {
+  observe(own, 0h, 1h);
+  observe(other, 0h, 6h);
+  exchange(5h);
+  observe(own, 5h + 5min, 6h);
+  EXPECT_NEAR(kwh(own), 1'200, 0.001);
+}
+
+TEST_F(EnergyOnDisk, AnotherGatewaysWrongClockChangesNothingThatWasRead) {
+  observe(own, 4h, 5h);
+  observe(other, 4h, 4h + 23min);
+  observe(other, 4h + 23min + 30s, 4h + 26min, -10min);
+  observe(other, 4h + 26min + 30s, 5h);
+  const Json before = report(own, midnight + 5h);
+  exchange(5h);
+  EXPECT_EQ(report(own, midnight + 5h), before);
+  EXPECT_NEAR(kwh(other), 400, 0.001);
+}
+
+TEST_F(EnergyOnDisk, APeriodInWhichThePlantRestartedReachesANewDisk) {
+  observe(other, 4h, 4h + 3min);
+  observe(other, 4h + 5min, 5h, {}, 400'000 * 121);
+  observe(own, 4h + 30min, 5h, {}, 400'000 * 121);
+  exchange(5h);
+  EXPECT_EQ(report(own, midnight + 5h), report(other, midnight + 5h));
+}
+
+// The gateways miss random times and have wrong clocks. Each must still end at the meter's total.
+TEST(EnergyOfTwoGateways, AlwaysSumsToTheMeter) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Random random{seed};
+    std::array<EnergyLog, 2> logs{EnergyLog{{}, rules}, EnergyLog{{}, rules}};
+    std::array<UtcTime::duration, 2> ahead{};
+    std::array<bool, 2> is_up{true, true};
+    std::uint64_t meter_j = 1;
+    for (Duration time = 4h; time <= 6h; time += 20s) {
+      if (time > 4h) meter_j += random.below(10'000'000);
+      for (std::size_t own = 0; own < 2; ++own) {
+        if (time > 4h && random.chance(0.03)) is_up.at(own) = !is_up.at(own);
+        if (random.chance(0.01))
+          ahead.at(own) = (static_cast<int>(random.below(61)) - 30) * (seed % 2 == 0 ? 1s : 30s);
+        if (!is_up.at(own) && time < 6h) continue;
+        EnergyReading reading = reading_at(time, meter_j);
+        const UtcTime now = reading.at += ahead.at(own);
+        EnergyLog& log = logs.at(own);
+        log.record({{0, {reading}}}, now);
+        while (const auto period =
+                   logs.at(1 - own).first_period(ten_minutes, log.merged_until(1, ten_minutes),
+                                                 start_of_period(now, ten_minutes))) {
+          log.merge(1, ten_minutes, *period, now);
+        }
+      }
+    }
+    for (EnergyLog& log : logs) {
+      const EnergyTotals day = log.rows(one_day, midnight, midnight + 24h).at(0).totals;
+      EXPECT_EQ(day.energy_j + 1, meter_j) << seed;
+    }
+  }
+}
+
+TEST_F(EnergyOnDisk, AnOlderBuildsFileIsKeptAndReachesANewDisk) {
+  {
+    EnergyLog older{folder / "energy.db", rules};
+    observe(older, 3h, 5h);
+  }
+  for (const char* table : {"spans", "gaps", "first_readings", "retirements"}) {
+    Database{folder / "energy.db", {}}.execute(fmt::format("DROP TABLE {}", table));
+  }
+  Database{folder / "energy.db", {}}.execute("PRAGMA user_version = 1");
+  observe(own, 5h + 30s, 6h);
+  observe(other, 5h + 30min, 6h);
+  exchange(6h);
+  for (EnergyLog* log : {&own, &other}) EXPECT_NEAR(kwh(*log), 1'200, 0.001);
+}
+
+TEST_F(EnergyOnDisk, ARetiredTurbineKeepsItsGapsUntilItsRetirement) {
+  observe(own, 1h, 2h);
+  own.note_retired(0, midnight + 30h);
+  const auto gap_s = [&](UtcTime day) {
+    return energy_report(own, {{CalendarUnit::day, day}, {}, {1, {0}}, midnight + 60h})["gap_s"];
+  };
+  EXPECT_EQ(gap_s(midnight), 23 * 3'600);
+  EXPECT_EQ(gap_s(midnight + 24h), 6 * 3'600);
+  EXPECT_EQ(gap_s(midnight + 48h), 0);
 }
 
 TEST_F(EnergyOnDisk, AWallClockThatStepsBackLosesNoEnergy) {
@@ -319,6 +487,15 @@ TEST_F(EnergyReport, AGatewayLearnsWhatTheOtherSawWhileItWasDown) {
   for (int second = 0; second < 60 && observed_s(0) != observed_s(1); ++second) produce_for(1s);
   EXPECT_EQ(observed_s(0), observed_s(1));
   EXPECT_NEAR(report(0)["energy_kwh"], report(1)["energy_kwh"], 0.02);
+}
+
+TEST_F(EnergyReport, AWallClockThatIsWrongForAMomentMovesNoEnergy) {
+  produce_for(15s);
+  machines[0].loop.step_wall_clock(40 * 24h);
+  produce_for(3s);
+  machines[0].loop.step_wall_clock(-40 * 24h);
+  produce_for(2s);
+  EXPECT_EQ(report(0)["turbines"], report(1)["turbines"]);
 }
 
 TEST_F(EnergyReport, BadQuestionsGetOneMessage) {

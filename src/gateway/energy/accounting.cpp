@@ -14,11 +14,32 @@ constexpr double cut_in_m_s = 0.5;
 // After a stop, a turbine has recovered once it gives this share of its potential.
 constexpr double recovered_share = 0.9;
 constexpr Duration longest_recovery = 1min;
+// Too short for a turbine to have been stopped in an orderly way between two readings.
+constexpr Duration shortest_stop = 5s;
+
+// Cycles that have gained this much on the wall clock have leapt. If the site was down for part of
+// the hour, the wall clock has had that long too.
+constexpr Duration least_leap = 45min;
 
 bool is_speed_limited(const TurbineView& turbine, const Ratings& ratings) {
   const std::int32_t limit_urad_s = turbine.newest.setpoints.speed_limit_urad_s;
   return limit_urad_s < ratings.speed_urad_s &&
          ratings.matching_flow_m_s(limit_urad_s / 1e6) < turbine.sample.sensors.flow_mm_s / 1e3;
+}
+
+// The most that the turbine's own power and speed limits let through. Under a speed limit that is
+// known only while the rotor is at that speed and no cap holds it back.
+double own_limit_w(const TurbineView& turbine, const Ratings& ratings) {
+  const Setpoints& setpoints = turbine.newest.setpoints;
+  const Sensors& sensors = turbine.sample.sensors;
+  if (!is_speed_limited(turbine, ratings)) return setpoints.power_limit_w;
+  const bool is_held_by_speed =
+      sensors.rotor_speed_urad_s >= recovered_share * setpoints.speed_limit_urad_s &&
+      sensors.power_w < recovered_share * power_limit_of(turbine);
+  const double at_rated_torque_w =
+      ratings.watts_per_torque_and_speed() * ratings.torque_nm * setpoints.speed_limit_urad_s / 1e6;
+  return std::min<double>(setpoints.power_limit_w,
+                          is_held_by_speed ? std::max(sensors.power_w, 0) : at_rated_torque_w);
 }
 
 std::optional<LossCause> cause_of_standstill(const TurbineView& turbine) {
@@ -40,23 +61,24 @@ TimeCategory category_of(std::optional<LossCause> standstill, TurbineState state
   return is_limited ? partial_performance : full_performance;
 }
 
-// How far the meter has advanced, if that can be believed. A meter that restarts goes back to zero,
-// or to the last value that it saved.
+}  // namespace
+
+// A meter that restarts goes back to zero, or to the last value that it saved.
 std::optional<double> metered_j(const EnergyReading& before, const EnergyReading& after,
                                 const AccountingRules& rules) {
   if (after.meter_j == 0) return std::nullopt;
-  // Either clock may have gone back, so the one that has advanced more is believed.
-  const double longest_s =
-      std::max({0.0, std::chrono::duration<double>(after.at - before.at).count(),
-                in_s(rules.cycle_length) * static_cast<double>(after.cycle - before.cycle)});
+  // The wall clock may have gone back, but cycles leap an hour ahead when the site restarts.
+  const double wall_s = std::chrono::duration<double>(after.at - before.at).count();
+  const double cycles_s =
+      in_s(rules.cycle_length) * static_cast<double>(after.cycle - before.cycle);
+  const bool trusts_cycles = wall_s < 0 || cycles_s < wall_s + in_s(least_leap);
+  const double longest_s = std::max({0.0, wall_s, trusts_cycles ? cycles_s : 0});
   const bool was_reset = after.meter_j < before.meter_j / 2;
   if (after.meter_j < before.meter_j && !was_reset) return std::nullopt;
   const auto growth_j = static_cast<double>(after.meter_j - (was_reset ? 0 : before.meter_j));
   if (growth_j > 2 * rules.ratings.power_w * (longest_s + 1)) return std::nullopt;
   return growth_j;
 }
-
-}  // namespace
 
 EnergyTotals::Columns EnergyTotals::columns() const { return std::bit_cast<Columns>(*this); }
 
@@ -94,6 +116,15 @@ double potential_power_w(const Ratings& ratings, double flow_m_s) {
                           ratings.power_w);
 }
 
+// A crash of the plant, or a stop that is ridden through, can be over between two readings.
+bool EnergyReader::was_interrupted(const TurbineView& turbine, LocalTime now) const {
+  if (now > read_at_ + shortest_stop) return false;
+  const ActuatorFeedback& feedback = turbine.sample.feedback;
+  return (last_state_ == TurbineState::generating && turbine.state == TurbineState::starting) ||
+         feedback.released_stops != last_feedback_.released_stops ||
+         feedback.energy_j.value < last_feedback_.energy_j.value;
+}
+
 std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, const Ratings& ratings,
                                                 const ClockReadings& now) {
   const Sample& sample = turbine.sample;
@@ -102,8 +133,8 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
   const double potential_w = potential_power_w(ratings, sample.sensors.flow_mm_s / 1e3);
   const double power_w = std::max(sample.sensors.power_w, 0);
   const double shortfall_w = std::max(potential_w - power_w, 0.0);
-  const double derate_w = turbine.newest.setpoints.power_limit_w;
-  const double limit_w = power_limit_of(turbine);
+  const double derate_w = own_limit_w(turbine, ratings);
+  const double limit_w = std::min<double>(power_limit_of(turbine), derate_w);
   const bool is_exporting_less = limit_w < std::min(derate_w, potential_w);
   const bool is_limited = limit_w < potential_w || is_speed_limited(turbine, ratings);
   const std::optional<LossCause> standstill = cause_of_standstill(turbine);
@@ -112,8 +143,8 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
   const auto lost_w = [&](LossCause cause) -> double& {
     return point.lost_w.at(static_cast<std::size_t>(cause));
   };
-  if (standstill) {
-    stopped_by_ = *standstill;
+  if (standstill || was_interrupted(turbine, now.local)) {
+    stopped_by_ = standstill.value_or(LossCause::fault);
     recovering_until_ = now.local + longest_recovery;
   } else if (power_w >= recovered_share * std::min(potential_w, limit_w) ||
              point.category == TimeCategory::out_of_environmental_specification) {
@@ -122,13 +153,22 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
   if (now.local < recovering_until_) {
     lost_w(stopped_by_) = shortfall_w;
   } else if (point.category == TimeCategory::partial_performance) {
-    // The export limit is charged only with what the turbine's own derate would have let through.
+    // The export limit is charged only with what the turbine's own limits would have let through.
     lost_w(LossCause::derate) =
         is_exporting_less ? std::clamp(potential_w - derate_w, 0.0, shortfall_w) : shortfall_w;
     lost_w(LossCause::export_limit) = shortfall_w - lost_w(LossCause::derate);
   }
+  last_feedback_ = sample.feedback;
+  last_state_ = turbine.state;
+  read_at_ = now.local;
   const UtcTime at = now.utc - std::chrono::round<UtcTime::duration>(turbine.age.value_or(0ns));
   return EnergyReading{at, sample.cycle, sample.feedback.energy_j.value, point};
+}
+
+bool is_observed(const EnergyReading& before, const EnergyReading& after,
+                 const AccountingRules& rules) {
+  return before.point && after.point &&
+         std::chrono::abs(after.at - before.at) / 1ms <= rules.longest_observed / 1ms;
 }
 
 EnergyTotals totals_between(const EnergyReading& before, const EnergyReading& after,
@@ -139,12 +179,7 @@ EnergyTotals totals_between(const EnergyReading& before, const EnergyReading& af
   const bool has_restarted = after.meter_j < before.meter_j;
 
   EnergyTotals totals;
-  if (!before.point || !after.point || span_ms > rules.longest_observed / 1ms) {
-    totals.energy_j = totals.gap_energy_j = std::llround(metered.value_or(0));
-    // What a meter had counted before it restarted is lost with it.
-    if (metered && !has_restarted) totals.metered_ms = span_ms;
-    return totals;
-  }
+  if (!before.point || !after.point) return totals;
   const double integrated_j = (before.point->power_w + after.point->power_w) / 2 * span_s;
   totals.energy_j = std::llround(metered && !has_restarted ? *metered : integrated_j);
   totals.metered_ms = span_ms;

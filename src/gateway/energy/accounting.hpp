@@ -84,7 +84,12 @@ class EnergyReader {
                                     const ClockReadings& now);
 
  private:
+  [[nodiscard]] bool was_interrupted(const TurbineView& turbine, LocalTime now) const;
+
   Cycle last_read_;
+  ActuatorFeedback last_feedback_;
+  TurbineState last_state_{};
+  LocalTime read_at_ = LocalTime::min();
   // A rotor takes a while to get back to power, and that loss belongs to whatever stopped it.
   LossCause stopped_by_{};
   LocalTime recovering_until_ = LocalTime::min();
@@ -96,6 +101,18 @@ struct AccountingRules {
   Duration longest_observed{};  // readings that are further apart have a gap between them
 };
 
+// Gateways' wall clocks are taken to be closer than this.
+inline constexpr Duration tolerated_skew = 1min;
+
+// How far the meter has advanced, if that can be believed.
+std::optional<double> metered_j(const EnergyReading& before, const EnergyReading& after,
+                                const AccountingRules& rules);
+
+// Whether the time between them was observed, or else is a gap.
+bool is_observed(const EnergyReading& before, const EnergyReading& after,
+                 const AccountingRules& rules);
+
+// Of time that was observed.
 EnergyTotals totals_between(const EnergyReading& before, const EnergyReading& after,
                             const AccountingRules& rules);
 

@@ -9,28 +9,54 @@ using Json = nlohmann::json;
 
 // Long enough after a period's end for every gateway to have written it.
 constexpr auto settling_time = 15s;
+// The same for the gateway that answers, whose clock may be a little behind.
+constexpr auto least_settling_time = 5s;
 constexpr Duration lookup_time = 50ms;
 constexpr Duration retry_period = 5s;
 constexpr int quick_retries = 3;
 
-// A question is [gateway, length_s, from_utc_ms, to_utc_ms], and its answer a list of these.
-using SentRow = std::tuple<std::int64_t, TurbineId, EnergyTotals::Columns>;
+// A question is [gateway, length_s, from_utc_ms, to_utc_ms]. Its answer is null, or a SentPeriod.
+using SentReading = std::tuple<std::int64_t, std::uint64_t, std::uint64_t>;
+using SentSpan = std::tuple<TurbineId, SentReading, SentReading, std::int64_t, bool, bool>;
+using SentRow = std::tuple<TurbineId, EnergyTotals::Columns>;
+using SentPeriod = std::tuple<std::int64_t, std::vector<SentRow>, std::vector<SentSpan>>;
 
-std::string to_message(const std::vector<EnergyRow>& rows) {
-  Json list = Json::array();
-  for (const EnergyRow& row : rows) {
-    list.push_back(SentRow{milliseconds_of(row.start), row.turbine, row.totals.columns()});
+std::string to_message(const std::optional<EnergyPeriod>& period) {
+  if (!period) return "null";
+  const auto sent = [](const EnergyReading& reading) {
+    return SentReading{milliseconds_of(reading.at), reading.cycle.value, reading.meter_j};
+  };
+  std::vector<SentRow> rows;
+  for (const EnergyRow& row : period->rows) rows.emplace_back(row.turbine, row.totals.columns());
+  std::vector<SentSpan> spans;
+  for (const EnergySpan& span : period->spans) {
+    spans.emplace_back(span.turbine, sent(span.from), sent(span.to), span.energy_j, span.is_gap,
+                       span.is_metered);
   }
-  return list.dump();
+  return Json(SentPeriod{milliseconds_of(period->start), rows, spans}).dump();
 }
 
-std::vector<EnergyRow> rows_in(const std::string& message) {
-  std::vector<EnergyRow> rows;
-  for (const auto& [start_ms, turbine, columns] :
-       Json::parse(message).get<std::vector<SentRow>>()) {
-    rows.push_back({UtcTime{1ms * start_ms}, turbine, EnergyTotals::of(columns)});
+std::optional<EnergyPeriod> period_in(const std::string& message) {
+  const Json json = Json::parse(message);
+  if (json.is_null()) return std::nullopt;
+  const auto reading = [](const SentReading& sent) {
+    const auto [utc_ms, cycle, meter_j] = sent;
+    return EnergyReading{UtcTime{1ms * utc_ms}, Cycle{cycle}, meter_j};
+  };
+  const auto [start_ms, rows, spans] = json.get<SentPeriod>();
+  EnergyPeriod period{UtcTime{1ms * start_ms}};
+  for (const auto& [turbine, columns] : rows) {
+    period.rows.push_back({period.start, turbine, EnergyTotals::of(columns)});
   }
-  return rows;
+  for (const auto& [turbine, from, to, energy_j, is_gap, is_metered] : spans) {
+    period.spans.push_back({turbine, reading(from), reading(to), energy_j, is_gap, is_metered});
+  }
+  return period;
+}
+
+// A recent day is the sum of its ten-minute periods, so only older days are copied as days.
+UtcTime end_of_copying(PeriodLength length, UtcTime now, UtcTime::duration settling) {
+  return length == one_day ? first_detailed_day(now) : start_of_period(now - settling, ten_minutes);
 }
 
 }  // namespace
@@ -47,17 +73,19 @@ EnergyBackfill::EnergyBackfill(EnergyRecorder& recorder, EventLoop& loop, PeerTr
   }
 }
 
-// A recent day is the sum of its ten-minute periods, so only older days are copied as days.
 void EnergyBackfill::advance() {
   for (BackfillSource& source : sources_) {
     if (loop_.now() < source.due) continue;
-    const UtcTime detailed = first_detailed_day(loop_.utc());
     const bool is_days = source.length == one_day;
-    const UtcTime from = is_days ? UtcTime{} : detailed;
-    const UtcTime to =
-        is_days ? detailed : start_of_period(loop_.utc() - settling_time, ten_minutes);
+    const UtcTime from = is_days ? UtcTime{} : first_detailed_day(recorder_.utc());
+    const UtcTime to = end_of_copying(source.length, recorder_.utc(), settling_time);
     source.due = loop_.now() + retry_period;
-    if (to == source.asked_until || !recorder_.has_room()) continue;
+    // Spans may yet change the part of a gap that falls on an old day.
+    const bool awaits_spans = is_days && std::ranges::any_of(sources_, [&](const auto& other) {
+                                return other.gateway == source.gateway && other.length != one_day &&
+                                       other.asked_until < to;
+                              });
+    if (to == source.asked_until || awaits_spans || !recorder_.has_room()) continue;
     source.due = LocalTime::max();
     recorder_.with_log(
         [source](EnergyLog& log) { return log.merged_until(source.gateway, source.length); },
@@ -80,11 +108,10 @@ void EnergyBackfill::take(BackfillSource& source, UtcTime to, const std::string&
     return;
   }
   source.empty_replies = 0;
-  const auto merge = [source, reply](EnergyLog& log) {
-    const std::vector<EnergyRow> rows = rows_in(reply);
-    if (!rows.empty()) log.merge(source.gateway, source.length, rows);
-    if (rows.empty() && source.length == ten_minutes) log.share_out_surplus();
-    return rows.empty();
+  const auto merge = [source, reply, now = recorder_.utc()](EnergyLog& log) {
+    const std::optional<EnergyPeriod> period = period_in(reply);
+    if (period) log.merge(source.gateway, source.length, *period, now);
+    return !period;
   };
   const auto merged = [this, &source, to](bool was_last) {
     if (was_last) source.asked_until = to;
@@ -106,13 +133,15 @@ std::string EnergyBackfill::answer(std::string_view message) try {
   // The other gateway asks for each period only once, so its rows must not be about to grow.
   if (!recorder_.has_room() || !recorder_.is_up_to_date()) return {};
   last = {std::string{message}, ""};
-  recorder_.with_log(
-      [length = 1s * length_s, from = UtcTime{1ms * from_ms}, to = UtcTime{1ms * to_ms}](
-          EnergyLog& log) { return to_message(log.first_period(length, from, to)); },
-      [&last, question = last.first](const std::string& found) {
-        if (last.first == question) last.second = found;
-      },
-      [&last](const std::string&) { last = {}; });
+  const PeriodLength length = length_s == one_day.count() ? one_day : ten_minutes;
+  const UtcTime to =
+      std::min(UtcTime{1ms * to_ms}, end_of_copying(length, recorder_.utc(), least_settling_time));
+  recorder_.with_log([length, from = UtcTime{1ms * from_ms}, to](
+                         EnergyLog& log) { return to_message(log.first_period(length, from, to)); },
+                     [&last, question = last.first](const std::string& found) {
+                       if (last.first == question) last.second = found;
+                     },
+                     [&last](const std::string&) { last = {}; });
   return {};
 } catch (const Json::exception&) {
   return {};

@@ -1,5 +1,5 @@
 // Fills this gateway's gaps with what the others saw. It asks each of them for every period that
-// has ended, one at a time and oldest first, and the log keeps whichever row is more complete. So a
+// has ended, one at a time and oldest first, and gives the answers to the log. So a
 // gateway that was down, or has a new disk, comes to give the same report as the others.
 //
 // A question must be answered at once, and the log is on a disk. So a gateway answers a new
@@ -14,7 +14,7 @@ namespace tidal::gateway {
 
 class EnergyBackfill {
  public:
-  static constexpr std::string_view prefix = "energy ";  // of its messages
+  static constexpr std::string_view prefix = "meters ";  // of its messages
 
   // With no transport it does nothing.
   EnergyBackfill(EnergyRecorder& recorder, EventLoop& loop, PeerTransport transport,

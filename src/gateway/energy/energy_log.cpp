@@ -11,9 +11,9 @@ namespace {
 
 // SQLite stores a small integer in few bytes and a zero in none, so a row takes about 50.
 //
-// In a row that was copied from another gateway, `surplus_j` is what this gateway's own readings
-// gave for that period, less the copy's energy. `unread_ms` is how much of it they do not cover.
-constexpr std::array<std::string_view, 1> migrations{R"(
+// Only older builds use `is_copied`, `surplus_j` and `unread_ms`. They kept no spans, so the second
+// step makes one of each row, with readings that count back from the last.
+constexpr std::array<std::string_view, 2> migrations{R"(
   CREATE TABLE totals (length_s INT, start_ms INT, turbine INT,
                        is_copied INT DEFAULT 0, surplus_j INT DEFAULT 0, unread_ms INT DEFAULT 0,
                        energy_j INT, gap_energy_j INT, metered_ms INT,
@@ -22,7 +22,24 @@ constexpr std::array<std::string_view, 1> migrations{R"(
                        export_j INT, derate_j INT, stop_j INT, lock_j INT, fault_j INT,
                        PRIMARY KEY (length_s, start_ms, turbine)) WITHOUT ROWID;
   CREATE TABLE meters (turbine INTEGER PRIMARY KEY, utc_ms INT, cycle INT, energy_j INT);
-  CREATE TABLE merged (gateway INT, length_s INT, until_ms INT, PRIMARY KEY (gateway, length_s)))"};
+  CREATE TABLE merged (gateway INT, length_s INT, until_ms INT, PRIMARY KEY (gateway, length_s)))",
+                                                     R"(
+  CREATE TABLE spans (start_ms INT, turbine INT, from_ms INT, from_cycle INT, from_j INT,
+                      to_ms INT, to_cycle INT, to_j INT, energy_j INT, is_metered INT,
+                      PRIMARY KEY (start_ms, turbine, from_ms, from_cycle)) WITHOUT ROWID;
+  CREATE TABLE gaps (start_ms INT, turbine INT, from_ms INT, from_cycle INT, from_j INT,
+                     to_ms INT, to_cycle INT, to_j INT, energy_j INT, is_metered INT);
+  CREATE INDEX gaps_by_turbine ON gaps (turbine, to_ms);
+  CREATE TABLE first_readings (turbine INTEGER PRIMARY KEY, utc_ms INT, cycle INT, energy_j INT);
+  CREATE TABLE retirements (turbine INTEGER PRIMARY KEY, utc_ms INT);
+  INSERT INTO spans
+    SELECT start_ms, turbine, start_ms, 0, max(to_j - energy_j, 0), to_ms, 0, max(to_j, 0), energy_j, 1
+    FROM (SELECT start_ms, turbine, totals.energy_j,
+                 max(min(start_ms + 600000, utc_ms), start_ms + 1) AS to_ms,
+                 meters.energy_j + totals.energy_j - sum(totals.energy_j)
+                   OVER (PARTITION BY turbine ORDER BY start_ms DESC) AS to_j
+          FROM totals JOIN meters USING (turbine) WHERE length_s = 600);
+  INSERT INTO first_readings SELECT turbine, 0, 0, 0 FROM meters)"};
 
 // As EnergyTotals::Columns.
 constexpr auto column_names = std::to_array<std::string_view>(
@@ -30,6 +47,9 @@ constexpr auto column_names = std::to_array<std::string_view>(
      "environment_ms", "shutdown_ms", "maintenance_ms", "outage_ms", "export_j", "derate_j",
      "stop_j", "lock_j", "fault_j"});
 static_assert(column_names.size() == EnergyTotals::Columns{}.size());
+
+// Ten-minute periods are kept for so many days that have any, whatever the wall clock says.
+constexpr int least_detailed_days = 33;
 
 // Two readings that are further apart are taken for a wrong clock, and nothing is made of them.
 constexpr PeriodLength longest_gap = 366 * one_day;
@@ -65,21 +85,55 @@ std::vector<EnergyRow> select_rows(Database& database, std::index_sequence<colum
   return rows;
 }
 
-// The finest that is kept for that time.
-PeriodLength length_at(UtcTime time, UtcTime now) {
-  return time < first_detailed_day(now) ? one_day : ten_minutes;
+// Shares `totals` evenly over the time from `from` to `to`, with nothing left over. Adds the parts
+// of the periods that start in [first, end).
+void spread(const EnergyTotals& totals, UtcTime from, UtcTime to, PeriodLength length,
+            std::map<UtcTime, EnergyTotals>& by_period, UtcTime first = UtcTime::min(),
+            UtcTime end = UtcTime::max()) {
+  if (to <= from) {
+    const UtcTime start = start_of_period(to, length);
+    if (first <= start && start < end) by_period[start] += totals;
+    return;
+  }
+  const auto so_far = [&](UtcTime time) {
+    return totals.scaled((std::clamp(time, from, to) - from) / (1.0 * (to - from)));
+  };
+  for (UtcTime start = std::max(start_of_period(from, length), first); start < std::min(to, end);
+       start += length) {
+    by_period[start] += so_far(start + length) - so_far(start);
+  }
 }
 
-// Shares `totals` among the periods from `from` to `to`, by their time and with nothing left over.
-void spread(const EnergyTotals& totals, UtcTime from, UtcTime to, UtcTime now,
-            std::map<UtcTime, EnergyTotals>& by_period) {
-  EnergyTotals given;
-  UtcTime start = start_of_period(std::min(from, to), length_at(std::min(from, to), now));
-  for (UtcTime end; (end = start + length_at(start, now)) < to; start = end) {
-    const EnergyTotals so_far = totals.scaled((end - from) / (1.0 * (to - from)));
-    by_period[start] += so_far - std::exchange(given, so_far);
+// The ten minutes in which a span ends.
+UtcTime period_of(const EnergyReading& end) { return start_of_period(end.at - 1ms, ten_minutes); }
+
+enum class SpanTable : std::uint8_t { spans, gaps, last = gaps };
+
+std::vector<EnergySpan> select_spans(Database& database, SpanTable table, std::string_view where,
+                                     const auto&... values) {
+  using std::int64_t, std::uint64_t;
+  std::vector<EnergySpan> spans;
+  for (const auto& [start_ms, turbine, from_ms, from_cycle, from_j, to_ms, to_cycle, to_j, energy_j,
+                    is_metered] : database.query<int64_t, TurbineId, int64_t, uint64_t, uint64_t,
+                                                 int64_t, uint64_t, uint64_t, int64_t, bool>(
+           fmt::format("SELECT * FROM {} WHERE {}", name_among(table, "spans", "gaps"), where),
+           values...)) {
+    spans.push_back({turbine,
+                     {UtcTime{1ms * from_ms}, Cycle{from_cycle}, from_j},
+                     {UtcTime{1ms * to_ms}, Cycle{to_cycle}, to_j},
+                     energy_j,
+                     table == SpanTable::gaps,
+                     is_metered});
   }
-  by_period[start] += totals - given;
+  return spans;
+}
+
+// A row that is longer than its period was booked while a wall clock went back.
+bool is_better(const EnergyTotals& theirs, const EnergyTotals& mine, PeriodLength length) {
+  if (theirs.observed_ms() > length / 1ms) return false;
+  if (length != one_day) return theirs.observed_ms() > mine.observed_ms();
+  return theirs.observed_ms() > mine.observed_ms() + tolerated_skew / 1ms ||
+         mine.columns() == EnergyTotals::Columns{};
 }
 
 }  // namespace
@@ -91,46 +145,100 @@ Database& EnergyLog::open() {
   for (const auto& [turbine, utc_ms, cycle, meter_j] :
        database.query<TurbineId, std::int64_t, std::uint64_t, std::uint64_t>(
            "SELECT * FROM meters")) {
-    last_[turbine] = {UtcTime{1ms * utc_ms}, Cycle{cycle}, meter_j};
+    last_[turbine] = {{UtcTime{1ms * utc_ms}, Cycle{cycle}, meter_j}};
   }
   return database_.emplace(std::move(database));
 }
 
-void EnergyLog::change(const std::function<void()>& work) try {
-  open().transaction(work);
+void EnergyLog::change(const std::function<void(LastReadings&)>& work) try {
+  Database& database = open();
+  LastReadings last = last_;
+  database.transaction([&] { work(last); });
+  last_ = std::move(last);
 } catch (const DiskError& error) {
   if (error.is_damage()) database_.reset();  // the next opening renames it
   throw;
 }
 
 void EnergyLog::record(const ReadingsByTurbine& readings, UtcTime now) {
-  change([&] {
-    for (const auto& [turbine, added] : readings) {
-      std::map<UtcTime, EnergyTotals> by_period;
-      const EnergyReading* before = last_.contains(turbine) ? &last_.at(turbine) : nullptr;
-      for (const EnergyReading& after : added) {
-        if (before != nullptr && after.at - before->at < longest_gap) {
-          spread(totals_between(*before, after, rules_), before->at, after.at, now, by_period);
-        }
-        before = &after;
-      }
-      for (const auto& [start, totals] : by_period) {
-        const EnergyRow row{start, turbine, totals};
-        const PeriodLength length = length_at(start, now);
-        if (is_copied(length, row)) {
-          add_surplus(length, row);
-        } else if (totals.columns() != EnergyTotals::Columns{}) {
-          add(length, row);
-        }
-      }
-      open().execute("INSERT OR REPLACE INTO meters VALUES (?, ?, ?, ?)", turbine,
-                     milliseconds_of(added.back().at), added.back().cycle.value,
-                     added.back().meter_j);
-    }
-    open().execute("DELETE FROM totals WHERE length_s = ? AND start_ms < ?", ten_minutes.count(),
-                   milliseconds_of(first_detailed_day(now)));
+  const UtcTime today = start_of_period(now, one_day);
+  change([&](LastReadings& last) {
+    for (const auto& [turbine, added] : readings) record(turbine, added, last);
+    if (today != pruned_on_) prune(now);
   });
-  for (const auto& [turbine, added] : readings) last_[turbine] = added.back();
+  pruned_on_ = today;
+}
+
+void EnergyLog::record(TurbineId turbine, std::span<const EnergyReading> readings,
+                       LastReadings& last) {
+  if (last.try_emplace(turbine, LastReading{readings.front()}).second) {
+    save_reading("first_readings", turbine, readings.front());
+    readings = readings.subspan(1);
+  }
+  auto& [before, span] = last.at(turbine);
+  std::map<UtcTime, EnergyTotals> by_period;
+  for (const EnergyReading& after : readings) {
+    const bool is_seen = is_observed(before, after, rules_);
+    if (span && (!is_seen || period_of(span->to) != period_of(after))) {
+      save(*span);
+      span.reset();
+    }
+    if (is_seen) {
+      const EnergyTotals totals = totals_between(before, after, rules_);
+      spread(totals, before.at, after.at, ten_minutes, by_period);
+      span = {turbine, span ? span->from : before, after,
+              totals.energy_j + (span ? span->energy_j : 0)};
+    } else if (after.at - before.at < longest_gap) {
+      save(gap_between(turbine, before, after, rules_));
+    }
+    before = after;
+  }
+  if (span) save(*span);
+  for (const auto& [start, totals] : by_period) add(ten_minutes, {start, turbine, totals});
+  save_reading("meters", turbine, before);
+}
+
+void EnergyLog::save_reading(std::string_view table, TurbineId turbine,
+                             const EnergyReading& reading) {
+  open().execute(fmt::format("INSERT OR REPLACE INTO {} VALUES (?, ?, ?, ?)", table), turbine,
+                 milliseconds_of(reading.at), reading.cycle.value, reading.meter_j);
+}
+
+void EnergyLog::save(const EnergySpan& span) {
+  open().execute(fmt::format("INSERT OR REPLACE INTO {} VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                             span.is_gap ? "gaps" : "spans"),
+                 milliseconds_of(period_of(span.to)), span.turbine, milliseconds_of(span.from.at),
+                 span.from.cycle.value, span.from.meter_j, milliseconds_of(span.to.at),
+                 span.to.cycle.value, span.to.meter_j, span.energy_j, span.is_metered);
+}
+
+// Saves a span that the totals do not hold yet.
+void EnergyLog::book(const EnergySpan& span) {
+  save(span);
+  if (span.is_gap) return;
+  std::map<UtcTime, EnergyTotals> by_period;
+  spread(span.totals(), span.from.at, span.to.at, ten_minutes, by_period);
+  for (const auto& [start, totals] : by_period) add(ten_minutes, {start, span.turbine, totals});
+}
+
+// A gap that is too old to be filled goes into its days for good.
+void EnergyLog::prune(UtcTime now) {
+  const auto oldest_kept = open().query<std::int64_t>(
+      "SELECT DISTINCT start_ms FROM totals WHERE length_s = ? ORDER BY start_ms DESC "
+      "LIMIT 1 OFFSET ?",
+      one_day.count(), least_detailed_days - 1);
+  if (oldest_kept.empty()) return;
+  const std::int64_t until_ms =
+      std::min(std::get<0>(oldest_kept.front()), milliseconds_of(first_detailed_day(now)));
+  for (const EnergySpan& gap : select_spans(open(), SpanTable::gaps, "start_ms < ?", until_ms)) {
+    std::map<UtcTime, EnergyTotals> by_day;
+    spread(gap.totals(), gap.from.at, gap.to.at, one_day, by_day);
+    for (const auto& [start, totals] : by_day) add(one_day, {start, gap.turbine, totals});
+  }
+  open().execute("DELETE FROM gaps WHERE start_ms < ?", until_ms);
+  open().execute("DELETE FROM spans WHERE start_ms < ?", until_ms);
+  open().execute("DELETE FROM totals WHERE length_s = ? AND start_ms < ?", ten_minutes.count(),
+                 until_ms);
 }
 
 // Ten minutes are added to their day as well.
@@ -147,108 +255,129 @@ void EnergyLog::add(PeriodLength length, const EnergyRow& row) {
   }
 }
 
-// A copy has all the energy of its period. This gateway may read the same later, from the meter of
-// a turbine that it was cut off from.
-bool EnergyLog::is_copied(PeriodLength length, const EnergyRow& row) {
-  return !open()
-              .query<int>(
-                  "SELECT 1 FROM totals WHERE length_s = ? AND start_ms = ? AND turbine = ? AND "
-                  "is_copied",
-                  length.count(), milliseconds_of(row.start), row.turbine)
-              .empty();
-}
-
-void EnergyLog::add_surplus(PeriodLength length, const EnergyRow& row) {
-  open().execute(
-      "UPDATE totals SET is_copied = 1, surplus_j = surplus_j + ?, unread_ms = unread_ms - ? "
-      "WHERE length_s = ? AND start_ms = ? AND turbine = ?",
-      row.totals.energy_j, row.totals.metered_ms, length.count(), milliseconds_of(row.start),
-      row.turbine);
-  may_have_surplus_ = true;
-}
-
 std::vector<EnergyRow> EnergyLog::rows(PeriodLength length, UtcTime from, UtcTime to,
                                        std::optional<TurbineId> turbine) {
-  return select_rows(open(), std::make_index_sequence<column_names.size()>{}, length.count(),
-                     milliseconds_of(from), milliseconds_of(to), turbine);
+  std::map<TurbineId, std::map<UtcTime, EnergyTotals>> all;
+  for (const EnergyRow& row :
+       select_rows(open(), std::make_index_sequence<column_names.size()>{}, length.count(),
+                   milliseconds_of(from), milliseconds_of(to), turbine)) {
+    all[row.turbine][row.start] = row.totals;
+  }
+  for (const EnergySpan& gap :
+       select_spans(open(), SpanTable::gaps,
+                    "to_ms >= ? AND min(from_ms, to_ms) < ? AND turbine = coalesce(?, turbine)",
+                    milliseconds_of(from), milliseconds_of(to), turbine)) {
+    spread(gap.totals(), gap.from.at, gap.to.at, length, all[gap.turbine], from, to);
+  }
+  std::vector<EnergyRow> rows;
+  for (const auto& [id, by_period] : all) {
+    for (const auto& [start, totals] : by_period) rows.push_back({start, id, totals});
+  }
+  return rows;
 }
 
 UtcTime EnergyLog::counted_until(TurbineId turbine, UtcTime now) const {
-  const auto last = last_.find(turbine);
-  const bool is_observed = last != last_.end() && last->second.point &&
-                           (now - last->second.at) / 1ms <= rules_.longest_observed / 1ms;
-  return is_observed ? std::min(last->second.at, now) : now;
+  const auto found = last_.find(turbine);
+  if (found == last_.end()) return now;
+  const EnergyReading& last = found->second.reading;
+  const bool is_seen = last.point && (now - last.at) / 1ms <= rules_.longest_observed / 1ms;
+  return is_seen ? std::min(last.at, now) : now;
 }
 
-std::vector<EnergyRow> EnergyLog::first_period(PeriodLength length, UtcTime from, UtcTime to) {
+void EnergyLog::note_retired(TurbineId turbine, UtcTime now) {
+  open().execute("INSERT OR IGNORE INTO retirements VALUES (?, ?)", turbine, milliseconds_of(now));
+}
+
+UtcTime EnergyLog::retired_at(TurbineId turbine) {
+  const auto noted =
+      open().query<std::int64_t>("SELECT utc_ms FROM retirements WHERE turbine = ?", turbine);
+  if (!noted.empty()) return UtcTime{1ms * std::get<0>(noted.front())};
+  return last_.contains(turbine) ? last_.at(turbine).reading.at : UtcTime{};
+}
+
+std::optional<EnergyPeriod> EnergyLog::first_period(PeriodLength length, UtcTime from, UtcTime to) {
+  const std::int64_t from_ms = milliseconds_of(from);
   const auto [first_ms] = open().query<std::optional<std::int64_t>>(
       "SELECT min(start_ms) FROM totals WHERE length_s = ? AND start_ms >= ? AND start_ms < ?",
-      length.count(), milliseconds_of(from), milliseconds_of(to))[0];
-  if (!first_ms) return {};
-  const UtcTime start{1ms * *first_ms};
-  return rows(length, start, start + length);
+      length.count(), from_ms, milliseconds_of(to))[0];
+  UtcTime start = first_ms ? UtcTime{1ms * *first_ms} : to;
+  if (length == one_day) {
+    for (const EnergySpan& gap : select_spans(open(), SpanTable::gaps, "to_ms > ? AND from_ms < ?",
+                                              from_ms, milliseconds_of(start))) {
+      start = std::min(start, std::max(start_of_period(gap.from.at, one_day), from));
+    }
+  }
+  if (start >= to) return std::nullopt;
+  EnergyPeriod period{start, rows(length, start, start + length)};
+  if (length == one_day) return period;
+  for (const SpanTable table : {SpanTable::gaps, SpanTable::spans}) {
+    std::ranges::copy(
+        select_spans(open(), table, "start_ms BETWEEN ? AND ?", from_ms, milliseconds_of(start)),
+        std::back_inserter(period.spans));
+  }
+  return period;
 }
 
-void EnergyLog::merge(std::uint16_t gateway, PeriodLength length,
-                      std::span<const EnergyRow> theirs) {
-  const UtcTime start = theirs.front().start;
-  const std::int64_t length_ms = length / 1ms;
-  change([&] {
+void EnergyLog::merge(std::uint16_t gateway, PeriodLength length, const EnergyPeriod& theirs,
+                      UtcTime now) {
+  const UtcTime start = theirs.start;
+  change([&](LastReadings& last) {
     std::map<TurbineId, EnergyTotals> own;
     for (const EnergyRow& row : rows(length, start, start + length)) own[row.turbine] = row.totals;
-    for (const EnergyRow& row : theirs) {
-      const EnergyTotals& mine = own[row.turbine];
-      // Until all its time is metered, a recent row may still grow.
-      const bool is_final = length == one_day || row.totals.metered_ms >= length_ms;
-      const bool is_better = std::pair{row.totals.metered_ms, row.totals.observed_ms()} >
-                             std::pair{mine.metered_ms, mine.observed_ms()};
-      if (!is_final || !is_better) continue;
-      add(length, {start, row.turbine, row.totals - mine});
-      add_surplus(length, {start, row.turbine, mine - row.totals});
+    for (const EnergyRow& row : theirs.rows) {
+      if (!is_better(row.totals, own[row.turbine], length)) continue;
+      EnergyTotals more = row.totals - own[row.turbine];
+      if (length != one_day) more.energy_j = more.gap_energy_j = more.metered_ms = 0;
+      add(length, {start, row.turbine, more});
+    }
+    for (const EnergySpan& span : theirs.spans) {
+      extend_to(span, last, now);
+      fill_gaps(span);
     }
     open().execute("INSERT OR REPLACE INTO merged VALUES (?, ?, ?)", gateway, length.count(),
                    milliseconds_of(start + length));
   });
 }
 
-void EnergyLog::share_out_surplus() {
-  if (!may_have_surplus_) return;
-  change([&] {
-    std::vector<GapPart> gap;
-    for (const auto& [turbine, start_ms, surplus_j, energy_j, gap_ms] :
-         open().query<TurbineId, std::int64_t, std::int64_t, std::int64_t, std::int64_t>(
-             "SELECT turbine, start_ms, surplus_j, gap_energy_j, metered_ms - full_ms - partial_ms "
-             "- standby_ms - environment_ms - shutdown_ms - maintenance_ms - outage_ms AS gap_ms "
-             "FROM totals WHERE length_s = ? AND unread_ms <= 0 AND (surplus_j != 0 OR gap_ms > 0) "
-             "ORDER BY turbine, start_ms",
-             ten_minutes.count())) {
-      const GapPart part{turbine, UtcTime{1ms * start_ms}, surplus_j, energy_j, gap_ms};
-      const bool continues = !gap.empty() && gap.back().turbine == turbine &&
-                             gap.back().start + ten_minutes == part.start;
-      if (!continues) share_out(std::exchange(gap, {}));
-      gap.push_back(part);
-    }
-    share_out(gap);
-  });
-  may_have_surplus_ = false;
+// The time before a turbine's first reading and after its last becomes a gap like any other, as far
+// as the other gateway's span reaches.
+void EnergyLog::extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime now) {
+  const TurbineId turbine = theirs.turbine;
+  const bool is_new = last.try_emplace(turbine, LastReading{theirs.from}).second;
+  if (is_new) save_reading("first_readings", turbine, theirs.from);
+  LastReading& newest = last.at(turbine);
+  if (is_new ||
+      (precedes(newest.reading, theirs.to, rules_) && newest.reading.cycle <= theirs.to.cycle)) {
+    save(gap_between(turbine, newest.reading, theirs.to, rules_));
+    save_reading("meters", turbine, theirs.to);
+    newest = {theirs.to};
+  }
+  for (const auto& [utc_ms, cycle, meter_j] :
+       open().query<std::int64_t, std::uint64_t, std::uint64_t>(
+           "SELECT utc_ms, cycle, energy_j FROM first_readings WHERE turbine = ?", turbine)) {
+    const EnergyReading first{UtcTime{1ms * utc_ms}, Cycle{cycle}, meter_j};
+    const EnergyReading& from = theirs.from;
+    // Whatever the other gateway's clock called it.
+    const bool was_read = first.cycle < from.cycle && from.cycle <= newest.reading.cycle &&
+                          first.meter_j <= from.meter_j && from.meter_j <= newest.reading.meter_j;
+    if (was_read || first.at < first_detailed_day(now) || !precedes(from, first, rules_)) continue;
+    save(gap_between(turbine, from, first, rules_));
+    save_reading("first_readings", turbine, from);
+  }
 }
 
-void EnergyLog::share_out(const std::vector<GapPart>& gap) {
-  if (std::ranges::none_of(gap, &GapPart::surplus_j)) return;
-  double left_j = 0;
-  double left_ms = 0;
-  for (const GapPart& part : gap) {
-    left_j += static_cast<double>(part.surplus_j + part.energy_j);
-    left_ms += static_cast<double>(part.gap_ms);
-  }
-  const double j_per_ms = left_ms > 0 ? std::max(left_j, 0.0) / left_ms : 0;
-  for (const GapPart& part : gap) {
-    const std::int64_t more_j =
-        std::llround(j_per_ms * static_cast<double>(part.gap_ms)) - part.energy_j;
-    add(ten_minutes, {part.start, part.turbine, {.energy_j = more_j, .gap_energy_j = more_j}});
+void EnergyLog::fill_gaps(const EnergySpan& theirs) {
+  const std::int64_t skew_ms = tolerated_skew / 1ms;
+  for (const EnergySpan& gap : select_spans(
+           open(), SpanTable::gaps, "turbine = ? AND to_ms > ? AND from_ms < ?", theirs.turbine,
+           milliseconds_of(theirs.from.at) - skew_ms, milliseconds_of(theirs.to.at) + skew_ms)) {
+    const std::vector<EnergySpan> pieces = split(gap, theirs, rules_);
+    if (pieces.empty()) continue;
     open().execute(
-        "UPDATE totals SET surplus_j = 0 WHERE length_s = ? AND start_ms = ? AND turbine = ?",
-        ten_minutes.count(), milliseconds_of(part.start), part.turbine);
+        "DELETE FROM gaps WHERE turbine = ? AND to_ms = ? AND from_ms = ? AND from_cycle = ?",
+        gap.turbine, milliseconds_of(gap.to.at), milliseconds_of(gap.from.at),
+        gap.from.cycle.value);
+    for (const EnergySpan& piece : pieces) book(piece);
   }
 }
 

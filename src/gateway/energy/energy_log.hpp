@@ -4,13 +4,16 @@
 // whatever a crash or a power cut takes from the file, the next reading brings back its energy, and
 // none is counted twice.
 //
+// The totals hold what was observed. A gap is kept as its two readings, since another gateway's
+// spans may yet split it (spans.hpp), and its energy is spread over its time only when it is read.
+//
 // Every call may wait for the disk, and throws if that fails. The next call tries again.
 #pragma once
 
 #include <map>
 #include <span>
 
-#include "gateway/energy/accounting.hpp"
+#include "gateway/energy/spans.hpp"
 #include "gateway/store/database.hpp"
 
 namespace tidal::gateway {
@@ -34,6 +37,13 @@ struct EnergyRow {
   EnergyTotals totals;
 };
 
+// What a gateway tells another of one period.
+struct EnergyPeriod {
+  UtcTime start;
+  std::vector<EnergyRow> rows;
+  std::vector<EnergySpan> spans;  // that end in it; none for a day
+};
+
 using ReadingsByTurbine = std::map<TurbineId, std::vector<EnergyReading>>;  // oldest first
 
 class EnergyLog {
@@ -51,41 +61,44 @@ class EnergyLog {
   // `now`, or for a turbine that is being observed its last reading, since which there is no gap.
   [[nodiscard]] UtcTime counted_until(TurbineId turbine, UtcTime now) const;
 
-  // The rows of the first period in [from, to) that has any.
-  std::vector<EnergyRow> first_period(PeriodLength length, UtcTime from, UtcTime to);
+  void note_retired(TurbineId turbine, UtcTime now);
+  // If this gateway did not see that happen, the turbine's last reading stands for it.
+  UtcTime retired_at(TurbineId turbine);
 
-  // Takes those of another gateway's rows that are better than its own. They are of one period.
-  void merge(std::uint16_t gateway, PeriodLength length, std::span<const EnergyRow> theirs);
+  // The first period in [from, to) of which anything is known.
+  std::optional<EnergyPeriod> first_period(PeriodLength length, UtcTime from, UtcTime to);
 
-  // A gap's energy was spread evenly over it. Once copies have filled part of the gap, this gives
-  // the rest of that energy to the rest of the gap, so that the total is still the meter's.
-  void share_out_surplus();
+  // Takes another gateway's availability and losses if it saw more, and fills gaps with its spans.
+  // A day has no spans, so it is taken whole. Merge days last.
+  void merge(std::uint16_t gateway, PeriodLength length, const EnergyPeriod& theirs, UtcTime now);
 
   // The end of the last period that was merged from that gateway.
   UtcTime merged_until(std::uint16_t gateway, PeriodLength length);
 
  private:
-  // Ten minutes of a gap, which a copy may have filled.
-  struct GapPart {
-    TurbineId turbine = 0;
-    UtcTime start;
-    std::int64_t surplus_j = 0;
-    std::int64_t energy_j = 0;  // of what is still a gap
-    std::int64_t gap_ms = 0;
+  // Where a turbine's spans have got to.
+  struct LastReading {
+    EnergyReading reading;
+    std::optional<EnergySpan> open;  // that the next reading may extend
   };
+  using LastReadings = std::map<TurbineId, LastReading>;
 
   Database& open();
-  void change(const std::function<void()>& work);
+  void change(const std::function<void(LastReadings&)>& work);
+  void record(TurbineId turbine, std::span<const EnergyReading> readings, LastReadings& last);
   void add(PeriodLength length, const EnergyRow& row);
-  [[nodiscard]] bool is_copied(PeriodLength length, const EnergyRow& row);
-  void add_surplus(PeriodLength length, const EnergyRow& row);
-  void share_out(const std::vector<GapPart>& gap);
+  void book(const EnergySpan& span);
+  void save(const EnergySpan& span);
+  void save_reading(std::string_view table, TurbineId turbine, const EnergyReading& reading);
+  void extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime now);
+  void fill_gaps(const EnergySpan& theirs);
+  void prune(UtcTime now);
 
   std::filesystem::path file_;
   AccountingRules rules_;
   std::optional<Database> database_;
-  std::map<TurbineId, EnergyReading> last_;  // as committed
-  bool may_have_surplus_ = true;
+  LastReadings last_;  // as committed
+  UtcTime pruned_on_;  // the day
 };
 
 }  // namespace tidal::gateway

@@ -6,6 +6,10 @@ namespace {
 constexpr Duration reading_period = 100ms;
 constexpr Duration write_period = 1s;
 
+// A wall clock that has moved by more than this has been stepped, and may be stepped back.
+constexpr Duration least_step = 1s;
+constexpr Duration step_followed_after = 1min;
+
 }  // namespace
 
 EnergyRecorder::EnergyRecorder(const ArrayView& array, EventLoop& loop,
@@ -22,7 +26,9 @@ void EnergyRecorder::advance() {
   if (now < reading_due_) return;
   reading_due_ = now + reading_period;
 
-  const ClockReadings clocks{now, loop_.utc()};
+  follow_wall_clock(now);
+  note_retirements();
+  const ClockReadings clocks{now, utc_of(now)};
   readers_.resize(array_.turbines());
   for (TurbineId id = 0; id < array_.turbines(); ++id) {
     const auto reading = readers_[id].read(array_.turbine(id, now), array_.ratings(), clocks);
@@ -33,16 +39,34 @@ void EnergyRecorder::advance() {
   if (now >= write_due_) write();
 }
 
+void EnergyRecorder::follow_wall_clock(LocalTime now) {
+  const UtcTime wall = loop_.utc();
+  const bool has_stepped = std::chrono::abs(wall - utc_of(now)) / 1ms > least_step / 1ms;
+  if (has_stepped && now < agreed_at_ + step_followed_after) return;
+  agreed_at_ = now;
+  agreed_utc_ = wall;
+}
+
+void EnergyRecorder::note_retirements() {
+  if (array_.numbers().retired == retired_) return;
+  for (const TurbineId id : array_.numbers().retired) {
+    if (std::ranges::binary_search(retired_, id)) continue;
+    worker_.run([this, id, now = utc()] { log_.note_retired(id, now); }, [] {},
+                [](const std::string& why) { log_error("the energy log is failing: " + why); });
+  }
+  retired_ = array_.numbers().retired;
+}
+
 void EnergyRecorder::write() {
   write_due_ = loop_.now() + write_period;
   ReadingsByTurbine readings = std::exchange(unwritten_, {});
   if (readings.empty() || worker_.backlog() >= most_jobs) return;
-  worker_.run(
-      [this, readings = std::move(readings), now = loop_.utc()] { log_.record(readings, now); },
-      [this] { is_failing_ = false; },
-      [this](const std::string& why) {
-        if (!std::exchange(is_failing_, true)) log_error("the energy log is failing: " + why);
-      });
+  worker_.run([this, readings = std::move(readings), now = utc()] { log_.record(readings, now); },
+              [this] { is_failing_ = false; },
+              [this](const std::string& why) {
+                if (!std::exchange(is_failing_, true))
+                  log_error("the energy log is failing: " + why);
+              });
 }
 
 }  // namespace tidal::gateway

@@ -21,6 +21,9 @@ class EnergyRecorder {
     return now <= last_reading_ + longest_observed_ && now >= reading_since_ + longest_observed_;
   }
 
+  // The wall clock, except that a step counts only once it has lasted for a minute.
+  [[nodiscard]] UtcTime utc() const { return utc_of(loop_.now()); }
+
   // Readers may fill only half of the queue, so that they cannot cause a gap.
   [[nodiscard]] bool has_room() const { return worker_.backlog() < most_jobs / 2; }
 
@@ -34,12 +37,20 @@ class EnergyRecorder {
  private:
   static constexpr std::size_t most_jobs = 200;
 
+  [[nodiscard]] UtcTime utc_of(LocalTime time) const {
+    return agreed_utc_ + std::chrono::floor<UtcTime::duration>(time - agreed_at_);
+  }
+  void follow_wall_clock(LocalTime now);
+  void note_retirements();
   void write();
 
   const ArrayView& array_;
   EventLoop& loop_;
   Duration longest_observed_;
-  LocalTime last_reading_ = LocalTime::min();  // of any turbine
+  LocalTime agreed_at_ = loop_.now();  // when the wall clock was last followed
+  UtcTime agreed_utc_ = loop_.utc();
+  std::vector<TurbineId> retired_ = array_.numbers().retired;  // that need no noting
+  LocalTime last_reading_ = LocalTime::min();                  // of any turbine
   LocalTime reading_since_;
   std::vector<EnergyReader> readers_;  // by turbine
   ReadingsByTurbine unwritten_;

@@ -142,9 +142,9 @@ Json energy_report(EnergyLog& log, const EnergyQuery& query) {
   const std::size_t step_count = bounds.size() - 1;
 
   std::map<TurbineId, std::vector<EnergyTotals>> by_turbine;  // and then by step
-  for (const TurbineId id :
-       query.turbine ? std::vector{*query.turbine} : query.numbers.in_service()) {
-    by_turbine[id].resize(step_count);
+  for (TurbineId id = 0; id < query.numbers.count; ++id) {
+    const bool was_in_service = !query.numbers.is_retired(id) || log.retired_at(id) > period.from;
+    if (query.turbine ? id == *query.turbine : was_in_service) by_turbine[id].resize(step_count);
   }
   for (const EnergyRow& row :
        log.rows(row_length_for(query), bounds.front(), bounds.back(), query.turbine)) {
@@ -158,9 +158,9 @@ Json energy_report(EnergyLog& log, const EnergyQuery& query) {
   Json turbines = Json::array();
   for (const auto& [id, totals] : by_turbine) {
     ReportLine turbine;
-    // Nothing more is expected of a retired turbine, so it has no gaps.
-    const UtcTime until =
-        query.numbers.is_retired(id) ? UtcTime{} : log.counted_until(id, query.now);
+    // Nothing is expected of a turbine after its retirement.
+    const UtcTime until = query.numbers.is_retired(id) ? std::min(log.retired_at(id), query.now)
+                                                       : log.counted_until(id, query.now);
     for (std::size_t step = 0; step < step_count; ++step) {
       const auto due = std::clamp(until, bounds[step], bounds[step + 1]) - bounds[step];
       for (ReportLine* line : {&all, &steps[step], &turbine}) line->add(totals[step], due / 1ms);

@@ -1,0 +1,15 @@
+# FARM-17: A wall clock that is ahead for two seconds erases 31 days of ten-minute periods
+
+**State:** fixed
+
+**Showed:** After a step of 40 days and back, today's report had 21.8 kWh of 36.9.
+
+**Cause:** Periods were deleted by the wall clock alone.
+
+**Fix:** The newest 33 days that have any data are always kept. Readings are dated by the steady clock until a
+step of the wall clock has lasted for a minute.
+
+**Test:** `EnergyOnDisk.AWallClockThatIsFarAheadErasesNothing`,
+`EnergyReport.AWallClockThatIsWrongForAMomentMovesNoEnergy`.
+
+**Cost:** A corrected clock takes effect a minute later.

@@ -1,0 +1,16 @@
+# FARM-22: A speed limit's loss is charged to the export limit, or to a fault
+
+**State:** fixed
+
+**Showed:** All of a speed-limited turbine's loss went to an export limit that held nothing back, and after a
+ride-through to `fault` for a minute.
+
+**Cause:** An allowance that only trailed the power was taken for the cause, and the recovery waited for a
+power that the speed limit did not allow.
+
+**Fix:** What the speed limit lets through counts as the turbine's own limit in both. It is the measured power
+while the rotor is at its limit and below its cap, and otherwise that of rated torque at that speed.
+
+**Test:** `OneReading.ASpeedLimitsLossIsChargedNeitherToTheExportLimitNorToAnEarlierStop`.
+
+**Cost:** Where both limits bind, the export limit's part is an upper bound.

@@ -1,0 +1,37 @@
+// The facts that gateways exchange about energy: stretches of time between two meter readings.
+//
+// One turbine's spans follow each other without overlap, so their energy sums to what the meter
+// counted. Another gateway's span can only split a gap at its readings. That says when the gap's
+// energy was made, and leaves the sum as it was.
+#pragma once
+
+#include <vector>
+
+#include "gateway/energy/accounting.hpp"
+
+namespace tidal::gateway {
+
+struct EnergySpan {
+  TurbineId turbine = 0;
+  EnergyReading from;  // these two have no operating points
+  EnergyReading to;
+  std::int64_t energy_j = 0;
+  bool is_gap = false;
+  bool is_metered = true;  // all of its energy is known
+
+  // Its energy and metered time.
+  [[nodiscard]] EnergyTotals totals() const;
+};
+
+EnergySpan gap_between(TurbineId turbine, EnergyReading from, EnergyReading to,
+                       const AccountingRules& rules);
+
+// Gateways' wall clocks differ, and cycles can repeat. So cycles order readings that are close by
+// both, and wall clocks order the rest.
+bool precedes(const EnergyReading& one, const EnergyReading& other, const AccountingRules& rules);
+
+// What is to replace the gap. Empty if `other` tells nothing of it.
+std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
+                              const AccountingRules& rules);
+
+}  // namespace tidal::gateway
