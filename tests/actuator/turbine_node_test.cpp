@@ -377,6 +377,27 @@ TEST_F(TurbineNodeTest, RunsOnWithoutItsDiskEvenAfterAStall) {
   }
 }
 
+TEST_F(TurbineNodeTest, ReportsADiskThatHasFinishedNoSaveForThreeSeconds) {
+  run(10);
+  disk_works = false;
+  run(200);
+  EXPECT_FALSE(samples.back().feedback.disk_failing.value);
+  run(100);
+  EXPECT_TRUE(samples.back().feedback.disk_failing.value);
+  disk_works = true;
+  run(2);
+  EXPECT_FALSE(samples.back().feedback.disk_failing.value);
+}
+
+TEST(TurbineDiskState, MustBeSavedAtOnceUnlessItHasOnlyAdvanced) {
+  const auto is_urgent = [](TurbineDiskState after) { return after.differs_urgently_from({}); };
+  EXPECT_FALSE(is_urgent({.used = Cycle{1}, .ceiling = Cycle{2}, .durable = durable}));
+  EXPECT_TRUE(is_urgent({.latch = {Cycle{1}, StopCause::watchdog}}));
+  EXPECT_TRUE(is_urgent({.assignment = {.since = Cycle{1}}}));
+  EXPECT_TRUE(is_urgent({.locks = {{.changed = Cycle{1}}}}));
+  EXPECT_TRUE(is_urgent({.unit_format = {11}}));
+}
+
 TEST_F(TurbineNodeTest, GivesItsDiskAFewCyclesToSaveAGap) {
   run(10);
   disk_works = false;

@@ -60,6 +60,7 @@ class Alarms : public testing::Test {
     report.sample.cycle = report.sample.feedback.accepted_cycle = plant_died.value_or(cycle());
     report.sample.feedback.latch = latches[turbine];
     report.sample.feedback.released_stops = released[turbine];
+    report.sample.feedback.disk_failing = {is_plant_disk_failing};
     report.reintegrated = alive >= 2 && !plant_died;
     if (report.reintegrated) report.decided = cycle();
     return report;
@@ -108,6 +109,7 @@ class Alarms : public testing::Test {
   std::set<NodeId> dead_replicas;
   std::optional<HostId> drained;
   std::optional<Cycle> plant_died;
+  bool is_plant_disk_failing = false;
   std::vector<Latch> latches{400};
   std::array<std::uint32_t, 400> released{};
 };
@@ -122,6 +124,16 @@ TEST_F(Alarms, ALostHostIsOneAlarmThatStaysUntilAcknowledged) {
   dead_hosts = {};
   run(6s);
   EXPECT_THAT(shown(), ElementsAre("Host 7: lost, returned"));
+}
+
+TEST_F(Alarms, APlantsFailingDiskIsOneAlarm) {
+  is_plant_disk_failing = true;
+  run(2s);
+  const std::string message = "Plant 0: its disk cannot save stops, locks and cycles";
+  EXPECT_THAT(shown(), ElementsAre(message + ", unacknowledged"));
+  is_plant_disk_failing = false;
+  run(6s);
+  EXPECT_THAT(shown(), ElementsAre(message + ", returned"));
 }
 
 TEST_F(Alarms, ABriefStallIsNoneAndAFlappingHostIsOne) {

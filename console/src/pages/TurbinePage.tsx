@@ -98,6 +98,12 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
           {count(unit.deputy_commands ?? 0, "deputy command")}
         </span>
       )}
+      {unit?.disk_failing && (
+        <span class="marked">
+          <Mark severity="medium" />
+          The plant's disk is failing
+        </span>
+      )}
       {unit?.law && (
         <a href={linkTo("control")} title="Its control law" data-testid="law">
           {words(unit.law)}

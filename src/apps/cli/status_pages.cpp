@@ -249,6 +249,10 @@ std::string array_page(std::string_view json, const SiteNames& names) {
   if (const int awaiting = states.value("awaiting_locks", 0); awaiting > 0) {
     text += fmt::format("{} awaiting locks. {}", awaiting, advice_on_awaited_locks());
   }
+  const auto unsaved = std::count_if(turbines.begin(), turbines.end(), [](const Json& turbine) {
+    return turbine.contains("disk_failing");
+  });
+  if (unsaved > 0) text += fmt::format("the plant's disk is failing for {} of them\n", unsaved);
   if (turbines.size() > most_table_rows) text += map_of(turbines, names);
 
   // When there is no room for all, those that need attention come first.
@@ -279,6 +283,7 @@ std::string turbine_page(std::string_view json, const SiteNames& names) {
     text += fmt::format("to change it only as shown here: --if-revision {} --if-generation {}\n\n",
                         plain(turbine, "revision"), turbine.value("generation", ""));
   }
+  if (turbine.contains("disk_failing")) text += "the plant's disk is failing\n\n";
   if (turbine.contains("export_cap_w")) {
     text += fmt::format("the export limit allows it {} kW now; its saved share is {} kW\n\n",
                         scaled(turbine, "export_cap_w", 1e3, 0),

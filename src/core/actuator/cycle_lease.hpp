@@ -58,6 +58,8 @@ class CycleLease {
 
   [[nodiscard]] Cycle to_save() const { return leap_.value_or(used_); }
   [[nodiscard]] bool awaits_save() const { return leap_ || is_near_end(used_); }
+  // A save that fails and one that hangs look alike from here: neither is confirmed.
+  [[nodiscard]] bool is_disk_failing() const { return waiting_wakes_ > longest_save / cycle_length_; }
   void on_saved(Cycle cycle) {
     if (cycle != saved_) waiting_wakes_ = 0;
     saved_ = cycle;
@@ -66,6 +68,7 @@ class CycleLease {
  private:
   static constexpr Duration length = 1500ms;  // the shell saves every second
   static constexpr Duration time_to_renew = 250ms;
+  static constexpr Duration longest_save = 1500ms;
   // Soon enough that a stall and the wait for the disk together do not set off the watchdog.
   static constexpr int overdue_wakes = 4;
   // Room for drift and for resynchronization, but far less than the hour to the saved ceiling.

@@ -43,6 +43,14 @@ struct TurbineDiskState {
   Since<11, Format> unit_format;
 
   friend bool operator==(const TurbineDiskState&, const TurbineDiskState&) = default;
+
+  // Only the fields that keep advancing may wait for the periodic save.
+  [[nodiscard]] bool differs_urgently_from(TurbineDiskState before) const {
+    before.used = used;
+    before.ceiling = ceiling;
+    before.durable = durable;
+    return before != *this;
+  }
 };
 
 struct TurbineStart {
@@ -74,12 +82,9 @@ class TurbineNode {
   void set_losing_records(bool losing) { losing_records_ = losing; }  // reported in samples
 
   // The shell saves this before the first `advance`. After that it may save on another thread:
-  // every second, soon after a LatchChanged entry, and while `awaits_save`. Once a state is synced,
-  // the shell passes its `used` to `on_saved`.
+  // every second, at once when the state `differs_urgently_from` the last, and while `awaits_save`.
+  // Once a state is synced, the shell passes its `used` to `on_saved`.
   [[nodiscard]] TurbineDiskState disk_state() const;
-  [[nodiscard]] const LockSet& locks() const {
-    return actuator_.locks();
-  }  // save any change at once
   [[nodiscard]] bool awaits_save() const { return lease_.awaits_save(); }
   void on_saved(Cycle used) { lease_.on_saved(used); }
 
@@ -289,6 +294,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   recent_.push_back(sample.input());
   sample.feedback.energy_j = {object_.energy_j()};
   sample.feedback.losing_records = losing_records_;
+  sample.feedback.disk_failing = {lease_.is_disk_failing()};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<LocalTime>& arrived = last_frame_[index];
     sample.feedback.hears[index] = arrived && abs(now - *arrived) <= 2 * timing.cycle;

@@ -27,6 +27,7 @@ enum class AlarmKind : std::uint8_t {
   history_failing,
   host_records_lost,
   plant_records_lost,
+  plant_disk_failing,
   frequent_stops,
   export_exceeded,
   export_not_in_force,
@@ -86,6 +87,9 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "losing records", "Free or replace the host's disk. Control is not affected."},
     {AlarmKind::plant_records_lost, "plant_records_lost", Subject::plant, Priority::low, 1s,
      "losing its log of commands", "Free or replace the plant's disk. Control is not affected."},
+    {AlarmKind::plant_disk_failing, "plant_disk_failing", Subject::plant, Priority::medium, 1s,
+     "its disk cannot save stops, locks and cycles",
+     "Free or replace the plant's disk. Its turbines run on, but it could not start again."},
     {AlarmKind::frequent_stops, "frequent_stops", Subject::array, Priority::medium, 0s,
      "turbines keep riding through stops",
      "Find what stalls their hosts or links. If it goes on, the stops will "

@@ -63,7 +63,8 @@ AlarmRules::AlarmRules(const Schedule& schedule, const Snapshot& snapshot,
       is_history_failing_(is_history_failing),
       zones_(zones_of(schedule.config)),
       silent_plants_(schedule.config.plants.size(), Evaluation::unknown),
-      plant_records_(silent_plants_) {
+      plant_records_(silent_plants_),
+      plant_disks_(silent_plants_) {
   for (std::size_t id = 0; id < snapshot.turbines.size(); ++id) {
     const TurbineView& turbine = snapshot.turbines[id];
     if (turbine.condition == Condition::stale) continue;
@@ -73,6 +74,8 @@ AlarmRules::AlarmRules(const Schedule& schedule, const Snapshot& snapshot,
       silent_plants_[plant] = Evaluation::normal;
       plant_records_[plant] =
           std::max(plant_records_[plant], abnormal_if(turbine.sample.feedback.losing_records));
+      plant_disks_[plant] =
+          std::max(plant_disks_[plant], abnormal_if(turbine.sample.feedback.disk_failing.value));
     } else if (silent_plants_[plant] == Evaluation::unknown) {
       silent_plants_[plant] = Evaluation::abnormal;
     }
@@ -90,6 +93,7 @@ Evaluation AlarmRules::evaluate(const AlarmPoint& point) const {
   switch (traits_of(point.kind).subject) {
     case Subject::turbine: return on_turbine(point.kind, point.subject);
     case Subject::plant:
+      if (point.kind == AlarmKind::plant_disk_failing) return plant_disks_[point.subject];
       return (point.kind == AlarmKind::plant_lost ? silent_plants_ : plant_records_)[point.subject];
     case Subject::host: return on_host(point.kind, point.subject);
     case Subject::zone: return on_zone(zones_[point.subject]);

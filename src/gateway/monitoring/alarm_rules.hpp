@@ -53,6 +53,7 @@ class AlarmRules {
   std::vector<Zone> zones_;
   std::vector<Evaluation> silent_plants_;
   std::vector<Evaluation> plant_records_;
+  std::vector<Evaluation> plant_disks_;
 };
 
 // Turns one gateway's evaluations into alarm events, once they have lasted for the on-delay or the

@@ -44,6 +44,7 @@ void put_measurements(std::string& text, const Sample& sample) {
   const ActuatorFeedback& feedback = sample.feedback;
   put(text, R"(,"missed_cycles":{},"released_stops":{},"deputy_commands":{})",
       feedback.missed_cycles, feedback.released_stops, feedback.deputy_commands);
+  if (feedback.disk_failing.value) text += R"(,"disk_failing":true)";
   if (const Latch& latch = feedback.latch; latch.needs_restart()) {
     put(text, R"(,"stop":{{"since":{},"cause":"{}"}})", latch.since.value, name_of(latch.cause));
   }

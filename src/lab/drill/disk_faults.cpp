@@ -6,7 +6,6 @@
 
 #include "lab/scenario/executor.hpp"
 #include "os/clocks.hpp"
-#include "os/store.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -46,7 +45,7 @@ void DiskFaults::keep_copies(const Supervisor& supervisor) {
   if (os::true_now() < next_copy_) return;
   next_copy_ = os::true_now() + stale_disk_age;
   for (const Instance node : supervisor.processes()) {
-    if (!node.node.is_replica()) continue;
+    if (!node.node.is_replica() && !node.node.is_turbine()) continue;
     Image image = read_image(supervisor.store_file(node));
     const std::scoped_lock lock{mutex_};
     auto& copies = copies_[node];
@@ -56,32 +55,33 @@ void DiskFaults::keep_copies(const Supervisor& supervisor) {
   }
 }
 
-DiskFaults::Image DiskFaults::image_before(Instance replica, TrueTime time) {
+DiskFaults::Image DiskFaults::image_before(Instance node, TrueTime time, std::size_t file_bytes) {
   const std::scoped_lock lock{mutex_};
-  auto& copies = copies_[replica];
-  // A replica with no copies is new, and had a blank disk at that time.
-  if (copies.empty()) copies[{}].resize(os::StoreOf<DiskState>::file_bytes());
+  auto& copies = copies_[node];
+  // A node with no copies is new, and had a blank disk at that time.
+  if (copies.empty()) copies[{}].resize(file_bytes);
   const auto too_new = copies.upper_bound(time);
   return (too_new == copies.begin() ? too_new : std::prev(too_new))->second;
 }
 
-void DiskFaults::apply(Instance replica, const std::filesystem::path& file, DiskFate fate,
+void DiskFaults::apply(Instance node, const std::filesystem::path& file, DiskFate fate,
                        TrueTime killed_at) {
   if (fate == DiskFate::keep) return;  // an unsynced slot stays marked, for a later kill
   // One more than the slot's offset, or zero if all is synced.
-  const std::int64_t unsynced = lab_.controls(replica).unsynced_offset.exchange(0);
+  const std::int64_t unsynced = lab_.controls(node).unsynced_offset.exchange(0);
+  const Image image = read_image(file);
   std::error_code already_gone;
   switch (fate) {
     case DiskFate::keep: break;
     case DiskFate::unsynced_lost:
       if (unsynced == 0) break;
-      overwrite(file, unsynced - 1, Image(os::StoreOf<DiskState>::file_bytes() / 2, '\0'));
+      overwrite(file, unsynced - 1, Image(image.size() / 2, '\0'));
       break;
     case DiskFate::empty: std::filesystem::remove(file, already_gone); break;
     case DiskFate::stale:
-      overwrite(file, 0, image_before(replica, killed_at - stale_disk_age));
+      overwrite(file, 0, image_before(node, killed_at - stale_disk_age, image.size()));
       break;
-    case DiskFate::corrupt: overwrite(file, 0, corrupted(read_image(file))); break;
+    case DiskFate::corrupt: overwrite(file, 0, corrupted(image)); break;
   }
 }
 

@@ -67,9 +67,12 @@ void ProcessExecutor::kill(const Instances& instances) {
 }
 
 void ProcessExecutor::start(const Instances& instances, DiskFate disk) {
+  const Instances processes = as_set(parts_.supervisor.processes());
   pool_.for_each(instances, [&](Instance each) {
     parts_.lab.controls(each).held_by = 0;
-    if (!each.node.is_replica()) return parts_.supervisor.restart(each);
+    // A plant is started through its first turbine, so that its disk is damaged only once.
+    if (each.node.is_turbine() && !contains(processes, each)) return;
+    if (!each.node.is_replica() && !each.node.is_turbine()) return parts_.supervisor.restart(each);
     parts_.lab.controls(each).leading = false;
     parts_.supervisor.restart(each, [&disks = parts_.disks, &supervisor = parts_.supervisor, each,
                                      disk, killed_at = killed_at_.at(each)] {

@@ -3,7 +3,7 @@
 //
 // Overlapping faults are already resolved: only live instances are killed, only dead ones started,
 // only running ones paused and only paused ones resumed. A paused instance may be killed. Turbines
-// are killed and paused only all together, as the plant. Clocks, disks, sensors, hogs and garbage
+// are killed, paused and given disk faults only all together, as the plant. Clocks, disks, sensors, hogs and garbage
 // belong to a node's environment: they may change while it is dead, and outlast its restart.
 //
 // A spare host runs only some of its instances, and the caller does not know which. So a killed
@@ -81,7 +81,7 @@ class Executor {
   // Only replicas and turbines have these clocks. A change of drift does not make one jump.
   virtual void step_clock(Instance instance, Duration step) = 0;
   virtual void set_drift(Instance instance, double drift_ppm) = 0;
-  virtual void set_disk(Instance replica, const DiskTrouble& trouble) = 0;
+  virtual void set_disk(Instance instance, const DiskTrouble& trouble) = 0;
   virtual void set_sensor(TurbineId turbine, SensorFault fault) = 0;
   virtual void set_hog(Instance instance, std::optional<verb::CpuHog> hog) = 0;  // on its core
   virtual void set_garbage(Instance instance, double per_s) = 0;

@@ -144,6 +144,7 @@ enum class TargetScope : std::uint8_t {
   nodes,
   processes,  // replicas, gateways and the entire plant
   clocks,     // replicas and turbines; other nodes keep no array time
+  disks,      // replicas and the entire plant
   replicas,
   hosts,
   turbines,  // each selected node stands for its unit's turbine
@@ -167,9 +168,9 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"clock", TargetScope::clocks, FaultKind::clock},
     {"corrupt_state", TargetScope::replicas, FaultKind::corrupt_state},
     {"garbage", TargetScope::nodes, FaultKind::garbage},
-    {"slow_disk", TargetScope::replicas, FaultKind::slow_disk},
-    {"full_disk", TargetScope::replicas, FaultKind::full_disk},
-    {"failing_disk", TargetScope::replicas, FaultKind::failing_disk},
+    {"slow_disk", TargetScope::disks, FaultKind::slow_disk},
+    {"full_disk", TargetScope::disks, FaultKind::full_disk},
+    {"failing_disk", TargetScope::disks, FaultKind::failing_disk},
     {"sensor", TargetScope::turbines, FaultKind::sensor},
     {"cpu_hog", TargetScope::nodes, FaultKind::cpu_hog},
     {"curtail", TargetScope::turbines},

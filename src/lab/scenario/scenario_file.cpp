@@ -341,7 +341,11 @@ std::optional<std::string_view> advice_for(const Verb& verb, const Selector& sel
       (is_gateway || is_turbine || selector.kind == NodeKind::plant)) {
     return "name replicas, such as leader:0, unit:0 or host:0";
   }
-  if (scope == TargetScope::processes && is_turbine && selector.pick != Selector::Pick::all) {
+  if (scope == TargetScope::disks && is_gateway) {
+    return "name replicas or the plant, such as leader:0, host:0 or plant";
+  }
+  const bool takes_whole_plant = scope == TargetScope::processes || scope == TargetScope::disks;
+  if (takes_whole_plant && is_turbine && selector.pick != Selector::Pick::all) {
     return "one turbine is no process, so name the plant, or unit:N for its controllers";
   }
   if (scope == TargetScope::hosts && selector.kind != NodeKind::host &&

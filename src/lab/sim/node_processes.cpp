@@ -107,8 +107,9 @@ void ReplicaProcess::save(const DiskState& state) {
   });
 }
 
-TurbineProcess::TurbineProcess(Environment& env, Instance id) : SimulatedProcess(env, id) {
-  env.queue.every(1s, [this] { save_soon(); });
+TurbineProcess::TurbineProcess(Environment& env, Instance id)
+    : SimulatedProcess(env, id), disk_(env, Store::file_bytes()) {
+  env.queue.every(1s, [this] { is_save_due_ = true; });
 }
 
 void TurbineProcess::set_sensor(SensorFault fault) {
@@ -116,28 +117,40 @@ void TurbineProcess::set_sensor(SensorFault fault) {
   if (turbine_) turbine_->set_sensor_fault(fault);
 }
 
-void TurbineProcess::boot(DiskFate /*disk*/) {
+void TurbineProcess::boot(DiskFate disk) {
+  disk_.apply(disk);
+  store_.emplace(disk_, installed());
   const Scenario& scenario = env().scenario;
   turbine_ =
       std::make_unique<SimulatedTurbine>(node_config_of(id(), schedule(), site_key),
                                          TurbineStart{.incarnation = incarnation(),
                                                       .now = local_now(),
                                                       .sync = scenario.clocks.sync,
-                                                      .disk_state = disk_,
+                                                      .disk_state = store_->found(),
                                                       .first_cycle = scenario.array.first_cycle,
                                                       .formats = installed()},
                                          sea_of(scenario));
   turbine_->set_sensor_fault(sensor_fault_);
-  disk_ = turbine_->disk_state();
+  last_state_ = turbine_->disk_state();
+  save();
 }
 
-void TurbineProcess::record_log_entries() {
-  for (const TurbineLogEntry& entry : turbine_->log_entries()) {
-    if (std::holds_alternative<LatchChanged>(entry)) save_soon();
-  }
-  const LockSet& locks = turbine_->locks();
-  if (std::exchange(last_locks_, locks) != locks || turbine_->awaits_save()) save_soon();
-  record_log_entries_of(*turbine_);
+void TurbineProcess::halt() {
+  turbine_.reset();
+  is_saving_ = has_saved_ = false;
+  disk_.close();
+}
+
+void TurbineProcess::receive(Bytes bytes, LocalTime arrived) {
+  if (has_saved_) turbine_->receive(bytes, arrived);
+}
+
+Wake TurbineProcess::advance(LocalTime now) {
+  const Wake wake = has_saved_ ? turbine_->advance(now) : Wake{now + schedule().config.timing.slot};
+  const TurbineDiskState before = std::exchange(last_state_, turbine_->disk_state());
+  is_save_due_ |= last_state_.differs_urgently_from(before) || turbine_->awaits_save();
+  if (is_save_due_ && !is_saving_) save();
+  return wake;
 }
 
 void TurbineProcess::prefetch_node(LoopStep next) const {
@@ -145,11 +158,22 @@ void TurbineProcess::prefetch_node(LoopStep next) const {
   prefetch_bytes(&turbine_->clock(), next == LoopStep::advance ? 1536 : 512);
 }
 
-void TurbineProcess::save_soon() {
-  if (!is_running()) return;
-  later(draw_between(env().random, 1ms, 20ms), [this] {
-    disk_ = turbine_->disk_state();
-    turbine_->on_saved(disk_->used);
+// A plant saves all its turbines at once, so one turbine's save may wait for another's.
+void TurbineProcess::save() {
+  is_save_due_ = false;
+  is_saving_ = true;
+  later(draw_between(env().random, 500us, 16ms), [this] {
+    const Cycle used = last_state_.used;
+    const bool written = store_->write(last_state_, installed().oldest());
+    later(disk_.draw_latency(), [this, used, written] {
+      is_saving_ = false;
+      if (!written || !store_->sync()) {
+        is_save_due_ = true;
+        return;
+      }
+      has_saved_ = true;
+      turbine_->on_saved(used);
+    });
   });
 }
 

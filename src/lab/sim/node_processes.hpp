@@ -61,24 +61,31 @@ class TurbineProcess final : public SimulatedProcess {
   TurbineProcess(Environment& env, Instance id);
 
   void set_sensor(SensorFault fault);
+  void set_disk(const DiskTrouble& trouble) { disk_.set_trouble(trouble); }
 
  private:
+  using Store = os::StoreOf<TurbineDiskState>;
+
   void boot(DiskFate disk) override;
-  void halt() override { turbine_.reset(); }
+  void halt() override;
   void relink() override { turbine_->relink(node_config_of(id(), schedule(), site_key)); }
-  void receive(Bytes bytes, LocalTime arrived) override { turbine_->receive(bytes, arrived); }
-  Wake advance(LocalTime now) override { return turbine_->advance(now); }
+  void receive(Bytes bytes, LocalTime arrived) override;
+  Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return turbine_->transmit(now); }
-  void record_log_entries() override;
+  void record_log_entries() override { record_log_entries_of(*turbine_); }
   void prefetch_node(LoopStep next) const override;
   [[nodiscard]] const ArrayClock* clock() const override { return &turbine_->clock(); }
   [[nodiscard]] const Traffic* traffic() const override { return &turbine_->traffic(); }
 
-  void save_soon();
+  void save();
 
   std::unique_ptr<SimulatedTurbine> turbine_;
-  std::optional<TurbineDiskState> disk_;
-  LockSet last_locks_;
+  SimulatedDisk disk_;
+  std::optional<Store> store_;
+  TurbineDiskState last_state_;  // as of the last wake
+  bool is_save_due_ = false;
+  bool is_saving_ = false;
+  bool has_saved_ = false;  // it serves nothing before its first save
   SensorFault sensor_fault_ = SensorFault::none;
 };
 

@@ -51,6 +51,7 @@ class SimulatedArray final : public Executor {
     process(instance).set_drift(drift_ppm);
   }
   void set_disk(Instance instance, const DiskTrouble& disk) override {
+    if (instance.node.is_turbine()) return turbines_[instance.node.unit].set_disk(disk);
     replica(instance).set_disk(disk);
   }
   void set_sensor(TurbineId turbine, SensorFault fault) override {

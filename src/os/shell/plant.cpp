@@ -22,6 +22,7 @@ namespace tidal::os {
 namespace {
 
 constexpr Duration save_period = 1s;
+constexpr Duration retry_period = 10ms;
 constexpr Duration backup_grid = 500us;
 // Retired turbines are still visited, so that a thread with no others notices termination.
 constexpr Duration retired_period = 100ms;
@@ -30,9 +31,9 @@ constexpr Duration retired_period = 100ms;
 class PlantStore {
  public:
   // Throws InputError if another process has locked the folder.
-  PlantStore(const std::filesystem::path& folder, std::size_t turbines)
+  PlantStore(const std::filesystem::path& folder, std::size_t turbines, FaultControls* controls)
       : lock_(lock_folder(folder)),
-        file_(folder / store_file_name, Store::file_bytes(packed_bytes(turbines))),
+        file_(folder / store_file_name, Store::file_bytes(packed_bytes(turbines)), controls),
         store_(file_, packed_bytes(turbines)) {
     require_readable(folder, store_.foreign_format());
     Decoder decoder{store_.found().value_or(Bytes{}), store_.found_format()};
@@ -158,9 +159,7 @@ class HostedTurbine {
     // If the saving thread holds the lock just now, try again in the next cycle.
     if (const std::unique_lock lock{mutex_, std::try_to_lock}) {
       const TurbineDiskState before = std::exchange(to_save_.state, turbine_.disk_state());
-      const bool is_urgent =
-          before.latch != to_save_.state.latch || before.locks != to_save_.state.locks;
-      if (is_urgent || turbine_.awaits_save()) saver.post();
+      if (to_save_.state.differs_urgently_from(before) || turbine_.awaits_save()) saver.post();
     }
   }
 
@@ -242,7 +241,10 @@ void save_meters(const std::deque<HostedTurbine>& turbines, MeterFile& meters) {
 void run_plant(const ChildContext& context) {
   catch_termination();
   const auto args = context.args<PlantArgs>();
-  PlantStore store{args.data_folder, args.first_count};
+  // In a drill, the plant's disk has the faults of its first turbine.
+  const Instance first{args.turbines.front().node_config.self};
+  FaultControls* controls = context.lab() != nullptr ? &context.lab()->controls(first) : nullptr;
+  PlantStore store{args.data_folder, args.first_count, controls};
   MeterFile meters{args.data_folder};
 
   std::deque<HostedTurbine> turbines;
@@ -253,6 +255,10 @@ void run_plant(const ChildContext& context) {
     visits_by_core[turbine.core].push_back({&turbines.back()});
   }
   add_backups(visits_by_core);
+  // A site's supervisor starts a plant again until its disk works. A drill's does not.
+  while (controls != nullptr && controls->disk_fault != DiskFault::none && !termination_requested()) {
+    sleep_until(true_now() + retry_period);
+  }
   if (!save(turbines, store)) {
     fail_to("save to " + args.data_folder, "a plant needs a working disk to start");
   }
@@ -266,10 +272,13 @@ void run_plant(const ChildContext& context) {
       serve(core_and_visits.second, saver);
     });
   }
-  // From now on a failed save is ignored, since it must not stop running turbines.
+  // From now on a failed save stops nothing. Turbines miss its confirmation, and report that.
   while (!termination_requested()) {
     saver.wait_until(true_now() + save_period);
-    save(turbines, store);
+    if (!save(turbines, store)) {
+      sleep_until(true_now() + retry_period);
+      saver.post();
+    }
     save_meters(turbines, meters);
   }
   threads.clear();

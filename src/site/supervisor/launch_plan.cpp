@@ -155,6 +155,18 @@ ProcessSpec controller_spec(Instance replica, const LaunchPlan& launch) {
           .data_folder = launch.data / folder_name(replica, launch.schedule)};
 }
 
+ProcessSpec plant_spec(TurbineId turbine, const LaunchPlan& launch) {
+  const std::uint16_t plant = launch.schedule.units[turbine].plant;
+  std::vector<ProcessSpec> specs;
+  add_plant_specs(plant, launch, specs);
+  auto spec = specs.begin();
+  for (const auto& [stage, turbines] : turbines_by_stage(plant, launch.schedule)) {
+    if (std::ranges::count(turbines, turbine) > 0) break;
+    ++spec;
+  }
+  return *spec;
+}
+
 void prepare(const ProcessSpec& spec, const Schedule& schedule) {
   if (::access(spec.program.c_str(), X_OK) != 0) {
     os::fail_to("run " + spec.program.string(), "build all of Tidal with `make`");

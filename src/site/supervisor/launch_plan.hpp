@@ -65,6 +65,7 @@ struct ProcessSpec {
 std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch);
 
 ProcessSpec controller_spec(Instance replica, const LaunchPlan& launch);
+ProcessSpec plant_spec(TurbineId turbine, const LaunchPlan& launch);  // of the one that runs it
 
 // Creates the process's data folder, and throws InputError for anything that would keep it from
 // starting. So the user reads one message, not one from each of a thousand children.

@@ -317,9 +317,11 @@ std::optional<pid_t> Supervisor::pid_of(Instance node) const {
 
 std::map<Instance, Duration> Supervisor::cpu_times() const { return state_->table.cpu_times(); }
 
-std::filesystem::path Supervisor::store_file(Instance replica) const {
+std::filesystem::path Supervisor::store_file(Instance node) const {
   const std::scoped_lock lock{state_->reading};
-  return controller_spec(replica, state_->launch).data_folder / os::store_file_name;
+  const ProcessSpec spec = node.node.is_turbine() ? plant_spec(node.node.unit, state_->launch)
+                                                  : controller_spec(node, state_->launch);
+  return spec.data_folder / os::store_file_name;
 }
 
 std::optional<os::Core> Supervisor::core_of(NodeId node) const {

@@ -52,7 +52,7 @@ class Supervisor {
   [[nodiscard]] std::vector<Instance> processes() const;
   [[nodiscard]] std::optional<pid_t> pid_of(Instance node) const;
   [[nodiscard]] std::map<Instance, Duration> cpu_times() const;  // of all that have ever run
-  [[nodiscard]] std::filesystem::path store_file(Instance replica) const;
+  [[nodiscard]] std::filesystem::path store_file(Instance node) const;
 
   // These are empty without the right to real-time priority, because nothing is pinned then. All
   // instances of a replica have the same cores.
