@@ -74,7 +74,8 @@ class UnitClocks : public testing::Test {
     Delivery frame{.from = {0, from},
                    .stamp = members[from].clock.stamp(local(from)),
                    .round_trip = there + trip()};
-    frame.stamp.time += false_offset(from, to);
+    frame.stamp.time += false_offset(from, to) - slowness(from, to);
+    frame.round_trip = frame.round_trip.value_or(0ns) + 2 * slowness(from, to);
     frame.stamp.state = std::min(frame.stamp.state, members[from].reported_at_most);
     members[to].clock.observe(frame, local(to, there));
   }
@@ -121,6 +122,7 @@ class UnitClocks : public testing::Test {
   std::vector<ClockUnderTest> members;
   std::function<Duration(ReplicaIndex, ReplicaIndex)> false_offset =
       [](ReplicaIndex, ReplicaIndex) { return 0ns; };
+  std::function<Duration(ReplicaIndex, ReplicaIndex)> slowness = false_offset;  // of each trip
   std::function<bool(ReplicaIndex, ReplicaIndex)> reaches = [](ReplicaIndex, ReplicaIndex) {
     return true;
   };
@@ -140,6 +142,44 @@ TEST_F(UnitClocks, StayColdForAWhileAfterTheirLastPeerAppears) {
   EXPECT_EQ(members[0].clock.state(local(0)), ClockState::cold);
   run(250ms);
   EXPECT_EQ(synchronized_count(), 4);
+}
+
+TEST_F(UnitClocks, LeaveTheColdStateThoughOneKeepsRunningAhead) {
+  reaches = [](ReplicaIndex, ReplicaIndex) { return false; };
+  start(Sync::on);
+  reaches = [](ReplicaIndex, ReplicaIndex) { return true; };
+  run_with_replica_0_gaining(80'000, 3200ms);
+  EXPECT_FALSE(is_synchronized(0));
+  EXPECT_EQ(synchronized_count(), 3);
+}
+
+// Each new reading is so wide that it agrees with the narrow one from before the jump.
+TEST_F(UnitClocks, AClockThatJumpsBehindSlowLinksIsUnsynchronizedWithinThreeCycles) {
+  start(Sync::on);
+  for (const Duration jump : {1200us, -1200us, -9'000us, -18'000us}) {
+    run(1s);
+    ASSERT_TRUE(is_synchronized(0));
+    members[0].offset += jump;
+    slowness = [](ReplicaIndex from, ReplicaIndex to) { return from == 0 || to == 0 ? 20ms : 0ms; };
+    run(20ms);
+    for (int cycle = 0; cycle < 20; ++cycle) {
+      run(10ms);
+      ASSERT_FALSE(is_synchronized(0)) << jump.count() << ", " << cycle;
+    }
+    slowness = [](ReplicaIndex, ReplicaIndex) { return 0ms; };
+  }
+}
+
+// After a cut, the first frames echo nothing that is still remembered, and so give no reading.
+TEST_F(UnitClocks, FramesWithoutAReadingDoNotReviveOldOnes) {
+  start(Sync::on);
+  reaches = [](ReplicaIndex, ReplicaIndex to) { return to != 0; };
+  run(80ms);
+  for (const ReplicaIndex peer : {ReplicaIndex{1}, ReplicaIndex{2}, turbine_node_index}) {
+    const Stamp stepped{time(peer) - 1150us, ClockState::synchronized};
+    members[0].clock.observe({.from = {0, peer}, .stamp = stepped}, local(0));
+  }
+  EXPECT_FALSE(is_synchronized(0));
 }
 
 TEST_F(UnitClocks, StayWithinFortyMicrosecondsAtTheExtremesOfDrift) {

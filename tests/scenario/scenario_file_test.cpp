@@ -67,6 +67,8 @@ TEST(ScenarioFile, MistakesNameThePlaceAndTheRemedy) {
       {"do = 'grow', new_hosts = 1, for_ms = 5", "is never undone"},
       {"do = 'grow', new_hosts = 1, target = 'plant'", "`event.target` is unknown"},
       {"do = 'kill', target = 'turbine:1'", "name the plant"},
+      {"do = 'failing_disk', target = 'turbine:1'", "name the plant"},
+      {"do = 'slow_disk', target = 'gateway:0'", "name replicas or the plant"},
       {"do = 'kill', target = 'unit:acknowledged'", "add on = "},
       {"do = 'corrupt_state', target = 'gateway:0'", "name replicas"},
       {"do = 'pause', target = 'plant', disk = 'empty'", "`event.disk` is unknown"},

@@ -89,6 +89,26 @@ TEST(Outage, EveryClockIsSynchronizedWithinThreeCyclesOfItsEnd) {
   }
 }
 
+TEST(LeastClockBound, IsEnoughToServeWithOneHostDead) {
+  for (const auto& [cycle, delay, drift_ppm] : {std::tuple{10ms, 60us, 5'000.0},
+                                                {50ms, 30us, 200.0},
+                                                {100ms, 60us, 20.0},
+                                                {5ms, 150us, 1'000.0}}) {
+    Scenario scenario = scenario_with(R"({at_s = 1, do = "kill", target = "host:0"})",
+                                      {.turbines = 12, .setpoints_per_s = 0});
+    Timing& timing = scenario.timing;
+    timing = {.cycle = cycle,
+              .slot = Duration{cycle} / 10,
+              .network_delay = delay,
+              .drift_ppm = drift_ppm};
+    timing.clock_bound = least_clock_bound(timing);
+    scenario.duration = 600 * cycle;
+    scenario.clocks.drift_ppm = drift_ppm;
+    scenario.network = {.delay = delay - 16us, .jitter = 0us};  // a send takes up to 16 us
+    EXPECT_EQ(play(scenario).report.figures.missed, 0) << cycle.count() << " ms";
+  }
+}
+
 TEST(Outage, AReplicaStaysSynchronizedWhileItsOnlyLivingPeerIsPausedForSixCycles) {
   const sim::Run run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
       {at_s = 0.5, do = "pause", target = "host:1", for_ms = 60, every_s = 0.2013, times = 10})",

@@ -45,5 +45,45 @@ TEST(AStepThatTheLeaderMiscomputed, DoesNotComeBackByWayOfItsPromise) {
   EXPECT_EQ(unit.rig().last_obeyed().actuation, sound.rig().last_obeyed().actuation);
 }
 
+// The leader steps correctly, but on a copy of the sample in which a bit has flipped.
+TEST(ASampleThatIsCorruptAtTheLeader, IsRefusedAndTheTurbineGetsTheRightCommand) {
+  const NodeId leader = NodeId::replica(Rig::unit, 0);
+  const std::array<void (*)(Inputs&), 3> flips{
+      [](Inputs& inputs) { inputs.sample.sensors.pitch_mdeg ^= 4096; },
+      [](Inputs& inputs) { inputs.sample.stop = StopCause::no_majority; },
+      [](Inputs& inputs) {
+        inputs.latched = {{Cycle{64}, StopCause::watchdog}};
+      }};
+  for (const auto flip : flips) {
+    Insider unit = Insider::running();
+    Insider sound = unit;
+    std::optional<Proposal> proposal;
+    sound.run(10ms, [&](const Rig::Frame& /*frame*/, const Message& message) {
+      if (const auto* sent = std::get_if<Proposal>(&message)) proposal = *sent;
+    });
+    ASSERT_TRUE(proposal && proposal->inputs);
+    flip(*proposal->inputs);
+    const StateMachine machine{Rig::shipped_laws(), 10ms};
+    const Hash wrong =
+        hash_of(machine.step(proposal->base, hash_of(proposal->base), *proposal->inputs));
+    ASSERT_NE(std::exchange(proposal->hash, wrong), wrong);
+
+    unit.perform(Mute{leader.index});
+    for (const ReplicaIndex to : {ReplicaIndex{1}, ReplicaIndex{2}}) {
+      unit.perform(Forge{.from = leader, .to = to, .fixes_proof = false, .message = *proposal});
+    }
+    unit.run(22ms, [&](const Rig::Frame& /*frame*/, const Message& message) {
+      const auto* vote = std::get_if<Vote>(&message);
+      EXPECT_FALSE(vote != nullptr && vote->hash == wrong);
+      const auto* sent = std::get_if<MajorityCommand>(&message);
+      EXPECT_FALSE(sent != nullptr && sent->command.cycle == cycle_of(*proposal) &&
+                   sent->command.epoch == proposal->epoch);
+    });
+    sound.run(12ms);
+    EXPECT_EQ(unit.rig().last_obeyed().cycle, sound.rig().last_obeyed().cycle);
+    EXPECT_EQ(unit.rig().last_obeyed().actuation, sound.rig().last_obeyed().actuation);
+  }
+}
+
 }  // namespace
 }  // namespace tidal::fuzz

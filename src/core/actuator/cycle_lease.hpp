@@ -59,7 +59,9 @@ class CycleLease {
   [[nodiscard]] Cycle to_save() const { return leap_.value_or(used_); }
   [[nodiscard]] bool awaits_save() const { return leap_ || is_near_end(used_); }
   // A save that fails and one that hangs look alike from here: neither is confirmed.
-  [[nodiscard]] bool is_disk_failing() const { return waiting_wakes_ > longest_save / cycle_length_; }
+  [[nodiscard]] bool is_disk_failing() const {
+    return waiting_wakes_ > longest_save / cycle_length_;
+  }
   void on_saved(Cycle cycle) {
     if (cycle != saved_) waiting_wakes_ = 0;
     saved_ = cycle;

@@ -2,13 +2,10 @@
 
 #include <algorithm>
 
+#include "core/schedule/clock_steering.hpp"
+
 namespace tidal {
 namespace {
-
-// Offset correction: the share of the fault-tolerant average by which a clock slews in each cycle.
-// Drift that the rate correction cannot absorb leaves a standing offset, inversely proportional to
-// this gain, and that offset uses up part of the bound.
-constexpr double offset_gain = 0.22;
 
 // Rate correction: the share of an offset that the rate is set to make up in one cycle. Distant
 // clocks are read seldom, and may be ten times as far off as those of the unit.
@@ -16,7 +13,6 @@ constexpr double unit_rate_gain = 1;
 constexpr double distant_rate_gain = 0.1;
 // Offsets within a unit are mostly noise, so that rate is an exponential moving average.
 constexpr double unit_rate_smoothing = 0.03;
-constexpr double rate_limit_ppm = 500;
 
 constexpr int reading_lifetime_cycles = 25;
 // A clock that has been silent for longer than this no longer counts towards the error bound.
@@ -29,12 +25,15 @@ constexpr int step_probation_cycles = 2;
 // No clock can lose synchronization, take a full step, and be synchronized again within this time.
 // A half step (see `resynchronize`) can be quicker, but is at most one bound, towards the turbine.
 constexpr int recent_cycles = listening_cycles + step_probation_cycles - 1;
+// A replica's proof is void unless a reading this fresh puts it near some clock of its unit. A jump
+// back can hide up to one more cycle, which makes the three that P5 allows.
+constexpr int fresh_cycles = 2;
 // After this long outside the bound of their turbine, replicas give up their own time.
 constexpr int far_from_turbine_limit_cycles = 100;
 
 // Start-up: longer than the latest clock takes to spread across the array.
 constexpr int settling_cycles = 30;
-// Start-up: how long to wait for peers that have not started.
+// Start-up: how long to wait for peers that have not started, or for clocks that do not settle.
 constexpr int startup_timeout_cycles = 300;
 
 double as_ppm(Duration gain, Duration span) { return 1e6 * in_s(gain) / in_s(span); }
@@ -74,7 +73,9 @@ void ArrayClock::correct(LocalTime now) {
   const bool is_far = to_turbine && abs(*to_turbine) > timing_.clock_bound;
   far_from_turbine_cycles_ =
       is_far ? std::min(far_from_turbine_cycles_ + 1, far_from_turbine_limit_cycles) : 0;
-  const bool synchronized = state(now) == ClockState::synchronized;
+  // A reading from the future shows that the oscillator has jumped back.
+  if (near_unit_at_ > now + timing_.clock_bound) near_unit_at_.reset();
+  const bool synchronized = has_proof(now);
   unsynchronized_cycles_ =
       synchronized ? 0 : std::min(unsynchronized_cycles_ + 1, listening_cycles);
 
@@ -91,6 +92,9 @@ void ArrayClock::observe(const Delivery& frame, LocalTime arrived) {
   // A clock may step until it is synchronized, so each change towards that state voids its reading.
   const bool restarted = frame.stamp.state == ClockState::cold && remote->state != ClockState::cold;
   if (frame.stamp.state > remote->state || restarted) remote->reading.reset();
+  // Nor may a frame bring back a reading from before a silence, in which anything may have
+  // happened.
+  if (frame.from.unit == self_.unit && is_silent(*remote, arrived)) remote->reading.reset();
   remote->state = frame.stamp.state;
   remote->last_frame = remote->no_step_before = arrived;
   if (!frame.round_trip) return;
@@ -106,6 +110,9 @@ void ArrayClock::observe(const Delivery& frame, LocalTime arrived) {
   const bool in_bound = !has_jumped && abs(reading.offset) + reading.error <= timing_.clock_bound;
   if (!in_bound && frame.from.unit == self_.unit) inconclusive_at_ = arrived;
   if (has_jumped) return remote->reading.reset();
+  if (frame.from.unit == self_.unit && is_near(abs(reading.offset) + reading.error)) {
+    near_unit_at_ = arrived;
+  }
   remote->update(reading, ageing_ppm_);
 }
 
@@ -119,6 +126,10 @@ void ArrayClock::assume_synchronized(NodeId node, LocalTime then) {
 bool ArrayClock::is_usable(const RemoteClock& remote, LocalTime now) const {
   return remote.reading && remote.reading->error <= timing_.clock_bound &&
          remote.reading->age(now) <= reading_lifetime_cycles * timing_.cycle;
+}
+
+bool ArrayClock::is_silent(const RemoteClock& remote, LocalTime now) const {
+  return abs(now - remote.last_frame) > silence_limit_cycles * timing_.cycle;
 }
 
 bool ArrayClock::is_recent(LocalTime then, LocalTime now) const {
@@ -161,10 +172,18 @@ std::optional<Duration> ArrayClock::turbine_offset(ClockState at_least, LocalTim
 
 // ---- Precision ----
 
+// The proofs rest on readings that may be many cycles old, and hold only if no clock has jumped
+// since. Silence, or a reading that is too wide, would never show that one has. A turbine's state
+// bars nothing, so it needs no fresh reading.
 ClockState ArrayClock::state(LocalTime now) const {
   if (cold_) return ClockState::cold;
-  const bool synchronized = probation_cycles_ == 0 && error_bound(now) <= timing_.clock_bound;
+  const bool is_fresh = near_unit_at_ && abs(now - *near_unit_at_) <= fresh_cycles * timing_.cycle;
+  const bool synchronized = (is_fresh || self_.is_turbine()) && has_proof(now);
   return synchronized ? ClockState::synchronized : ClockState::unsynchronized;
+}
+
+bool ArrayClock::has_proof(LocalTime now) const {
+  return probation_cycles_ == 0 && error_bound(now) <= timing_.clock_bound;
 }
 
 // The tighter of the header's two proofs. Proof 2 is needed when a replica is dead: proof 1 then
@@ -183,8 +202,7 @@ Duration ArrayClock::error_bound(LocalTime now) const {
   bool may_have_stepped = false;
   for (const RemoteClock& remote : remotes_) {
     const bool counts = remote.node.unit == self_.unit && remote.state != ClockState::cold;
-    const bool silent = abs(now - remote.last_frame) > silence_limit_cycles * timing_.cycle;
-    if (!counts || silent || !remote.reading) continue;
+    if (!counts || is_silent(remote, now) || !remote.reading) continue;
     const Duration offset = remote.reading->distance(steered);
     const Duration error = remote.reading->error_at(now, ageing_ppm_);
     // Proof 1 counts no unsynchronized clock, which may step at any moment. The exception is at the
@@ -223,7 +241,7 @@ void ArrayClock::steer(LocalTime now) {
   // readings are used too.
   Offsets others =
       offsets(ClockGroup::unit, ClockState::unsynchronized, now, Recency::recent_frame);
-  const bool relies_on_silent_clock = others.size() == 1 && state(now) == ClockState::synchronized;
+  const bool relies_on_silent_clock = others.size() == 1 && has_proof(now);
   if (others.size() == 1) others = offsets(ClockGroup::unit, ClockState::unsynchronized, now);
   const Duration bound = timing_.clock_bound;
   const Duration behind_unit = std::clamp(fault_tolerant_average(others), -bound, bound);
@@ -293,6 +311,9 @@ void ArrayClock::start_up(LocalTime now) {
 // time leaps by that much, and no cycle number is used twice. Only a replica that reads its turbine
 // may end this phase, because it alone sees both that guess and the rest of the array. The other
 // nodes then find it running, and adopt its time.
+//
+// One oscillator that runs fast keeps every clock of the array stepping after it. So the timeout
+// runs whether or not they have settled.
 void ArrayClock::follow_latest(LocalTime now) {
   Duration ahead = 0ns;
   bool reads_all_peers = true;
@@ -308,11 +329,16 @@ void ArrayClock::follow_latest(LocalTime now) {
     }
   }
   step(now, ahead);
-  const bool settled = ahead <= timing_.clock_bound && turbine_offset(ClockState::cold, now);
-  settled_cycles_ = settled ? settled_cycles_ + 1 : 0;
+  if (!turbine_offset(ClockState::cold, now)) {
+    settled_with_all_cycles_ = 0;
+    return;
+  }
+  ++cycles_with_turbine_;
+  const bool settled = ahead <= timing_.clock_bound;
   // A peer that is missing may be the only link to a later clock.
   settled_with_all_cycles_ = settled && reads_all_peers ? settled_with_all_cycles_ + 1 : 0;
-  cold_ = settled_with_all_cycles_ < settling_cycles && settled_cycles_ < startup_timeout_cycles;
+  cold_ =
+      settled_with_all_cycles_ < settling_cycles && cycles_with_turbine_ < startup_timeout_cycles;
 }
 
 // Brings an unsynchronized clock back to the unit's time. That is the time of two synchronized
@@ -328,7 +354,6 @@ void ArrayClock::follow_latest(LocalTime now) {
 //
 //   Otherwise it only slews. That includes a turbine that is near, since it has no `to_turbine`.
 void ArrayClock::resynchronize(LocalTime now) {
-  const auto is_near = [&](Duration offset) { return abs(offset) <= 2 * timing_.clock_bound; };
   const auto to_turbine = turbine_offset(ClockState::unsynchronized, now);
   const auto to_pair = agreeing_pair(offsets(ClockGroup::unit, ClockState::synchronized, now));
   const auto to_unit = to_pair ? to_pair : to_turbine;

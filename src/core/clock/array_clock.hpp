@@ -21,7 +21,10 @@
 //   1. it is within Timing::clock_bound of two synchronized clocks of its unit; or
 //   2. it is within that bound of the turbine, and within twice the bound of another replica.
 //
-// So two synchronized replicas may be twice the bound apart, and that is the precision in Kopetz's
+// Old readings cannot show a jump. So a replica also needs a reading from the last two cycles that
+// puts it within twice the bound of some clock of its unit.
+//
+// Two synchronized replicas may be twice the bound apart, and that is the precision in Kopetz's
 // sense. One replica's faulty clock can neither silence a correct node nor cover for another. A
 // replica that is not synchronized sends no proposal, vote or command.
 //
@@ -116,6 +119,11 @@ class ArrayClock {
 
   [[nodiscard]] double rate_towards_ppm(const Offsets& others, double gain) const;
   [[nodiscard]] bool is_usable(const RemoteClock& remote, LocalTime now) const;
+  [[nodiscard]] bool has_proof(LocalTime now) const;
+  [[nodiscard]] bool is_near(Duration offset) const {
+    return abs(offset) <= 2 * timing_.clock_bound;
+  }
+  [[nodiscard]] bool is_silent(const RemoteClock& remote, LocalTime now) const;
   [[nodiscard]] bool is_recent(LocalTime then, LocalTime now) const;
   [[nodiscard]] Offsets offsets(ClockGroup group, ClockState at_least, LocalTime now,
                                 Recency recency = Recency::any) const;
@@ -133,14 +141,16 @@ class ArrayClock {
   Bounded<RemoteClock, replicas_per_unit + limits::distant_peers> remotes_;
 
   std::optional<LocalTime> inconclusive_at_;  // see wants_readings
+  std::optional<LocalTime> near_unit_at_;     // of the last reading that was surely `is_near`
   bool cold_ = true;
   double unit_rate_ppm_ = 0;  // the smoothed rate correction towards the unit
   int probation_cycles_ = 0;  // left after a step, before the clock may be synchronized
 
+  int cycles_with_turbine_ = 0;  // at start-up, those in which it could read its turbine
+
   // Each of these counts consecutive cycles.
   int cold_cycles_ = 0;
-  int settled_cycles_ = 0;           // at start-up, no clock was ahead by more than the bound
-  int settled_with_all_cycles_ = 0;  // the same, with a reading of every peer
+  int settled_with_all_cycles_ = 0;  // at start-up, every peer was read, and none was ahead
   int unsynchronized_cycles_ = 0;
   int far_from_turbine_cycles_ = 0;  // the turbine's clock was read, and was outside the bound
 };

@@ -6,6 +6,7 @@
 
 #include "core/base/errors.hpp"
 #include "core/schedule/array_config.hpp"
+#include "core/schedule/clock_steering.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/tdma.hpp"
 
@@ -215,9 +216,18 @@ void verify_time_reaches_all(const std::vector<UnitPlan>& units) {
 // Three errors add up. The reading error: a round trip measures another clock only to within one
 // trip. The convergence: correcting by such readings leaves clocks up to half a trip apart. And the
 // drift offset: clocks drift apart for as long as the watchdog would wait for a command.
+//
+// With long cycles or poor oscillators, the steering matters more than the convergence. A reading
+// ages by the rate at which the other clock may steer, and drift beyond that rate leaves a standing
+// offset.
 Duration least_clock_bound(const Timing& timing) {
-  return timing.network_delay * 3 / 2 +
-         gain_over(timing.cycle * limits::watchdog_cycles, 2 * timing.drift_ppm);
+  const Duration wait = timing.cycle * limits::watchdog_cycles;
+  const double apart_ppm = 2 * timing.drift_ppm;
+  const Duration standing_offset =
+      gain_over(timing.cycle, std::max(apart_ppm - rate_limit_ppm, 0.0) / offset_gain);
+  const Duration steering = gain_over(wait, rate_limit_ppm) + standing_offset;
+  return timing.network_delay + std::max(timing.network_delay / 2, steering) +
+         gain_over(wait, apart_ppm);
 }
 
 void verify(const Timing& timing) {

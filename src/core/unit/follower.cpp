@@ -1,5 +1,6 @@
 #include "core/unit/follower.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "core/unit/reconfiguration.hpp"
@@ -12,6 +13,22 @@ bool is_well_formed(const Proposal& proposal, ReplicaIndex from) {
   if (proposal.base.membership.leader >= replicas_per_unit) return false;
   if (!proposal.inputs) return !is_initial(proposal.base);
   return proposal.inputs->proposer == from && cycle_of(proposal) > proposal.base.cycle;
+}
+
+// The leader's copy of a sample may have been corrupted since its frame was authenticated.
+bool contradicts(const Inputs& inputs, const Sample& own) {
+  const auto differs = [&](const PlantInput& theirs) {
+    const auto conflicts = [&](const PlantInput& mine) {
+      return mine.cycle == theirs.cycle &&
+             (mine.sensors != theirs.sensors || mine.stop != theirs.stop);
+    };
+    return conflicts(own.input()) || std::ranges::any_of(own.earlier, conflicts);
+  };
+  const LatchedStop& copy = inputs.latched.value;
+  const Latch& latch = own.feedback.latch;
+  const bool has_other_latch =
+      copy.is_set() && inputs.sample.cycle == own.cycle && Latch{copy.since, copy.cause} != latch;
+  return has_other_latch || differs(inputs.sample) || std::ranges::any_of(inputs.earlier, differs);
 }
 
 }  // namespace
@@ -34,7 +51,9 @@ const Proposal* Follower::take_proposal(Cycle now, Cycle latest) {
 }
 
 Acceptance Follower::consider(ReplicaContext& replica) const {
-  const Acceptance acceptance = replica.agreement.consider(proposal_);
+  const bool has_other_sample = proposal_.inputs && contradicts(*proposal_.inputs, replica.sample);
+  const Acceptance acceptance =
+      has_other_sample ? Acceptance::mismatched : replica.agreement.consider(proposal_);
   if (acceptance == Acceptance::superseded) replica.count_branch(Branch::refused_superseded);
   if (acceptance == Acceptance::evicted) replica.count_branch(Branch::evicted);
   if (acceptance == Acceptance::mismatched) {

@@ -79,6 +79,22 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, const Reintegration& rein
   return two_replicas(wiped) ? std::nullopt : std::optional{ready};
 }
 
+// A save that began on a slow disk may outlast that fault.
+TrueTime end_of_disk_fault(const UnitRun& run, const Fault& fault) {
+  const Duration last_save = fault.kind == FaultKind::slow_disk ? recovery_allowance : 0ns;
+  return fault.until.value_or(*run.info.judged_until) + last_save;
+}
+
+// A plant must save before it opens its first cycle, so it is not back until its disk is.
+TrueTime plant_can_start(const UnitRun& run, const FaultsByStart& faults, TrueTime restarted) {
+  for (const Recorded<Fault>& fault : faults) {
+    if (fault.index != turbine_node_index || !is_of_disk(fault)) continue;
+    if (fault.at > restarted + recovery_allowance) break;
+    restarted = std::max(restarted, end_of_disk_fault(run, fault));
+  }
+  return restarted;
+}
+
 // The last moment at which the node can count as lost.
 std::optional<TrueTime> deadline(const UnitRun& run, const Reintegration& reintegration,
                                  const FaultsByStart& faults, const Recorded<Fault>& fault,
@@ -86,7 +102,8 @@ std::optional<TrueTime> deadline(const UnitRun& run, const Reintegration& reinte
   if (fault.index != turbine_node_index || fault.kind != FaultKind::kill) {
     return ended + recovery_allowance;
   }
-  std::optional<TrueTime> resumed = unit_ready(run, reintegration, faults, fault.at, ended);
+  std::optional<TrueTime> resumed =
+      unit_ready(run, reintegration, faults, fault.at, plant_can_start(run, faults, ended));
   const Cycle restart = run.timeline.cycle_at(ended);
   for (const auto& decision : run.evidence.decisions) {
     if (decision.cycle > restart) resumed = std::min(decision.at, resumed.value_or(decision.at));
@@ -108,6 +125,7 @@ Outage outage_of_move(const UnitRun& run, const Reintegration& reintegration,
                       const FaultsByStart& faults, const ReplicaMove& move) {
   TrueTime unhindered = move.at;
   for (const Recorded<Fault>& fault : faults) {
+    if (fault.index == turbine_node_index) continue;
     if (!is_of_disk(fault) || fault.at > unhindered + recovery_allowance) continue;
     unhindered = std::max(unhindered, fault.until.value_or(*run.info.judged_until));
   }
@@ -193,6 +211,15 @@ std::optional<Cycle> first_lost(const UnitRun& run, const Recorded<Fault>& fault
 bool is_of_disk(const Fault& fault) {
   using enum FaultKind;
   return fault.kind == slow_disk || fault.kind == full_disk || fault.kind == failing_disk;
+}
+
+CycleSet plant_cannot_save(const UnitRun& run) {
+  CycleSet cycles;
+  for (const Recorded<Fault>& fault : run.faults) {
+    if (fault.index != turbine_node_index || !is_of_disk(fault)) continue;
+    cycles += run.timeline.during(fault.at, end_of_disk_fault(run, fault));
+  }
+  return cycles;
 }
 
 Reintegration::Reintegration(const UnitEvidence& evidence) {

@@ -49,6 +49,9 @@ struct Outage {
 
 bool is_of_disk(const Fault& fault);
 
+// The cycles in which the plant's disk was bad, or may still have been busy with a slow save.
+CycleSet plant_cannot_save(const UnitRun& run);
+
 // Disk faults, sensor faults and garbage cause no outage: control must continue through them.
 std::vector<Outage> find_outages(const UnitRun& run, const Reintegration& reintegration,
                                  const CycleSet& served);

@@ -1,6 +1,7 @@
 // P6: when a unit loses two replicas, its turbine makes a safe stop, and is never commanded without
 // a majority's decision behind it.
 #include <algorithm>
+#include <utility>
 
 #include "lab/check/promises.hpp"
 
@@ -131,9 +132,13 @@ class CyclesWithout {
   int opened_ = 0;
 };
 
-// Only a trip takes the place of a stop that is in force.
-bool is_still_stopped(const SampleRecord& last, const SampleRecord& next) {
+// Only a trip takes the place of a stop that is in force. But an old disk may bring back a stop
+// that has been released, and the unit then replaces that with the later one that the disk lacks.
+bool is_still_stopped(const AnalyzedRun& run, const SampleRecord& last, const SampleRecord& next) {
   if (next.latched_stop == last.latched_stop) return next.stop_cause == last.stop_cause;
+  if (last.latched_stop < next.latched_stop && next.latched_stop < last.cycle) {
+    return is_restarted(run.generations, last.latched_stop, last.cycle);
+  }
   return next.latched_stop >= last.cycle && is_trip(next.stop_cause) && !is_trip(last.stop_cause);
 }
 
@@ -169,7 +174,7 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
       of_commands.end();
       if (!holds(relayed, last.cycle)) of_majority.extend(last, findings);
     } else if (last.latched_stop != Cycle{}) {
-      findings.expect(is_still_stopped(last, next), p6, next.cycle,
+      findings.expect(is_still_stopped(run, last, next), p6, next.cycle,
                       "the stop of cycle {} came loose", last.latched_stop.value);
     } else if (running) {
       of_commands.extend(last, findings);
@@ -203,25 +208,67 @@ void check_time_without_control(const UnitRun& run, Findings& findings) {
   }
 }
 
-// The plant saves a stop asynchronously, so only a stop that it had time to save must survive its
-// restart.
+// Whether two replicas have had time to save the stop that `last` shows, and have kept their disks.
+bool has_unit_saved_stop(const AnalyzedRun& run, const Recorded<SampleRecord>& last) {
+  const UnitEvidence& evidence = run.evidence;
+  const auto latched = std::ranges::find_if(evidence.latches, [&](const LatchChanged& change) {
+    return change.latch.since == last.latched_stop && change.latch.needs_restart();
+  });
+  const auto harms_a_replicas_disk = [](const Recorded<Fault>& fault) {
+    return fault.index != turbine_node_index && (is_of_disk(fault) || destroys(fault.disk));
+  };
+  const auto is_too_old = [](const Configured& each) { return each.configuration.format < 11; };
+  if (latched == evidence.latches.end() || std::ranges::any_of(run.faults, harms_a_replicas_disk) ||
+      std::ranges::any_of(evidence.configurations, is_too_old)) {
+    return false;
+  }
+  const CycleSet decided = cycles_where(evidence.decisions, &Decided::reintegrated);
+  return std::cmp_greater_equal(count(decided & through(latched->cycle, last.cycle)),
+                                run.cycles_in(plant_time_to_save));
+}
+
+// A turbine that has lost its stop gets it back from its unit. So the next command that it obeys
+// must be one that releases a stop, which P1 then judges.
+void check_stop_comes_back(const AnalyzedRun& run, const Recorded<SampleRecord>& last,
+                           Findings& findings) {
+  const RecordList<CommandRecord>& commands = run.evidence.commands;
+  const auto obeyed = std::ranges::find_if(commands, [&](const CommandRecord& command) {
+    return command.cycle > last.cycle && is_accepted_control(command);
+  });
+  if (obeyed == commands.end() || !has_unit_saved_stop(run, last)) return;
+  const SampleRecord* sample = run.timeline.sample_of(obeyed->cycle);
+  findings.expect(sample == nullptr || sample->latched_stop != Cycle{} ||
+                      is_restarted(run.generations, last.latched_stop, obeyed->cycle),
+                  p6, obeyed->cycle, "the stop of cycle {} was lost with its plant's disk",
+                  last.latched_stop.value);
+}
+
+// The plant saves a stop asynchronously, so it must itself remember only a stop that it had time,
+// and a working disk, to save.
 void check_stops_outlive_plant(const AnalyzedRun& run, Findings& findings) {
   const RecordList<SampleRecord>& samples = run.evidence.samples;
+  const CycleSet unsaveable = plant_cannot_save(run);
   for (const Outage& outage : run.outages) {
     if (outage.index() != turbine_node_index || !outage.is(FaultKind::kill)) continue;
-    if (destroys(outage.fault->disk) || !outage.fault->until) continue;
+    if (!outage.fault->until) continue;
     const auto next =
         std::ranges::upper_bound(samples, *outage.fault->until, {}, &Recorded<SampleRecord>::at);
     if (next == samples.begin() || next == samples.end()) continue;
-    const SampleRecord& last = *std::prev(next);
-    const auto held = std::count_if(samples.begin(), next, [&](const SampleRecord& sample) {
-      return sample.latched_stop != Cycle{} && sample.latched_stop == last.latched_stop;
-    });
+    const auto& last = *std::prev(next);
     const bool released =
         std::ranges::any_of(run.evidence.latches, [&](const LatchChanged& change) {
           return change.cycle == last.cycle && change.latch.since != last.latched_stop;
         });
-    if (released || held < run.cycles_in(plant_time_to_save)) continue;
+    if (last.latched_stop == Cycle{} || released) continue;
+    check_stop_comes_back(run, last, findings);
+    const auto held = std::count_if(samples.begin(), next, [&](const SampleRecord& sample) {
+      return sample.latched_stop == last.latched_stop && !holds(unsaveable, sample.cycle);
+    });
+    const bool lost_its_disk = std::ranges::any_of(run.faults, [&](const Recorded<Fault>& fault) {
+      return fault.index == turbine_node_index && destroys(fault.disk) && fault.at <= next->at &&
+             run.timeline.cycle_at(fault.at) >= last.latched_stop;
+    });
+    if (lost_its_disk || held < run.cycles_in(plant_time_to_save)) continue;
     findings.expect(next->latched_stop == last.latched_stop, p6, next->cycle,
                     "the stop of cycle {} did not outlive its plant", last.latched_stop.value);
   }

@@ -253,6 +253,7 @@ CycleSet left_alone(const AnalyzedRun& run, const CycleSet& deciding, ReplicaInd
       case FaultKind::slow_disk:
       case FaultKind::full_disk:
       case FaultKind::failing_disk:
+        if (fault.index == turbine_node_index) continue;
         if (fault.index != index && !moves_during(run, index, fault)) continue;
         break;
       default: break;  // it takes both of the others to admit a replica

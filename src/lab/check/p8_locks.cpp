@@ -101,7 +101,9 @@ class AcknowledgedLock {
   void check_turbine(const CycleSet& told, const PlantRestarts& restarts, Findings& findings) {
     const RecordList<SampleRecord>& samples = run_.evidence.samples;
     const CycleSet forgetful = cold_starts_without_it();
+    const CycleSet unsaveable = plant_cannot_save(run_);
     std::int64_t known_cycles = 0;
+    std::int64_t saving_cycles = 0;  // those of them in which its disk worked
     for (std::size_t index = 1; index < samples.size() && samples[index].at < until_; ++index) {
       const auto& last = samples[index - 1];
       const auto& next = samples[index];
@@ -111,7 +113,7 @@ class AcknowledgedLock {
           std::ranges::count(locks.held, holder_) > 0 && locks.changed + lead_cycles >= lock_.start;
       bool must_have_it =
           known_cycles > 0 || (last.cycle >= lock_.start && holds(told, last.cycle));
-      if (restarts.may_lie_between(last.cycle, next.cycle) && !has_saved(known_cycles, next.at)) {
+      if (restarts.may_lie_between(last.cycle, next.cycle) && !has_saved(saving_cycles, next.at)) {
         must_have_it = false;
       }
       if (must_have_it && !findings.expect(has_it, p8, next.cycle,
@@ -120,6 +122,7 @@ class AcknowledgedLock {
         return;
       }
       known_cycles = has_it ? known_cycles + 1 : 0;
+      saving_cycles = has_it ? saving_cycles + (holds(unsaveable, next.cycle) ? 0 : 1) : 0;
       if (!has_it && holds(forgetful, next.cycle)) until_ = next.at;
     }
   }
@@ -155,12 +158,12 @@ class AcknowledgedLock {
     return cycles;
   }
 
-  [[nodiscard]] bool has_saved(std::int64_t known_cycles, TrueTime now) const {
+  [[nodiscard]] bool has_saved(std::int64_t saving_cycles, TrueTime now) const {
     const auto lost_its_disk = [&](const Recorded<Fault>& fault) {
       return fault.index == turbine_node_index && destroys(fault.disk) && lock_.sent <= fault.at &&
              fault.at <= now;
     };
-    return known_cycles >= run_.cycles_in(plant_time_to_save) &&
+    return saving_cycles >= run_.cycles_in(plant_time_to_save) &&
            std::ranges::none_of(run_.evidence.faults, lost_its_disk);
   }
 

@@ -23,8 +23,7 @@ class DiskFaults {
   void keep_copies(const Supervisor& supervisor);
 
   // Call once the process has gone. A plant is named by its first turbine.
-  void apply(Instance node, const std::filesystem::path& file, DiskFate fate,
-             TrueTime killed_at);
+  void apply(Instance node, const std::filesystem::path& file, DiskFate fate, TrueTime killed_at);
 
  private:
   using Image = std::string;

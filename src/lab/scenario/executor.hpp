@@ -3,8 +3,9 @@
 //
 // Overlapping faults are already resolved: only live instances are killed, only dead ones started,
 // only running ones paused and only paused ones resumed. A paused instance may be killed. Turbines
-// are killed, paused and given disk faults only all together, as the plant. Clocks, disks, sensors, hogs and garbage
-// belong to a node's environment: they may change while it is dead, and outlast its restart.
+// are killed, paused and given disk faults only all together, as the plant. Clocks, disks, sensors,
+// hogs and garbage belong to a node's environment: they may change while it is dead, and outlast
+// its restart.
 //
 // A spare host runs only some of its instances, and the caller does not know which. So a killed
 // instance stays down until it is started, and then runs only if its host needs it. A paused

@@ -243,7 +243,8 @@ enum class RandomStream : std::uint8_t {
   races,
   laws,
   locks,
-  export_limits
+  export_limits,
+  plant_disks
 };
 Random random_for(const Scenario& scenario, RandomStream stream);
 

@@ -122,6 +122,26 @@ Events lose_the_disks_of_a_lock(ScenarioRng& rng, Duration at) {
   return events;
 }
 
+// The plant's disk goes bad, and some time into that the plant stalls or restarts. Often a stop has
+// latched just before. `fates` are what the disk may be like after a restart.
+Events trouble_the_plant(ScenarioRng& rng, Duration at, const std::vector<DiskFate>& fates) {
+  const Targets plant = selectors({"plant"});
+  const Duration lasts = rng.log_uniform(100ms, 4s);
+  const Duration struck = at + rng.between(0ms, lasts);
+  Events events{{struck, rng.one_of<Verb>({verb::Pause{}, verb::Kill{rng.one_of(fates)}}), plant,
+                 rng.log_uniform(10ms, 500ms)}};
+  if (rng.chance(0.8)) {
+    const Verb slow = verb::SlowDisk{rng.log_uniform(10ms, 2s)};
+    events.push_back(
+        {at, rng.one_of<Verb>({slow, verb::FullDisk{}, verb::FailingDisk{}}), plant, lasts});
+  }
+  if (rng.chance(0.5)) {
+    events.push_back({std::max(struck - rng.between(600ms, 2s), 0ns), verb::Pause{},
+                      selectors({"hosts-of:0:2"}), 600ms});
+  }
+  return events;
+}
+
 }  // namespace
 
 Scenario with_directed_faults(Scenario scenario, ScenarioRng& rng, Duration span) {
@@ -245,6 +265,27 @@ Scenario with_disks_older_than_locks(Scenario scenario, ScenarioRng& rng, Durati
   for (Duration at = rng.between(0ms, 1500ms); at + sequence_length <= span;
        at += sequence_length + rng.between(0ms, 1s)) {
     std::ranges::copy(lose_the_disks_of_a_lock(rng, at), std::back_inserter(scenario.events));
+  }
+  return scenario;
+}
+
+// Without its disk, a turbine has only its replicas' clocks to keep it from using a cycle again, as
+// P1 says. So clocks are left alone, and a run that destroys that disk has no blackout.
+Scenario with_bad_plant_disks(Scenario scenario, ScenarioRng& rng, Duration span) {
+  using enum DiskFate;
+  scenario.name = fmt::format("seed {}, bad disks at the plant", scenario.seed);
+  const bool is_destroyed = rng.chance(0.5);
+  std::erase_if(scenario.events, [&](const ScenarioEvent& event) {
+    return is_destroyed ? traits_of(event.verb).fault.has_value()
+                        : std::holds_alternative<verb::Clock>(event.verb);
+  });
+  const auto fates = is_destroyed ? std::vector{empty, stale, corrupt} : std::vector{unsynced_lost};
+  for (Duration at = rng.between(0ms, 2s); at < span; at += rng.between(500ms, 4s)) {
+    for (ScenarioEvent& event : trouble_the_plant(rng, at, fates)) {
+      if (event.at >= span) continue;
+      event.lasts = std::min(event.lasts.value_or(0s), span - event.at);
+      scenario.events.push_back(event);
+    }
   }
   return scenario;
 }

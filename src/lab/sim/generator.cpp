@@ -203,7 +203,7 @@ bool needs_engineer(const Scenario& scenario) {
   std::size_t destroyed = 0;
   for (const ScenarioEvent& event : scenario.events) {
     const auto* kill = std::get_if<verb::Kill>(&event.verb);
-    if (kill != nullptr && destroys(kill->disk)) {
+    if (kill != nullptr && destroys(kill->disk) && event.target != selectors({"plant"})) {
       destroyed += hits_one_per_unit(event.target) ? 1 : 2;
     }
   }
@@ -244,6 +244,15 @@ void draw_locks(std::vector<Scenario>& scenarios) {
   scenarios.push_back(with_locks(scenario, rng, fault_span));
 }
 
+// One more run, with bad disks at the plant. This too has a stream of its own.
+void draw_plant_disks(const Scenario& main, std::vector<Scenario>& scenarios) {
+  ScenarioRng rng{random_for(main, RandomStream::plant_disks).next()};
+  if (!rng.chance(0.2)) return;
+  Scenario scenario = with_bad_plant_disks(main, rng, fault_span);
+  add_recovery(scenario, needs_engineer(scenario));
+  scenarios.push_back(rng.chance(0.3) ? with_locks(scenario, rng, fault_span) : scenario);
+}
+
 }  // namespace
 
 std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
@@ -280,6 +289,7 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
     // The upgrade's restarts may keep one damaged disk from catching up before the next is damaged.
     if (tolerated && needs_engineer(upgrade)) add_engineer(upgrade);
   }
+  draw_plant_disks(scenario, scenarios);
   return scenarios;
 }
 

@@ -125,4 +125,8 @@ Scenario with_locks(Scenario scenario, ScenarioRng& rng, Duration span);
 // `with_locks`.
 Scenario with_disks_older_than_locks(Scenario scenario, ScenarioRng& rng, Duration span);
 
+// The plant's disk is slow, full or failing, while the plant stalls and restarts. In half of these
+// runs it also comes back with an empty, stale or corrupt disk, in place of the scenario's faults.
+Scenario with_bad_plant_disks(Scenario scenario, ScenarioRng& rng, Duration span);
+
 }  // namespace tidal::lab::sim

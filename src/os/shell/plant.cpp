@@ -256,7 +256,8 @@ void run_plant(const ChildContext& context) {
   }
   add_backups(visits_by_core);
   // A site's supervisor starts a plant again until its disk works. A drill's does not.
-  while (controls != nullptr && controls->disk_fault != DiskFault::none && !termination_requested()) {
+  while (controls != nullptr && controls->disk_fault != DiskFault::none &&
+         !termination_requested()) {
     sleep_until(true_now() + retry_period);
   }
   if (!save(turbines, store)) {

@@ -1,0 +1,81 @@
+// The plant on empty, old, corrupt, slow and failing disks.
+#include "sim/play.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+constexpr auto two_hosts_away =
+    R"({at_s = 3, do = "pause", target = "hosts-of:0:2", for_ms = 700})";
+
+// The stop that the first sample after the plant's restart shows, and the one at the end.
+std::pair<Cycle, Cycle> stops_after_restart(const Run& run) {
+  const UnitEvidence& unit = run.evidence.units.front();
+  TrueTime restarted;
+  for (const Fault& fault : unit.faults) {
+    if (fault.kind == FaultKind::kill) restarted = fault.until.value();
+  }
+  const auto first =
+      std::ranges::upper_bound(unit.samples, restarted, {}, &Recorded<SampleRecord>::at);
+  EXPECT_NE(first, unit.samples.end());
+  return {first == unit.samples.end() ? Cycle{} : first->latched_stop,
+          unit.samples.back().latched_stop};
+}
+
+TEST(APlantsDisk, ThatIsDestroyedLosesAStopWhichTheUnitGivesBack) {
+  for (const std::string_view fate : {"keep", "empty", "stale"}) {
+    const auto events = fmt::format(
+        R"({}, {{at_s = 4.5, do = "kill", target = "plant", disk = "{}", for_ms = 100}})",
+        two_hosts_away, fate);
+    const auto [first, last] = stops_after_restart(play(events, {.duration_s = 8}));
+    EXPECT_NE(last, Cycle{}) << fate;
+    EXPECT_EQ(first, fate == "keep" ? last : Cycle{}) << fate;
+  }
+}
+
+TEST(APlantsDisk, ThatIsCorruptSometimesLosesAStopWhichTheUnitGivesBack) {
+  Scenario scenario = scenario_with(
+      fmt::format(
+          R"({}, {{at_s = 4.5, do = "kill", target = "plant", disk = "corrupt", for_ms = 100}})",
+          two_hosts_away),
+      {.duration_s = 8});
+  int lost = 0;
+  for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) {  // a slot may be spared
+    const auto [first, last] = stops_after_restart(play(scenario));
+    EXPECT_NE(last, Cycle{});
+    lost += first == Cycle{} ? 1 : 0;
+  }
+  EXPECT_GT(lost, 0);
+}
+
+constexpr std::array troubles{R"("full_disk")", R"("failing_disk")",
+                              R"("slow_disk", delay_ms = 2000)"};
+
+TEST(APlantsDisk, ThatCannotSaveLosesAStopWhichTheUnitGivesBack) {
+  for (const auto* trouble : troubles) {
+    const auto events = fmt::format(R"({}, {{at_s = 2.5, do = {}, target = "plant", for_ms = 1950}},
+        {{at_s = 4.4, do = "kill", target = "plant", for_ms = 100}})",
+                                    two_hosts_away, trouble);
+    Scenario scenario = scenario_with(events, {.duration_s = 8});
+    int lost = 0;
+    for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) {  // a write may still be read
+      const auto [first, last] = stops_after_restart(play(scenario));
+      EXPECT_NE(last, Cycle{}) << trouble;
+      lost += first == Cycle{} ? 1 : 0;
+    }
+    EXPECT_GT(lost, 0) << trouble;
+  }
+}
+
+TEST(APlantsDisk, ThatCannotSaveCostsAStallNoFurtherCycles) {
+  for (const auto* trouble : troubles) {
+    const auto events = fmt::format(R"({{at_s = 0, do = {}, target = "plant"}},
+        {{at_s = 1.8, do = "pause", target = "plant", for_ms = 100}})",
+                                    trouble);
+    const sim::Run run = play(events, {.duration_s = 4});
+    EXPECT_LE(run.report.figures.missed, 12) << trouble;
+    EXPECT_EQ(run.report.figures.latched_stops, 0) << trouble;
+  }
+}
+
+}  // namespace
+}  // namespace tidal::lab::sim
