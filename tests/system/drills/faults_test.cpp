@@ -228,6 +228,35 @@ TEST_P(Faults, ABrokenSensorStopsItsTurbine) {
   expect_stopped({3});
 }
 
+class OneTurbine : public Drills {
+  [[nodiscard]] ArraySize array_size() const override { return {.turbines = 1, .hosts = 3}; }
+};
+
+TEST_F(OneTurbine, KeepsItsStopThroughEveryFaultOfThePlantsDisk) {
+  drill(14,
+        R"({at_s = 1.5, do = "sensor", target = "turbine:0", fault = "out_of_range", for_ms = 1000},
+               {at_s = 3.4, do = "kill", target = "plant", for_ms = 100, disk = "stale"},
+               {at_s = 6, do = "kill", target = "plant", for_ms = 100, disk = "empty"},
+               {at_s = 8, do = "kill", target = "plant", for_ms = 100, disk = "corrupt"},
+               {at_s = 10, do = "failing_disk", target = "plant", for_ms = 2500},
+               {at_s = 10.2, do = "kill", target = "plant", for_ms = 100})");
+  const Evidence evidence = load_evidence(out_);
+  const UnitEvidence& unit = evidence.units.front();
+  for (const Fault& kill : unit.faults) {
+    if (kill.kind != FaultKind::kill) continue;
+    const auto first =
+        std::ranges::upper_bound(unit.samples, kill.until.value(), {}, &Recorded<SampleRecord>::at);
+    ASSERT_NE(first, unit.samples.end());
+    if (destroys(kill.disk)) {
+      EXPECT_FALSE(is_trip(first->stop_cause)) << "the disk of event " << kill.event << " was kept";
+    } else {
+      const auto failing = std::ranges::find(unit.faults, FaultKind::failing_disk, &Fault::kind);
+      EXPECT_GT(first->at + 100ms, failing->until.value()) << "it started on a failing disk";
+    }
+  }
+  expect_stopped({0});
+}
+
 TEST_P(Faults, TheArrayOutlivesItsPlant) {
   drill(9, R"({at_s = 0.5, do = "pause", target = "plant", for_ms = 200},
               {at_s = 2, do = "kill", target = "plant", for_ms = 200},
