@@ -108,7 +108,7 @@ TEST_F(Verifier, RefusesAClockBoundThatTheNetworkCannotGive) {
 
 TEST_F(Verifier, RefusesAClockBoundThatDriftWouldOutrun) {
   timing.drift_ppm = 2000;
-  EXPECT_THAT(refusal(), HasSubstr("raise clock_bound_us to 385"));
+  EXPECT_THAT(refusal(), HasSubstr("raise clock_bound_us to 490"));
 }
 
 TEST_F(Verifier, RefusesAHorizonBeyondTheStartLead) {

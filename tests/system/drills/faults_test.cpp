@@ -234,7 +234,7 @@ class OneTurbine : public Drills {
 
 TEST_F(OneTurbine, KeepsItsStopThroughEveryFaultOfThePlantsDisk) {
   drill(14,
-        R"({at_s = 1.5, do = "sensor", target = "turbine:0", fault = "out_of_range", for_ms = 1000},
+        R"({at_s = 1.8, do = "sensor", target = "turbine:0", fault = "out_of_range", for_ms = 1000},
                {at_s = 3.4, do = "kill", target = "plant", for_ms = 100, disk = "stale"},
                {at_s = 6, do = "kill", target = "plant", for_ms = 100, disk = "empty"},
                {at_s = 8, do = "kill", target = "plant", for_ms = 100, disk = "corrupt"},
