@@ -47,6 +47,14 @@ TEST_F(DeputyTest, IsObeyedOnlyAtTheEndOfItsCycleAndOverrulesASafeStop) {
   EXPECT_EQ(feedback().cycles_without_majority, 1);
 }
 
+TEST_F(DeputyTest, IsNotObeyedIfItsUnitHoldsAStopThatTheTurbineHasLost) {
+  Command sent = command();
+  sent.latched = {{Cycle{1}, StopCause::overspeed}};
+  EXPECT_EQ(send_alone(1, sent), Verdict::latched);
+  next_cycle();
+  EXPECT_EQ(feedback().deputy_commands, 0U);
+}
+
 TEST_F(DeputyTest, YieldsToTheMajorityWhicheverCameFirst) {
   send_alone(1, pitching_to(1));
   send(command());

@@ -110,6 +110,10 @@ void Actuator::receive(const SoloCommand& frame, const CommandArrival& arrival,
                        TurbineLogEntries& log) {
   CommandRecord record = record_of(frame.command, arrival, fence_verdict(frame.command, arrival));
   record.decided = frame.decided;
+  // A turbine that has lost its stop with its disk must not run until a majority gives it back.
+  if (record.verdict == Verdict::accepted && frame.command.latched.value.is_set()) {
+    record.verdict = Verdict::latched;
+  }
   if (record.verdict == Verdict::accepted) {
     open_->solos[arrival.from] = record;
   } else {
