@@ -155,7 +155,8 @@ SiteFiles read_files(TomlTable table, const std::filesystem::path& folder) {
       .certificate = path("certificate", defaults.certificate),
       .data = path("data", defaults.data),
       .records_cap_mib = table.number("records_cap_mib", smallest_records_cap_mib,
-                                      largest_records_cap_mib, defaults.records_cap_mib)};
+                                      largest_records_cap_mib, defaults.records_cap_mib),
+      .site_id = static_cast<std::uint32_t>(table.integer("site_id", 0, UINT32_MAX, 0))};
   table.refuse_other_keys();
   return files;
 }
@@ -178,11 +179,13 @@ toml::table as_table(const Ratings& ratings) {
 }
 
 toml::table as_table(const SiteFiles& files) {
-  return toml::table{{"keyring", files.keyring.string()},
-                     {"gateway_token", files.gateway_token.string()},
-                     {"certificate", files.certificate.string()},
-                     {"data", files.data.string()},
-                     {"records_cap_mib", files.records_cap_mib}};
+  toml::table table{{"keyring", files.keyring.string()},
+                    {"gateway_token", files.gateway_token.string()},
+                    {"certificate", files.certificate.string()},
+                    {"data", files.data.string()},
+                    {"records_cap_mib", files.records_cap_mib}};
+  if (files.site_id != 0) table.insert("site_id", files.site_id);
+  return table;
 }
 
 toml::table as_table(const SiteNames& names) {

@@ -21,6 +21,7 @@ struct SiteFiles {
   std::filesystem::path certificate = "gateway.pem";
   std::filesystem::path data = "data";
   double records_cap_mib = 1024;  // for each `tidal host` or `tidal up`
+  std::uint32_t site_id = 0;      // marks the replicas' stores as this site's; zero for no mark
 };
 
 inline constexpr double smallest_records_cap_mib = 0.1;

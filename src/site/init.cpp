@@ -126,6 +126,10 @@ bool has_other_schedule(const fs::path& config, const Schedule& schedule) {
 
 }  // namespace
 
+std::uint32_t random_site_id() {
+  return static_cast<std::uint32_t>(os::random_bits() % UINT32_MAX + 1);
+}
+
 std::string commented_config(const NewSite& new_site) {
   std::map<std::string, std::vector<std::string>> unwritten{{"[[host]]", new_site.hosts},
                                                             {"[[plant]]", new_site.plants},
@@ -135,6 +139,7 @@ std::string commented_config(const NewSite& new_site) {
   for (std::string paragraph : paragraphs_of(example)) {
     set(paragraph, "turbines", std::to_string(new_site.turbines));
     set(paragraph, "data", in_quotes(new_site.data));
+    set(paragraph, "site_id", std::to_string(new_site.id));
     const std::size_t start = paragraph.find("\n[[");
     text += paragraph.substr(0, start);
     if (start == std::string::npos) continue;

@@ -18,6 +18,8 @@
 
 namespace tidal {
 
+std::uint32_t random_site_id();  // never zero
+
 struct NewSite {
   TurbineId turbines = 0;
   std::vector<std::string> hosts;  // "ADDRESS" or "ADDRESS:ZONE"
@@ -25,6 +27,7 @@ struct NewSite {
   std::vector<std::string> gateways;
   std::string data = "/var/lib/tidal";
   std::vector<std::string> spares;  // like hosts, and numbered after them
+  std::uint32_t id = random_site_id();
 };
 
 // A new site's config: deploy/array.toml with its comments, and the site's machines filled in.

@@ -2,6 +2,7 @@
 
 #include "core/base/hash.hpp"
 #include "os/scratch_folder.hpp"
+#include "os/shell/programs.hpp"
 #include "os/store.hpp"
 
 namespace tidal::os {
@@ -200,6 +201,21 @@ TEST(DiskFile, CallsNothingSavedInAFileThatWasDeletedAndMakesANewOne) {
   EXPECT_TRUE(save(store, 3));
   DiskFile again{folder / "store", Numbers::file_bytes()};
   EXPECT_EQ(Numbers{again}.found(), 3U);
+}
+
+TEST(AReplicasStore, CountsAsEmptyAndIsKeptIfItIsAnotherSitesOrTurbines) {
+  const ScratchFolder folder;
+  DiskFile file{folder / "data" / store_file_name, StoreOf<DiskState>::file_bytes()};
+  StoreOf<DiskState> store{file};
+  const DiskState saved{.owner = {StoreOwner{7, 3}}};
+  ASSERT_TRUE(store.write(saved) && store.sync());
+  EXPECT_TRUE(if_own(saved, {7, 3}, folder / "data"));
+  EXPECT_TRUE(if_own(saved, {0, 3}, folder / "data"));
+  EXPECT_TRUE(if_own(DiskState{}, {7, 3}, folder / "data"));
+  EXPECT_FALSE(std::filesystem::exists(folder / "data" / "store.foreign"));
+  EXPECT_FALSE(if_own(saved, {8, 3}, folder / "data"));
+  EXPECT_FALSE(if_own(saved, {7, 4}, folder / "data"));
+  EXPECT_TRUE(std::filesystem::exists(folder / "data" / "store.foreign"));
 }
 
 }  // namespace

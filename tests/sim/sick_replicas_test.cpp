@@ -44,5 +44,43 @@ TEST(AColdStart, CanBeForcedWithoutAReplicaThatIsHeardButHasNoSamples) {
   }
 }
 
+// An engineer forces the cold start and restarts the turbine, twice a second from 7 s on.
+Run play_with_engineer(std::string_view events) {
+  return play(fmt::format(R"({},
+      {{at_s = 7, do = "reform", target = "turbine:0", every_s = 0.5, times = 8}},
+      {{at_s = 7.25, do = "restart_turbine", target = "turbine:0", every_s = 0.5, times = 8}})",
+                          events),
+              {.duration_s = 16, .setpoints_per_s = 0, .spares = 1, .spare_after_s = 1});
+}
+
+TEST(AMove, ThatOnlyTheGatewaysRememberIsTaughtToTheUnitAgain) {
+  const auto run = play_with_engineer(R"(
+      {at_s = 2, do = "kill", target = "host:2", for_ms = 1600},
+      {at_s = 2.1, do = "curtail", percent = 60, target = "turbine:0"},
+      {at_s = 3.3, do = "kill", target = ["plant", "host:0", "host:1"], disk = "empty", for_ms = 200})");
+  EXPECT_TRUE(run.report.recovered());
+  EXPECT_EQ(run.evidence.units.at(0).steps.back().setpoints.power_limit_w, 300'000);
+}
+
+TEST(AMove, ThatIsHalfDoneIsDroppedByAForcedColdStartThatWouldHaveOneMember) {
+  const auto run = play_with_engineer(R"(
+      {at_s = 0.4, do = "slow_disk", target = "host:0", delay_ms = 900},
+      {at_s = 0.5, do = "kill", target = "host:1", for_ms = 3500},
+      {at_s = 2.9, do = "kill", target = "host:0"})");
+  const UnitEvidence& unit = run.evidence.units.at(0);
+  ASSERT_NE(unit.configurations.at(1).configuration.assignment.since, Cycle{});
+  EXPECT_LT(unit.cold_starts.size(), 4);
+  EXPECT_EQ(unit.samples.back().latched_stop, Cycle{});
+}
+
+TEST(AMove, ThatAForcedColdStartHasLostKeepsNoReturningReplicaOut) {
+  const auto run = play_with_engineer(R"(
+      {at_s = 0.5, do = "kill", target = "host:0", for_ms = 1500},
+      {at_s = 2.5, do = "hand_back", target = "host:0"},
+      {at_s = 3.5, do = "kill", target = ["host:2", "host:3"], for_ms = 8500},
+      {at_s = 3.5, do = "kill", target = ["plant", "host:0", "host:1", "gateway:all"], disk = "empty", for_ms = 200})");
+  EXPECT_TRUE(run.report.recovered());
+}
+
 }  // namespace
 }  // namespace tidal::lab::sim

@@ -54,12 +54,13 @@ LaunchPlan launch_for(const ShareOptions& options, const SiteConfig& site) {
 // These are read only at the start.
 void require_same_files(const SiteFiles& now, const SiteFiles& next) {
   const auto fixed = [](const SiteFiles& files) {
-    return std::tie(files.data, files.gateway_token, files.certificate, files.records_cap_mib);
+    return std::tie(files.data, files.gateway_token, files.certificate, files.records_cap_mib,
+                    files.site_id);
   };
   if (fixed(now) == fixed(next)) return;
   throw InputError(
-      "the config changes data, gateway_token, certificate or records_cap_mib, which takes a "
-      "restart");
+      "the config changes data, gateway_token, certificate, site_id or records_cap_mib, which "
+      "takes a restart");
 }
 
 class RunningShare {

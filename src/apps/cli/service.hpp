@@ -41,6 +41,7 @@ inline LaunchPlan service_launch(const SiteConfig& site, Share share) {
       .schedule = plan(site.array),
       .share = std::move(share),
       .names = site.names,
+      .site_id = site.files.site_id,
       .records_cap_bytes = static_cast<std::uint64_t>(site.files.records_cap_mib * bytes_per_mib),
       .restart_dead = true};
 }

@@ -148,6 +148,9 @@ void clear_last_run(const fs::path& folder) {
 LaunchPlan launch_in(const fs::path& folder, const SiteConfig& site) {
   const SiteFiles names;
   LaunchPlan launch = service_launch(site, Share::entire(site.array));
+  // The folder is a site of its own, even if it runs on another's config.
+  const std::string id = read_or_create_secret(folder / "site.id");
+  launch.site_id = static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span{id}))) | 1U;
   launch.crystal_of = random_clock_errors(site.array.timing);
   launch.keyring = SiteKeys::read_or_generate(folder / site_key_file_name)
                        .keyring_for(launch.share, launch.schedule);

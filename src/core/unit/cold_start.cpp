@@ -41,6 +41,14 @@ int ColdStartTally::promises() const {
   return replicas_per_unit - static_cast<int>(std::ranges::count(incarnations_, Incarnation{}));
 }
 
+int ColdStartTally::members_in(const UnitHosts& hosts, const UnitHosts& senders) const {
+  int members = 0;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (incarnations_[index] != Incarnation{} && hosts[index] == senders[index]) ++members;
+  }
+  return members;
+}
+
 void ColdStartTally::add(const ActuatorFeedback& turbine) {
   latest_ = std::max({latest_, turbine.durable.generation + 1, turbine.locks.value.changed});
   at_turbine_ = turbine.unit_format.value;
@@ -159,7 +167,10 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   const bool was_moving = configuration.assignment.since > current.since;
   const bool lost_a_host =
       was_moving && !replica.is_scheduled(configuration.assignment.hosts, endpoint);
-  if (!was_moving || lost_a_host) configuration.assignment = current;
+  // If the move would leave one member, it is dropped. Its new host cannot have been admitted,
+  // since the replica that stays has not saved the assignment.
+  const bool leaves_one = tally_.members_in(configuration.assignment.hosts, current.hosts) < 2;
+  if (!was_moving || lost_a_host || leaves_one) configuration.assignment = current;
   configuration.since = std::max(configuration.since, configuration.assignment.since);
   configuration.law = law_of(replica, configuration);
   configuration.format = tally_.format(forced_ ? forced_->format : 0);

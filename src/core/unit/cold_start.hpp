@@ -30,6 +30,8 @@ class ColdStartTally {
   void add(ReplicaIndex from, Incarnation incarnation, const ColdStartPromise& promise);
 
   [[nodiscard]] int promises() const;
+  // How many of them came from `hosts`, given the hosts of all that were asked.
+  [[nodiscard]] int members_in(const UnitHosts& hosts, const UnitHosts& senders) const;
   [[nodiscard]] Version best() const { return best_.version; }
   [[nodiscard]] const Configuration& best_configuration() const { return best_.configuration; }
 

@@ -103,6 +103,28 @@ std::optional<Configuration> ReconfigurationPolicy::agreed_change(
   return all_ready ? wanted_ : std::nullopt;
 }
 
+std::optional<Cycle> assignment_to_defend(const ReplicaContext& replica) {
+  constexpr std::int64_t recent_cycles = 10;
+  const bool is_deciding = replica.agreement.is_member() && replica.configuration().format >= 11 &&
+                           replica.cycle() - replica.persister.cycle() <= recent_cycles;
+  if (!is_deciding) return std::nullopt;
+  return replica.agreement.accepted().state.setpoint_state.configuration.assignment.since;
+}
+
+std::optional<Configuration> outdating(const ReplicaContext& replica, Cycle rival) {
+  const GroundState& base = replica.agreement.accepted().state;
+  Configuration wanted = base.setpoint_state.configuration;
+  const Assignment& announced = replica.persister.assignment();
+  if (announced.hosts == wanted.assignment.hosts) rival = std::max(rival, announced.since);
+  const bool is_settled = base.cycle >= wanted.since + limits::lead_time_cycles;
+  if (wanted.format < 11 || replica.timetable.sanitized(rival) <= wanted.assignment.since ||
+      !is_settled) {
+    return std::nullopt;
+  }
+  wanted.assignment.since = std::max(replica.cycle(), rival + 1);
+  return wanted;
+}
+
 bool is_move_on_two_disks(const ReplicaContext& replica) {
   const Configuration& decided = replica.configuration();
   if (decided.assignment.since <= replica.persister.assignment().since) return false;

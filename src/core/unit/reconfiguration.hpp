@@ -17,6 +17,10 @@
 //
 // A cold start that finds a move half done carries it on, so an Assignment is never taken back.
 // The model in spec/ loses a setpoint if any of these steps is left out.
+//
+// A forced cold start can begin without the disks that knew of a move. When one of those returns,
+// or a gateway remembers, its Assignment has the later date, and every node would adopt it. So the
+// members of a deciding unit refuse it, and decide a still later date for their own.
 #pragma once
 
 #include <optional>
@@ -48,6 +52,13 @@ class ReconfigurationPolicy {
   std::optional<Ordered> ordered_;
   std::optional<Configuration> wanted_;
 };
+
+// The date of the assignment that this replica must defend, if its unit is deciding.
+std::optional<Cycle> assignment_to_defend(const ReplicaContext& replica);
+
+// For the leader: the same configuration with its assignment dated after `rival`, if that is
+// needed.
+std::optional<Configuration> outdating(const ReplicaContext& replica, Cycle rival);
 
 // Whether a move has just completed step 1.
 bool is_move_on_two_disks(const ReplicaContext& replica);

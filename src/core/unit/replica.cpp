@@ -116,7 +116,11 @@ Inputs Replica::gather_inputs() const {
   const bool is_healthy = learner_.is_healthy(context_);
   Inputs inputs = leader_.inputs_of_cycle(context_, is_healthy);
   inputs.law_diverged = divergence_.blames_law(context_.cycle());
-  if (is_healthy && !inputs.admission && !inputs.drain) {
+  if (const auto redated = outdating(context_, endpoint_.rival_assignment())) {
+    inputs.reconfiguration = redated;
+    inputs.admission.reset();
+    inputs.drain.reset();
+  } else if (is_healthy && !inputs.admission && !inputs.drain) {
     inputs.reconfiguration = reconfiguration_.agreed_change(context_);
   }
   const LockSet& at_turbine = context_.sample.feedback.locks.value;
@@ -260,6 +264,7 @@ Epoch epoch_in(const Message& message) {
 }  // namespace
 
 void Replica::receive(Bytes bytes, LocalTime arrived) {
+  endpoint_.defend_assignment(assignment_to_defend(context_));
   const Delivery* frame = endpoint_.open(bytes, arrived);
   if (endpoint_.assignment(context_.self.unit) != assignment()) follow_assignment();
   if (frame == nullptr || !is_assigned_) return;
@@ -345,7 +350,7 @@ void Replica::on_gateway_frame(const Delivery& frame, Cycle now) {
       [&](const ExportAllowance& lease) { leader_.on_allowance(lease.allowance, now); },
       [&](const LocksConfirmed& locks) { leader_.on_locks_confirmed(locks.generation); },
       [&](const DrainOrder& order) {
-        if (order.replica) context_.persister.test_disk(now);
+        if (order.replica && learner_.is_reintegrated()) context_.persister.test_disk(now);
         leader_.on_drain_order(order);
       },
       [&](const Reconfiguration& order) { reconfiguration_.on_order(order, now); },

@@ -23,7 +23,8 @@ void reconfigure(GroundState& state, const Configuration& wanted, ReplicaIndex p
     generation = generation_id_from(state.parent);
   }
   if (!moved) return;
-  configuration.assignment.since = state.cycle;
+  Cycle& assigned = configuration.assignment.since;  // a rival's date may lie ahead
+  assigned = configuration.format >= 11 ? std::max(state.cycle, assigned + 1) : state.cycle;
   vacate(state.membership, *moved, proposer, state.cycle);
 }
 

@@ -271,7 +271,7 @@ Datagram Endpoint::seal(NodeId to, const Message& message, LocalTime now, Stamp 
                      .held = now - echoed.arrived,
                      .stamp = stamp,
                      .host = link.peer.own_host,
-                     .assignment = is_in_unit(self_) ? assignments_.front() : Assignment{}});
+                     .assignment = assignment_to_tell(link.peer.id)});
   encoder.put(message);
   encoder.put(authenticate(link.peer.key, encoder.bytes()));
   return {link.peer.id, echoed.address, encoder.bytes(), link.peer.host};
@@ -368,15 +368,26 @@ bool Endpoint::trusts_assignment_from(const Link& link) const {
   return false;
 }
 
+Assignment Endpoint::assignment_to_tell(NodeId peer) const {
+  const bool tells = is_in_unit(self_) || (self_.is_gateway() && peer.is_replica());
+  return tells ? assignments_[assignment_index(peer.unit)] : Assignment{};
+}
+
 // Adopts a newer assignment from a header. A candidate with an older one is sent a Challenge, whose
 // header updates it, because it receives no other frames.
 void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is_challenge) {
   const Peer& peer = link.peer;
-  if (!peer.id.is_turbine() && !tracks_assignment_of(peer.id)) return;
-  const Cycle since = assignments_[assignment_index(peer.id.unit)].since;
+  const bool is_from_gateway = peer.id.is_gateway() && self_.is_replica();
+  if (!peer.id.is_turbine() && !is_from_gateway && !tracks_assignment_of(peer.id)) return;
+  const TurbineId unit = is_from_gateway ? self_.unit : peer.id.unit;
+  const Cycle since = assignments_[assignment_index(unit)].since;
   if (theirs.since == since) return;
   link.claimed_assignment = theirs;
-  if (trusts_assignment_from(link)) adopt(peer.id.unit, theirs);
+  if (defended_ && theirs.since > *defended_) {
+    if (trusts_assignment_from(link)) rival_ = std::max(rival_, theirs.since);
+  } else if (trusts_assignment_from(link)) {
+    adopt(unit, theirs);
+  }
   if (theirs.since < since && is_in_unit(self_) && is_candidate(peer) && !is_challenge) {
     queue_challenge(link, link.newest);
   }

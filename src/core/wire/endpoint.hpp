@@ -22,7 +22,8 @@
 // Moving replicas. There is a link to each host on which a replica may run, but only the link to
 // the assigned instance is used. Any other instance is a candidate: its frames show that it is
 // alive, but are not delivered. Every header carries the Assignment of the sender's unit, so the
-// news of a move spreads with ordinary traffic.
+// news of a move spreads with ordinary traffic. A gateway's header carries that of the receiver's
+// unit, in case the unit has lost it.
 //
 // Formats. The header has the same layout in every format, and says which formats its sender
 // supports. A link uses the newest format that both ends support, according to the frame being
@@ -74,7 +75,7 @@ struct Header {
   Duration held{};  // the hold time: from the echoed frame's arrival until this frame left
   Stamp stamp;
   HostId host = no_host;  // the sender's
-  Assignment assignment;  // blank from a gateway or a monitor
+  Assignment assignment;  // blank from a monitor
 };
 
 inline constexpr std::size_t envelope_bytes = max_encoded_bytes<Header>() + sizeof(Tag);
@@ -140,6 +141,10 @@ class Endpoint {
   // an assignment that is not newer, or that names a host to which there is no link.
   [[nodiscard]] const Assignment& assignment(TurbineId unit) const;
   void adopt(TurbineId unit, const Assignment& assignment);
+  // While its unit decides, a member adopts no assignment that is newer than the unit's own. It
+  // only notes the date of the newest such rival. See core/unit/reconfiguration.hpp.
+  void defend_assignment(std::optional<Cycle> since) { defended_ = since; }
+  [[nodiscard]] Cycle rival_assignment() const { return rival_; }
   [[nodiscard]] bool has_links_for(TurbineId unit, const UnitHosts& hosts) const;
 
   // When the last fresh frame arrived from this instance, whether it is assigned or a candidate.
@@ -193,6 +198,7 @@ class Endpoint {
   [[nodiscard]] bool tracks_assignment_of(NodeId peer) const;
   [[nodiscard]] bool is_candidate(const Peer& peer) const;
   [[nodiscard]] bool trusts_assignment_from(const Link& link) const;
+  [[nodiscard]] Assignment assignment_to_tell(NodeId peer) const;
   void compare_assignments(Link& link, const Assignment& theirs, bool is_challenge);
   Link& link_to(NodeId peer);
   Link& link_to(Instance peer);
@@ -208,6 +214,8 @@ class Endpoint {
   Address address_;
   Formats formats_;
   Incarnation incarnation_;
+  std::optional<Cycle> defended_;
+  Cycle rival_;
   Hash schedule_;
   std::vector<Link> links_;              // sorted by peer and host
   std::vector<Assignment> assignments_;  // see `assignment_index`

@@ -228,12 +228,24 @@ struct SetpointState {
   }
 };
 
+// Whose store it is. A site's id is zero if its config names none.
+struct StoreOwner {
+  std::uint32_t site = 0;
+  TurbineId turbine = 0;
+
+  [[nodiscard]] bool may_be(const StoreOwner& other) const {
+    return turbine == other.turbine && (site == other.site || site == 0 || other.site == 0);
+  }
+  friend bool operator==(const StoreOwner&, const StoreOwner&) = default;
+};
+
 // All that a replica saves.
 struct DiskState {
   SetpointState setpoint_state;
   Assignment assignment;  // as announced. During a move, the one in `setpoint_state` is ahead
   // While the turbine cannot save its own: a cycle that it has not reached. See cycle_lease.hpp.
   Since<11, Cycle> ceiling;
+  Since<11, std::optional<StoreOwner>> owner;  // written and checked by the shell
 
   [[nodiscard]] DiskVersion version() const {
     return {setpoint_state.version, setpoint_state.configuration.since, assignment.since,

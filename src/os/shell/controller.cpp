@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdio>
 #include <thread>
 
 #include "core/unit/replica.hpp"
@@ -17,11 +18,15 @@
 namespace tidal::os {
 namespace {
 
+StoreOwner owner_in(const ControllerArgs& args) {
+  return {args.site_id, args.node.node_config.self.unit};
+}
+
 // Saves a replica's state on a thread of its own, so that the cycle never waits for the disk.
 class SaveThread {
  public:
-  SaveThread(StoreOf<DiskState>& store, const std::vector<Core>& cores)
-      : store_(store), thread_([this, cores] { serve(cores); }) {}
+  SaveThread(StoreOf<DiskState>& store, StoreOwner owner, const std::vector<Core>& cores)
+      : store_(store), owner_(owner), thread_([this, cores] { serve(cores); }) {}
 
   ~SaveThread() {
     closing_ = true;
@@ -54,12 +59,14 @@ class SaveThread {
       wake_.wait_until();
       if (status_ != SaveStatus::saving) continue;
       const Format format = state_.setpoint_state.configuration.format;
+      if (format >= 11) state_.owner = {owner_};
       const bool is_synced = store_.write(state_, format) && store_.sync();
       status_ = is_synced ? SaveStatus::synced : SaveStatus::failed;
     }
   }
 
   StoreOf<DiskState>& store_;
+  StoreOwner owner_;
   DiskState state_;  // owned by the saving thread while the status is `saving`
   std::atomic<SaveStatus> status_ = SaveStatus::idle;
   std::atomic<bool> closing_ = false;
@@ -80,15 +87,16 @@ class Controller {
         shell_(args.node, records, context),
         file_(std::filesystem::path{args.data_folder} / store_file_name,
               StoreOf<DiskState>::file_bytes(), shell_.controls()),
-        replica_(args.node.node_config, {.incarnation = shell_.first_incarnation(),
-                                         .disk = store_.found(),
-                                         .now = shell_.now(),
-                                         .laws = installed_laws(),
-                                         .guard = LawGuard::call,
-                                         .sync = args.node.sync,
-                                         .disk_turn = args.disk_turn,
-                                         .build = controller_build(shell_.controls())}),
-        save_thread_(store_, cores),
+        replica_(args.node.node_config,
+                 {.incarnation = shell_.first_incarnation(),
+                  .disk = if_own(store_.found(), owner_in(args), args.data_folder),
+                  .now = shell_.now(),
+                  .laws = installed_laws(),
+                  .guard = LawGuard::call,
+                  .sync = args.node.sync,
+                  .disk_turn = args.disk_turn,
+                  .build = controller_build(shell_.controls())}),
+        save_thread_(store_, owner_in(args), cores),
         flips_seen_(shell_.controls() != nullptr ? shell_.controls()->flips.load() : 0) {
     require_readable(args.data_folder, store_.foreign_format());
   }
@@ -178,6 +186,21 @@ class Controller {
 };
 
 }  // namespace
+
+std::optional<DiskState> if_own(const std::optional<DiskState>& found, const StoreOwner& owner,
+                                const std::filesystem::path& folder) {
+  const StoreOwner named = found.value_or(DiskState{}).owner.value.value_or(owner);
+  if (named.may_be(owner)) return found;
+  const std::filesystem::path copy = folder / "store.foreign";
+  std::error_code ignored;
+  std::filesystem::copy_file(folder / store_file_name, copy, ignored);
+  (void)std::fprintf(
+      stderr,
+      "%s holds the store of turbine %u at site %u, so it counts as empty; if that is "
+      "this site, set site_id in the config to it\n",
+      folder.c_str(), unsigned{named.turbine}, named.site);
+  return std::nullopt;
+}
 
 void run_controller(const ChildContext& context) {
   catch_termination();

@@ -31,6 +31,7 @@ struct ControllerArgs {
   NodeArgs node;
   std::string data_folder;
   std::uint8_t disk_turn = 0;  // staggers saves: see assign_disk_turns
+  std::uint32_t site_id = 0;
 };
 
 struct PlantArgs {
@@ -43,6 +44,11 @@ struct PlantArgs {
 
 // A data folder's store. It holds a DiskState, or for a plant a list of SavedTurbine.
 inline constexpr const char* store_file_name = "store";
+
+// What a replica found in the store in `folder`, unless that is another site's or turbine's. Such a
+// store counts as empty, and a copy of it is kept beside it.
+std::optional<DiskState> if_own(const std::optional<DiskState>& found, const StoreOwner& owner,
+                                const std::filesystem::path& folder);
 
 struct SavedTurbine {
   TurbineId turbine = 0;

@@ -203,7 +203,8 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
   };
   std::vector<std::byte> bytes;
   if (const Instance self = spec.nodes.front(); self.node.is_replica()) {
-    os::pack(os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn}, bytes);
+    os::pack(os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn, launch.site_id},
+             bytes);
   } else if (self.node.is_gateway()) {
     os::pack(os::GatewayArgs{self.node.unit, launch.schedule,
                              peers_of(self, launch.schedule, launch.keyring), launch.token,

@@ -31,6 +31,7 @@ struct LaunchPlan {
   std::filesystem::path programs = os::program_folder();
   std::filesystem::path data;  // gets a folder for each controller and plant
   std::filesystem::path run;   // gets records/
+  std::uint32_t site_id = 0;
   std::optional<std::uint64_t> records_cap_bytes;
 
   // The oscillator errors of a replica or turbine. Must return the same each time for one instance.
