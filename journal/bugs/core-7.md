@@ -11,7 +11,8 @@ saved.
 **Fix:** A save that has lasted 100 cycles counts as failing. Before a drain or a move, each replica
 that stays writes its state again, and agrees only once that has been synced.
 
-**Test:** `ADrain.IsRefusedWhileAnotherReplicasDiskHangs`,
+**Test:** `Queue.CountsASaveThatHangsForASecondAsFailing`,
+`ADrain.IsRefusedWhileAnotherReplicasDiskHangs`,
 `ADrain.IsRefusedIfAnotherReplicasDiskHasBrokenUnused`,
 `AMove.DoesNotEvictASoundReplicaBesideADiskThatHasBrokenUnused`.
 

@@ -132,8 +132,8 @@ TEST(Spares, AReplicaThatFellSilentWhileThePlantWasAwayIsNotReintegratedAgain) {
 // The disk first fills just after it has been tested for the move.
 TEST(Spares, AMoveWaitsForADiskThatFillsAgainAndAgain) {
   const auto run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
-      {at_s = 0.5, do = "slow_disk", target = "host:1", delay_ms = 100, for_ms = 170},
-      {at_s = 0.67, do = "full_disk", target = "host:1", for_ms = 2330},
+      {at_s = 0.5, do = "slow_disk", target = "host:1", delay_ms = 100, for_ms = 250},
+      {at_s = 0.75, do = "full_disk", target = "host:1", for_ms = 2250},
       {at_s = 2.9, do = "full_disk", target = "host:1", for_ms = 2500})",
                         {.duration_s = 6, .setpoints_per_s = 0, .spares = 1});
   EXPECT_EQ(moves_to(3, run), 1);

@@ -92,6 +92,18 @@ TEST_F(Queue, SaysOnDiskOnlyAfterTheSync) {
   EXPECT_EQ(outcome_at(1026), Outcome::on_disk);
 }
 
+TEST_F(Queue, CountsASaveThatHangsForASecondAsFailing) {
+  persister.persist(setpoint_state, Cycle{1001});
+  ASSERT_NE(persister.next_save(), nullptr);
+  for (int waited = 1; waited <= 101; ++waited) {
+    EXPECT_FALSE(persister.is_failing());
+    persister.next_save(Cycle{1001} + waited);
+  }
+  EXPECT_TRUE(persister.is_failing());
+  persister.save_finished(true);
+  EXPECT_FALSE(persister.is_failing());
+}
+
 TEST_F(Queue, TellsTheNewestSetpointsThoughTheyAreNotYetInForce) {
   assign_revision(setpoint_state, request, Cycle{1001});
   persister.persist(setpoint_state, Cycle{1001});

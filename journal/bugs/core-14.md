@@ -1,0 +1,16 @@
+# CORE-14: After a forced cold start, a returning replica with a later assignment is never admitted
+
+**State:** fixed
+
+**Showed:** Two hosts and the plant lost their disks, and the cold start was forced. The third host
+came back, and was still joining 30 s later.
+
+**Cause:** The members adopted the later date of its assignment. That then differed from the decided
+one, which bars every admission.
+
+**Fix:** The members of a deciding unit adopt no assignment that their state lacks. Their leader has
+a still later date decided for their own, and every node then follows that.
+
+**Test:** `AMove.ThatAForcedColdStartHasLostKeepsNoReturningReplicaOut`.
+
+**Cost:** Needs format 11. The admission waits for one more save.

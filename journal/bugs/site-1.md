@@ -1,0 +1,17 @@
+# SITE-1: One disk from another site overrides two good ones
+
+**State:** fixed
+
+**Showed:** A test rig's disk outvoted a unit's own two in a cold start, so a stopped and a locked
+turbine ran. In a running site its assignment put a sound replica out. A disk from before a site was
+rebuilt was never admitted.
+
+**Cause:** A store did not say whose it was, and members adopted any later assignment.
+
+**Fix:** `tidal init` and `tidal up` draw an id for the site. A replica marks its store with that
+and its turbine, and takes any other store for empty. For the assignment see [CORE-14](core-14.md).
+
+**Test:** `AReplicasStore.CountsAsEmptyAndIsKeptIfItIsAnotherSitesOrTurbines`.
+
+**Cost:** A new key in the config, `site_id`, which the older build refuses. An existing site must
+add it, and a store is marked only from its first save in format 11.
