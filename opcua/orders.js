@@ -100,8 +100,9 @@ export class Orders {
   }
 
   /**
-   * An order is `{path, body, expires, isStop}`, and must be given as soon as it is received. A
-   * session's orders for one turbine are sent one after another, but a stop waits for none.
+   * An order is `{path, body, expires, isStop, isUnlock}`, and must be given as soon as it is
+   * received. A session's orders for one turbine are sent one after another, but a stop waits for
+   * none.
    */
   async give(user, order) {
     // JSON would turn NaN into null, which means "no limit".
@@ -159,7 +160,7 @@ export class Orders {
       if (reply.status === 401) return statusOf(reply);
       if (!reply.body.cycles?.some(Boolean)) continue;
       if (isOverdue(receipt)) return StatusCodes.BadServerTooBusy;
-      const label = order.expires ? labelFor(order.body.turbines, receipt, reply.body.cycles) : {};
+      const label = labelFor(order, receipt, reply.body.cycles);
       status = await this.#post(url, user, { ...order, body: { ...order.body, ...label } });
       if (status !== StatusCodes.BadNotSupported) break; // else this one is of an earlier build
     }
@@ -178,11 +179,11 @@ export class Orders {
 
 const isOverdue = ({ deadline_ms }) => performance.now() > deadline_ms;
 
-function labelFor(turbines, { id, stops }, cycles) {
-  return {
-    id,
-    expires_cycle: turbines.map((turbine) => cycles[turbine] + lifetime_cycles),
-    known_stops: turbines.map((turbine) => stops[turbine] ?? no_stops),
-    first_attempt: true,
-  };
+/** An unlock takes no id, and the gateway gives it its expiry. */
+function labelFor({ body: { turbines }, expires, isUnlock }, { id, stops }, cycles) {
+  if (!expires && !isUnlock) return {};
+  const known_stops = turbines.map((turbine) => stops[turbine] ?? no_stops);
+  if (isUnlock) return { known_stops };
+  const expires_cycle = turbines.map((turbine) => cycles[turbine] + lifetime_cycles);
+  return { id, expires_cycle, known_stops, first_attempt: true };
 }

@@ -47,6 +47,12 @@ const setpoint = (name) => ({
 
 const restart = (turbines) => ({ path: "/restart", body: { turbines }, expires: true });
 
+const unlock = (turbines, holder, reason) => ({
+  path: "/unlock",
+  body: { turbines, holder, reason },
+  isUnlock: true,
+});
+
 export const turbineTags = {
   State: { type: String, about: "What it is doing, as on every screen", read: column("state") },
   Power: { ...powerOfOne, about: "Electrical power", measured: true, read: column("power_w") },
@@ -102,12 +108,12 @@ export const turbineMethods = {
   },
   Unlock: {
     about: "Removes the caller's lock, and starts nothing",
-    call: (turbines) => ({ path: "/unlock", body: { turbines } }),
+    call: unlock,
   },
   RemoveLock: {
     about: "Removes another's lock. For engineers",
     takes: [{ name: "Holder", type: String, about: "Whose" }, reason],
-    call: (turbines, holder, reason) => ({ path: "/unlock", body: { turbines, holder, reason } }),
+    call: unlock,
   },
 };
 

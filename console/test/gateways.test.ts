@@ -45,14 +45,16 @@ describe("when gateways fail", () => {
       tabs.push(await opened);
       await tabs.at(-1)!.getByText("Live from").waitFor();
     }
-    array.signal("STOP", "gateway 1");
-    for (const tab of tabs) await liveFrom(tab, array.gateways[0]!);
-    await button(page, "Stop").click();
-    await eventually("the stop", async () => (await statusOf(4)).run === false);
     await button(page, "Lock").click();
     await page.getByLabel("Reason").fill("divers");
     await button(page.getByRole("dialog"), "Lock").click();
     await eventually("the lock", async () => (await statusOf(4)).locks?.length);
+    array.signal("STOP", "gateway 1");
+    for (const tab of tabs) await liveFrom(tab, array.gateways[0]!);
+    await page.getByLabel("Next turbine").click();
+    await page.getByRole("heading", { name: "Turbine 5" }).waitFor();
+    await button(page, "Stop").click();
+    await eventually("the stop", async () => (await statusOf(5)).run === false);
     array.signal("CONT", "gateway 1");
 
     // One of these has the stream, unless the last has.

@@ -61,6 +61,28 @@ describe("at a healthy array", () => {
     assert.equal((await statusOf(1)).power_limit_w, 200_000);
   });
 
+  it("names the generation beside each revision that it relies on", async () => {
+    await array.call("/setpoints", { turbines: [1], run: false });
+    const { generation } = await statusOf(1);
+    assert.ok(generation);
+    const page = await loggedInPage("erin", "turbine/1");
+    async function confirmedGenerations() {
+      const sent = page.waitForRequest((request) => request.method() === "POST");
+      await button(page, "Confirm").click();
+      return (await sent).postDataJSON().if_generation;
+    }
+    await button(page, "Run").click();
+    assert.deepEqual(await confirmedGenerations(), [generation]);
+    await page.getByText(/^Applied/).waitFor();
+    await page.getByLabel("New power limit").fill("100");
+    await button(page, "Set power limit").click();
+    assert.deepEqual(await confirmedGenerations(), [generation]);
+    await page
+      .getByText(/^Applied/)
+      .nth(1)
+      .waitFor();
+  });
+
   it("stops without confirmation, despite an open dialog and a pending change", async () => {
     const page = await loggedInPage("olga", "turbine/2");
     await page.route(
@@ -176,7 +198,9 @@ describe("at a healthy array", () => {
     const [{ name, minimum }] = (await array.call("/parameters")).parameters;
     await page.getByLabel(`New ${name}`).fill(`${minimum}`);
     await page.keyboard.press("Enter");
+    const sent = page.waitForRequest((request) => request.method() === "POST");
     await button(page, "Confirm").click();
+    assert.equal((await sent).postDataJSON().if_generation.length, turbines);
     await page.getByText(/^Applied/).waitFor();
     assert.equal((await array.call("/parameters")).turbines[5].parameters[name], minimum);
   });

@@ -9,12 +9,13 @@ the turbines then ran, in 20 of 20 tries.
 took it for a new one.
 
 **Fix:** The bridge follows the known stops with every frame. It fixes an order's id, deadline and
-`known_stops` when it receives the order, and a gateway holds a first attempt to them too. The
-methods of one Call begin together, so none is dated late.
+`known_stops` when it receives the order, and a gateway holds a first attempt, or an unlock, to them
+too. The methods of one Call begin together, so none is dated late.
 
-**Test:** `opcua/test/orders.test.js`; "lets no order to run undo a stop that was saved while it
-waited" in `bridge.test.js`; `OrdersToRun.ThatWaitedAtABridge...`.
+**Test:** `opcua/test/orders.test.js`; "lets no order to run undo a stop" and "lets no unlock remove
+a lock" in `bridge.test.js`;
+`OrdersToRun.ThatWaitedAtABridgeNameTheStopThatItKnewEvenAtTheFirstAttempt`.
 
 **Cost:** Ten more small calls a second to one gateway. An order to run is refused for about 0.1 s
 after a stop that came by another route. A gateway of the previous build ignores `known_stops` on a
-first attempt, so the fix needs the gateways upgraded.
+first attempt, and refuses an unlock that has them, so upgrade the gateways before the bridge.

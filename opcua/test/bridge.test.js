@@ -321,6 +321,17 @@ describe("the OPC UA bridge", () => {
     assert.equal(await write(as.olga, "Turbine/2/Run", Boolean, true), "Good");
   });
 
+  it("lets no unlock remove a lock that was placed while it waited", async () => {
+    assert.equal(await call(as.olga, "Turbine/2", "Lock", "divers"), "Good");
+    const limits = Array(20).fill(writeOf(as.olga, "Turbine/2/PowerLimit", Double, 400));
+    const answered = [as.olga.write(limits), call(as.olga, "Turbine/2", "Unlock")];
+    await readOnce(as.olga);
+    assert.equal(await call(as.olga, "Turbine/2", "Lock", "more divers"), "Good");
+    await Promise.all(answered);
+    assert.equal((await http("GET", "/turbines/2")).locks?.length, 1);
+    assert.equal(await call(as.olga, "Turbine/2", "Unlock"), "Good");
+  });
+
   it("gives each method of one Call to its own turbine", async () => {
     const methods = (name, ...inputArguments) =>
       ["Turbine/1", "Turbine/2"].map((object) => ({

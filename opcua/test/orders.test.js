@@ -36,8 +36,10 @@ async function bridge(test) {
 const limit = turbineTags.PowerLimit.write(1000, [0]);
 const run = turbineTags.Run.write(true, [0]);
 const stop = turbineTags.Run.write(false, [0]);
+const restart = turbineMethods.Restart.call([0]);
+const unlock = turbineMethods.Unlock.call([0]);
 
-for (const [name, start] of Object.entries({ run, restart: turbineMethods.Restart.call([0]) })) {
+for (const [name, start] of Object.entries({ run, restart, unlock })) {
   it(`lets an order to ${name} lift only the stops known when it was received`, async (test) => {
     const { gateways, orders, give } = await bridge(test);
     give(limit);

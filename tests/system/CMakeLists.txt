@@ -77,5 +77,5 @@ endforeach()
 
 script_test(opcua.AClientBrowsesSubscribesAndWrites SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/bridge.test.js)
-script_test(opcua.AnOrderIsFixedWhenItIsReceived REALTIME
+script_test(opcua.AnOrderIsFixedWhenItIsReceived SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/orders.test.js)

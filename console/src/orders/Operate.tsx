@@ -76,7 +76,7 @@ export function Operate({ chosen }: { chosen: readonly Turbine[] }) {
   const limit = (name: keyof typeof limits, shortcut: string) => (
     <ValueForm
       quantity={limits[name]}
-      seen={chosen.map((one) => ({ id: one.id, value: one[name], revision: one.revision }))}
+      seen={chosen.map((one) => ({ ...one, value: one[name] }))}
       path="/setpoints"
       fieldsFor={(value) => ({ [name]: value })}
       shortcut={can ? shortcut : undefined}

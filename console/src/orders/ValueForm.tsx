@@ -21,6 +21,7 @@ export interface Seen {
   id: number;
   value?: number;
   revision?: number;
+  generation?: string;
 }
 
 function spread(seen: readonly Seen[], { digits, per }: Quantity): string {
@@ -42,10 +43,15 @@ export function confirmOrder(order: Order, facts: Record<string, string>) {
 }
 
 /**
- * Makes a change conditional: it conflicts wherever the value was set since the operator saw it.
+ * Makes a change conditional: it conflicts wherever the value was set since the operator saw it. A
+ * revision's number can be used again after a cold start, so its generation goes with it. Only a
+ * gateway that shows generations takes them.
  */
-export const unlessChanged = (seen: readonly Pick<Seen, "revision">[]) => ({
+export const unlessChanged = (seen: readonly Pick<Seen, "revision" | "generation">[]) => ({
   if_revision: seen.map((one) => one.revision ?? 0),
+  ...(seen.some((one) => one.generation) && {
+    if_generation: seen.map((one) => one.generation ?? null),
+  }),
 });
 
 const isShown = (one: Seen) => one.revision !== undefined;

@@ -35,6 +35,7 @@ export function ControlPage() {
           id: one.turbine,
           value: one.parameters?.[name],
           revision: one.revision,
+          generation: one.generation,
         }))}
       path="/parameters"
       fieldsFor={(value) => ({ parameters: { [name]: value } })}
