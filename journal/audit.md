@@ -94,7 +94,7 @@ or let an order undo a stop. These were found, all by reading but the first:
 | A hand-back evicted a reintegrated replica for a host that lacked the law | refused |
 | A format was raised though the idle spare lacked it, and no spare came afterwards | refused |
 | A keyed repeat for "all" gets a 422 after a growth | documented |
-| `tidal retire` mistakes a safe stop for a parked turbine, and an order to run can still come before the reload | open; the watchdog then stops the turbine |
+| `tidal retire` mistakes a safe stop for a parked turbine, and an order to run can still come before the reload | [fixed](bugs/known-13.md) |
 | An undrain does not cancel a drain that is still waiting in a gateway | open; the campaign's engineer now undrains at the end |
 
 After the fixes, seeds 1 to 5 were run once each. **Seed 1 had a finding:** one turbine missed one cycle during a

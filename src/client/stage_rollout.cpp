@@ -31,6 +31,7 @@ using Json = nlohmann::json;
 
 constexpr Duration poll_period = 200ms;
 constexpr std::size_t reloads_at_once = 10;
+constexpr std::int32_t rest_speed_urad_s = 20'000;  // a turn in five minutes
 
 std::vector<HostConfig> hosts_up_to(std::size_t total, const ArrayConfig& config, HostRole role) {
   const std::size_t present = config.hosts_that_are(role).size();
@@ -114,6 +115,17 @@ class SiteFolder {
     }
   }
 
+  // Does the same for these hosts alone, and returns those that failed.
+  [[nodiscard]] std::vector<HostId> distribute_ahead(const ArrayConfig& config,
+                                                     std::vector<HostId> hosts) const {
+    std::erase_if(hosts,
+                  [&](HostId id) { return !is_retired(config.hosts[id].ports.address, config); });
+    if (!is_site() || hosts.empty()) return {};
+    init_site(folder_, std::nullopt);
+    std::erase_if(hosts, [&](HostId id) { return reload(config.hosts[id].ports.address); });
+    return hosts;
+  }
+
  private:
   [[nodiscard]] bool is_site() const { return config_file_.filename() == site_config_name; }
 
@@ -160,14 +172,16 @@ class StageRollout {
           behind.first +
           "; to finish an earlier stage, run `tidal grow` with no size, and the same --reload");
     }
-    const Stage stage = last_stage(next.schedule.config);
-    require_idle_spares(stage.retired_hosts, present.schedule);
-    if (!stage.retired_turbines.empty()) stop(stage.retired_turbines);
+    require_idle(retiring_spares(next.schedule.config));
+    stop(last_stage(next.schedule.config).retired_turbines);
     write_private_file(folder_.config_file(), next.text);
   }
 
   void finish(PlannedConfig plan) {
     if (plan.schedule.config.stage_in_progress) {
+      // Anything may have happened since an earlier run began the stage.
+      stop(last_stage(plan.schedule.config).retired_turbines);
+      withdraw_spares(plan.schedule.config);
       distribute(plan.schedule, "the new plan");
       move_replicas(plan.schedule);
       plan = {with_stage_finished(plan.text), folder_.config_file()};
@@ -181,29 +195,58 @@ class StageRollout {
   }
 
  private:
+  static std::vector<HostId> retiring_spares(const ArrayConfig& config) {
+    std::vector<HostId> hosts = last_stage(config).retired_hosts;
+    std::erase_if(hosts, [&](HostId host) {
+      return config.earlier_stages.back().roles.at(host) != HostRole::spare;
+    });
+    return hosts;
+  }
+
   // A retired spare loses its keys at once, so it must hold no replica.
-  void require_idle_spares(const std::vector<HostId>& retired, const Schedule& present) {
+  void require_idle(const std::vector<HostId>& spares) {
+    if (spares.empty()) return;
     const gateway::Fleet fleet = gateway::fetch_fleet(client_);
-    for (const HostId host : retired) {
-      if (!present.is_spare(host) || fleet.hosts.at(host).replicas == 0) continue;
+    for (const HostId host : spares) {
+      if (fleet.hosts.at(host).replicas == 0) continue;
       throw std::runtime_error(fmt::format(
           "spare {} holds replicas; hand them back, or retire their own host first", host));
     }
   }
 
-  void stop(const std::vector<TurbineId>& turbines) {
-    for (const auto& one : client_.submit({turbines, {.run = false}}).turbines) {
-      if (one.outcome == RequestOutcome::saved) continue;
-      throw std::runtime_error(fmt::format("the stop of turbine {} is not saved: {}", one.turbine,
-                                           gateway::explain(one.reason)));
+  // A spare reloads before the others, or it could take a replica while they drop its keys.
+  void withdraw_spares(const ArrayConfig& config) {
+    const std::vector<HostId> spares = retiring_spares(config);
+    require_idle(spares);
+    for (const HostId host : folder_.distribute_ahead(config, spares)) {
+      const gateway::HostFacts facts = gateway::fetch_fleet(client_).hosts.at(host);
+      if (facts.lost || facts.role == HostRole::retired) continue;
+      throw std::runtime_error(fmt::format(
+          "spare {} did not take the new config; see the log there, or switch it off", host));
     }
-    print_step("stopping",
-               fmt::format("the stop is saved for turbine {}", fmt::join(turbines, ", ")));
+    require_idle(spares);
+  }
+
+  // The lock keeps every order to run away from a turbine until it has lost its controllers.
+  void stop(std::vector<TurbineId> turbines) {
+    if (turbines.empty()) return;
+    const Json before = turbine_rows();
+    std::erase_if(turbines, [&](TurbineId id) { return before.at(id).at("state") == "retired"; });
+    if (turbines.empty() || std::exchange(stopped_, turbines) == turbines) return;
+    const Json lock{{"turbines", turbines}, {"holder", "tidal retire"}, {"reason", "retirement"}};
+    const gateway::Reply reply = client_.send("POST", "/api/v1/lock", lock.dump());
+    if (gateway::HttpStatus{reply.status} != gateway::HttpStatus::ok) {
+      throw std::runtime_error("the stop is not saved: " + gateway::detail_of(reply.body));
+    }
+    print_step("stopping", fmt::format("the stop is saved, with a lock, for turbine {}",
+                                       fmt::join(turbines, ", ")));
     await("stopping", [&] {
       return unfinished_among(
           turbines, "is not at rest, with its stop in force", [](const Json& turbine) {
             const std::string state = turbine.at("state");
-            return !turbine.value("run", true) && (state == "switched_off" || state == "safe_stop");
+            return !turbine.value("run", true) &&
+                   (state == "switched_off" || state == "safe_stop") &&
+                   std::abs(turbine.value("speed_urad_s", INT32_MAX)) <= rest_speed_urad_s;
           });
     });
   }
@@ -252,10 +295,13 @@ class StageRollout {
                             });
   }
 
+  Json turbine_rows() {
+    return Json::parse(gateway::body_of(client_.get(gateway::status_path))).at("turbines");
+  }
+
   Remainder unfinished_among(std::vector<TurbineId> turbines, std::string_view problem,
                              bool (*is_done)(const Json& turbine)) {
-    const Json status =
-        Json::parse(gateway::body_of(client_.get(gateway::status_path))).at("turbines");
+    const Json status = turbine_rows();
     std::erase_if(turbines, [&](TurbineId turbine) { return is_done(status.at(turbine)); });
     if (turbines.empty()) return {};
     return {turbines.size(), fmt::format("turbine {} {}", turbines.front(), problem)};
@@ -284,6 +330,7 @@ class StageRollout {
   Duration timeout_;
   gateway::Access access_;
   Client client_;
+  std::vector<TurbineId> stopped_;  // by this run
 };
 
 // Returns whether the step succeeded, and otherwise prints why not.

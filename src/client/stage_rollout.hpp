@@ -1,6 +1,6 @@
 // Adds or retires turbines and hosts while the array runs, as one stage (core/schedule/stage.hpp):
 //
-//   1. plan the stage, verify it and print it; stop the turbines that it retires
+//   1. plan the stage, verify it and print it; lock the turbines that it retires, until they rest
 //   2. append it to the config as `in_progress`, and have every machine reload that
 //   3. move replicas, through a gateway, until their reports match the plan
 //   4. remove `in_progress`, and have every machine reload again, which drops the old keys

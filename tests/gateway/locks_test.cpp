@@ -404,7 +404,7 @@ TEST_F(MaintenanceLocks, AreNotConfirmedByAGatewayThatIsApartFromTheOther) {
   machines[1].is_paused = true;
   cold_start({1000});
   serve(12s);
-  EXPECT_FALSE(is_confirmed());
+  ASSERT_FALSE(is_confirmed());
   EXPECT_EQ(call(0, "GET", "turbines/1").body["state"], "awaiting_locks");
   EXPECT_THAT(call(0, "GET", "alarms").body.dump(), HasSubstr("locks_unconfirmed"));
   const Answered start = post(site_token, "setpoints", {{"turbines", {1}}, {"run", true}});

@@ -34,13 +34,15 @@ std::set<LockId> added_by(const Change& change, const LockSet& locks) {
 }  // namespace
 
 LockRestorer::LockRestorer(Gateway& gateway, const EventLoop& loop, AuditLog& trail,
-                           OrderRoutes& orders, Ledger& ledger, LockTable& table)
+                           OrderRoutes& orders, Ledger& ledger, LockTable& table,
+                           const ArrayConfig& config)
     : gateway_(gateway),
       loop_(loop),
       trail_(trail),
       dispatcher_(orders.dispatcher()),
       ledger_(ledger),
-      table_(table) {
+      table_(table),
+      config_(config) {
   orders.before_forced_cold_start(std::bind_front(&LockRestorer::send_ahead, this));
   gateway.set_confirms_at_once(false);
   gateway.bar_starts(std::bind_front(&LockRestorer::may_be_locked, this));
@@ -78,7 +80,39 @@ bool LockRestorer::has_every_entry(const Wait& wait) const {
 void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
   if (!has_every_entry(wait) && !is_ordered(wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
+  if (is_added(turbine) && !follow_farm(turbine)) return;
   gateway_.confirm_locks(turbine, wait.generation.id);
+}
+
+// It has never been let start, so it still has the default order to run.
+bool LockRestorer::is_added(TurbineId turbine) const {
+  if (config_.earlier_stages.empty() || turbine < config_.earlier_stages.front().turbines) {
+    return false;
+  }
+  const TurbineView view = view_of(turbine);
+  return view.awaits_locks && !view.newest.unique_through.value && view.newest.setpoints.run;
+}
+
+// True if an added turbine may run: if another is known to be ordered to, or there is no other.
+// While none is known at all, it waits for that or for an engineer.
+bool LockRestorer::follow_farm(TurbineId turbine) {
+  bool is_one_stopped = false;
+  bool is_one_unknown = false;
+  for (const TurbineId other : array_.numbers().in_service()) {
+    if (is_added(other)) continue;
+    const TurbineView view = view_of(other);
+    if (view.has_setpoints && view.newest.setpoints.run) return true;
+    (view.has_setpoints ? is_one_stopped : is_one_unknown) = true;
+  }
+  if (!is_one_stopped) return !is_one_unknown || is_ordered(waits_.at(turbine));
+  if (restoring_.contains(turbine)) return false;
+  trail_.record({.action = "setpoints",
+                 .turbines = {turbine},
+                 .after = {{"run", false}},
+                 .who = "the gateway"},
+                {AuditOutcome::done, "sent to a new turbine, as no other is ordered to run"});
+  submit(turbine, {.run = false});
+  return false;
 }
 
 // An entry's ending may be at another gateway. While the turbine is kept stopped, there is time to
@@ -101,6 +135,10 @@ void LockRestorer::restore(TurbineId turbine) {
   if (added.empty()) return;
   audit({.turbines = {turbine}, .who = "the gateway"}, "after a cold start from older disks",
         added);
+  submit(turbine, change);
+}
+
+void LockRestorer::submit(TurbineId turbine, const Change& change) {
   restoring_.insert(turbine);
   dispatcher_.submit({{turbine}, change},
                      [this, turbine](const Result& /*result*/) { restoring_.erase(turbine); });

@@ -6,6 +6,9 @@
 // gateway confirms only when it holds all that every other gateway held after that cold start, and
 // the unit has each lock that it had lost. Otherwise the turbine waits, without a limit, for the
 // other gateway or for an engineer's order.
+//
+// A turbine that a stage has just added waits likewise. If the farm is stopped, it is stopped too
+// before it is confirmed.
 #pragma once
 
 #include "gateway/locks/lock_table.hpp"
@@ -23,7 +26,7 @@ class LockRestorer {
   using Done = std::function<void(const OrderResult&)>;
 
   LockRestorer(Gateway& gateway, const EventLoop& loop, AuditLog& trail, OrderRoutes& orders,
-               Ledger& ledger, LockTable& table);
+               Ledger& ledger, LockTable& table, const ArrayConfig& config);
   LockRestorer(const LockRestorer&) = delete;
   LockRestorer& operator=(const LockRestorer&) = delete;
   ~LockRestorer() { gateway_.bar_starts({}); }
@@ -52,6 +55,9 @@ class LockRestorer {
   void note_waits();
   void confirm(TurbineId turbine, const Wait& wait);
   void restore(TurbineId turbine);
+  bool follow_farm(TurbineId turbine);
+  [[nodiscard]] bool is_added(TurbineId turbine) const;
+  void submit(TurbineId turbine, const Change& change);
   void send_ahead(const Call& call, TurbineId turbine);
   void audit(AuditEvent event, std::string_view when, const std::set<LockId>& ids);
   bool try_to_finish(Order& order) const;
@@ -69,6 +75,7 @@ class LockRestorer {
   Dispatcher& dispatcher_;
   Ledger& ledger_;
   LockTable& table_;
+  const ArrayConfig& config_;
   std::map<TurbineId, Wait> waits_;
   std::vector<Order> orders_;
   std::set<TurbineId> restoring_;                  // a request is on its way

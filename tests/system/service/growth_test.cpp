@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <thread>
 
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
@@ -70,8 +71,7 @@ TEST_F(Growth, AnArrayGrowsAndShrinksAsItRunsAndStartsAgainAsItWasLeft) {
   tidal({"retire", "--host", "0"});
   tidal({"retire", "--turbine", "1"});
   expect_in_service({0, 2, 3, 4});
-  EXPECT_TRUE(
-      has_audited({{"action", "setpoints"}, {"turbines", {1}}, {"after", {{"run", false}}}}));
+  EXPECT_TRUE(has_audited({{"action", "lock"}, {"turbines", {1}}, {"outcome", "saved"}}));
   EXPECT_TRUE(eventually([&] { return array_->children().size() == 4 * 3 + 2 + 2; }));
   EXPECT_THAT(array_->children(), Not(Contains(Key(EndsWith("host 0")))));
   EXPECT_EQ(array_->children().at("plant 0"), before.at("plant 0"));
@@ -112,6 +112,49 @@ TEST_F(Growth, ALaterRunKeepsTheMachinesButObeysItsOwnFlagsAndConfig) {
   start(folder_ / "run", {"--config", file});
   EXPECT_EQ(in_force().turbines, 3);
   EXPECT_EQ(in_force().spare_after, 77s);
+}
+
+TEST_F(Growth, ATurbineThatIsAddedRunsOnlyIfAnotherDoes) {
+  start(folder_ / "run", {"--turbines", "2", "--hosts", "3"});
+  const auto runs_once_confirmed = [&](const char* path) {
+    Json turbine;
+    EXPECT_TRUE(eventually([&] {
+      turbine = get(path);
+      return turbine.contains("run") && !turbine.contains("awaits_locks");
+    }));
+    return turbine.value("run", Json{});
+  };
+  tidal({"grow", "--turbines", "3"});
+  EXPECT_EQ(runs_once_confirmed("/api/v1/turbines/2"), true);
+  tidal({"set", "--all", "--stop"});
+  tidal({"grow", "--turbines", "4"});
+  EXPECT_EQ(runs_once_confirmed("/api/v1/turbines/3"), false);
+}
+
+TEST_F(Growth, ATurbineInASafeStopIsRetiredOnlyOnceItsRotorRests) {
+  start(folder_ / "run", {"--turbines", "2", "--hosts", "3"});
+  const auto turbine = [&] { return get("/api/v1/turbines/1"); };
+  ASSERT_TRUE(eventually([&] { return turbine().value("speed_urad_s", 0) > 800'000; }));
+  const auto signal_unit = [children = array_->children()](int number) {
+    for (const auto& [title, pid] : children) {
+      if (title.starts_with("turbine 1 ")) ::kill(pid, number);
+    }
+  };
+  signal_unit(SIGSTOP);
+  std::this_thread::sleep_for(700ms);  // longer than a ride-through
+  signal_unit(SIGCONT);
+  ASSERT_TRUE(
+      eventually([&] { return turbine().contains("stop") && turbine()["whole_replicas"] == 3; }));
+
+  RunningTidal retire{{"retire", "--turbine", "1", "--dir", run_}};
+  int last_speed_urad_s = 0;
+  EXPECT_TRUE(eventually([&] {
+    const Json seen = turbine();
+    last_speed_urad_s = seen.value("speed_urad_s", last_speed_urad_s);
+    return seen.at("state") == "retired";
+  }));
+  EXPECT_LT(last_speed_urad_s, 100'000);
+  EXPECT_EQ(retire.end_with(0), 0) << retire.output();
 }
 
 TEST_F(Growth, APlanThatDoesNotVerifyChangesNothing) {
@@ -179,6 +222,18 @@ TEST_F(SiteGrowth, StopsAtAMachineThatIsDownAndGoesOnOnceItIsUp) {
   give_each_turbine_a_limit_of_its_own(4, 5);
   expect_in_service({0, 1, 2, 3, 4});
   EXPECT_TRUE(eventually([&] { return machines_.at(address_of(4)).children().size() == 3; }));
+}
+
+TEST_F(SiteGrowth, ATurbineStaysLockedBetweenTwoRunsOfItsRetirement) {
+  const auto is_locked = [&] { return get("/api/v1/turbines/1").contains("locks"); };
+  const Arguments failing{"retire", "--turbine", "1", "--reload", "false"};
+  tidal(failing, 1);
+  EXPECT_TRUE(is_locked());
+  tidal({"unlock", "--turbine", "1", "--holder", "tidal retire", "--reason", "by mistake"});
+  ASSERT_FALSE(is_locked());
+  tidal(failing, 1);
+  EXPECT_TRUE(is_locked());
+  tidal({"retire", "--turbine", "1", "--reload", reload_});
 }
 
 TEST_F(SiteGrowth, ADeadHostIsRetiredAndItsUnitsHaveThreeReplicasAgain) {

@@ -464,6 +464,15 @@ TEST_F(SiteWithASpare, ItKeepsItsReplicasThroughARestartAndGivesThemUpWhenTheyAr
   EXPECT_FALSE(findings.at("ports").contains("remedy"));
 }
 
+TEST_F(SiteWithASpare, ItIsNotRetiredByASecondRunThoughTheFirstFoundItIdle) {
+  const std::filesystem::path file = folder_ / "site" / site_config_name;
+  const ArrayConfig begun = with_stage(config_, {.retired_hosts = {spare}});
+  write_private_file(file, read_text_file(file) + last_stage_toml(begun));
+  RunningTidal retire{{"retire", "--host", "3", "--reload", "false", "--dir", folder_ / "site"}};
+  EXPECT_EQ(retire.end_with(0), 1);
+  EXPECT_THAT(retire.output(), HasSubstr("spare 3 holds replicas"));
+}
+
 TEST_F(SiteWithASpare, UnitsColdStartWithTheSparesDisksWhenAllHostsRestart) {
   const Cycle killed = gateway::Client{access()}.summary().value().cycle;
   kill({1, 2, spare});

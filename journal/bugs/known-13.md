@@ -1,0 +1,14 @@
+# KNOWN-13: `tidal retire` takes the controllers from a rotor at speed
+
+**State:** fixed
+
+**Showed:** After a safe stop the command ended in 0.2 s, at 0.9 rad/s and about 200 kW.
+
+**Cause:** It took the state `safe_stop` for rest.
+
+**Fix:** It waits for a measured speed of at most 0.02 rad/s, and the turbine is locked until it is
+retired.
+
+**Test:** `Growth.ATurbineInASafeStopIsRetiredOnlyOnceItsRotorRests`.
+
+**Cost:** The seconds that a rotor takes to stop.

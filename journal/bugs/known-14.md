@@ -1,0 +1,15 @@
+# KNOWN-14: A turbine that is added to a stopped farm goes to full power
+
+**State:** fixed
+
+**Showed:** After a saved stop for all turbines, `tidal grow` added one, which made 497 kW.
+
+**Cause:** A new unit begins with an order to run.
+
+**Fix:** A new unit [waits for its locks](core-12.md) like any other. If no other turbine is ordered
+to run, the gateway first stops it, and audits that. Beside turbines that run, it still starts with
+the default limits.
+
+**Test:** `Growth.ATurbineThatIsAddedRunsOnlyIfAnotherDoes`.
+
+**Cost:** none
