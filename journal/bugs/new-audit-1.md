@@ -1,6 +1,6 @@
 # NEW-AUDIT-1: After old disks, a keyed start that is sent just before the cold start is saved under a lock
 
-**State:** open, not reached
+**State:** fixed
 
 **Showed:** The promise check, with seed 9034. Both gateways had a lock that the unit's and the turbine's old disks lacked. A keyed
 order to run was sent while the cold start was still blocked, and was answered `saved`. The turbine did not move, for it was held until
@@ -9,8 +9,10 @@ the lock was back. But P8 also says that the unit takes no start.
 **Cause:** Only the gateway refuses starts at a unit that awaits its locks, and only once it has that unit's report. A start that is
 already on its way is decided in the first cycles after the cold start.
 
-**Fix:** None yet.
+**Fix:** A gateway sends no start to a unit that is not deciding while it has an open lock on record for it.
+A gateway that lacks the entry, being apart from the other, can still get such a start saved. The turbine stays held all the same, and
+the restored lock stops it again before it is confirmed.
 
-**Test:** `tests/bugs/promises/repro/start_that_waits_for_a_cold_start_is_saved_under_a_lock.sh`, as an expected failure.
+**Test:** `MaintenanceLocks.KeepAKeyedStartFromWaitingAtAUnitThatIsAboutToColdStart`.
 
 **Cost:** none

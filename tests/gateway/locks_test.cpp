@@ -337,6 +337,17 @@ TEST_F(MaintenanceLocks, ThatTheDiskLacksGoAheadOfAForcedColdStartAndAreRepeated
   EXPECT_THAT(requests(1, 1), IsEmpty());
 }
 
+TEST_F(MaintenanceLocks, KeepAKeyedStartFromWaitingAtAUnitThatIsAboutToColdStart) {
+  lock(olga, "divers");
+  block_cold_start(true);
+  const auto answer = ask(0, {"POST",
+                              "/api/v1/setpoints",
+                              {{"Authorization", "Bearer " + erin}, {"Idempotency-Key", "start"}},
+                              Json{{"turbines", {1}}, {"run", true}}.dump()});
+  ASSERT_TRUE(until([&] { return answer->status != 0; }));
+  EXPECT_THAT(requests(0, 1), IsEmpty());
+}
+
 TEST_F(MaintenanceLocks, AreNotForgottenForAnUnlockThatDidNotKnowOfThem) {
   lock(olga, "first");
   cut(0, 1);

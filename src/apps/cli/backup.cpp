@@ -280,7 +280,7 @@ class ValueRestore {
 
   void restore_laws() {
     Groups groups;
-    for (TurbineId turbine = 0; turbine < wanted_laws_.size(); ++turbine) {
+    for (TurbineId turbine = 0; turbine < static_cast<TurbineId>(wanted_laws_.size()); ++turbine) {
       const Json& law = wanted_laws_[turbine];
       if (wanted_[turbine].contains("parameters") && law != present_laws_[turbine]) {
         groups[law].push_back(turbine);

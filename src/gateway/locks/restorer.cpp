@@ -164,11 +164,13 @@ void LockRestorer::audit(AuditEvent event, std::string_view when, const std::set
                                                         table_.describe(turbine, ids))});
 }
 
-// The unit cannot refuse a start for a lock that it lacks.
+// The unit cannot refuse a start for a lock that it lacks. A retry that is sent before a cold start
+// would wait at the replicas, and be decided in its first cycles.
 bool LockRestorer::may_be_locked(TurbineId turbine) const {
   const TurbineView view = view_of(turbine);
-  return view.awaits_locks ||
-         (view.reintegrated_replicas > 0 && !table_.lost_locks(turbine, view).empty());
+  if (view.awaits_locks) return true;
+  if (view.reintegrated_replicas > 0) return !table_.lost_locks(turbine, view).empty();
+  return !table_.open_locks(turbine).empty();
 }
 
 void LockRestorer::confirm_by_order(std::span<const TurbineId> turbines, LocalTime arrived,

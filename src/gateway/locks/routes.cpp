@@ -232,7 +232,8 @@ void LockRoutes::record_lock(const LockCall& call) {
   for (const TurbineResult& one : call.result.turbines) {
     if (one.outcome == RequestOutcome::refused) continue;
     const VersionedSetpoints newest = view_of(one.turbine).newest;
-    LockPosition& position = outcomes.emplace_back(one.turbine, call.asked_in.at(one.turbine));
+    outcomes.push_back({one.turbine, call.asked_in.at(one.turbine)});
+    LockPosition& position = outcomes.back();
     if (one.outcome != RequestOutcome::saved) continue;
     if (position.generation == generation_of(newest)) {
       position.revision = one.revision;
