@@ -503,8 +503,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   if ((is_lock(change) || is_unlock(change)) && view.configuration.format < 10) {
     return view.configuration.format == 0 ? Reason::unheard : Reason::old_format;
   }
-  const bool would_start = change.run.value_or(false) || change.release_stop.has_value();
-  if (would_start && is_barred_ && is_barred_(turbine)) return Reason::locked;
+  if (is_barred_start(turbine, change)) return Reason::locked;
   if (subrequest.expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
     return Reason::expiry_too_far;
   }
@@ -519,6 +518,11 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   if (!change.release_stop) return Reason::none;
   return check_restart(*change.release_stop, view,
                        undoable_stops(pending, subrequest.position).latched);
+}
+
+bool Gateway::is_barred_start(TurbineId turbine, const Change& change) const {
+  const bool would_start = change.run.value_or(false) || change.release_stop.has_value();
+  return would_start && is_barred_ && is_barred_(turbine);
 }
 
 bool Gateway::has_room(TurbineId turbine, const PendingSubmission& pending,

@@ -169,6 +169,7 @@ class Gateway {
   [[nodiscard]] Reason check(TurbineId turbine, const PendingSubmission& pending,
                              const Subrequest& subrequest, LocalTime now) const;
   [[nodiscard]] Duration cycles(std::int64_t count) const { return view_.cycle_length() * count; }
+  [[nodiscard]] bool is_barred_start(TurbineId turbine, const Change& change) const;
   [[nodiscard]] bool has_room(TurbineId turbine, const PendingSubmission& pending,
                               const Subrequest& subrequest) const;
   [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
