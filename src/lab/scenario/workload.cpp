@@ -154,7 +154,9 @@ void Workload::plan_race(TrueTime after) {
   if (races_.chance(0.3)) first.lead_cycles = static_cast<std::int64_t>(1 + races_.below(30));
   if (restarts && races_.chance(0.5)) return;  // it races only with safe stops
   const Duration gap = from_s(races_.between(0.0001, races_.chance(0.5) ? 0.005 : 0.1));
-  plan(gap, {.run = false}).plain = operators_.plain_stops;
+  OperatorRequest& stop = plan(gap, {.run = false});
+  stop.plain = operators_.plain_stops;
+  stop.keyed = !stop.plain && first.keyed;
   plan(from_s(races_.between(0.1, 0.8)), {.run = true});
 }
 

@@ -228,6 +228,14 @@ void SimulatedOperators::attempt(PendingRequest& call) {
   });
 }
 
+// A stop whose key cannot be checked goes under a new id. So the answer to one attempt may say
+// nothing of another.
+void SimulatedOperators::retry(PendingRequest& call) {
+  const bool is_keyed_stop = call.request.keyed && call.request.change.run == false;
+  if (is_keyed_stop) give_up(call, RequestOutcome::unknown);
+  attempt(call);
+}
+
 void SimulatedOperators::poll() {
   copy_export_orders();
   const TrueTime too_old = env_.now() - timeout_cycles * env_.scenario.timing.cycle;
@@ -238,9 +246,9 @@ void SimulatedOperators::poll() {
       give_up(calls_.extract(open).mapped(), RequestOutcome::unknown);
     } else if (!call.gateway->is_running() ||
                call.gateway->incarnation() != call.gateway_incarnation) {
-      if (!call.request.plain) attempt(call);
+      if (!call.request.plain) retry(call);
     } else if (!call.request.plain && is_cut_off(call)) {
-      attempt(call);
+      retry(call);
     }
   }
 

@@ -71,6 +71,7 @@ class SimulatedOperators final : public OperatorActions {
   };
 
   void attempt(PendingRequest& call);
+  void retry(PendingRequest& call);
   void poll();
   void copy_export_orders();
   bool is_cut_off(const PendingRequest& call);

@@ -139,7 +139,7 @@ TEST_F(ADrainedHost, ShowsInTheStatusAndTheAuditTrailUntilItIsUndrained) {
 TEST_F(ADrainedHost, KeepsAnotherOfItsUnitsHostsFromBeingDrainedThroughTheOtherGateway) {
   const gateway::Reply reply = gateway::Client{access_, 1}.set_drained(2, true);
   EXPECT_EQ(reply.status, 409);
-  EXPECT_THAT(reply.body, HasSubstr("host 1 is drained"));
+  EXPECT_THAT(reply.body, HasSubstr("host ctl-02 is drained"));
   EXPECT_TRUE(has_audited({{"subject", "host 2"}, {"outcome", "refused"}}));
 }
 

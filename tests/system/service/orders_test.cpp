@@ -117,7 +117,7 @@ TEST_F(Orders, AGatewayAloneTakesKeysAndTheOtherDoesNotApplyThemAgain) {
   ASSERT_EQ(post(1, second).status, 200);
   signal_gateway(1, SIGSTOP);
   signal_gateway(0, SIGCONT);
-  std::this_thread::sleep_for(1500ms);
+  std::this_thread::sleep_for(3s);  // until the replicas' logs have forgotten it
 
   const HttpAnswer again = post(0, first, key);
   EXPECT_EQ(again.status, 504) << again.body;
