@@ -10,6 +10,6 @@ the unit.
 **Fix:** After 10 s it stops waiting for blocked units, and after a minute for anything. It says how
 many turbines are not under control.
 
-**Test:** Its script, in `tests/bugs`.
+**Test:** `Up.LetsClientsInThoughOneUnitIsBlocked`.
 
 **Cost:** None.

@@ -15,7 +15,7 @@ waives the known stops only for a unit in format 11.
 
 **Test:** `OrdersToRun.ThatAreRetriesRelyOnTheirRevisionOnlyIfTheUnitTellsGenerationsApart`,
 `IdempotencyKeys.ARevisionGoesToTheUnitWithItsGenerationWhichTheAnswerGives`,
-`RequestConditions.ARevisionOfAnotherGenerationCountsOnlyAsFarAsItsNumberIsUnique`.
+`RequestConditions.ARevisionNumberThatMayHaveBeenUsedTwiceCountsOnlyWithItsGeneration`.
 
 **Cost:** Format 11. After a cold start, `if_revision` without `if_generation` can conflict
 needlessly, and the answer then says so.

@@ -8,6 +8,6 @@
 
 **Fix:** It waits for a replica that is reintegrated and deciding.
 
-**Test:** Both scripts, in `tests/bugs`.
+**Test:** `ForcedColdStart` in `tests/cli/command_line_test.py`.
 
 **Cost:** None.

@@ -2,6 +2,7 @@
 """The command line as a whole, where it needs no running array: help, wrong usage, completion in
 real shells, progress and hints."""
 
+import json
 import os
 import pty
 import re
@@ -10,8 +11,10 @@ import shlex
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[2]
@@ -225,6 +228,37 @@ class Files(InAFolder):
         self.make_site()
         self.assertIn("tidal init", self.tidal("up --dir site --turbines 1 --hosts 3", 2).stderr)
         self.assertTrue((self.folder / "site/access.json").exists())
+
+
+class ForcedColdStart(InAFolder):
+    def force(self, afterwards, status):
+        """Through a gateway that shows the unit blocked, and once it is forced, as `afterwards`."""
+        shown = [{"hold": {"formation": 9, "revision": 1}}]
+
+        class Gateway(BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(json.dumps(shown[-1]).encode())
+
+            def do_POST(self):
+                self.rfile.read(int(self.headers["Content-Length"]))
+                shown.append(afterwards)
+                self.do_GET()
+
+            def log_message(self, *_):
+                pass
+
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Gateway))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        self.environment["TIDAL_TOKEN"] = "secret"
+        words = "force-cold-start --turbine 0 --generation 9 --revision 1 --json"
+        return self.tidal(f"{words} --gateway http://127.0.0.1:{server.server_port}", status)
+
+    def test_succeeds_only_if_the_unit_then_decides(self):
+        self.force({"whole_replicas": 2}, status=0)
+        self.assertIn("has not started", self.force({"state": "unheard"}, status=1).stderr)
 
 
 class Terminal(InAFolder):

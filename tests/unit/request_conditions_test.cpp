@@ -87,23 +87,6 @@ TEST_F(RequestConditions, ARequestThatWasTakenInTheOlderFormatIsNotTakenAgainInT
   EXPECT_EQ(setpoint_state.version.revision, Revision{1});
 }
 
-TEST_F(RequestConditions, ARevisionOfAnotherGenerationCountsOnlyAsFarAsItsNumberIsUnique) {
-  setpoint_state.configuration.format = 11;
-  step({request(power)});
-  setpoint_state.generation_id = {GenerationId{2}};
-  setpoint_state.unique_through = {Revision{1}};
-  step({request(stop)});
-  const auto conflicts = [&](const Change& change, GenerationId seen_in) {
-    Request conditional = if_unchanged(change, 2);
-    conditional.seen_in = {seen_in};
-    return conflict_of(setpoint_state, conditional).has_value();
-  };
-  EXPECT_TRUE(conflicts({.run = true}, GenerationId{1}));
-  EXPECT_TRUE(conflicts({.run = true}, GenerationId{}));
-  EXPECT_FALSE(conflicts({.run = true}, GenerationId{2}));
-  EXPECT_FALSE(conflicts(power, GenerationId{1}));
-}
-
 TEST_F(RequestConditions, AStopsKeyIsCheckedLikeAnyOther) {
   setpoint_state.configuration.format = 11;
   setpoint_state.isolated_use = {.gateway = 1, .latest = cycle};

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "record/record_reader.hpp"
 #include "system/harness/launcher.hpp"
@@ -112,6 +113,26 @@ TEST(Up, ASavedSetpointSurvivesTheKillingOfEverythingAndCyclesGoOn) {
   ASSERT_FALSE(steps.empty());
   EXPECT_GT(steps.front().cycle, result.turbines[0].start);
   for (const Stepped& step : steps) ASSERT_EQ(step.setpoints.power_limit_w, limit_w);
+}
+
+TEST(Up, LetsClientsInThoughOneUnitIsBlocked) {
+  const ScratchFolder folder;
+  RunningTidal before = up(folder.path());
+  const gateway::Result result =
+      gateway::Client{wait_for_access(folder.path())}.submit({{1}, {.power_limit_w = 1}});
+  ASSERT_TRUE(result.succeeded());
+  std::this_thread::sleep_for(3s);  // the turbine saves what is durable once a second
+  ASSERT_EQ(before.end_with(SIGTERM), 0);
+  fs::remove(folder / "access.json");
+  for (const char* index : {"0", "1", "2"}) {
+    ASSERT_GT(fs::remove_all(folder / (std::string{"data/turbine-1-seat-"} + index)), 0);
+  }
+
+  const RunningTidal after = up(folder.path());
+  gateway::Client client{wait_for_access(folder.path())};
+  EXPECT_TRUE(eventually([&] {
+    return client.summary().value_or(gateway::Summary{}).count(gateway::TurbineState::held) == 1;
+  }));
 }
 
 }  // namespace
