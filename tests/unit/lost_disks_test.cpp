@@ -104,6 +104,7 @@ TEST_F(AUnit, HoldsItsTurbineAfterAColdStartUntilThatGenerationsLocksAreConfirme
   unit.perform(Mute{gateway_node_index});
   run(20s);
   tell_replicas(LocksConfirmed{earlier});
+  tell_replicas(Request{RequestId{77}, sample.cycle + 45, {.run = true}});
   run(5s);
   ASSERT_TRUE(is_commanded());
   EXPECT_TRUE(report.awaits_locks.value);

@@ -15,8 +15,7 @@ void drop_oldest_but(LockSet& locks, const Locks& kept) {
 }  // namespace
 
 bool is_barred_by_locks(const LockSet& locks, const Change& change) {
-  const bool would_start = change.run.value_or(false) || change.release_stop.has_value();
-  if (would_start && locks.is_locked()) return true;
+  if (would_start(change) && locks.is_locked()) return true;
   if (change.displaces.value) return false;
   const auto added =
       std::ranges::count_if(change.lock.value, [&](LockId id) { return !locks.holds(id); });

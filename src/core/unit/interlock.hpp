@@ -25,6 +25,9 @@ namespace tidal {
 
 inline bool is_lock(const Change& change) { return !change.lock.value.empty(); }
 inline bool is_unlock(const Change& change) { return change.unlock.value != LockId{}; }
+inline bool would_start(const Change& change) {
+  return change.run.value_or(false) || change.release_stop.has_value();
+}
 
 // Whether the change would start a locked turbine, or add more locks than there is room for.
 bool is_barred_by_locks(const LockSet& locks, const Change& change);

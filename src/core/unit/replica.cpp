@@ -136,6 +136,10 @@ Inputs Replica::gather_inputs() const {
   }
   inputs.requests =
       requests_.due(base.setpoint_state, context_.persister.log(), context_.cycle(), room_bytes);
+  // Until its locks are confirmed, the unit may lack the one that bars a start.
+  if (base.awaits_locks()) {
+    inputs.requests.erase_if([](const Request& each) { return would_start(each.change); });
+  }
   return inputs;
 }
 

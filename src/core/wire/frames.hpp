@@ -270,7 +270,7 @@ struct ExportAllowance {
 };
 
 // One replica's view, sent to every gateway on a fixed period.
-struct Report {
+struct Report {  // NOLINT(clang-analyzer-optin.performance.Padding): its order is its format
   Cycle cycle;  // by the sender's clock
   Role role = Role::joining;
   ColdStartBlock blocked_by = ColdStartBlock::none;
