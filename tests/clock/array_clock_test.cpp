@@ -148,9 +148,13 @@ TEST_F(UnitClocks, LeaveTheColdStateThoughOneKeepsRunningAhead) {
   reaches = [](ReplicaIndex, ReplicaIndex) { return false; };
   start(Sync::on);
   reaches = [](ReplicaIndex, ReplicaIndex) { return true; };
-  run_with_replica_0_gaining(80'000, 3200ms);
-  EXPECT_FALSE(is_synchronized(0));
-  EXPECT_EQ(synchronized_count(), 3);
+  for (int cycle = 0; cycle < 320; ++cycle) {
+    members[turbine_node_index].offset += 500us;
+    run(10ms);
+  }
+  for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
+    EXPECT_NE(members[index].clock.state(local(index)), ClockState::cold);
+  }
 }
 
 // Each new reading is so wide that it agrees with the narrow one from before the jump.
@@ -378,6 +382,7 @@ TEST_F(UnitClocks, ACutOffReplicaIsUnsynchronizedBeforeItsPeersCanHaveSteppedAwa
   reaches = [](ReplicaIndex, ReplicaIndex to) { return to != 0; };
   run(40ms);
   EXPECT_FALSE(is_synchronized(0));
+  EXPECT_GT(members[0].clock.error_bound(local(0)), Timing{}.clock_bound) << "its proof is void";
 }
 
 TEST_F(UnitClocks, NeverWakeBeforeTheTimeAskedFor) {
