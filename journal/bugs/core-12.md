@@ -19,5 +19,8 @@ with `tidal confirm-locks`, which is audited.
 `AreNotConfirmedByAGatewayWithAnEmptyDiskWhileTheOtherIsAway` and
 `AreConfirmedByAnEngineerOnceThoseOnRecordAreRestored`.
 
-**Cost:** A black start takes a few tenths of a second longer. While any gateway is away, a cold start needs an engineer. Format 11; a new
-state, alarm and route.
+**Cost:** A black start waits for a report, an exchange between the gateways and a confirmation.
+Eight restarts of `tidal up --turbines 6 --hosts 3`, on three cores of a busy machine, took 0.78 to
+1.08 s until no turbine was waiting (median 0.82 s). Without the wait they took 0.75 to 0.83 s
+(median 0.80 s). While any gateway is away, a cold start needs an engineer. Format 11; a new state,
+alarm and route.
