@@ -84,6 +84,21 @@ TEST_F(ModbusDevice, ShowsATurbineWhereTheDocumentSays) {
   EXPECT_EQ(read(100, 50).at(29), 2110);
 }
 
+TEST_F(ModbusDevice, ShowsNoMoreThanTheRatingForLimitsThatWereSavedUnderAHigherOne) {
+  const Words at_rating = read(0, 16);
+  for (const TurbineId turbine : {TurbineId{0}, TurbineId{1}}) {
+    for_unit(turbine, [](Replica& one) {
+      VersionedSetpoints& newest = one.report.newest;
+      newest.version.revision = newest.version.revision + 1;
+      newest.setpoints.power_limit_w *= 2;
+    });
+  }
+  run(warm_up);
+  ASSERT_EQ(gateway.view().turbine(0, now).newest.setpoints.power_limit_w, 1'000'000);
+  EXPECT_THAT(read(7, 1), ElementsAre(at_rating.at(7)));
+  EXPECT_THAT(read(15, 1), ElementsAre(10'000));
+}
+
 TEST_F(ModbusDevice, NeverShowsOldDataAsLive) {
   EXPECT_THAT(read(125, 1), ElementsAre(1));
   for_unit(1, [](Replica& one) { one.reports = false; });

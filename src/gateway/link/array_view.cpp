@@ -288,7 +288,9 @@ Summary ArrayView::summary(LocalTime now) const {
     summary.deputy_commands += feedback.deputy_commands;
     summary.power_w += view.sample.sensors.power_w;
     const Setpoints& setpoints = view.newest.setpoints;
-    if (view.has_setpoints && setpoints.run) summary.power_limit_w += setpoints.power_limit_w;
+    if (!view.has_setpoints || !setpoints.run) continue;
+    // A limit that was saved under higher ratings allows no more than the present ones do.
+    summary.power_limit_w += std::min(setpoints.power_limit_w, ratings_.power_w);
   }
   return summary;
 }

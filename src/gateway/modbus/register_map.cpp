@@ -150,7 +150,7 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     const TurbineView turbine = array.turbine(id, now);
     if (!turbine.is_measured() || !turbine.has_setpoints) continue;
-    setpoints_w += turbine.newest.setpoints.power_limit_w;
+    setpoints_w += std::min(turbine.newest.setpoints.power_limit_w, array.ratings().power_w);
     ++known;
   }
   block[at::quality] =
