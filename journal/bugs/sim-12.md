@@ -6,7 +6,7 @@
 
 **Cause:** A revision without a client's record passed for a restart, and its values were taken on trust.
 
-**Fix:** In a simulation or drill, such a revision may only set a value that a request with an unknown outcome asked for. Gateways may also set an export share in a run with an export limit, and stop a turbine that has had a lock. A stop that was not ridden through needs a restart on record.
+**Fix:** In a simulation or drill, such a revision may only set a value that a request with an unknown outcome asked for. Gateways may also set an export share in a run with an export limit, and stop a turbine that a client has asked to stop or lock: they restore locks, and repeat a stop whose key is in doubt. A stop that was not ridden through needs a restart on record.
 
 **Test:** `FalsePasses.ARestartThatNobodyOrdered`, `FalsePasses.ALimitThatNobodyAskedForUnlessAnAnswerWasLost`.
 

@@ -17,8 +17,8 @@ bool was_asked_for(const UnitRun& run, auto matches) {
   });
 }
 
-// Compares two steps, between which `changes` came into force. Gateways set export shares and
-// restore locks by themselves, and no client records that.
+// Compares two steps, between which `changes` came into force. Gateways set export shares,
+// restore locks, and send a stop again if its key is in doubt, and no client records that.
 void check_changes(const UnitRun& run, const Setpoints& before, const Stepped& step,
                    std::span<const AppliedChange> changes, Findings& findings) {
   const Setpoints& after = step.setpoints;
@@ -31,15 +31,15 @@ void check_changes(const UnitRun& run, const Setpoints& before, const Stepped& s
         step.cycle, "revision {} changed {}, which nobody had asked for", step.revision.value,
         what);
   };
-  const bool was_locked = std::ranges::any_of(run.evidence.requests, [](const Requested& request) {
-    return !request.change.lock.value.empty();
+  const bool was_stopped = std::ranges::any_of(run.evidence.requests, [](const Requested& request) {
+    return request.change.run == false || !request.change.lock.value.empty();
   });
   expect(after.power_limit_w == before.power_limit_w, "the power limit",
          [&](const Change& change) { return change.power_limit_w == after.power_limit_w; });
   expect(
       after.speed_limit_urad_s == before.speed_limit_urad_s, "the speed limit",
       [&](const Change& change) { return change.speed_limit_urad_s == after.speed_limit_urad_s; });
-  expect(after.run == before.run || (was_locked && !after.run), "whether to run",
+  expect(after.run == before.run || (was_stopped && !after.run), "whether to run",
          [&](const Change& change) { return change.run == after.run; });
   expect(after.tuning == before.tuning, "the law's parameters",
          [](const Change& change) { return change.tuning != Tuning{}; });
