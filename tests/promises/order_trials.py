@@ -188,6 +188,39 @@ async def a_start_that_waits_for_a_cold_start_lifts_no_lock(t):
         await t.whole()
 
 
+@trial("L2")
+async def a_lock_that_is_removed_after_a_cold_start_stays_removed(t):
+    """No disk is touched. The gateways are apart from before the lock until after its removal."""
+    site, gateway = t.site, t.gateway()
+    with site.cut(site.link(*GATEWAYS)):
+        await t.must("/lock", {"turbines": [0], "reason": "divers"}, gateway)
+        await asyncio.sleep(1)
+        await t.reboot(site.hosts)
+        await asyncio.sleep(0.6)
+        await t.row(0, lambda row: row["whole_replicas"] == 3, "the cold start", 1 - gateway)
+        async with t.paused(("gateway", gateway)):
+            await t.must("/unlock", {"turbines": [0]}, 1 - gateway)
+            await t.reboot(site.hosts)
+    await t.whole()
+    await asyncio.sleep(6)
+    t.demand(not holders(row := await t.settled(0)), f"after a saved unlock it shows {row}")
+
+
+@trial("L2")
+async def a_removed_lock_stays_removed_when_a_gateway_loses_its_disk(t):
+    """All three replicas and the turbine keep their disks, and have the unlock."""
+    site, gateway = t.site, t.gateway()
+    await t.lock(0)
+    with site.cut(site.link(*GATEWAYS)):
+        async with t.paused(("gateway", 1 - gateway)):
+            await t.must("/unlock", {"turbines": [0]}, gateway)
+            await asyncio.sleep(1)
+            await t.reboot(list(site.address), {("gateway", gateway): {}})
+    await t.whole()
+    await asyncio.sleep(1)
+    t.demand(not holders(row := await t.settled(0)), f"after a saved unlock it shows {row}")
+
+
 @trial("P6")
 async def a_latched_stop_outlives_the_plants_disk(t):
     old = await t.snapshot()
