@@ -9,8 +9,10 @@ came back, and was still joining 30 s later.
 one, which bars every admission.
 
 **Fix:** The members of a deciding unit adopt no assignment that their state lacks. Their leader has
-a still later date decided for their own, and every node then follows that.
+a still later date decided for their own, and every node then follows that. The turbine
+meanwhile takes an assignment only from the replicas that command it.
 
-**Test:** `AMove.ThatAForcedColdStartHasLostKeepsNoReturningReplicaOut`.
+**Test:** `AMove.ThatAForcedColdStartHasLostKeepsNoReturningReplicaOut`,
+`AMove.ThatAForcedColdStartHasLostPutsNoSoundReplicaOut`.
 
 **Cost:** Needs format 11. The admission waits for one more save.

@@ -10,9 +10,9 @@ the lock was back. But P8 also says that the unit takes no start.
 already on its way is decided in the first cycles after the cold start.
 
 **Fix:** A gateway sends no start to a unit that is not deciding while it has an open lock on record for it.
-A gateway that lacks the entry, being apart from the other, can still get such a start saved. The turbine stays held all the same, and
-the restored lock stops it again before it is confirmed.
+A gateway may lack the entry, so the unit also takes no start while it awaits its locks.
 
-**Test:** `MaintenanceLocks.KeepAKeyedStartFromWaitingAtAUnitThatIsAboutToColdStart`.
+**Test:** `MaintenanceLocks.KeepAKeyedStartFromWaitingAtAUnitThatIsAboutToColdStart`,
+`AUnit.HoldsItsTurbineAfterAColdStartUntilThatGenerationsLocksAreConfirmed`.
 
 **Cost:** none

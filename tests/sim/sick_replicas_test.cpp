@@ -73,6 +73,17 @@ TEST(AMove, ThatIsHalfDoneIsDroppedByAForcedColdStartThatWouldHaveOneMember) {
   EXPECT_EQ(unit.samples.back().latched_stop, Cycle{});
 }
 
+// Host 2 comes back believing that host 0's replica is on the spare, which is dead.
+TEST(AMove, ThatAForcedColdStartHasLostPutsNoSoundReplicaOut) {
+  const auto run = play_with_engineer(R"(
+      {at_s = 0.5, do = "kill", target = "host:0", for_ms = 2500},
+      {at_s = 3.5, do = "kill", target = "host:3"},
+      {at_s = 3.5, do = "kill", target = "host:2", for_ms = 8500},
+      {at_s = 3.5, do = "kill", target = ["plant", "host:0", "host:1", "gateway:all"], disk = "empty", for_ms = 200})");
+  EXPECT_TRUE(run.report.recovered());
+  EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 2);
+}
+
 TEST(AMove, ThatAForcedColdStartHasLostKeepsNoReturningReplicaOut) {
   const auto run = play_with_engineer(R"(
       {at_s = 0.5, do = "kill", target = "host:0", for_ms = 1500},

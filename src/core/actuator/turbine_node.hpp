@@ -115,6 +115,7 @@ class TurbineNode {
   }
 
   [[nodiscard]] CommandArrival arrival_of(ReplicaIndex from, LocalTime arrived) const;
+  [[nodiscard]] bool is_from_outsider(Bytes bytes) const;
   bool may_open(Cycle cycle, LocalTime now);
   void advance_object(Cycle cycle, Cycle next_to_open);
   Sample open(Cycle cycle, LocalTime now);
@@ -168,6 +169,8 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
 
 template <ControlledObject Object>
 void TurbineNode<Object>::receive(Bytes bytes, LocalTime arrived) {
+  const Cycle assigned = endpoint_.assignment(id_).since;
+  endpoint_.defend_assignment(is_from_outsider(bytes) ? std::optional{assigned} : std::nullopt);
   const Delivery* frame = endpoint_.open(bytes, arrived);
   if (frame == nullptr || !frame->from.is_replica()) return;
   const ReplicaIndex from = frame->from.index;
@@ -247,6 +250,18 @@ CommandArrival TurbineNode<Object>::arrival_of(ReplicaIndex from, LocalTime arri
   const ArrayTime time = clock_.estimate(arrived);
   const Cycle cycle = timetable_.cycle_at(time);
   return {from, cycle, time - timetable_.start_of(cycle)};
+}
+
+// Whether a majority is commanding without the frame's sender. Its assignment may then be one that
+// the unit has lost (core/unit/reconfiguration.hpp). The news of a real move comes from the
+// majority.
+template <ControlledObject Object>
+bool TurbineNode<Object>::is_from_outsider(Bytes bytes) const {
+  const Relayed& last = actuator_.last_relayed();
+  Header header;
+  if (last.cycle + limits::watchdog_cycles < woke_in_ || !Decoder{bytes}.get(header)) return false;
+  const ReplicaIndex from = header.from.index;
+  return header.from.is_replica() && from != owner_of(last.epoch) && !last.by[from];
 }
 
 // A cycle far ahead of the last one means either a long pause or a clock that has jumped. Opening

@@ -383,7 +383,7 @@ void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is
   const Cycle since = assignments_[assignment_index(unit)].since;
   if (theirs.since == since) return;
   link.claimed_assignment = theirs;
-  if (defended_ && theirs.since > *defended_) {
+  if (defended_ && theirs.since != *defended_) {
     if (trusts_assignment_from(link)) rival_ = std::max(rival_, theirs.since);
   } else if (trusts_assignment_from(link)) {
     adopt(unit, theirs);
