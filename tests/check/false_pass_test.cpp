@@ -57,10 +57,11 @@ TEST_F(FalsePasses, ASavedRestartThatTheActuatorIgnores) {
   latch_rightfully();
   request({.release_stop = stopped_in});
   serve(3);
-  const std::ptrdiff_t before = std::ssize(entries);
+  const std::size_t before = entries.size();
   serve(10);
   EXPECT_EQ(broken(), "");
-  for (Entry& entry : std::ranges::subrange{entries.begin() + before, entries.end()}) {
+  for (std::size_t index = before; index < entries.size(); ++index) {
+    Entry& entry = entries[index];
     if (auto* command = std::get_if<CommandRecord>(&entry.record))
       command->verdict = Verdict::latched;
     if (auto* change = std::get_if<LatchChanged>(&entry.record))

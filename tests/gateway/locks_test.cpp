@@ -458,7 +458,7 @@ TEST_F(MaintenanceLocks, AreConfirmedByAnEngineerOnceThoseOnRecordAreRestored) {
   EXPECT_TRUE(holds("olga"));
   ASSERT_TRUE(until([&] { return answer->status == 200; }));
   EXPECT_EQ(answer->body["confirmed"], Json({1}));
-  EXPECT_EQ(answer->body["not_awaiting"], Json({0}));
+  EXPECT_EQ(answer->body["not_awaiting"], Json::array({0}));
   EXPECT_EQ(audited("lock.confirm")["who"], "erin");
 
   cold_start({2000});
