@@ -21,3 +21,5 @@ gateway restores it for as long as the entry is open. Generations are only compa
 place is restored: one of an unknown outcome at the next cold start, and one from an older build or
 a backup within seconds. A gateway of the older build restores no lock that this build has recorded,
 except ahead of a forced cold start.
+
+**Attacked:** With empty disks at every replica and the plant, the lock was restored. Two other sequences failed, and are fixed: [NEW-BREAKORDERS-2](new-breakorders-2.md) and [3](new-breakorders-3.md).

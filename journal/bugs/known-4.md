@@ -8,9 +8,11 @@ values.
 **Cause:** The expiry was counted from when an order was read.
 
 **Fix:** If the gateway has hung since an order arrived, and the order is older than a request may
-be, it is not sent. A stop is, but without its values. Age alone cannot decide, since calls that
-come in a row on one connection are dated by the one before them.
+be, it is not sent. A stop is, but without its values; under a key, only a bare stop is. Age alone
+cannot decide, since calls that come in a row on one connection are dated by the one before them.
 
 **Test:** `AHeldCall.*`.
 
 **Cost:** After a hang of 0.1 s, one call of such a row may be refused needlessly.
+
+**Attacked:** With a held `confirm-locks`, which applied late ([NEW-BREAKORDERS-4](new-breakorders-4.md)). A held keyed stop with values stops nothing, and says `unknown`.

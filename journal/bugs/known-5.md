@@ -17,3 +17,5 @@ turbine twice, by choice. The campaign draws keyed stops.
 
 **Cost:** A keyed stop waits for the ledger: a few milliseconds, and 0.3 s at most. A stop without a
 key does not.
+
+**Attacked:** With the gateways cut apart. A bare keyed stop got through. One with a limit did not stop the turbine, which it did before this fix; it said `unknown` and what to send.

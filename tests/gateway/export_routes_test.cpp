@@ -102,6 +102,17 @@ TEST_F(ExportRoutesTest, RefusesAnOrderThatNamesAnotherThanTheNewest) {
   EXPECT_TRUE(until([&] { return status(1)["limit_w"].is_null(); }));
 }
 
+TEST_F(ExportRoutesTest, TakesNoOrderUnderAKeyThatNamesNoOrder) {
+  limit_to_half();
+  const auto answer = ask(0, {"POST",
+                              "/api/v1/export-limit",
+                              {{"Authorization", "Bearer secret"}, {"Idempotency-Key", "once"}},
+                              R"({"limit_w":null})"});
+  pass(300ms);
+  EXPECT_EQ(answer->status, 400);
+  EXPECT_EQ(status(0)["limit_w"], 500'000);
+}
+
 TEST_F(ExportRoutesTest, RefusesBadOrdersViewersAndOldFormatsAndChangesNothing) {
   for (const char* body :
        {"{}", R"({"limit_w":-1})", R"({"limit_w":1000001})", R"({"limit_w":"off"})",

@@ -481,6 +481,86 @@ TEST_F(MaintenanceLocks, StayRemovedThoughTheGatewaysWereApartAndOneNeverSawIt) 
   EXPECT_FALSE(holds("olga"));
 }
 
+TEST_F(MaintenanceLocks, StayRemovedThoughTheirOnlyEntryWasAwayAndIsFromAnEarlierGeneration) {
+  kill(1);
+  lock(olga, "divers");
+  pass(200ms);
+  kill(0);
+  cold_start({1000}, unit().newest.locks.value);
+  report(1, [](Report& it) { it.awaits_locks = {false}; });
+  start(1, /*waits=*/false);
+  pass(500ms);
+  const Json hers{{"turbines", {1}}, {"holder", "olga"}, {"reason", "done"}};
+  ASSERT_EQ(post(site_token, "unlock", hers, 1).status, 200);
+  start(0, /*waits=*/false);
+  serve(7s);
+  EXPECT_FALSE(holds("olga"));
+
+  lock(olga, "again");
+  pass(200ms);
+  cold_start({2000});
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga")) << "an unlock ends no lock that came after it";
+}
+
+TEST_F(MaintenanceLocks, WhoseEntriesAreLostAreRecordedAgainFromTheUnit) {
+  report(1, [](Report& it) {
+    it.newest.version.revision = {2};
+    it.newest.locks.value.held.push_back(lock_id_of("olga"));
+  });
+  pass(6s);
+  EXPECT_EQ(locks(0)[0], Json({{"turbine", 1}, {"holder", "olga"}, {"confirmed", false}}));
+  cold_start({1000});
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+
+  post(olga, "unlock", one);
+  pass(6s);
+  cold_start({2000});
+  serve_until_confirmed();
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, KeepTheirReasonThoughAGatewayThatWasApartHasRecordedThemToo) {
+  cut(0, 1);
+  lock(olga, "divers");
+  pass(6s);
+  heal();
+  pass(3s);
+  for (const int gateway : {0, 1}) EXPECT_EQ(locks(gateway)[0]["reason"], "divers");
+}
+
+TEST_F(MaintenanceLocks, AreNotRemovedUnderAKeyThatNamesNoStop) {
+  lock(olga, "divers");
+  pass(200ms);
+  const auto answer = ask(0, {"POST",
+                              "/api/v1/unlock",
+                              {{"Authorization", "Bearer " + olga}, {"Idempotency-Key", "once"}},
+                              one.dump()});
+  ASSERT_TRUE(decide_until([&] { return answer->status != 0; }));
+  EXPECT_EQ(answer->status, 400);
+  EXPECT_THAT(answer->body.value("detail", ""), HasSubstr("known_stops"));
+  EXPECT_TRUE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, AreNotConfirmedByAnOrderThatWaitedInAGatewayThatHung) {
+  kill(1);
+  cold_start({1000});
+  serve(1s);
+  HttpRequest order{"POST",
+                    "/api/v1/confirm-locks",
+                    {{"Authorization", "Bearer secret"}},
+                    Json{{"turbines", {1}}, {"reason", "nobody is out"}}.dump()};
+  order.arrived = machines[0].array.now;
+  machines[0].is_paused = true;
+  pass(5s);
+  machines[0].is_paused = false;
+  const auto answer = ask(0, order);
+  serve(3s);
+  EXPECT_EQ(answer->status, 409);
+  EXPECT_FALSE(is_confirmed());
+}
+
 TEST_F(MaintenanceLocks, StayRemovedThoughTheUnlockWasNeverAnswered) {
   lock(olga, "divers");
   report(1, [](Report& it) {

@@ -108,6 +108,9 @@ void ExportRoutes::post_order(const Call& call) {
   const std::optional<Json> seen = fields.take("if_order");
   fields.expect_no_more();
   if (seen && !seen->is_string()) reject("if_order", "must be the `order` that the status showed");
+  if (!seen && !call.header("Idempotency-Key").empty()) {
+    reject("if_order", "is needed with an Idempotency-Key, or a repeat could undo a later order");
+  }
   if (seen && *seen != name_of_order(newest_)) {
     throw HttpError(HttpStatus::conflict,
                     "nothing was changed, as someone else changed the export limit first; see what "

@@ -167,6 +167,16 @@ bool LockTable::was_unlocked(TurbineId turbine, const OpenEntry& entry) const {
          entry.held_at < unlock->second;
 }
 
+// Whatever other generation held the lock came before the current one. Without an id, the current
+// one could pass for one that came earlier still.
+bool LockTable::was_unlocked_since(TurbineId turbine, const OpenEntry& entry,
+                                   Generation current) const {
+  const bool was_held_elsewhere = entry.held_at != Revision{} && entry.generation != Generation{} &&
+                                  entry.generation != current;
+  return was_held_elsewhere && current.id != GenerationId{} && entry.settled_by <= loop_.now() &&
+         last_unlocks_.contains({turbine, entry.id, current});
+}
+
 void LockTable::reconcile(const ArrayView& array) {
   const LocalTime now = loop_.now();
   std::vector<LockEntryRef> removed;
@@ -182,13 +192,35 @@ void LockTable::reconcile(const ArrayView& array) {
       if (!was_held) entry.held_at = revision;
       entry.generation = generation;
       entry.settled_by = std::min(entry.settled_by, now);
-    } else if (was_held && revision >= entry.held_at && !at_unit.held.full()) {
+    } else if ((was_held && revision >= entry.held_at && !at_unit.held.full()) ||
+               was_unlocked_since(ref.turbine, entry, generation)) {
       removed.push_back(ref);
     } else if (was_held && revision >= entry.held_at) {
       entry.generation = {};  // a restored lock may have displaced it, so it counts as lost
     }
   }
   end(removed);
+}
+
+// A unit that awaits its locks may have old holders, which must still make room for the lost ones.
+void LockTable::record_missing(const ArrayView& array) {
+  const LocalTime now = loop_.now();
+  const auto before = std::exchange(missing_since_, {});
+  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+    const TurbineView view = array.turbine(turbine, now);
+    if (view.reintegrated_replicas == 0 || view.awaits_locks) continue;
+    for (const LockId id : view.newest.locks.value.held) {
+      if (!open_entries(turbine, id).empty()) continue;
+      const auto known = before.find({turbine, id});
+      const LocalTime since = known == before.end() ? now : known->second;
+      if (now - since < settling_time) {
+        missing_since_[{turbine, id}] = since;
+        continue;
+      }
+      const LockPosition held{turbine, generation_of(view.newest), view.newest.version.revision};
+      open({&held, 1}, {holder_of(id)}, {});
+    }
+  }
 }
 
 std::vector<LockEntryRef> LockTable::open_entries(TurbineId turbine, LockId id) const {
@@ -245,7 +277,8 @@ std::optional<std::string> LockTable::colliding_holder(TurbineId turbine,
 }
 
 LockDetails LockTable::details_of(TurbineId turbine, LockId id) const {
-  const std::vector<LockEntryRef> refs = open_entries(turbine, id);
+  std::vector<LockEntryRef> refs = open_entries(turbine, id);
+  std::erase_if(refs, [&](LockEntryRef ref) { return open_.at(ref).details.reason.empty(); });
   LockDetails details = refs.empty() ? LockDetails{} : open_.at(refs.back()).details;
   if (!refs.empty() && !details.holder.starts_with(unknown_holder_prefix)) return details;
   details.holder = holder_of(id);

@@ -14,7 +14,8 @@
 //
 //   the same generation, and it was held      an unlock has removed it, so the entry is ended
 //   the same generation, and it was not       the unit has not taken it
-//   any other generation                      it is *lost*, and must be restored
+//   any other generation                      it is *lost*, and must be restored, unless it was
+//                                             held there and an unlock in this one is on record
 #pragma once
 
 #include <set>
@@ -64,6 +65,9 @@ class LockTable {
 
   // Compares the entries with what the deciding units report, and ends those that were removed.
   void reconcile(const ArrayView& array);
+  // Opens an entry for each lock that a unit has long held without one, so that the ledger is a
+  // copy again after the gateways have lost their disks.
+  void record_missing(const ArrayView& array);
 
   [[nodiscard]] std::vector<LockEntryRef> open_entries(TurbineId turbine, LockId id) const;
   [[nodiscard]] std::set<LockId> open_locks(TurbineId turbine) const;
@@ -100,7 +104,9 @@ class LockTable {
   void apply_ending(const LedgerEntry& entry);
   void apply_unlocks(const LedgerEntry& entry);
   [[nodiscard]] bool was_unlocked(TurbineId turbine, const OpenEntry& entry) const;
-  // From the newest open entry. Without one there is only the holder's name.
+  [[nodiscard]] bool was_unlocked_since(TurbineId turbine, const OpenEntry& entry,
+                                        Generation current) const;
+  // From the newest open entry that has a reason. Without one there is only the holder's name.
   [[nodiscard]] LockDetails details_of(TurbineId turbine, LockId id) const;
   [[nodiscard]] std::string holder_of(LockId id) const;
   [[nodiscard]] auto entries_at(TurbineId turbine) const;
@@ -112,6 +118,7 @@ class LockTable {
   std::set<LockEntryRef> ended_;
   std::map<std::tuple<TurbineId, LockId, Generation>, Revision> last_unlocks_;
   std::map<LockId, std::string> holders_;  // of every entry, open or not
+  std::map<std::pair<TurbineId, LockId>, LocalTime> missing_since_;
 };
 
 }  // namespace tidal::gateway

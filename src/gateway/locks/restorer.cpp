@@ -52,6 +52,7 @@ void LockRestorer::advance() {
   if (loop_.now() < next_turn_) return;
   next_turn_ = loop_.now() + array_.cycle_length() * turn_cycles;
   table_.reconcile(array_);
+  if (ledger_.status().is_current()) table_.record_missing(array_);
   note_waits();
   for (const TurbineId turbine : table_.turbines_with_open_locks()) {
     if (turbine < array_.turbines()) restore(turbine);

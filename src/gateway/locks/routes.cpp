@@ -159,6 +159,11 @@ void LockRoutes::post_unlock(const Call& call) {
   const std::optional<std::string> reason = take_line(fields, "reason", longest_reason);
   submission.known_stops = take_known_stops(fields, submission.turbines.size());
   fields.expect_no_more();
+  if (submission.known_stops.empty() && key_of(call)) {
+    reject("known_stops",
+           "is needed with an Idempotency-Key, or a repeat could remove a later lock; copy each "
+           "turbine's from /api/v1/cycles");
+  }
   if (holder != own) {
     require_engineer(call, "removing another's lock");
     if (!reason) reject("reason", "is needed to remove another's lock");
@@ -306,6 +311,11 @@ void LockRoutes::post_confirmation(const Call& call) {
 
   const auto act = [=, this, arrived = call.request.arrived.value_or(call.now),
                     respond = call.respond](const AuditLog::Conclude& conclude) {
+    if (dispatcher_.has_waited_too_long(arrived)) {
+      const char* why = "nothing was confirmed, as the order waited too long; give it again";
+      conclude({AuditOutcome::refused, why});
+      return respond(problem_response(HttpStatus::conflict, why));
+    }
     restorer_.confirm_by_order(turbines, arrived, [=](const LockRestorer::OrderResult& result) {
       const Json body{{"confirmed", result.confirmed},
                       {"not_awaiting", result.not_awaiting},

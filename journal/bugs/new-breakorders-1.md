@@ -1,0 +1,16 @@
+# NEW-BREAKORDERS-1: A keyed repeat of an unlock or an export limit undoes a later order
+
+**State:** fixed
+
+**Showed:** An unlock under an `Idempotency-Key` was saved, the holder locked again, and the repeat
+under the same key removed that lock. A keyed order likewise lifted an export limit.
+
+**Cause:** Both routes ignored the header, which the guide told clients to send with each change.
+
+**Fix:** With that header an unlock needs `known_stops`, and an export limit needs `if_order`.
+Without them the call is a 400 that says so.
+
+**Test:** `MaintenanceLocks.AreNotRemovedUnderAKeyThatNamesNoStop`,
+`ExportRoutesTest.TakesNoOrderUnderAKeyThatNamesNoOrder`.
+
+**Cost:** Interface, for clients that sent a key there.
