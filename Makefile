@@ -25,7 +25,7 @@ FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/targets/*.cpp)))
 .NOTPARALLEL:
 .PHONY: programs run test deb test-deploy bench fuzz format tidy clean configure everything packages
 .PHONY: pin-formats screenshots test-console deb-packages bench-packages
-.PHONY: test-packages test-format test-layers test-units test-mutants test-sanitized test-builds test-realtime test-bugs
+.PHONY: test-packages test-format test-layers test-units test-mutants test-sanitized test-builds test-realtime test-bugs test-journal
 
 programs: configure
 	cmake --build --preset release --target programs
@@ -34,7 +34,7 @@ run: programs
 	exec build/tidal up --dir run
 
 # The cheapest first, so that a failure shows early.
-test: test-packages test-format test-console test-layers test-units test-deploy test-realtime tidy test-sanitized test-builds test-mutants test-bugs
+test: test-packages test-format test-journal test-console test-layers test-units test-deploy test-realtime tidy test-sanitized test-builds test-mutants test-bugs
 	@echo "All checks and tests passed."
 
 deb: deb-packages programs opcua/node_modules
@@ -80,6 +80,9 @@ test-packages deb-packages bench-packages:
 
 test-format: test-packages
 	@clang-format --dry-run --Werror $(FILES) || { echo "Run \`make format\`."; exit 1; }
+
+test-journal: test-packages
+	scripts/bug-index --check
 
 test-console: console/node_modules
 	npm --prefix console --silent run check

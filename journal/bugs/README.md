@@ -1,0 +1,198 @@
+# Bugs
+
+One file for each bug: how it showed, its cause, the fix, the test and the cost. Reports of one bug share a file.
+Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
+`scripts/bug-index` makes this page from the files.
+
+## Open: tried, and not fixed in full (2)
+
+**Starting, moving and maintaining**
+- One slow replica stops a turbine, where a dead one costs at most a cycle ([NOISE-1](noise-1.md))
+- A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
+
+## Open: not reached (20)
+
+**Orders and their answers**
+- A leader that is cut from the gateways keeps the lead, so orders go unanswered and the farm stays under its export limit ([SIM-9](sim-9.md))
+
+**Starting, moving and maintaining**
+- One host's failure during a planned move puts a turbine out until an engineer comes ([KNOWN-9](known-9.md))
+- A spare is taken from the wrong zone, and the loss of one zone then stops turbines ([KNOWN-18](known-18.md))
+- After a machine is replaced at a new address, spares silently do not take over ([SITE-3](site-3.md))
+- A replica cannot rejoin while its turbine is silent, so one later failure puts the turbine out ([KNOWN-19](known-19.md))
+- Two upgrades at once can take two hosts away, and stop turbines ([SITE-8](site-8.md))
+- `tidal retire --host` can never finish for some dead or unreachable hosts, or for a range ([SITE-9](site-9.md))
+- Growing after an upgrade ends the chance to roll back, though nobody raised the format ([SITE-10](site-10.md))
+- A key rotation cannot always be finished, and does not shut out a stolen gateway ([SITE-11](site-11.md))
+- The manual's way to give a gateway a new address is refused ([SITE-13](site-13.md))
+- The upgrade's playbook succeeds without upgrading if two packages have one version ([SITE-21](site-21.md))
+- A host whose log is a closed pipe dies with all its controllers ([SITE-16](site-16.md))
+- Records outgrow their cap after a second `tidal host` was refused ([SITE-19](site-19.md))
+- `tidal parameters` fails while turbines run different laws ([DOCS-6](docs-6.md))
+- `tidal sim` hangs on a scenario with a tiny rate of garbage ([DOCS-14](docs-14.md))
+- Both examples of a speed in the manual are refused ([DOCS-15](docs-15.md))
+- `tidal law list --build --json` prints no JSON ([DOCS-16](docs-16.md))
+- Two replicas that are killed and back in 100 ms never ride through, though the documents say so ([DOCS-2](docs-2.md))
+
+**The checker, the tests and the documents**
+- The README's figures leave out a run of 400 turbines that broke P4 ([DOCS-18](docs-18.md))
+
+**Found since the audit**
+- A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
+
+## Fixed (141)
+
+**Control, stops and locks**
+- With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
+- A turbine whose clock steps back runs on with no command and no safe stop ([SIM-1](sim-1.md))
+- After the plant loses its disk, a saved stop is ignored ([CORE-1](core-1.md))
+- Cycles are commanded twice after the plant's disk has failed unnoticed ([KNOWN-11](known-11.md))
+- A running turbine is shown as locked and stopping ([CORE-3, ORDERS-2](core-3.md))
+- A lock is never restored after old disks ([CORE-2, ORDERS-1, PROMISES-1](core-2.md))
+- A locked turbine starts after old disks ([CORE-12, PROMISES-3](core-12.md))
+- A cold start from two empty disks lowers the format ([CORE-4](core-4.md))
+- A lock is lost behind six old holders ([CORE-11](core-11.md))
+- An unlock removes the lock of a name with the same hash ([ORDERS-22](orders-22.md))
+- An operator removes the lock of another caller with the same name ([ACCESS-14](access-14.md))
+- A saved lock loses its record to an unlock that overtakes it ([ORDERS-23](orders-23.md))
+- A lock whose removal was saved comes back ([ORDERS-19](orders-19.md))
+- A cut-off gateway says that no turbine is locked ([ORDERS-7](orders-7.md))
+- A latched stop vanishes with the plant's unsaved state ([KNOWN-3, CORE-10](known-3.md))
+- A control law can ignore a saved stop ([KNOWN-8](known-8.md))
+- One flipped bit in the leader's sample becomes a wrong command ([KNOWN-10](known-10.md))
+- One disk from another site overrides two good ones ([SITE-1](site-1.md))
+- A setpoint is "saved" in a file that has been deleted ([SITE-5](site-5.md))
+- A hung or broken disk passes for healthy ([CORE-7, SITE-4](core-7.md))
+- A second `tidal retire` skips its safety checks ([SITE-2](site-2.md))
+- `tidal retire` takes the controllers from a rotor at speed ([KNOWN-13](known-13.md))
+- A turbine that is added to a stopped farm goes to full power ([KNOWN-14](known-14.md))
+
+**Orders and their answers**
+- A keyed repeat of an order to run undoes a saved stop ([KNOWN-1, PROMISES-4](known-1.md))
+- A keyed order to run lifts a later stop after a 503 ([ORDERS-4](orders-4.md))
+- An OPC UA stop is undone by an order to run that was sent before it ([ACCESS-2](access-2.md))
+- `if_revision` undoes a stop once revision numbers have gone back ([KNOWN-2, CORE-8, ORDERS-13](known-2.md))
+- The retry of `tidal unlock` or `tidal export-limit off` is a new order ([ORDERS-3](orders-3.md))
+- A stop under a reused id is answered "saved" and not applied ([KNOWN-15](known-15.md))
+- An operator can predict the id of another's stop or lock ([ORDERS-12](orders-12.md))
+- With six tabs open, the console cannot send a stop or a lock ([DOCS-1](docs-1.md))
+- An abandoned order applies when its gateway wakes ([KNOWN-4](known-4.md))
+- A keyed stop applies twice, and so does any value beside it ([KNOWN-5](known-5.md))
+- A keyed change applies twice after one gateway loses its disk ([PROMISES-5](promises-5.md))
+- A key is applied twice within seconds, after one wall clock was an hour out ([ORDERS-20](orders-20.md))
+- A limit beside a stop ignores `if_revision` ([KNOWN-16](known-16.md))
+- `tidal set` prints "refused" for what its retry applied ([ORDERS-9](orders-9.md))
+- After a lost answer, a saved change is reported as refused ([ORDERS-10](orders-10.md))
+- A keyed repeat for "all" gets a 422 after the array has grown ([KNOWN-17](known-17.md))
+- `tidal force-cold-start` exits with 0 though nothing started ([SITE-17, ORDERS-27](site-17.md))
+- An undrain is answered 200, and the host then becomes drained ([KNOWN-12](known-12.md))
+- "Saved, from cycle 447" of a setpoint that was out of force in between ([SIM-14](sim-14.md))
+- `tidal drain ctl-03` answers with "host 2" ([DOCS-10](docs-10.md))
+- A stop that is sent in an outage is dropped, and the turbine resumes ([KNOWN-6](known-6.md))
+- A keyed stop that expires is unknown for good ([ORDERS-14](orders-14.md))
+- An OPC UA stop waits behind its session's other writes ([ACCESS-12](access-12.md))
+- The command line stays with a gateway that hears no unit ([ORDERS-8](orders-8.md))
+- One slow link to the gateways gets setpoints refused ([SIM-8](sim-8.md))
+- A gateway whose disk is read-only exits with 2 and stays down ([SITE-20](site-20.md))
+- One blocked unit keeps `tidal up` from letting clients in ([DOCS-4](docs-4.md))
+- The stop key is dead in two dialogs ([DOCS-17](docs-17.md))
+- The status gives old setpoints as current ([PROMISES-6](promises-6.md))
+- The console shows late data as live ([KNOWN-20](known-20.md))
+- OPC UA gives a Good "none" as the stop cause of a silent turbine ([ACCESS-11](access-11.md))
+- The console reports a conflict that nobody caused ([DOCS-9](docs-9.md))
+- A drag that begins outside the grid widens the selection ([DOCS-8](docs-8.md))
+
+**Access, ledgers and backups**
+- One request without a token kills a gateway ([ACCESS-1](access-1.md))
+- 65 bytes from a stranger kill the OPC UA bridge ([ACCESS-3](access-3.md))
+- One request from a stranger freezes the OPC UA bridge ([ACCESS-7](access-7.md))
+- A viewer's abandoned login later kills the OPC UA bridge ([ACCESS-8](access-8.md))
+- One request of an operator freezes a gateway for 9 s ([ACCESS-10](access-10.md))
+- Strangers elsewhere can lock every operator out of logging in ([ACCESS-9](access-9.md))
+- A gateway that wakes after 10 s honours removed accounts ([ACCESS-4](access-4.md))
+- A gateway that has not read its disk tells the others that it holds nothing ([ORDERS-5](orders-5.md))
+- An engineer who has been demoted, reset or removed gets back in ([ACCESS-6](access-6.md))
+- A flipped bit in a ledger's write-ahead log silently undoes a revocation ([ORDERS-15](orders-15.md))
+- Once a wall clock has been ahead, the earlier change can win for as long ([ORDERS-21](orders-21.md))
+- A reload says that the config is in force, and Modbus stays writable ([SITE-14](site-14.md))
+- After a growth, `tidal up` ignores `--config`, and Modbus stays writable unasked ([DOCS-5](docs-5.md))
+- After `tidal up` is run again, a login is silently passed over ([DOCS-11](docs-11.md))
+- Two rules for text count bytes, and miss non-ASCII ([ACCESS-15](access-15.md))
+- Repeating a lock spoils every later backup ([ACCESS-5, ORDERS-11](access-5.md))
+- Backups that exit with 0 cannot be restored ([SITE-6](site-6.md))
+- A restore starts turbines and then exits with 2 ([SITE-18](site-18.md))
+- One gateway's full disk keeps the sound one from catching up ([ORDERS-6](orders-6.md))
+- A gateway says `current` and `in_touch` while it receives nothing ([ORDERS-17](orders-17.md))
+- The surviving gateway stays 503 for good after a short pause ([ORDERS-18](orders-18.md))
+- Some damage to a ledger is taken for a failing disk, and never repaired ([ORDERS-24](orders-24.md))
+- Taking out the first gateway loses all accounts and the audit trail ([SITE-12](site-12.md))
+- The `audit.overflow` entry is itself lost, exactly when entries are ([ORDERS-16](orders-16.md))
+- A start with the wall clock 74 years ahead or more empties the trail for good ([ORDERS-25](orders-25.md))
+- Orders stay `begun` in the audit trail although their gateway lived and answered ([PROMISES-12](promises-12.md))
+- A forced cold start is missing from its turbine's trail ([ACCESS-13, ORDERS-26](access-13.md))
+- Output that was never written exits with 0 ([DOCS-12](docs-12.md))
+- `tidal up` deletes a site's access file ([DOCS-13](docs-13.md))
+
+**The export limit, alarms and energy**
+- An export order that "stands" is abandoned ([FARM-2, PROMISES-2](farm-2.md))
+- A replaced export order overwrites the shares of a newer one ([FARM-3](farm-3.md))
+- An old "off" that waited at a hung gateway lifts a newer limit ([FARM-4](farm-4.md))
+- An older order with the same limit and a slower ramp takes the farm back up ([FARM-5](farm-5.md))
+- When gateways reconnect, the older export order wins if its clock was ahead ([FARM-6](farm-6.md))
+- A finished ramp plays again when cycles go back ([FARM-7, PROMISES-7](farm-7.md))
+- A gateway that is cut from some units holds the farm over the limit ([FARM-1](farm-1.md))
+- Lifting derates breaks both bounds of the export limit ([FARM-8](farm-8.md))
+- The export limit is exceeded when derates are lifted as the last gateway fails ([FARM-9, PROMISES-8](farm-9.md))
+- A gateway that hears nothing shows an old export limit as in force ([FARM-25, PROMISES-11](farm-25.md))
+- The console confirms an export limit with one ramp, and another is used ([DOCS-3](docs-3.md))
+- One gateway's wrong clock stops safe stops from being paged ([FARM-10](farm-10.md))
+- A stop that latched during a power cut is dated an hour early, and not paged ([FARM-11](farm-11.md))
+- A receiver that sends a 1xx gets the first message for ever ([FARM-28](farm-28.md))
+- A turbine can sit in a latched safe stop with no alarm ([FARM-12](farm-12.md))
+- An old acknowledgement silences a later alarm ([FARM-13](farm-13.md))
+- A shelving that has run out returns when cycles go back ([FARM-14](farm-14.md))
+- A clock that is wrong when a gateway starts misdates its earlier history ([FARM-26](farm-26.md))
+- `zone_lost` never clears once the zone's hosts are retired ([FARM-27](farm-27.md))
+- After a power cut, energy is counted twice if one gateway returns later ([FARM-15](farm-15.md))
+- The gateway that returns late counts up to ten minutes twice ([FARM-16](farm-16.md))
+- A gateway that was cut off from the units counts energy twice for ten minutes ([FARM-19](farm-19.md))
+- A wall clock that is ahead for two seconds erases 31 days of ten-minute periods ([FARM-17](farm-17.md))
+- One gateway's wrong clock destroys the other's energy totals ([FARM-18](farm-18.md))
+- A period that was not wholly metered never reaches a new disk ([FARM-20, PROMISES-9](farm-20.md))
+- A meter's jump is believed after a site restart ([FARM-24, PROMISES-13](farm-24.md))
+- The loss to a crash of the plant is mostly not charged ([FARM-21, PROMISES-10](farm-21.md))
+- A speed limit's loss is charged to the export limit, or to a fault ([FARM-22](farm-22.md))
+- Retiring a turbine erases the gaps from its past reports ([FARM-23](farm-23.md))
+
+**Starting, moving and maintaining**
+- One fast clock keeps the entire array from starting after a power cut ([SIM-3](sim-3.md))
+- A cold start waits for ever for a replica that is heard but cannot promise ([CORE-5](core-5.md))
+- After a move that some disks forgot, a blocked unit shows no block and cannot be forced ([CORE-13, SIM-7](core-13.md))
+- After a forced cold start, a returning replica with a later assignment is never admitted ([CORE-14](core-14.md))
+- A replica proposes, votes and commands while far out of bound ([SIM-4, PROMISES-14](sim-4.md))
+- The planner accepts timings under which P4 fails ([SIM-10](sim-10.md))
+- A move that is half done can be neither finished nor undone ([CORE-6](core-6.md))
+
+**The checker, the tests and the documents**
+- `tidal check` passes a run that lost saved setpoints ([KNOWN-7](known-7.md))
+- `tidal check` passes a minute without a command or a stop ([SIM-5](sim-5.md))
+- The checker stops comparing clocks for as long as a second fault lasts ([SIM-6](sim-6.md))
+- `tidal check` passes a run that has lost most of its records ([SIM-11](sim-11.md))
+- `tidal check` passes a restart or a setpoint that nobody ordered ([SIM-12](sim-12.md))
+- A delay of 1 µs on a link excuses every gap and stop ([SIM-13](sim-13.md))
+- The checker fails a run in which a turbine is retired at once ([SIM-15](sim-15.md))
+- `tidal check` calls P7 broken in sound records of an older build ([SITE-15](site-15.md))
+- After new ratings, limits read 200% and `tidal check` calls a faultless run broken ([DOCS-7](docs-7.md))
+- The checker says "at most one replica lost" where two were late ([NOISE-2](noise-2.md))
+- A drill says that a restart undid a stop that came after it ([CI-1](ci-1.md))
+- The console's test waits for the wrong replica to fall silent ([CI-2](ci-2.md))
+
+**Found since the audit**
+- After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-AUDIT-1](new-audit-1.md))
+- A keyed repeat of an unlock or an export limit undoes a later order ([NEW-BREAKORDERS-1](new-breakorders-1.md))
+- Gateways confirm a cold start without a lock that they had just shown ([NEW-BREAKORDERS-2](new-breakorders-2.md))
+- A removed lock returns with a gateway that was away ([NEW-BREAKORDERS-3](new-breakorders-3.md))
+- An abandoned `confirm-locks` starts turbines when its gateway wakes ([NEW-BREAKORDERS-4](new-breakorders-4.md))
+- A spare is given a replica whose host has just been drained ([NEW-LEAD-1](new-lead-1.md))
+- On a phone, the page moves under a finger ([NEW-SCREENS-1](new-screens-1.md))
+- A deputy runs a turbine that has lost its stop with its disk ([NEW-TURBINE-1](new-turbine-1.md))
