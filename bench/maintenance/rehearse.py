@@ -149,6 +149,7 @@ class Rehearsal:
         require(site.ask("wait", 0, "--timeout", 2)[0] == 1, "another law kept out")
         site.terminate(("host", 0))
         self.work.append(("another law on host 0", 0, began, self.cycle()))
+        require(site.ask("undrain", 0)[0] == 0, "the host handed over to the upgrade")
         self.move_to(old, "recovery")
 
     def stores_on(self, host):

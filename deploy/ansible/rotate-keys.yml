@@ -8,6 +8,12 @@
   any_errors_fatal: true
   gather_facts: false
   tasks:
+    - name: Write any keyring that an interrupted step left out # noqa: run-once[task]
+      ansible.builtin.command: tidal keys write --dir {{ inventory_dir | quote }}
+      delegate_to: localhost
+      run_once: true
+      changed_when: true
+
     - name: Finish whatever step was begun
       ansible.builtin.import_tasks: tasks/reload.yml
 

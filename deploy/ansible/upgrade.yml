@@ -1,7 +1,8 @@
 # Moves a running array to another build, one machine at a time. To roll back, run it with the
 # earlier package. It stops at the first machine that fails, and may be run again.
 #
-#   ansible-playbook -i SITE/inventory.yml upgrade.yml -e package=$PWD/tidal.deb
+#   mkdir -p SITE/stage.lock
+#   flock -n SITE/stage.lock ansible-playbook -i SITE/inventory.yml upgrade.yml -e package=$PWD/tidal.deb
 ---
 - name: Upgrade Tidal
   hosts: tidal
@@ -21,8 +22,10 @@
         trap 'rm -r "$unpacked"' EXIT
         dpkg-deb --extract {{ package | quote }} "$unpacked"
         "$unpacked/usr/bin/tidal" upgrade --check --config array.toml --dir .
+        "$unpacked/usr/libexec/tidal/tidal-controller" --version
       args:
         chdir: "{{ site }}"
+      register: packaged
       delegate_to: localhost
       changed_when: false
 
@@ -35,6 +38,13 @@
     - name: Install the package
       ansible.builtin.import_tasks: tasks/package.yml
       become: true
+
+    # apt skips a package whose version is installed already, whatever is in it.
+    - name: Make sure that the machine has the package's build
+      ansible.builtin.command: /usr/libexec/tidal/tidal-controller --version
+      register: installed
+      changed_when: false
+      failed_when: installed.stdout != packaged.stdout_lines[-1]
 
     # Installing takes time, in which another host may have failed and left this one leading.
     - name: Make sure that the host may still be stopped

@@ -76,6 +76,7 @@ tidal drain 1 --dir site
 sed -i 's/"192.0.2.2"/"192.0.2.6"/' site/array.toml
 tidal init site
 play deploy.yml -e package=/srv/tidal.deb
+play reload.yml
 tidal wait 1 --dir site
 tidal undrain 1 --dir site
 tidal hosts --dir site

@@ -4,13 +4,14 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (2)
+## Open: tried, and not fixed in full (3)
 
 **Starting, moving and maintaining**
 - One slow replica stops a turbine, where a dead one costs at most a cycle ([NOISE-1](noise-1.md))
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
+- Two engineers can take two hosts away, since a drain has no owner ([SITE-8](site-8.md))
 
-## Open: not reached (20)
+## Open: not reached (5)
 
 **Orders and their answers**
 - A leader that is cut from the gateways keeps the lead, so orders go unanswered and the farm stays under its export limit ([SIM-9](sim-9.md))
@@ -18,29 +19,12 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 **Starting, moving and maintaining**
 - One host's failure during a planned move puts a turbine out until an engineer comes ([KNOWN-9](known-9.md))
 - A spare is taken from the wrong zone, and the loss of one zone then stops turbines ([KNOWN-18](known-18.md))
-- After a machine is replaced at a new address, spares silently do not take over ([SITE-3](site-3.md))
 - A replica cannot rejoin while its turbine is silent, so one later failure puts the turbine out ([KNOWN-19](known-19.md))
-- Two upgrades at once can take two hosts away, and stop turbines ([SITE-8](site-8.md))
-- `tidal retire --host` can never finish for some dead or unreachable hosts, or for a range ([SITE-9](site-9.md))
-- Growing after an upgrade ends the chance to roll back, though nobody raised the format ([SITE-10](site-10.md))
-- A key rotation cannot always be finished, and does not shut out a stolen gateway ([SITE-11](site-11.md))
-- The manual's way to give a gateway a new address is refused ([SITE-13](site-13.md))
-- The upgrade's playbook succeeds without upgrading if two packages have one version ([SITE-21](site-21.md))
-- A host whose log is a closed pipe dies with all its controllers ([SITE-16](site-16.md))
-- Records outgrow their cap after a second `tidal host` was refused ([SITE-19](site-19.md))
-- `tidal parameters` fails while turbines run different laws ([DOCS-6](docs-6.md))
-- `tidal sim` hangs on a scenario with a tiny rate of garbage ([DOCS-14](docs-14.md))
-- Both examples of a speed in the manual are refused ([DOCS-15](docs-15.md))
-- `tidal law list --build --json` prints no JSON ([DOCS-16](docs-16.md))
-- Two replicas that are killed and back in 100 ms never ride through, though the documents say so ([DOCS-2](docs-2.md))
-
-**The checker, the tests and the documents**
-- The README's figures leave out a run of 400 turbines that broke P4 ([DOCS-18](docs-18.md))
 
 **Found since the audit**
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
 
-## Fixed (141)
+## Fixed (155)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -172,6 +156,19 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A replica proposes, votes and commands while far out of bound ([SIM-4, PROMISES-14](sim-4.md))
 - The planner accepts timings under which P4 fails ([SIM-10](sim-10.md))
 - A move that is half done can be neither finished nor undone ([CORE-6](core-6.md))
+- After a machine gets a new address, spares silently do not take over ([SITE-3](site-3.md))
+- `tidal retire --host` can never finish ([SITE-9](site-9.md))
+- Growing after an upgrade ends the rollback ([SITE-10](site-10.md))
+- A key rotation cannot be finished, and does not shut out a stolen gateway ([SITE-11](site-11.md))
+- The manual's way to give a gateway a new address is refused ([SITE-13](site-13.md))
+- An upgrade reports success without upgrading ([SITE-21](site-21.md))
+- A closed log kills a host ([SITE-16](site-16.md))
+- Records outgrow their cap after a second start ([SITE-19](site-19.md))
+- `tidal parameters` fails during a law's rollout ([DOCS-6](docs-6.md))
+- A tiny rate hangs the simulator ([DOCS-14](docs-14.md))
+- Both examples of a speed are refused ([DOCS-15](docs-15.md))
+- `tidal law list --build --json` prints no JSON ([DOCS-16](docs-16.md))
+- Two replicas that die and are back in 100 ms never ride through ([DOCS-2](docs-2.md))
 
 **The checker, the tests and the documents**
 - `tidal check` passes a run that lost saved setpoints ([KNOWN-7](known-7.md))
@@ -186,6 +183,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - The checker says "at most one replica lost" where two were late ([NOISE-2](noise-2.md))
 - A drill says that a restart undid a stop that came after it ([CI-1](ci-1.md))
 - The console's test waits for the wrong replica to fall silent ([CI-2](ci-2.md))
+- The README leaves out a worse run ([DOCS-18](docs-18.md))
 
 **Found since the audit**
 - After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-AUDIT-1](new-audit-1.md))

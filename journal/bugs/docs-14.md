@@ -1,13 +1,13 @@
-# DOCS-14: `tidal sim` hangs on a scenario with a tiny rate of garbage
+# DOCS-14: A tiny rate hangs the simulator
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** A `garbage` event with `per_s = 1e-12` never ends. Bad input should exit with 2.
+**Showed:** `garbage` with `per_s = 1e-12` never ended.
 
-**Cause:** By reading, `1s / per_s` overflows in `src/lab/sim/network.cpp`. The rate has no least value.
+**Cause:** The gap between two datagrams overflowed. The operators' rates had the same flaw.
 
-**Fix:** None yet.
+**Fix:** A gap is capped far beyond any run.
 
-**Test:** `tests/bugs/docs/repro/sim_hangs_on_tiny_garbage_rate.sh`, as an expected failure.
+**Test:** `test_a_simulation_with_tiny_rates_ends` in `tests/cli/command_line_test.py`.
 
-**Cost:** none
+**Cost:** none.

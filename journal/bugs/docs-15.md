@@ -1,13 +1,14 @@
-# DOCS-15: Both examples of a speed in the manual are refused
+# DOCS-15: Both examples of a speed are refused
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** docs/command-line.md gives `1.4rad/s` and `13rpm`, and `tidal set` exits with 2 for each.
+**Showed:** `1.4rad/s` and `13rpm` exited with 2.
 
-**Cause:** The most is 1.204 rad/s.
+**Cause:** They were above the default rating.
 
-**Fix:** None yet.
+**Fix:** The page has lower ones.
 
-**Test:** `tests/bugs/docs/repro/examples_of_a_speed_are_refused.py`, as an expected failure.
+**Test:** `test_the_manuals_examples_of_a_speed_are_within_the_default_ratings` in
+`tests/cli/command_line_test.py`.
 
-**Cost:** none
+**Cost:** none.

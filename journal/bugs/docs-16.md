@@ -1,13 +1,13 @@
 # DOCS-16: `tidal law list --build --json` prints no JSON
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** It prints the same table as without `--json`.
+**Showed:** It printed the table.
 
-**Cause:** That branch of `src/apps/cli/laws.cpp` ignores the flag.
+**Cause:** That branch ignored the flag.
 
-**Fix:** None yet.
+**Fix:** It prints `laws`, each with its name and fingerprint.
 
-**Test:** `tests/bugs/docs/repro/law_list_of_the_build_prints_no_json.py`, as an expected failure.
+**Test:** `test_the_builds_laws_are_listed_as_json` in `tests/cli/command_line_test.py`.
 
-**Cost:** none
+**Cost:** none.

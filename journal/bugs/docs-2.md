@@ -1,15 +1,17 @@
-# DOCS-2: Two replicas that are killed and back in 100 ms never ride through, though the documents say so
+# DOCS-2: Two replicas that die and are back in 100 ms never ride through
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** `tidal demo lose-two-replicas --for 100ms` latched a safe stop in 19 of 19 tries. Two replicas that were paused for
-100 ms latched in 0 of 6.
+**Showed:** The README and the demo's page promised a ride-through, and the stop always latched.
 
-**Cause:** Two restarted replicas come back by a cold start. The generation changes, and the actuator then latches. P6 demands
-that; the README and the example in docs/api.md promise otherwise.
+**Cause:** The documents were wrong. Replicas that die come back by a cold start, without the law's
+memory, which P6 demands for a ride-through.
 
-**Fix:** None yet.
+**Fix:** Both say that only replicas that stall or are cut off ride through. The behaviour is
+unchanged.
 
-**Test:** `tests/bugs/docs/repro/two_replicas_back_in_100ms_do_not_ride_through.py`, as an expected failure.
+**Test:** `LocalArray.RunsWithTheHorizonAndRideThroughThatItWasGiven` now pauses replicas, so that
+it depends on the setting. The script in `tests/bugs` demands the ride-through, the latch, and the
+wording.
 
-**Cost:** none
+**Cost:** none.

@@ -1,13 +1,13 @@
-# DOCS-6: `tidal parameters` fails while turbines run different laws
+# DOCS-6: `tidal parameters` fails during a law's rollout
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** After `tidal law rollout storm_control --turbine 7`, it prints a JSON exception and exits with 1.
+**Showed:** With two laws in service it printed only an exception.
 
-**Cause:** `src/apps/cli/orders.cpp` wants every parameter at every turbine.
+**Cause:** It wanted every parameter at every turbine.
 
-**Fix:** None yet.
+**Fix:** It skips the turbines whose law lacks the parameter.
 
-**Test:** `tests/bugs/docs/repro/parameters_fails_while_two_laws_run.py`, as an expected failure.
+**Test:** `LawRollout.GoesToOneTurbineThenToAllAndBackWithTheirParameters`.
 
-**Cost:** none
+**Cost:** none.

@@ -1,13 +1,14 @@
-# SITE-10: Growing after an upgrade ends the chance to roll back, though nobody raised the format
+# SITE-10: Growing after an upgrade ends the rollback
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** After an upgrade, `tidal grow` makes the new unit in the new format. The rollback is then refused.
+**Showed:** A turbine that was added between an upgrade and its raise started in the new format. The
+rollback was then refused.
 
-**Cause:** A new unit takes the newest format that its three replicas speak.
+**Cause:** A new unit takes the newest format that its replicas speak.
 
-**Fix:** None yet.
+**Fix:** `tidal grow` adds no turbine while a unit's format is older than that of a running build.
 
-**Test:** `tests/bugs/site/repro/grow_ends_rollback.py`, as an expected failure.
+**Test:** `ATargetBuild.KeepsNewTurbinesOutUntilItsFormatIsRaised`.
 
-**Cost:** none
+**Cost:** the format must be raised, or the upgrade rolled back, before turbines are added.

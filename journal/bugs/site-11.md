@@ -1,17 +1,18 @@
-# SITE-11: A key rotation cannot always be finished, and does not shut out a stolen gateway
+# SITE-11: A key rotation cannot be finished, and does not shut out a stolen gateway
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** After an interrupted `tidal keys rotate`, every later run of the playbook fails. Two machines that were left out of a
-rotation never rejoin. A stolen gateway's `gateway.token` still stops every turbine after a rotation.
+**Showed:** An interrupted rotation failed on every later run. Two machines that were left out never
+rejoined. A stolen gateway could still give orders.
 
-**Cause:** The playbook copies the old keyrings and then skips a step. Two machines with old keys agree with each other, so
-neither exits, and a reload is refused. The manual does not have the site token replaced.
+**Cause:** The playbook copied half-written keyrings. A reload never skipped a step, and machines
+that agree with each other do not exit. The site token is no part of a rotation.
 
-**Fix:** None yet.
+**Fix:** The playbook first writes all keyrings again. A machine takes a keyring that skips steps if
+peers refuse its own, and more of them, at least two, agree with the new one. The manual reloads
+such machines, replaces the site token after a theft, and takes the steps by hand for real turbines.
 
-**Test:** `tests/bugs/site/repro/interrupted_rotation_cannot_be_finished.py`,
-`tests/bugs/site/repro/machines_left_out_of_rotation_never_rejoin.py`,
-`tests/bugs/site/repro/stolen_gateway_outlives_rotation.py`, as expected failures.
+**Test:** `Host.TwoMachinesThatMissedARotationCatchUpByAReload`. The playbook and the token have
+only their scripts in `tests/bugs`.
 
-**Cost:** none
+**Cost:** more steps in the manual.

@@ -1,13 +1,15 @@
 # SITE-13: The manual's way to give a gateway a new address is refused
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** The moved gateway hears no replica, so `tidal upgrade --check`, the playbook's first task, exits with 1.
+**Showed:** The manual restarted every host by an upgrade, which the moved gateway refused, as it
+heard no replica.
 
-**Cause:** `src/client/upgrade.cpp` takes the view of a gateway that hears nothing for the array's.
+**Cause:** Only a restart gave a host a gateway's new address.
 
-**Fix:** None yet.
+**Fix:** A reload now does, as in SITE-3. The manual restarts the other gateways, and reloads every
+machine. No host restarts.
 
-**Test:** `tests/bugs/site/repro/gateway_at_new_address_cannot_be_put_in_service.py`, as an expected failure.
+**Test:** `Link.GoesToTheNewAddressOfAGatewayAtOnce`.
 
-**Cost:** none
+**Cost:** none.

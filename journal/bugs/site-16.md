@@ -1,13 +1,14 @@
-# SITE-16: A host whose log is a closed pipe dies with all its controllers
+# SITE-16: A closed log kills a host
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** Once the log's reader has gone, one controller's crash kills the supervisor by SIGPIPE. systemd's units are safe.
+**Showed:** With its log on a pipe that nobody read, one controller's crash ended the supervisor and
+all its controllers.
 
-**Cause:** The supervisor does not ignore SIGPIPE.
+**Cause:** Nothing ignored SIGPIPE.
 
-**Fix:** None yet.
+**Fix:** Every program that runs until it is told to stop ignores it.
 
-**Test:** `tests/bugs/site/repro/closed_log_kills_host.py`, as an expected failure.
+**Test:** `AService.OutlivesTheReaderOfItsLog`.
 
-**Cost:** none
+**Cost:** none.

@@ -1,14 +1,14 @@
-# SITE-19: Records outgrow their cap after a second `tidal host` was refused
+# SITE-19: Records outgrow their cap after a second start
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** The refused service leaves an empty record file. The real one can never begin its next file: 0.6 MiB and growing,
-under a cap of 0.2.
+**Showed:** A refused second `tidal host` left an empty record file. The running service then never
+began another file, and dropped none.
 
-**Cause:** The recorder starts before the monitor binds its port, and the writer tries the same file number for ever.
+**Cause:** The writer tried the same taken number for ever.
 
-**Fix:** None yet.
+**Fix:** It takes the next free number, and drops the stray file in its turn.
 
-**Test:** `tests/bugs/site/repro/records_outgrow_cap_after_second_start.py`, as an expected failure.
+**Test:** `RecordFiles.KeepToTheirCapAfterASecondWriterHasComeAndGone`.
 
-**Cost:** none
+**Cost:** none.

@@ -1,14 +1,16 @@
-# SITE-21: The upgrade's playbook succeeds without upgrading if two packages have one version
+# SITE-21: An upgrade reports success without upgrading
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** Any two builds from source archives have one version, as do two that differ by an uncommitted law. By reading,
-Ansible's `apt` skips the second, and the playbook never compares builds.
+**Showed:** Two builds from source archives had one package version, so apt skipped the second.
 
-**Cause:** `deploy/make-package` makes the version from the count of commits alone.
+**Cause:** The version held only the count of commits, and the playbook compared no builds.
 
-**Fix:** None yet.
+**Fix:** The version ends in a hash of the programs. The playbook also fails, before the restart,
+unless the installed controller is the package's. That task was linted, but not run on real
+machines.
 
-**Test:** `tests/bugs/site/repro/two_builds_get_one_package_version.py`, as an expected failure.
+**Test:** `test_two_builds_of_one_commit_get_two_package_versions` in
+`tests/cli/command_line_test.py`.
 
-**Cost:** none
+**Cost:** none.

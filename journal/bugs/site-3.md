@@ -1,16 +1,16 @@
-# SITE-3: After a machine is replaced at a new address, spares silently do not take over
+# SITE-3: After a machine gets a new address, spares silently do not take over
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** Host 1 is replaced as the manual says, and later host 2 dies. The units that share host 1 stay on two replicas. A
-spare that has been replaced shows as idle, and takes no replica.
+**Showed:** A host or a spare was replaced at a new address. When another host died, units stayed on
+two replicas.
 
-**Cause:** A node learns an address only from a frame that is sent to it, and nobody sends to a spare first. A reload keeps an
-existing link's old address.
+**Cause:** A node learns an address only from a frame, and nobody sends to a candidate first. The
+manual reloaded nothing, and a reload kept each link's old address.
 
-**Fix:** None yet.
+**Fix:** A reload sends a link to the config's new address, unless its peer is still heard and says
+where it listens. The manual reloads every machine after a change of address.
 
-**Test:** `tests/bugs/site/repro/spare_cannot_reach_replaced_host.py`,
-`tests/bugs/site/repro/spare_at_new_address_never_takes_over.py`, as expected failures.
+**Test:** `Link.GoesToTheAddressOfANewConfigOnlyOnceItsPeerIsSilent`.
 
-**Cost:** none
+**Cost:** one more step in the manual.

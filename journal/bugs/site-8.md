@@ -1,14 +1,18 @@
-# SITE-8: Two upgrades at once can take two hosts away, and stop turbines
+# SITE-8: Two engineers can take two hosts away, since a drain has no owner
 
-**State:** open, not reached
+**State:** open, tried
 
-**Showed:** Both are told that host 0 is drained. The faster undrains it and restarts host 1, just as the slower restarts host 0.
-All three turbines latch a stop.
+**Showed:** Two `tidal upgrade` began together, restarted two hosts at once, and stopped every
+turbine. An upgrade also undrained a host that somebody else had drained.
 
-**Cause:** A drain has no owner: a second drain succeeds, and any undrain ends it. `tidal upgrade` takes no lock.
+**Cause:** A second drain of a host succeeds, and any undrain ends it. The upgrade took no lock.
 
-**Fix:** None yet.
+**Fix:** `tidal upgrade` locks the site's folder, as `tidal grow` does. It notes its own drains
+there, and stops at any other. The manual runs the playbook under the same lock. Still open: a drain
+has no owner in the unit, which needs a new format. So engineers with two copies of the folder, or
+who drain by hand, can still end each other's drain, as does the playbook.
 
-**Test:** `tests/bugs/site/repro/two_upgrades_stop_turbines.py`, as an expected failure.
+**Test:** `AnUpgrade.IsRefusedWhileAnotherEngineerChangesTheSite` and
+`AnUpgrade.LeavesAloneAHostThatSomebodyElseHasDrained`. No test shows what is left.
 
-**Cost:** none
+**Cost:** `tidal upgrade --restart` must be able to write beside its config.

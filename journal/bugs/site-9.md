@@ -1,17 +1,19 @@
-# SITE-9: `tidal retire --host` can never finish for some dead or unreachable hosts, or for a range
+# SITE-9: `tidal retire --host` can never finish
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** Every run exits with 1 for a dead host whose plan also moves a healthy replica, and for a host that runs but cannot be
-reloaded. A second `retire --host 3-4` exits with 2, and the stage stays open.
+**Showed:** It never finished for some dead hosts, for a host that ran but could not reload, or when
+a range was given again.
 
-**Cause:** Moves are asked for by the lowest index, and not the unhealthy replica first. A leader with the old plan never wants
-the move. A range leaves out hosts that the open stage has retired.
+**Cause:** The gateway moved the lowest index first, which a unit refuses while another replica is
+dead. A leader with the old plan proposes no move. A range passed over what the config had retired
+already.
 
-**Fix:** None yet.
+**Fix:** An unhealthy or drained replica moves first. A retiring host that did not reload is drained
+while it leads. The ranges of `tidal retire` include what is retired.
 
-**Test:** `tests/bugs/site/repro/retire_dead_host_never_finishes.py`,
-`tests/bugs/site/repro/retire_unreachable_host_never_finishes.py`, `tests/bugs/site/repro/retire_range_cannot_be_run_again.py`, as
-expected failures.
+**Test:** `AReconfiguration.MovesADeadReplicaBeforeAHealthyOne`,
+`AReconfiguration.MovesADrainedReplicaFirst`, and a range in `tests/cli/command_line_test.py`. The
+drain has only its script in `tests/bugs`.
 
-**Cost:** none
+**Cost:** none.

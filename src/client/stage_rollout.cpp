@@ -9,6 +9,7 @@
 
 #include "client/maintenance.hpp"
 #include "client/terminal.hpp"
+#include "client/upgrade.hpp"
 #include "config/config.hpp"
 #include "config/describe.hpp"
 #include "config/toml_table.hpp"
@@ -93,10 +94,15 @@ class SiteFolder {
   [[nodiscard]] const fs::path& config_file() const { return config_file_; }
 
   // Gives every machine the config and its keys, and has it reload. Throws std::runtime_error after
-  // the first group in which a machine failed, unless that machine is retired.
-  void distribute(const ArrayConfig& config) const {
-    if (!is_site()) return fs::last_write_time(config_file_, fs::file_time_type::clock::now());
+  // the first group in which a machine failed, unless that machine is retired. Returns the hosts of
+  // such machines.
+  [[nodiscard]] std::vector<HostId> distribute(const ArrayConfig& config) const {
+    if (!is_site()) {
+      fs::last_write_time(config_file_, fs::file_time_type::clock::now());
+      return {};
+    }
     init_site(folder_, std::nullopt);
+    std::vector<HostId> left_behind;
     for (const std::vector<std::string>& group : reload_order(config)) {
       std::vector<std::future<bool>> reloads;
       for (const std::string& address : group) {
@@ -105,7 +111,10 @@ class SiteFolder {
       }
       std::vector<std::string> failed;
       for (std::size_t nth = 0; nth < group.size(); ++nth) {
-        if (!reloads[nth].get() && !is_retired(group[nth], config)) {
+        if (reloads[nth].get()) continue;
+        if (is_retired(group[nth], config)) {
+          std::ranges::copy(Share::at(config, group[nth]).hosts, std::back_inserter(left_behind));
+        } else {
           failed.push_back(group[nth]);
         }
       }
@@ -113,6 +122,7 @@ class SiteFolder {
       throw std::runtime_error(fmt::format("{} did not take the new config; see the log there",
                                            fmt::join(failed, ", ")));
     }
+    return left_behind;
   }
 
   // Does the same for these hosts alone, and returns those that failed.
@@ -171,6 +181,10 @@ class StageRollout {
       throw std::runtime_error(
           behind.first +
           "; to finish an earlier stage, run `tidal grow` with no size, and the same --reload");
+    }
+    if (next.schedule.config.turbines > present.schedule.config.turbines) {
+      const auto reason = gateway::unfinished_upgrade(gateway::fetch_fleet(client_));
+      if (reason) throw std::runtime_error(*reason);
     }
     require_idle(retiring_spares(next.schedule.config));
     stop(last_stage(next.schedule.config).retired_turbines);
@@ -252,7 +266,7 @@ class StageRollout {
   }
 
   void distribute(const Schedule& schedule, std::string_view what) {
-    folder_.distribute(schedule.config);
+    left_behind_ = folder_.distribute(schedule.config);
     await("reloading", [&] { return gateways_behind(schedule); });
     print_step("reloaded", fmt::format("every machine has {}", what));
   }
@@ -266,7 +280,17 @@ class StageRollout {
                                     in_s(os::true_now() - began)));
   }
 
+  // A leader with the old plan never proposes the move. The drain ends as each replica leaves, and
+  // if it is refused, the next poll tries again.
+  void take_lead_from_hosts_left_behind() {
+    for (const HostId host : left_behind_) {
+      if (gateway::fetch_fleet(client_).hosts.at(host).leading == 0) continue;
+      std::ignore = client_.set_drained(host, true);
+    }
+  }
+
   Remainder move_some(const Schedule& schedule) {
+    take_lead_from_hosts_left_behind();
     const gateway::Reply reply = client_.move_replicas(std::nullopt);
     return {gateway::units_yet_to_move(reply, schedule), gateway::detail_of(reply.body)};
   }
@@ -330,7 +354,8 @@ class StageRollout {
   Duration timeout_;
   gateway::Access access_;
   Client client_;
-  std::vector<TurbineId> stopped_;  // by this run
+  std::vector<TurbineId> stopped_;   // by this run
+  std::vector<HostId> left_behind_;  // retired hosts that did not take the new plan
 };
 
 // Returns whether the step succeeded, and otherwise prints why not.

@@ -8,6 +8,8 @@
 #include "client/terminal.hpp"
 #include "gateway/http/messages.hpp"
 #include "os/clocks.hpp"
+#include "os/store.hpp"
+#include "site/secrets.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -68,6 +70,7 @@ class RollingUpgrade {
       : target_(target), options_(options), access_(access), client_(access) {}
 
   bool run() {
+    const os::Descriptor lock = options_.restart ? os::lock_folder(notes_) : os::Descriptor{};
     if (const auto reason = incompatibility(target_, fetch_fleet(client_))) {
       print("refused", *reason + ". Nothing was stopped.");
       return false;
@@ -90,6 +93,9 @@ class RollingUpgrade {
   void upgrade_all() {
     const std::map<std::uint16_t, std::string> gateways = gateways_to_upgrade();
     const std::vector<HostId> hosts = hosts_to_upgrade();
+    for (const HostFacts& host : fetch_fleet(client_).hosts) {
+      if (host.drained == 0) remove(note_of_drain(host.host));  // it was undrained by hand
+    }
     steps_ = hosts.size() + gateways.size();
     for (const HostId host : hosts) upgrade_host(host);
     for (const auto& [gateway, url] : gateways) upgrade_gateway(gateway, url);
@@ -159,11 +165,26 @@ class RollingUpgrade {
     return degraded;
   }
 
+  [[nodiscard]] std::filesystem::path note_of_drain(HostId host) const {
+    return notes_ / fmt::format("drained-{}", host);
+  }
+
+  // Whoever drained a host may stop it at any moment, and relies on the drain until then.
+  void require_no_foreign_drain(HostId host) {
+    if (fetch_fleet(client_).hosts.at(host).drained == 0 || exists(note_of_drain(host))) return;
+    throw UpgradeFailure(fmt::format(
+        "host {0} is drained, and not by an upgrade from this folder; once the work on it is "
+        "over, run `tidal undrain {0}`",
+        host));
+  }
+
   void upgrade_host(HostId host) {
     const std::string name = fmt::format("[{}/{}] host {}", ++step_, steps_, host);
     const TrueTime began = os::true_now();
     const std::size_t stopped = stopped_turbines();
     show_step(fmt::format("draining host {}", host));
+    require_no_foreign_drain(host);
+    write_private_file(note_of_drain(host), "");
     drain(host);
     print("drained", name + ": drained, restarting");
     restart("host", host, target_.schedule.config.hosts[host].ports.address);
@@ -178,6 +199,7 @@ class RollingUpgrade {
                                        host, target_.controller.name, state));
     }
     set_drained(host, false);
+    remove(note_of_drain(host));
     print("upgraded", fmt::format("{}: {}, back in service after {:.1f} s", name, state,
                                   in_s(os::true_now() - began)));
     if (stopped_turbines() > stopped) {
@@ -285,6 +307,7 @@ class RollingUpgrade {
   const UpgradeOptions& options_;
   const Access& access_;
   Client client_;
+  std::filesystem::path notes_ = options_.folder / "stage.lock";  // which `tidal grow` locks too
   std::size_t step_ = 0;
   std::size_t steps_ = 0;
   bool has_skipped_ = false;
@@ -318,6 +341,19 @@ std::optional<std::string> incompatibility(const TargetBuild& target, const Flee
         "from this config it plans schedule {}, and the array runs {}; only addresses may change "
         "while it runs",
         planned, fleet.schedule);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> unfinished_upgrade(const Fleet& fleet) {
+  Format newest = fleet.gateway_build.format;
+  for (const BuildFacts& build : fleet.builds) newest = std::max(newest, build.format);
+  for (const auto& [format, units] : fleet.formats) {
+    if (format >= newest) continue;
+    return fmt::format(
+        "{} units are in format {}, and a new one might start in format {}, which would end the "
+        "chance to roll back; first finish the upgrade with `tidal raise-format`, or roll it back",
+        units, format, newest);
   }
   return std::nullopt;
 }

@@ -4,8 +4,9 @@
 // The two builds serve side by side meanwhile, so the new one is checked for compatibility before
 // anything is stopped. core/wire/build.hpp has the rule.
 //
-// The procedure keeps no state, and reads from the array what is left to do. So after an
-// interruption it is simply run again, and a rollback is an upgrade to the old build.
+// The procedure reads from the array what is left to do. So after an interruption it is simply run
+// again, and a rollback is an upgrade to the old build. A drain does not say who made it, so the
+// upgrade notes its own in the site's folder, which it keeps locked against other engineers.
 #pragma once
 
 #include <filesystem>
@@ -27,9 +28,14 @@ TargetBuild target_build_in(const std::filesystem::path& programs, Schedule sche
 // Why the target cannot serve beside what runs now, if there is a reason.
 std::optional<std::string> incompatibility(const TargetBuild& target, const Fleet& fleet);
 
+// Why no turbine may be added yet, if there is a reason. A new unit takes the newest format that
+// its replicas speak.
+std::optional<std::string> unfinished_upgrade(const Fleet& fleet);
+
 struct UpgradeOptions {
   // The shell command that restarts one machine. Without one, the build is only checked.
   std::optional<std::string> restart;
+  std::filesystem::path folder;  // the site's
   bool even_if_current = false;
   Duration timeout = 60s;  // for each machine
   bool json = false;

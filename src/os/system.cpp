@@ -59,6 +59,7 @@ void catch_termination() {
   for (const int number : {SIGINT, SIGTERM}) {
     (void)std::signal(number, [](int) { termination_flag = true; });
   }
+  (void)std::signal(SIGPIPE, SIG_IGN);  // a log whose reader has gone must end no service
 }
 
 bool termination_requested() { return termination_flag; }

@@ -147,7 +147,10 @@ bool RecordWriter::start_segment() {
   fs::create_directories(folder_, error);
   errno = error.value();
   if (error) return false;
-  const std::uint64_t number = segments_.empty() ? 0 : segments_.back().number + 1;
+  const std::uint64_t next = segments_.empty() ? 0 : segments_.back().number + 1;
+  // A second start of the same service leaves a file behind before it is refused.
+  std::uint64_t number = next;
+  while (fs::exists(segment_path(folder_, name_, number), error)) ++number;
   const fs::path path = segment_path(folder_, name_, number);
   const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
   if (file < 0) return false;
@@ -161,7 +164,7 @@ bool RecordWriter::start_segment() {
     ::close(file_);
   }
   file_ = file;
-  segments_.push_back({.number = number});
+  for (std::uint64_t each = next; each <= number; ++each) segments_.push_back({.number = each});
   return true;
 }
 

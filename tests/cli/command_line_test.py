@@ -3,6 +3,7 @@
 real shells, progress and hints."""
 
 import json
+import math
 import os
 import pty
 import re
@@ -165,6 +166,31 @@ class Usage(InAFolder):
                 self.assertRegex(done.stderr, rf"\Atidal: .*{re.escape(message)}.*\n\Z")
                 self.assertEqual(files(), before)
 
+    def test_the_manuals_examples_of_a_speed_are_within_the_default_ratings(self):
+        row = re.search(r"^\| speed \|(.*?)\|", (SOURCE / "docs/command-line.md").read_text(), re.M)
+        (rad_s,), (rpm,) = (re.findall(rf"([\d.]+){unit}", row[1]) for unit in ("rad/s", "rpm"))
+        self.assertLessEqual(max(float(rad_s), float(rpm) * math.pi / 30), 1.204)
+
+    def test_the_builds_laws_are_listed_as_json(self):
+        laws = json.loads(self.tidal("law list --build --json").stdout)["laws"]
+        self.assertEqual(
+            [word for law in laws for word in (law["name"], law["fingerprint"])],
+            self.tidal("law list --build").stdout.split(),
+        )
+
+    def test_a_simulation_with_tiny_rates_ends(self):
+        (self.folder / "rare.toml").write_text(
+            CALM + "\noperators = { setpoints_per_s = 1e-12 }\n"
+            "event = [{ at_s = 0.5, for_ms = 100, do = 'garbage', target = 'host:0', per_s = 1e-12 }]"
+        )
+        self.tidal("sim rare.toml --out run")
+
+    def test_a_range_that_an_interrupted_run_has_retired_is_taken_again(self):
+        self.tidal(NEW_SITE + " --gateways 10.0.8.1")
+        with open(self.folder / "site/array.toml", "a") as config:
+            config.write("\n[[stage]]\nin_progress = true\nretire_turbines = [2, 3]\n")
+        self.tidal("retire --dir site --turbine 2-3 --check")
+
     def test_a_leading_zero_is_not_octal(self):
         self.assertEqual(
             self.tidal("plan --turbines 010 --hosts 3").stdout,
@@ -223,6 +249,19 @@ class Files(InAFolder):
         done = self.run_here(["sh", "-c", '"$0" --version > /dev/full', TIDAL])
         self.assertEqual(done.returncode, 1)
         self.assertIn("output", done.stderr)
+
+    def test_two_builds_of_one_commit_get_two_package_versions(self):
+        def version_of(build):
+            (folder := self.folder / build).mkdir()
+            scripts = {"tidal": "echo 0.1.0", "tidal-controller": build, "dpkg-buildpackage": "false"}
+            for name, line in scripts.items():
+                (folder / name).write_text(f"#!/bin/sh\n{line}\n")
+                (folder / name).chmod(0o755)
+            self.environment["PATH"] = f"{folder}:/usr/bin:/bin"
+            self.run_here([SOURCE / "deploy/make-package", folder])
+            return (folder / "package/tidal/debian/changelog").read_text().split()[1]
+
+        self.assertNotEqual(version_of("one"), version_of("other"))
 
     def test_up_refuses_the_folder_of_a_site(self):
         self.make_site()

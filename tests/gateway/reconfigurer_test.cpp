@@ -66,6 +66,22 @@ TEST_F(AReconfiguration, AsksForOneChangeAtATimeAgainstTheConfigurationThatItSaw
   EXPECT_THAT(replica(1, 0).wanted, IsEmpty());
 }
 
+TEST_F(AReconfiguration, MovesADeadReplicaBeforeAHealthyOne) {
+  replica(0, 1).reports = false;
+  run(1s);
+  begin({{.hosts = {spare, other_spare}}});
+  run(100ms);
+  EXPECT_THAT(asked(0).assignment.hosts, ElementsAre(planned(0), other_spare, planned(2)));
+}
+
+TEST_F(AReconfiguration, MovesADrainedReplicaFirst) {
+  for_unit(0, [&](Replica& each) { each.report.membership.drain = {1, cycle()}; });
+  run(warm_up);
+  begin({{.hosts = {spare, other_spare}}});
+  run(100ms);
+  EXPECT_THAT(asked(0).assignment.hosts, ElementsAre(planned(0), other_spare, planned(2)));
+}
+
 TEST_F(AReconfiguration, GivesUpALawThatAnotherOrderHasReplaced) {
   begin({{.law = Hash{7}}});
   run(100ms);

@@ -13,6 +13,7 @@
 #include "gateway/monitoring/status.hpp"
 #include "gateway/test_address.hpp"
 #include "os/scratch_folder.hpp"
+#include "os/store.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -85,6 +86,15 @@ TEST_F(ATargetBuild, IsRefusedByAGatewayThatHasNoReports) {
   EXPECT_NE(reason(), "");
 }
 
+TEST_F(ATargetBuild, KeepsNewTurbinesOutUntilItsFormatIsRaised) {
+  fleet.formats = {{9, 400}};
+  EXPECT_EQ(unfinished_upgrade(fleet), std::nullopt);
+  fleet.builds.push_back({"new", 10});
+  EXPECT_THAT(unfinished_upgrade(fleet).value_or(""), HasSubstr("tidal raise-format"));
+  fleet.formats = {{10, 400}};
+  EXPECT_EQ(unfinished_upgrade(fleet), std::nullopt);
+}
+
 // Runs against a scripted gateway, which shows one host with one replica.
 class AnUpgrade : public testing::Test {
  protected:
@@ -95,11 +105,12 @@ class AnUpgrade : public testing::Test {
   bool upgrade_while(const HostFacts& then, int polls, Duration timeout = 60s) {
     after_drain_ = then;
     polls_after_drain_ = polls;
-    thread_ = std::jthread{[this] { io_.run(); }};
+    if (!thread_.joinable()) thread_ = std::jthread{[this] { io_.run(); }};
     const std::string restart = fmt::format("cd {} && touch host-$TIDAL_INDEX && cp now restarted",
                                             folder_.path().string());
-    return upgrade_array(target_, {.restart = restart, .timeout = timeout, .json = true},
-                         {{fmt::format("http://{}:{}", test_address, server_.port())}});
+    return upgrade_array(
+        target_, {.restart = restart, .folder = folder_.path(), .timeout = timeout, .json = true},
+        {{fmt::format("http://{}:{}", test_address, server_.port())}});
   }
 
   // Empty if it was not restarted.
@@ -112,6 +123,9 @@ class AnUpgrade : public testing::Test {
   [[nodiscard]] bool has_restarted(HostId host) const {
     return exists(folder_ / fmt::format("host-{}", host));
   }
+
+  [[nodiscard]] os::Descriptor lock_site() const { return os::lock_folder(folder_ / "stage.lock"); }
+  void drain_by_hand() { ++drains_; }
 
   std::vector<HostFacts> idle_hosts;
 
@@ -162,6 +176,24 @@ class AnUpgrade : public testing::Test {
                      }};
   std::jthread thread_;
 };
+
+TEST_F(AnUpgrade, IsRefusedWhileAnotherEngineerChangesTheSite) {
+  const os::Descriptor lock = lock_site();
+  EXPECT_THROW(upgrade_while({}, 0), InputError);
+  EXPECT_FALSE(has_restarted(0));
+}
+
+TEST_F(AnUpgrade, LeavesAloneAHostThatSomebodyElseHasDrained) {
+  drain_by_hand();
+  EXPECT_FALSE(upgrade_while({.drained = 1}, 0));
+  EXPECT_FALSE(has_restarted(0));
+}
+
+TEST_F(AnUpgrade, GoesOnWithAHostThatItLeftDrainedItself) {
+  ASSERT_FALSE(upgrade_while({.drained = 1, .leading = 1}, 1'000'000, 300ms));
+  EXPECT_TRUE(upgrade_while({.drained = 1}, 0));
+  EXPECT_TRUE(has_restarted(0));
+}
 
 TEST_F(AnUpgrade, GoesOnAfterAStopThatIsRiddenThrough) {
   after_riding_through = TurbineState::generating;

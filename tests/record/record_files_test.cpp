@@ -57,6 +57,24 @@ class RecordFiles : public testing::Test {
   RecordLosses losses;
 };
 
+TEST_F(RecordFiles, KeepToTheirCapAfterASecondWriterHasComeAndGone) {
+  constexpr std::uint64_t cap = 4096;
+  {
+    RecordWriter writer{run(), "host", cap};
+    write(1, 0);
+    for (std::uint64_t number = 0; number < 500; ++number) {
+      writer.append(entry(number));
+      writer.flush();
+    }
+  }
+  std::uint64_t bytes = 0;
+  for (const auto& each : fs::directory_iterator{records_folder(run())}) bytes += each.file_size();
+  EXPECT_LE(bytes, cap);
+  EXPECT_FALSE(exists(file(1)));
+  EXPECT_THAT(read(), testing::Contains(499));
+  EXPECT_THAT(losses.damage, IsEmpty());
+}
+
 TEST_F(RecordFiles, GiveBackEverythingInOrderAcrossChunks) {
   std::vector<std::uint64_t> written;
   {

@@ -84,6 +84,39 @@ TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
   EXPECT_EQ(bob.traffic().forged, 1U);
 }
 
+TEST_F(Link, GoesToTheAddressOfANewConfigOnlyOnceItsPeerIsSilent) {
+  constexpr NodeId carol_id = NodeId::replica(0, 2);
+  std::vector<Peer> peers{{.id = alice_id, .key = {1}}, {.id = carol_id, .key = {1}}};
+  bob.relink(peers);
+  handshake();
+  const auto port_after_reload = [&](std::size_t peer, std::uint16_t port) {
+    peers[peer].address.port = port;
+    bob.relink(peers);
+    return bob.seal(peers[peer].id, Heartbeat{}, now).address.port;
+  };
+  EXPECT_EQ(port_after_reload(1, 7), 7) << "Carol was never heard";
+  EXPECT_EQ(port_after_reload(0, 8), 0) << "Alice has just been heard";
+
+  now += 1s;
+  const Peer to_bob{.id = bob_id, .key = {1}};
+  alice = Endpoint{carol_id, Incarnation{33}, Hash{1}, std::span{&to_bob, 1}};
+  handshake();
+  EXPECT_EQ(port_after_reload(0, 9), 9) << "only Carol has been heard for a second";
+}
+
+TEST_F(Link, GoesToTheNewAddressOfAGatewayAtOnce) {
+  Peer gateway{.id = NodeId::gateway(0), .key = {1}};
+  bob.relink({&gateway, 1});
+  alice = start(gateway.id, 33);
+  const Peer to_bob{.id = bob_id, .key = {1}};
+  alice.relink({&to_bob, 1});
+  handshake();
+  ASSERT_TRUE(bob_takes(from(alice, bob_id)));
+  gateway.address.port = 7;
+  bob.relink({&gateway, 1});
+  EXPECT_EQ(bob.seal(gateway.id, Heartbeat{}, now).address.port, 7);
+}
+
 TEST_F(Link, RefusesAFrameWithAnyBitChanged) {
   handshake();
   const Packet genuine = to_bob();

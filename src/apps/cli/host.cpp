@@ -124,11 +124,12 @@ class RunningShare {
       require_same_files(first_site_.files, site.files);
       Schedule schedule = plan(site.array);
       Keyring keyring = read_keyring(site.files.keyring, launch_.share, schedule);
-      if (!is_within_one_step(launch_.keyring, keyring)) {
+      if (is_within_one_step(launch_.keyring, keyring)) {
+        require_peers_to_understand(schedule, keyring);
+      } else if (!has_missed_a_rotation(schedule, keyring)) {
         throw InputError(site.files.keyring.string() +
                          " skips a step of a rotation, or is another site's");
       }
-      require_peers_to_understand(schedule, keyring);
       supervisor_.reload(schedule, launch_.share, keyring, site.names);
       const bool is_new_plan = schedule.fingerprint != launch_.schedule.fingerprint;
       const bool is_renamed = std::exchange(launch_.names, site.names) != site.names;
@@ -143,6 +144,17 @@ class RunningShare {
       log_line(fmt::format("Keeping the old {}: {}",
                            text == config_text_ ? "keyring" : "config and keyring", error.what()));
     }
+  }
+
+  // Machines that were left out together understand each other, and nobody else.
+  [[nodiscard]] bool has_missed_a_rotation(const Schedule& schedule, const Keyring& keyring) const {
+    const auto now = probe_peers(launch_.schedule, launch_.share, launch_.keyring, key_probe_span);
+    const auto next = probe_peers(schedule, launch_.share, keyring, key_probe_span);
+    const auto count = [](const auto& results, PeerStatus status) {
+      return std::ranges::count(results, status, &ProbeResult::status);
+    };
+    return judge_site_match(next) == SiteMatch::matches && count(now, PeerStatus::other_keys) > 0 &&
+           count(next, PeerStatus::agrees) > count(now, PeerStatus::agrees);
   }
 
   // Peers are probed at the new config's addresses, so a replaced machine cannot block the change.

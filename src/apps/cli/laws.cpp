@@ -1,6 +1,8 @@
 // `tidal law` lists the control laws, tests one on the simulated rotor, and rolls one out.
 #include <fmt/format.h>
+
 #include <fmt/ranges.h>
+#include <nlohmann/json.hpp>
 
 #include <thread>
 
@@ -125,9 +127,14 @@ void add_law_list(CLI::App& command) {
   command.callback([flags, local] {
     if (local->count() == 0)
       return flags->get_and_print(gateway::laws_path, flags->with_names(laws_page));
+    nlohmann::json laws = nlohmann::json::array();
+    std::string page;
     for (const InstalledLaw& law : os::installed_laws()) {
-      fmt::print("{:<20}  {}\n", law.name, gateway::text_of(law.fingerprint));
+      const std::string fingerprint = gateway::text_of(law.fingerprint);
+      laws.push_back({{"name", law.name}, {"fingerprint", fingerprint}});
+      page += fmt::format("{:<20}  {}\n", law.name, fingerprint);
     }
+    fmt::print("{}", flags->json() ? nlohmann::json{{"laws", laws}}.dump() + '\n' : page);
   });
 }
 

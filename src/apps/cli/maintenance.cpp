@@ -212,6 +212,7 @@ void add_upgrade_command(CLI::App& app) {
       "back. Exits with 1 if the build is refused, or at the first failure.");
   command->callback([flags] {
     flags->options.json = flags->gateway.json();
+    flags->options.folder = flags->config.parent_path();
     const auto target =
         gateway::target_build_in(os::program_folder(), plan(read_config(flags->config).array));
     fail_unless(upgrade_array(target, flags->options, flags->gateway.access()));
@@ -263,8 +264,14 @@ void add_stage_flags(CLI::App& command, const std::shared_ptr<StageFlags>& flags
                  "with 2 for a plan that is refused. The array runs on in either case.");
   command.callback([flags] {
     const SiteConfig site = read_config(config_file_in(flags->options.folder));
-    flags->request.retired_turbines = flags->retired_turbines.among(turbines_of(site));
-    flags->request.retired_hosts = flags->retired_hosts.among(hosts_of(site));
+    // The config already has what an interrupted run retired, and the same range must finish it.
+    const auto with_retired = [](Selectable all) {
+      all.retired.clear();
+      return all;
+    };
+    flags->request.retired_turbines =
+        flags->retired_turbines.among(with_retired(turbines_of(site)));
+    flags->request.retired_hosts = flags->retired_hosts.among(with_retired(hosts_of(site)));
     fail_unless(roll_out_stage(flags->request, flags->options));
   });
 }

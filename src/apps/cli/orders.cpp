@@ -200,7 +200,8 @@ std::string values_at(const Json& turbines, const std::string& parameter, const 
   constexpr std::size_t most_named = 4;
   std::map<int, std::vector<TurbineId>> by_value;
   for (const Json& each : turbines) {
-    if (!each.contains("parameters")) continue;
+    // During a rollout, some turbines run a law that lacks it.
+    if (!each.contains("parameters") || !each.at("parameters").contains(parameter)) continue;
     by_value[each.at("parameters").at(parameter)].push_back(each.at("turbine"));
   }
   std::vector<std::string> parts;

@@ -77,11 +77,23 @@ Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::spa
 
 // For a replica or a turbine this does not allocate, because the constructor has reserved enough.
 void Endpoint::relink(std::span<const Peer> peers) {
-  for (Link& link : links_) link.is_listed = false;
+  LocalTime latest = LocalTime::min();
+  for (Link& link : links_) {
+    link.is_listed = false;
+    if (link.newest.incarnation != Incarnation{}) latest = std::max(latest, link.newest.arrived);
+  }
+  // A mistake in the config must not cut a link whose peer is still saying where it listens.
+  const auto tells_its_address = [&](const Link& link) {
+    return is_in_unit(link.peer.id) && link.newest.incarnation != Incarnation{} &&
+           latest - link.newest.arrived < silence_before_readdress;
+  };
   const std::size_t old = links_.size();
   for (const Peer& peer : peers) {
     Link* link = find_in(std::span{links_}.first(old), peer.instance());
     if (link == nullptr) link = &links_.emplace_back(Link{.newest = {.address = peer.address}});
+    if (peer.address != link->peer.address && !tells_its_address(*link)) {
+      link->newest.address = peer.address;
+    }
     link->peer = peer;
     link->is_listed = true;
   }

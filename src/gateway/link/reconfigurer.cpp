@@ -1,6 +1,7 @@
 #include "gateway/link/reconfigurer.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "core/unit/reconfiguration.hpp"
@@ -18,9 +19,15 @@ constexpr std::size_t units_at_once = 32;
 
 // The next configuration to ask for, or the same one if the goal is reached. Replicas that would
 // have to swap hosts stay where they are.
-Configuration next_towards(const Goal& goal, Configuration next) {
+Configuration next_towards(const Goal& goal, const TurbineView& view) {
+  Configuration next = view.configuration;
   UnitHosts& hosts = next.assignment.hosts;
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+  // A unit moves no other replica while one is unhealthy or drained, so that one goes first.
+  std::array<ReplicaIndex, replicas_per_unit> order{0, 1, 2};
+  std::ranges::sort(order, {}, [&](ReplicaIndex index) {
+    return std::tuple{view.healthy[index], view.drain.replica != index, index};
+  });
+  for (const ReplicaIndex index : order) {
     const std::optional<HostId> host = goal.hosts[index];
     if (!host || std::ranges::count(hosts, *host) > 0) continue;
     hosts[index] = *host;
@@ -40,14 +47,14 @@ bool is_reached(const Goal& goal, const TurbineView& view) {
     const std::optional<HostId> host = goal.hosts[index];
     if (host && (now.assignment.hosts[index] != *host || !view.configured[index])) return false;
   }
-  return next_towards(goal, now) == now && std::ranges::count(view.configured, true) >= 2;
+  return next_towards(goal, view) == now && std::ranges::count(view.configured, true) >= 2;
 }
 
 GoalFailure failure_of(const Goal& goal, const TurbineView& view) {
   using enum FailureKind;
   if (view.reintegrated_replicas == 0) return {goal.turbine, no_answer};
   const UnitHosts& hosts = view.configuration.assignment.hosts;
-  const Configuration next = next_towards(goal, view.configuration);
+  const Configuration next = next_towards(goal, view);
   const std::optional<ReplicaIndex> moving = moved_replica(view.configuration, next);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (index == moving) continue;
@@ -79,7 +86,7 @@ bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result
     result.failures.push_back(failure_of(task.goal, view));
     return true;
   }
-  const Configuration next = next_towards(task.goal, current);
+  const Configuration next = next_towards(task.goal, view);
   if (view.reintegrated_replicas > 0 && next != current) orders.push_back({turbine, {next}});
   return false;
 }

@@ -17,7 +17,8 @@ constexpr double share_of_speed_limits = 0.15;
 Duration from_s(double seconds) { return std::chrono::microseconds{std::llround(seconds * 1e6)}; }
 
 Duration draw_gap(Random& random, double per_s) {
-  return from_s(-std::log(1 - random.fraction()) / per_s);
+  constexpr double longest_gap_s = 1e8;  // beyond any run, and far from overflow
+  return from_s(std::min(-std::log(1 - random.fraction()) / per_s, longest_gap_s));
 }
 
 std::int32_t percent_of(std::int32_t total, double percent) {

@@ -66,7 +66,9 @@ void SimulatedNetwork::set_garbage(Instance victim, double per_s) {
   const auto attacker = attackers_.find(victim);
   if (attacker == attackers_.end()) return;
   const std::uint64_t number = ++attacker->second.flood;
-  if (per_s > 0) flood(victim, number, duration_cast<Duration>(1s / per_s));
+  if (per_s <= 0) return;
+  constexpr double longest_gap_s = 1e8;  // beyond any run, and far from overflow
+  flood(victim, number, duration_cast<Duration>(1s / std::max(per_s, 1 / longest_gap_s)));
 }
 
 void SimulatedNetwork::flood(Instance victim, std::uint64_t number, Duration mean_gap) {

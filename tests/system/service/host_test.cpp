@@ -59,6 +59,15 @@ int cores_of(pid_t thread) {
   return CPU_COUNT(&cores);
 }
 
+// Returns what the machine says to it.
+std::string reload(const RunningTidal& machine) {
+  const std::size_t printed = machine.output().size();
+  machine.signal(SIGHUP);
+  EXPECT_TRUE(
+      eventually([&] { return machine.output().find("keyring", printed) != std::string::npos; }));
+  return machine.output().substr(printed);
+}
+
 class Host : public ::testing::Test {
  protected:
   Host() {
@@ -136,13 +145,6 @@ TEST_F(Host, KeysRotateWithoutRestartingAnyProcess) {
   machines.emplace_back(share("--plant", 0));
   ASSERT_TRUE(becomes_healthy(access_)) << machines[0].output();
 
-  const auto reload = [](const RunningTidal& machine) {
-    const std::size_t printed = machine.output().size();
-    machine.signal(SIGHUP);
-    EXPECT_TRUE(
-        eventually([&] { return machine.output().find("keyring", printed) != std::string::npos; }));
-    return machine.output().substr(printed);
-  };
   for (int step = 1; step <= 3; ++step) {
     keys_.rotate();
     write_keyring();
@@ -189,6 +191,28 @@ TEST_F(Host, KeysRotateWithoutRestartingAnyProcess) {
   EXPECT_THAT(reload(machines[1]), HasSubstr("Keeping the old keyring"));
 }
 
+TEST_F(Host, TwoMachinesThatMissedARotationCatchUpByAReload) {
+  std::deque<RunningTidal> left_out;
+  std::deque<RunningTidal> others;
+  left_out.emplace_back(share("--host", 1));
+  left_out.emplace_back(share("--gateway", 0));
+  for (const int index : {0, 2}) others.emplace_back(share("--host", index));
+  others.emplace_back(share("--plant", 0));
+  ASSERT_TRUE(becomes_healthy(access_)) << others[0].output();
+  for (const RunningTidal& machine : left_out) {
+    ASSERT_TRUE(eventually([&] { return machine.output().find("Running") != std::string::npos; }));
+  }
+
+  for (const RunningTidal& machine : left_out) machine.signal(SIGSTOP);
+  for (int step = 1; step <= 3; ++step) {
+    keys_.rotate();
+    write_keyring();
+    for (const RunningTidal& machine : others) EXPECT_THAT(reload(machine), HasSubstr("in force"));
+  }
+  for (const RunningTidal& machine : left_out) machine.signal(SIGCONT);
+  for (const RunningTidal& machine : left_out) EXPECT_THAT(reload(machine), HasSubstr("in force"));
+}
+
 TEST_F(Host, ABackupOfBlockedUnitsDoesNotReplaceACompleteOne) {
   const RunningTidal plant{share("--plant", 0)};
   const RunningTidal gateway_machine{share("--gateway", 0)};
@@ -223,17 +247,13 @@ TEST_F(Host, AReloadIsRefusedIfItChangesWhatOnlyARestartWouldApply) {
   write_private_file(folder_ / "array.toml", to_toml(site));
   const RunningTidal machine{share("--gateway", 0)};
   ASSERT_TRUE(eventually([&] { return machine.output().find("Running") != std::string::npos; }));
-  const auto reload = [&](const SiteConfig& next) {
-    const std::size_t printed = machine.output().size();
+  const auto reload_with = [&](const SiteConfig& next) {
     write_private_file(folder_ / "array.toml", to_toml(next));
-    machine.signal(SIGHUP);
-    EXPECT_TRUE(
-        eventually([&] { return machine.output().find("keyring", printed) != std::string::npos; }));
-    return machine.output().substr(printed);
+    return reload(machine);
   };
-  EXPECT_THAT(reload({lease_.config()}), HasSubstr("takes a restart"));
-  EXPECT_THAT(reload({site.array, {.records_cap_mib = 5}}), HasSubstr("takes a restart"));
-  EXPECT_THAT(reload(site), HasSubstr("is in force"));
+  EXPECT_THAT(reload_with({lease_.config()}), HasSubstr("takes a restart"));
+  EXPECT_THAT(reload_with({site.array, {.records_cap_mib = 5}}), HasSubstr("takes a restart"));
+  EXPECT_THAT(reload_with(site), HasSubstr("is in force"));
 }
 
 TEST_F(Host, AGatewayServesThoughItCanWriteNothing) {

@@ -34,6 +34,8 @@ TEST_F(LawRollout, GoesToOneTurbineThenToAllAndBackWithTheirParameters) {
   EXPECT_THAT(tidal({"parameters", "set", "derating_from_mm_s=2500", "--turbine", "0"}, 1),
               HasSubstr("does not take these parameters"));
   tidal({"parameters", "set", "derating_from_mm_s=2500", "--turbine", "1"});
+  EXPECT_THAT(tidal({"parameters"}),
+              testing::ContainsRegex("derating_from_mm_s = [0-9]+ at turbine A02\n"));
 
   EXPECT_THAT(tidal({"law", "rollout", "storm_control", "--all"}), HasSubstr("6 of 6  A01..A02\n"));
   EXPECT_THAT(tidal({"parameters"}), HasSubstr("cut_in_mm_s = 600\n"));

@@ -92,7 +92,14 @@ TEST_F(LocalArray, RunsWithTheHorizonAndRideThroughThatItWasGiven) {
         {"--turbines", "2", "--hosts", "3", "--horizon-cycles", "3", "--ride-through-ms", "0"});
   EXPECT_THAT(tidal({"status", "--cluster"}),
               testing::AllOf(HasSubstr("horizon_cycles 3"), HasSubstr("ride_through_ms 0")));
-  tidal({"demo", "lose-two-replicas", "--turbine", "1", "--for-ms", "100"});
+  // A pause, which the usual setting rides through. Replicas that die would latch with any.
+  const auto children = array_->children();
+  for (const int number : {SIGSTOP, SIGCONT}) {
+    for (const auto& [title, pid] : children) {
+      if (title.starts_with("turbine 1 ")) ::kill(pid, number);
+    }
+    os::sleep_until(os::true_now() + 200ms);
+  }
   EXPECT_TRUE(eventually([&] { return get(gateway::turbine_path(1))["state"] == "safe_stop"; }));
 }
 

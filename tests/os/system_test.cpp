@@ -1,0 +1,28 @@
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+#include "os/system.hpp"
+
+namespace tidal::os {
+namespace {
+
+[[noreturn]] void log_to_a_closed_pipe() {
+  (void)std::signal(SIGPIPE, SIG_DFL);  // whatever started the test may have ignored it
+  catch_termination();
+  std::array<int, 2> ends{};
+  if (::pipe(ends.data()) != 0) ::_exit(1);
+  ::close(ends[0]);
+  ::dup2(ends[1], STDERR_FILENO);
+  warn("a controller died");
+  ::_exit(0);
+}
+
+TEST(AService, OutlivesTheReaderOfItsLog) {
+  EXPECT_EXIT(log_to_a_closed_pipe(), testing::ExitedWithCode(0), "");
+}
+
+}  // namespace
+}  // namespace tidal::os
