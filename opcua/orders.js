@@ -13,6 +13,7 @@ import { log } from "./messages.js";
 const lifetime_cycles = 40; // a unit takes at most 45
 const order_timeout_ms = 3000;
 const most_under_way = 32; // so that one Write to every turbine does not flood a gateway
+const most_stops_alike = 2; // under way, so that a repeat passes one that a hung gateway has
 const longest_wait_ms = 3000; // for a turn; an order that is older may no longer be meant
 const tick_ms = 100;
 
@@ -78,11 +79,57 @@ class KnownStops {
   }
 }
 
+/** Lets only so many jobs run at once. The others wait in order. */
+class Turns {
+  #free;
+  #waiting = [];
+
+  constructor(count) {
+    this.#free = count;
+  }
+
+  async take(job) {
+    if (this.#free > 0) --this.#free;
+    else await new Promise((resolve) => this.#waiting.push(resolve));
+    try {
+      return await job();
+    } finally {
+      const next = this.#waiting.shift();
+      if (next) next();
+      else ++this.#free;
+    }
+  }
+}
+
+/**
+ * One session's stops and locks. One Write may hold thousands, and a connection for each would hold
+ * up everybody's stops. So each waits for its like at the same turbines, and for nothing else.
+ */
+class SessionStops {
+  #turns = new Map(); // by path and turbines
+  #unsent = new Map(); // the answer to come, by the whole order
+
+  give({ path, body }, send) {
+    const kind = `${path} ${body.turbines}`;
+    const whole = JSON.stringify([path, body]);
+    if (this.#unsent.has(whole)) return this.#unsent.get(whole);
+    if (!this.#turns.has(kind)) this.#turns.set(kind, new Turns(most_stops_alike));
+    let isSent = false;
+    const answered = this.#turns.get(kind).take(() => {
+      isSent = true;
+      this.#unsent.delete(whole);
+      return send();
+    });
+    if (!isSent) this.#unsent.set(whole, answered);
+    return answered;
+  }
+}
+
 export class Orders {
   #gateways;
   #stops;
-  #underWay = 0;
-  #waiting = [];
+  #turns = new Turns(most_under_way);
+  #stopsByUser = new WeakMap();
   #socketsRead_ms = performance.now();
 
   /** `token` is the bridge's own, which only reads. */
@@ -101,8 +148,8 @@ export class Orders {
 
   /**
    * An order is `{path, body, expires, isStop, isUnlock}`, and must be given as soon as it is
-   * received. A session's orders for one turbine are sent one after another, but a stop waits for
-   * none.
+   * received. A session's orders for one turbine are sent one after another, but a stop passes
+   * all that are not stops.
    */
   async give(user, order) {
     // JSON would turn NaN into null, which means "no limit".
@@ -116,13 +163,18 @@ export class Orders {
     const queue = String(order.body.turbines);
     const previous = user.queues.get(queue) ?? Promise.resolve();
     const answered = order.isStop
-      ? this.#sendStop(user, order)
+      ? this.#stopsOf(user).give(order, () => this.#sendStop(user, order))
       : previous.then(() => this.#sendInTurn(user, order, receipt));
     user.queues.set(
       queue,
       Promise.allSettled([previous, answered]).then(() => {}),
     );
     return answered;
+  }
+
+  #stopsOf(user) {
+    if (!this.#stopsByUser.has(user)) this.#stopsByUser.set(user, new SessionStops());
+    return this.#stopsByUser.get(user);
   }
 
   async #sendStop(user, order) {
@@ -139,17 +191,10 @@ export class Orders {
     return status;
   }
 
-  async #sendInTurn(user, order, receipt) {
-    if (this.#underWay < most_under_way) ++this.#underWay;
-    else await new Promise((resolve) => this.#waiting.push(resolve));
-    try {
-      if (isOverdue(receipt)) return StatusCodes.BadServerTooBusy;
-      return await this.#sendOnce(user, order, receipt);
-    } finally {
-      const next = this.#waiting.shift();
-      if (next) next();
-      else --this.#underWay;
-    }
+  #sendInTurn(user, order, receipt) {
+    return this.#turns.take(() =>
+      isOverdue(receipt) ? StatusCodes.BadServerTooBusy : this.#sendOnce(user, order, receipt),
+    );
   }
 
   /** Asking for the cycles also finds a gateway that is alive, before anything is at stake. */

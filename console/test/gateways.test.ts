@@ -68,6 +68,27 @@ describe("when gateways fail", () => {
     });
   });
 
+  // A browser never freezes a page that Playwright drives, so this only tells it that it will be.
+  it("gives up its stream's connection before the browser freezes it", async () => {
+    const page = await loggedInPage("olga", "turbine/4", (page) =>
+      page.addInitScript(() => {
+        const plainFetch = fetch;
+        window.fetch = async (url, options) => {
+          const response = await plainFetch(url, options);
+          if (`${url}`.endsWith("/stream")) Object.assign(window, { stream: options!.signal });
+          return response;
+        };
+      }),
+    );
+    const freeze = `(() => {
+      if (stream.aborted) return undefined;
+      document.dispatchEvent(new Event("freeze"));
+      return { isClosed: stream.aborted };
+    })()`;
+    const frozen = await eventually("an open stream", () => page.evaluate(freeze));
+    assert.deepEqual(frozen, { isClosed: true });
+  });
+
   it("sees no conflict in an edit that began while the data was stale", async () => {
     const { results } = await array.call("/setpoints", { turbines: [0], power_limit_w: 410_000 });
     const [{ revision }] = results;

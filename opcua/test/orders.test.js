@@ -67,6 +67,24 @@ it("sends a stop past the orders that wait, and lets the next order lift it", as
   assert.deepEqual((await gateways.next()).body.known_stops, ["2:0"]);
 });
 
+it("floods no gateway with stops, and holds none up behind another turbine's", async (test) => {
+  const { gateways, give } = await bridge(test);
+  const repeats = Array.from({ length: 100 }, () => give(stop));
+  for (let count = 0; count < 100; ++count) give(turbineMethods.Lock.call([0], `reason ${count}`));
+  give(turbineTags.Run.write(false, [1]));
+  await nextTurn();
+  const stopsSent = () => gateways.posts.filter(({ body }) => body.run === false);
+  assert.equal(gateways.posts.length, 5);
+  assert.deepEqual(stopsSent().at(-1).body.turbines, [1]);
+
+  // One more serves all that waited, since it is sent after they were received.
+  for (let turn = 0; turn < 20; ++turn, await nextTurn()) {
+    for (const { answer } of stopsSent()) answer();
+  }
+  assert.equal(stopsSent().length, 4);
+  assert.ok((await Promise.all(repeats)).every((status) => status.isGood()));
+});
+
 it("drops an order whose time ran out while a gateway was sought", async (test) => {
   const { gateways, give } = await bridge(test);
   const callAt = gateways.callAt.bind(gateways);

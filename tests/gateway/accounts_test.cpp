@@ -211,6 +211,41 @@ TEST_F(Accounts, NobodyUndoesHerDemotionOrResetAtAGatewayThatHasYetToHearOfIt) {
   EXPECT_EQ(guess("eve", "set after a break-in"), 201);
 }
 
+TEST_F(Accounts, NobodySoftensHerDemotionAtAGatewayThatHasYetToHearOfIt) {
+  const std::string eve = engineers_session();
+  cut(0, 1);
+  pass(1500ms);
+  call(0, "PATCH", "accounts/eve", {{"role", "viewer"}});
+  EXPECT_EQ(call(1, "PATCH", "accounts/eve", {{"role", "operator"}}, eve).status, 200);
+  heal();
+  pass(2s);
+  for (const int gateway : {0, 1}) EXPECT_EQ(role_of_eve(gateway), "viewer");
+}
+
+TEST_F(Accounts, ADemotionWinsThoughAWallClockIsSteppedWhileTheGatewaysAreApart) {
+  engineers_session();
+  cut(0, 1);
+  pass(1500ms);
+  machines[0].loop.step_wall_clock(1h);
+  for (const char* role : {"operator", "engineer"}) {
+    call(0, "PATCH", "accounts/eve", {{"role", role}});
+  }
+  pass(1s);
+  call(1, "PATCH", "accounts/eve", {{"role", "viewer"}});
+  heal();
+  pass(2s);
+  for (const int gateway : {0, 1}) EXPECT_EQ(role_of_eve(gateway), "viewer");
+
+  // A change that has seen both replaces both, in whichever order a file gives them.
+  call(1, "PATCH", "accounts/eve", {{"role", "engineer"}});
+  for (const int gateway : {0, 1}) {
+    EXPECT_EQ(role_of_eve(gateway), "engineer");
+    kill(gateway);
+    start(gateway);
+    EXPECT_EQ(role_of_eve(gateway), "engineer");
+  }
+}
+
 TEST_F(Accounts, StrangersWhoFillTheQueueKeepNobodyElseOut) {
   const auto guess_from_many_addresses = [&] {
     for (int stranger = 0; stranger < 200; ++stranger) {

@@ -156,6 +156,8 @@ async function watchThrough(gateway: string, tabs: Tabs, ended: AbortSignal) {
     if (isSilent || isCutOff || tabs.areSending || ended.aborted) connection.abort();
   };
   const watchdog = setInterval(check, tick_ms);
+  // A browser may freeze a hidden tab, which would keep its connection for as long.
+  document.addEventListener("freeze", () => connection.abort(), { signal: connection.signal });
 
   try {
     const response = await callAt(gateway, "/stream", { signal: connection.signal });

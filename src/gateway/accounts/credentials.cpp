@@ -18,6 +18,24 @@ constexpr Duration logout_kept_for = 30 * 24h;
 
 AccessRole role_in(const Json& role) { return named(role.get<std::string>(), AccessRole::none); }
 
+// The result is the same in whichever order the entries arrive.
+void apply_role(Account& account, const LedgerEntry& entry) {
+  RoleChanges& changes = account.role_changes;
+  if (entry.body.contains("replaces")) {
+    for (const Json& stamp : entry.body["replaces"]) {
+      changes.replaced.insert({stamp.at(0), stamp.at(1)});
+    }
+  } else {
+    changes.replaced_before = std::max(changes.replaced_before, entry.stamp);
+  }
+  changes.in_force[entry.stamp] = role_in(entry.body["role"]);
+  std::erase_if(changes.in_force, [&](const auto& change) {
+    return change.first < changes.replaced_before || changes.replaced.contains(change.first);
+  });
+  account.role = changes.in_force.empty() ? AccessRole::none : AccessRole::last;
+  for (const auto& [stamp, role] : changes.in_force) account.role = std::min(account.role, role);
+}
+
 }  // namespace
 
 Credentials::Credentials(EventLoop& loop, Ledger& ledger, std::string_view site_token)
@@ -133,7 +151,12 @@ void Credentials::change_account(const Account& account, const Caller& by,
   const Account& present = accounts_.at(account.id);
   const bool is_own = by.name == present.name;
   Json body{{"id", account.id}};
-  if (role && (!is_own || *role < present.role)) body["role"] = name_of(*role);
+  if (role && (!is_own || *role < present.role)) {
+    body.update({{"role", name_of(*role)}, {"replaces", Json::array()}});
+    for (const auto& [stamp, old_role] : present.role_changes.in_force) {
+      body["replaces"].push_back({stamp.tick, stamp.log});
+    }
+  }
   if (!password_hash.empty()) {
     body.update({{"password_hash", password_hash}, {"spared_session", spared_session}});
     if (is_own) body["after_reset"] = {present.reset_stamp.tick, present.reset_stamp.log};
@@ -185,10 +208,7 @@ void Credentials::apply_account(const LedgerEntry& entry) {
     account.made = entry.at;
     account.made_stamp = entry.stamp;
   }
-  if (body.contains("role") && entry.stamp > account.role_stamp) {
-    account.role = role_in(body["role"]);
-    account.role_stamp = entry.stamp;
-  }
+  if (body.contains("role")) apply_role(account, entry);
   const Json after = body.value("after_reset", Json{entry.stamp.tick, entry.stamp.log});
   const LamportStamp reset{after.at(0), after.at(1)};
   if (body.contains("password_hash") &&

@@ -12,6 +12,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "gateway/http/messages.hpp"
@@ -41,6 +42,14 @@ inline constexpr const char* site_token_name = "site token";  // which no accoun
 
 inline constexpr Duration session_lifetime = 12h;  // a long shift
 
+// Gateways that are apart may each set an account's role, and their clocks cannot be trusted to say
+// which was later. So a change names those that it replaces, and the lowest of the rest holds.
+struct RoleChanges {
+  std::map<LamportStamp, AccessRole> in_force;
+  std::set<LamportStamp> replaced;  // some of which may have yet to arrive
+  LamportStamp replaced_before;     // by an entry that names none, as an older build's do
+};
+
 struct Account {
   std::string id;
   std::string name;
@@ -49,9 +58,10 @@ struct Account {
   std::string password_hash;
   std::string spared_session;  // the one that set the password, and so survives the change
 
-  // Of the entries that made the account, and that set its role and its password.
+  RoleChanges role_changes;
+
+  // Of the entries that made the account, and that set its password.
   LamportStamp made_stamp;
-  LamportStamp role_stamp;
   LamportStamp password_stamp;
   LamportStamp reset_stamp;  // of the last entry in which somebody else set its password
 };

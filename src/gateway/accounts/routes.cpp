@@ -347,7 +347,7 @@ void AccountRoutes::change_account(const Call& call) {
     if (present == nullptr || present->id != account.id) {
       return change.refuse(HttpStatus::not_found, "the account was removed meanwhile");
     }
-    if (present->role_stamp != account.role_stamp && role > present->role) {
+    if (present->role_changes.in_force != account.role_changes.in_force && role > present->role) {
       return change.refuse(HttpStatus::conflict, "the account got a lower role meanwhile");
     }
     credentials_.change_account(account, caller, role, hash, "", change.when_settled());
