@@ -2,7 +2,7 @@
 // a whole message, on the bridge's one thread, before it asks who sent it. It also lets errors in
 // its input escape, at once or from a later callback, which would end the process.
 import { format } from "node:util";
-import { MessageSecurityMode, setErrorLogger, Variant } from "node-opcua";
+import { DataValue, MessageSecurityMode, setErrorLogger, StatusCodes, Variant } from "node-opcua";
 import { log } from "./messages.js";
 
 // For all that a connection sends until it has proved a trusted certificate. That leaves room for
@@ -42,6 +42,22 @@ function guard(socket, connection) {
       complain(`closed the connection from ${address}: ${error.message}`);
       socket.destroy();
       return true;
+    }
+  };
+}
+
+/**
+ * The stack throws on some filters and index ranges, while it tells a variable's listeners of a
+ * change. That would keep the change from other clients, and the rest of the frame from everyone.
+ */
+export function confineItem(item) {
+  const record = item.recordValue.bind(item);
+  item.recordValue = (...change) => {
+    try {
+      return record(...change);
+    } catch (error) {
+      complain(`a client's item for ${item.itemToMonitor?.nodeId} failed: ${error.message}`);
+      return record(new DataValue({ statusCode: StatusCodes.BadInternalError }), true);
     }
   };
 }

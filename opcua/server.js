@@ -18,7 +18,7 @@ import {
   UserTokenType,
 } from "node-opcua";
 import { Farm } from "./address-space.js";
-import { confineConnections } from "./connections.js";
+import { confineConnections, confineItem } from "./connections.js";
 import { Gateways } from "./gateways.js";
 import { InputError, log } from "./messages.js";
 import { Orders } from "./orders.js";
@@ -132,6 +132,7 @@ function itemStarter() {
   return (_, item) => {
     const { nodeId, attributeId } = item.itemToMonitor;
     if (nodeId.namespace > 1 && attributeId === AttributeIds.Value) item._exceptionBased = true;
+    confineItem(item);
     if (count++ % items_per_turn === 0) turn = Promise.resolve(turn).then(nextTurn);
     return turn;
   };

@@ -18,3 +18,6 @@ from a fixed seed. It aborted before the fix. No known input reaches the last ca
 so that has no test.
 
 **Cost:** None.
+
+**Attacked:** Huge lengths, both framings at once, endless trailers and extensions, folded and split
+headers, and 2,500 damaged requests in pieces. The gateway lived, and its memory did not grow.

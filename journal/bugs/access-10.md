@@ -11,3 +11,6 @@
 **Test:** `Accounts.ABodyOfManyObjectsIsRefusedBeforeItIsAllParsed`.
 
 **Cost:** None.
+
+**Attacked:** Bodies full of keys, lists, repeated turbines and digits, at three routes. None took
+over 0.02 s.

@@ -12,3 +12,6 @@
 **Test:** "sends a stop past the orders that wait" in `opcua/test/orders.test.js`.
 
 **Cost:** An order to run that is sent before the stop's answer is refused, even in the same Write.
+
+**Attacked:** Stops now had no bound, so a viewer could hold up everybody's:
+[NEW-BREAKACCESS-1](new-breakaccess-1.md).

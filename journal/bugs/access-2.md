@@ -19,3 +19,6 @@ a lock" in `bridge.test.js`;
 **Cost:** Ten more small calls a second to one gateway. An order to run is refused for about 0.1 s
 after a stop that came by another route. A gateway of the previous build ignores `known_stops` on a
 first attempt, and refuses an unlock that has them, so upgrade the gateways before the bridge.
+
+**Attacked:** A start in the socket of a paused bridge while a stop was saved over HTTP, and Unlock
+then Lock in one Call on a locked turbine. The stop and the lock held each time.

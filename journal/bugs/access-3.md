@@ -14,3 +14,6 @@ callback is logged, at most once a second, and the bridge goes on.
 bytes, and 400 damaged inputs from fixed seeds, through the real socket.
 
 **Cost:** none
+
+**Attacked:** A subscription can make the stack throw too, outside any socket's listener:
+[NEW-BREAKACCESS-2](new-breakaccess-2.md).

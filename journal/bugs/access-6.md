@@ -19,3 +19,7 @@ password that the holder set gives way to a reset that her gateway had not heard
 **Cost:** Such calls now get 401, 403, 404 or 409. An entry may have the new key `after_reset`. An
 older build ignores it, so until it is upgraded it may pick the other of two passwords that were set
 concurrently.
+
+**Attacked:** An engineer who was demoted to viewer made herself an operator at a gateway that had
+yet to hear of it, and stayed one. Now the lower role wins, as in [ORDERS-21](orders-21.md):
+`Accounts.NobodySoftensHerDemotionAtAGatewayThatHasYetToHearOfIt`.

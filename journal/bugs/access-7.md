@@ -14,3 +14,5 @@ certificate, and then 1 MiB for each request. An array inside a value may have 3
 `bridge.test.js`.
 
 **Cost:** A client must split a request of over 1 MiB, which is about 15,000 monitored items.
+
+**Attacked:** A trusted viewer's 1 MiB of nested empty values held others up for 0.4 s.

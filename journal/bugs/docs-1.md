@@ -14,3 +14,7 @@ and no change to the gateway.
 `console/test/gateways.test.ts`.
 
 **Cost:** When the tab with the stream is closed, the others can be stale for a moment.
+
+**Attacked:** Chromium froze five tabs in turn, each while it had the stream. They kept their
+connections, and the sixth said "Live" but could send nothing. A tab now closes its stream as it is
+frozen: "gives up its stream's connection before the browser freezes it".

@@ -15,5 +15,11 @@ the wall clocks said before the gateways parted.
 **Test:** `TwoGateways.LetTheLaterChangeWinThoughAWallClockWasOnceAhead`.
 
 **Cost:** Ticks that are once ahead stay ahead, which nothing shows. An older build orders the
-entries alike, but its own ticks still only count. A wall clock that is stepped ahead while the
-gateways are apart still wins.
+entries alike, but its own ticks still only count. Nothing can tell which of two changes was the
+later if a wall clock is stepped while the gateways are apart, so a role does not depend on that.
+
+**Attacked:** A clock stepped ahead during the partition still made the promotion win. A change of
+role now names those that it replaces, under the new key `replaces`, and the lowest of the rest
+holds; an older build ignores the key.
+`Accounts.ADemotionWinsThoughAWallClockIsSteppedWhileTheGatewaysAreApart`. Other subjects still go
+by their ticks.

@@ -164,6 +164,29 @@ describe("the OPC UA bridge", () => {
     assert.throws(() => new TrustList(join(folder, "opcua")).check(chain), /not plain DER/);
   });
 
+  it("passes a change on to others, though the stack throws on one client's filter", async () => {
+    async function monitor(session, filter) {
+      const subscription = await session.createSubscription2({ publishingEnabled: true });
+      const watcher = { subscription };
+      subscription.on("item_added", (item) => item.on("changed", (last) => (watcher.last = last)));
+      await subscription.monitor(
+        { nodeId: session.id("Turbine/0/Revision"), attributeId: ua.AttributeIds.Value },
+        { samplingInterval: 0, queueSize: 10, filter },
+        ua.TimestampsToReturn.Source,
+      );
+      await eventually("the first value", () => watcher.last?.statusCode.isGood());
+      return watcher;
+    }
+    const deadband = { deadbandType: ua.DeadbandType.Absolute, deadbandValue: NaN };
+    const trigger = ua.DataChangeTrigger.StatusValue;
+    const spoiler = await monitor(as.otto, new ua.DataChangeFilter({ trigger, ...deadband }));
+    const reader = await monitor(as.erin);
+    const { results } = await http("POST", "/setpoints", { turbines: [0], run: true });
+    await eventually("the new revision", () => reader.last.value.value === results[0].revision);
+    await eventually("the spoilt item to be Bad", () => spoiler.last.statusCode.isBad());
+    await Promise.all([spoiler, reader].map(({ subscription }) => subscription.terminate()));
+  });
+
   it("outlives a stranger's damaged input, however it is split", async () => {
     const tooLong = Buffer.from("MSGF\xff\xff\xff\x7f", "latin1");
     await hostile.sendAtOnce(bridge.url, Buffer.concat([hostile.hello(bridge.url), tooLong]));

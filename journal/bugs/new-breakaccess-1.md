@@ -1,0 +1,14 @@
+# NEW-BREAKACCESS-1: One OPC UA Write of many stops holds up everybody's
+
+**State:** fixed
+
+**Showed:** A viewer wrote Run = false 6,000 times in one request. An operator's stop then took 7 s.
+
+**Cause:** Since [ACCESS-12](access-12.md) each stop was sent at once, on a connection of its own.
+
+**Fix:** A session has at most two stops, and two locks, under way for the same turbines. Equal ones
+that wait are sent as one. The operator's stop now takes 16 ms.
+
+**Test:** "floods no gateway with stops" in `opcua/test/orders.test.js`.
+
+**Cost:** A third stop of the same turbines waits for one of the first two.
