@@ -24,7 +24,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 **Found since the audit**
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
 
-## Fixed (155)
+## Fixed (157)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -187,6 +187,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 **Found since the audit**
 - After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-AUDIT-1](new-audit-1.md))
+- One OPC UA Write of many stops holds up everybody's ([NEW-BREAKACCESS-1](new-breakaccess-1.md))
+- One OPC UA client's subscription keeps changes from the others ([NEW-BREAKACCESS-2](new-breakaccess-2.md))
 - A keyed repeat of an unlock or an export limit undoes a later order ([NEW-BREAKORDERS-1](new-breakorders-1.md))
 - Gateways confirm a cold start without a lock that they had just shown ([NEW-BREAKORDERS-2](new-breakorders-2.md))
 - A removed lock returns with a gateway that was away ([NEW-BREAKORDERS-3](new-breakorders-3.md))

@@ -16,3 +16,6 @@ pause too.
 
 **Cost:** None. A gateway whose new connection fails too still goes on, like one that loses the
 others while running.
+
+**Attacked:** The peer was restarted during the pause, and the gateway was paused again within
+milliseconds of waking. It took no order from the removed account.
