@@ -157,6 +157,17 @@ TEST_F(NoFalseAlarm, ForATurbineThatIsRetiredAsTheRunBegins) {
   EXPECT_TRUE(report().passed()) << summarize(report());
 }
 
+TEST_F(NoFalseAlarm, ButNoExcuseForARetiredTurbineWhoseRecordsAreMissing) {
+  serve(700);
+  info.retired_turbines[0] = now();
+  std::erase_if(entries, [](const Entry& entry) {
+    return !std::holds_alternative<ClockProbe>(entry.record);
+  });
+  EXPECT_THAT(report().missing_evidence, testing::Contains("turbine 0: no samples"));
+  info.added_turbines = 1;
+  EXPECT_THAT(report().missing_evidence, testing::Contains("turbine 0: no samples"));
+}
+
 TEST_F(NoFalseAlarm, ForATurbineThatIsAddedAndRetiredBeforeItsFirstCommand) {
   entries.clear();
   info.added_turbines = 1;

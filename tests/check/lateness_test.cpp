@@ -113,6 +113,16 @@ TEST_F(LateNodes, NeverExplainABreachOfSafetyAFalseTripOrMissingEvidence) {
   EXPECT_FALSE(report().failed_by_starvation());
 }
 
+TEST_F(LateNodes, NeverExplainAStopThatWasHeldThoughItsMajorityWasBack) {
+  info.steal_percent = 30;
+  info.timing.ride_through = 500ms;
+  idle(2);
+  stop(CommandKind::safe_stop);
+  serve(10);
+  EXPECT_THAT(summarize(report()), HasSubstr("stayed stopped"));
+  EXPECT_FALSE(report().failed_by_starvation());
+}
+
 TEST_F(LateNodes, FailADrillsTestOnAQuietMachine) {
   miss(3, 1, 0ms);
   EXPECT_NONFATAL_FAILURE(Starvation{}.expect_pass(report(), "it failed"), "it failed");

@@ -82,6 +82,23 @@ TEST_F(P7AfterARestart, BreaksWhenTheRejoinCostsACycle) {
   EXPECT_EQ(broken(), "P7");
 }
 
+TEST_F(P7AfterARestart, PutsAMissDownToTheMachineOnlyIfThatStarvedANodeInService) {
+  info.kind = RunKind::drill;
+  const auto starve = [&](ReplicaIndex index) {
+    add(index, -3ms, LateWake{now() - 9ms, 5});
+    add(index, -10ms, CpuWithheld{now() - 3ms, 6ms, 5});
+  };
+  idle();
+  starve(2);
+  const auto place = std::ssize(entries);
+  starve(0);
+  rejoin_after(5);
+  EXPECT_TRUE(report().failed_by_starvation());
+  entries.erase(entries.begin() + place, entries.begin() + place + 2);
+  EXPECT_EQ(broken(), "P7");
+  EXPECT_FALSE(report().failed_by_starvation());
+}
+
 TEST_F(P7AfterARestart, AttributesAMissToAnyOtherFault) {
   info.kind = RunKind::drill;
   fault(0, FaultKind::machine_stall, 5ms);

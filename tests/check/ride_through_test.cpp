@@ -166,6 +166,15 @@ TEST_F(RideThrough, EndsRightfullyInALatchedStopIfTheStallIsLong) {
   EXPECT_FALSE(report().kept_running());
 }
 
+TEST_F(RideThrough, IsOwedToItsLastCycleThoughAClockHadAFaultBefore) {
+  fault(turbine_node_index, FaultKind::clock, 1ms);
+  serve(10);
+  stall(50);
+  cease_to_be_recoverable();
+  serve(5);
+  EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));
+}
+
 TEST_F(RideThrough, IsOwedIfADetectedStallWasShort) {
   info.kind = RunKind::drill;
   for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})

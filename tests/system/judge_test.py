@@ -233,6 +233,7 @@ class Starvation(unittest.TestCase):
         starved, quiet = {"steal_percent": 30}, {"steal_percent": 1}
         self.assertTrue(verdict.failed_by_starvation([gap], starved))
         self.assertFalse(verdict.failed_by_starvation([gap, two_commands], starved))
+        self.assertFalse(verdict.failed_by_starvation([("service", "never commanded")], starved))
         self.assertFalse(verdict.failed_by_starvation([gap], quiet))
         self.assertFalse(verdict.failed_by_starvation([gap], {}))
         self.assertFalse(verdict.failed_by_starvation([], starved))

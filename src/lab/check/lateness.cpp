@@ -72,11 +72,17 @@ Lateness::Lateness(const UnitRun& run, const std::vector<Outage>& outages) {
   for (const Outage& outage : outages) {
     if (!outage.fault->light_loss) down.at(outage.index()) += outage.lost;
     if (outage.is(FaultKind::machine_stall)) any_starved_ += outage.lost;
+    if (outage.is(FaultKind::kill)) starved.at(outage.index()) -= outage.lost;
   }
+  for (const CycleSet& cycles : starved) starved_in_service_ += cycles;
   beyond_promise_ = in_any_two({down[0], down[1], down[2]}) + down[turbine_node_index];
 }
 
 bool Lateness::starved_any_in(CycleRange cycles) const { return intersects(any_starved_, cycles); }
+
+bool Lateness::starved_any_in_service(CycleRange cycles) const {
+  return intersects(starved_in_service_, cycles);
+}
 
 std::string Lateness::describe(CycleRange cycles, std::string_view otherwise) const {
   std::vector<std::string> clauses;

@@ -18,6 +18,9 @@ class Lateness {
   // withheld its core for at least half as long as it was late. A stalled node is starved too.
   [[nodiscard]] bool starved_any_in(CycleRange cycles) const;
 
+  // The same, but of the nodes that were not dead or rejoining then.
+  [[nodiscard]] bool starved_any_in_service(CycleRange cycles) const;
+
   // The cycles in which two replicas, or the turbine, were each either starved or lost.
   [[nodiscard]] const CycleSet& beyond_promise() const { return beyond_promise_; }
 
@@ -36,6 +39,7 @@ class Lateness {
 
   std::array<std::vector<Delay>, turbine_node_index + 1> delays_;
   CycleSet any_starved_;
+  CycleSet starved_in_service_;
   CycleSet beyond_promise_;
 };
 

@@ -88,7 +88,7 @@ void Measures::add_service(const AnalyzedRun& run) {
   for (const Gap& gap : run.service.long_gaps) {
     if (gap.excuse == Excuse::machine_stalls) stalled += gap.cycles;
   }
-  for (const auto& [stop, excuse, delay_cycles, cause, starved] : run.service.stops) {
+  for (const auto& [stop, excuse, delay_cycles, cause, starved, is_of_delay] : run.service.stops) {
     ++counts_.safe_stops;
     if (excuse == Excuse::none) ++counts_.needless_stops;
     if (excuse == Excuse::machine_stalls) stalled += only(stop.latch.since);

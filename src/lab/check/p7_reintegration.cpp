@@ -334,7 +334,7 @@ void check_rejoin_cost(const AnalyzedRun& run, std::span<const Rejoin> rejoins,
                          "missed while a replica was {}, {}",
                          intersects(rejoining, gap) ? "rejoining" : "drained or undrained",
                          run.lateness.describe(gap, "with nothing else at fault"))) {
-      findings.count_as_delay(run.lateness.starved_any_in(gap));
+      findings.count_as_delay(run.lateness.starved_any_in_service(gap));
     }
   }
 }

@@ -132,9 +132,11 @@ StopVerdict judge_stop(const UnitRun& run, const StopEpisode& stop, const Replay
     const bool is_true =
         holds(replay.tripped, since) ||
         (stop.latch.cause == StopCause::overspeed && rotor_was_too_fast(run, since));
-    return {stop, is_true ? Excuse::trip : Excuse::none};
+    return {.stop = stop, .excuse = is_true ? Excuse::trip : Excuse::none, .is_of_delay = false};
   }
-  if (holds(replay.served, since)) return {.stop = stop, .cause = only(since)};
+  if (holds(replay.served, since)) {
+    return {.stop = stop, .cause = only(since), .is_of_delay = !stop.held_needlessly};
+  }
   const Cycle last = last_majority(run, replay.served, since);
   const CycleRange gap = through(last + 1, since);
   StopVerdict verdict{stop, excuses.of_stop_after(gap), since - std::max(last, excuses.onset(gap)),
@@ -149,7 +151,8 @@ StopVerdict judge_stop(const UnitRun& run, const StopEpisode& stop, const Replay
     verdict.cause = through(since + 1, stop.latched.value_or(since + 1));
   }
   // A stop that was held though its majority was back is the actuator's fault, whoever was late.
-  verdict.starved = !stop.held_needlessly && excuses.is_starved(verdict.cause);
+  verdict.is_of_delay = !stop.held_needlessly;
+  verdict.starved = verdict.is_of_delay && excuses.is_starved(verdict.cause);
   return verdict;
 }
 
@@ -272,7 +275,7 @@ void check_continuity(const Service& service, const Lateness& lateness, Findings
                                  ? "stayed stopped, though it could ride through"
                                  : "stopped, " + lateness.describe(each.cause, nobody_late);
     if (!findings.expect(each.excuse != Excuse::none, p4, each.stop.latch.since, "{}", what) &&
-        !is_false_trip) {
+        each.is_of_delay) {
       findings.count_as_delay(each.starved);
     }
   }

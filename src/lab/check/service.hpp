@@ -32,6 +32,7 @@ struct StopVerdict {
   std::int64_t delay_cycles = 0;  // since the second loss or the last majority, whichever came last
   CycleRange cause;               // the cycles that led to it, or in which it was needlessly held
   bool starved = false;           // as for a gap
+  bool is_of_delay = true;        // or else the actuator alone is to blame, whoever was late
 };
 
 struct Service {

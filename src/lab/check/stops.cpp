@@ -110,13 +110,10 @@ class StopTracker {
            std::clamp<std::int64_t>(cycle - current().latch.since, 0, run_.cycles_in(1min));
   }
   // A stop also ages while its turbine waits for a cycle that it may open, by a cycle for each
-  // wake. The step that follows a clock fault brings one wake forward.
+  // wake.
   [[nodiscard]] Duration waited(Cycle cycle) const {
     const Duration length = run_.info.timing.cycle;
-    const auto steps = std::ranges::count_if(run_.faults, [&](const Recorded<Fault>& fault) {
-      return fault.kind == FaultKind::clock && began_ - 1s <= fault.at && fault.at <= now_;
-    });
-    const Duration passed = length * ((now_ - began_ + length / 2) / length + 1 + steps);
+    const Duration passed = length * ((now_ - began_ + length / 2) / length + 1);
     return std::max(passed - age(cycle), 0ns);
   }
   [[nodiscard]] bool is_too_old(Cycle cycle) const {

@@ -110,9 +110,10 @@ std::optional<RunInfo> shorter_run(const RunInfo& run, TurbineId turbine,
   if (is_added(run, turbine)) own.judged_from = service_period_of(turbine, unit).commanded;
   if (run.retired_turbines.contains(turbine)) own.judged_until = run.retired_turbines.at(turbine);
   // A turbine may be retired before its unit has had the time to start.
-  const bool had_no_time =
-      unit.samples.empty() ||
-      *own.judged_until < unit.samples.front().at + cold_start_allowance + recovery_allowance;
+  TrueTime began = *own.judged_until;
+  if (!unit.probes.empty()) began = std::min(began, unit.probes.front().at);
+  if (!unit.samples.empty()) began = unit.samples.front().at;
+  const bool had_no_time = *own.judged_until < began + cold_start_allowance + recovery_allowance;
   if (own.judged_from == TrueTime{} && run.retired_turbines.contains(turbine) &&
       is_added(run, turbine) && had_no_time) {
     own.judged_from = own.judged_until;

@@ -101,7 +101,8 @@ def print_findings(findings):
 def failed_by_starvation(findings, record):
     """The open bug NOISE-3: there are findings, but only of service, in a heavily starved run."""
     is_starved = record.get("steal_percent", 0) >= HEAVY_STEAL_PERCENT
-    return is_starved and bool(findings) and all(check in OF_SERVICE for check, _ in findings)
+    delays = [check in OF_SERVICE and "never commanded" not in text for check, text in findings]
+    return is_starved and bool(findings) and all(delays)
 
 
 def judge_audit(tidal, folder, record, turbine_checks, record_checks, figures):
