@@ -10,7 +10,7 @@ P1 to P7 are [the promises](../docs/promises.md). *The skeleton* is a bare progr
 datagrams and nothing else, which shows the best that a machine can do. A measurement in *steady state* is one with no
 injected fault, usually of `scenarios/calm.toml`.
 
-[bugs](bugs/README.md) has one short file for each bug, open or fixed.
+[bugs](bugs/README.md) has one short file for each bug, open or fixed. [bugs-changed-tests](bugs-changed-tests.md) is a second reading of the tests that those fixes changed.
 
 **The protocol**
 - [prior-art](prior-art.md): what we took from TTP/C, FlexRay and TTEthernet, and what we left

@@ -6,7 +6,7 @@
 
 **Cause:** An empty window counted as missing evidence. The window of an added turbine without a command began at time zero.
 
-**Fix:** A retired turbine may have an empty window. An added one has that if it is retired within 6 s of its first sample, without a command.
+**Fix:** A retired turbine may have an empty window. An added one has that if it is retired within 6 s of its first sample or clock probe, without a command.
 
 **Test:** `NoFalseAlarm.ForATurbineThatIsRetiredAsTheRunBegins`, `NoFalseAlarm.ForATurbineThatIsAddedAndRetiredBeforeItsFirstCommand`.
 

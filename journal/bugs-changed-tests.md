@@ -1,0 +1,81 @@
+# The tests that changed while the bugs were fixed
+
+The rule is that a fault test's limits, timing, workload and seed may not be changed to make it pass. A test that was wrong must be
+replaced by one as strict. Someone who wrote none of the fixes read the changes to existing tests, checker rules, planted bugs and bug
+scripts since commit e275f5e0. No file in `scenarios/` changed.
+
+Three changes excused more than they had to, and are now stricter. One of them had hidden a bug, [NEW-READER-1](bugs/new-reader-1.md).
+One weakening remains, on purpose: on a starved machine, a drill that loses service is an expected failure.
+
+## Drills on a starved machine
+
+This is the open bug [NOISE-3](bugs/noise-3.md). The test says so, ctest lists it as skipped, and `tidal drill` still exits 1.
+
+We found no way to have a breach of safety skipped. Only P4's gaps and stops and P7's delays can be, and one other breach, a false trip or
+missing evidence fails the test. Some demands of single drills can be skipped too, such as the counts of locks and restarts, but P1, P3, P6 and
+P8 still judge what lies behind them. A run with no record of withheld CPU skips nothing.
+
+Three failures that the machine cannot have caused were skipped. A forged record showed each of the first two, and all three now fail:
+
+- At 5% of steal time, a stop that the actuator held though its majority was back.
+- On a machine that was otherwise quiet, a cycle that a rejoin had cost, if only the rejoining replica was starved.
+- In the Python audits, at 5% of steal time, a turbine that was never commanded.
+
+What remains is weaker than it was. From 5% of steal time, no gap fails a drill, even if every node was punctual. Below that, starved
+cycles explain a gap or a stop that has up to two more cycles on each side, where a stall must explain every cycle that led to a stop. So a
+green run on a busy machine says little about P4 on real processes. The simulated twins excuse nothing.
+
+## The changes
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| Drills and audits | Lost service may be an expected failure | NOISE-3 | **Weaker**, and open. Narrowed, as above |
+| Checker, early latch | Each clock fault allowed a stop one more cycle of age | A seed failed | **Against the rule. Taken out.** The seed fails again, as NEW-READER-1 |
+| Checker, a waiting turbine | A stop also ages in true time. The excuse for a clock that went back is gone | SIM-1 | Sound. A new test holds the last cycle of the ride-through |
+| Checker, the plant's disk | The time to save counts only while the disk works. A killed plant is not due back before its disk | No run had these faults before | Sound. The unit must now give a lost stop back |
+| Checker, retired turbines | A turbine that is retired at once needs no evidence | SIM-15 | **Was too wide:** an added turbine with no samples passed, however long it ran. Narrowed. One with no records at all still passes |
+| Checker, P7 | Before format 11, a cold start admits its leader | SITE-15 | Sound. It covers that incarnation only |
+| Checker, P3 | Revision 0 from an earlier run's disks is taken from the records | DOCS-7 | Sound. Its other revisions always were |
+| Checker, conflicts | A number that may have been used twice may conflict. It no longer counts as seen | KNOWN-2 | Stricter on overwrites, looser on refusals |
+| Checker, unrecorded stops | A revision with no record may stop a turbine that a client stopped at any time | Gateways reissue stops | Loose, but the rule is new. Nothing was checked before |
+| Three planted clock bugs | Each also removes the need for a fresh reading | That rule of SIM-4 masks them | Sound. For the two that remove the probation, we checked that the extra edit alone does not fail their test or seed. But no clock test now fails for the probation alone |
+| Other planted bugs | Quotations follow the code. Two plant their fault in another place, with a new test | The old code is gone | Sound |
+| `Orders.AGatewayAloneTakesKeys…` | Waits 3 s, not 1.5 s | It needs the unit to have forgotten, which now takes 2.4 s | Sound, with the same assertions |
+| Turbine tests of a backward jump and a dead disk | Replaced | They demanded SIM-1 and SIM-2 | Stricter |
+| `ABusyTurbine.TurnsAwayAKeyedOrder…`, `OrdersToRun.ThatRepeatAKeyAreNotDated…` | Removed, and replaced | No order is dated by its key now | Stricter: a keyed start lifts only the stops that it names |
+| `Stops.WithALabelAreLeftToTheirClient…` | Replaced | It demanded KNOWN-6 | Sound |
+| Simulated operators | Keyed orders name their stops and are never dated anew. Stops have keys too | KNOWN-1 | Stricter. A retried keyed stop may apply twice |
+| `ExportLimit.HoldsWithNoGateway…` | The gateways come back for 1.5 s, with empty disks | No turbine now runs before its locks are confirmed | The workload changed with the promise. Same assertions |
+| Two tests of `Spares` | The disk fills just after its test write | A move beside a full disk is now refused | Sound, with the same assertions |
+| Three tests of the older format | Use a field of format 11, not locks | Format 9 is no longer spoken | Sound. The case of a turbine that knows no locks went with it |
+| `EnergyOnDisk.DaysAndMonthsAddUp…` | The check that old detail goes has moved | It demanded FARM-17 | Sound |
+| `LocalArray.RunsWithTheHorizon…` | Pauses replicas, and does not kill them | A kill latched with any setting | Stricter |
+| Drills' restarts, and the console's lost leader | Dated when written to the socket. The replica is taken from the answer | CI-1, CI-2 | Sound |
+| Gateway fixtures, and tests side by side | Virtual time waits for the disks. Small arrays get their own cores | Flaky, and slow | Sound. No limit changed |
+| Console on a phone, least clock bound | No tolerance of 1 px. 490 µs, not 385 | NEW-SCREENS-1, SIM-10 | Stricter |
+| The promise check | Sends the new fields. Skips a cycle number that was used again after the plant lost its disk in a blackout | Interfaces, and a false alarm | Sound. P1 assumes that disk |
+| Scripts of CORE-5, CORE-11, ORDERS-8, ORDERS-14 | Their set-up takes the new answers and steps | Interfaces | Same fault and demand |
+| Scripts of SITE-3, SITE-11, SITE-13 | Follow steps that the manual has gained | The procedures were wrong | Same demand, but more work for the engineer |
+| Script of DOCS-2 | Inverted: two killed replicas must latch | P6 always said so | The documents were corrected. The behaviour is the same |
+
+The other edits follow a renamed call or a changed message, and keep their assertions.
+
+## Promises that are weaker than they were
+
+These come from comparing `promises.md`, `api.md`, `security.md`, `export-limit.md` and `energy.md`. Most exceptions were removed, and
+`security.md` lost no promise. The first three below are words in place of a fix.
+
+- **A removed lock can come back.** Before, that could happen only if the removal's outcome was unknown. Now it can after a saved one:
+  [NEW-AUDIT-2](bugs/new-audit-2.md).
+- **A keyed stop can apply twice** if its key cannot be checked. That exception is narrower than it was, but it is still there.
+- **In format 10**, a unit does not wait for its locks, and only one gateway can raise an export share. The fixes need format 11.
+- **A stop's age** is counted in wakes by `turbine-interface.md`. `promises.md` still gives it in time: NEW-READER-1.
+- **After a cold start, nothing runs** until the gateways or an engineer confirm the locks. There is no timeout.
+- **A stop with an id or a key** may apply up to 1.4 s after its expiry. Before, it was refused.
+- **An unlock is no longer safe to repeat** without `known_stops`, and the command line does not repeat it at another gateway.
+- **A keyed start or restart must name its stops**, and `if_revision` without `if_generation` can conflict though nothing changed.
+- **A key's outcome can be unknown for an hour** after an isolated gateway loses its disk.
+- **A ramp of the export limit** takes longer if the turbines' own ramp is slow, and a cap waits up to 12 s before it rises to its share.
+- **Energy** is booked to a wall clock that stays wrong for over a minute, and the detail takes about 200 MB, not 95 MB.
+
+The last seven are the price of a fix, or limits that were there before and are now written down.
