@@ -63,13 +63,14 @@ The other edits follow a renamed call or a changed message, and keep their asser
 ## Promises that are weaker than they were
 
 These come from comparing `promises.md`, `api.md`, `security.md`, `export-limit.md` and `energy.md`. Most exceptions were removed, and
-`security.md` lost no promise. The first three below are words in place of a fix.
+`security.md` lost no promise. The first five below are words in place of a fix.
 
 - **A removed lock can come back.** Before, that could happen only if the removal's outcome was unknown. Now it can after a saved one:
   [NEW-AUDIT-2](bugs/new-audit-2.md).
 - **A keyed stop can apply twice** if its key cannot be checked. That exception is narrower than it was, but it is still there.
 - **In format 10**, a unit does not wait for its locks, and only one gateway can raise an export share. The fixes need format 11.
 - **A stop's age** is counted in wakes by `turbine-interface.md`. `promises.md` still gives it in time: NEW-READER-1.
+- **Two replicas that are killed never ride through.** `api.md` and the README said that they do, against P6 (DOCS-2).
 - **After a cold start, nothing runs** until the gateways or an engineer confirm the locks. There is no timeout.
 - **A stop with an id or a key** may apply up to 1.4 s after its expiry. Before, it was refused.
 - **An unlock is no longer safe to repeat** without `known_stops`, and the command line does not repeat it at another gateway.

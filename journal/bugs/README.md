@@ -11,7 +11,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
 - Two engineers can take two hosts away, since a drain has no owner ([SITE-8](site-8.md))
 
-## Open: not reached (5)
+## Open: not reached (6)
 
 **Orders and their answers**
 - A leader that is cut from the gateways keeps the lead, so orders go unanswered and the farm stays under its export limit ([SIM-9](sim-9.md))
@@ -23,6 +23,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 **Found since the audit**
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
+- After a clock step, a stop can latch one cycle before its ride-through is over ([NEW-READER-1](new-reader-1.md))
 
 ## Fixed (157)
 
