@@ -16,3 +16,6 @@ which a checkpoint after each commit would have needed.
 power cut may leave it some seconds low, and damage to just those last entries would then pass. As
 with any damage, a site's only gateway needs a backup afterwards.
 If an older build replaces a file during a rollback, remove its count before upgrading again.
+
+**Attacked:** After a crash of the only gateway, its log was removed, cut short or flipped in five
+places, or its file was emptied. Each was noticed. A damaged count cost nothing. No power was cut.
