@@ -24,3 +24,5 @@ Eight restarts of `tidal up --turbines 6 --hosts 3`, on three cores of a busy ma
 1.08 s until no turbine was waiting (median 0.82 s). Without the wait they took 0.75 to 0.83 s
 (median 0.80 s). While any gateway is away, a cold start needs an engineer. Format 11; a new state,
 alarm and route.
+
+**Attacked:** It held with three gateways of which one alone had the lock, and with a paused gateway. It does not hold for disks from before the raise: [NEW-BREAKORDERS-6](new-breakorders-6.md).

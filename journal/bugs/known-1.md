@@ -18,3 +18,5 @@ operators' redating of such orders. The campaign draws keyed stops.
 
 **Cost:** Interface. A keyed order to run that names no stop is refused at a turbine that was ever
 stopped, and a keyed restart that names none is a 400. Both say what to send.
+
+**Attacked:** With stale `known_stops` under a key, an id without any, and a Modbus start that was held in a paused gateway. None lifted the stop.

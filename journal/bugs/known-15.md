@@ -16,3 +16,5 @@ raised. A gateway that hashed the id would apply a retry twice during an upgrade
 
 **Cost:** Format 11; a unit in format 10 behaves as before. An id with another expiry is now always
 another request.
+
+**Attacked:** With the same id and expiry at the other gateway. The stop applied.

@@ -13,3 +13,5 @@ status is 409.
 **Test:** `Stops.GoAheadOfValuesThatHaveAConditionAndSayIfThoseConflict`.
 
 **Cost:** Such a request takes two revisions.
+
+**Attacked:** Under one id through both gateways. The stop applied once, and the limit never.

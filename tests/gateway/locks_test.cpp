@@ -396,6 +396,22 @@ TEST_F(MaintenanceLocks, AreRestoredByGatewaysThatHaveRestartedToo) {
   EXPECT_TRUE(holds("olga"));
 }
 
+// Disks from before the upgrade start in format 10, which does not wait for its locks.
+TEST_F(MaintenanceLocks, OfAnOlderBuildAreRestoredAsSoonAsTheGatewaysHaveCaughtUp) {
+  const Json old{{"turbines", {1}}, {"holder", "olga"}, {"reason", "divers"}, {"cycle", 950}};
+  const LedgerRow row{1, 1, 1, INT64_C(1) << 45U, "lock", old.dump()};
+  ASSERT_EQ(call(0, "POST", "ledgers/accounts", LogSegment{7, 0, 1, {row}}).status, 200);
+  wait_until_caught_up();
+  for (const int gateway : {0, 1}) kill(gateway);
+  report(1, [](Report& it) {
+    it.configuration.format = 10;
+    it.newest = {.version = {{1000}, {}}};
+  });
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  serve(2s);
+  EXPECT_TRUE(holds("olga"));
+}
+
 TEST_F(MaintenanceLocks, AreRestoredInPlaceOfSixOldHoldersButOfNoOpenLock) {
   lock(olga, "divers");
   lock(otto, "oil");

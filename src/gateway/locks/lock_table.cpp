@@ -128,13 +128,15 @@ void LockTable::record_unlocks(LockId id, std::span<const LockPosition> unlocks)
 }
 
 // An entry that comes while the gateway catches up has had its outcome, and its ending comes too.
+// An older build recorded no outcome, and its lock must not wait for one while the turbine starts.
 void LockTable::apply_lock(const LedgerEntry& entry) {
   const LockDetails details{entry.body.at("holder"), entry.body.at("reason"),
                             entry.body.value("since_utc_ms", milliseconds_of(entry.at))};
   const LockId id = lock_id_of(details.holder);
   if (!details.holder.starts_with(unknown_holder_prefix)) holders_.emplace(id, details.holder);
   for (const auto& [turbine, generation, revision] : positions_in(entry.body)) {
-    const bool is_settled = revision != Revision{} && !ledger_.status().is_current();
+    const bool has_outcome = revision != Revision{} || !entry.body.contains("positions");
+    const bool is_settled = has_outcome && !ledger_.status().is_current();
     const OpenEntry opened{details, id, generation, revision,
                            loop_.now() + (is_settled ? 0s : settling_time)};
     const LockEntryRef ref{turbine, entry.stamp};
