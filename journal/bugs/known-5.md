@@ -15,7 +15,9 @@ turbine twice, by choice. The campaign draws keyed stops.
 **Test:** `IdempotencyKeys.AGatewayThatCannotCheckAKeySendsABareStopAndNoOther`,
 `Stops.WhoseKeyTheUnitCannotCheck…`, `RequestConditions.AStopsKeyIsCheckedLikeAnyOther`.
 
-**Cost:** A keyed stop waits for the ledger: a few milliseconds, and 0.3 s at most. A stop without a
-key does not.
+**Cost:** A keyed stop waits for the ledger: a few milliseconds, and 30 ms at most, or 0.3 s
+if it sets other values too. A stop without a key does not. The first fix let a bare stop wait the
+0.3 s as well, which the audit under load found; see
+`IdempotencyKeys.ABareStopDoesNotWaitForAGatewayThatIsAway`.
 
 **Attacked:** With the gateways cut apart. A bare keyed stop got through. One with a limit did not stop the turbine, which it did before this fix; it said `unknown` and what to send.

@@ -199,6 +199,13 @@ TEST_F(IdempotencyKeys, AGatewayThatCannotCheckAKeySendsABareStopAndNoOther) {
   EXPECT_EQ(await(bare).status, 200);
 }
 
+TEST_F(IdempotencyKeys, ABareStopDoesNotWaitForAGatewayThatIsAway) {
+  machines[1].is_paused = true;
+  post(0, {{"turbines", {0}}, {"run", false}});
+  pass(40ms);
+  EXPECT_THAT(sent(0, 0), testing::Not(testing::IsEmpty()));
+}
+
 TEST_F(IdempotencyKeys, AStopThatExpiresIsIssuedAgainAndInTheEndRefused) {
   const Pending stop = post(0, {{"turbines", {0}}, {"run", false}});
   int issued = 0;

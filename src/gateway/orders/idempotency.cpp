@@ -1,5 +1,7 @@
 #include "gateway/orders/idempotency.hpp"
 
+#include <utility>
+
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/accounts/credentials.hpp"
 #include "gateway/orders/json.hpp"
@@ -14,6 +16,8 @@ constexpr std::size_t longest_key = 255;
 // A claim waits this long to reach the other gateways, and as long again to receive their claims.
 // That leaves a third of the request's lifetime for its unit.
 constexpr Duration claim_timeout = 150ms;
+// A bare stop is sent even if its claim has reached nobody, so it hardly waits.
+constexpr Duration stops_claim_timeout = 15ms;
 
 // Beyond this the oldest answers are dropped. Their keys still do not apply again.
 constexpr std::size_t most_answer_bytes = std::size_t{64} << 20U;
@@ -97,12 +101,14 @@ Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatc
 void Idempotency::advance() {
   const LocalTime now = loop_.now();
   keys_.advance(ledger_.status().caught_up_at(), now);
-  for (; !waiting_calls_.empty(); waiting_calls_.pop_front()) {
-    const WaitingCall& first = waiting_calls_.front();
-    const bool has_all_claims = ledger_.status().caught_up_at() >= first.since;
-    if (!has_all_claims && now - first.since < claim_timeout) break;
-    if (has_all_claims) keys_.mark_shared(first.key);
-    first.proceed();
+  for (WaitingCall& call : std::exchange(waiting_calls_, {})) {
+    const bool has_all_claims = ledger_.status().caught_up_at() >= call.since;
+    if (has_all_claims) keys_.mark_shared(call.key);
+    if (has_all_claims || now >= call.deadline) {
+      call.proceed();
+    } else {
+      waiting_calls_.push_back(std::move(call));
+    }
   }
   for (; !answers_by_age_.empty(); answers_by_age_.pop_front()) {
     const auto [received, id] = answers_by_age_.front();
@@ -129,14 +135,16 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
   const KeyClaim* claim = keys_.claim(call.key, call.body, submission, loop_.now());
   if (claim == nullptr) return send_unchecked(call, submission, done);
 
+  const bool is_urgent = is_bare_stop(submission.change);
+  const Duration timeout = is_urgent ? stops_claim_timeout : claim_timeout;
   const auto proceed = [=, this] { send(call, submission, done); };
   const auto listen = [=, this](LedgerReceipt receipt) {
-    if (receipt.copies == 0) return send_unchecked(call, submission, done);
+    if (receipt.copies == 0 && !is_urgent) return send_unchecked(call, submission, done);
     if (!receipt.everywhere || keys_.is_shared(call.key)) return proceed();
-    waiting_calls_.push_back({call.key, loop_.now(), proceed});
+    waiting_calls_.push_back({call.key, loop_.now(), loop_.now() + timeout, proceed});
     ledger_.start_anti_entropy();
   };
-  ledger_.append("claim", json_of(*claim), key_lifetime, listen, claim_timeout);
+  ledger_.append("claim", json_of(*claim), key_lifetime, listen, timeout);
 }
 
 void Idempotency::send(const KeyedCall& call, const Submission& submission, const Done& done) {

@@ -80,6 +80,7 @@ class Idempotency {
   struct WaitingCall {
     Hash key{};
     LocalTime since;
+    LocalTime deadline;
     std::function<void()> proceed;
   };
 
@@ -92,7 +93,7 @@ class Idempotency {
   Ledger& ledger_;
   KeyTable keys_;
   Dispatcher& dispatcher_;
-  std::deque<WaitingCall> waiting_calls_;
+  std::vector<WaitingCall> waiting_calls_;
   std::map<RequestId, HttpResponse> answers_;
   std::deque<std::pair<LocalTime, RequestId>> answers_by_age_;
   std::size_t answer_bytes_ = 0;
