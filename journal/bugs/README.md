@@ -4,12 +4,16 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (3)
+## Open: tried, and not fixed in full (5)
 
 **Starting, moving and maintaining**
 - One slow replica stops a turbine, where a dead one costs at most a cycle ([NOISE-1](noise-1.md))
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
 - Two engineers can take two hosts away, since a drain has no owner ([SITE-8](site-8.md))
+
+**Found since the audit**
+- A locked turbine starts from disks that are older than the raise to format 11 ([NEW-BREAKORDERS-6](new-breakorders-6.md))
+- `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-BREAKORDERS-7](new-breakorders-7.md))
 
 ## Open: not reached (6)
 
@@ -25,7 +29,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
 - After a clock step, a stop can latch one cycle before its ride-through is over ([NEW-READER-1](new-reader-1.md))
 
-## Fixed (157)
+## Fixed (158)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -194,6 +198,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - Gateways confirm a cold start without a lock that they had just shown ([NEW-BREAKORDERS-2](new-breakorders-2.md))
 - A removed lock returns with a gateway that was away ([NEW-BREAKORDERS-3](new-breakorders-3.md))
 - An abandoned `confirm-locks` starts turbines when its gateway wakes ([NEW-BREAKORDERS-4](new-breakorders-4.md))
+- A lock that the older build took is restored five seconds late ([NEW-BREAKORDERS-5](new-breakorders-5.md))
 - A spare is given a replica whose host has just been drained ([NEW-LEAD-1](new-lead-1.md))
 - On a phone, the page moves under a finger ([NEW-SCREENS-1](new-screens-1.md))
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-TURBINE-1](new-turbine-1.md))
