@@ -27,6 +27,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [preferred-leader](preferred-leader.md): telling a leader that was late once from a host that keeps stalling
 - [maintenance](maintenance.md): draining a host, replacing it, and telling builds apart
 - [formats](formats.md): changing frames, stores and records while the array runs
+- [format-11](format-11.md): what the unit, the turbine and the gateways keep for each other when disks come back old
 - [placement](placement.md): which replica runs where
 - [growth](growth.md): adding and retiring turbines and hosts, with as few moves as will do
 

@@ -521,8 +521,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
 }
 
 bool Gateway::is_barred_start(TurbineId turbine, const Change& change) const {
-  const bool would_start = change.run.value_or(false) || change.release_stop.has_value();
-  return would_start && is_barred_ && is_barred_(turbine);
+  return would_start(change) && is_barred_ && is_barred_(turbine);
 }
 
 bool Gateway::has_room(TurbineId turbine, const PendingSubmission& pending,

@@ -35,11 +35,18 @@ Version decided_origin(Version from, const UnitEvidence& evidence,
   }
 }
 
+Cycle end_of_hold(std::span<const HistoryStep> steps, const UnitEvidence& evidence) {
+  const auto ended = std::ranges::find_if(steps, [&](const HistoryStep& step) {
+    return std::ranges::count(evidence.ended_holds, step.record->hash, &HoldEnded::step) > 0;
+  });
+  return ended == steps.end() ? until_confirmed : ended->record->cycle + lead_cycles;
+}
+
 GenerationLog open_generation(std::span<const HistoryStep> steps, const UnitEvidence& evidence,
                               std::span<const GenerationLog> earlier) {
   GenerationLog generation{.steps = steps};
   if (generation.cold_start() == nullptr) return generation;
-  if (generation.cold_start()->is_held.value) generation.held_until = until_confirmed;
+  if (generation.cold_start()->is_held.value) generation.held_until = end_of_hold(steps, evidence);
   const Version from = decided_origin(generation.cold_start()->from, evidence, earlier);
   generation.base = from.revision;
   generation.origin_known = from.revision == Revision{};
@@ -154,12 +161,6 @@ std::vector<GenerationLog> rebuild_generations(const UnitEvidence& evidence,
     for (const HistoryStep& step : generation.steps) {
       const auto granted = granted_by_step.find(step.record->hash);
       if (granted != granted_by_step.end()) generation.allowances.push_back(granted->second);
-      if (generation.held_until == until_confirmed) {
-        const auto ended =
-            std::ranges::find(evidence.ended_holds, step.record->hash, &HoldEnded::step);
-        if (ended != evidence.ended_holds.end())
-          generation.held_until = step.record->cycle + lead_cycles;
-      }
       const auto revisions = assigned_by_step.find(step.record->hash);
       if (revisions == assigned_by_step.end()) continue;
       for (const auto& [revision, assigned] : revisions->second) {

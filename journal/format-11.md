@@ -1,0 +1,46 @@
+# Format 11
+
+An audit found that agreement held, and that much around it did not. Cycles, revisions and wall
+clocks were compared across events that take them back, and a stop often had one copy. The fixes
+needed new fields, and these were designed together. [bugs](bugs/README.md) has each bug.
+
+| Added | Why | Bugs |
+|---|---|---|
+| a random id for each generation | two starts from the same disks begin in the same cycle | CORE-2, CORE-3 |
+| the last revision that cannot have been used twice | a bare `if_revision` stays safe | KNOWN-2 |
+| `Leap` | no unit decides before a cycle on its disks | CORE-1 |
+| a hold, until `LocksConfirmed` | only the gateways can tell old disks from a power cut | CORE-12 |
+| the unit's copy of the latch, a ceiling, and `disk_failing` | the plant's disk had the only copy | KNOWN-3, KNOWN-11 |
+| `stop` in each command | only the law carried a stop out | KNOWN-8 |
+| the unit's format, at the turbine | lost disks lowered it | CORE-4 |
+| an ordinal for each export order | a share did not say which order it came from | FARM-2 to 7 |
+| receipts that cover the change | a reused id got another request's answer | KNOWN-15 |
+| a store's owner, and a tested disk in votes | disks were not what they seemed | SITE-1, SITE-4 |
+
+## Choices
+
+**Revisions still repeat.** Skipping numbers at each cold start would have let a bare `if_revision`
+work for ever. But nothing bounds the numbers that old disks have lost, so it would not be safe. A
+condition now names its generation. One that does not is judged as if it had seen only what cannot
+have been lost, so after a cold start it may conflict needlessly, and the answer says what to send.
+
+**Every cold start is held**, and not only one that finds the turbine restarted. The narrower rule
+needs the turbine to remember that it was confirmed, which one in format 10 cannot. After any other
+cold start the turbine waits for a restart anyway. The price is that a restart needs an engineer
+while a gateway is away.
+
+**A unit leaps by itself**, and not with the whole array. Its four clocks step by a whole number of
+cycles, so its phase stays. Waiting for the cycle could have taken days.
+
+**A proposal had three bytes to spare**, and the new fields take about a hundred. It used to have
+room for one request in any state. Now it has room once its pending orders have drained, which takes
+three cycles at most. That matters only with a full law memory, six locks and parameters all at once.
+
+## Wrong guesses
+
+- A turbine took its unit's copy of a stop in place of a newer stop of its own. An old restart could
+  then have released the newer one. Two fixed seeds showed it.
+- Members that refused a rival assignment adopted it one cycle later, once their own had a later
+  date but was not yet announced. The first test of that passed even with the bug planted back.
+- A keyed stop was made to wait for the ledger like any keyed change. The audit under load found
+  that it then took 19 cycles while the gateways were apart.
