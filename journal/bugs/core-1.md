@@ -16,3 +16,8 @@ If that is over 20 cycles ahead, the proposer sends `Leap`, and all four clocks 
 
 **Cost:** A new message in format 11. A unit that leaps starts about 0.1 s later, and keeps a time
 of its own until the next start of the whole array.
+
+**Attacked:** A forced cold start that had to leap lost its order to force, which expired in the
+leap; the order now outlasts it (`AUnit.KeepsTheOrderToForceItsColdStartThroughALeap`). About 3,000
+random runs with power cuts, old and empty disks, moves, clock steps and both formats showed nothing
+else.

@@ -17,3 +17,6 @@ it ([CORE-14](core-14.md)). Every replica now reports a cold start that gets now
 **Test:** `AMove.ThatOnlyTheGatewaysRememberIsTaughtToTheUnitAgain`.
 
 **Cost:** None: the header already had the field.
+
+**Attacked:** Random runs with spares, hand-backs, forced cold starts, old disks and gateways that
+were cut off or restarted. Every unit came back.

@@ -16,3 +16,6 @@ meanwhile takes an assignment only from the replicas that command it.
 `AMove.ThatAForcedColdStartHasLostPutsNoSoundReplicaOut`.
 
 **Cost:** Needs format 11. The admission waits for one more save.
+
+**Attacked:** The same random runs as [CORE-13](core-13.md), and a real upgrade, rollback and raise
+from the build of format 10. No unit was left without a replica.

@@ -15,3 +15,8 @@ even if the first in line lacks it. The fast clock also needed [SIM-3](sim-3.md)
 **Test:** `AColdStart.CanBeForcedWithoutAReplicaThatIsHeardButHasNoSamples`.
 
 **Cost:** None.
+
+**Attacked:** If the replica that was cut from the plant had the newest disk, the status offered its
+setpoints, and no force could match them. The status now offers those of the two that can promise
+(`AColdStart.CanBeForcedThoughTheReplicaWithoutSamplesHasTheNewestDisk`); one that cannot save a
+move and has the newest disk must still be switched off first.

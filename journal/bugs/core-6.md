@@ -18,3 +18,6 @@ move still holds the move up until it is mended.
 `AMove.ThatIsHalfDoneIsDroppedByAForcedColdStartThatWouldHaveOneMember`.
 
 **Cost:** As for CORE-7.
+
+**Attacked:** Random runs with moves beside slow, full and failing disks and power cuts. No move
+stuck once the disks worked.

@@ -18,3 +18,9 @@ in its samples, which raises an alarm.
 
 **Cost:** Each replica saves once for each latched stop. A restart that was never acknowledged can
 be undone by a power cut, which leaves the turbine stopped. Fields in format 11.
+
+**Attacked:** A stop that latched while two replicas were down was not yet copied, and was lost with
+the plant's disk; the survivor now asks for it again
+(`APlantsDisk.ThatIsDestroyedBeforeTheMajorityIsBackLosesAStopWhichTheSurvivorAsksForAgain`). It is
+still lost if the plant's disk loses it and no running replica has seen it, or if a majority first
+returns in the restarted turbine's very first cycle.

@@ -11,3 +11,6 @@
 **Test:** `TurbineNodeTest.GoesOnToTheNextCycleWhenItsOscillatorJumpsBack`, `AWaitingTurbine.*` and `example_turbine.IsProtectedWhileItOpensNoCycle`. Four planted bugs in `tests/mutants/mended.toml` put the parts back.
 
 **Cost:** A turbine that waits for 16 cycles now stops. A real turbine's interface has one more rule.
+
+**Attacked:** Random runs in which a turbine's clock stepped by 0.9 ms to 100 s either way, beside
+other faults. None ran on uncontrolled.

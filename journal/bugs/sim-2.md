@@ -11,3 +11,6 @@
 **Test:** `TurbineNodeTest.RunsOnWithoutItsDiskEvenAfterAStall`, with a planted bug. Three tests beside it hold the limits.
 
 **Cost:** While the disk is bad, skipped cycles are as unsaved as consecutive ones already were.
+
+**Attacked:** Random runs with the plant's disk slow, full or failing, beside pauses, clock steps
+and power cuts. None ran on uncontrolled.

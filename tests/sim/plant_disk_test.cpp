@@ -47,6 +47,17 @@ TEST(APlantsDisk, ThatIsCorruptSometimesLosesAStopWhichTheUnitGivesBack) {
   EXPECT_GT(lost, 0);
 }
 
+TEST(APlantsDisk, ThatIsDestroyedBeforeTheMajorityIsBackLosesAStopWhichTheSurvivorAsksForAgain) {
+  for (const std::string_view fault : {"kill", "pause"}) {
+    const auto events =
+        fmt::format(R"({{at_s = 1, do = "{}", target = "hosts-of:0:2", for_ms = 2500}},
+        {{at_s = 2.5, do = "kill", target = "plant", disk = "empty", for_ms = 100}})",
+                    fault);
+    const sim::Run run = play(events, {.duration_s = 6, .setpoints_per_s = 0});
+    EXPECT_NE(run.evidence.units.front().samples.back().latched_stop, Cycle{}) << fault;
+  }
+}
+
 constexpr std::array troubles{R"("full_disk")", R"("failing_disk")",
                               R"("slow_disk", delay_ms = 2000)"};
 

@@ -44,6 +44,27 @@ TEST(AColdStart, CanBeForcedWithoutAReplicaThatIsHeardButHasNoSamples) {
   }
 }
 
+TEST(AColdStart, CanBeForcedThoughTheReplicaWithoutSamplesHasTheNewestDisk) {
+  const auto run = play(R"({at_s = 0.5, do = "cut", target = "host:0", from = "plant"},
+      {at_s = 1, do = "kill", target = "host:0", for_ms = 200},
+      {at_s = 1, do = "kill", target = ["host:1", "host:2"], disk = "empty", for_ms = 200},
+      {at_s = 3, do = "reform", target = "turbine:0"})",
+                        {.duration_s = 4});
+  EXPECT_TRUE(run.evidence.units.at(0).cold_starts.back().forced);
+}
+
+TEST(AColdStart, EndsItsHoldThoughItsLeaderIsCutFromTheGateways) {
+  for (int host = 0; host < 3; ++host) {
+    const auto run =
+        play(fmt::format(R"({{at_s = 0.5, do = "cut", target = "host:{}", from = "gateway:all"}},
+                       {{at_s = 1, do = "kill", target = "host:all", for_ms = 200}},
+                       {{at_s = 3, do = "restart_turbine", target = "turbine:0"}})",
+                         host),
+             {.duration_s = 4, .setpoints_per_s = 0});
+    EXPECT_TRUE(run.report.recovered()) << host;
+  }
+}
+
 // An engineer forces the cold start and restarts the turbine, twice a second from 7 s on.
 Run play_with_engineer(std::string_view events) {
   return play(fmt::format(R"({},

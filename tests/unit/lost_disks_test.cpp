@@ -69,6 +69,24 @@ TEST_F(AUnit, LeapsPastItsDisksSoThatASavedStopIsInForce) {
   EXPECT_EQ(sample.sensors.pitch_mdeg, feathered_mdeg);
 }
 
+// A gateway sends the order to force only once.
+TEST_F(AUnit, KeepsTheOrderToForceItsColdStartThroughALeap) {
+  run(60s);
+  order({.run = false});
+  const VersionedSetpoints stopped = report.newest;
+  unit.perform(Mute{2});
+  cut_power(false);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    unit.rig().step_clock(index, -40s);
+  }
+  run(8s);
+  ASSERT_LT(sample.cycle, stopped.start);
+  tell_replicas(ForceColdStart{stopped.version});
+  run(1s);
+  EXPECT_TRUE(is_commanded());
+  EXPECT_GT(sample.cycle, stopped.start);
+}
+
 TEST_F(AUnit, TakesNoLeapWhileItDecides) {
   run(10ms);
   const Cycle before = sample.cycle;

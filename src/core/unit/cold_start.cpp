@@ -1,6 +1,7 @@
 #include "core/unit/cold_start.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/unit/reconfiguration.hpp"
 
@@ -9,6 +10,8 @@ namespace {
 
 // A unit waits for a cycle that is no further ahead than this, and leaps to any later one.
 constexpr std::int64_t longest_wait_cycles = 20;
+
+constexpr std::int64_t force_valid_cycles = 100;
 
 // What sets one generation apart from every other, since incarnations are random.
 struct Origin {
@@ -216,6 +219,12 @@ void ColdStart::leap(ReplicaContext& replica) {
   replica.send(turbine_node_index, *leap_);
 }
 
+// An order to force is sent only once, so it must not expire in the leap.
+std::optional<Leap> ColdStart::take_leap() {
+  if (leap_ && forced_ && is_forced(leap_->from)) forced_->until = leap_->to + force_valid_cycles;
+  return std::exchange(leap_, std::nullopt);
+}
+
 void ColdStart::on_leap(const ReplicaContext& replica, const Leap& leap, Cycle now) {
   const bool is_deciding = replica.persister.cycle() + 1 >= now;
   if (leap.applies_in(now) && !is_deciding) leap_ = leap;
@@ -252,9 +261,8 @@ void ColdStart::end_cycle(const ReplicaContext& replica, const std::optional<Pre
 }
 
 void ColdStart::on_force(const ReplicaContext& replica, const ForceColdStart& order, Cycle now) {
-  constexpr std::int64_t valid_cycles = 100;
   if (blocked_by(replica) != ColdStartBlock::none)
-    forced_ = Forced{order.seen, order.format.value, now + valid_cycles};
+    forced_ = Forced{order.seen, order.format.value, now + force_valid_cycles};
 }
 
 void ColdStart::on_decision() {

@@ -17,7 +17,6 @@
 
 #include <array>
 #include <optional>
-#include <utility>
 
 #include "core/unit/context.hpp"
 #include "core/unit/learner.hpp"
@@ -91,7 +90,7 @@ class ColdStart {
 
   void on_force(const ReplicaContext& replica, const ForceColdStart& order, Cycle now);
   void on_leap(const ReplicaContext& replica, const Leap& leap, Cycle now);
-  std::optional<Leap> take_leap() { return std::exchange(leap_, std::nullopt); }
+  std::optional<Leap> take_leap();
   void on_decision();
   void on_new_assignment(ReplicaContext& replica);
 

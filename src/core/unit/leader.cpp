@@ -248,6 +248,17 @@ void Leader::on_relayed(ReplicaContext& replica, const Relayed& relayed) const {
   }
 }
 
+// The leader may be cut off from the gateways, and nothing else would end the hold.
+void Leader::forward_confirmation(ReplicaContext& replica) const {
+  if (!replica.agreement.is_member()) return;
+  const GroundState& state = replica.agreement.accepted().state;
+  const GenerationId generation = state.setpoint_state.generation_id.value;
+  const ReplicaIndex leader = state.membership.leader;
+  if (state.awaits_locks() && confirmed_ == generation && leader != replica.self.index) {
+    replica.outbox.post(NodeId{replica.self.unit, leader}, LocksConfirmed{generation});
+  }
+}
+
 // Of those that arrive between two proposals, the highest rank wins, and then the latest.
 void Leader::on_allowance(const Allowance& allowance, Cycle now) {
   const auto order = [](const Allowance& each) { return std::pair{rank_of(each), each.until}; };

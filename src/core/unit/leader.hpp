@@ -71,6 +71,7 @@ class Leader {
   void on_drain_order(const DrainOrder& order) { drain_order_ = order; }
   void on_allowance(const Allowance& allowance, Cycle now);
   void on_locks_confirmed(GenerationId generation) { confirmed_ = generation; }
+  void forward_confirmation(ReplicaContext& replica) const;
   void on_following();  // this replica has accepted another leader's proposal
   void on_reincarnation();
 

@@ -175,6 +175,7 @@ bool Replica::is_done(ArrayTime time) const {
 void Replica::close(LocalTime now) {
   context_.round.closed = true;
   leader_.repeat_command(context_);
+  leader_.forward_confirmation(context_);
   takeover_.answer_non_member(context_);
   context_.detector.count_silence(context_.cycle());
   if (is_move_on_two_disks(context_)) {
@@ -329,6 +330,7 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
         cold_start_.on_promise(context_, frame, promise, now);
       },
       [&](const Leap& leap) { cold_start_.on_leap(context_, leap, now); },
+      [&](const LocksConfirmed& locks) { leader_.on_locks_confirmed(locks.generation); },
       [&](const Heartbeat& heartbeat) {
         context_.observe(heartbeat.promised);
         if (heartbeat.disagrees_with_both) divergence_.on_peer_disagreeing_with_both(from, now);

@@ -200,6 +200,24 @@ bool ArrayView::has_setpoints(const UnitRecord& unit, LocalTime now) const {
   return members >= 2;
 }
 
+// A replica promises nothing without a synchronized clock and a sample. If the other two have
+// both, a forced cold start is theirs, and an order that named the third's setpoints would do
+// nothing.
+VersionedSetpoints ArrayView::best_available(const UnitRecord& unit, LocalTime now) const {
+  const auto can_promise = [&](const std::optional<ReceivedReport>& received) {
+    return is_fresh(received, now) && received->report.synchronized &&
+           received->report.sample.cycle != Cycle{};
+  };
+  const bool two_can_promise = std::ranges::count_if(unit.replicas, can_promise) >= 2;
+  VersionedSetpoints best;
+  for (const std::optional<ReceivedReport>& received : unit.replicas) {
+    if (!received || !is_fresh(received, now)) continue;
+    if (two_can_promise && !can_promise(received)) continue;
+    if (received->report.newest.version > best.version) best = received->report.newest;
+  }
+  return best;
+}
+
 TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   if (numbers_.is_retired(turbine)) return {.state = TurbineState::retired};
   const UnitRecord& unit = units_[turbine];
@@ -223,8 +241,8 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
     view.configured[index] = view.reintegrated[index] && report.configuration_saved &&
                              report.configuration == view.configuration;
     view.blocked_by = std::max(view.blocked_by, report.blocked_by);
-    if (report.newest.version > view.best_available.version) view.best_available = report.newest;
   }
+  view.best_available = best_available(unit, now);
   // A joining replica that is cut off may still report a block that the others have overcome.
   if (is_reporting_decisions(unit, now)) view.blocked_by = ColdStartBlock::none;
   view.condition = condition_of(turbine, now);

@@ -145,7 +145,7 @@ struct TurbineView {
   bool awaits_locks = false;  // see gateway/locks/restorer.hpp
   bool stops_often = false;   // as far as this gateway has observed
   ColdStartBlock blocked_by = ColdStartBlock::none;
-  // The newest setpoints among the replicas that report now. A forced cold start would use these.
+  // The newest setpoints among the replicas that a forced cold start would use now.
   VersionedSetpoints best_available;
   Drain drain;              // as last decided; it stays while the drained replica is down
   ReplicaIndex leader = 0;  // as last decided
@@ -304,6 +304,7 @@ class ArrayView {
   void update_decisions(UnitRecord& unit, const Report& report, LocalTime arrived) const;
 
   [[nodiscard]] bool has_setpoints(const UnitRecord& unit, LocalTime now) const;
+  [[nodiscard]] VersionedSetpoints best_available(const UnitRecord& unit, LocalTime now) const;
   [[nodiscard]] Condition condition_of(TurbineId turbine, LocalTime now) const;
   [[nodiscard]] Cycle median_cycle(LocalTime now) const;
   [[nodiscard]] bool is_reporting(const UnitRecord& unit, LocalTime now) const;

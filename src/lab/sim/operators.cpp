@@ -127,17 +127,12 @@ void SimulatedOperators::restart_turbine(TurbineId turbine) {
   request({.due = env_.now(), .turbines = {turbine}, .change = {.release_stop = latch.since}});
 }
 
-// The engineer confirms the newest setpoints that any replica reports.
+// The engineer confirms the setpoints that the status shows.
 void SimulatedOperators::force_cold_start(TurbineId turbine) {
   GatewayProcess* asked = running_gateway(0);
   if (asked == nullptr || !is_run(turbine)) return;
-  Version newest;
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const auto& latest = asked->view().replica(turbine, index);
-    if (!asked->view().is_fresh(latest, asked->local_now())) continue;
-    newest = std::max(newest, latest->report.newest.version);
-  }
-  asked->force_cold_start(turbine, newest);
+  const gateway::TurbineView view = asked->view().turbine(turbine, asked->local_now());
+  asked->force_cold_start(turbine, view.best_available.version);
 }
 
 // Orders go to the gateways in turn.
