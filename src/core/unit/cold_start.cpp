@@ -27,6 +27,15 @@ Cycle latest_cycle_in(const SetpointState& saved) {
                    saved.latched.value.since});
 }
 
+void log_cold_start(ReplicaContext& replica, Version from, bool forced) {
+  const auto& [epoch, state, hash] = replica.agreement.accepted();
+  const SetpointState& setpoints = state.setpoint_state;
+  replica.log.push_back(ColdStarted{
+      hash, state.cycle, from, forced, setpoints.generation_id, {state.awaits_locks()}});
+  replica.log.push_back(Configured{hash, setpoints.configuration});
+  replica.count_branch(forced ? Branch::forced_cold_start : Branch::cold_started);
+}
+
 }  // namespace
 
 void ColdStartTally::add(ReplicaIndex from, Incarnation incarnation,
@@ -198,15 +207,7 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   const bool has_locks_elsewhere = replica.holds_for_locks && !replica.topology.gateways.empty();
   if (configuration.format >= 11 && has_locks_elsewhere) state.held_until = {until_confirmed};
   agreement.initialize(state);
-  const AcceptedValue& initial = agreement.accepted();
-  replica.log.push_back(ColdStarted{initial.hash,
-                                    state.cycle,
-                                    tally_.best(),
-                                    forced,
-                                    state.setpoint_state.generation_id,
-                                    {state.awaits_locks()}});
-  replica.log.push_back(Configured{initial.hash, configuration});
-  replica.count_branch(forced ? Branch::forced_cold_start : Branch::cold_started);
+  log_cold_start(replica, tally_.best(), forced);
   return true;
 }
 
