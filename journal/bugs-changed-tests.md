@@ -58,6 +58,19 @@ green run on a busy machine says little about P4 on real processes. The simulate
 | Scripts of SITE-3, SITE-11, SITE-13 | Follow steps that the manual has gained | The procedures were wrong | Same demand, but more work for the engineer |
 | Script of DOCS-2 | Inverted: two killed replicas must latch | P6 always said so | The documents were corrected. The behaviour is the same |
 
+A further reader, who wrote none of them either, went through the changes to the site's tests, and those from aa75a870 to 736fd89f.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Scripts of SITE-3 and SITE-13 | Reload every machine, as the manual now says | Same fault and demand. SITE-13 also demands that the new gateway sees the array |
+| Script of an interrupted rotation | Runs `tidal keys write` if the playbook has it | Same demand. It imitates the playbook, and does not run it |
+| Script of machines left out of a rotation | Reloads them, and does not deploy | Same demand, for the new procedure. It no longer tries a deploy alone |
+| Script of a stolen gateway | Replaces the site token too | Same demand, but met by the manual's new step. A rotation alone still does not shut a thief out |
+| Script of DOCS-2 | Inverted | It agrees with P6, and keeps its control. It shows a corrected document, not a ride-through |
+| The rehearsal of an upgrade | Undrains the host that it drained by hand | Sound. An upgrade must now refuse that drain. The host is still dead when the recovery begins |
+| Fixtures of `AnUpgrade` and `Host` | A folder, and one shared `reload` | No expectation changed |
+| Tests of keyed stops and of locks, and one planted bug | Added | No existing test changed |
+
 The other edits follow a renamed call or a changed message, and keep their assertions.
 
 ## Promises that are weaker than they were

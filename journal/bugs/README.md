@@ -4,12 +4,13 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (5)
+## Open: tried, and not fixed in full (6)
 
 **Starting, moving and maintaining**
 - One slow replica stops a turbine, where a dead one costs at most a cycle ([NOISE-1](noise-1.md))
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
 - Two engineers can take two hosts away, since a drain has no owner ([SITE-8](site-8.md))
+- Growing after an upgrade ends the rollback ([SITE-10](site-10.md))
 
 **Found since the audit**
 - A locked turbine starts from disks that are older than the raise to format 11 ([NEW-BREAKORDERS-6](new-breakorders-6.md))
@@ -29,7 +30,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
 - After a clock step, a stop can latch one cycle before its ride-through is over ([NEW-READER-1](new-reader-1.md))
 
-## Fixed (158)
+## Fixed (157)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -163,7 +164,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A move that is half done can be neither finished nor undone ([CORE-6](core-6.md))
 - After a machine gets a new address, spares silently do not take over ([SITE-3](site-3.md))
 - `tidal retire --host` can never finish ([SITE-9](site-9.md))
-- Growing after an upgrade ends the rollback ([SITE-10](site-10.md))
 - A key rotation cannot be finished, and does not shut out a stolen gateway ([SITE-11](site-11.md))
 - The manual's way to give a gateway a new address is refused ([SITE-13](site-13.md))
 - An upgrade reports success without upgrading ([SITE-21](site-21.md))

@@ -11,3 +11,5 @@
 **Test:** `test_a_simulation_with_tiny_rates_ends` in `tests/cli/command_line_test.py`.
 
 **Cost:** none.
+
+**Attacked:** Rates of 1e-300 and 5e-324 end too.

@@ -16,3 +16,6 @@ such machines, replaces the site token after a theft, and takes the steps by han
 only their scripts in `tests/bugs`.
 
 **Cost:** more steps in the manual.
+
+**Attacked:** A host that had rotated was given its old keyring, while two machines still ran with
+the old keys. It refused to go back.

@@ -14,3 +14,6 @@ where it listens. The manual reloads every machine after a change of address.
 **Test:** `Link.GoesToTheAddressOfANewConfigOnlyOnceItsPeerIsSilent`.
 
 **Cost:** one more step in the manual.
+
+**Attacked:** The others reloaded while the old machine still ran, with the spare idle and with it
+in use. It took over in full both times.

@@ -16,3 +16,8 @@ who drain by hand, can still end each other's drain, as does the playbook.
 `AnUpgrade.LeavesAloneAHostThatSomebodyElseHasDrained`. No test shows what is left.
 
 **Cost:** `tidal upgrade --restart` must be able to write beside its config.
+
+**Attacked:** A refused drain left its note behind, so the next upgrade took a later drain by hand
+for its own. The note now goes:
+`AnUpgrade.LeavesAloneAHostThatSomebodyDrainedAfterItsOwnDrainWasRefused`. It still stays if the
+upgrade's own drain is ended by hand, and another is made before the next run.

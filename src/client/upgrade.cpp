@@ -93,9 +93,7 @@ class RollingUpgrade {
   void upgrade_all() {
     const std::map<std::uint16_t, std::string> gateways = gateways_to_upgrade();
     const std::vector<HostId> hosts = hosts_to_upgrade();
-    for (const HostFacts& host : fetch_fleet(client_).hosts) {
-      if (host.drained == 0) remove(note_of_drain(host.host));  // it was undrained by hand
-    }
+    forget_ended_drains();
     steps_ = hosts.size() + gateways.size();
     for (const HostId host : hosts) upgrade_host(host);
     for (const auto& [gateway, url] : gateways) upgrade_gateway(gateway, url);
@@ -169,6 +167,13 @@ class RollingUpgrade {
     return notes_ / fmt::format("drained-{}", host);
   }
 
+  // A note that outlives its drain would claim the next one, whoever makes it.
+  void forget_ended_drains() {
+    for (const HostFacts& host : fetch_fleet(client_).hosts) {
+      if (host.drained == 0) remove(note_of_drain(host.host));
+    }
+  }
+
   // Whoever drained a host may stop it at any moment, and relies on the drain until then.
   void require_no_foreign_drain(HostId host) {
     if (fetch_fleet(client_).hosts.at(host).drained == 0 || exists(note_of_drain(host))) return;
@@ -185,7 +190,12 @@ class RollingUpgrade {
     show_step(fmt::format("draining host {}", host));
     require_no_foreign_drain(host);
     write_private_file(note_of_drain(host), "");
-    drain(host);
+    try {
+      drain(host);
+    } catch (const UpgradeFailure&) {
+      forget_ended_drains();
+      throw;
+    }
     print("drained", name + ": drained, restarting");
     restart("host", host, target_.schedule.config.hosts[host].ports.address);
     std::string state = "no gateway answers";

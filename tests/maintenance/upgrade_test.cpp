@@ -128,6 +128,7 @@ class AnUpgrade : public testing::Test {
   void drain_by_hand() { ++drains_; }
 
   std::vector<HostFacts> idle_hosts;
+  bool refuses_drains = false;
 
   // For a few polls after the host's restart a turbine rides through a stop. Then it is in this
   // state.
@@ -172,7 +173,9 @@ class AnUpgrade : public testing::Test {
   ScratchFolder folder_;
   boost::asio::io_context io_;
   HttpServer server_{io_, test_address, 0, [this](const auto& request, const auto& respond) {
-                       respond(json_response(answer(request.target)));
+                       const bool refuses = refuses_drains && request.target.ends_with("/drain");
+                       respond(refuses ? json_response("{}", HttpStatus::conflict)
+                                       : json_response(answer(request.target)));
                      }};
   std::jthread thread_;
 };
@@ -184,6 +187,15 @@ TEST_F(AnUpgrade, IsRefusedWhileAnotherEngineerChangesTheSite) {
 }
 
 TEST_F(AnUpgrade, LeavesAloneAHostThatSomebodyElseHasDrained) {
+  drain_by_hand();
+  EXPECT_FALSE(upgrade_while({.drained = 1}, 0));
+  EXPECT_FALSE(has_restarted(0));
+}
+
+TEST_F(AnUpgrade, LeavesAloneAHostThatSomebodyDrainedAfterItsOwnDrainWasRefused) {
+  refuses_drains = true;
+  ASSERT_FALSE(upgrade_while({}, 0));
+  refuses_drains = false;
   drain_by_hand();
   EXPECT_FALSE(upgrade_while({.drained = 1}, 0));
   EXPECT_FALSE(has_restarted(0));
