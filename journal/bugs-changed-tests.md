@@ -58,7 +58,7 @@ green run on a busy machine says little about P4 on real processes. The simulate
 | Scripts of SITE-3, SITE-11, SITE-13 | Follow steps that the manual has gained | The procedures were wrong | Same demand, but more work for the engineer |
 | Script of DOCS-2 | Inverted: two killed replicas must latch | P6 always said so | The documents were corrected. The behaviour is the same |
 
-A further reader, who wrote none of them either, went through the changes to the site's tests, and those from aa75a870 to 736fd89f.
+A further reader, who wrote none of them either, went through the changes to the site's tests, and those from aa75a870 to 59ecb966.
 
 | Test | What changed | Verdict |
 |---|---|---|
@@ -69,7 +69,9 @@ A further reader, who wrote none of them either, went through the changes to the
 | Script of DOCS-2 | Inverted | It agrees with P6, and keeps its control. It shows a corrected document, not a ride-through |
 | The rehearsal of an upgrade | Undrains the host that it drained by hand | Sound. An upgrade must now refuse that drain. The host is still dead when the recovery begins |
 | Fixtures of `AnUpgrade` and `Host` | A folder, and one shared `reload` | No expectation changed |
-| Tests of keyed stops and of locks, and one planted bug | Added | No existing test changed |
+| Checker, the end of a hold | Moved into a function | The same rule |
+| Simulated engineer | Forces a cold start with the status's `best_available` | Sound, as a real engineer does. The simulator now takes the gateway's word for which disk is best |
+| Tests of keyed stops, locks and cold starts, and five planted bugs | Added | No existing test changed |
 
 The other edits follow a renamed call or a changed message, and keep their assertions.
 
