@@ -54,7 +54,7 @@ TEST(Restarts, AreCountedAcrossTheRaiseAndOutliveAColdStart) {
   EXPECT_EQ(count(run, EventKind::admitted), 6);
 }
 
-// Requests are longer in the older format, so fewer of them fit a proposal.
+// Requests have another length in the older format, and must still fit their proposal.
 TEST(TheOlderFormat, CostsABusyTurbineNoCycle) {
   Scenario scenario = scenario_with("", {.duration_s = 1, .setpoints_per_s = 1500});
   scenario.array.older_build = true;

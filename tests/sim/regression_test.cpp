@@ -94,6 +94,21 @@ TEST(Regression, ACurtailmentDoesNotWaitForAUnitWhoseCycleIsBehind) {
   }
 }
 
+// A turbine undoes a jump back, so a unit stays behind only if the others jump ahead.
+TEST(Regression, ACurtailmentDoesNotWaitForAUnitThatTheOthersHaveLeftBehind) {
+  for (const int lag_ms : {250, 350, 450}) {
+    const auto run = play(fmt::format(R"({{at_s = 0.5, do = "clock", step_us = {}, target = [
+          "unit:1", "turbine:1", "unit:2", "turbine:2"]}},
+        {{at_s = 2.5, do = "curtail", target = "turbine:all", percent = 40}})",
+                                      1000 * lag_ms),
+                          {.turbines = 3, .setpoints_per_s = 0});
+    const auto& units = run.evidence.units;
+    ASSERT_GT(units[1].samples.back().cycle - units[0].samples.back().cycle, 20) << lag_ms;
+    EXPECT_EQ(run.report.figures.setpoints_saved, 3) << lag_ms;
+    EXPECT_LT(run.report.figures.curtail_effect_ms_max, 250) << lag_ms;
+  }
+}
+
 TEST(Regression, TheArrayStaysTogetherWithAThirdOfItsReplicasDead) {
   const auto run = play(R"({at_s = 0.5, do = "kill", target = "leader:all"})",
                         {.turbines = 40, .hosts = 10, .duration_s = 6, .setpoints_per_s = 0});

@@ -160,6 +160,19 @@ TEST_F(Log, LetsALeaderThatHearsNoVoteProposeOnlyStopsOnceReceiptsWouldBeLost) {
   EXPECT_TRUE(std::ranges::all_of(due, is_stop, &Request::change));
 }
 
+TEST_F(Log, LetsALeaderFillItsProposalExactlyInEitherFormat) {
+  follow(5);
+  const Request request = numbered(1000, cycle + 45);
+  RequestQueue requests;
+  requests.receive(request, {}, cycle);
+  for (const Format format : {oldest_format, newest_format}) {
+    setpoint_state.configuration.format = format;
+    const std::size_t bytes = Encoded{request, format}.bytes().size();
+    EXPECT_EQ(requests.due(setpoint_state, log, cycle + 1, bytes).size(), 1) << +format;
+    EXPECT_EQ(requests.due(setpoint_state, log, cycle + 1, bytes - 1).size(), 0) << +format;
+  }
+}
+
 // A running unit that gets 1,000 requests a second. Each comes again up to a second later.
 class BusyUnit {
  public:
