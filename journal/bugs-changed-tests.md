@@ -75,6 +75,15 @@ A further reader, who wrote none of them either, went through the changes to the
 
 The other edits follow a renamed call or a changed message, and keep their assertions.
 
+Three planted bugs escaped after the fixes. Each is planted as before, and now names a new test. The old tests keep their assertions.
+These changes have had no second reader.
+
+| Planted bug | Why it escaped | What catches it now |
+|---|---|---|
+| `unit-behind-waits-for-the-start-cycle` | A turbine now undoes a jump back, so the old test no longer leaves a unit behind | The other units jump ahead. The test checks the lag, and makes the same demands |
+| `present-after-a-long-silence` | The silent replica is still called present for one cycle, but in this run it no longer reintegrates on that | The same faults. It must be absent in the first step after the outage |
+| `proposal-measured-in-the-newer-format` | Requests are shorter in format 10 than in 11, so the bug wastes room and cannot overfill a proposal | In each format, a request must fit room of its own length, and not one byte less |
+
 ## Promises that are weaker than they were
 
 These come from comparing `promises.md`, `api.md`, `security.md`, `export-limit.md` and `energy.md`. Most exceptions were removed, and

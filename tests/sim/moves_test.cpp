@@ -129,6 +129,20 @@ TEST(Spares, AReplicaThatFellSilentWhileThePlantWasAwayIsNotReintegratedAgain) {
   EXPECT_EQ(moves_to(3, run), 1);
 }
 
+TEST(Spares, AReplicaThatFellSilentWhileThePlantWasAwayIsAbsentFromTheFirstStepAfterIt) {
+  const auto run = play(R"({at_s = 0.1, do = "kill", target = "plant", for_ms = 10},
+      {at_s = 1.2, do = "cut", target = "host:1", one_way = true, for_ms = 1500})",
+                        {.duration_s = 4, .setpoints_per_s = 0, .spares = 1});
+  const auto& steps = run.evidence.units.at(0).steps;
+  const auto gap = std::ranges::adjacent_find(
+      steps, [](const auto& one, const auto& next) { return next.cycle - one.cycle > 100; });
+  ASSERT_NE(gap, steps.end());
+  const auto is_absence_in_first_step = [&](const Event& event) {
+    return event.kind == EventKind::absent && event.cycle == std::next(gap)->cycle;
+  };
+  EXPECT_EQ(count(run, &UnitEvidence::events, is_absence_in_first_step), 1);
+}
+
 // The disk first fills just after it has been tested for the move.
 TEST(Spares, AMoveWaitsForADiskThatFillsAgainAndAgain) {
   const auto run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
