@@ -4,15 +4,24 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (6)
+## Open: tried, and not fixed in full (11)
+
+**Control, stops and locks**
+- A latched stop that the plant could not save is lost in its crash, unless a running replica asks for it in time ([KNOWN-3, CORE-10](known-3.md))
+
+**Orders and their answers**
+- A bare keyed stop applies twice if its repeat reaches a gateway that cannot check the key ([KNOWN-5](known-5.md))
 
 **Starting, moving and maintaining**
+- A cold start cannot be forced while the replica with the newest disk is running but cannot save a move ([CORE-5](core-5.md))
 - One slow replica stops a turbine, where a dead one costs at most a cycle ([NOISE-1](noise-1.md))
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
+- A move sticks if a disk breaks just after its test ([CORE-6](core-6.md))
 - Two engineers can take two hosts away, since a drain has no owner ([SITE-8](site-8.md))
 - Growing after an upgrade ends the rollback ([SITE-10](site-10.md))
 
 **Found since the audit**
+- A removed lock returns with a gateway that was away, if the unit cold-starts again before they meet ([NEW-BREAKORDERS-3](new-breakorders-3.md))
 - A locked turbine starts from disks that are older than the raise to format 11 ([NEW-BREAKORDERS-6](new-breakorders-6.md))
 - `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-BREAKORDERS-7](new-breakorders-7.md))
 
@@ -30,7 +39,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
 - After a clock step, a stop can latch one cycle before its ride-through is over ([NEW-READER-1](new-reader-1.md))
 
-## Fixed (157)
+## Fixed (152)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -47,7 +56,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A saved lock loses its record to an unlock that overtakes it ([ORDERS-23](orders-23.md))
 - A lock whose removal was saved comes back ([ORDERS-19](orders-19.md))
 - A cut-off gateway says that no turbine is locked ([ORDERS-7](orders-7.md))
-- A latched stop vanishes with the plant's unsaved state ([KNOWN-3, CORE-10](known-3.md))
 - A control law can ignore a saved stop ([KNOWN-8](known-8.md))
 - One flipped bit in the leader's sample becomes a wrong command ([KNOWN-10](known-10.md))
 - One disk from another site overrides two good ones ([SITE-1](site-1.md))
@@ -67,7 +75,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - An operator can predict the id of another's stop or lock ([ORDERS-12](orders-12.md))
 - With six tabs open, the console cannot send a stop or a lock ([DOCS-1](docs-1.md))
 - An abandoned order applies when its gateway wakes ([KNOWN-4](known-4.md))
-- A keyed stop applies twice, and so does any value beside it ([KNOWN-5](known-5.md))
 - A keyed change applies twice after one gateway loses its disk ([PROMISES-5](promises-5.md))
 - A key is applied twice within seconds, after one wall clock was an hour out ([ORDERS-20](orders-20.md))
 - A limit beside a stop ignores `if_revision` ([KNOWN-16](known-16.md))
@@ -156,12 +163,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 **Starting, moving and maintaining**
 - One fast clock keeps the entire array from starting after a power cut ([SIM-3](sim-3.md))
-- A cold start waits for ever for a replica that is heard but cannot promise ([CORE-5](core-5.md))
 - After a move that some disks forgot, a blocked unit shows no block and cannot be forced ([CORE-13, SIM-7](core-13.md))
 - After a forced cold start, a returning replica with a later assignment is never admitted ([CORE-14](core-14.md))
 - A replica proposes, votes and commands while far out of bound ([SIM-4, PROMISES-14](sim-4.md))
 - The planner accepts timings under which P4 fails ([SIM-10](sim-10.md))
-- A move that is half done can be neither finished nor undone ([CORE-6](core-6.md))
 - After a machine gets a new address, spares silently do not take over ([SITE-3](site-3.md))
 - `tidal retire --host` can never finish ([SITE-9](site-9.md))
 - A key rotation cannot be finished, and does not shut out a stolen gateway ([SITE-11](site-11.md))
@@ -196,7 +201,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - One OPC UA client's subscription keeps changes from the others ([NEW-BREAKACCESS-2](new-breakaccess-2.md))
 - A keyed repeat of an unlock or an export limit undoes a later order ([NEW-BREAKORDERS-1](new-breakorders-1.md))
 - Gateways confirm a cold start without a lock that they had just shown ([NEW-BREAKORDERS-2](new-breakorders-2.md))
-- A removed lock returns with a gateway that was away ([NEW-BREAKORDERS-3](new-breakorders-3.md))
 - An abandoned `confirm-locks` starts turbines when its gateway wakes ([NEW-BREAKORDERS-4](new-breakorders-4.md))
 - A lock that the older build took is restored five seconds late ([NEW-BREAKORDERS-5](new-breakorders-5.md))
 - A spare is given a replica whose host has just been drained ([NEW-LEAD-1](new-lead-1.md))

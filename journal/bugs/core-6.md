@@ -1,6 +1,6 @@
-# CORE-6: A move that is half done can be neither finished nor undone
+# CORE-6: A move sticks if a disk breaks just after its test
 
-**State:** fixed
+**State:** open, tried
 
 **Showed:** (1) A disk that had broken unnoticed made a move stick after it had evicted a sound
 replica. (2) One of the two replicas that stay died for good between the move's decision and its
@@ -11,8 +11,11 @@ it on, even if that left one member.
 
 **Fix:** (1) Both disks are tested first ([CORE-7](core-7.md)). (2) A forced cold start drops a move
 that would leave it one member. The new host cannot have been admitted, since the replica that stays
-has not saved the assignment. A disk that breaks in the few milliseconds between its test and the
-move still holds the move up until it is mended.
+has not saved the assignment.
+
+**Remains:** A disk that breaks between its test and its save of the move holds the move up until it
+is mended, and the unit has two replicas meanwhile. In the simulator that is any moment from 10 to
+60 ms after the order (`tests/bugs/core/repro/move_stuck_on_a_disk_that_breaks_after_its_test.py`).
 
 **Test:** `AMove.DoesNotEvictASoundReplicaBesideADiskThatHasBrokenUnused`,
 `AMove.ThatIsHalfDoneIsDroppedByAForcedColdStartThatWouldHaveOneMember`.

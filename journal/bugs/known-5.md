@@ -1,6 +1,6 @@
-# KNOWN-5: A keyed stop applies twice, and so does any value beside it
+# KNOWN-5: A bare keyed stop applies twice if its repeat reaches a gateway that cannot check the key
 
-**State:** fixed
+**State:** open, tried
 
 **Showed:** The repeat of a stop with a limit, at a gateway that had been down, overwrote a newer
 limit.
@@ -11,6 +11,10 @@ limit.
 the key cannot be checked, a stop with values is not applied. A bare stop is then made anew under
 the gateway's own id, since a second stop does less harm than none. So a bare stop can still stop a
 turbine twice, by choice. The campaign draws keyed stops.
+
+**Remains:** The repeat undoes a start that was saved in between, and is answered `saved` with a new
+revision (`tests/bugs/known/repro/bare_keyed_stop_applies_twice.py`). Values beside a stop no longer
+apply twice.
 
 **Test:** `IdempotencyKeys.AGatewayThatCannotCheckAKeySendsABareStopAndNoOther`,
 `Stops.WhoseKeyTheUnitCannotCheck…`, `RequestConditions.AStopsKeyIsCheckedLikeAnyOther`.
