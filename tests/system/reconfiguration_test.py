@@ -30,6 +30,7 @@ STOPPED_TURBINE = TURBINES - 1  # stopped once, and then given no order
 GROWN_TURBINES, NEW_HOST = 9, HOSTS + SPARES
 FIRST_SPARE, SECOND_SPARE = HOSTS, HOSTS + 1
 OUTAGE_S = 0.47  # longer than a request lives, and shorter than a ride-through
+PRESENT_WHILE_SILENT_S = 0.1  # as in the check of P7
 LAW, FIRST_LAW = "storm_control", "pitch_and_brake"
 
 
@@ -114,9 +115,14 @@ class Reconfigurer(FaultInjector):
         """The fault ends when the spare is due, so the check of P7 allows 2 s from then."""
         nodes = self._replicas_on(number)
         with self._episode("lose a host", nodes, kills=True):
+            due = time.monotonic() + SPARE_AFTER_S - PRESENT_WHILE_SILENT_S
             self.array.kill(host(number))
             time.sleep(SPARE_AFTER_S / 2)
-            self._expect(not self._replicas_on(spare), f"spare {spare} did not wait")
+            taken = self._replicas_on(spare)
+            if time.monotonic() < due:
+                self._expect(not taken, f"spare {spare} did not wait")
+            else:  # the check of P7 still judges the wait, from the records
+                self.skipped.append(f"a look at spare {spare} while it waits: this one came late")
             time.sleep(SPARE_AFTER_S / 2)
         self._expect(
             self._replicas_on(spare) == nodes, f"spare {spare} is not in place of {number}"
