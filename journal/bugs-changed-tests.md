@@ -71,6 +71,7 @@ A further reader, who wrote none of them either, went through the changes to the
 | Fixtures of `AnUpgrade` and `Host` | A folder, and one shared `reload` | No expectation changed |
 | Checker, the end of a hold | Moved into a function | The same rule |
 | Simulated engineer | Forces a cold start with the status's `best_available` | Sound, as a real engineer does. The simulator now takes the gateway's word for which disk is best |
+| `reconfiguration_test.py`, "spare did not wait" | The look counts only if it ended before the spare was due | Sound: a later look shows nothing, and P7's check judges the wait from the records in every run |
 | Tests of keyed stops, locks and cold starts, and five planted bugs | Added | No existing test changed |
 
 The other edits follow a renamed call or a changed message, and keep their assertions.

@@ -25,7 +25,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A locked turbine starts from disks that are older than the raise to format 11 ([NEW-BREAKORDERS-6](new-breakorders-6.md))
 - `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-BREAKORDERS-7](new-breakorders-7.md))
 
-## Open: not reached (6)
+## Open: not reached (7)
 
 **Orders and their answers**
 - A leader that is cut from the gateways keeps the lead, so orders go unanswered and the farm stays under its export limit ([SIM-9](sim-9.md))
@@ -37,6 +37,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 **Found since the audit**
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
+- A replica's clock fault soon after the turbine's can cost five cycles ([NEW-LEAD-2](new-lead-2.md))
 - After a clock step, a stop can latch one cycle before its ride-through is over ([NEW-READER-1](new-reader-1.md))
 
 ## Fixed (152)
