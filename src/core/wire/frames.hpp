@@ -271,7 +271,7 @@ struct ExportAllowance {
 
 // One replica's view, sent to every gateway on a fixed period.
 struct Report {  // NOLINT(clang-analyzer-optin.performance.Padding): its order is its format
-  Cycle cycle;  // by the sender's clock
+  Cycle cycle;   // by the sender's clock
   Role role = Role::joining;
   ColdStartBlock blocked_by = ColdStartBlock::none;
   bool synchronized = false;
