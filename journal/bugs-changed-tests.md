@@ -72,6 +72,10 @@ A further reader, who wrote none of them either, went through the changes to the
 | Checker, the end of a hold | Moved into a function | The same rule |
 | Simulated engineer | Forces a cold start with the status's `best_available` | Sound, as a real engineer does. The simulator now takes the gateway's word for which disk is best |
 | `reconfiguration_test.py`, "spare did not wait" | The look counts only if it ended before the spare was due | Sound: a later look shows nothing, and P7's check judges the wait from the records in every run |
+| Simulated engineer, read again | As above | Sound. It changes no check or limit, and an engineer sees no other version. But no run now forces with a version that the status does not offer |
+| Planted bug `spare-takes-a-drained-host` | Also removes the leader's check of NEW-LEAD-1 | Sound. That check guards the same rule, and has a planted bug of its own. Same complaint, and caught |
+| Planted bug `no-watchdog-while-late` | Also silences the checker's rule on lapses, in the planted copy only | Sound. That can only make the bug harder to catch. Same complaint, and caught |
+| Planted bug `reintegrated-before-the-move-is-saved` | Its power cut comes 0.5 s later, and the plant cannot save the move | Sound. The timing changed so that a bug shows, not so that a run passes. Same complaint, and caught |
 | Tests of keyed stops, locks and cold starts, and five planted bugs | Added | No existing test changed |
 
 The other edits follow a renamed call or a changed message, and keep their assertions.

@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (11)
+## Open: tried, and not fixed in full (13)
 
 **Control, stops and locks**
 - A latched stop that the plant could not save is lost in its crash, unless a running replica asks for it in time ([KNOWN-3, CORE-10](known-3.md))
@@ -20,12 +20,16 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - Two engineers can take two hosts away, since a drain has no owner ([SITE-8](site-8.md))
 - Growing after an upgrade ends the rollback ([SITE-10](site-10.md))
 
+**The checker, the tests and the documents**
+- P4 is called held in a run whose faults excuse all of it ([SIM-13](sim-13.md))
+
 **Found since the audit**
+- Gateways that lost their disks confirm a cold start without a lock that they have shown for under five seconds ([NEW-BREAKORDERS-2](new-breakorders-2.md))
 - A removed lock returns with a gateway that was away, if the unit cold-starts again before they meet ([NEW-BREAKORDERS-3](new-breakorders-3.md))
 - A locked turbine starts from disks that are older than the raise to format 11 ([NEW-BREAKORDERS-6](new-breakorders-6.md))
 - `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-BREAKORDERS-7](new-breakorders-7.md))
 
-## Open: not reached (7)
+## Open: not reached (8)
 
 **Orders and their answers**
 - A leader that is cut from the gateways keeps the lead, so orders go unanswered and the farm stays under its export limit ([SIM-9](sim-9.md))
@@ -36,11 +40,12 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A replica cannot rejoin while its turbine is silent, so one later failure puts the turbine out ([KNOWN-19](known-19.md))
 
 **Found since the audit**
+- A keyed repeat of `confirm-locks` also confirms a later cold start ([NEW-AGAIN-1](new-again-1.md))
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
 - A replica's clock fault soon after the turbine's can cost five cycles ([NEW-LEAD-2](new-lead-2.md))
 - After a clock step, a stop can latch one cycle before its ride-through is over ([NEW-READER-1](new-reader-1.md))
 
-## Fixed (152)
+## Fixed (150)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -187,7 +192,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - The checker stops comparing clocks for as long as a second fault lasts ([SIM-6](sim-6.md))
 - `tidal check` passes a run that has lost most of its records ([SIM-11](sim-11.md))
 - `tidal check` passes a restart or a setpoint that nobody ordered ([SIM-12](sim-12.md))
-- A delay of 1 µs on a link excuses every gap and stop ([SIM-13](sim-13.md))
 - The checker fails a run in which a turbine is retired at once ([SIM-15](sim-15.md))
 - `tidal check` calls P7 broken in sound records of an older build ([SITE-15](site-15.md))
 - After new ratings, limits read 200% and `tidal check` calls a faultless run broken ([DOCS-7](docs-7.md))
@@ -201,7 +205,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - One OPC UA Write of many stops holds up everybody's ([NEW-BREAKACCESS-1](new-breakaccess-1.md))
 - One OPC UA client's subscription keeps changes from the others ([NEW-BREAKACCESS-2](new-breakaccess-2.md))
 - A keyed repeat of an unlock or an export limit undoes a later order ([NEW-BREAKORDERS-1](new-breakorders-1.md))
-- Gateways confirm a cold start without a lock that they had just shown ([NEW-BREAKORDERS-2](new-breakorders-2.md))
 - An abandoned `confirm-locks` starts turbines when its gateway wakes ([NEW-BREAKORDERS-4](new-breakorders-4.md))
 - A lock that the older build took is restored five seconds late ([NEW-BREAKORDERS-5](new-breakorders-5.md))
 - A spare is given a replica whose host has just been drained ([NEW-LEAD-1](new-lead-1.md))

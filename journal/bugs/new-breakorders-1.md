@@ -14,3 +14,5 @@ Without them the call is a 400 that says so.
 `ExportRoutesTest.TakesNoOrderUnderAKeyThatNamesNoOrder`.
 
 **Cost:** Interface, for clients that sent a key there.
+
+**Attacked:** `confirm-locks` ignores the header too: [NEW-AGAIN-1](new-again-1.md).

@@ -1,6 +1,6 @@
-# NEW-BREAKORDERS-2: Gateways confirm a cold start without a lock that they had just shown
+# NEW-BREAKORDERS-2: Gateways that lost their disks confirm a cold start without a lock that they have shown for under five seconds
 
-**State:** fixed
+**State:** open, tried
 
 **Showed:** Both gateways lost their disks, and went on showing a lock from the unit's reports. Later
 the hosts and the plant came back with old disks. The gateways confirmed, and the turbine generated.
@@ -9,6 +9,11 @@ the hosts and the plant came back with old disks. The gateways confirmed, and th
 
 **Fix:** A gateway opens an entry for any lock that a unit has held for five seconds without one.
 That also gives a second copy to a gateway that is cut off from the one that took the lock.
+
+**Remains:** If the hosts and the plant come back with old disks within those five seconds, the
+locked turbine generates, though both gateways ran on and had just shown the lock
+(`tests/bugs/promises/repro/lock_just_shown_is_lost_before_it_is_recorded_again.py`). It takes the
+loss of all six disks that had the lock.
 
 **Test:** `MaintenanceLocks.WhoseEntriesAreLostAreRecordedAgainFromTheUnit`,
 `KeepTheirReasonThoughAGatewayThatWasApartHasRecordedThemToo`.

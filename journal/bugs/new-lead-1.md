@@ -13,3 +13,6 @@ which a drain had been decided since.
 **Test:** `FixedSeedsOverloaded.LoseCyclesButBreakNoPromise`, with the bug planted back.
 
 **Cost:** None.
+
+**Attacked:** A dead host was drained at 30 moments, 10 ms apart, around the spare's takeover. P7
+held in each.
