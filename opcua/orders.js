@@ -147,9 +147,9 @@ export class Orders {
   }
 
   /**
-   * An order is `{path, body, expires, isStop, isUnlock}`, and must be given as soon as it is
-   * received. A session's orders for one turbine are sent one after another, but a stop passes
-   * all that are not stops.
+   * An order is `{path, body, expires, isStop, isUnlock, namesPrevious}`, and must be given as soon
+   * as it is received. A session's orders for one turbine are sent one after another, but a stop
+   * passes all that are not stops.
    */
   async give(user, order) {
     // JSON would turn NaN into null, which means "no limit".
@@ -204,12 +204,21 @@ export class Orders {
       const reply = await this.#gateways.callAt(url, "/cycles", { token: user.token });
       if (reply.status === 401) return statusOf(reply);
       if (!reply.body.cycles?.some(Boolean)) continue;
+      const label = order.namesPrevious
+        ? await this.#previousAt(url, user, order)
+        : labelFor(order, receipt, reply.body.cycles);
+      if (!label) continue;
       if (isOverdue(receipt)) return StatusCodes.BadServerTooBusy;
-      const label = labelFor(order, receipt, reply.body.cycles);
       status = await this.#post(url, user, { ...order, body: { ...order.body, ...label } });
       if (status !== StatusCodes.BadNotSupported) break; // else this one is of an earlier build
     }
     return status;
+  }
+
+  /** An export limit has no expiry. It names the one before, so it cannot replace a newer one. */
+  async #previousAt(url, user, { path }) {
+    const { status, body } = await this.#gateways.callAt(url, path, { token: user.token });
+    return status === 200 ? { if_order: body.order } : undefined;
   }
 
   async #post(url, user, { path, body }) {

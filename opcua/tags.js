@@ -119,7 +119,7 @@ export const turbineMethods = {
 
 const count = (about, read) => ({ type: Int32, about, read });
 
-const exportLimit = (body) => ({ path: "/export-limit", body });
+const exportLimit = (body) => ({ path: "/export-limit", body, namesPrevious: true });
 
 /** Without a limit, the rated power is all that limits the farm. */
 function exportLimitOf({ export_limit: limit, summary }) {

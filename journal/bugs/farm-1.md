@@ -16,3 +16,6 @@ the farm takes over.
 `ExportLimit.IsTakenOverByAGatewayThatHearsMoreOfTheFarm`.
 
 **Cost:** If neither gateway can send to a turbine that both hear, they swap every 30 s.
+
+**Attacked:** 400 drawn simulations of 3 to 8 turbines and 2 or 3 gateways, with one-way cuts, loss, pauses,
+empty and old disks, cold starts, growth and format 10. No mean was over its bound.

@@ -15,3 +15,6 @@ steady clock. A date still counts only for an alarm that has both ended and been
 
 **Cost:** Marks are kept for 104 days, not 14. After the upgrade, old alarms that are still current
 and have no mark are sent once, in one message.
+
+**Attacked:** Three real gateways, with one or two clocks stepped by 400 days either way or 4,000 back, and
+restarts between. Each of five stops was sent once.

@@ -8,10 +8,16 @@
 
 **Fix:** The first gateway to see it run out writes its end to the ledger. A shelving also ends if
 the cycle is before its start, or a gateway sees the cycles go back. It is not tied to a generation,
-because the stops that it sets aside often come with a cold start.
+because the stops that it sets aside often come with a cold start. A gateway that starts also ends
+any whose time is over by its wall clock.
 
-**Test:** `Alarms.AShelvingThatHasRunOutStaysSoWhenCyclesGoBack` and
+**Test:** `Alarms.AShelvingThatHasRunOutStaysSoWhenCyclesGoBack`,
+`Alarms.AShelvingThatRanOutWhileEveryGatewayWasDownDoesNotResume` and
 `AlarmTable.AShelvingEndsForGoodOnceCyclesAreBeforeItsStartAndANewerOneOutlivesThat`.
 
-**Cost:** An alarm event has one more element, which older builds ignore. If every gateway is down
-while a shelving is in force, and cycles resume within its span, it goes on from there.
+**Cost:** An alarm event has one more element, which older builds ignore. A gateway that starts with
+its clock far ahead ends shelvings early. One that has not run out by the wall clock when every gateway
+returns goes on by its cycles, so it is longer by as much as those went back within its span.
+
+**Attacked:** A shelving of one hour, a blackout of two, and lost disks: the next stop was shelved. The
+rule for a gateway's start mends that.

@@ -20,3 +20,5 @@ that lowers one, and raises `export_exceeded` by that share.
 
 **Cost:** Format 11. In format 10 there are no ordinals: any gateway lowers a share to its own order's, and
 only the one that took an order raises it. So there a gateway with an old, lower order wins.
+
+**Attacked:** The 400 drawn simulations of [FARM-1](farm-1.md), half with orders among the faults. It held.

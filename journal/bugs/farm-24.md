@@ -6,10 +6,14 @@
 
 **Cause:** The cycles' leap of an hour was taken for time in which it could have.
 
-**Fix:** Cycles bound the energy only if they have gained less than 45 minutes on the wall clock, or that has
-gone back.
+**Fix:** Cycles that have gone on by about an hour or more may have leapt, so that hour does not count,
+unless the wall clock has gone back.
 
-**Test:** `Meter.AJumpIsNotBelievedBecauseCyclesLeaptWhenTheSiteRestarted`.
+**Test:** `Meter.AJumpIsNotBelievedBecauseCyclesLeaptWhenTheSiteRestarted`,
+`Meter.AJumpIsNotBelievedThoughTheSiteWasDownForPartOfTheLeap`.
 
-**Cost:** If a clock is set back by more than that while its gateway is down, the gap may be shown as
+**Cost:** If a clock is set back by more than half of its gateway's downtime, and that was about an hour
+or more, the gap may be shown as
 unmetered.
+
+**Attacked:** After a blackout of 20 minutes the same jump of 900 kWh was still believed. That is fixed.

@@ -1,6 +1,6 @@
 # FARM-8: Lifting derates breaks both bounds of the export limit
 
-**State:** fixed
+**State:** open, tried
 
 **Showed:** With no fault, the 10 s mean was up to 2.3% over the limit and 2.5% under it.
 
@@ -19,4 +19,12 @@ limit, and the turbines rose at their full 150 kW/s. No allocator can mend that,
 output goes at once. With `power_ramp_kw_s` from 10 to 70, 2 of 300 were over: one by 0.05% more than is
 allowed, and one while its turbine was still coming down at its own rate.
 
+**Open:** The reported runs now keep both bounds, but those two cases do not. With `power_ramp_kw_s` at 10,
+three turbines were 530% over a limit of 75 kW, 30 s after its ramp:
+`tests/bugs/farm/repro/limit_exceeded_with_a_slow_power_ramp.py`. The dip is shown by
+`tests/bugs/farm/repro/limit_missed_when_a_farm_far_below_it_is_let_go.sh`. Both need the control law to
+follow an export cap faster than its own ramp, which is a new law. A gateway cannot do it.
+
 **Cost:** Turbines that are let go take some tens of seconds to come level with the others.
+
+**Attacked:** The slow ramp and the dip were reproduced against the first bounds, so the bug is open again.

@@ -15,3 +15,5 @@ are bounded as in [FARM-8](farm-8.md).
 `DrawnFarm.StaysUnderItsLimitWhenTurbinesAreLetGoAsTheLastGatewayFails`.
 
 **Cost:** Format 11. With no gateway, a turbine that was below its share stays there for 12 s more.
+
+**Attacked:** The drawn simulations of [FARM-1](farm-1.md) lift derates among cuts and failing gateways. It held.

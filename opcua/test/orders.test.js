@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { Orders } from "../orders.js";
-import { turbineMethods, turbineTags } from "../tags.js";
+import { farmMethods, turbineMethods, turbineTags } from "../tags.js";
 
 class HeldGateways {
   urls = ["first"];
@@ -12,6 +12,7 @@ class HeldGateways {
 
   async callAt(_, path, { body }) {
     if (path === "/cycles") return { status: 200, body: { cycles: [9], known_stops: [this.stop] } };
+    if (!body) return { status: 200, body: { order: "7-1" } };
     await new Promise((answer) => this.posts.push({ body, answer }));
     return { status: 200, body: {} };
   }
@@ -83,6 +84,12 @@ it("floods no gateway with stops, and holds none up behind another turbine's", a
   }
   assert.equal(stopsSent().length, 4);
   assert.ok((await Promise.all(repeats)).every((status) => status.isGood()));
+});
+
+it("names the export limit that an order is to replace", async (test) => {
+  const { gateways, give } = await bridge(test);
+  give(farmMethods.LiftExportLimit.call());
+  assert.deepEqual((await gateways.next()).body, { limit_w: null, if_order: "7-1" });
 });
 
 it("drops an order whose time ran out while a gateway was sought", async (test) => {

@@ -246,6 +246,23 @@ TEST_F(Alarms, AShelvingThatHasRunOutStaysSoWhenCyclesGoBack) {
   EXPECT_EQ(table.shelf_of(table.alarms().back(), within), nullptr);
 }
 
+TEST_F(Alarms, AShelvingThatRanOutWhileEveryGatewayWasDownDoesNotResume) {
+  const UtcTime made = snapshot().clocks.utc;
+  table.add({.point = {AlarmKind::safe_stop, 1},
+             .cycle = cycle(),
+             .action = AlarmEvent::Action::shelve,
+             .utc = made,
+             .until = cycle() + 1h / 10ms,
+             .from = cycle()});
+  const auto ends_at_start = [&](UtcTime utc) {
+    Snapshot seen = snapshot();
+    seen.clocks.utc = utc;
+    return AlarmDebouncer{schedule, table}.review(seen, {0, {true, true}}, false).size();
+  };
+  EXPECT_EQ(ends_at_start(made + 59min), 0);
+  EXPECT_EQ(ends_at_start(made + 2h), 1);
+}
+
 TEST_F(Alarms, AZoneWhoseHostsAreAllRetiredIsNotLost) {
   Snapshot seen = snapshot();
   const GatewayStates gateways{0, {true, true}};

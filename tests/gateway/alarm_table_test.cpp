@@ -89,10 +89,10 @@ TEST(AlarmTable, AShelvingEndsForGoodOnceCyclesAreBeforeItsStartAndANewerOneOutl
     const AlarmTable table = table_of(events);
     return table.shelf_of(table.alarms().back(), at(52'000)) != nullptr;
   };
-  EXPECT_TRUE(table_of(events).shelving_ends(at(52'000), false).empty());
-  events.push_back(table_of(events).shelving_ends(at(100), false).at(0));
+  EXPECT_TRUE(table_of(events).shelving_ends(at(52'000), at(52'000), false).empty());
+  events.push_back(table_of(events).shelving_ends(at(100), at(100), false).at(0));
   EXPECT_FALSE(is_shelved());
-  EXPECT_TRUE(table_of(events).shelving_ends(at(100), true).empty());
+  EXPECT_TRUE(table_of(events).shelving_ends(at(100), at(100), true).empty());
   shelving.cycle = {50'001};
   events.push_back(shelving);
   EXPECT_TRUE(is_shelved());

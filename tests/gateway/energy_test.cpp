@@ -155,6 +155,12 @@ TEST(Meter, AJumpIsNotBelievedBecauseCyclesLeaptWhenTheSiteRestarted) {
   EXPECT_EQ(gap_between(0, reading_at(0s, 5'000'000), after, rules).energy_j, 0);
 }
 
+TEST(Meter, AJumpIsNotBelievedThoughTheSiteWasDownForPartOfTheLeap) {
+  EnergyReading after = reading_at(20min, 5'000'000 + 900 * 3'600'000ULL);
+  after.cycle = after.cycle + 40min / 10ms;
+  EXPECT_EQ(gap_between(0, reading_at(0s, 5'000'000), after, rules).energy_j, 0);
+}
+
 // ---- The log ----
 
 // A turbine that stands still for three hours from midnight, and then gives 400 kW.
@@ -487,6 +493,28 @@ TEST_F(EnergyReport, AGatewayLearnsWhatTheOtherSawWhileItWasDown) {
   for (int second = 0; second < 60 && observed_s(0) != observed_s(1); ++second) produce_for(1s);
   EXPECT_EQ(observed_s(0), observed_s(1));
   EXPECT_NEAR(report(0)["energy_kwh"], report(1)["energy_kwh"], 0.02);
+}
+
+TEST_F(EnergyReport, GatewaysStillCatchUpAfterBothClocksWereAhead) {
+  const auto step_clocks = [&](auto by) {
+    for (Machine& machine : machines) machine.loop.step_wall_clock(by);
+    leap(2min);
+    produce_for(2s);
+  };
+  produce_for(10s);
+  step_clocks(72h);
+  leap(11min);
+  produce_for(20s);
+  step_clocks(-72h);
+  kill(0);
+  produce_for(3s);
+  start(0);
+  produce_for(1s);
+  const auto observed_s = [&](int gateway) { return report(gateway)["steps"][49]["time_s"]; };
+  EXPECT_NE(observed_s(0), observed_s(1));
+  leap(11min);
+  for (int second = 0; second < 60 && observed_s(0) != observed_s(1); ++second) produce_for(1s);
+  EXPECT_EQ(observed_s(0), observed_s(1));
 }
 
 TEST_F(EnergyReport, AWallClockThatIsWrongForAMomentMovesNoEnergy) {

@@ -113,6 +113,17 @@ TEST_F(ExportRoutesTest, TakesNoOrderUnderAKeyThatNamesNoOrder) {
   EXPECT_EQ(status(0)["limit_w"], 500'000);
 }
 
+TEST_F(ExportRoutesTest, RefusesALateOrderThoughOnlyTheUnitsShowThatAnotherCameFirst) {
+  cut(0, 1);
+  const Json before = status(1)["order"];
+  limit_to_half();
+  pass(200ms);
+  const auto late = order_at_other({{"limit_w", nullptr}, {"if_order", before}});
+  EXPECT_EQ(late->status, 409);
+  order_at_other({{"limit_w", 400'000}, {"if_order", status(1)["order"]}});
+  EXPECT_TRUE(until([&] { return status(1)["limit_w"] == 400'000; }));
+}
+
 TEST_F(ExportRoutesTest, RefusesBadOrdersViewersAndOldFormatsAndChangesNothing) {
   for (const char* body :
        {"{}", R"({"limit_w":-1})", R"({"limit_w":1000001})", R"({"limit_w":"off"})",

@@ -73,9 +73,9 @@ std::string export_page(std::string_view json) {
   return page;
 }
 
-std::optional<std::int64_t> export_limit_from(const std::string& text, gateway::Client& client) {
+std::optional<std::int64_t> export_limit_from(const std::string& text,
+                                              const nlohmann::json& status) {
   if (text == "off") return std::nullopt;
-  const auto status = nlohmann::json::parse(body_of(client.get(gateway::export_limit_path)));
   return std::llround(
       QuantityRule{"W", 0, status["rated_w"].get<double>(), "MW"}.read("limit", text));
 }
@@ -86,9 +86,12 @@ void run_export_limit(const ExportFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   std::optional<std::int64_t> ramp_w_s;
   if (flags.ramp_mw_min) ramp_w_s = std::llround(*flags.ramp_mw_min * w_s_per_mw_min);
-  const std::string order =
-      gateway::export_order_json(export_limit_from(flags.limit, client), ramp_w_s);
-  gateway::Reply reply = client.send("POST", gateway::export_limit_path, order);
+  const auto before = nlohmann::json::parse(body_of(client.get(gateway::export_limit_path)));
+  auto order = nlohmann::json::parse(
+      gateway::export_order_json(export_limit_from(flags.limit, before), ramp_w_s));
+  // So that it cannot replace a newer order if the network holds it up. An older build names none.
+  if (before.contains("order")) order["if_order"] = before["order"];
+  gateway::Reply reply = client.send("POST", gateway::export_limit_path, order.dump());
   const gateway::HttpStatus status{reply.status};
   if (status == gateway::HttpStatus::conflict || status == gateway::HttpStatus::gateway_timeout) {
     fmt::print("{}\n",

@@ -17,9 +17,9 @@ constexpr Duration longest_recovery = 1min;
 // Too short for a turbine to have been stopped in an orderly way between two readings.
 constexpr Duration shortest_stop = 5s;
 
-// Cycles that have gained this much on the wall clock have leapt. If the site was down for part of
-// the hour, the wall clock has had that long too.
-constexpr Duration least_leap = 45min;
+// Cycles leap by an hour when the site restarts, however long it was down.
+constexpr Duration restart_leap = 1h;
+constexpr Duration least_leap = 55min;
 
 bool is_speed_limited(const TurbineView& turbine, const Ratings& ratings) {
   const std::int32_t limit_urad_s = turbine.newest.setpoints.speed_limit_urad_s;
@@ -71,8 +71,9 @@ std::optional<double> metered_j(const EnergyReading& before, const EnergyReading
   const double wall_s = std::chrono::duration<double>(after.at - before.at).count();
   const double cycles_s =
       in_s(rules.cycle_length) * static_cast<double>(after.cycle - before.cycle);
-  const bool trusts_cycles = wall_s < 0 || cycles_s < wall_s + in_s(least_leap);
-  const double longest_s = std::max({0.0, wall_s, trusts_cycles ? cycles_s : 0});
+  const bool may_have_leapt = wall_s >= 0 && cycles_s >= in_s(least_leap);
+  const double longest_s =
+      std::max({0.0, wall_s, cycles_s - (may_have_leapt ? in_s(restart_leap) : 0)});
   const bool was_reset = after.meter_j < before.meter_j / 2;
   if (after.meter_j < before.meter_j && !was_reset) return std::nullopt;
   const auto growth_j = static_cast<double>(after.meter_j - (was_reset ? 0 : before.meter_j));

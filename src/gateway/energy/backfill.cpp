@@ -89,7 +89,10 @@ void EnergyBackfill::advance() {
     source.due = LocalTime::max();
     recorder_.with_log(
         [source](EnergyLog& log) { return log.merged_until(source.gateway, source.length); },
-        [this, &source, from, to](UtcTime merged) { ask(source, std::max(from, merged), to); },
+        [this, &source, from, to](UtcTime merged) {
+          // A mark in the future was made while the clocks were ahead. To merge twice is harmless.
+          ask(source, merged > to ? from : std::max(from, merged), to);
+        },
         retry_later(source));
   }
 }

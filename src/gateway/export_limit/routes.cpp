@@ -61,8 +61,17 @@ ExportOrder ordinal_of(const LedgerEntry& entry) {
   return {entry.body.value("ordinal", std::uint64_t{0})};
 }
 
-std::string name_of_order(const std::optional<LedgerEntry>& entry) {
-  return entry ? fmt::format("{:x}-{:x}", entry->stamp.tick, entry->stamp.log) : "none";
+// It also changes with an order that only the units have shown to this gateway.
+std::string name_of_order(const std::optional<LedgerEntry>& entry, const ArrayView& array,
+                          LocalTime now) {
+  std::string name = entry ? fmt::format("{:x}-{:x}", entry->stamp.tick, entry->stamp.log) : "none";
+  ExportOrder highest;
+  for (TurbineId id = 0; id < array.turbines(); ++id) {
+    highest = std::max(highest, array.turbine(id, now).newest.export_order.value);
+  }
+  if (highest > (entry ? ordinal_of(*entry) : ExportOrder{}))
+    name += fmt::format("-{:x}", highest.value);
+  return name;
 }
 
 LimitOrder order_of(const LedgerEntry& entry) {
@@ -111,7 +120,7 @@ void ExportRoutes::post_order(const Call& call) {
   if (!seen && !call.header("Idempotency-Key").empty()) {
     reject("if_order", "is needed with an Idempotency-Key, or a repeat could undo a later order");
   }
-  if (seen && *seen != name_of_order(newest_)) {
+  if (seen && *seen != name_of_order(newest_, array_, call.now)) {
     throw HttpError(HttpStatus::conflict,
                     "nothing was changed, as someone else changed the export limit first; see what "
                     "is in force");
@@ -210,7 +219,7 @@ void ExportRoutes::answer(const OpenOrder& order) const {
 Json ExportRoutes::status_json() const {
   const ExportStatus status = controller_.status(array_, loop_.now());
   Json json{{"state", name_of(status.state)},
-            {"order", name_of_order(newest_)},
+            {"order", name_of_order(newest_, array_, loop_.now())},
             {"limit_w", or_null(status.limit_w)},
             {"target_w", or_null(status.target_w)},
             {"ramp_w_s", status.ramp_w_s},

@@ -99,6 +99,7 @@ class AlarmDebouncer {
   std::map<AlarmPoint, StopCause> new_stops_;
   std::map<AlarmPoint, LocalTime> unalarmed_since_;  // stops that are latched, but not active
   Cycle last_cycle_;
+  ClockReadings first_heard_;
   std::optional<LocalTime> quiet_until_;
 };
 

@@ -25,6 +25,14 @@ bool is_in_force(const AlarmEvent& shelving, const ClockReadings& now) {
          shelving.from - now.cycle <= longest_lag_cycles;
 }
 
+// While no gateway ran, the site may have been down for any time, or its cycles may have gone back
+// into the shelving's span. Only the wall clock can tell.
+bool ran_out_before(const AlarmEvent& shelving, const ClockReadings& start) {
+  const Cycle from = shelving.from == Cycle{} ? shelving.cycle : shelving.from;
+  return from - start.cycle <= longest_lag_cycles &&
+         (start.utc - shelving.utc) / 1ms > (shelving.until - from) * start.cycle_length / 1ms;
+}
+
 void apply(const AlarmEvent& event, Occurrence& open) {
   if (event.action == AlarmEvent::Action::raise) {
     open.raises.push_back(event);
@@ -194,10 +202,12 @@ const AlarmEvent* AlarmTable::shelf_of(const Alarm& alarm, const ClockReadings& 
 }
 
 // An end sorts just after its own shelving, and so before a newer one that is still on its way.
-std::vector<AlarmEvent> AlarmTable::shelving_ends(const ClockReadings& now, bool of_all) const {
+std::vector<AlarmEvent> AlarmTable::shelving_ends(const ClockReadings& now,
+                                                  const ClockReadings& start, bool of_all) const {
   std::vector<AlarmEvent> ends;
   for (const auto& [point, shelving] : shelves_) {
-    if (shelving.until == Cycle{} || (!of_all && is_in_force(shelving, now))) continue;
+    if (shelving.until == Cycle{}) continue;
+    if (!of_all && is_in_force(shelving, now) && !ran_out_before(shelving, start)) continue;
     ends.push_back({point, shelving.cycle, AlarmEvent::Action::shelve,
                     std::numeric_limits<std::uint16_t>::max(), now.utc});
   }

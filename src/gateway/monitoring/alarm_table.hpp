@@ -102,7 +102,10 @@ class AlarmTable {
   [[nodiscard]] const AlarmEvent* shelf_of(const Alarm& alarm, const ClockReadings& now) const;
 
   // The events that end for good the shelvings which are not in force, or all of them.
-  [[nodiscard]] std::vector<AlarmEvent> shelving_ends(const ClockReadings& now, bool of_all) const;
+  // `start` is when this gateway first heard the array.
+  [[nodiscard]] std::vector<AlarmEvent> shelving_ends(const ClockReadings& now,
+                                                      const ClockReadings& start,
+                                                      bool of_all) const;
 
   // Changes whenever anything above does.
   [[nodiscard]] std::uint64_t version(const ClockReadings& now) const;

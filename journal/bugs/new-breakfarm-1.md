@@ -1,0 +1,14 @@
+# NEW-BREAKFARM-1: Gateways stop filling each other's energy gaps after both clocks were ahead
+
+**State:** fixed
+
+**Showed:** Both wall clocks were three days ahead past the end of a period, and were then corrected. A
+gateway that was down after that did not catch up.
+
+**Cause:** It asked only for periods after the last that it had merged, and that lay in the future.
+
+**Fix:** A mark in the future is ignored, and it asks from the beginning again.
+
+**Test:** `EnergyReport.GatewaysStillCatchUpAfterBothClocksWereAhead`.
+
+**Cost:** None.

@@ -1,0 +1,1 @@
+limit_exceeded_when_derates_are_lifted.sh
