@@ -7,8 +7,14 @@
 **Cause:** Orders were ranked by their ledger stamps, which follow wall clocks.
 
 **Fix:** The ordinals of [FARM-2](farm-2.md). They follow the cycle, and the ledger's orders are ranked by
-them.
+them. Cycles go back if every disk is lost, so an order from before a cold start raises no share while
+most units have a lower one from another order.
 
-**Test:** `ExportRoutesTest.KeepsTheLaterOrderWhenGatewaysReconnectWhateverTheirClocksSay`.
+**Test:** `ExportRoutesTest.KeepsTheLaterOrderWhenGatewaysReconnectWhateverTheirClocksSay`,
+`ExportRoutesTest.LiftsNoNewerLimitForAnOrderFromBeforeTheCyclesWentBack`.
 
-**Cost:** None.
+**Cost:** After that rule has held an order back, the limit is `unknown` with an alarm, and must be set
+again. If the order from before the lost disks is the lower, it wins.
+
+**Attacked:** With every disk lost but one gateway's, that gateway's old "off" lifted a newer limit when it
+returned. The rule for cold starts mends that.

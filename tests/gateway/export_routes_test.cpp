@@ -196,6 +196,31 @@ TEST_F(ExportRoutesTest, KeepsTheLaterOrderWhenGatewaysReconnectWhateverTheirClo
   for (const int gateway : {0, 1}) EXPECT_EQ(status(gateway)["limit_w"], 500'000);
 }
 
+TEST_F(ExportRoutesTest, LiftsNoNewerLimitForAnOrderFromBeforeTheCyclesWentBack) {
+  pass(30s);
+  cut(0, 1);
+  order_at_other({{"limit_w", nullptr}});
+  pass(5s);
+  kill(1);
+  for (const int gateway : {0, 1}) {
+    for_replicas(gateway, [](auto& it) {
+      it.offset_cycles = -3'400;
+      it.report.newest.version.generation = {900};
+    });
+  }
+  pass(2s);
+  limit_to_half();
+  heal();
+  start(1);
+  pass(4s);
+  for (const int gateway : {0, 1}) machines[gateway].array.replica(0, 0).requests.clear();
+  pass(6s);
+  for (const int gateway : {0, 1}) {
+    EXPECT_THAT(machines[gateway].array.replica(0, 0).requests, testing::IsEmpty());
+    EXPECT_EQ(status(gateway)["state"], "unknown");
+  }
+}
+
 TEST_F(ExportRoutesTest, DoesNotPlayARampAgainWhenItsCyclesComeRound) {
   produce(500'000);
   pass(200ms);

@@ -220,10 +220,11 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   round_due_ = now + (array.turbines() <= small_farm_turbines ? period(array) / 2 : period(array));
   const std::vector<TurbineView> turbines = turbines_at(array, now);
   note_ordinal(highest_ordinal(turbines), now);
-  shares_.review(array, turbines, now);
+  const std::optional<bool> unbroken = is_unbroken(order_, array, now);
+  shares_.review(array, turbines, !unbroken.value_or(true), now);
   const bool is_known = has_order_ && !shares_.is_superseded();
   const std::optional<std::int64_t> target = is_known ? target_w(array, now) : std::nullopt;
-  if (is_known && target == order_.limit_w && is_unbroken(order_, array, now).has_value()) {
+  if (is_known && target == order_.limit_w && unbroken.has_value()) {
     has_ramp_ended_ = true;
   }
   note_output(array, turbines, is_known ? target : target_by_caps(turbines), now);

@@ -120,30 +120,37 @@ bool ShareWriter::awaits(std::size_t id, LocalTime now) const {
 }
 
 // Without ordinals, an order is in doubt while most turbines have lower shares than it gives them.
+// So is one from before the units restarted: if cycles went back, a later order has a lower
+// ordinal.
 void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> turbines,
-                         LocalTime now) {
+                         bool has_restarted, LocalTime now) {
   numbers_ = array.numbers();
   ratings_ = array.ratings();
   cycle_length_ = array.cycle_length();
   shares_.resize(turbines.size());
   std::size_t heard = 0;
   std::size_t lower = 0;
+  std::size_t lower_by_order = 0;
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
     if (awaits(id, now)) shares_[id].ordered_at = turbine.newest.version.revision;
     if (turbine.condition == Condition::stale) continue;
     ++heard;
     const bool is_numbered = ordinal_at(turbine, order_.ordinal) != ExportOrder{};
-    if (!is_numbered && share_w_of(turbine.newest) < share_w()) ++lower;
+    if (share_w_of(turbine.newest) >= share_w()) continue;
+    if (!is_numbered) ++lower;
+    const ExportOrder ordinal = turbine.newest.export_order.value;
+    if (ordinal != ExportOrder{} && ordinal != order_.ordinal) ++lower_by_order;
   }
-  const bool is_outranked = highest_ordinal(turbines) > order_.ordinal;
-  is_confirmed_ = !is_outranked && 2 * lower <= heard;
-  is_superseded_ = is_outranked || (!is_confirmed_ && now >= written_by_);
+  is_outranked_ =
+      highest_ordinal(turbines) > order_.ordinal || (has_restarted && 2 * lower_by_order > heard);
+  is_confirmed_ = !is_outranked_ && 2 * lower <= heard;
+  is_superseded_ = is_outranked_ || (!is_confirmed_ && now >= written_by_);
 }
 
 Submission ShareWriter::numbered_writes(std::span<const TurbineView> turbines,
                                         LocalTime now) const {
-  if (highest_ordinal(turbines) > order_.ordinal) {
+  if (is_outranked_) {
     return now < repair_due_ ? Submission{} : lower_share_of_newest(turbines);
   }
   Submission submission = writing(share_w(), order_.ordinal);
@@ -162,7 +169,7 @@ Submission ShareWriter::numbered_writes(std::span<const TurbineView> turbines,
 Submission ShareWriter::unnumbered_writes(std::span<const TurbineView> turbines,
                                           LocalTime now) const {
   Submission submission = writing(share_w(), {});
-  if (highest_ordinal(turbines) > order_.ordinal) return submission;
+  if (is_outranked_) return submission;
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
     if (!can_be_written(turbine) || ordinal_at(turbine, order_.ordinal) != ExportOrder{}) continue;

@@ -67,8 +67,10 @@ class ShareWriter {
   [[nodiscard]] bool is_insisting(LocalTime now) const;
   [[nodiscard]] std::vector<TurbineId> unsaved() const;
 
-  // Compares the shares with the order.
-  void review(const ArrayView& array, std::span<const TurbineView> turbines, LocalTime now);
+  // Compares the shares with the order. `has_restarted` says that the units have, since it was
+  // given.
+  void review(const ArrayView& array, std::span<const TurbineView> turbines, bool has_restarted,
+              LocalTime now);
 
   // What to submit after a review, if anything. Conclude it before asking for more.
   std::optional<Submission> next(std::span<const TurbineView> turbines, LocalTime now);
@@ -101,6 +103,7 @@ class ShareWriter {
   LocalTime written_by_ = LocalTime::min();  // if its gateway could write it at all
   LocalTime insists_until_ = LocalTime::min();
   bool was_numbered_ = false;  // the last submission
+  bool is_outranked_ = false;  // the units have a later order, or may have
   bool is_confirmed_ = false;
   bool is_superseded_ = false;
 };
