@@ -4,13 +4,16 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (13)
+## Open: tried, and not fixed in full (14)
 
 **Control, stops and locks**
 - A latched stop that the plant could not save is lost in its crash, unless a running replica asks for it in time ([KNOWN-3, CORE-10](known-3.md))
 
 **Orders and their answers**
 - A bare keyed stop applies twice if its repeat reaches a gateway that cannot check the key ([KNOWN-5](known-5.md))
+
+**The export limit, alarms and energy**
+- Lifting derates breaks both bounds of the export limit ([FARM-8](farm-8.md))
 
 **Starting, moving and maintaining**
 - A cold start cannot be forced while the replica with the newest disk is running but cannot save a move ([CORE-5](core-5.md))
@@ -144,7 +147,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - When gateways reconnect, the older export order wins if its clock was ahead ([FARM-6](farm-6.md))
 - A finished ramp plays again when cycles go back ([FARM-7, PROMISES-7](farm-7.md))
 - A gateway that is cut from some units holds the farm over the limit ([FARM-1](farm-1.md))
-- Lifting derates breaks both bounds of the export limit ([FARM-8](farm-8.md))
 - The export limit is exceeded when derates are lifted as the last gateway fails ([FARM-9, PROMISES-8](farm-9.md))
 - A gateway that hears nothing shows an old export limit as in force ([FARM-25, PROMISES-11](farm-25.md))
 - The console confirms an export limit with one ramp, and another is used ([DOCS-3](docs-3.md))
@@ -204,6 +206,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-AUDIT-1](new-audit-1.md))
 - One OPC UA Write of many stops holds up everybody's ([NEW-BREAKACCESS-1](new-breakaccess-1.md))
 - One OPC UA client's subscription keeps changes from the others ([NEW-BREAKACCESS-2](new-breakaccess-2.md))
+- Gateways stop filling each other's energy gaps after both clocks were ahead ([NEW-BREAKFARM-1](new-breakfarm-1.md))
 - A keyed repeat of an unlock or an export limit undoes a later order ([NEW-BREAKORDERS-1](new-breakorders-1.md))
 - An abandoned `confirm-locks` starts turbines when its gateway wakes ([NEW-BREAKORDERS-4](new-breakorders-4.md))
 - A lock that the older build took is restored five seconds late ([NEW-BREAKORDERS-5](new-breakorders-5.md))
