@@ -98,7 +98,7 @@ These come from comparing `promises.md`, `api.md`, `security.md`, `export-limit.
   [NEW-AUDIT-2](bugs/new-audit-2.md).
 - **A keyed stop can apply twice** if its key cannot be checked. That exception is narrower than it was, but it is still there.
 - **In format 10**, a unit does not wait for its locks, and only one gateway can raise an export share. The fixes need format 11.
-- **A stop's age** is counted in wakes by `turbine-interface.md`. `promises.md` still gives it in time: NEW-READER-1.
+- **A stop's age** is timed by the oscillator in `turbine-interface.md`. NEW-READER-1 says where that differs from true time.
 - **Two replicas that are killed never ride through.** `api.md` and the README said that they do, against P6 (DOCS-2).
 - **After a cold start, nothing runs** until the gateways or an engineer confirm the locks. There is no timeout.
 - **A stop with an id or a key** may apply up to 1.4 s after its expiry. Before, it was refused.

@@ -20,7 +20,7 @@ class Stop:
         self.latch = Latch(*saved[:2], recoverable=False)
         self.generation = 0  # of the last majority command accepted
         self.majority_cycles = 0  # in a row, during this stop
-        self.wakes = 0  # since this stop began
+        self.lasted_ns = 0  # from the beginning of this stop to the last wake
         self.budget_ns = FULL_BUDGET_NS
         self.last_opened = 0
         self.ride_throughs = 0
@@ -28,17 +28,18 @@ class Stop:
     def is_latched(self):
         return self.latch != UNLATCHED
 
+    def pass_time(self, passed_ns):
+        self.lasted_ns += passed_ns
+
     def open(self, cycle):
         earned_ns = (cycle - self.last_opened) * self.cycle_ns // 6
         self.budget_ns, self.last_opened = min(self.budget_ns + earned_ns, FULL_BUDGET_NS), cycle
         self._grow_older(cycle)
 
     def pass_unopened(self, next_cycle):
-        self.majority_cycles = 0
         self._grow_older(next_cycle)
 
     def _grow_older(self, cycle):
-        self.wakes += 1
         age_ns = self._age_ns(cycle)
         if age_ns > self.ride_through_ns or age_ns + FIXED_COST_NS > self.budget_ns:
             self._end_ride_through(cycle)
@@ -64,16 +65,17 @@ class Stop:
     def _rides_through(self, command):
         if command.trip:
             self.trip(command.cycle, CAUSE_OF_TRIP[command.trip])
-        if command.generation != self.generation:
+        too_late = self.lasted_ns + self.cycle_ns > self.ride_through_ns
+        if too_late or command.generation != self.generation:
             self._end_ride_through(command.cycle)
         self.majority_cycles += 1
         return self.latch.recoverable and self.majority_cycles == CYCLES_TO_RELEASE
 
     def _age_ns(self, cycle):
-        return max(cycle - self.latch.since, self.wakes) * self.cycle_ns
+        return max((cycle - self.latch.since) * self.cycle_ns, self.lasted_ns)
 
     def _latch(self, latch):
-        self.latch, self.majority_cycles, self.wakes = latch, 0, 0
+        self.latch, self.majority_cycles, self.lasted_ns = latch, 0, 0
         self.log("latched", cycle=latch.since, cause=latch.cause, recoverable=latch.recoverable)
 
     def _end_ride_through(self, cycle):

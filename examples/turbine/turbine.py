@@ -37,7 +37,7 @@ class Turbine:
         self.disk = disk
         saved = disk.on_disk
         self.last_opened = saved.cycle
-        self.opened_at_ns = time.monotonic_ns()
+        self.opened_at_ns = self.woke_at_ns = time.monotonic_ns()
         self.waiting_wakes, self.waiting_since = 0, saved.cycle  # for a save of a later cycle
         self.restarting = saved.cycle > 0
         self.sampled_on_time = False
@@ -141,6 +141,9 @@ class Turbine:
         return frames.pack_sample(cycle, measurements, self.fence, hears, earlier)
 
     def close(self):
+        slept_ns = time.monotonic_ns() - self.woke_at_ns
+        self.woke_at_ns += slept_ns
+        self.fence.stop.pass_time(min(slept_ns, self.cycle_ns) if self.fence.cycle else slept_ns)
         self.fence.close(self.sampled_on_time)
         if self.fence.obeys():
             self.rotor.obey(self.fence.command, self.cycle_ns / SECOND_NS)

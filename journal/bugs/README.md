@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (14)
+## Open: tried, and not fixed in full (15)
 
 **Control, stops and locks**
 - A latched stop that the plant could not save is lost in its crash, unless a running replica asks for it in time ([KNOWN-3, CORE-10](known-3.md))
@@ -31,8 +31,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A removed lock returns with a gateway that was away, if the unit cold-starts again before they meet ([NEW-BREAKORDERS-3](new-breakorders-3.md))
 - A locked turbine starts from disks that are older than the raise to format 11 ([NEW-BREAKORDERS-6](new-breakorders-6.md))
 - `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-BREAKORDERS-7](new-breakorders-7.md))
+- A turbine that is both paused and has its time stepped can misjudge a stop's age ([NEW-READER-1](new-reader-1.md))
 
-## Open: not reached (8)
+## Open: not reached (7)
 
 **Orders and their answers**
 - A leader that is cut from the gateways keeps the lead, so orders go unanswered and the farm stays under its export limit ([SIM-9](sim-9.md))
@@ -46,7 +47,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A keyed repeat of `confirm-locks` also confirms a later cold start ([NEW-AGAIN-1](new-again-1.md))
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
 - A replica's clock fault soon after the turbine's can cost five cycles ([NEW-LEAD-2](new-lead-2.md))
-- After a clock step, a stop can latch one cycle before its ride-through is over ([NEW-READER-1](new-reader-1.md))
 
 ## Fixed (150)
 

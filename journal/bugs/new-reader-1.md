@@ -1,14 +1,25 @@
-# NEW-READER-1: After a clock step, a stop can latch one cycle before its ride-through is over
+# NEW-READER-1: A turbine that is both paused and has its time stepped can misjudge a stop's age
 
-**State:** open, not reached
+**State:** open, tried
 
-**Showed:** Seed 238765395149631 breaks P4. With a ride-through of 100 ms, a stop latched 8 ms early. That is the safe direction: the
-turbine stays stopped until it is restarted. The checker had been widened to pass this seed, and is [strict again](../bugs-changed-tests.md).
+**Showed:** After a step of the turbine's clock, a stop latched up to a cycle early, or was held for two cycles more. Ten seeds broke P4
+so, among them 238765395149631 and 3582843349371107. A forced case was wrong in the other direction: a turbine that was paused for 600 ms
+while it waited released a stop after about 770 ms, with a ride-through of 500 ms.
 
-**Cause:** Since the fix of [SIM-1](sim-1.md), a stop ages by a cycle at each wake. A step of the turbine's clock brings one wake forward.
+**Cause:** Since the fix of [SIM-1](sim-1.md), a stop aged by a cycle at each wake. A step brings a wake forward, and a pause leaves wakes out.
+And a wake that opened no cycle began the count of three majorities again, which the turbine's interface does not ask for.
 
-**Fix:** None yet. The stop should age by the oscillator's time, and not by a count of wakes. That changes the turbine's interface.
+**Fix:** All of the above is fixed. A stop is timed by the oscillator: in full after a wake that opened no cycle, and for one cycle at most
+after any other. It is released only if it is young enough at the end of the cycle. A wait leaves the count of majorities alone.
 
-**Test:** `tests/bugs/sim/repro/stop_latches_early_after_a_clock_step.sh`, as an expected failure.
+Two cases remain, found by reasoning. By its oscillator and its replicas' time, a turbine cannot tell a step forward of the oscillator
+from a pause in which the replicas' time steps back. So no rule on those is exact for both.
 
-**Cost:** none
+- A step forward *during* a wait is taken for a pause. The stop can latch early, which is safe.
+- A pause in an *opened* cycle counts only through the cycle numbers. If the replicas' time also steps back during that stop, it can be
+  released late, by the smaller of the pause and the step. That was so before, too.
+
+**Test:** `ASteppedTurbine.RidesThroughForExactlyAsLongAsAnyOther`, `AWaitingTurbine.CannotRideThroughAStopThatGrewOldWhileItSlept`, two in
+`RideThroughTest`, and `tests/bugs/sim/repro/stop_latches_early_after_a_clock_step.sh`, which now passes. The two remaining cases have no test.
+
+**Cost:** The turbine's interface has a new rule for a stop's age. The example turbine follows it.

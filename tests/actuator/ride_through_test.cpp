@@ -60,6 +60,26 @@ TEST_F(RideThroughTest, TheThirdCycleInARowWithAMajorityReleasesEitherKindOfStop
   EXPECT_EQ(feedback().missed_cycles, 3U + 6U);
 }
 
+TEST_F(RideThroughTest, AWakeThatOpensNoCycleDoesNotStartTheCountAgain) {
+  lose_majority();
+  EXPECT_EQ(serve(), Verdict::latched);
+  EXPECT_EQ(send(command()), Verdict::latched);
+  actuator.close(log);
+  actuator.pass_unopened(cycle + 1, log);
+  next_cycle();
+  EXPECT_EQ(serve(), Verdict::accepted);
+}
+
+TEST_F(RideThroughTest, ReleasesNoStopThatWouldBeTooOldAtTheEndOfTheCycle) {
+  lose_majority();
+  actuator.pass_time(490ms);
+  EXPECT_TRUE(majority_returns());
+  lose_majority();
+  actuator.pass_time(491ms);
+  EXPECT_FALSE(majority_returns());
+  EXPECT_TRUE(latch().needs_restart());
+}
+
 TEST_F(RideThroughTest, ACycleWithNoTimelyMajorityStartsTheCountAgain) {
   lose_majority();
   for (int round = 0; round < 5; ++round) {

@@ -315,6 +315,42 @@ TEST_F(AWaitingTurbine, CannotRideThroughAStopThatGrewOldMeanwhile) {
   EXPECT_EQ(sampled(), waited_from);
 }
 
+TEST_F(AWaitingTurbine, CannotRideThroughAStopThatGrewOldWhileItSlept) {
+  run(200);
+  begin_to_wait(900ms);
+  run(limits::late_watchdog_cycles);
+  ASSERT_TRUE(latch().recoverable);
+  tick(600ms);
+  EXPECT_EQ(sampled(), waited_from);
+  EXPECT_TRUE(latch().needs_restart());
+}
+
+// Its oscillator steps forward during a stop, so it opens cycles early and then waits for them.
+class ASteppedTurbine : public TurbineNodeTest {
+ protected:
+  // Whether a majority releases the stop, if its third cycle ends this long after the stop began.
+  bool rides_through(Duration length, Duration step) {
+    boot({});
+    run(200);
+    command(sampled());
+    while (!turbine->disk_state().latch.is_set()) tick();
+    const Duration began = elapsed;
+    elapsed += wake - local();
+    oscillator_error += step;
+    while (elapsed < began + length - 35ms) tick();
+    for (int cycle = 0; cycle < limits::cycles_to_release; ++cycle, tick()) command(sampled());
+    EXPECT_LT(abs(elapsed - began - length), 10us);  // the clock is still settling
+    return !turbine->disk_state().latch.is_set();
+  }
+};
+
+TEST_F(ASteppedTurbine, RidesThroughForExactlyAsLongAsAnyOther) {
+  for (const Duration step : {0ms, 32ms, 37ms, 92ms}) {
+    EXPECT_TRUE(rides_through(500ms, step)) << step / 1ms;
+    EXPECT_FALSE(rides_through(510ms, step)) << step / 1ms;
+  }
+}
+
 TEST_F(AWaitingTurbine, TripsOnOverspeed) {
   run(200);
   while (turbine->object().speed_rad_s() < 0.96 * node_config.ratings.trip_speed_rad_s()) {

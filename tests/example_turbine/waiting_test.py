@@ -41,6 +41,7 @@ class WaitingTest(unittest.TestCase):
     def wake(self, cycle, times=1):
         for _ in range(times):
             self.turbine.begin(cycle)
+            self.now_ns += CYCLE_NS
             self.turbine.close()
 
     def test_the_watchdog_stops_it_and_the_stop_grows_old(self):

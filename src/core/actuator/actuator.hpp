@@ -63,6 +63,8 @@ class Actuator {
   // Call this for each cycle's length in which the turbine is awake but may open no cycle. The
   // watchdog counts it as it does a late cycle. A stop that begins now is named after `next`.
   void pass_unopened(Cycle next, TurbineLogEntries& log);
+  // Call this first at each wake, with the time since the last.
+  void pass_time(Duration passed) { stop_.pass_time(passed); }
 
   // The caller must have checked the cosigner's signature. Each call logs one CommandRecord, at
   // once or when the cycle closes. The exceptions are a second majority command of the same epoch,

@@ -5,6 +5,11 @@
 
 namespace tidal {
 
+// Cycle numbers stand still while a turbine waits, so a stop is timed as well.
+void SafeStopLatch::pass_time(Duration passed) {
+  if (latch_.recoverable) lasted_ += passed;
+}
+
 void SafeStopLatch::open(Cycle cycle, TurbineLogEntries& log) {
   const std::int64_t passed = cycle - std::exchange(last_opened_, cycle);
   const Duration earned = timing_.cycle * std::min(passed, refill_time / timing_.cycle);
@@ -12,21 +17,18 @@ void SafeStopLatch::open(Cycle cycle, TurbineLogEntries& log) {
   grow_older(cycle, log);
 }
 
-void SafeStopLatch::pass_unopened(Cycle next, TurbineLogEntries& log) {
-  miss_majority();
-  grow_older(next, log);
-}
+void SafeStopLatch::pass_unopened(Cycle next, TurbineLogEntries& log) { grow_older(next, log); }
 
 void SafeStopLatch::grow_older(Cycle cycle, TurbineLogEntries& log) {
   if (!latch_.recoverable) return;
-  ++wakes_;
-  const bool too_old = age_by(cycle) > timing_.ride_through / timing_.cycle;
+  const bool too_old =
+      cycle - latch_.since > timing_.ride_through / timing_.cycle || lasted_ > timing_.ride_through;
   if (too_old || cost_by(cycle) > budget_left_) set(cycle, {latch_.since, latch_.cause}, log);
 }
 
 void SafeStopLatch::begin(Cycle cycle, StopCause cause, TurbineLogEntries& log) {
   if (latch_.is_set()) return;
-  wakes_ = 0;
+  lasted_ = 0ns;
   set(cycle, {cycle, cause, timing_.ride_through > 0ns && generation_ != Cycle{}}, log);
 }
 
@@ -43,7 +45,9 @@ bool SafeStopLatch::permits(const Command& command, TurbineLogEntries& log) {
   if (command.latched.value.is_set()) take_back(command, log);
   if (latch_.is_set() && command.released_stop != latch_.since) {
     trip(cycle, command.actuation.trip, log);
-    if (latch_.recoverable && command.generation != generation_) {
+    // A release takes effect only when this cycle ends.
+    const bool too_late = lasted_ + timing_.cycle > timing_.ride_through;
+    if (latch_.recoverable && (too_late || command.generation != generation_)) {
       set(cycle, {latch_.since, latch_.cause}, log);
     }
     if (!latch_.recoverable || ++majority_cycles_ < limits::cycles_to_release) return false;
@@ -65,14 +69,8 @@ void SafeStopLatch::take_back(const Command& command, TurbineLogEntries& log) {
   }
 }
 
-// Cycle numbers stand still while a turbine waits for a clock that has stepped back, and wakes do
-// while it sleeps.
-std::int64_t SafeStopLatch::age_by(Cycle cycle) const {
-  return std::max(cycle - latch_.since, wakes_);
-}
-
 Duration SafeStopLatch::cost_by(Cycle cycle) const {
-  return reversal_cost + timing_.cycle * age_by(cycle);
+  return reversal_cost + std::max(timing_.cycle * (cycle - latch_.since), lasted_);
 }
 
 void SafeStopLatch::set(Cycle cycle, Latch latch, TurbineLogEntries& log) {

@@ -34,6 +34,8 @@ class SafeStopLatch {
   [[nodiscard]] const Latch& latch() const { return latch_; }
   [[nodiscard]] std::uint32_t ride_throughs() const { return ride_throughs_; }
 
+  // Call this first at each wake, with the time since the last.
+  void pass_time(Duration passed);
   // Call this for each cycle that is opened.
   void open(Cycle cycle, TurbineLogEntries& log);
   // And this for each cycle's length in which none may be. A stop ages then too.
@@ -53,7 +55,6 @@ class SafeStopLatch {
 
  private:
   void grow_older(Cycle cycle, TurbineLogEntries& log);
-  [[nodiscard]] std::int64_t age_by(Cycle cycle) const;
   [[nodiscard]] Duration cost_by(Cycle cycle) const;
   void take_back(const Command& command, TurbineLogEntries& log);
   void set(Cycle cycle, Latch latch, TurbineLogEntries& log);
@@ -62,7 +63,7 @@ class SafeStopLatch {
   Latch latch_;
   Cycle generation_;         // of the last command that was permitted
   int majority_cycles_ = 0;  // consecutive, during this stop
-  std::int64_t wakes_ = 0;   // since this stop began
+  Duration lasted_{};        // from the beginning of this stop to the last wake
   Cycle last_opened_;
   Duration budget_left_ = budget;
   std::uint32_t ride_throughs_ = 0;

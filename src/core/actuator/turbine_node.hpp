@@ -136,6 +136,7 @@ class TurbineNode {
   Cycle ceiling_;
   std::int64_t suspect_leaps_ = 0;  // consecutive wakes; see may_open
   LocalTime wake_;
+  LocalTime woke_at_;
   Cycle woke_in_;  // the cycle of the last wake, opened or not
   std::array<std::optional<LocalTime>, replicas_per_unit> last_frame_;
   // After each wake every replica is sent the sample or, if there is none, only the time.
@@ -162,6 +163,7 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
              start.disk_state.has_value(), start.now),
       ceiling_(ceiling_above(timetable_.cycle_at(guess))),
       wake_(start.now),
+      woke_at_(start.now),
       woke_in_(timetable_.cycle_at(guess)) {
   log_.reserve(reserved_log_entries);
   endpoint_.adopt(id_, saved.assignment);
@@ -203,6 +205,10 @@ Wake TurbineNode<Object>::advance(LocalTime now) {
     clock_.undo_jump(wake_, now);
   }
 
+  // After an opened cycle, a longer sleep shows in the next cycle's number. Or else it was a step
+  // of the oscillator, which the turbine will wait out, and which must not count twice.
+  const Duration slept = std::max(now, wake_) - std::exchange(woke_at_, now);
+  actuator_.pass_time(sample_ ? std::min(slept, timetable_.timing.cycle) : slept);
   actuator_.close(log_);
   if (sample_) {
     black_box_.record({sample_->cycle, sample_->sensors, sample_->feedback.hears,
