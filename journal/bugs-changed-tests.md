@@ -4,7 +4,7 @@ The rule is that a fault test's limits, timing, workload and seed may not be cha
 replaced by one as strict. Someone who wrote none of the fixes read the changes to existing tests, checker rules, planted bugs and bug
 scripts since commit e275f5e0. No file in `scenarios/` changed.
 
-Three changes excused more than they had to, and are now stricter. One of them had hidden a bug, [NEW-READER-1](bugs/new-reader-1.md).
+Three changes excused more than they had to, and are now stricter. One of them had hidden a bug, [NEW-6](bugs/new-6.md).
 One weakening remains, on purpose: on a starved machine, a drill that loses service is an expected failure.
 
 ## Drills on a starved machine
@@ -30,7 +30,7 @@ green run on a busy machine says little about P4 on real processes. The simulate
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
 | Drills and audits | Lost service may be an expected failure | NOISE-3 | **Weaker**, and open. Narrowed, as above |
-| Checker, early latch | Each clock fault allowed a stop one more cycle of age | A seed failed | **Against the rule. Taken out.** The seed fails again, as NEW-READER-1 |
+| Checker, early latch | Each clock fault allowed a stop one more cycle of age | A seed failed | **Against the rule. Taken out.** The seed fails again, as NEW-6 |
 | Checker, a waiting turbine | A stop also ages in true time. The excuse for a clock that went back is gone | SIM-1 | Sound. A new test holds the last cycle of the ride-through |
 | Checker, the plant's disk | The time to save counts only while the disk works. A killed plant is not due back before its disk | No run had these faults before | Sound. The unit must now give a lost stop back |
 | Checker, retired turbines | A turbine that is retired at once needs no evidence | SIM-15 | **Was too wide:** an added turbine with no samples passed, however long it ran. Narrowed. One with no records at all still passes |
@@ -52,7 +52,7 @@ green run on a busy machine says little about P4 on real processes. The simulate
 | `LocalArray.RunsWithTheHorizon…` | Pauses replicas, and does not kill them | A kill latched with any setting | Stricter |
 | Drills' restarts, and the console's lost leader | Dated when written to the socket. The replica is taken from the answer | CI-1, CI-2 | Sound |
 | Gateway fixtures, and tests side by side | Virtual time waits for the disks. Small arrays get their own cores | Flaky, and slow | Sound. No limit changed |
-| Console on a phone, least clock bound | No tolerance of 1 px. 490 µs, not 385 | NEW-SCREENS-1, SIM-10 | Stricter |
+| Console on a phone, least clock bound | No tolerance of 1 px. 490 µs, not 385 | NEW-4, SIM-10 | Stricter |
 | The promise check | Sends the new fields. Skips a cycle number that was used again after the plant lost its disk in a blackout | Interfaces, and a false alarm | Sound. P1 assumes that disk |
 | Scripts of CORE-5, CORE-11, ORDERS-8, ORDERS-14 | Their set-up takes the new answers and steps | Interfaces | Same fault and demand |
 | Scripts of SITE-3, SITE-11, SITE-13 | Follow steps that the manual has gained | The procedures were wrong | Same demand, but more work for the engineer |
@@ -73,7 +73,7 @@ A further reader, who wrote none of them either, went through the changes to the
 | Simulated engineer | Forces a cold start with the status's `best_available` | Sound, as a real engineer does. The simulator now takes the gateway's word for which disk is best |
 | `reconfiguration_test.py`, "spare did not wait" | The look counts only if it ended before the spare was due | Sound: a later look shows nothing, and P7's check judges the wait from the records in every run |
 | Simulated engineer, read again | As above | Sound. It changes no check or limit, and an engineer sees no other version. But no run now forces with a version that the status does not offer |
-| Planted bug `spare-takes-a-drained-host` | Also removes the leader's check of NEW-LEAD-1 | Sound. That check guards the same rule, and has a planted bug of its own. Same complaint, and caught |
+| Planted bug `spare-takes-a-drained-host` | Also removes the leader's check of NEW-5 | Sound. That check guards the same rule, and has a planted bug of its own. Same complaint, and caught |
 | Planted bug `no-watchdog-while-late` | Also silences the checker's rule on lapses, in the planted copy only | Sound. That can only make the bug harder to catch. Same complaint, and caught |
 | Planted bug `reintegrated-before-the-move-is-saved` | Its power cut comes 0.5 s later, and the plant cannot save the move | Sound. The timing changed so that a bug shows, not so that a run passes. Same complaint, and caught |
 | Tests of keyed stops, locks and cold starts, and five planted bugs | Added | No existing test changed |
@@ -95,10 +95,10 @@ These come from comparing `promises.md`, `api.md`, `security.md`, `export-limit.
 `security.md` lost no promise. The first five below are words in place of a fix.
 
 - **A removed lock can come back.** Before, that could happen only if the removal's outcome was unknown. Now it can after a saved one:
-  [NEW-AUDIT-2](bugs/new-audit-2.md).
+  [NEW-2](bugs/new-2.md).
 - **A keyed stop can apply twice** if its key cannot be checked. That exception is narrower than it was, but it is still there.
 - **In format 10**, a unit does not wait for its locks, and only one gateway can raise an export share. The fixes need format 11.
-- **A stop's age** is timed by the oscillator in `turbine-interface.md`. NEW-READER-1 says where that differs from true time.
+- **A stop's age** is timed by the oscillator in `turbine-interface.md`. NEW-6 says where that differs from true time.
 - **Two replicas that are killed never ride through.** `api.md` and the README said that they do, against P6 (DOCS-2).
 - **After a cold start, nothing runs** until the gateways or an engineer confirm the locks. There is no timeout.
 - **A stop with an id or a key** may apply up to 1.4 s after its expiry. Before, it was refused.

@@ -27,11 +27,11 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - P4 is called held in a run whose faults excuse all of it ([SIM-13](sim-13.md))
 
 **Found since the audit**
-- Gateways that lost their disks confirm a cold start without a lock that they have shown for under five seconds ([NEW-BREAKORDERS-2](new-breakorders-2.md))
-- A removed lock returns with a gateway that was away, if the unit cold-starts again before they meet ([NEW-BREAKORDERS-3](new-breakorders-3.md))
-- A locked turbine starts from disks that are older than the raise to format 11 ([NEW-BREAKORDERS-6](new-breakorders-6.md))
-- `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-BREAKORDERS-7](new-breakorders-7.md))
-- A turbine that is both paused and has its time stepped can misjudge a stop's age ([NEW-READER-1](new-reader-1.md))
+- Gateways that lost their disks confirm a cold start without a lock that they have shown for under five seconds ([NEW-10](new-10.md))
+- A removed lock returns with a gateway that was away, if the unit cold-starts again before they meet ([NEW-11](new-11.md))
+- A locked turbine starts from disks that are older than the raise to format 11 ([NEW-14](new-14.md))
+- `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-15](new-15.md))
+- A turbine that is both paused and has its time stepped can misjudge a stop's age ([NEW-6](new-6.md))
 
 ## Open: not reached (7)
 
@@ -44,9 +44,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A replica cannot rejoin while its turbine is silent, so one later failure puts the turbine out ([KNOWN-19](known-19.md))
 
 **Found since the audit**
-- A keyed repeat of `confirm-locks` also confirms a later cold start ([NEW-AGAIN-1](new-again-1.md))
-- A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-AUDIT-2](new-audit-2.md))
-- A replica's clock fault soon after the turbine's can cost five cycles ([NEW-LEAD-2](new-lead-2.md))
+- A keyed repeat of `confirm-locks` also confirms a later cold start ([NEW-17](new-17.md))
+- A replica's clock fault soon after the turbine's can cost five cycles ([NEW-18](new-18.md))
+- A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-2](new-2.md))
 
 ## Fixed (150)
 
@@ -203,13 +203,13 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - The README leaves out a worse run ([DOCS-18](docs-18.md))
 
 **Found since the audit**
-- After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-AUDIT-1](new-audit-1.md))
-- One OPC UA Write of many stops holds up everybody's ([NEW-BREAKACCESS-1](new-breakaccess-1.md))
-- One OPC UA client's subscription keeps changes from the others ([NEW-BREAKACCESS-2](new-breakaccess-2.md))
-- Gateways stop filling each other's energy gaps after both clocks were ahead ([NEW-BREAKFARM-1](new-breakfarm-1.md))
-- A keyed repeat of an unlock or an export limit undoes a later order ([NEW-BREAKORDERS-1](new-breakorders-1.md))
-- An abandoned `confirm-locks` starts turbines when its gateway wakes ([NEW-BREAKORDERS-4](new-breakorders-4.md))
-- A lock that the older build took is restored five seconds late ([NEW-BREAKORDERS-5](new-breakorders-5.md))
-- A spare is given a replica whose host has just been drained ([NEW-LEAD-1](new-lead-1.md))
-- On a phone, the page moves under a finger ([NEW-SCREENS-1](new-screens-1.md))
-- A deputy runs a turbine that has lost its stop with its disk ([NEW-TURBINE-1](new-turbine-1.md))
+- After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-1](new-1.md))
+- An abandoned `confirm-locks` starts turbines when its gateway wakes ([NEW-12](new-12.md))
+- A lock that the older build took is restored five seconds late ([NEW-13](new-13.md))
+- Gateways stop filling each other's energy gaps after both clocks were ahead ([NEW-16](new-16.md))
+- A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
+- On a phone, the page moves under a finger ([NEW-4](new-4.md))
+- A spare is given a replica whose host has just been drained ([NEW-5](new-5.md))
+- One OPC UA Write of many stops holds up everybody's ([NEW-7](new-7.md))
+- One OPC UA client's subscription keeps changes from the others ([NEW-8](new-8.md))
+- A keyed repeat of an unlock or an export limit undoes a later order ([NEW-9](new-9.md))

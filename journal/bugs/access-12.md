@@ -14,4 +14,4 @@
 **Cost:** An order to run that is sent before the stop's answer is refused, even in the same Write.
 
 **Attacked:** Stops now had no bound, so a viewer could hold up everybody's:
-[NEW-BREAKACCESS-1](new-breakaccess-1.md).
+[NEW-7](new-7.md).

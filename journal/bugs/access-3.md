@@ -16,4 +16,4 @@ bytes, and 400 damaged inputs from fixed seeds, through the real socket.
 **Cost:** none
 
 **Attacked:** A subscription can make the stack throw too, outside any socket's listener:
-[NEW-BREAKACCESS-2](new-breakaccess-2.md).
+[NEW-8](new-8.md).

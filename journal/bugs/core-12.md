@@ -25,7 +25,7 @@ Eight restarts of `tidal up --turbines 6 --hosts 3`, on three cores of a busy ma
 (median 0.80 s). While any gateway is away, a cold start needs an engineer. Format 11; a new state,
 alarm and route.
 
-**Attacked:** It held with three gateways of which one alone had the lock, and with a paused gateway. It does not hold for disks from before the raise: [NEW-BREAKORDERS-6](new-breakorders-6.md).
+**Attacked:** It held with three gateways of which one alone had the lock, and with a paused gateway. It does not hold for disks from before the raise: [NEW-14](new-14.md).
 A leader that was cut from the gateways never heard the confirmation, so one cut link
 held the turbine for ever after a cold start. Followers now pass it on
 (`AColdStart.EndsItsHoldThoughItsLeaderIsCutFromTheGateways`).

@@ -22,4 +22,4 @@ place is restored: one of an unknown outcome at the next cold start, and one fro
 a backup within seconds. A gateway of the older build restores no lock that this build has recorded,
 except ahead of a forced cold start.
 
-**Attacked:** With empty disks at every replica and the plant, the lock was restored. Two other sequences failed, and are fixed: [NEW-BREAKORDERS-2](new-breakorders-2.md) and [3](new-breakorders-3.md).
+**Attacked:** With empty disks at every replica and the plant, the lock was restored. Two other sequences failed, and are fixed: [NEW-10](new-10.md) and [3](new-11.md).

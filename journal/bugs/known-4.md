@@ -15,4 +15,4 @@ cannot decide, since calls that come in a row on one connection are dated by the
 
 **Cost:** After a hang of 0.1 s, one call of such a row may be refused needlessly.
 
-**Attacked:** With a held `confirm-locks`, which applied late ([NEW-BREAKORDERS-4](new-breakorders-4.md)). A held keyed stop with values stops nothing, and says `unknown`.
+**Attacked:** With a held `confirm-locks`, which applied late ([NEW-12](new-12.md)). A held keyed stop with values stops nothing, and says `unknown`.

@@ -14,4 +14,4 @@ call. Otherwise the outcome is unknown. Only a lock is sent a second time.
 
 **Cost:** Availability: if a gateway dies during such a call, the user must look and repeat it.
 
-**Attacked:** With a key in place of the command line. That repeat still removed a later lock: [NEW-BREAKORDERS-1](new-breakorders-1.md).
+**Attacked:** With a key in place of the command line. That repeat still removed a later lock: [NEW-9](new-9.md).

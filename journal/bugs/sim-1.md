@@ -6,7 +6,7 @@
 
 **Cause:** Array time jumped back with the oscillator, and a cycle is never opened twice. The watchdog, the overspeed trip and the drives ran only in opened cycles.
 
-**Fix:** A wake that comes over two cycles early shows the jump, and the turbine adds it to its correction. So it opens the next cycle on time. It can still have to wait for up to 1 s, when it follows its replicas back. So every wake now drives the rotor and reads the overspeed switch, and one that opens no cycle counts for the watchdog as a late cycle does. A stop ages in such wakes too ([NEW-READER-1](new-reader-1.md) has the rule and its limits). The checker no longer excuses the wait. The turbine's interface and the example turbine follow.
+**Fix:** A wake that comes over two cycles early shows the jump, and the turbine adds it to its correction. So it opens the next cycle on time. It can still have to wait for up to 1 s, when it follows its replicas back. So every wake now drives the rotor and reads the overspeed switch, and one that opens no cycle counts for the watchdog as a late cycle does. A stop ages in such wakes too ([NEW-6](new-6.md) has the rule and its limits). The checker no longer excuses the wait. The turbine's interface and the example turbine follow.
 
 **Test:** `TurbineNodeTest.GoesOnToTheNextCycleWhenItsOscillatorJumpsBack`, `AWaitingTurbine.*` and `example_turbine.IsProtectedWhileItOpensNoCycle`. Four planted bugs in `tests/mutants/mended.toml` put the parts back.
 

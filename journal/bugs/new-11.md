@@ -1,4 +1,4 @@
-# NEW-BREAKORDERS-3: A removed lock returns with a gateway that was away, if the unit cold-starts again before they meet
+# NEW-11: A removed lock returns with a gateway that was away, if the unit cold-starts again before they meet
 
 **State:** open, tried
 

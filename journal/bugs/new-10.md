@@ -1,4 +1,4 @@
-# NEW-BREAKORDERS-2: Gateways that lost their disks confirm a cold start without a lock that they have shown for under five seconds
+# NEW-10: Gateways that lost their disks confirm a cold start without a lock that they have shown for under five seconds
 
 **State:** open, tried
 

@@ -1,4 +1,4 @@
-# NEW-READER-1: A turbine that is both paused and has its time stepped can misjudge a stop's age
+# NEW-6: A turbine that is both paused and has its time stepped can misjudge a stop's age
 
 **State:** open, tried
 
@@ -20,6 +20,7 @@ from a pause in which the replicas' time steps back. So no rule on those is exac
   released late, by the smaller of the pause and the step. That was so before, too.
 
 **Test:** `ASteppedTurbine.RidesThroughForExactlyAsLongAsAnyOther`, `AWaitingTurbine.CannotRideThroughAStopThatGrewOldWhileItSlept`, two in
-`RideThroughTest`, and `tests/bugs/sim/repro/stop_latches_early_after_a_clock_step.sh`, which now passes. The two remaining cases have no test.
+`RideThroughTest`, and `tests/bugs/sim/repro/stop_latches_early_after_a_clock_step.sh`, which now passes. To the turbine, the first remaining
+case is the very input of the second of those tests. The other has no test of its own.
 
 **Cost:** The turbine's interface has a new rule for a stop's age. The example turbine follows it.

@@ -1,4 +1,4 @@
-# NEW-AUDIT-2: A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk
+# NEW-2: A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk
 
 **State:** open, not reached
 

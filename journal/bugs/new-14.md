@@ -1,4 +1,4 @@
-# NEW-BREAKORDERS-6: A locked turbine starts from disks that are older than the raise to format 11
+# NEW-14: A locked turbine starts from disks that are older than the raise to format 11
 
 **State:** open, tried
 
@@ -8,7 +8,7 @@ what is left of [CORE-12](core-12.md).
 
 **Cause:** Such disks start the unit in format 10, whose state has no hold.
 
-**Fix:** None. The gateways now [restore the lock at once](new-breakorders-5.md), but nothing holds the
+**Fix:** None. The gateways now [restore the lock at once](new-13.md), but nothing holds the
 turbine while they are away. Replace the disk images of a site after raising its format.
 
 **Test:** `tests/bugs/promises/repro/locked_turbine_starts_from_disks_of_format_10.py`, as an expected failure.

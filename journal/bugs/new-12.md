@@ -1,4 +1,4 @@
-# NEW-BREAKORDERS-4: An abandoned `confirm-locks` starts turbines when its gateway wakes
+# NEW-12: An abandoned `confirm-locks` starts turbines when its gateway wakes
 
 **State:** fixed
 

@@ -1,4 +1,4 @@
-# NEW-BREAKORDERS-7: `if_revision` without a generation undoes a stop after every disk was emptied
+# NEW-15: `if_revision` without a generation undoes a stop after every disk was emptied
 
 **State:** open, tried
 

@@ -1,4 +1,4 @@
-# NEW-TURBINE-1: A deputy runs a turbine that has lost its stop with its disk
+# NEW-3: A deputy runs a turbine that has lost its stop with its disk
 
 **State:** fixed
 

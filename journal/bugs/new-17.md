@@ -1,4 +1,4 @@
-# NEW-AGAIN-1: A keyed repeat of `confirm-locks` also confirms a later cold start
+# NEW-17: A keyed repeat of `confirm-locks` also confirms a later cold start
 
 **State:** open, not reached
 
@@ -9,7 +9,7 @@ though nobody had checked the locks since.
 **Cause:** The route ignores the header, and the order names no generation.
 
 **Fix:** None yet. The order should name the generation that the engineer saw, and a keyed one should
-need it, as in [NEW-BREAKORDERS-1](new-breakorders-1.md).
+need it, as in [NEW-9](new-9.md).
 
 **Test:** `tests/bugs/promises/repro/keyed_repeat_confirms_a_later_cold_start.py`.
 

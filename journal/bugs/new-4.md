@@ -1,4 +1,4 @@
-# NEW-SCREENS-1: On a phone, the page moves under a finger
+# NEW-4: On a phone, the page moves under a finger
 
 **State:** fixed
 

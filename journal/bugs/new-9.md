@@ -1,4 +1,4 @@
-# NEW-BREAKORDERS-1: A keyed repeat of an unlock or an export limit undoes a later order
+# NEW-9: A keyed repeat of an unlock or an export limit undoes a later order
 
 **State:** fixed
 
@@ -15,4 +15,4 @@ Without them the call is a 400 that says so.
 
 **Cost:** Interface, for clients that sent a key there.
 
-**Attacked:** `confirm-locks` ignores the header too: [NEW-AGAIN-1](new-again-1.md).
+**Attacked:** `confirm-locks` ignores the header too: [NEW-17](new-17.md).

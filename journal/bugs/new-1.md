@@ -1,4 +1,4 @@
-# NEW-AUDIT-1: After old disks, a keyed start that is sent just before the cold start is saved under a lock
+# NEW-1: After old disks, a keyed start that is sent just before the cold start is saved under a lock
 
 **State:** fixed
 

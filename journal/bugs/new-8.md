@@ -1,4 +1,4 @@
-# NEW-BREAKACCESS-2: One OPC UA client's subscription keeps changes from the others
+# NEW-8: One OPC UA client's subscription keeps changes from the others
 
 **State:** fixed
 

@@ -1,4 +1,4 @@
-# NEW-BREAKORDERS-5: A lock that the older build took is restored five seconds late
+# NEW-13: A lock that the older build took is restored five seconds late
 
 **State:** fixed
 

@@ -1,4 +1,4 @@
-# NEW-BREAKACCESS-1: One OPC UA Write of many stops holds up everybody's
+# NEW-7: One OPC UA Write of many stops holds up everybody's
 
 **State:** fixed
 

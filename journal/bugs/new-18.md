@@ -1,4 +1,4 @@
-# NEW-LEAD-2: A replica's clock fault soon after the turbine's can cost five cycles
+# NEW-18: A replica's clock fault soon after the turbine's can cost five cycles
 
 **State:** open, not reached
 

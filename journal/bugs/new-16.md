@@ -1,4 +1,4 @@
-# NEW-BREAKFARM-1: Gateways stop filling each other's energy gaps after both clocks were ahead
+# NEW-16: Gateways stop filling each other's energy gaps after both clocks were ahead
 
 **State:** fixed
 

@@ -1,4 +1,4 @@
-# NEW-LEAD-1: A spare is given a replica whose host has just been drained
+# NEW-5: A spare is given a replica whose host has just been drained
 
 **State:** fixed
 
