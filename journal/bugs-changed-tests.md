@@ -30,7 +30,7 @@ green run on a busy machine says little about P4 on real processes. The simulate
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
 | Drills and audits | Lost service may be an expected failure | NOISE-3 | **Weaker**, and open. Narrowed, as above |
-| Checker, early latch | Each clock fault allowed a stop one more cycle of age | A seed failed | **Against the rule. Taken out.** The seed fails again, as NEW-6 |
+| Checker, early latch | Each clock fault allowed a stop one more cycle of age | A seed failed | **Against the rule. Taken out.** The seed then failed, as NEW-6, until the turbine was mended |
 | Checker, a waiting turbine | A stop also ages in true time. The excuse for a clock that went back is gone | SIM-1 | Sound. A new test holds the last cycle of the ride-through |
 | Checker, the plant's disk | The time to save counts only while the disk works. A killed plant is not due back before its disk | No run had these faults before | Sound. The unit must now give a lost stop back |
 | Checker, retired turbines | A turbine that is retired at once needs no evidence | SIM-15 | **Was too wide:** an added turbine with no samples passed, however long it ran. Narrowed. One with no records at all still passes |
@@ -81,13 +81,27 @@ A further reader, who wrote none of them either, went through the changes to the
 The other edits follow a renamed call or a changed message, and keep their assertions.
 
 Three planted bugs escaped after the fixes. Each is planted as before, and now names a new test. The old tests keep their assertions.
-These changes have had no second reader.
+A third reader, who wrote none of the changes from here on, judged them by reading, and ran nothing. These three are sound.
+The first new test has the old limit of 250 ms, and the other two look at the fault itself, not at what it once led to.
 
 | Planted bug | Why it escaped | What catches it now |
 |---|---|---|
 | `unit-behind-waits-for-the-start-cycle` | A turbine now undoes a jump back, so the old test no longer leaves a unit behind | The other units jump ahead. The test checks the lag, and makes the same demands |
 | `present-after-a-long-silence` | The silent replica is still called present for one cycle, but in this run it no longer reintegrates on that | The same faults. It must be absent in the first step after the outage |
 | `proposal-measured-in-the-newer-format` | Requests are shorter in format 10 than in 11, so the bug wastes room and cannot overfill a proposal | In each format, a request must fit room of its own length, and not one byte less |
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The list of promises, `tests/promises/PROMISES.md` | Its introduction | Every promise and condition is the audit's, word for word |
+| Promise check, P3 | Skips a start cycle from before a blackout that took the plant's disk | **Was too wide:** it skipped even if the number never came again, and P3 does not assume that disk. Narrowed |
+| Promise check, P3 and S3 | Dates the cycles after a leap by the next known time | Sound. No cycle is left out |
+| Promise check, O7, O3 and C5 | `saved` with a `reason` means that only the stop was saved | Right for a stop, as `api.md` says. **Was too wide:** it took that answer for any order. Narrowed to stops |
+| Promise check, O1 | A limit that was refused beside a stop must never show | It ran only for one wording of the answer's `detail`. It now always runs |
+| Promise check, forgeries | Forges only stops that were answered | Sound. The check looks at no others |
+| Fixture of `AnUpgrade` | Can refuse a drain | Sound. That is off in every older test |
+| `AlarmTable.AShelvingEndsForGood…`, and the OPC UA bridge's fake gateway | Pass a new argument, and answer a new read | Sound, with the same assertions |
+| The example turbine's `waiting_test.py` | Each wake takes a cycle's time | Sound. A stop is now timed, and the counts and assertions are the same |
+| Planted bugs `released-after-the-window`, `stop-of-a-waiting-turbine-does-not-age` | Switch off the stop's new timer | Sound. The same complaint and test, and the timer has planted bugs of its own |
 
 ## Promises that are weaker than they were
 
