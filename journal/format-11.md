@@ -36,6 +36,37 @@ cycles, so its phase stays. Waiting for the cycle could have taken days.
 room for one request in any state. Now it has room once its pending orders have drained, which takes
 three cycles at most. That matters only with a full law memory, six locks and parameters all at once.
 
+## What all the fixes cost
+
+e275f5e0 against b9568b87, in turn, three runs each, on one VM with 32 cores of an AMD EPYC that ran
+nothing else. Each run is `build/tidal drill scenarios/calm.toml`, and then `leaders-killed.toml`.
+Every run kept every promise, and latched no stop.
+
+| | Before | After |
+|---|---|---|
+| Calm: controller cores | 7.20, 7.07, 6.71 | 7.44, 6.64, 7.95 |
+| Calm: plant cores | 1.53, 1.54, 1.46 | 1.59, 1.41, 1.67 |
+| Calm: gateway cores | 0.79, 0.77, 0.71 | 0.85, 0.74, 0.88 |
+| Calm: unserved per million | 0, 0, 58 | 0, 0, 0 |
+| Calm: setpoint in effect, p99, ms | 44.4, 44.1, 43.9 | 45.0, 43.8, 45.4 |
+| Calm: memory of a controller, KiB | 271, 271, 272 | 291, 290, 291 |
+| Calm: steal, s | 11.7, 2.6, 2.2 | 5.0, 0.8, 8.3 |
+| Leaders killed: missed for each | 0, 0, 0 | 0, 0, 0 |
+| Leaders killed: unserved per million | 0, 0, 0 | 0, 0, 175 |
+| Leaders killed: all reintegrated, p99, ms | 401, 403, 403 | 406, 403, 404 |
+| Leaders killed: setpoint answered, p99, ms | 21, 19, 24 | 30, 19, 35 |
+
+So the median of the controllers' CPU is 5% higher, within runs that differ by more, and their memory
+is 7% higher. The 175 were not traced. For the time to start, see [CORE-12](bugs/core-12.md).
+
+Format 9 is no longer spoken, so a site must have raised its format to 10 before it upgrades. Most
+fixes in the unit take effect only once the format has been raised to 11.
+
+## Seeds
+
+Of 20,000 fresh seeds on 82d56edd, 11 failed, all on P4. Ten were [NEW-6](bugs/new-6.md), and pass
+now. One is [NEW-18](bugs/new-18.md).
+
 ## Wrong guesses
 
 - A turbine took its unit's copy of a stop in place of a newer stop of its own. An old restart could
