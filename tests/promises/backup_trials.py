@@ -88,3 +88,49 @@ async def a_restore_lifts_no_lock_and_undoes_no_revocation(t):
             for secret in gone, token["token"]:
                 t.demand((use := await t.call("/session", gateway=gateway, token=secret))["status"] == 401, told(use))
             t.demand((use := await t.call("/accounts", gateway=gateway, token=demoted))["status"] in (401, 403), told(use))
+
+
+@trial("G8 P8")
+async def a_backup_of_units_that_await_their_locks_loses_no_lock(t):
+    """Only a gateway that is away has the lock. A backup that says it is complete must have it all the same."""
+    site = t.site
+    await asyncio.sleep(1.2)
+    old, file = await t.snapshot(), site.folder / "backup"
+    await t.lock(0, holder="ann")
+    await t.command("backup", file)
+    away = t.draw.choice(site.gateways)
+    await t.reboot(list(site.address), {node: files for node, files in old.items() if site.machine_of(node) != away}, stay_down=[away])
+    await t.row(0, lambda row: row.get("awaits_locks") and row["whole_replicas"] == 3, "the cold start", 1 - int(away[1]))
+    if t.draw.random() < 0.7:
+        await t.tidal("account", "trust")
+    status, text = await t.tidal("backup", file)
+    await t.reboot(list(site.address), {node: {} for node in old})
+    await t.whole()
+    await t.command("restore", file, "--setpoints", "--ledgers")
+    await asyncio.sleep(1)
+    t.demand(holders(row := await t.settled(0)) == ["ann"], f"the backup that had the lock was replaced ({status}: {text}), and the restore leaves {row}")
+
+
+@trial("G8 G9")
+async def a_restore_that_is_killed_or_loses_a_gateway_starts_no_locked_turbine(t):
+    site = t.site
+    await t.lock(0, holder="ann")
+    await t.set(1, run=False)
+    await t.set(2, power_limit_w=t.watts())
+    before, file = await kept_values(t), await back_up(t)
+    await t.reboot(list(site.address), {node: {} for node in site.nodes_on(*site.address)})
+    await t.whole()
+    await t.lock(3, holder="bob")
+    before[3][2:4] = False, ["bob"]
+    for _ in range(3):
+        restore = asyncio.create_task(t.tidal("restore", file, "--setpoints", "--ledgers"))
+        await asyncio.sleep(t.draw.uniform(0.02, 0.25))
+        if t.draw.random() < 0.3:
+            restore.cancel()
+        await t.shake()
+        await asyncio.wait([restore])
+        if not restore.cancelled() and restore.result()[0] == 0:
+            break
+    else:
+        await t.command("restore", file, "--setpoints", "--ledgers")
+    t.demand((after := await kept_values(t)) == before, f"{before} came back as {after}")

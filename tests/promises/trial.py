@@ -5,11 +5,12 @@ A step that only prepares the case must succeed, or the trial is not set up. Onl
 
 import asyncio
 import contextlib
+import os
 import re
 import signal
 
 import lab
-from lab import GATEWAYS, CannotSetUp, need, outcome, results
+from lab import CannotSetUp, need, outcome, results
 
 TRIALS = {}
 PASSWORD = "slack water at noon"
@@ -19,9 +20,10 @@ class Broken(Exception):
     pass
 
 
-def trial(promises):
+def trial(promises, **site):
+    """`site` is what its site has other than eight turbines, four hosts and two gateways."""
     def register(function):
-        TRIALS[function.__name__] = promises, function
+        TRIALS[function.__name__] = promises, function, site
 
     return register
 
@@ -58,13 +60,13 @@ class Trial:
             body = {"turbines": [draw.randrange(4, 8)], "power_limit_w": draw.randrange(150_000, 500_000)}
             calls = {call for call in calls if not call.done()}
             if len(calls) < 40:
-                calls.add(asyncio.create_task(self.site.call(draw.randrange(2), "/setpoints", body)))
+                calls.add(asyncio.create_task(self.site.call(draw.randrange(len(self.site.gateways)), "/setpoints", body)))
             await asyncio.sleep(draw.expovariate(30))
 
     # ---- Steps ----
 
     def gateway(self):
-        return self.draw.randrange(2)
+        return self.draw.randrange(len(self.site.gateways))
 
     def watts(self):
         return self.draw.randrange(100_000, 490_000)
@@ -113,12 +115,76 @@ class Trial:
         await asyncio.sleep(0.6)
         return await self.row(turbine)
 
-    async def tidal(self, *words):
-        """(exit status, all that it printed)"""
-        child = await asyncio.create_subprocess_exec(lab.TIDAL, *map(str, words), "--dir", self.site.site, stdin=asyncio.subprocess.DEVNULL,
+    async def tidal(self, *words, where=None, **environment):
+        """(exit status, all that it printed). If the call is cancelled, the command is killed."""
+        where = ["--dir", self.site.site] if where is None else where
+        child = await asyncio.create_subprocess_exec(lab.TIDAL, *map(str, [*words, *where]), stdin=asyncio.subprocess.DEVNULL, env=os.environ | environment,
                                                      stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT)
-        text = (await child.communicate())[0].decode().strip()
+        try:
+            text = (await child.communicate())[0].decode().strip()
+        except asyncio.CancelledError:
+            child.kill()
+            raise
         return child.returncode, text
+
+    async def command(self, *words, **options):
+        """One that only prepares the case."""
+        status, text = await self.tidal(*words, **options)
+        if status:
+            raise CannotSetUp(f"`tidal {words[0]}` exits with {status}: {text[-600:]}")
+        return text
+
+    @contextlib.asynccontextmanager
+    async def hook(self, act):
+        """A shell command for --reload or --restart, which succeeds if `async act(machine)` is true."""
+        async def serve(reader, writer):
+            address = (await reader.readline()).decode().strip()
+            machine = next(name for name, own in self.site.address.items() if own == address)
+            writer.write(b"0\n" if await act(machine) else b"1\n")
+            writer.close()
+
+        server = await asyncio.start_server(serve, "127.0.0.1", 0)
+        port = server.sockets[0].getsockname()[1]
+        with contextlib.closing(server):
+            yield f"bash -c 'exec 3<>/dev/tcp/127.0.0.1/{port}; echo $TIDAL_ADDRESS >&3; read status <&3; exit ${{status:-1}}'"
+
+    async def alarms(self, kind=None, gateway=None, show="all"):
+        return [one for one in (await self.must(f"/alarms?show={show}&limit=1000", gateway=gateway))["alarms"] if kind in (None, one["kind"])]
+
+    async def missed_cycles(self):
+        await asyncio.sleep(0.4)
+        return [row.get("missed_cycles") for row in await self.site.rows(self.gateway())]
+
+    @contextlib.asynccontextmanager
+    async def keeping_orders(self):
+        """Locks turbine 0, stops 1, limits 2 and latches 3, and demands throughout that all of that stays."""
+        async def watch():
+            while True:
+                for row in (await self.site.rows(self.gateway()))[:4]:
+                    if row["turbine"] != 2:
+                        self.demand(row["state"] not in ("starting", "generating"), f"{kept[row['turbine']]}, but it shows {row}")
+                    elif "revision" in row:
+                        self.demand(row["power_limit_w"] == watts, f"{kept[2]}, but it shows {row}")
+                start = await self.site.call(self.gateway(), "/setpoints", {"turbines": [0], "run": True})
+                self.demand(outcome(start) != "saved", f"under a lock, {told(start)}")
+                await asyncio.sleep(0.05)
+
+        await self.lock(0, holder="ann")
+        await self.set(1, run=False)
+        await self.set(2, power_limit_w=(watts := self.watts()))
+        await self.latch(3)
+        await asyncio.sleep(0.6)
+        kept = ["it is locked", "it was stopped", f"its limit is {watts} W", "its stop is latched"]
+        watcher = asyncio.create_task(watch())
+        try:
+            yield
+            await self.whole()
+            rows = [await self.settled(0), await self.row(1), await self.row(3)]
+            self.demand(holders(rows[0]) == ["ann"] and not rows[1]["run"] and "stop" in rows[2], f"in the end it shows {rows}")
+        finally:
+            if watcher.done():
+                watcher.result()
+            watcher.cancel()
 
     async def raw(self, gateway, request, source="127.0.0.1"):
         """The status that these bytes get, or 0."""
@@ -153,6 +219,7 @@ class Trial:
         """`disks` are what some of their nodes then find."""
         self.faults.append(f"reboot {' '.join(machines)}" + f" with {len(disks or ())} disks replaced" * bool(disks))
         await self.site.kill(*machines)
+        self.site.lose_unsynced_writes(machines, self.draw)
         self.site.write_disks(disks or {})
         for machine in self.draw.sample(list(machines), len(machines)):
             if machine not in stay_down:
@@ -160,7 +227,7 @@ class Trial:
 
     async def shake(self, machines=None, old=None):
         """One machine fails, and may come back with an empty disk or the old one. Or the power is cut."""
-        site, machine = self.site, self.draw.choice(machines or [*self.site.hosts, *GATEWAYS])
+        site, machine = self.site, self.draw.choice(machines or [*self.site.hosts, *self.site.gateways])
         nodes, how = site.nodes_on(machine), self.draw.choice(["pause", "kept", "empty", "old" if old else "empty", "blackout"])
         if how == "pause":
             async with self.paused(*nodes):

@@ -13,17 +13,25 @@ import traceback
 
 import access_trials
 import backup_trials
+import export_trials
 import lab
+import network_trials
+import opcua_trials
 import order_trials
+import outage_trials
+import site_trials
+import watch_trials
 from trial import Broken, Trial, TRIALS
 
 
-async def play(function, folder, seed):
+async def play(function, site, folder, seed):
     folder.mkdir()
-    trial = Trial(lab.Site(folder, turbines=8, hosts=4), random.Random(f"{seed} {function.__name__}"))
+    site = {"turbines": 8, "hosts": 4} | site
+    environment = site.pop("environment", {})
+    trial = Trial(lab.Site(folder, **site), random.Random(f"{seed} {function.__name__}"))
     load = None
     try:
-        await trial.site.up()
+        await trial.site.up(**environment)
         load = asyncio.create_task(trial.load())
         await function(trial)
         trial.demand_no_crash()
@@ -43,9 +51,9 @@ async def play(function, folder, seed):
 async def main(folder):
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)  # for a crowd of clients
     verdicts = {}
-    for name, (promises, function) in TRIALS.items():
+    for name, (promises, function, site) in TRIALS.items():
         if not flags.names or {name, *promises.split()} & set(flags.names):
-            verdict, text = await play(function, folder / name, flags.seed)
+            verdict, text = await play(function, site, folder / name, flags.seed)
             verdicts.setdefault(verdict, []).append(promises)
             print(f"{promises:7} {name:48} {verdict}: {text}", flush=True)
     summary = f"seed {flags.seed}: " + "; ".join(f"{verdict} {' '.join(some)}" for verdict, some in verdicts.items())
@@ -56,6 +64,7 @@ async def main(folder):
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--seed", type=int, default=1)
+parser.add_argument("--control", action="store_true", help="leave the fault out, where a trial can")
 parser.add_argument("names", nargs="*", help="promises or trials; by default all")
 flags = parser.parse_args()
 lab.run(main)

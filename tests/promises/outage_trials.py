@@ -1,0 +1,191 @@
+"""Stops, locks and revocations under slow disks, lost writes, wrong clocks and three gateways."""
+
+import asyncio
+
+from lab import IS_CONTROL, PLANT, CannotSetUp, need, outcome
+from trial import holders, told, trial
+
+RUN, STOP = {"turbines": [0], "run": True}, {"turbines": [0], "run": False}
+
+
+@trial("P3 P8 C3 A7", preload=True)
+async def what_was_saved_outlives_a_power_cut_and_one_slow_disk(t):
+    """The power is cut as the answer comes, and one machine that may hold a copy loses its disk."""
+    site = t.site
+    for turn in range(5):
+        token, watts, text = await t.must("/tokens", {"name": f"t{turn}"}), t.watts(), f"note {turn}"
+        path, body, method = [("/setpoints", {"turbines": [1], "power_limit_w": watts}, None), (f"/tokens/{token['id']}", None, "DELETE"),
+                              ("/logbook", {"text": text}, None), ("/setpoints", STOP, None), ("/lock", {"turbines": [2], "reason": text}, None)][turn]
+        with site.skewed("sync", t.draw.choice([0.05, 0.15]), *t.draw.sample(list(site.address), len(site.address) - t.draw.randrange(3))):
+            call = await t.call(path, body, method=method)
+            await site.freeze(site.children(*site.address))
+        lost = t.draw.choice(site.gateways if turn in (1, 2) else site.hosts)
+        await t.reboot(list(site.address), {node: {} for node in site.nodes_on(lost)})
+        await t.whole()
+        rows, use = [await t.row(turbine) for turbine in range(3)], await t.call("/session", token=token["token"])
+        is_kept = [rows[1]["power_limit_w"] == watts, use["status"] == 401, text in str(await t.must("/logbook")), not rows[0]["run"], holders(rows[2])][turn]
+        t.demand(is_kept or outcome(call) != "saved", f"it is lost, though {told(call)}")
+
+
+@trial("P12 P3 C8", preload=True)
+async def a_hung_disk_stops_no_turbine_and_saves_nothing(t):
+    site = t.site
+    for machines in t.draw.sample([[t.draw.choice(site.hosts)], site.hosts, site.gateways, [PLANT]], 4):
+        t.faults.append(f"hung disks at {machines}")
+        await t.set(0, run=True)
+        with site.skewed("sync", 60, *machines):
+            await asyncio.sleep(2.5)
+            stop = await site.call(t.gateway(), "/setpoints", STOP, key=t.draw.choice([None, str(len(t.faults))]))
+            t.demand(outcome(stop) == ("unknown" if machines == site.hosts else "saved"), told(stop))
+            await asyncio.sleep(1.5)
+            rows = await site.rows(t.gateway())
+            t.demand(all(row["condition"] == "commanded" for row in rows) and rows[0]["run"] is False, f"after a stop, the turbines are {[row['state'] for row in rows]}")
+        await t.whole()
+
+
+@trial("P8 L1", gateways=3)
+async def a_lock_outlives_old_disks_at_all_but_one_of_three_gateways(t):
+    site = t.site
+    keeper, *others = t.draw.sample(site.gateways, 3)
+    await asyncio.sleep(1.2)
+    old = await t.snapshot()
+    if (await t.lock(0, holder="ann")).get("record", {}).get("outcome") != "saved":
+        raise CannotSetUp("the lock's record is not on two disks")
+    await asyncio.sleep(1)
+    disks = {node: t.draw.choice([files, {}]) if isinstance(node[0], str) else files for node, files in old.items() if site.machine_of(node) != keeper}
+    await t.reboot(list(site.address), disks, stay_down=[keeper])
+    for turn in range(120):
+        if turn == 40 and t.draw.random() < 0.7:
+            await t.reboot(t.draw.choice([site.hosts, others, [others[0], *site.hosts]]))
+        if turn == 80:
+            site.start(keeper)
+        row = await site.row(0, t.gateway())
+        t.demand(row.get("state") not in ("starting", "generating"), f"under Ann's lock it shows {row}")
+        t.demand(outcome(start := await site.call(t.gateway(), "/setpoints", RUN)) != "saved", told(start))
+        await asyncio.sleep(0.05)
+    await t.whole()
+    t.demand(holders(row := await t.settled(0)) == ["ann"], f"Ann's lock is not shown in {row}")
+
+
+@trial("C3", gateways=3)
+async def a_revocation_on_two_of_three_gateways_outlives_one_disk(t):
+    """The third was down meanwhile. It then meets only the one that lost its disk."""
+    site = t.site
+    absent, emptied, keeper = t.draw.sample(range(3), 3)
+    session, old = await t.user("ada", "engineer"), await t.snapshot()
+    await site.kill(f"g{absent}")
+    await asyncio.sleep(1)
+    await t.must("/accounts/ada", gateway=keeper, method="DELETE")
+    node = "gateway", emptied
+    await t.reboot(site.gateways, {node: t.draw.choice([{}, old[node]])}, stay_down=[f"g{keeper}"])
+    for turn in range(60):
+        if turn == 40:
+            site.start(f"g{keeper}")
+        t.demand((use := await site.call(t.gateway(), "/session", token=session))["status"] != 200, f"after a saved removal, {told(use)}")
+        await asyncio.sleep(0.1)
+
+
+@trial("C3", gateways=3)
+async def a_saved_revocation_holds_at_a_third_gateway_that_restarts(t):
+    """No disk is touched. One of the two that saved it is down."""
+    site = t.site
+    absent, down, keeper = t.draw.sample(range(3), 3)
+    session = await t.user("ada", "engineer")
+    await site.kill(f"g{absent}")
+    await asyncio.sleep(1)
+    await t.must("/accounts/ada", gateway=down, method="DELETE")
+    await t.reboot(t.draw.choice([site.gateways, [f"g{down}", f"g{absent}"]]), stay_down=[f"g{down}"])
+    for _ in range(60):
+        t.demand((use := await site.call(t.draw.choice([absent, keeper]), "/session", token=session))["status"] != 200, f"after a saved removal, {told(use)}")
+        await asyncio.sleep(0.05)
+
+
+@trial("O2 O6", gateways=3)
+async def a_key_applies_once_whichever_of_three_gateways_is_away(t):
+    site = t.site
+    for turn in range(4):
+        first, second, third = t.draw.sample(range(3), 3)
+        body, key = {"turbines": [0], "power_limit_w": t.watts()}, f"key-{turn}"
+        await site.kill(f"g{second}")
+        await asyncio.sleep(t.draw.choice([0, 1.5]))
+        attempt = await t.call("/setpoints", body, first, key=key)
+        await t.set(0, third, power_limit_w=(later_w := t.watts()))
+        await asyncio.sleep(2.5)
+        down = t.draw.choice([[first], [first, third]])
+        await t.reboot(site.gateways if turn % 2 else [f"g{n}" for n in (second, *down)], stay_down=[f"g{n}" for n in down])
+        await t.row(0, gateway=second)
+        repeat = await t.call("/setpoints", body, second, key=key)
+        site.start(*(f"g{n}" for n in down))
+        await t.whole()
+        t.demand(outcome(attempt) != "saved" or (await t.row(0))["power_limit_w"] == later_w, f"{told(attempt)}, and applied again: {told(repeat)}")
+
+
+@trial("O5", preload=True)
+async def a_step_of_the_wall_clock_lets_no_earlier_start_undo_a_stop(t):
+    """The start waits in a paused gateway's socket while that machine's clock is set."""
+    for step_s in t.draw.sample([-3600, -2, -0.3, -0.1, 0.1, 0.3, 2, 3600], 8):
+        gateway = t.gateway()
+        await t.set(0, gateway, run=True)
+        with t.site.skewed("wall", 0, f"g{gateway}"):
+            async with t.paused(("gateway", gateway)):
+                start = asyncio.create_task(t.site.call(gateway, "/setpoints", RUN))
+                await asyncio.sleep(0.02)
+                await t.set(0, 1 - gateway, run=False)
+                t.site.machines[f"g{gateway}"].set("wall", step_s)
+                await asyncio.sleep(0.12)
+            start = await start
+            t.demand(not (await t.settled(0))["run"], f"after a step of {step_s} s, {told(start)}")
+        await t.whole()
+
+
+@trial("P8 P6 P3", preload=True)
+async def wrong_clocks_lift_no_stop_and_no_lock(t):
+    site = t.site
+    async with t.keeping_orders():
+        for _ in range(5):
+            for name in t.draw.sample(list(site.address), 3):
+                control, step_s = "wall", t.draw.choice([-1, 1]) * t.draw.choice([1, 3600, 86400 * 400])
+                if name in site.hosts and t.draw.random() < 0.7:
+                    control, step_s = "monotonic", site.machines[name].seconds["monotonic"] + t.draw.choice([0.003, 0.2, 30, 7200])
+                t.faults.append(f"{control} clock of {name} to {step_s} s")
+                site.machines[name].set(control, step_s)
+            await asyncio.sleep(1)
+            await t.shake()
+
+
+@trial("L3 L1", gateways=3)
+async def an_unlock_that_waits_in_a_gateway_removes_no_later_lock(t):
+    for _ in range(5):
+        slow, other = t.draw.sample(range(3), 2)
+        body = {"turbines": [0], "holder": "ann", "reason": "divers"}
+        await t.lock(0, holder="ann")
+        await asyncio.sleep(0.3)
+        async with t.paused(("gateway", slow)):
+            unlock = asyncio.create_task(t.site.call(slow, "/unlock", body))
+            await asyncio.sleep(0.02)
+            if t.draw.random() < 0.5:
+                await t.must("/unlock", body, other)
+            lock = await t.call("/lock", body, other)
+        unlock = await unlock
+        t.demand(outcome(lock) != "saved" or holders(await t.settled(0)) == ["ann"], f"{told(lock)}, and is gone, as the earlier {told(unlock)}")
+        await t.whole()
+
+
+@trial("E1", preload=True)
+async def a_power_cut_loses_no_energy_of_a_new_site(t):
+    """It comes sooner than Linux writes a file back by itself, which takes 30 s."""
+    async def read():
+        return t.site.meters()
+
+    await asyncio.sleep(20)
+    shown_kwh = (await t.must("/report"))["energy_kwh"]
+    await t.site.kill(*t.site.gateways)
+    t.faults.append(f"the gateways lose power, and {t.site.lose_unsynced_writes([] if IS_CONTROL else t.site.gateways)} writes")
+    t.site.start(*t.site.gateways)
+    await t.whole()
+    await asyncio.sleep(6)
+    true_kwh = sum((await need(read, "the meters"))[1]) / 3.6e6
+    await asyncio.sleep(6)
+    for gateway in (0, 1):
+        kwh = (await t.must("/report", gateway=gateway))["energy_kwh"]
+        t.demand(kwh >= true_kwh, f"g{gateway} gives {kwh} kWh, but 6 s earlier the meters had {true_kwh:.2f}, and before the cut it gave {shown_kwh}")

@@ -1,0 +1,241 @@
+"""Spares, drains, growth, upgrades, keys and laws, each beside a lock, a stop, a limit and a latched stop."""
+
+import asyncio
+import contextlib
+
+from backup_trials import back_up
+from lab import PLANT, CannotSetUp, now, outcome, until
+from trial import holders, told, trial
+
+OLDER_BUILD = {"TIDAL_ACT_AS_OLDER_BUILD": "1"}
+
+
+async def stage(t, *words):
+    """Runs `tidal grow` or `tidal retire`, which is first killed once or twice."""
+    async with t.hook(t.site.reload) as reload:
+        for limit_s in [t.draw.uniform(0.05, 1.5) for _ in range(t.draw.randint(1, 2))]:
+            t.faults.append(f"{words[0]} killed after {limit_s:.2f} s")
+            with contextlib.suppress(TimeoutError):
+                if (await asyncio.wait_for(t.tidal(*words, "--reload", reload), limit_s))[0] == 0:
+                    break
+            await asyncio.sleep(0.5)
+        else:
+            status, text = await t.tidal(*words, "--reload", reload)
+            t.demand(status == 0, f"the repeat of `tidal {words[0]}` exits with {status}: {text[-600:]}")
+    t.site.read_plan()
+
+
+async def grow(t, turbines):
+    host = f"h{len(t.site.hosts)}"
+    t.site.address[host] = f"127.9.1.{len(t.site.hosts) + 1}"
+    await stage(t, "grow", "--turbines", turbines, "--hosts", t.site.address[host])
+    t.site.hosts.append(host)
+    t.site.turbines = turbines
+
+
+async def demand_running(t, turbines, after):
+    rows = await t.site.rows(t.gateway())
+    t.demand(all(rows[turbine]["condition"] == "commanded" for turbine in turbines), f"after {after} the turbines are {[row['state'] for row in rows]}")
+
+
+@trial("G5 P11")
+async def growth_and_a_hosts_retirement_keep_every_order(t):
+    site = t.site
+    async with t.keeping_orders():
+        await grow(t, 11)
+        await t.whole()
+        await demand_running(t, range(4, 11), "the growth")
+        host = t.draw.choice(site.hosts)
+        await stage(t, "retire", "--host", host[1:])
+        await site.kill(host)
+        site.hosts.remove(host)
+        del site.address[host]
+        await t.whole()
+        await demand_running(t, range(4, 11), "the retirement")
+        await t.reboot(list(site.address))
+
+
+@trial("G5 G9")
+async def a_retired_turbine_is_at_rest_and_no_restore_starts_it(t):
+    await t.lock(2, holder="ann")
+    await t.set(3, power_limit_w=(watts := t.watts()))
+    await asyncio.sleep(0.6)
+    file, last = await back_up(t), {}
+
+    async def watch():
+        while True:
+            last.update(row if "pitch_mdeg" in (row := await t.site.row(1)) else {})
+            await asyncio.sleep(0.05)
+
+    watcher = asyncio.create_task(watch())
+    await stage(t, "retire", "--turbine", 1)
+    watcher.cancel()
+    t.demand(not last["run"] and last["speed_urad_s"] < 100_000, f"it was retired as {last}")
+    await t.set(3, power_limit_w=t.watts())
+    await t.reboot(list(t.site.address))
+    await t.whole()
+    status, text = await t.tidal("restore", file, "--setpoints", "--ledgers")
+    await asyncio.sleep(0.6)
+    rows = await t.site.rows(t.gateway())
+    t.demand(status == 0 and rows[1]["state"] == "retired" and holders(rows[2]) == ["ann"] and rows[3]["power_limit_w"] == watts, f"{rows[:4]}, after {status}: {text}")
+    t.demand(outcome(start := await t.call("/setpoints", {"turbines": [1], "run": True})) != "saved", told(start))
+    t.demand((await t.tidal("backup", file))[0] == 0, "no backup can be made of a site with a retired turbine")
+
+
+async def roll(t, **build):
+    async def restart(machine):
+        await t.site.terminate(machine)
+        t.site.start(machine, **build)
+        return True
+
+    async with t.hook(restart) as command:
+        return await t.tidal("upgrade", "--config", t.site.site / "array.toml", "--restart", command, "--even-if-current", **build)
+
+
+@trial("G6 P11", environment=OLDER_BUILD)
+async def an_upgrade_rolls_both_ways_and_a_format_is_never_lowered(t):
+    site = t.site
+    async with t.keeping_orders():
+        for build in {}, OLDER_BUILD, {}:
+            status, text = await roll(t, **build)
+            t.demand(status == 0, f"the upgrade to {build} exits with {status}: {text[-600:]}")
+            await demand_running(t, range(4, 8), f"the upgrade to {build}")
+        await t.reboot([PLANT])
+        await t.whole()
+        before = (await t.must("/hosts"))["formats"]
+        await t.command("raise-format")
+        raised = (await t.must("/hosts"))["formats"]
+        t.demand(raised == [{"format": before[0]["format"] + 1, "units": 8}], f"the formats were {before}, and are {raised}")
+        t.demand((await roll(t, **OLDER_BUILD))[0] == 1, "the older build is rolled out after the raise")
+        await site.kill(host := t.draw.choice(site.hosts))
+        disks = {node: site.read_disk(node) for node in site.nodes_on(host)}
+        site.start(host, **OLDER_BUILD)
+        await asyncio.sleep(2)
+        await site.kill(host)
+        t.demand(all(site.read_disk(node)["store"] == files["store"] for node, files in disks.items()), "the older build overwrote a store")
+        (site.folder / f"{host}.log").unlink()  # its nodes were right to exit
+        await t.reboot(list(site.address))
+        await t.whole()
+        t.demand((after := (await t.must("/hosts"))["formats"]) == raised, f"after a power cut the formats are {after}")
+
+
+@trial("G7")
+async def keys_rotate_with_no_restart_and_shut_out_a_stolen_machine(t):
+    site, stolen = t.site, t.draw.choice(t.site.hosts)
+    keyring = site.home(stolen) / "keyring"
+    async with t.keeping_orders():
+        old, pids = keyring.read_bytes(), sorted(site.children(*site.address))
+        keyring.write_bytes(t.draw.choice([old[: len(old) // 2], (site.home(PLANT) / "keyring").read_bytes()]))
+        t.demand(not await site.reload(stolen), "a bad keyring is taken")
+        for _ in range(3):
+            await t.command("keys", "rotate")
+            for machine in t.draw.sample(list(site.address), len(site.address)):
+                t.demand(await site.reload(machine), f"{machine} refuses its new keyring")
+        t.demand(sorted(site.children(*site.address)) == pids and await until(site.is_whole, 3), "a node restarted or is cut off")
+        await demand_running(t, range(4, 8), "the rotation")
+        new = keyring.read_bytes()
+        await site.kill(stolen)
+        keyring.write_bytes(old)
+        site.start(stolen)
+        await asyncio.sleep(3)
+        shown = (await t.must("/hosts"))["hosts"][int(stolen[1:])]
+        t.demand(shown["whole"] == 0, f"with its old keys, the host is {shown}")
+        keyring.write_bytes(new)
+        await t.reboot([stolen])
+
+
+@trial("G11")
+async def a_machine_with_another_schedule_is_refused(t):
+    site, host = t.site, t.draw.choice(t.site.hosts)
+    config = site.home(host) / "array.toml"
+    true = config.read_text()
+    for old, new in ("power_w = 500000", "power_w = 490000"), ("horizon_cycles = 0", "horizon_cycles = 2"), ("ride_through_ms = 500", "ride_through_ms = 900"):
+        config.write_text(true.replace(old, new))
+        await t.reboot([host])
+        await asyncio.sleep(2.5)
+        shown = (await t.must("/hosts"))["hosts"][int(host[1:])]
+        t.demand(shown["whole"] == 0 and site.services[host].poll() == 1, f"with {new} the host is {shown}, and exits with {site.services[host].poll()}")
+        await demand_running(t, range(8), new)
+    config.write_text(true.replace("network_delay_us = 150", "network_delay_us = 900"))
+    t.demand((await t.tidal("plan", "--config", config, where=[]))[0] == 2, "a delay that does not fit is planned")
+
+
+@trial("G10 P11")
+async def a_law_is_switched_for_good_and_lifts_no_stop(t):
+    async with t.keeping_orders():
+        for law in "storm_control", "pitch_and_brake":
+            async with t.paused((5, t.draw.randrange(3))):
+                await asyncio.sleep(0.6)
+                t.demand((early := await t.call("/laws/switch", {"turbines": [5], "law": law}))["status"] != 200, f"with a replica away, {told(early)}")
+            await t.whole()
+            await t.command("law", "rollout", law, "--all", "--untested")
+            await t.reboot(list(t.site.address), {node: {} for node in t.site.nodes_on(t.draw.choice(t.site.hosts))})
+            await t.whole()
+            await asyncio.sleep(0.6)
+            t.demand((laws := {row.get("law") for row in await t.site.rows(t.gateway())}) == {law}, f"{law} was rolled out, but they run {laws}")
+
+
+@trial("G3 A4 P11", hosts=5, spares=1, spare_after_s=3)
+async def a_spare_waits_and_leaves_a_drained_host_alone(t):
+    async def stands_in():
+        return (await t.must("/hosts"))["hosts"][5]["standing_in_for"]
+
+    site, host = t.site, t.draw.choice(t.site.plan["units"][0]["hosts"])
+    async with t.keeping_orders():
+        await t.command("drain", host)
+        await site.kill(f"h{host}")
+        t.demand(not await until(stands_in, 6), "the spare replaces a drained host")
+        t.demand(not (alarms := await t.alarms("host_lost")), f"a drained host raises {alarms}")
+        site.start(f"h{host}")
+        await t.whole()
+        await t.command("undrain", host)
+        died = now()
+        await site.kill(f"h{host}")
+        t.demand(await until(stands_in, 10) and now() - died > 3, f"{now() - died:.1f} s after the death, the spare stands in for {await stands_in()}")
+        await t.whole()
+        await t.reboot(list(site.address))
+        await t.whole()
+        await t.command("hand-back")
+        await t.whole()
+        await t.reboot(list(site.address))
+
+
+@trial("P12 G3 A4", hosts=9, spares=1, zones=3, spare_after_s=2)
+async def a_lost_zone_stops_no_turbine_and_raises_one_alarm(t):
+    await asyncio.sleep(1)
+    zone = t.draw.randrange(3)
+    await t.site.kill(*t.site.hosts[zone::3])
+    await asyncio.sleep(6)
+    await demand_running(t, range(8), f"the loss of zone {zone}")
+    t.demand(not (spare := (await t.must("/hosts"))["hosts"][9])["standing_in_for"], f"the spare is {spare}")
+    t.demand((kinds := [one["kind"] for one in await t.alarms()]) == ["zone_lost"], f"one lost zone raises {kinds}")
+
+
+@trial("T6")
+async def the_doctor_is_harmless_in_service(t):
+    site = t.site
+    async with t.keeping_orders():
+        pids = sorted(site.children(*site.address))
+        for machine in t.draw.choice(site.hosts), t.draw.choice(site.gateways), PLANT:
+            status, text = await t.tidal("doctor", "--for", "1s", where=["--config", site.home(machine) / "array.toml"])
+            t.demand(status in (0, 1), f"the doctor exits with {status}: {text}")
+        t.demand(sorted(site.children(*site.address)) == pids, "a node restarted")
+        await demand_running(t, range(4, 8), "the doctor")
+
+
+@trial("G4")
+async def a_drain_misses_no_cycle(t):
+    """Only the units that the host leads are judged, and only if the others missed nothing: else the machine stalled."""
+    is_judged = False
+    for host in t.draw.sample(range(4), 4) * 2:
+        before = await t.missed_cycles()
+        for verb in "drain", "undrain":
+            await t.command(verb, host)
+            shown = (await t.settled(0)) and (await t.must("/hosts"))["hosts"][host]
+            t.demand(verb == "undrain" or not shown["leading"], f"after a drain the host is {shown}")
+        missed = {turbine for turbine, count in enumerate(await t.missed_cycles()) if count != before[turbine]}
+        if missed <= {unit["turbine"] for unit in t.site.plan["units"] if unit["hosts"][0] == host}:
+            is_judged = True
+            t.demand(not missed, f"a drain of host {host} cost the turbines {missed} cycles")
+    if not is_judged:
+        raise CannotSetUp("the machine stalled during every drain")
