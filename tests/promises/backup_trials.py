@@ -134,3 +134,55 @@ async def a_restore_that_is_killed_or_loses_a_gateway_starts_no_locked_turbine(t
     else:
         await t.command("restore", file, "--setpoints", "--ledgers")
     t.demand((after := await kept_values(t)) == before, f"{before} came back as {after}")
+
+
+async def back_up_and_lose_everything(t):
+    file = await back_up(t)
+    await t.reboot(list(t.site.address), {node: {} for node in t.site.nodes_on(*t.site.address)})
+    await t.whole()
+    return file
+
+
+@trial("G9 C4")
+async def a_restore_undoes_no_account_that_was_made_after_a_total_loss(t):
+    await asyncio.sleep(3)
+    await t.user("ada", "engineer")
+    await t.user("bea", "engineer")
+    for role in "operator", "engineer":
+        await t.must("/accounts/ada", {"role": role, "password": PASSWORD}, method="PATCH")
+    file, login = await back_up_and_lose_everything(t), {"name": "ada", "password": "the ebb after midnight"}
+    await t.must("/accounts", login | {"role": "viewer"})
+    await t.user("bea", "viewer")
+    await t.must("/accounts/bea", method="DELETE")
+    await t.command("restore", file, "--ledgers")
+    for gateway in (0, 1):
+        t.demand((new := await t.call("/session", login, gateway))["answer"].get("role") == "viewer", told(new))
+        t.demand((old := await t.call("/session", login | {"password": PASSWORD}, gateway))["status"] == 401, told(old))
+        t.demand((gone := await t.call("/session", {"name": "bea", "password": PASSWORD}, gateway))["status"] == 401, told(gone))
+
+
+@trial("G9 A8")
+async def a_restore_undoes_no_webhook_that_was_set_after_a_total_loss(t):
+    await asyncio.sleep(3)
+    await t.must("/webhook", {"url": "http://127.0.0.1:9/old"})
+    file = await back_up_and_lose_everything(t)
+    await t.must("/webhook", {"url": "http://127.0.0.1:9/new"})
+    await t.command("restore", file, "--ledgers")
+    t.demand((shown := await t.must("/webhook"))["url"].endswith("/new"), f"the webhook is {shown}")
+
+
+@trial("G9 X3 X4")
+async def a_restore_undoes_no_export_limit_that_was_set_after_a_total_loss(t):
+    """The power is cut first, so that the old site's cycles are far above the new one's."""
+    await t.reboot(list(t.site.address))
+    await t.whole()
+    await t.must("/export-limit", {"limit_w": t.draw.choice([None, 3_000_000])})
+    file = await back_up_and_lose_everything(t)
+    await t.must("/export-limit", {"limit_w": (limit_w := t.draw.randrange(600_000, 1_000_000))})
+    await t.command("restore", file, "--setpoints", "--ledgers")
+    for turn in range(2):
+        await asyncio.sleep(5)
+        shares, shown = [row.get("export_share_w", 500_000) for row in await t.site.rows(t.gateway())], await t.must("/export-limit")
+        t.demand(sum(shares) <= limit_w and shown["limit_w"] == limit_w, f"under {limit_w} W the shares are {shares}, and it shows {shown}")
+        await t.reboot(list(t.site.address))
+        await t.whole()

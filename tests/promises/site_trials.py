@@ -55,6 +55,22 @@ async def growth_and_a_hosts_retirement_keep_every_order(t):
         await t.reboot(list(site.address))
 
 
+@trial("G5 O8")
+async def a_stop_of_all_reaches_turbines_that_a_gateway_has_not_been_told_of(t):
+    """One gateway's reload fails, so the growth stops and the array runs on."""
+    async def reload_the_others(machine):
+        return machine != f"g{behind}" and await t.site.reload(machine)
+
+    behind = t.gateway()
+    async with t.hook(reload_the_others) as reload:
+        await t.tidal("grow", "--turbines", 12, "--reload", reload)
+    await asyncio.sleep(4)
+    stop = await t.call("/setpoints", {"turbines": "all", "run": False}, behind)
+    await asyncio.sleep(3)
+    running = [row["turbine"] for row in await t.site.rows(1 - behind) if row["state"] in ("starting", "generating")]
+    t.demand(stop["status"] != 200 or not running, f"the turbines {running} run, though {told(stop)[:120]}")
+
+
 @trial("G5 G9")
 async def a_retired_turbine_is_at_rest_and_no_restore_starts_it(t):
     await t.lock(2, holder="ann")
