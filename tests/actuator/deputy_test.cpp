@@ -55,6 +55,18 @@ TEST_F(DeputyTest, IsNotObeyedIfItsUnitHoldsAStopThatTheTurbineHasLost) {
   EXPECT_EQ(feedback().deputy_commands, 0U);
 }
 
+TEST_F(DeputyTest, HasAnOrderToStopCarriedOutThatTheLawIgnores) {
+  Command ignoring = command();
+  ignoring.stop = {true};
+  send_alone(1, ignoring);
+  next_cycle();
+  EXPECT_EQ(actuator.demand(1).pitch_deg, Ratings::feathered_deg);
+  ASSERT_EQ(serve_alone(), Verdict::accepted);
+  EXPECT_EQ(actuator.demand(1).pitch_deg, Ratings::feathered_deg) << "only a majority lifts it";
+  serve();
+  EXPECT_EQ(actuator.demand(1).pitch_deg, 9);
+}
+
 TEST_F(DeputyTest, YieldsToTheMajorityWhicheverCameFirst) {
   send_alone(1, pitching_to(1));
   send(command());

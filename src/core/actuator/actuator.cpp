@@ -116,6 +116,7 @@ void Actuator::receive(const SoloCommand& frame, const CommandArrival& arrival,
   }
   if (record.verdict == Verdict::accepted) {
     open_->solos[arrival.from] = record;
+    open_->has_solo_stop |= frame.command.stop.value;
   } else {
     log.emplace_back(record);
   }
@@ -208,6 +209,7 @@ void Actuator::choose_deputy(TurbineLogEntries& log) {
   }
   if (chosen == nullptr || !unanimous) return;
   ++feedback_.deputy_commands;
+  is_told_to_stop_ |= open_->has_solo_stop;
   accept(*chosen, log);
 }
 

@@ -104,6 +104,7 @@ class Actuator {
     bool on_time = false;
     std::optional<Epoch> majority;  // the epoch of the first majority command to pass the fence
     std::array<std::optional<CommandRecord>, replicas_per_unit> solos;
+    bool has_solo_stop = false;  // one of them says that the turbine is ordered to stop
     std::optional<CommandRecord> requested_stop;
   };
 
@@ -126,7 +127,7 @@ class Actuator {
   MissCounter without_command_;
   MissCounter without_majority_;
   Cycle majority_cycle_;          // the last cycle with a majority command, even a late one
-  bool is_told_to_stop_ = false;  // by the last majority command
+  bool is_told_to_stop_ = false;  // by the last majority command, or a deputy's since
   CommandRecord obeyed_;          // the last accepted command
 };
 
