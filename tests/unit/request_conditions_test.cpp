@@ -104,6 +104,20 @@ TEST_F(RequestConditions, AStopThatExpiredInTheLongestOutageIsKnownNotToHaveAppl
   EXPECT_EQ(answer_to(late).value().outcome, Outcome::expired);
 }
 
+TEST_F(RequestConditions, AStopThatExpiredInAnOutageIsKnownNotToHaveAppliedAtABusyUnit) {
+  for (int busy_cycles = 0; busy_cycles < 20; ++busy_cycles) {
+    for (std::size_t count = 0; count < limits::requests_per_cycle; ++count) {
+      queue.receive(request(power), NodeId::gateway(0), cycle);
+    }
+    step();
+  }
+  const Request late = request(stop);
+  cycle = cycle + 90;
+  queue.discard_stale(cycle);
+  step({late});
+  EXPECT_EQ(answer_to(late).value().outcome, Outcome::expired);
+}
+
 TEST_F(RequestConditions, NoStartIsPromisedThatLiesBeforeTheLastColdStart) {
   const Request first = request(power);
   step({first});

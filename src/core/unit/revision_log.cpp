@@ -9,8 +9,9 @@ constexpr std::size_t most_entries =
     limits::requests_per_cycle * (limits::receipt_kept_cycles + limits::lead_time_cycles + 1);
 
 // A stop that expires in an outage can be issued again only if the log still covers it afterwards.
-// So the last few revisions are kept for longer than any outage is ridden through.
-constexpr std::ptrdiff_t lasting_entries = 2 * limits::receipts;
+// So the last few revisions are kept for longer than any outage is ridden through. They
+// are more than a busy unit makes in the few cycles between a gateway's guess and the outage.
+constexpr std::ptrdiff_t lasting_entries = 16 * limits::requests_per_cycle;
 constexpr std::int64_t lasting_cycles = 3 * limits::receipt_kept_cycles;
 
 // A state gives the setpoints of only the last revision of each cycle, from those in force onwards.
