@@ -480,6 +480,15 @@ TEST_F(TwoGateways, SetAsideAFileWhoseTablesAreDamaged) {
   EXPECT_EQ(trail(1, "action=account.add").size(), 1);
 }
 
+// SQLite only reads a file whose header names a later format for writing.
+TEST_F(TwoGateways, SetAsideAFileWhoseHeaderForbidsWriting) {
+  kill(1);
+  std::fstream{folder(1) / "audit.db"}.seekp(18) << '\3';
+  start(1, /*waits=*/false);
+  EXPECT_TRUE(until([&] { return is_current(1); }));
+  EXPECT_TRUE(fs::exists(folder(1) / "audit.db.damaged"));
+}
+
 TEST_F(TwoGateways, KeepTheOutcomeOfACallDuringWhichTheTrailWasReplaced) {
   kill(1);
   overwrite(folder(1) / "audit.db", "account.add", "account.adc");
@@ -694,6 +703,22 @@ TEST_F(BareLedgers, KeepTheTrailsEntryThatSaysThatOthersWereDropped) {
   for (const char* action : {"audit.overflow", "afterwards"}) {
     EXPECT_EQ(search_trail(file, {.exactly = {{"action", action}}}).entries.size(), 1) << action;
   }
+}
+
+TEST_F(BareLedgers, CountAllThatWasDroppedThoughTheEntryThatSaidSoWasDroppedToo) {
+  Ledger& ledger = start(0, "absent/0.db", 1);
+  AuditTrail trail{loop, ledger, 0, [] { return Cycle{}; }};
+  for (int entry = 0; entry < 128; ++entry) {
+    ledger.append("bulk", std::string(1 << 20, 'x'), 1h);
+    ledger.advance();
+    trail.advance();
+  }
+  create_directory(folder / "absent");
+  pass(3s);
+  LedgerFile file{folder / "absent" / "0.db"};
+  const auto found = search_trail(file, {.exactly = {{"action", "audit.overflow"}}}).entries;
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_THAT(found[0].dump(), testing::HasSubstr("130 entries"));
 }
 
 TEST(LedgerMessages, KeepTheKeysThatOlderBuildsAndBackupsUse) {

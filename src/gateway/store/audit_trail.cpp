@@ -91,11 +91,12 @@ void AuditTrail::advance() {
     act_on_first();
   }
   if (const std::size_t dropped = ledger_.take_dropped()) {
+    dropped_ += dropped;
     record({.action = "audit.overflow", .who = "the gateway"},
            {AuditOutcome::done,
-            fmt::format("its disk took none of {} entries; they are lost unless another "
-                        "gateway was connected",
-                        dropped)});
+            fmt::format("its disk took none of {} entries since it started; they are lost "
+                        "unless another gateway was connected",
+                        dropped_)});
   }
 }
 

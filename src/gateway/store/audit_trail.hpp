@@ -44,6 +44,7 @@ class AuditTrail final : public AuditLog {
   std::uint16_t gateway_;
   std::function<Cycle()> cycle_;
   std::deque<PendingAct> pending_;
+  std::size_t dropped_ = 0;  // since the start, as an entry that gave a count may be dropped too
 };
 
 // Empty fields match anything.

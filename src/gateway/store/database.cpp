@@ -18,11 +18,16 @@ Database::Database(const std::filesystem::path& file, std::span<const std::strin
   const int opened = sqlite3_open(file.empty() ? ":memory:" : file.c_str(), &connection);
   connection_.reset(connection);
   check(opened);
+  const bool may_write = sqlite3_db_readonly(connection, "main") == 0;
   sqlite3_busy_timeout(connection, 5'000);
   run_script("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL");
   run_script("PRAGMA journal_size_limit = 16000000");  // the log grows while a long read lasts
 
   const auto [version] = query<std::size_t>("PRAGMA user_version").at(0);
+  // SQLite also declines to write to a file whose header it has found to name an unknown format.
+  if (may_write && sqlite3_db_readonly(connection, "main") != 0) {
+    throw DiskError(file_.string() + ": its header forbids writing", true);
+  }
   for (std::size_t step = version; step < migrations.size(); ++step) {
     transaction([&] {
       run_script(fmt::format("{}; PRAGMA user_version = {}", migrations[step], step + 1));
