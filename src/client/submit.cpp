@@ -49,11 +49,10 @@ std::int64_t hedge_delay_cycles_for(const Submission& submission, Cycle now) {
 // gateway has been asked too, so then only the replicas' own refusals stand.
 void mark_gateway_refusals_unknown(Result& result) {
   for (TurbineResult& one : result.turbines) {
-    if (one.outcome == RequestOutcome::refused && one.reason != Reason::expired &&
-        one.reason != Reason::stopped_since && one.reason != Reason::conflict &&
-        one.reason != Reason::locked && one.reason != Reason::out_of_range) {
-      one.outcome = RequestOutcome::unknown;
-    }
+    const bool stands = one.reason == Reason::expired || one.reason == Reason::stopped_since ||
+                        one.reason == Reason::conflict || one.reason == Reason::out_of_range ||
+                        (one.reason == Reason::locked && !one.is_unsent);
+    if (one.outcome == RequestOutcome::refused && !stands) one.outcome = RequestOutcome::unknown;
   }
 }
 
@@ -132,6 +131,19 @@ asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
                  : unsent(submission, RequestOutcome::unknown, Reason::no_gateway);
 }
 
+// The same order, with the same conditions, for the turbines at which it has expired.
+Submission expired_part(const Submission& submission, const Result& result) {
+  Submission part{.change = submission.change};
+  const std::size_t count = std::min(result.turbines.size(), submission.turbines.size());
+  for (std::size_t position = 0; position < count; ++position) {
+    if (!result.turbines[position].has_expired()) continue;
+    part.turbines.push_back(submission.turbines[position]);
+    if (!submission.seen.empty()) part.seen.push_back(submission.seen[position]);
+    if (!submission.seen_in.empty()) part.seen_in.push_back(submission.seen_in[position]);
+  }
+  return part;
+}
+
 }  // namespace
 
 asio::awaitable<Result> submit_through(GatewayPool& gateways, CycleEstimate& cycles,
@@ -140,10 +152,7 @@ asio::awaitable<Result> submit_through(GatewayPool& gateways, CycleEstimate& cyc
 
   // An expired request never applies, through any gateway, so a new id cannot apply it twice.
   for (int left = is_stop(submission.change) ? stop_reissues : 0; left > 0; --left) {
-    Submission again{.change = result.change};
-    for (const TurbineResult& one : result.turbines) {
-      if (one.has_expired()) again.turbines.push_back(one.turbine);
-    }
+    Submission again = expired_part(submission, result);
     if (again.turbines.empty()) break;
     const Result later = co_await issue(gateways, cycles, std::move(again));
     auto next = later.turbines.begin();

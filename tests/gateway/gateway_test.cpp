@@ -65,6 +65,14 @@ TEST_F(Requests, WaitForSlowDisksAsLongAsReplicasKeepTheReceipt) {
   EXPECT_THAT(results(), Ended(saved, Reason::none));
 }
 
+TEST_F(Requests, ToRunThatTheGatewayItselfBarsAreSaidToBeUnsent) {
+  gateway.bar_starts([](TurbineId) { return true; });
+  submit({.run = true});
+  const auto result = results();
+  ASSERT_THAT(result, Ended(refused, Reason::locked));
+  EXPECT_TRUE(result[0].is_unsent);
+}
+
 TEST_F(Requests, AreNotSavedByDisksThatDisagree) {
   submit(less_power);
   answer({0, 0}, Outcome::on_disk, Revision{5}, Cycle{1100});
@@ -290,6 +298,17 @@ TEST_F(Requests, DoNotTakeTheirExpiryFromAReplicaWhoseReportsAreSlow) {
   run(1s);
   submit(less_power);
   EXPECT_EQ(replica(0, 0).requests.at(0).expiry, cycle() + lifetime_cycles);
+}
+
+TEST_F(Stops, DoNotTakeTheirExpiryFromASlowReplicaInAnOutage) {
+  replica(0, 2).offset_cycles = -200;
+  run(1s);
+  replica(0, 0).decides = replica(0, 1).decides = false;
+  for (const bool has_slow_link_shown_it : {false, true}) {
+    replica(0, 2).decides = !has_slow_link_shown_it;
+    run(200ms);
+    EXPECT_EQ(view(0).cycle, cycle());
+  }
 }
 
 TEST_F(Stops, AreRefusedForLackOfAMajorityOnlyIfTheTurbineIsLatched) {
@@ -519,6 +538,60 @@ TEST_F(Requests, WithAKeyAreNotClaimedForAnHourAfterAUseWhoseClaimIsLost) {
   for_unit(0, [](Replica& one) { one.offset_cycles = key_lifetime / 10ms; });
   run(100ms);
   EXPECT_NE(lost.claim(Hash{1}, {}, order, now), nullptr);
+}
+
+// Gateway 0 used a key for turbine 0 while it was alone, and has lost the claim with its disk.
+class ALostClaim : public testing::Test, protected ScriptedArray {
+ protected:
+  ALostClaim() {
+    for_unit(0, [&](Replica& one) { one.report.isolated_use = {{.latest = cycle()}}; });
+  }
+
+  void hear_turbine(bool is_heard) {
+    for_unit(0, [&](Replica& one) { one.reports = is_heard; });
+    run(1s);
+  }
+
+  const KeyClaim* claim(std::uint64_t key, const Submission& order) {
+    for (int round = 0; round < 2; ++round) keys.advance(now, now);
+    return keys.claim(Hash{key}, {}, order, now);
+  }
+
+  KeyTable keys{0, 2, gateway.view()};
+};
+
+TEST_F(ALostClaim, IsNotForgottenWhileItsUnitIsSilent) {
+  hear_turbine(true);
+  hear_turbine(false);
+  EXPECT_EQ(claim(1, {{0}, less_power}), nullptr);
+}
+
+TEST_F(ALostClaim, IsNeitherRepeatedNorExplainedByAClaimForAUnitThatWasNeverHeard) {
+  hear_turbine(false);
+  EXPECT_EQ(claim(1, {{0}, less_power}), nullptr);
+  const KeyClaim* both = claim(2, {{0, 1}, less_power});
+  ASSERT_NE(both, nullptr);
+  EXPECT_LT(both->expiries[0], cycle());
+  EXPECT_GT(both->expiries[1], cycle());
+  const KeyClaim* stop = claim(3, {{0, 1}, {.run = false}});
+  ASSERT_NE(stop, nullptr);
+  EXPECT_GT(stop->expiries[0], cycle());
+
+  hear_turbine(true);
+  EXPECT_EQ(claim(4, {{0}, less_power}), nullptr);
+}
+
+TEST_F(ALostClaim, IsNotTakenForAnHourOldBecauseAPowerCutHasAddedAnHourOfCycles) {
+  for_unit(0, [&](Replica& one) {
+    one.offset_cycles = 1h / 10ms;
+    one.report.newest.version.generation = cycle() + one.offset_cycles;
+  });
+  hear_turbine(true);
+  EXPECT_EQ(claim(1, {{0}, less_power}), nullptr);
+
+  for_unit(0, [&](Replica& one) { one.offset_cycles += key_lifetime / 10ms; });
+  hear_turbine(true);
+  EXPECT_NE(claim(1, {{0}, less_power}), nullptr);
 }
 
 TEST_F(Requests, ToRestartDoNotNameALaterStopThoughTheTurbinesClockHasJumpedSince) {

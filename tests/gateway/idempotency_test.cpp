@@ -231,6 +231,42 @@ TEST_F(IdempotencyKeys, ARepeatForAllGetsTheFirstAnswerThoughATurbineWasRetired)
   EXPECT_EQ(await(post(0, all)).body, order->body);
 }
 
+TEST_F(IdempotencyKeys, ARepeatIsNotRefusedByAGatewayThatHasYetToLearnOfNewTurbines) {
+  machines[0].array.take_stage({.new_turbines = 1});
+  Schedule grown = machines[0].array.schedule;
+  grown.gateways.resize(2);
+  grown.config.gateways.resize(2, grown.config.gateways.front());
+  machines[0].api->follow(grown);
+  pass(600ms);
+  const Json all{{"turbines", "all"}, {"power_limit_w", 5}};
+  const Pending order = post(0, all);
+  for (TurbineId turbine = 0; turbine < 3; ++turbine) answer(0, turbine, Outcome::on_disk);
+  ASSERT_EQ(await(order).status, 200);
+  pass(100ms);
+  EXPECT_EQ(await(post(1, all)).status, 503);
+}
+
+TEST_F(IdempotencyKeys, AClaimThatHasExpiredIsNotTakenForALostOneAfterAPowerCut) {
+  const Cycle used = machines[0].array.cycle();
+  const Pending order = post(0, first);
+  answer(0, 0, Outcome::on_disk);
+  ASSERT_EQ(await(order).status, 200);
+  for (int hour = 0; hour < 3; ++hour) {
+    leap(1h);
+    pass(2s);
+  }
+  machines[0].array.for_unit(0, [&](auto& one) {
+    one.report.isolated_use = {{.latest = used}};
+    one.report.newest.version.generation = machines[0].array.cycle();
+    one.requests.clear();
+  });
+  kill(0);
+  start(0);
+  pass(600ms);
+  post(0, first);
+  EXPECT_TRUE(comes_to_send(0, 0));
+}
+
 TEST_F(IdempotencyKeys, ARevisionGoesToTheUnitWithItsGenerationWhichTheAnswerGives) {
   machines[0].array.for_unit(0, [](auto& one) {
     one.report.newest = {.version = {Cycle{900}}, .generation_id = {GenerationId{0xab}}};

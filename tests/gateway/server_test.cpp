@@ -137,7 +137,7 @@ class AClientOfTwoGateways : public testing::Test {
     return [=](const HttpRequest& request, const Respond& respond) {
       if (request.method == "GET") {
         return respond(json_response(
-            R"({"cycle_us": 1000000, "cycles": [1000, 1000], "unheard": )" + unheard + "}"));
+            R"({"cycle_us": 1000000, "cycles": [1000, 1000, 1000], "unheard": )" + unheard + "}"));
       }
       const Result result{RequestId{1}, outcomes};
       respond(json_response(to_json(result), status_of(result)));
@@ -155,6 +155,17 @@ TEST_F(AClientOfTwoGateways, AChangeThatOneRefusedIsNotCalledRefusedOnceTheOther
   Client client = client_of(answering({{0, refused, Reason::busy}, in_doubt}),
                             answering({{0, saved}, in_doubt}));
   EXPECT_EQ(client.submit({{0, 1}, {.power_limit_w = 5}}).turbines.at(0).outcome, saved);
+}
+
+TEST_F(AClientOfTwoGateways, OnlyAUnitsRefusalForALockStandsOnceTheOtherWasAsked) {
+  using enum RequestOutcome;
+  const TurbineResult by_gateway{.outcome = refused, .reason = Reason::locked, .is_unsent = true};
+  const TurbineResult by_unit{1, refused, Reason::locked};
+  Client client = client_of(answering({by_gateway, by_unit, {2, unknown}}),
+                            answering({{0, unknown}, {1, unknown}, {2, unknown}}));
+  const Result result = client.submit({{0, 1, 2}, {.run = true}});
+  EXPECT_EQ(result.turbines.at(0).outcome, unknown);
+  EXPECT_EQ(result.turbines.at(1).outcome, refused);
 }
 
 TEST_F(AClientOfTwoGateways, TheOneThatHearsTheUnitsGetsTheOrder) {
@@ -185,7 +196,9 @@ TEST(AClient, DoesNotRepeatAChangeWhoseAnswerIsLostAndCallsItUnknown) {
 }
 
 // Through a gateway at which turbine 1 lets the first `expiries` requests expire.
-Result submit_amid_expiries(const Change& change, int expiries, std::vector<Submission>& received) {
+Result submit_amid_expiries(const Change& change, int expiries, std::vector<Submission>& received,
+                            const std::vector<Revision>& seen = {},
+                            const std::vector<GenerationId>& seen_in = {}) {
   const auto handle = [&](const HttpRequest& request, const Respond& respond) {
     if (request.method == "GET") {
       return respond(json_response(R"({"cycle_us": 10000, "cycles": [1000, 1000]})"));
@@ -200,7 +213,8 @@ Result submit_amid_expiries(const Change& change, int expiries, std::vector<Subm
   const HttpServer server{io, test_address, 0, handle};
   const std::jthread thread{[&] { io.run(); }};
   Client client{{{fmt::format("http://{}:{}", test_address, server.port())}, "token"}};
-  Result result = client.submit({{0, 1}, change});
+  Result result =
+      client.submit({.turbines = {0, 1}, .change = change, .seen = seen, .seen_in = seen_in});
   io.stop();
   return result;
 }
@@ -211,6 +225,14 @@ TEST(AClient, IssuesAStopAgainUnderANewIdWhereItExpired) {
   ASSERT_EQ(received.size(), 2);
   EXPECT_THAT(received[1].turbines, testing::ElementsAre(1));
   EXPECT_NE(received[1].label.value().id, received[0].label.value().id);
+}
+
+TEST(AClient, KeepsTheConditionOnTheValuesOfAStopThatItIssuesAgain) {
+  std::vector<Submission> received;
+  submit_amid_expiries({.power_limit_w = 5, .run = false}, 1, received, {{7}, {8}},
+                       {GenerationId{1}, GenerationId{2}});
+  EXPECT_THAT(received.at(1).seen, testing::ElementsAre(Revision{8}));
+  EXPECT_THAT(received.at(1).seen_in, testing::ElementsAre(GenerationId{2}));
 }
 
 TEST(AClient, GivesUpOnAStopThatKeepsExpiringAndIssuesNothingElseAgain) {

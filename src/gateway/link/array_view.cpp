@@ -97,8 +97,9 @@ void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived)
   UnitRecord& unit = units_[replica.unit];
   update_majority(unit, report, arrived);
   unit.replicas[replica.index] = ReceivedReport{report, arrived};
-  if (is_deciding(report) ? !is_overtaken(unit, report, arrived)
-                          : report.synchronized && !is_reporting_decisions(unit, arrived)) {
+  const bool tells_cycle =
+      is_deciding(report) || (report.synchronized && !is_reporting_decisions(unit, arrived));
+  if (tells_cycle && !is_overtaken(unit, report, arrived)) {
     unit.cycle = report.cycle;
     unit.cycle_reported = arrived;
   }
@@ -107,14 +108,21 @@ void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived)
   if (is_deciding(report)) update_decisions(unit, report, arrived);
 }
 
-// Whether another replica has just shown a later cycle, so that this report came by a slow link.
+// Whether a later cycle has just been shown, so that this report came by a slow link. One replica's
+// word for it will do if that one is deciding. In an outage it takes both of the others.
 bool ArrayView::is_overtaken(const UnitRecord& unit, const Report& report,
                              LocalTime arrived) const {
-  return std::ranges::any_of(unit.replicas, [&](const std::optional<ReceivedReport>& other) {
-    if (!other || !is_deciding(other->report)) return false;
+  int later = 0;
+  for (const std::optional<ReceivedReport>& other : unit.replicas) {
+    if (!other) continue;
     const std::int64_t age = (arrived - other->arrived) / cycle_length_;
-    return age <= 2 * limits::report_period_cycles && other->report.cycle + age > report.cycle + 2;
-  });
+    if (age > 2 * limits::report_period_cycles || other->report.cycle + age <= report.cycle + 2) {
+      continue;
+    }
+    if (is_deciding(other->report)) return true;
+    if (other->report.synchronized) ++later;
+  }
+  return later == 2;
 }
 
 void ArrayView::update_majority(UnitRecord& unit, const Report& report, LocalTime arrived) const {

@@ -371,7 +371,8 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
     // This gateway has sent nothing, but on a retry another may have.
     const bool certain = is_first_attempt(pending.submission) || reason == Reason::out_of_range;
     const RequestOutcome outcome = certain ? RequestOutcome::refused : RequestOutcome::unknown;
-    const TurbineResult result{.outcome = outcome, .reason = reason};
+    const TurbineResult result{
+        .outcome = outcome, .reason = reason, .is_unsent = certain && reason == Reason::locked};
     return finish(entry,
                   subrequest.saved_stop ? with_values(*subrequest.saved_stop, result) : result);
   }

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration snapshot_period = 50ms;
 constexpr std::size_t most_bytes = std::size_t{256} << 20U;
 
+// A request with this expiry never applies, and its unit cannot say that it never has.
+constexpr Cycle long_past{1};
+
 constexpr std::size_t overhead_bytes = 200;
 
 std::size_t bytes_of(const KeyClaim& claim) {
@@ -44,8 +47,12 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
   if (const KeyEntry* entry = find(key)) return &entry->claim;
   const std::vector<Cycle> cycles = array_.cycles(now);
   if (!shared_ || cycles.front() == Cycle{} || bytes_ > most_bytes) return nullptr;
-  const auto is_in_doubt = [&](TurbineId turbine) { return has_lost_claim(turbine, now); };
+  const auto is_in_doubt = [&](TurbineId turbine) {
+    return has_lost_claim(turbine, cycles[turbine]);
+  };
   if (std::ranges::any_of(submission.turbines, is_in_doubt)) return nullptr;
+  if (std::ranges::all_of(submission.turbines, [&](TurbineId one) { return is_unheard(one); }))
+    return nullptr;
   KeyClaim claim{key, body, self_, start_for(submission, cycles),
                  expiries_for(submission.turbines, cycles)};
   for (std::size_t position = 0; position < submission.turbines.size(); ++position) {
@@ -55,6 +62,9 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
     if (submission.change.release_stop && has_no_stop_latched(array_.turbine(turbine, now))) {
       claim.expiries[position] = skip_turbine;
     }
+    if (!is_unheard(turbine)) continue;
+    claim.unheard.push_back(turbine);
+    if (!is_bare_stop(submission.change)) claim.expiries[position] = long_past;
   }
   claim.turbines = submission.turbines;
   claim.is_for_all = submission.is_for_all;
@@ -69,6 +79,13 @@ std::optional<TurbineNumbers> KeyTable::all_as_claimed(Hash key) const {
   std::ranges::set_difference(every_turbine(numbers.count), entry->claim.turbines,
                               std::back_inserter(numbers.retired));
   return numbers;
+}
+
+bool KeyTable::is_claimed_beyond_plan(Hash key) const {
+  const KeyEntry* entry = find(key);
+  return entry != nullptr && std::ranges::any_of(entry->claim.turbines, [&](TurbineId turbine) {
+           return turbine >= array_.turbines();
+         });
 }
 
 void KeyTable::mark_shared(Hash key) {
@@ -93,6 +110,10 @@ void KeyTable::observe(const KeyClaim& claim, LocalTime now) {
     const std::size_t copies = claim.gateway == self_ ? 1 : 2;
     add({.claim = claim, .is_shared = copies == gateways_}, now);
   }
+}
+
+void KeyTable::observe(const ClaimReach& reach) {
+  for (const auto& [place, cycle] : reach) reach_[place] = std::max(reach_[place], cycle);
 }
 
 std::optional<Submission> KeyTable::labelled(Submission submission, Hash key, LocalTime now) const {
@@ -136,14 +157,28 @@ const KeyTable::KeyEntry* KeyTable::find(Hash key) const {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
+// What was saved is on two disks, so of any two replicas one shows it.
+bool KeyTable::is_unheard(TurbineId turbine) const {
+  int heard = 0;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (array_.replica(turbine, index)) ++heard;
+  }
+  return heard < 2;
+}
+
 // The claim for another gateway's use may still be on its way. Until then the unit is on guard.
-bool KeyTable::has_lost_claim(TurbineId turbine, LocalTime now) const {
+// An old report will do, since every claim that this gateway has made after it is known here.
+bool KeyTable::has_lost_claim(TurbineId turbine, Cycle now) const {
+  const auto is_within = [&](Cycle then, Duration span) {
+    return now - then < span / array_.cycle_length();
+  };
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<ReceivedReport>& received = array_.replica(turbine, index);
-    if (!array_.is_fresh(received, now)) continue;
+    if (!received) continue;
     const IsolatedUse& use = received->report.isolated_use.value;
-    const bool is_recent =
-        received->report.cycle - use.latest < key_lifetime / array_.cycle_length();
+    const Cycle cold_start = received->report.newest.version.generation;
+    const bool is_recent = is_within(std::max(use.latest, cold_start), key_lifetime) &&
+                           is_within(use.latest, longest_apparent_age);
     const bool is_due = use.gateway == self_ || (shared_ && turbine < shared_->decided.size() &&
                                                  use.latest <= shared_->decided[turbine]);
     if (use.latest == Cycle{} || !is_recent || !is_due) continue;
@@ -161,6 +196,7 @@ void KeyTable::note_reach(const KeyClaim& claim) {
       claim.is_stop ? limits::longest_ride_through / array_.cycle_length() + 2 * lifetime_cycles
                     : 0;
   for (std::size_t position = 0; position < turbines.size(); ++position) {
+    if (std::ranges::count(claim.unheard, turbines[position]) > 0) continue;
     Cycle& reach = reach_[{turbines[position], claim.gateway}];
     reach = std::max(reach, claim.expiries[is_from_older_build ? 0 : position] + reissued);
   }

@@ -18,7 +18,7 @@
 //
 // A claim that was made alone is on one disk, and may be lost with it. The unit's record then shows
 // a use that no claim explains, and no key is claimed for that turbine until the lost one's hour is
-// over.
+// over. Nor is one sent to a unit whose record this gateway has never seen.
 //
 // A key does not show when it was first sent, and its first attempt may be lost or still unread. So
 // no attempt is dated by its arrival: a keyed order undoes only the stops that its body names.
@@ -34,6 +34,12 @@ namespace tidal::gateway {
 
 inline constexpr Duration key_lifetime = 1h;
 
+// A power cut adds an hour to the cycles. So a use that seems to be up to this old may be recent.
+inline constexpr Duration longest_apparent_age = 24h;
+
+// By turbine and gateway, the last cycle in which a known claim can have been used.
+using ClaimReach = std::map<std::pair<TurbineId, std::uint8_t>, Cycle>;
+
 struct KeyClaim {
   Hash key{};
   Hash body{};
@@ -43,7 +49,8 @@ struct KeyClaim {
   std::vector<Cycle> shared_until;  // see KeyCheck
   std::vector<TurbineId> turbines;  // empty from an older build
   bool is_for_all = false;
-  bool is_stop = false;  // so it may be reissued beyond its expiries
+  bool is_stop = false;            // so it may be reissued beyond its expiries
+  std::vector<TurbineId> unheard;  // those whose record of isolated uses had never been seen
 
   friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
 };
@@ -68,12 +75,19 @@ class KeyTable {
   // What "all" meant when the key was claimed. None unless it was claimed for all turbines.
   [[nodiscard]] std::optional<TurbineNumbers> all_as_claimed(Hash key) const;
 
+  // Whether the key is claimed for a turbine that this gateway's plan does not have yet.
+  [[nodiscard]] bool is_claimed_beyond_plan(Hash key) const;
+
   // Shared means that every gateway has the claim, and this one has any competing claim.
   void mark_shared(Hash key);
   [[nodiscard]] bool is_shared(Hash key) const;
 
   // Takes a claim from the ledger.
   void observe(const KeyClaim& claim, LocalTime now);
+
+  // The ledger keeps this for longer than the claims, so that an expired one is not taken for lost.
+  [[nodiscard]] const ClaimReach& reach() const { return reach_; }
+  void observe(const ClaimReach& reach);
 
   // The submission with its key's label, to be sent once the claim is on a disk. None if the key
   // has no claim, has claims for different requests, or needs a check that a unit cannot make.
@@ -99,7 +113,8 @@ class KeyTable {
   };
 
   [[nodiscard]] const KeyEntry* find(Hash key) const;
-  [[nodiscard]] bool has_lost_claim(TurbineId turbine, LocalTime now) const;
+  [[nodiscard]] bool is_unheard(TurbineId turbine) const;
+  [[nodiscard]] bool has_lost_claim(TurbineId turbine, Cycle now) const;
   void note_reach(const KeyClaim& claim);
   const KeyClaim& add(const KeyEntry& entry, LocalTime now);
   [[nodiscard]] DecidedCycles decided_cycles(LocalTime now) const;
@@ -111,8 +126,7 @@ class KeyTable {
   std::optional<DecidedCycles> next_shared_;
   std::map<Hash, KeyEntry> entries_;
   std::deque<std::pair<LocalTime, Hash>> by_age_;
-  // By turbine and gateway, the last cycle in which a claim that is known here can have been used.
-  std::map<std::pair<TurbineId, std::uint8_t>, Cycle> reach_;
+  ClaimReach reach_;
   std::size_t bytes_ = 0;
 };
 

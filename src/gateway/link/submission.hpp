@@ -105,6 +105,8 @@ struct TurbineResult {
   RequestId reissued_as{};
   GenerationId generation{};  // of `revision`
   std::string detail;         // says more than the reason can, such as who has locked the turbine
+  // The gateway refused it for a lock without asking the unit, so another may still apply it.
+  bool is_unsent = false;
 
   [[nodiscard]] bool has_expired() const {
     return outcome == RequestOutcome::refused && reason == Reason::expired;

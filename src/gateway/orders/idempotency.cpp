@@ -22,6 +22,11 @@ constexpr Duration stops_claim_timeout = 15ms;
 // Beyond this the oldest answers are dropped. Their keys still do not apply again.
 constexpr std::size_t most_answer_bytes = std::size_t{64} << 20U;
 
+// The first is well within the time for which a claim stays on the disk. The second leaves room for
+// days in which the site is down and its cycles stand still.
+constexpr Duration reach_period = key_lifetime / 2;
+constexpr Duration reach_kept_for = 7 * longest_apparent_age;
+
 // A gateway's loop turns every millisecond.
 constexpr Duration shortest_hang = 100ms;
 
@@ -34,6 +39,7 @@ Json json_of(const KeyClaim& claim) {
   Json body{{"key", claim.key},           {"body", claim.body},        {"gateway", claim.gateway},
             {"start", claim.start.value}, {"numbers", claim.turbines}, {"all", claim.is_for_all},
             {"stop", claim.is_stop},      {"turbines", Json::array()}};
+  if (!claim.unheard.empty()) body["unheard"] = claim.unheard;
   for (std::size_t position = 0; position < claim.expiries.size(); ++position) {
     body["turbines"].push_back(
         {claim.expiries[position].value, claim.shared_until[position].value});
@@ -46,11 +52,26 @@ KeyClaim claim_from(const Json& body) {
   claim.turbines = body.value("numbers", claim.turbines);
   claim.is_for_all = body.value("all", false);
   claim.is_stop = body.value("stop", false);
+  claim.unheard = body.value("unheard", claim.unheard);
   for (const Json& turbine : body.at("turbines")) {
     claim.expiries.push_back({turbine.at(0)});
     claim.shared_until.push_back({turbine.at(1)});
   }
   return claim;
+}
+
+Json json_of(const ClaimReach& reach) {
+  Json list = Json::array();
+  for (const auto& [place, cycle] : reach) list.push_back({place.first, place.second, cycle.value});
+  return list;
+}
+
+ClaimReach reach_from(const Json& list) {
+  ClaimReach reach;
+  for (const Json& item : list) {
+    reach[{item.at(0).get<TurbineId>(), item.at(1).get<std::uint8_t>()}] = {item.at(2)};
+  }
+  return reach;
 }
 
 }  // namespace
@@ -95,12 +116,15 @@ Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatc
   ledger.subscribe("claim", [this](const LedgerEntry& entry) {
     keys_.observe(claim_from(entry.body), loop_.now());
   });
+  ledger.subscribe("reach",
+                   [this](const LedgerEntry& entry) { keys_.observe(reach_from(entry.body)); });
   ledger.subscribe("answer", std::bind_front(&Idempotency::apply_answer, this));
 }
 
 void Idempotency::advance() {
   const LocalTime now = loop_.now();
   keys_.advance(ledger_.status().caught_up_at(), now);
+  keep_reach(now);
   for (WaitingCall& call : std::exchange(waiting_calls_, {})) {
     const bool has_all_claims = ledger_.status().caught_up_at() >= call.since;
     if (has_all_claims) keys_.mark_shared(call.key);
@@ -115,6 +139,14 @@ void Idempotency::advance() {
     if (answer_bytes_ <= most_answer_bytes && now - received <= key_lifetime) break;
     answer_bytes_ -= answers_.extract(id).mapped().body->size();
   }
+}
+
+void Idempotency::keep_reach(LocalTime now) {
+  if (now - reach_kept_at_ < reach_period) return;
+  reach_kept_at_ = now;
+  if (keys_.reach() == kept_reach_) return;
+  kept_reach_ = keys_.reach();
+  ledger_.append("reach", json_of(kept_reach_), reach_kept_for);
 }
 
 bool Idempotency::is_misused(const KeyedCall& call) const {

@@ -87,6 +87,7 @@ class Idempotency {
   void send(const KeyedCall& call, const Submission& submission, const Done& done);
   void send_unchecked(const KeyedCall& call, const Submission& submission, const Done& done);
   void keep_answer(const KeyedCall& call, const Result& result);
+  void keep_reach(LocalTime now);
   void apply_answer(const LedgerEntry& entry);
 
   EventLoop& loop_;
@@ -97,6 +98,8 @@ class Idempotency {
   std::map<RequestId, HttpResponse> answers_;
   std::deque<std::pair<LocalTime, RequestId>> answers_by_age_;
   std::size_t answer_bytes_ = 0;
+  ClaimReach kept_reach_;
+  LocalTime reach_kept_at_ = loop_.now();
 };
 
 }  // namespace tidal::gateway

@@ -102,6 +102,12 @@ void OrderRoutes::advance() {
 // A repeat for "all" is for the turbines that its first attempt found.
 Submission OrderRoutes::submission_in(const Call& call, const Parse& parse) const {
   const std::optional<Hash> key = key_of(call);
+  if (key && idempotency_.keys().is_claimed_beyond_plan(*key)) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this Idempotency-Key was used for turbines that this gateway has yet to learn "
+                    "of; try another gateway",
+                    1s);
+  }
   const auto claimed = key ? idempotency_.keys().all_as_claimed(*key) : std::nullopt;
   return parse(call.request.body, claimed.value_or(gateway_.view().numbers()));
 }
