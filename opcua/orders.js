@@ -14,6 +14,7 @@ const lifetime_cycles = 40; // a unit takes at most 45
 const order_timeout_ms = 3000;
 const most_under_way = 32; // so that one Write to every turbine does not flood a gateway
 const most_stops_alike = 2; // under way, so that a repeat passes one that a hung gateway has
+const most_viewers_stops = 2; // under way, of all viewers together
 const longest_wait_ms = 3000; // for a turn; an order that is older may no longer be meant
 const tick_ms = 100;
 
@@ -129,6 +130,7 @@ export class Orders {
   #gateways;
   #stops;
   #turns = new Turns(most_under_way);
+  #viewersTurns = new Turns(most_viewers_stops);
   #stopsByUser = new WeakMap();
   #socketsRead_ms = performance.now();
 
@@ -163,7 +165,7 @@ export class Orders {
     const queue = String(order.body.turbines);
     const previous = user.queues.get(queue) ?? Promise.resolve();
     const answered = order.isStop
-      ? this.#stopsOf(user).give(order, () => this.#sendStop(user, order))
+      ? this.#stopsOf(user).give(order, () => this.#sendStopInTurn(user, order))
       : previous.then(() => this.#sendInTurn(user, order, receipt));
     user.queues.set(
       queue,
@@ -175,6 +177,12 @@ export class Orders {
   #stopsOf(user) {
     if (!this.#stopsByUser.has(user)) this.#stopsByUser.set(user, new SessionStops());
     return this.#stopsByUser.get(user);
+  }
+
+  /** A gateway refuses a viewer's stop and audits it. Many at once would hold up the real ones. */
+  #sendStopInTurn(user, order) {
+    const send = () => this.#sendStop(user, order);
+    return user.role === "viewer" ? this.#viewersTurns.take(send) : send();
   }
 
   async #sendStop(user, order) {

@@ -62,7 +62,8 @@ export class Users {
 
   /** While no gateway answers, a session goes on: it can then neither read nor change anything. */
   async #checkLogin(user) {
-    const { status } = await this.#gateways.call("/session", { token: user.token });
+    const { status, body } = await this.#gateways.call("/session", { token: user.token });
+    if (status === 200) user.role = body.role;
     if (status === 401) return "the account was removed, or has a new password";
     if (status === 200 && Date.now() > user.renewal_ms) await this.#renew(user);
   }
@@ -75,6 +76,7 @@ export class Users {
     });
     if (status === 201) {
       user.token = body.token;
+      user.role = body.role;
       user.renewal_ms = Date.now() + renew_after_ms;
     }
     return status;

@@ -86,6 +86,19 @@ it("floods no gateway with stops, and holds none up behind another turbine's", a
   assert.ok((await Promise.all(repeats)).every((status) => status.isGood()));
 });
 
+it("lets viewers' stops take turns, whatever their sessions and turbines", async (test) => {
+  const { gateways, orders, give } = await bridge(test);
+  for (let turbine = 0; turbine < 50; ++turbine) {
+    orders.give({ role: "viewer", queues: new Map() }, turbineTags.Run.write(false, [turbine]));
+  }
+  give(turbineTags.Run.write(false, [99]));
+  await nextTurn();
+  assert.deepEqual(
+    gateways.posts.flatMap(({ body }) => body.turbines),
+    [0, 1, 99],
+  );
+});
+
 it("names the export limit that an order is to replace", async (test) => {
   const { gateways, give } = await bridge(test);
   give(farmMethods.LiftExportLimit.call());
