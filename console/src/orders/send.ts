@@ -3,10 +3,9 @@
 // hangs cannot apply it much later.
 import { callAt, gateways, sleep, type Schema } from "../api/gateways";
 import { cycle_ms, cycleNow, cycleOffsetOf } from "../api/live";
+import { isSettled, moreCertain, type Outcome } from "./certainty";
 
-export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
-  reason?: Schema<"TurbineResult">["reason"] | "no_gateway" | "rejected";
-};
+export type { Outcome };
 
 const lifetime_cycles = 42;
 const start_lead_cycles = 18;
@@ -16,43 +15,10 @@ const start_lead_cycles = 18;
 const hedge_delay_cycles = 15;
 const timed_hedge_delay_cycles = start_lead_cycles + 8;
 
-/** The replicas' own refusals. Any other comes from one gateway, and another gateway may differ. */
-const finalReasons: readonly Outcome["reason"][] = [
-  "conflict",
-  "expired",
-  "locked",
-  "out_of_range",
-  "stopped_since",
-];
-
 const randomId = () =>
   Array.from(crypto.getRandomValues(new Uint8Array(8)), (byte) =>
     byte.toString(16).padStart(2, "0"),
   ).join("");
-
-/**
- * Without an id each gateway makes a request of its own, so a refusal says nothing about the
- * others.
- */
-const isFinal = ({ reason }: Outcome, hasId: boolean) => hasId && finalReasons.includes(reason);
-
-/** Where two gateways differ, the more certain outcome is the true one. */
-function certainty(one: Outcome, hasId: boolean): number {
-  if (one.outcome === "saved") return 4;
-  if (one.outcome === "refused") return isFinal(one, hasId) ? 3 : 0;
-  return one.reason === "no_gateway" ? 1 : 2;
-}
-
-const moreCertain = (one: Outcome, other: Outcome, hasId: boolean) =>
-  certainty(other, hasId) > certainty(one, hasId) ? other : one;
-
-/**
- * Whether no other gateway could say otherwise. `isOnlyAttempt` means that no other has been asked.
- */
-function isSettled(one: Outcome, isOnlyAttempt: boolean, hasId: boolean): boolean {
-  if (one.outcome !== "refused") return one.outcome === "saved";
-  return isOnlyAttempt ? one.reason !== "unheard" : isFinal(one, hasId);
-}
 
 async function ask(gateway: string, path: string, body: { turbines: readonly number[] }) {
   const forAll = (outcome: Omit<Outcome, "turbine">): Outcome[] =>

@@ -1,0 +1,40 @@
+// What one gateway's answer proves, when others may have been given the same change.
+import type { Schema } from "../api/gateways";
+
+export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
+  reason?: Schema<"TurbineResult">["reason"] | "no_gateway" | "rejected";
+};
+
+/** The replicas' own refusals. Any other comes from one gateway, and another gateway may differ. */
+const finalReasons: readonly Outcome["reason"][] = [
+  "conflict",
+  "expired",
+  "locked",
+  "out_of_range",
+  "stopped_since",
+];
+
+/**
+ * Without an id each gateway makes a request of its own, so a refusal says nothing about the
+ * others.
+ */
+const isFinal = ({ reason, unsent }: Outcome, hasId: boolean) =>
+  hasId && !unsent && finalReasons.includes(reason);
+
+/** Where two gateways differ, the more certain outcome is the true one. */
+function certainty(one: Outcome, hasId: boolean): number {
+  if (one.outcome === "saved") return 4;
+  if (one.outcome === "refused") return isFinal(one, hasId) ? 3 : 0;
+  return one.reason === "no_gateway" ? 1 : 2;
+}
+
+export const moreCertain = (one: Outcome, other: Outcome, hasId: boolean) =>
+  certainty(other, hasId) > certainty(one, hasId) ? other : one;
+
+/**
+ * Whether no other gateway could say otherwise. `isOnlyAttempt` means that no other has been asked.
+ */
+export function isSettled(one: Outcome, isOnlyAttempt: boolean, hasId: boolean): boolean {
+  if (one.outcome !== "refused") return one.outcome === "saved";
+  return isOnlyAttempt ? one.reason !== "unheard" : isFinal(one, hasId);
+}
