@@ -517,6 +517,27 @@ TEST_F(EnergyReport, GatewaysStillCatchUpAfterBothClocksWereAhead) {
   EXPECT_EQ(observed_s(0), observed_s(1));
 }
 
+TEST_F(EnergyReport, AGatewayCatchesUpThoughItWasDownUntilItsMarkWasNoLongerAhead) {
+  const auto step_clocks = [&](auto by) {
+    for (Machine& machine : machines) machine.loop.step_wall_clock(by);
+    leap(2min);
+    produce_for(2s);
+  };
+  produce_for(10s);
+  step_clocks(2h);
+  leap(11min);
+  produce_for(20s);
+  kill(0);
+  step_clocks(-2h);
+  leap(3h);
+  produce_for(3s);
+  start(0);
+  const auto observed_s = [&](int gateway) { return report(gateway)["steps"][49]["time_s"]; };
+  EXPECT_NE(observed_s(0), observed_s(1));
+  for (int second = 0; second < 60 && observed_s(0) != observed_s(1); ++second) produce_for(1s);
+  EXPECT_EQ(observed_s(0), observed_s(1));
+}
+
 TEST_F(EnergyReport, AWallClockThatIsWrongForAMomentMovesNoEnergy) {
   produce_for(15s);
   machines[0].loop.step_wall_clock(40 * 24h);

@@ -91,7 +91,8 @@ void EnergyBackfill::advance() {
         [source](EnergyLog& log) { return log.merged_until(source.gateway, source.length); },
         [this, &source, from, to](UtcTime merged) {
           // A mark in the future was made while the clocks were ahead. To merge twice is harmless.
-          ask(source, merged > to ? from : std::max(from, merged), to);
+          source.starts_over |= merged > to;
+          ask(source, source.starts_over ? from : std::max(from, merged), to);
         },
         retry_later(source));
   }
@@ -117,7 +118,8 @@ void EnergyBackfill::take(BackfillSource& source, UtcTime to, const std::string&
     return !period;
   };
   const auto merged = [this, &source, to](bool was_last) {
-    if (was_last) source.asked_until = to;
+    source.starts_over = was_last && !std::exchange(source.is_rechecked, true);
+    if (was_last && !source.starts_over) source.asked_until = to;
     source.due = loop_.now();
   };
   recorder_.with_log(merge, merged, retry_later(source));

@@ -31,6 +31,11 @@ class EnergyBackfill {
     UtcTime asked_until;  // it has no more before this
     LocalTime due;        // never, while a question is under way
     int empty_replies = 0;
+    // The mark of what is merged may have been made while the clocks were ahead, and nothing shows
+    // that once its time has come. So after a start, all is asked for once more, when the rest is
+    // in.
+    bool is_rechecked = false;
+    bool starts_over = false;
   };
 
   void ask(BackfillSource& source, UtcTime from, UtcTime to);
