@@ -623,6 +623,22 @@ TEST_F(MaintenanceLocks, AreNotSharedByNamesWithTheSameHash) {
   EXPECT_EQ(locks(0)[0]["reason"], "divers");
 }
 
+TEST_F(MaintenanceLocks, AreNotSharedByNamesWithTheSameHashThatWereGivenWhileGatewaysWereApart) {
+  cut(0, 1);
+  pass(1500ms);
+  add_account(0, "finn.gray22", "operator");
+  add_account(1, "luke.watson98", "operator");
+  lock(log_in(0, "finn.gray22"), "divers");
+  EXPECT_EQ(post(log_in(1, "luke.watson98"), "unlock", one, 1).status, 409);
+  EXPECT_EQ(locks(0).size(), 1);
+}
+
+TEST_F(MaintenanceLocks, AreNotSharedByProgramsWhoseTokensHaveTheSameName) {
+  const Json scada{{"name", "scada"}, {"role", "operator"}};
+  lock(call(0, "POST", "tokens", scada).body["token"], "divers");
+  EXPECT_EQ(post(call(0, "POST", "tokens", scada).body["token"], "unlock", one).status, 409);
+}
+
 TEST_F(MaintenanceLocks, AreNotInheritedByANewAccountOrAProgramsToken) {
   lock(erin, "divers");
   lock(site_token, "oil");

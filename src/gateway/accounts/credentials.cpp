@@ -88,21 +88,25 @@ std::vector<const Account*> Credentials::accounts() const {
 }
 
 // A unit knows a holder only by a hash of its name. So an account adds the start of its id if an
-// earlier one, removed or not, has a name with the same hash.
+// earlier one, removed or not, has a name with the same hash, or may have.
 std::string Credentials::holder_of(const Account& account) const {
-  const bool is_taken = std::ranges::any_of(accounts_, [&](const auto& other) {
-    return other.second.made_stamp < account.made_stamp &&
-           lock_id_of(other.second.name) == lock_id_of(account.name);
-  });
+  const bool is_taken =
+      account.was_made_apart || std::ranges::any_of(accounts_, [&](const auto& other) {
+        return other.second.made_stamp < account.made_stamp &&
+               lock_id_of(other.second.name) == lock_id_of(account.name);
+      });
   return is_taken ? fmt::format("{}#{}", account.name, account.id.substr(0, 6)) : account.name;
 }
 
 // Tokens that were made with the site token go to many programs, which have no account in common.
+// Their names need not differ.
 std::string Credentials::holder_of(const Caller& caller) const {
   const Credential* used = credential(caller.credential);
   if (used == nullptr) return caller.name;
   const Account& owner = owner_of(*used);
-  return owner.name == site_token_name ? "token " + used->name : holder_of(owner);
+  return owner.name == site_token_name
+             ? fmt::format("token {}#{}", used->name, used->id.substr(0, 6))
+             : holder_of(owner);
 }
 
 std::vector<std::string> Credentials::all_holders() const {
@@ -135,9 +139,14 @@ std::vector<const Credential*> Credentials::tokens() const {
 
 void Credentials::add_account(const std::string& name, AccessRole role,
                               const std::string& password_hash, Ledger::Settled settled) {
+  bool is_apart = false;
+  for (std::uint16_t gateway = 0; gateway < ledger_.gateways(); ++gateway) {
+    is_apart |= !ledger_.is_in_touch(gateway);
+  }
   ledger_.append("account",
                  {{"id", random_secret().substr(0, id_digits)},
                   {"name", name},
+                  {"apart", is_apart},
                   {"role", name_of(role)},
                   {"password_hash", password_hash}},
                  forever, std::move(settled));
@@ -206,6 +215,7 @@ void Credentials::apply_account(const LedgerEntry& entry) {
   if (body.contains("name")) {
     account.name = body["name"];
     account.made = entry.at;
+    account.was_made_apart = body.value("apart", false);
     account.made_stamp = entry.stamp;
   }
   if (body.contains("role")) apply_role(account, entry);

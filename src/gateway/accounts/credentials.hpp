@@ -58,6 +58,8 @@ struct Account {
   std::string password_hash;
   std::string spared_session;  // the one that set the password, and so survives the change
 
+  bool was_made_apart = false;  // by a gateway that may not have known of all earlier accounts
+
   RoleChanges role_changes;
 
   // Of the entries that made the account, and that set its password.
