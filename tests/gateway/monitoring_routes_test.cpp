@@ -171,6 +171,12 @@ TEST_F(MonitoringApi, AnswersAsDescribed) {
   EXPECT_EQ(history["events"].at(1)["cycle"], start.value);
 }
 
+TEST_F(MonitoringApi, ListsAUnitAsUnheardIfTooFewReplicasAreHeardToSaveAnOrder) {
+  replica(0, 0).reports = replica(0, 1).reports = replica(1, 0).reports = false;
+  pass(500ms);
+  EXPECT_THAT(get("cycles")["unheard"], testing::ElementsAre(0));
+}
+
 TEST_F(MonitoringApi, RefusesBadCallsAndChangesNothing) {
   for (const char* path :
        {"alarms?show=some", "alarms?limit=0", "history?points=x", "time?cycle=-1",

@@ -85,7 +85,9 @@ void MonitoringRoutes::get_cycles(const Call& call) const {
     const auto is_heard = [&](ReplicaIndex index) {
       return array_.is_fresh(array_.replica(turbine, index), call.now);
     };
-    if (!is_heard(0) && !is_heard(1) && !is_heard(2)) cycles.unheard.push_back(turbine);
+    // It takes two replicas' answers to know that an order is saved.
+    const std::array heard{is_heard(0), is_heard(1), is_heard(2)};
+    if (std::ranges::count(heard, true) < 2) cycles.unheard.push_back(turbine);
   }
   call.respond(json_response(to_json(cycles)));
 }

@@ -20,7 +20,7 @@ struct Cycles {
   Duration length{};
   std::vector<Cycle> by_turbine;
   std::vector<KnownStops> known_stops;  // by turbine; empty from an older build
-  std::vector<TurbineId> unheard;       // those whose entries are only guesses
+  std::vector<TurbineId> unheard;       // those with fewer than two replicas heard
 };
 
 std::string to_json(const Cycles& cycles);
