@@ -177,6 +177,7 @@ describe("on a shift", () => {
       });
     await touch("touchStart", y + 20);
     for (const moved of [20, 40, 60]) await touch("touchMove", y + 20 - moved);
+    await page.waitForTimeout(200); // or the page would glide on, while its layout is measured below
     await touch("touchEnd");
     assert.equal(await page.getByRole("gridcell", { selected: true }).count(), 0);
 

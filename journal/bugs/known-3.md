@@ -1,4 +1,4 @@
-# KNOWN-3, CORE-10: A latched stop that the plant could not save is lost in its crash, unless a running replica asks for it in time
+# KNOWN-3, CORE-10: A latched stop that no replica could see is lost, if the plant loses it too
 
 **State:** open, tried
 
@@ -9,25 +9,24 @@ disk. After the plant's next crash the turbine ran, with no restart.
 save.
 
 **Fix:** The unit copies a latched stop into its saved state, and each command carries it until a
-restart names it. A turbine that lacks it takes it back. A turbine whose saves fail or hang says so
-in its samples, which raises an alarm.
+restart names it. Before the unit has that copy, any replica that saw the stop gives it back to a
+turbine that lacks it, even against the other two. A replica that slept while the turbine fell silent
+does not command it after its restart, and if a majority slept, the turbine latches a new stop
+(`LatchMonitor`). A turbine whose saves fail or hang says so in its samples, which raises an alarm.
 
-**Remains:** The plant's disk fails to save the latch, the plant crashes before the unit has a copy,
-and the turbine then runs with no restart. That happens if no running replica saw the latch
-(`tests/bugs/core/repro/latched_stop_that_no_replica_saw_is_lost.py`). It also happens if one saw
-it, but the other two hung, and wake while the plant is down or starting
-(`tests/bugs/core/repro/latched_stop_is_lost_when_the_majority_returns_with_the_plant.py`). So the
-second case needs no exact timing: with the plant down for 100 ms, every waking from its crash to
-150 ms later lost the stop. An emptied disk does the same as a full one.
+**Remains:** All three replicas are killed, or cut from the turbine. Its stop latches, and the plant
+then crashes and loses that with its disk
+(`tests/bugs/core/repro/latched_stop_that_no_replica_saw_is_lost.py`). Nobody has been shown that stop.
+Every node then has exactly the state that a power cut, or a crash of the plant, leaves with the same
+disk. After those the turbine must run again by itself, so no rule can serve both.
 
-**Test:** `AUnit.GivesALatchedStopBackToATurbineThatHasLostIt`,
-`AUnit.KeepsItsCopyOfALatchedStopThroughAPowerCut`,
+**Test:** `APlantsDisk.*`, `APlant.ThatRestartsWhileOneReplicaSleepsRunsAgain`,
+`AUnit.GivesALatchedStopBackToATurbineThatHasLostIt`, `AUnit.KeepsItsCopyOfALatchedStopThroughAPowerCut`,
 `ActuatorTest.KeepsTheNameOfItsOwnStopWhenItIsGivenAnOlderOneBack`.
 
 **Cost:** Each replica saves once for each latched stop. A restart that was never acknowledged can
-be undone by a power cut, which leaves the turbine stopped. Fields in format 11.
+be undone by a power cut, which leaves the turbine stopped. A plant that crashes while two replicas
+sleep needs a restart, even if it had no stop. Fields and one frame in format 11.
 
 **Attacked:** A stop that latched while two replicas were down was not yet copied, and was lost with
-the plant's disk; the survivor now asks for it again
-(`APlantsDisk.ThatIsDestroyedBeforeTheMajorityIsBackLosesAStopWhichTheSurvivorAsksForAgain`). Two
-cases remain, as above.
+the plant's disk. So it was if they woke while the plant was down, or if all three slept. Those are fixed.

@@ -1,4 +1,5 @@
 // The plant on empty, old, corrupt, slow and failing disks.
+#include "lab/check/unit_run.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -55,6 +56,53 @@ TEST(APlantsDisk, ThatIsDestroyedBeforeTheMajorityIsBackLosesAStopWhichTheSurviv
                     fault);
     const sim::Run run = play(events, {.duration_s = 6, .setpoints_per_s = 0});
     EXPECT_NE(run.evidence.units.front().samples.back().latched_stop, Cycle{}) << fault;
+  }
+}
+
+bool is_commanded_after(const Run& run, double seconds) {
+  const UnitEvidence& unit = run.evidence.units.front();
+  const TrueTime from = std::ranges::min(unit.faults, {}, &Recorded<Fault>::at).at +
+                        std::chrono::round<Duration>(1s * seconds);
+  return std::ranges::any_of(unit.commands, [&](const Recorded<CommandRecord>& command) {
+    return command.at > from && is_accepted_control(command);
+  });
+}
+
+constexpr auto loses_its_disk =
+    R"({at_s = 2.5, do = "kill", target = "plant", disk = "empty", for_ms = 100})";
+
+TEST(APlantsDisk, ThatIsDestroyedWhileAMajoritySleepsLeavesTheTurbineStopped) {
+  for (const std::string_view sleepers : {"hosts-of:0:2", "host:all"}) {
+    for (const int for_ms : {1520, 1600, 1640, 1700, 2500}) {
+      const auto events =
+          fmt::format(R"({{at_s = 1, do = "pause", target = "{}", for_ms = {}}}, {})", sleepers,
+                      for_ms, loses_its_disk);
+      const sim::Run run = play(events, {.duration_s = 6, .setpoints_per_s = 0});
+      EXPECT_FALSE(is_commanded_after(run, 0.1)) << events;
+      EXPECT_NE(run.evidence.units.front().samples.back().latched_stop, Cycle{}) << events;
+    }
+  }
+}
+
+TEST(APlantsDisk, ThatIsDestroyedLosesAStopWhichOneReplicaGivesBackAgainstTheOtherTwo) {
+  const auto events = fmt::format(
+      R"({{at_s = 1, do = "cut", target = ["host:1", "host:2"], from = ["host:0", "plant"], for_ms = 1550}}, {})",
+      loses_its_disk);
+  const sim::Run run = play(events, {.duration_s = 6, .setpoints_per_s = 0});
+  const UnitEvidence& unit = run.evidence.units.front();
+  EXPECT_EQ(unit.samples.back().latched_stop, unit.latches.front().latch.since);
+}
+
+TEST(APlant, ThatRestartsWhileOneReplicaSleepsRunsAgain) {
+  for (const std::string_view sleeper : {"leader:0", "follower:0"}) {
+    for (const int for_ms : {1550, 1700, 2500}) {
+      const auto events =
+          fmt::format(R"({{at_s = 1, do = "pause", target = "{}", for_ms = {}}}, {})", sleeper,
+                      for_ms, loses_its_disk);
+      const sim::Run run = play(events, {.duration_s = 6, .setpoints_per_s = 0});
+      EXPECT_EQ(run.report.figures.safe_stops, 0) << events;
+      EXPECT_TRUE(is_commanded_after(run, 4)) << events;
+    }
   }
 }
 

@@ -162,6 +162,37 @@ TEST_F(Roles, AColdStartIsNeededOnlyWhenTwoReplicasAreJoiningAndAllThreeAreThere
   EXPECT_EQ(cold_start.blocked_by(joiner), ColdStartBlock::none);
 }
 
+TEST_F(Roles, ALeaderTakesBackAnAbsenceThatWasNeverDecided) {
+  ReplicaContext& deposed = replicas[0];
+  for (const ReplicaIndex peer : deposed.peers)
+    deposed.detector.on_participation(peer, cycle, true);
+  decide_a_cycle();
+  const auto record_of_replica_2 = [&] {
+    std::vector<EventKind> kinds;
+    for (const ReplicaLogEntry& entry : deposed.log) {
+      const auto* event = std::get_if<Event>(&entry);
+      if (event != nullptr && event->subject == 2) kinds.push_back(event->kind);
+    }
+    return kinds;
+  };
+  Inputs inputs = leader.inputs_of_cycle(deposed, true);
+  inputs.present = {true, true, false};
+  leader.propose(deposed, endpoint, inputs, false);
+  ASSERT_EQ(record_of_replica_2(), std::vector{EventKind::absent});
+
+  // Nobody gets that proposal, and the other two decide another.
+  Agreement& successor = replicas[1].agreement;
+  ASSERT_TRUE(replicas[2].agreement.promise(
+      successor.prepare(cycle, epoch_floor(cycle) + 1, false).value()));
+  ASSERT_TRUE(successor.count(2, incarnation_of(2), replicas[2].agreement.last_promise()));
+  inputs.proposer = 1;
+  inputs.present = {true, true, true};
+  const Proposal proposal = successor.propose(inputs);
+  ASSERT_EQ(deposed.agreement.consider(proposal), Acceptance::accepted);
+  ASSERT_TRUE(Learner{}.learn(deposed, proposal));
+  EXPECT_EQ(record_of_replica_2(), (std::vector{EventKind::absent, EventKind::present}));
+}
+
 TEST_F(Roles, ADeputyCommandsOnlyWithinTheHorizon) {
   decide_a_cycle();
   Deputy::command(replicas[1]);

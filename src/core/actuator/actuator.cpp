@@ -140,6 +140,11 @@ void Actuator::receive(const SafeStop& stop, const CommandArrival& arrival,
   log.emplace_back(record);
 }
 
+void Actuator::receive(const LostStop& lost, const CommandArrival& arrival,
+                       TurbineLogEntries& log) {
+  if (is_timely(lost.cycle, arrival)) stop_.recover(lost.cycle, lost.stop, log);
+}
+
 void Actuator::check_overspeed(double speed_rad_s, Cycle next, TurbineLogEntries& log) {
   if (speed_rad_s > ratings_.trip_speed_rad_s()) stop_.trip(next, Trip::overspeed, log);
 }

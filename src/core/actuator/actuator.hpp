@@ -73,6 +73,8 @@ class Actuator {
   void receive(const MajorityCommand& frame, const CommandArrival& arrival, TurbineLogEntries& log);
   void receive(const SoloCommand& frame, const CommandArrival& arrival, TurbineLogEntries& log);
   void receive(const SafeStop& stop, const CommandArrival& arrival, TurbineLogEntries& log);
+  // This one logs only a change of the latch.
+  void receive(const LostStop& lost, const CommandArrival& arrival, TurbineLogEntries& log);
 
   // The overspeed switch, which works without any controller. Call it between cycles.
   void check_overspeed(double speed_rad_s, Cycle next, TurbineLogEntries& log);

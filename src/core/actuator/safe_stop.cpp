@@ -42,7 +42,11 @@ void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineLogEntries& log) {
 
 bool SafeStopLatch::permits(const Command& command, TurbineLogEntries& log) {
   const Cycle cycle = command.cycle;
-  if (command.latched.value.is_set()) take_back(command, log);
+  released_ = std::max(released_, command.released_stop);
+  if (const LatchedStop& copy = command.latched.value; copy.is_set()) {
+    if (latch_.is_set() && latch_.since == command.released_stop) latch_ = {};
+    take_back(cycle, copy, log);
+  }
   if (latch_.is_set() && command.released_stop != latch_.since) {
     trip(cycle, command.actuation.trip, log);
     // A release takes effect only when this cycle ends.
@@ -59,13 +63,16 @@ bool SafeStopLatch::permits(const Command& command, TurbineLogEntries& log) {
   return true;
 }
 
+void SafeStopLatch::recover(Cycle cycle, const LatchedStop& lost, TurbineLogEntries& log) {
+  if (released_ < lost.since && lost.since < cycle) take_back(cycle, lost, log);
+}
+
 // A stop of the turbine's own keeps its name, or a restart of the older one would release it.
-void SafeStopLatch::take_back(const Command& command, TurbineLogEntries& log) {
-  const LatchedStop& copy = command.latched.value;
-  if (!latch_.is_set() || latch_.since == command.released_stop) {
-    set(command.cycle, {copy.since, copy.cause}, log);
+void SafeStopLatch::take_back(Cycle cycle, const LatchedStop& copy, TurbineLogEntries& log) {
+  if (!latch_.is_set()) {
+    set(cycle, {copy.since, copy.cause}, log);
   } else if (latch_.recoverable) {
-    set(command.cycle, {latch_.since, latch_.cause}, log);
+    set(cycle, {latch_.since, latch_.cause}, log);
   }
 }
 

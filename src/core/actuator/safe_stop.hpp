@@ -12,7 +12,8 @@
 // a site that keeps stalling.
 //
 // The turbine saves its latch, but its disk can fail. So the unit saves a copy, and each command
-// carries that until an operator has released it.
+// carries that until an operator has released it. Until the unit has that copy, any replica that
+// saw the stop offers it back (core/unit/latch_monitor.hpp).
 #pragma once
 
 #include "core/actuator/log_entries.hpp"
@@ -48,6 +49,9 @@ class SafeStopLatch {
   // restart that is already on its way does not release it.
   void trip(Cycle cycle, Trip trip, TurbineLogEntries& log);
 
+  // Takes back a stop that one replica remembers, unless a majority has shown it released.
+  void recover(Cycle cycle, const LatchedStop& lost, TurbineLogEntries& log);
+
   // Call one of these two in each cycle. `permits` returns whether the majority's command may be
   // obeyed, and if so releases any stop.
   bool permits(const Command& command, TurbineLogEntries& log);
@@ -56,12 +60,13 @@ class SafeStopLatch {
  private:
   void grow_older(Cycle cycle, TurbineLogEntries& log);
   [[nodiscard]] Duration cost_by(Cycle cycle) const;
-  void take_back(const Command& command, TurbineLogEntries& log);
+  void take_back(Cycle cycle, const LatchedStop& copy, TurbineLogEntries& log);
   void set(Cycle cycle, Latch latch, TurbineLogEntries& log);
 
   Timing timing_;
   Latch latch_;
   Cycle generation_;         // of the last command that was permitted
+  Cycle released_;           // the newest stop that a majority's command has named as released
   int majority_cycles_ = 0;  // consecutive, during this stop
   Duration lasted_{};        // from the beginning of this stop to the last wake
   Cycle last_opened_;

@@ -188,6 +188,8 @@ void TurbineNode<Object>::receive(Bytes bytes, LocalTime arrived) {
     actuator_.receive(*solo, arrival_of(from, arrived), log_);
   } else if (const auto* stop = std::get_if<SafeStop>(&frame->message)) {
     actuator_.receive(*stop, arrival_of(from, arrived), log_);
+  } else if (const auto* lost = std::get_if<LostStop>(&frame->message)) {
+    actuator_.receive(*lost, arrival_of(from, arrived), log_);
   } else if (const auto* leap = std::get_if<Leap>(&frame->message)) {
     // A unit that has a majority does not cold-start, so one replica cannot move its time.
     const Cycle now = arrival_of(from, arrived).cycle;

@@ -70,6 +70,12 @@ void ReplicaContext::send_solo_command(const Command& command) {
   send(turbine_node_index, SoloCommand{command, agreement.decided_cycle()});
 }
 
+void ReplicaContext::request_safe_stop() {
+  count_branch(Branch::asked_for_safe_stop);
+  const Epoch epoch = agreement.is_member() ? agreement.accepted().epoch : agreement.promised();
+  send(turbine_node_index, SafeStop{sample.cycle, epoch});
+}
+
 void ReplicaContext::add_regions(Regions& regions) {
   add_region(regions, self, topology);
   add_region(regions, clock_state, round);

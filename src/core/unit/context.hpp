@@ -12,6 +12,7 @@
 #include "core/clock/node.hpp"
 #include "core/unit/agreement.hpp"
 #include "core/unit/failure_detector.hpp"
+#include "core/unit/membership_log.hpp"
 #include "core/unit/output.hpp"
 #include "core/unit/round.hpp"
 #include "core/unit/setpoint_persister.hpp"
@@ -95,6 +96,7 @@ struct ReplicaContext {
     outbox.post(both, message);
   }
   void send_solo_command(const Command& command);
+  void request_safe_stop();  // in answer to the latest sample
 
   void log_event(EventKind kind) { log_event(kind, self.index); }
   void log_event(EventKind kind, ReplicaIndex subject) {
@@ -122,7 +124,8 @@ struct ReplicaContext {
   SetpointPersister persister;
 
   // ---- What it has for its shell ----
-  Bounded<ReplicaLogEntry, 40 + limits::requests_per_cycle> log;
+  Bounded<ReplicaLogEntry, 46 + limits::requests_per_cycle> log;
+  MembershipLog membership_log;
   BranchCounts branches{};
   Outbox outbox;
 };

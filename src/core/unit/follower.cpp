@@ -112,20 +112,6 @@ void Deputy::command(ReplicaContext& replica) {
   replica.send_solo_command(command_of(replica.agreement.accepted().epoch, *state, {}));
 }
 
-// A unit copies a latched stop in the next cycle that it decides. But most stops latch because it
-// decides nothing, and a restarted turbine latches any stop that it is asked for.
-void Deputy::watch_latch(const ReplicaContext& replica) {
-  const ActuatorFeedback& feedback = replica.sample.feedback;
-  const bool is_new = feedback.latch.needs_restart() && feedback.latch.since != shown_stop_;
-  if (is_new && replica.configuration().format >= 11) {
-    shown_stop_ = feedback.latch.since;
-    uncopied_since_ = replica.sample.cycle;
-  }
-  if (!uncopied_since_) return;
-  const bool has_copy = replica.persister.state().latched.value.since == shown_stop_;
-  if (has_copy || feedback.relayed.cycle >= *uncopied_since_) uncopied_since_.reset();
-}
-
 // A lone replica cannot tell whether its peers are dead or it is cut off from them, but the
 // turbine's feedback shows which. The request answers one sample, and any command overrides it, so
 // it needs neither an epoch of its own nor a synchronized clock.
@@ -136,15 +122,9 @@ void Deputy::request_safe_stop(ReplicaContext& replica) {
                            sample.feedback.cycles_without_majority >= limits::lead_time_cycles;
   const bool is_alone =
       replica.agreement.is_member() && replica.persister.cycle() + 1 < sample.cycle;
-  watch_latch(replica);
-  const bool has_lost_its_stop = uncopied_since_ && !sample.feedback.latch.is_set();
-  if (!(is_unserved && is_alone) && !has_lost_its_stop) return;
-  if (stop_requested_in_ == sample.cycle) return;
+  if (!is_unserved || !is_alone || stop_requested_in_ == sample.cycle) return;
   stop_requested_in_ = sample.cycle;
-  replica.count_branch(Branch::asked_for_safe_stop);
-  const Agreement& agreement = replica.agreement;
-  const Epoch epoch = agreement.is_member() ? agreement.accepted().epoch : agreement.promised();
-  replica.send(turbine_node_index, SafeStop{sample.cycle, epoch});
+  replica.request_safe_stop();
 }
 
 }  // namespace tidal

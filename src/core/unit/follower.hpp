@@ -50,15 +50,10 @@ class Deputy {
   static void command(ReplicaContext& replica);
 
   // Once the turbine has gone without a majority for as long as is allowed, asks it to stop.
-  // So it does if the turbine has lost a latched stop of which the unit has no copy.
   void request_safe_stop(ReplicaContext& replica);
 
  private:
-  void watch_latch(const ReplicaContext& replica);
-
   Cycle stop_requested_in_;
-  Cycle shown_stop_;                     // the last latched stop that a sample showed
-  std::optional<Cycle> uncopied_since_;  // that sample's cycle, until the unit has copied the stop
 };
 
 }  // namespace tidal

@@ -41,15 +41,8 @@ void log_step(ReplicaContext& replica, const GroundState& base, const Requests& 
   if (after.configuration != before.configuration) {
     replica.log.push_back(Configured{hash, after.configuration});
   }
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const bool present = state.membership.members[index].present;
-    if (present != base.membership.members[index].present) {
-      replica.log_event(present ? EventKind::present : EventKind::absent, index);
-    }
-    const bool drained = state.membership.drain.replica == index;
-    if (drained != (base.membership.drain.replica == index)) {
-      replica.log_event(drained ? EventKind::drained : EventKind::undrained, index);
-    }
+  for (const Event& event : replica.membership_log.on_step(base.membership, state)) {
+    replica.log.push_back(event);
   }
 }
 

@@ -32,6 +32,7 @@ bool Learner::learn(ReplicaContext& replica, const Proposal& proposal) {
 
   const ReplicaIndex self = replica.self.index;
   log_admission(replica, state.cycle);
+  for (const Event& event : replica.membership_log.on_decision(state)) replica.log.push_back(event);
   if (!admitted_at_) admitted_at_ = setpoints.version;
   const bool reintegrated =
       state.membership.members[self].present && persister.saved() >= *admitted_at_;

@@ -24,7 +24,8 @@ Wake Replica::advance(LocalTime now) {
   const ArrayTime time = clock_.estimate(now);
   const auto reached = [&](Slot slot) { return time >= round.start_of(slot); };
 
-  if (context_.is_synchronized() && !round.closed) {
+  latch_monitor_.watch(context_);
+  if (context_.is_synchronized() && !round.closed && !latch_monitor_.abstains(context_)) {
     follow(reached(Slot::vote) ? round.cycle() : round.cycle() - 1);
     if (reached(Slot::proposal)) {
       leader_.check_health(context_);
@@ -293,6 +294,7 @@ void Replica::on_sample(const Delivery& frame, const Sample& sample, LocalTime a
   context_.agreement.on_sample(sample.cycle);
   context_.observe(sample.feedback.fence);
   reporter_.on_sample(sample, frame.formats.newest);
+  latch_monitor_.on_sample(context_, frame.formats.newest);
 
   const Relayed& relayed = sample.feedback.relayed;
   leader_.on_relayed(context_, relayed);
@@ -380,6 +382,7 @@ bool needs_synchronized_clock(const Message& message) {
   return !std::holds_alternative<TimeOnly>(message) &&
          !std::holds_alternative<Heartbeat>(message) &&
          !std::holds_alternative<SafeStop>(message) && !std::holds_alternative<Report>(message) &&
+         !std::holds_alternative<LostStop>(message) &&
          !std::holds_alternative<MissingReplicas>(message);
 }
 

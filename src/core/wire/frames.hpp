@@ -126,6 +126,14 @@ struct SafeStop {
   Epoch epoch;  // the sender's last, for the log only
 };
 
+// A latched stop that an earlier sample showed, and the sample of this cycle lacks. The turbine
+// takes it back, unless it knows of its release.
+struct LostStop {
+  static constexpr Format new_in = 11;
+  Cycle cycle;
+  LatchedStop stop;
+};
+
 // ---- Between the replicas of a unit; core/unit/agreement.hpp has the argument ----
 
 // Paxos's phase 2a: "accept the state that this step gives".
@@ -312,6 +320,6 @@ struct MissingReplicas {
 using Message = std::variant<Challenge, TimeOnly, Sample, MajorityCommand, SoloCommand, SafeStop,
                              Proposal, Vote, Prepare, Promise, ColdStartPromise, Heartbeat, Request,
                              ForceColdStart, Answer, Report, DrainOrder, SavedStop, Reconfiguration,
-                             MissingReplicas, ExportAllowance, LocksConfirmed, Leap>;
+                             MissingReplicas, ExportAllowance, LocksConfirmed, Leap, LostStop>;
 
 }  // namespace tidal

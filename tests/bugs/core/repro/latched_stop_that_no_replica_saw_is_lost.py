@@ -12,7 +12,7 @@ play(
 array = {{ turbines = 1, hosts = 3 }}
 event = [
   {"" if CONTROL else FULL}
-  {{ at_s = 1, do = "pause", target = "host:all", for_ms = 2500 }},
+  {{ at_s = 1, do = "kill", target = "host:all", for_ms = 2500 }},
   {{ at_s = 2.5, do = "kill", target = "plant", for_ms = 100 }},
 ]""",
     has_lost_its_latch,

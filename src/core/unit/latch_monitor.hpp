@@ -1,0 +1,46 @@
+// Keeps a restarted turbine from running if it may have lost a latched stop.
+//
+// A turbine saves its latch, and its unit copies the latch in the next cycle that it decides. But
+// most stops latch because the unit decides nothing, and a disk can fail or be replaced. A turbine
+// that restarts without a latch may therefore have had one. Each replica answers for what it saw.
+//
+// It saw a latched stop. It then offers that stop back, in every cycle whose sample lacks one,
+// until the unit has a copy or an operator has released it. The turbine needs no majority for that.
+//
+// It cannot tell, because it was asleep when the turbine fell silent, or the last sample showed a
+// stop that had yet to latch. It then abstains until the turbine is commanded or stopped. If a
+// majority can tell, they command it. If not, this replica asks for a stop, which a restarted
+// turbine latches.
+//
+// It saw the turbine run and then fall silent, or has itself restarted since. That is what a crash
+// of the plant or a power cut looks like, and after those the turbine must run again.
+#pragma once
+
+#include "core/unit/context.hpp"
+
+namespace tidal {
+
+class LatchMonitor {
+ public:
+  // Call this for each new sample, once the context has it.
+  void on_sample(const ReplicaContext& replica, Format turbine_format);
+  // And this at each wake.
+  void watch(ReplicaContext& replica);
+
+  // While this is true, the replica must neither lead, vote nor promise.
+  [[nodiscard]] bool abstains(const ReplicaContext& replica) const;
+
+ private:
+  // Ample for two other replicas to take over and command the turbine.
+  static constexpr int cycles_to_ask_for_stop = 20;
+
+  void answer_sample(ReplicaContext& replica);
+
+  LatchedStop seen_;                     // until it is copied or released
+  bool may_have_missed_a_stop_ = false;  // since the last sample of a turbine that had run
+  bool turbine_takes_stops_back_ = false;
+  int abstained_cycles_ = 0;
+  Cycle answered_;  // the last sample
+};
+
+}  // namespace tidal
