@@ -1,16 +1,17 @@
 """Who may do what, and what strangers can do."""
 
 import asyncio
+import itertools
 import json
 import re
 from pathlib import Path
 
 from lab import GATEWAYS, outcome
-from trial import PASSWORD, told, trial
+from trial import PASSWORD, holders, told, trial
 
 PUBLIC = {"GET /gateways", "POST /session"}  # and three outside /api/v1
 OWN_AFFAIRS = "/session", "/tokens"
-FOR_ENGINEERS = "/accounts", "/trust", "/ledgers", "/webhook", "/laws", "/parameters", "/hosts", "/places", "/format", "/turbines"
+FOR_ENGINEERS = "/accounts", "/trust", "/ledgers", "/webhook", "/laws", "/parameters", "/hosts", "/places", "/format", "/turbines", "/confirm-locks"
 STOP = {"turbines": [0], "run": False}
 
 
@@ -151,3 +152,71 @@ async def hostile_clients_shut_nobody_out(t):
     t.demand(t.site.pids(("gateway", gateway)) == pids, "the gateway died")
     for one in crowd:
         one.cancel()
+
+
+@trial("C3")
+async def a_revocation_ends_a_stream_that_is_open(t):
+    token, gateway = await t.must("/tokens", {"name": "wall"}), t.gateway()
+    reader, writer = await asyncio.open_connection(t.site.address[f"g{gateway}"], 8080, limit=2**22)
+    writer.write(request(t, gateway, "GET /api/v1/stream", f"Authorization: Bearer {token['token']}\r\n"))
+    await reader.readuntil(b"turbines")
+    await t.must(f"/tokens/{token['id']}", method="DELETE")
+    done, _ = await asyncio.wait([asyncio.create_task(reader.read())], timeout=3)
+    writer.close()
+    t.demand(done, "the stream goes on 3 s after its token was revoked")
+
+
+@trial("C3 G9 L1")
+async def a_new_site_token_ends_the_old_ones_tokens(t):
+    site, old = t.site, t.site.token
+    token, session = (await t.must("/tokens", {"name": "thief", "role": "engineer"}))["token"], await t.user("ada", "engineer")
+    await t.lock(0, token)
+    await t.command("backup", site.folder / "backup")
+    (site.site / "gateway.token").unlink()
+    site.tidal("init", site.site)
+    site.token = json.loads((site.site / "access.json").read_text())["token"]
+    await t.reboot(GATEWAYS)
+    await t.whole()
+    await demand_ended(t, old, token)
+    await t.must("/session", token=session)
+    await t.reboot(list(site.address), {node: {} for node in site.nodes_on(*site.address)})
+    await t.whole()
+    await t.command("restore", site.folder / "backup", "--setpoints", "--ledgers")
+    await demand_ended(t, old, token)
+    t.demand(len(holders(row := await t.settled(0))) == 1, f"the token's lock is not in {row}")
+
+
+@trial("L5 C1")
+async def nobody_poses_as_a_locks_holder(t):
+    """Not by an account's name, a token's name, or a lock in the holder's name."""
+    body, ann = {"turbines": [0], "reason": "mine"}, await t.user("ann", "operator")
+    await t.lock(0, ann)
+    await t.lock(0)
+    await t.lock(0, (await t.must("/tokens", {"name": "crane", "role": "operator"}))["token"])
+    before, eve = (await t.settled(0))["locks"], await t.user("eve", "operator")
+    await t.must("/accounts/ann", method="DELETE")
+    posers = [eve]
+    for name in "ann", "Ann", "ann ", "site token", "token crane", "crane":
+        if (await t.call("/accounts", {"name": name, "role": "operator", "password": PASSWORD}))["status"] in (200, 201):
+            posers.append((await t.must("/session", {"name": name, "password": PASSWORD}))["token"])
+        made = await t.call("/tokens", {"name": name, "role": "operator"}, token=eve)
+        posers += [made["answer"]["token"]] if made["status"] == 201 else []
+    await t.shake(GATEWAYS)
+    for token in posers:
+        await t.call("/unlock", body, token=token)
+        for path, lock in itertools.product(["/lock", "/unlock"], before):
+            await t.call(path, body | {"holder": lock["holder"]}, token=token)
+    after = (await t.settled(0)).get("locks", [])
+    t.demand(all(lock in after for lock in before), f"the locks {before} have become {after}")
+
+
+@trial("C8 P12", preload=True)
+async def a_gateway_that_starts_on_a_hung_disk_takes_stops(t):
+    with t.site.skewed("sync", 600, *GATEWAYS):
+        await t.reboot(GATEWAYS, {node: {} for node in t.site.nodes_on(*GATEWAYS) if t.draw.random() < 0.5})
+        await asyncio.sleep(3)
+        for gateway in (0, 1):
+            t.demand(outcome(stop := await t.site.call(gateway, "/setpoints", STOP)) == "saved", told(stop))
+            t.demand(outcome(lock := await t.site.call(gateway, "/lock", {"turbines": [2 + gateway], "reason": "divers"})) == "saved", told(lock))
+        status, text = await t.tidal("set", "--turbine", 1, "--stop")
+        t.demand(status == 0, f"`tidal set --stop` exits with {status}: {text}")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import resource
 
 from backup_trials import back_up
 from lab import PLANT, CannotSetUp, now, outcome, until
@@ -255,3 +256,24 @@ async def a_drain_misses_no_cycle(t):
             t.demand(not missed, f"a drain of host {host} cost the turbines {missed} cycles")
     if not is_judged:
         raise CannotSetUp("the machine stalled during every drain")
+
+
+@trial("G13")
+async def records_stay_under_their_cap_and_a_loss_is_alarmed(t):
+    async def is_alarmed():
+        return await t.alarms("host_records_lost")
+
+    site, host = t.site, t.draw.choice(t.site.hosts)
+    config = site.home(host) / "array.toml"
+    config.write_text(config.read_text().replace("records_cap_mib = 1024", "records_cap_mib = 1"))
+    for _ in range(3):
+        await t.reboot([host])
+        for _ in range(50):
+            await asyncio.sleep(0.5)
+            size = sum(file.stat().st_size for file in site.home(host).glob("data/records/*"))
+            t.demand(size <= 2**20, f"the records have {size} bytes")
+    if list(site.home(host).glob("data/records/*.0.rec")):
+        raise CannotSetUp("the records never reached their cap")
+    resource.prlimit(site.services[host].pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    t.demand(await until(is_alarmed, 25, 0.5), "no alarm tells of the lost records")
+    await demand_running(t, range(8), "the loss of records")

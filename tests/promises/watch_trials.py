@@ -139,3 +139,19 @@ async def each_stop_reaches_the_webhook_though_its_sender_dies(t):
         signed = f"{headers['webhook-id']}.{headers['webhook-timestamp']}.".encode() + body
         t.demand(path == "/private-path", f"a redirect to {path} was followed")
         t.demand(headers["webhook-signature"] == "v1," + base64.b64encode(hmac.digest(secret.encode(), signed, "sha256")).decode(), "a wrong signature")
+
+
+@trial("E4 A5", preload=True)
+async def energy_outlives_a_month_on_the_wall_clock(t):
+    """A step of the clock counts once it has lasted for a minute."""
+    await asyncio.sleep(20)
+    path = f"/report?day={time.strftime('%F', time.gmtime())}"
+    before_kwh = (await t.must(path, gateway=0))["energy_kwh"]
+    for days in 30, 400:
+        for gateway in t.site.gateways:
+            t.site.machines[gateway].set("wall", days * 86400)
+        await asyncio.sleep(70)
+        report = await t.must(path, gateway=0)
+        t.demand(report["energy_kwh"] >= before_kwh, f"{days} days later, the day's {before_kwh} kWh are {report['energy_kwh']}")
+        t.demand(days > 31 or sum(step["energy_kwh"] or 0 for step in report["steps"]) >= before_kwh, f"{days} days later, its ten minutes are gone")
+        t.demand(any((await t.must("/turbines/0/history?last_s=200"))["power_w"][:-75]), "history from before the step is gone")
