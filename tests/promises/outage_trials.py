@@ -1,8 +1,9 @@
 """Stops, locks and revocations under slow disks, lost writes, wrong clocks and three gateways."""
 
 import asyncio
+import contextlib
 
-from lab import IS_CONTROL, PLANT, CannotSetUp, need, outcome
+from lab import IS_CONTROL, PLANT, CannotSetUp, need, outcome, until
 from trial import holders, told, trial
 
 RUN, STOP = {"turbines": [0], "run": True}, {"turbines": [0], "run": False}
@@ -189,3 +190,28 @@ async def a_power_cut_loses_no_energy_of_a_new_site(t):
     for gateway in (0, 1):
         kwh = (await t.must("/report", gateway=gateway))["energy_kwh"]
         t.demand(kwh >= true_kwh, f"g{gateway} gives {kwh} kWh, but 6 s earlier the meters had {true_kwh:.2f}, and before the cut it gave {shown_kwh}")
+
+
+@trial("L2")
+async def a_late_restoration_undoes_no_unlock(t):
+    """Both gateways restore a lock after a cold start from old disks. One's frames are lost until the holder has unlocked."""
+    async def is_restored():
+        return any(lock["confirmed"] for lock in (await site.row(0, near)).get("locks", []))
+
+    site, near = t.site, t.gateway()
+    await asyncio.sleep(1.2)
+    old = {node: files for node, files in (await t.snapshot()).items() if node[0] != "gateway"}
+    for _ in range(4):
+        await t.lock(0)
+        with contextlib.ExitStack() as far_cut:
+            with contextlib.ExitStack() as near_cut:
+                with site.cut(site.link(*site.gateways)):
+                    await t.reboot(list(site.address), old)
+                    for gateway, cut in (near, near_cut), (1 - near, far_cut):
+                        await t.row(0, lambda row: row["state"] == "awaiting_locks", "the cold start", gateway)
+                        cut.enter_context(site.cut(site.udp([f"g{gateway}"], site.hosts)))
+                await asyncio.sleep(t.draw.uniform(3, 4))
+            await until(is_restored, 5, 0.005)
+            unlock = await t.must("/unlock", {"turbines": [0]}, near)
+        await t.whole()
+        t.demand(not holders(row := await t.settled(0)), f"after {unlock['results']} it shows {row}")
