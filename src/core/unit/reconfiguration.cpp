@@ -9,6 +9,10 @@ namespace {
 constexpr std::int64_t order_valid_cycles = 30;
 constexpr int candidate_timeout_cycles = 3 * candidate_heartbeat_period_cycles;
 
+ReplicaIndex other_peer(const ReplicaContext& replica, ReplicaIndex peer) {
+  return replica.peers[replica.peers[0] == peer ? 1 : 0];
+}
+
 bool can_move(const ReplicaContext& replica, const Endpoint& endpoint, ReplicaIndex moved,
               const UnitHosts& hosts, LocalTime now) {
   const Topology& topology = replica.topology;
@@ -46,19 +50,33 @@ bool can_adopt(const ReplicaContext& replica, const Endpoint& endpoint, const Co
          can_move(replica, endpoint, *moved, wanted.assignment.hosts, now);
 }
 
-// Both survivors try the spares in the same order, so they come to want the same one.
+// Both survivors try the spares in the same order, so they come to want the same one. A spare in
+// the zone of either comes last. It is still better than none, since the loss of that zone would
+// stop the turbine in any case.
+std::optional<Configuration> best_spare_for(const ReplicaContext& replica, const Endpoint& endpoint,
+                                            ReplicaIndex moved, LocalTime now) {
+  const TurbineId unit = replica.self.unit;
+  const ReplicaIndex other = other_peer(replica, moved);
+  const Instance survivor{{unit, other}, replica.configuration().assignment.hosts[other]};
+  std::optional<Configuration> in_used_zone;
+  for (const NodeId monitor : replica.topology.monitors) {
+    const HostId spare = monitor.unit;
+    Configuration wanted = replica.configuration();
+    if (std::exchange(wanted.assignment.hosts[moved], spare) == spare) continue;
+    if (!can_move(replica, endpoint, moved, wanted.assignment.hosts, now)) continue;
+    if (!endpoint.shares_a_zone({{unit, moved}, spare}, survivor)) return wanted;
+    if (!in_used_zone) in_used_zone = wanted;
+  }
+  return in_used_zone;
+}
+
 std::optional<Configuration> move_to_spare(const ReplicaContext& replica, const Endpoint& endpoint,
                                            LocalTime now) {
   for (const ReplicaIndex peer : replica.peers) {
     const Duration silence = replica.detector.silent_cycles(peer) * replica.timetable.timing.cycle;
     if (silence < replica.topology.spare_after) continue;
     if (replica.membership().drain.replica == peer) continue;
-    for (const NodeId monitor : replica.topology.monitors) {
-      const HostId spare = monitor.unit;
-      Configuration wanted = replica.configuration();
-      if (std::exchange(wanted.assignment.hosts[peer], spare) == spare) continue;
-      if (can_move(replica, endpoint, peer, wanted.assignment.hosts, now)) return wanted;
-    }
+    if (auto wanted = best_spare_for(replica, endpoint, peer, now)) return wanted;
   }
   return std::nullopt;
 }

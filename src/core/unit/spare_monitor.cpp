@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/schedule/placement.hpp"
+
 namespace tidal {
 namespace {
 
@@ -20,13 +22,15 @@ constexpr std::ptrdiff_t most_dead_hosts = 2;
 
 MonitorNodeConfig monitor_node_config_of(HostId spare, const Schedule& schedule,
                                          const Keyring& keyring) {
-  const auto rank =
-      std::ranges::find(schedule.spares, spare, &Location::host) - schedule.spares.begin();
+  std::vector<HostId> spares(schedule.spares.size());
+  std::ranges::transform(schedule.spares, spares.begin(), &Location::host);
   return {.host = spare,
           .schedule = schedule.timing_fingerprint,
           .cycle_length = schedule.config.timing.cycle,
-          .spare_after = schedule.config.spare_after + rank * delay_per_spare,
-          .peers = peers_of(NodeId::monitor(spare), schedule, keyring)};
+          .spare_after = schedule.config.spare_after,
+          .peers = peers_of(NodeId::monitor(spare), schedule, keyring),
+          .spares = std::move(spares),
+          .zones = number_zones(schedule.config.hosts)};
 }
 
 SpareMonitor::SpareMonitor(const MonitorNodeConfig& config, Incarnation incarnation,
@@ -106,6 +110,23 @@ HostId SpareMonitor::host_of(NodeId replica) const {
   return endpoint_.assignment(replica.unit).hosts[replica.index];
 }
 
+// Each spare waits a little longer than the one before, so that the first usually wins. Those in
+// the zone of one of the unit's other replicas come last.
+Duration SpareMonitor::delay_for(NodeId replica) const {
+  const auto zone_of = [&](HostId host) {
+    return host < config_.zones.size() ? config_.zones[host] : no_host;
+  };
+  const auto is_in_free_zone = [&](HostId spare) {
+    return std::ranges::none_of(endpoint_.assignment(replica.unit).hosts, [&](HostId host) {
+      return host != host_of(replica) && host != spare && zone_of(host) == zone_of(spare);
+    });
+  };
+  std::vector<HostId> order = config_.spares;
+  std::stable_partition(order.begin(), order.end(), is_in_free_zone);
+  const auto rank = std::ranges::find(order, config_.host) - order.begin();
+  return config_.spare_after + rank * delay_per_spare;
+}
+
 std::map<HostId, SpareMonitor::HostEvidence> SpareMonitor::assess_hosts() const {
   std::map<HostId, HostEvidence> hosts;
   if (reports_.empty()) return hosts;
@@ -123,7 +144,7 @@ void SpareMonitor::assess(NodeId replica, HostEvidence& state) const {
     const MissingReplicas& missing = report->second.missing;
     const std::uint32_t silence = missing.silent_cycles[replica.index];
     if (silence >= limits::missing_after_cycles) ++silent_to;
-    if (silence * config_.cycle_length >= config_.spare_after) ++overdue_for;
+    if (silence > 0 && silence * config_.cycle_length >= delay_for(replica)) ++overdue_for;
     state.drained = state.drained || missing.drained == replica.index;
   }
   ++state.replicas;

@@ -23,8 +23,10 @@ struct MonitorNodeConfig {
   HostId host = 0;
   Hash schedule{};
   Duration cycle_length{};
-  Duration spare_after{};  // a little more for each spare, so that the first usually wins
+  Duration spare_after{};
   std::vector<Peer> peers;
+  std::vector<HostId> spares;  // in the order of the config
+  std::vector<HostId> zones;   // by host
 };
 
 MonitorNodeConfig monitor_node_config_of(HostId spare, const Schedule& schedule,
@@ -59,6 +61,7 @@ class SpareMonitor {
   };
 
   [[nodiscard]] HostId host_of(NodeId replica) const;
+  [[nodiscard]] Duration delay_for(NodeId replica) const;
   [[nodiscard]] std::map<HostId, HostEvidence> assess_hosts() const;
   void assess(NodeId replica, HostEvidence& state) const;
   [[nodiscard]] std::optional<HostId> choose(const std::map<HostId, HostEvidence>& hosts) const;

@@ -135,6 +135,19 @@ LawFingerprints Endpoint::laws_of(Instance candidate) const {
   return link != nullptr ? link->laws : LawFingerprints{};
 }
 
+std::optional<Incarnation> Endpoint::incarnation_under(Cycle assigned, Instance peer) const {
+  if (!last_heard(peer)) return std::nullopt;
+  const ReceivedFrame& newest = find_in(std::span{links_}, peer)->newest;
+  return newest.assigned == assigned ? std::optional{newest.incarnation} : std::nullopt;
+}
+
+bool Endpoint::shares_a_zone(Instance peer, Instance other) const {
+  const Link* link = find_in(std::span{links_}, peer);
+  const Link* other_link = find_in(std::span{links_}, other);
+  if (link == nullptr || other_link == nullptr) return false;
+  return link->peer.shares_zone || link->peer.zone == other_link->peer.zone;
+}
+
 // ---- Receiving ----
 
 [[gnu::flatten]] const Delivery* Endpoint::open(Bytes bytes, LocalTime arrived) {
@@ -206,7 +219,7 @@ Endpoint::Link* Endpoint::authentic_link(const Header& header, Bytes signed_byte
 bool Endpoint::is_fresh(Link& link, const Header& header, bool is_challenge, LocalTime arrived) {
   const ReceivedFrame received{header.incarnation, header.sequence, arrived,
                                header.address == Address{} ? link.peer.address : header.address,
-                               header.formats};
+                               header.formats, header.assignment.since};
   const bool is_active = link.newest.incarnation != Incarnation{} &&
                          abs(arrived - link.newest.arrived) < silence_before_readdress;
   if (is_active && received.address != link.newest.address) return false;

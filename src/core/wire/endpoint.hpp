@@ -151,6 +151,10 @@ class Endpoint {
   [[nodiscard]] std::optional<LocalTime> last_heard(Instance peer) const;
   [[nodiscard]] bool speaks(Instance peer, Format format) const;    // according to that frame
   [[nodiscard]] LawFingerprints laws_of(Instance candidate) const;  // from its last Heartbeat
+  // Its incarnation, if that frame showed an assignment of this date.
+  [[nodiscard]] std::optional<Incarnation> incarnation_under(Cycle assigned, Instance peer) const;
+  // Whether `peer` is in the zone of `other`, or in this node's own.
+  [[nodiscard]] bool shares_a_zone(Instance peer, Instance other) const;
 
   // Starts a new incarnation, which makes all earlier frames to this node stale.
   void reincarnate(Incarnation incarnation) { incarnation_ = incarnation; }
@@ -173,6 +177,7 @@ class Endpoint {
     LocalTime arrived;
     Address address;  // where to send the reply
     Formats formats{0};
+    Cycle assigned;  // the date of the assignment in its header
   };
 
   struct Link {

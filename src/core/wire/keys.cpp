@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "core/schedule/placement.hpp"
+
 namespace tidal {
 namespace {
 
@@ -122,6 +124,10 @@ Keyring keyring_of(std::span<const Instance> instances, const Schedule& schedule
 }
 
 std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyring& keyring) {
+  const std::vector<HostId> zones = number_zones(schedule.config.hosts);
+  const auto zone_of = [&](Instance end) {
+    return end.host < zones.size() ? zones[end.host] : no_host;
+  };
   std::vector<Peer> peers;
   for (const Instance partner : partners_of(self, schedule)) {
     const LinkKeys* link = keyring.find(self, partner);
@@ -133,7 +139,9 @@ std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyrin
                      .host = partner.host,
                      .own_host = self.host,
                      .initially_assigned = partner == schedule.initial_instance(partner.node),
-                     .is_on_spare = schedule.is_spare(partner.host)});
+                     .is_on_spare = schedule.is_spare(partner.host),
+                     .shares_zone = zone_of(partner) == zone_of(self),
+                     .zone = zone_of(partner)});
   }
   return peers;
 }

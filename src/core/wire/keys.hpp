@@ -63,6 +63,8 @@ struct Peer {
   HostId own_host = no_host;       // of this end
   bool initially_assigned = true;  // until an Assignment says otherwise
   bool is_on_spare = false;
+  bool shares_zone = false;  // with this end
+  HostId zone = no_host;     // see number_zones
 
   [[nodiscard]] Instance instance() const { return {id, host}; }
   [[nodiscard]] bool has_sealed(Bytes bytes, const Tag& tag) const {
