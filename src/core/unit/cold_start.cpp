@@ -135,11 +135,18 @@ ColdStartBlock ColdStart::blocked_by(const ReplicaContext& replica) const {
   return setpoints_lost_ ? ColdStartBlock::setpoints_lost : ColdStartBlock::none;
 }
 
+// A replica must first save the assignment (reconfiguration.hpp). But if it cannot, a force may
+// leave it out altogether, and it is better to have its setpoints if the engineer has chosen them.
+bool ColdStart::may_take_part(const ReplicaContext& replica) const {
+  if (replica.persister.has_saved_assignment()) return true;
+  return is_forced(replica.cycle()) && forced_->seen == replica.persister.state().version;
+}
+
 // With no membership to give an order of succession, the replicas go by their indices.
 std::optional<Slot> ColdStart::slot(const ReplicaContext& replica) const {
   constexpr std::array by_index{Slot::first_takeover, Slot::second_takeover, Slot::third_takeover};
   const bool may_prepare =
-      !replica.round.prepared_in && !is_leaving_ && replica.persister.has_saved_assignment();
+      !replica.round.prepared_in && !is_leaving_ && may_take_part(replica);
   return may_prepare ? std::optional{by_index[replica.self.index]} : std::nullopt;
 }
 
@@ -250,7 +257,7 @@ bool ColdStart::may_promise(const ReplicaContext& replica, const Prepare& prepar
   const bool is_own_turn = replica.cycle().value % replicas_per_unit == replica.self.index;
   const bool goes_later = replica.self.index > owner_of(prepare.epoch);
   if (is_forced(replica.cycle()) && has_waited_in_vain() && is_own_turn && goes_later) return false;
-  return replica.persister.has_saved_assignment();
+  return may_take_part(replica);
 }
 
 void ColdStart::end_cycle(const ReplicaContext& replica, const std::optional<Prepare>& pending) {

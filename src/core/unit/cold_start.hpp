@@ -111,6 +111,7 @@ class ColdStart {
   [[nodiscard]] bool is_forced(Cycle now) const { return forced_ && now <= forced_->until; }
 
   [[nodiscard]] bool has_waited_in_vain() const { return futile_cycles_ == longest_futile_cycles; }
+  [[nodiscard]] bool may_take_part(const ReplicaContext& replica) const;
   void leap(ReplicaContext& replica);
 
   std::optional<Forced> forced_;
