@@ -15,6 +15,7 @@ needed new fields, and these were designed together. [bugs](bugs/README.md) has 
 | the unit's format, at the turbine | lost disks lowered it | CORE-4 |
 | an ordinal for each export order | a share did not say which order it came from | FARM-2 to 7 |
 | receipts that cover the change | a reused id got another request's answer | KNOWN-15 |
+| a move that admits its candidate, and the assignment that the turbine has saved | a move needed both other replicas to the end | KNOWN-9, CORE-6 |
 | a store's owner, and a tested disk in votes | disks were not what they seemed | SITE-1, SITE-4 |
 
 ## Choices

@@ -86,7 +86,10 @@ class TurbineNode {
   // Once a state is synced, the shell passes its `used` to `on_saved`.
   [[nodiscard]] TurbineDiskState disk_state() const;
   [[nodiscard]] bool awaits_save() const { return lease_.awaits_save(); }
-  void on_saved(Cycle used) { lease_.on_saved(used); }
+  void on_saved(Cycle used) {
+    lease_.on_saved(used);
+    if (used > offered_before_assignment_) saved_assignment_ = assignment_;
+  }
 
   Object& object() { return object_; }
 
@@ -134,6 +137,11 @@ class TurbineNode {
   bool fence_lost_;  // from a restart until the first cycle is opened
   CycleLease lease_;
   Cycle ceiling_;
+  // A save is known only by its `used`, so it has the assignment if no earlier state had as much.
+  Cycle offered_{lease_.to_save()};  // the highest `used` of any state so far
+  Cycle offered_before_assignment_;
+  Cycle assignment_;  // these two are dates
+  Cycle saved_assignment_;
   std::int64_t suspect_leaps_ = 0;  // consecutive wakes; see may_open
   LocalTime wake_;
   LocalTime woke_at_;
@@ -207,6 +215,9 @@ Wake TurbineNode<Object>::advance(LocalTime now) {
     clock_.undo_jump(wake_, now);
   }
 
+  const Cycle assigned = endpoint_.assignment(id_).since;
+  if (std::exchange(assignment_, assigned) != assigned) offered_before_assignment_ = offered_;
+
   // After an opened cycle, a longer sleep shows in the next cycle's number. Or else it was a step
   // of the oscillator, which the turbine will wait out, and which must not count twice.
   const Duration slept = std::max(now, wake_) - std::exchange(woke_at_, now);
@@ -228,6 +239,7 @@ Wake TurbineNode<Object>::advance(LocalTime now) {
     actuator_.pass_unopened(lease_.first_unused(), log_);
     advance_object(cycle, lease_.first_unused());
   }
+  offered_ = std::max(offered_, lease_.to_save());
   next_recipient_ = 0;
   wake_ = next_wake(now);
   return {wake_};
@@ -318,6 +330,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   sample.feedback.energy_j = {object_.energy_j()};
   sample.feedback.losing_records = losing_records_;
   sample.feedback.disk_failing = {lease_.is_disk_failing()};
+  sample.feedback.saved_assignment = {saved_assignment_};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<LocalTime>& arrived = last_frame_[index];
     sample.feedback.hears[index] = arrived && abs(now - *arrived) <= 2 * timing.cycle;

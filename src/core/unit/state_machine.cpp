@@ -12,7 +12,8 @@ namespace tidal {
 namespace {
 
 // A leader whose own replica is to move only hands over the lead. Its successor proposes the move.
-void reconfigure(GroundState& state, const Configuration& wanted, ReplicaIndex proposer) {
+void reconfigure(GroundState& state, const Configuration& wanted, const Inputs& inputs) {
+  const ReplicaIndex proposer = inputs.proposer;
   Configuration& configuration = state.setpoint_state.configuration;
   const std::optional<ReplicaIndex> moved = moved_replica(configuration, wanted);
   if (moved == proposer) return hand_over_lead(state.membership, proposer, state.cycle);
@@ -26,6 +27,9 @@ void reconfigure(GroundState& state, const Configuration& wanted, ReplicaIndex p
   Cycle& assigned = configuration.assignment.since;  // a rival's date may lie ahead
   assigned = configuration.format >= 11 ? std::max(state.cycle, assigned + 1) : state.cycle;
   vacate(state.membership, *moved, proposer, state.cycle);
+  if (configuration.format >= 11 && inputs.admission && inputs.admission->replica == *moved) {
+    state.membership.members[*moved].incarnation = inputs.admission->incarnation;
+  }
 }
 
 // The copy lasts until the restart that names it is in force.
@@ -61,7 +65,7 @@ GroundState StateMachine::step(const GroundState& base, Hash base_hash,
   next = control(next, inputs.earlier, inputs.sample);
   next.parent = base_hash;
   next.membership = next_membership(base.membership, inputs);
-  if (inputs.reconfiguration) reconfigure(next, *inputs.reconfiguration, inputs.proposer);
+  if (inputs.reconfiguration) reconfigure(next, *inputs.reconfiguration, inputs);
   copy_latch(next.setpoint_state, inputs.latched.value);
   if (inputs.locks_confirmed.value && next.awaits_locks()) {
     next.held_until = {next.cycle + limits::lead_time_cycles};

@@ -13,13 +13,14 @@ constexpr Duration challenge_spacing = 2ms;
 // machines that claim to be the same instance cannot keep taking the link from each other.
 constexpr Duration silence_before_readdress = 500ms;
 
-// A proposal is the longest message. If it has a new configuration, it has neither an admission nor
-// a drain, which are shorter. It carries only the requests that fit. While it takes none, the
-// pending orders drain, so one always fits within the lead time.
+// A proposal is the longest message. If it has a new configuration, it has no drain, and an
+// admission only in the room of a pending order. It carries only the requests that fit. While it
+// takes none, the pending orders drain, so one always fits within the lead time.
 constexpr std::size_t proposal_without_requests_bytes =
     max_frame_bytes - limits::requests_per_cycle * max_encoded_bytes<Request>() -
     max_encoded_bytes<Admission>() - max_encoded_bytes<DrainOrder>();
 static_assert(proposal_without_requests_bytes <= limits::datagram_bytes);
+static_assert(max_encoded_bytes<Admission>() <= max_encoded_bytes<PendingOrders>());
 static_assert(proposal_without_requests_bytes + max_encoded_bytes<Request>() <=
               limits::datagram_bytes +
                   limits::lead_time_cycles * max_encoded_bytes<PendingOrders>());
@@ -217,9 +218,12 @@ Endpoint::Link* Endpoint::authentic_link(const Header& header, Bytes signed_byte
 }
 
 bool Endpoint::is_fresh(Link& link, const Header& header, bool is_challenge, LocalTime arrived) {
-  const ReceivedFrame received{header.incarnation, header.sequence, arrived,
+  const ReceivedFrame received{header.incarnation,
+                               header.sequence,
+                               arrived,
                                header.address == Address{} ? link.peer.address : header.address,
-                               header.formats, header.assignment.since};
+                               header.formats,
+                               header.assignment.since};
   const bool is_active = link.newest.incarnation != Incarnation{} &&
                          abs(arrived - link.newest.arrived) < silence_before_readdress;
   if (is_active && received.address != link.newest.address) return false;

@@ -62,6 +62,7 @@ struct ActuatorFeedback {
   Since<10, std::uint64_t> energy_j;  // the turbine's meter; zero if it has none
   Since<11, bool> disk_failing;       // its saves fail or hang
   Since<11, Format> unit_format;      // the highest that a command has named
+  Since<11, Cycle> saved_assignment;  // the date of the last that it knows to be on its disk
 };
 
 struct Obeyed {
