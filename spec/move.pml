@@ -16,6 +16,13 @@
 #define LAST_INDEX 2
 #endif
 
+#ifndef EXCHANGE /* a move may be an exchange, which one replica that stays can finish */
+#define EXCHANGE 0
+#endif
+#ifndef FORCED /* in place of the lost disk, one cold start may be forced */
+#define FORCED 0
+#endif
+
 /* Hosts 0, 1 and 2 are planned for those replicas, and host 3 may run replica 2. Sets of hosts are
  * bit masks. */
 #define HOSTS (3 + SPARES)
@@ -37,9 +44,11 @@ typedef SetpointState {
 typedef Configuration {
   byte hosts;
   byte stayers; /* the two that the move left in place */
+  byte exchanged; /* the old host, if the move is an exchange */
   /* A vote may arrive after the disk that it reports on is lost, so these only grow. */
   byte saved_in_state;
-  byte saved_as_assignment
+  byte saved_as_assignment;
+  bool saved_by_turbine
 }
 typedef Disk {
   byte state;
@@ -49,13 +58,16 @@ typedef Disk {
 SetpointState states[2 + MOVES + COLD_STARTS];
 Configuration configurations[1 + MOVES + COLD_STARTS];
 Disk disks[HOSTS];
+byte at_turbine; /* the assignment on its disk */
 byte head, newest_configuration;
+byte have_saved_head; /* by their votes */
 byte members = PLAN; /* the hosts whose present incarnation the decided state names */
 bool is_vacant; /* that state names no incarnation for the replica that moved last */
 byte announced = 1; /* every assignment that a header has carried; any may yet reach any node */
 
 /* The cold start in progress: who has promised, their newest state, and their assignment. */
 byte promised, best, prepared_under;
+hidden byte asked_under;
 
 /* Ghost variables, which no replica can read. */
 byte answered; /* the hosts that have told a gateway that the setpoint is on their disk */
@@ -73,7 +85,32 @@ bool disk_lost, learnt_late;
 #ifdef WITHOUT_SAVED_CONFIGURATION
 #define may_announce(n) has(configurations[n].saved_in_state, host)
 #else
-#define may_announce(n) both_have(saved_in_state, n)
+#define may_announce(n) (both_have(saved_in_state, n) || \
+                         configurations[n].exchanged && configurations[n].saved_in_state)
+#endif
+
+#ifdef WITHOUT_CATCHING_UP
+#define may_exchange true
+#else
+#define may_exchange (head == 0 || (have_saved_head & other_members) == other_members)
+#endif
+
+#ifdef WITHOUT_LEAVING
+#define may_save (has(members, host) || is_vacant && has(current.exchanged, host))
+#else
+#define may_save has(members, host)
+#endif
+
+#ifdef WITHOUT_TURBINES_DISK
+#define turbine_stands_in EXCHANGE
+#else
+#define turbine_stands_in current.saved_by_turbine
+#endif
+
+#ifdef WITHOUT_DROPPING
+#define drops_move false
+#else
+#define drops_move (replicas_in(members & current.hosts) < 2)
 #endif
 
 #ifdef WITHOUT_SEPARATE_ASSIGNMENT
@@ -91,7 +128,8 @@ bool disk_lost, learnt_late;
 #ifdef WITHOUT_SAVED_ASSIGNMENT
 #define may_admit_new_host has(announced, configured)
 #else
-#define may_admit_new_host both_have(saved_as_assignment, configured)
+#define may_admit_new_host (both_have(saved_as_assignment, configured) || \
+                            current.saved_as_assignment && turbine_stands_in)
 #endif
 
 #ifdef WITHOUT_FINISHING
@@ -160,6 +198,7 @@ inline decide_state(from, under) {
   states[head + 1].configuration = states[from].configuration;
   states[head + 1].assignment = max(states[from].assignment, under);
   head++;
+  have_saved_head = 0;
   withdraw_prepare()
 }
 
@@ -183,11 +222,13 @@ inline order() {
 
 #define other_members (members & ~hosts_for(index_of(host)))
 
-inline move_here() {
+inline move_here(is_exchange) {
   d_step {
     moves < MOVES && !has(current.hosts, host) && replicas_in(other_members) == 2 &&
-    may_move_again ->
+    may_move_again && (!is_exchange || EXCHANGE && may_exchange) ->
     moves++;
+    configurations[newest_configuration + 1].exchanged =
+        is_exchange * (current.hosts & ~other_members);
     members = other_members;
     is_vacant = true;
     decide_state(head, has(announced, configured) * configured);
@@ -196,9 +237,25 @@ inline move_here() {
   }
 }
 
+/* The unit has lost an assignment that was announced, and decides a later date for its own. */
+inline outdate() {
+  d_step {
+    moves < MOVES && announced >> configured > 1 && replicas_in(members) >= 2 ->
+    moves++;
+    configurations[newest_configuration + 1].hosts = current.hosts;
+    decide_state(head, 0);
+    configure(configurations[newest_configuration].hosts, members);
+    printf("assignment %d outdates a rival, in state %d\n", configured, head)
+  }
+}
+
+/* After an exchange, one member can attest to the new host. */
+#define is_attested (members && is_vacant && current.exchanged)
+
 inline admit() {
   d_step {
-    replicas_in(members) == 2 && other_members == members && may_be_member &&
+    (replicas_in(members) == 2 || is_attested) && other_members == members && may_be_member &&
+    (is_attested -> has(current.hosts & ~current.stayers, host) || replicas_in(members) == 2 : 1) &&
     (!is_vacant || !has(current.hosts, host) || may_admit_new_host) ->
     printf("%d is admitted\n", host);
     members = members | 1 << host;
@@ -217,12 +274,13 @@ inline write_assignment(n) {
 
 inline save_state() {
   d_step {
-    has(members, host) && disk.state != head && may_learn ->
+    may_save && disk.state != head && may_learn ->
     printf("%d saves state %d\n", host, head);
     learnt_late = learnt_late || has(promised, host);
     disk.state = head;
     write_assignment(saved_with(head));
     current.saved_in_state = current.saved_in_state | 1 << host & current.stayers;
+    have_saved_head = have_saved_head | (EXCHANGE && moves < MOVES) << host;
     answered = answered | states[head].has_setpoint << host;
     check()
   }
@@ -245,6 +303,24 @@ inline save_assignment(n) {
     has(announced, n) && n > disk.assignment && has(configurations[n].hosts, host) ->
     printf("%d saves assignment %d\n", host, n);
     write_assignment(n)
+  }
+}
+
+inline save_at_turbine(n) {
+  d_step {
+    EXCHANGE && has(announced, n) && n > at_turbine ->
+    printf("the turbine saves assignment %d\n", n);
+    at_turbine = n;
+    configurations[n].saved_by_turbine = true
+  }
+}
+
+inline lose_turbines_disk() {
+  d_step {
+    !disk_lost && at_turbine > 0 ->
+    printf("the turbine loses its disk\n");
+    disk_lost = true;
+    at_turbine = 0
   }
 }
 
@@ -287,9 +363,25 @@ inline promise_under(n) {
   }
 }
 
+/* A force lets a replica promise although it cannot save the assignment. */
+inline promise_unsaved_under(n) {
+  d_step {
+    FORCED && !disk_lost && !has_replica(promised, index_of(host)) && n > disk.assignment &&
+    has(announced, n) && may_count_promise_under(n) && has(configurations[n].hosts, host) ->
+    printf("%d is forced to promise with state %d under assignment %d\n", host, disk.state, n);
+    disk_lost = true;
+    promised = promised | 1 << host;
+    best = max(best, disk.state);
+    prepared_under = n
+  }
+}
+
+/* It needs a sample, whose header brings the turbine's assignment. */
 inline cold_start() {
   atomic {
-    replicas_in(promised) == 3 ->
+    (replicas_in(promised) == 3 || FORCED && !disk_lost && replicas_in(promised) == 2) &&
+    prepared_under >= at_turbine ->
+    disk_lost = disk_lost || replicas_in(promised) == 2;
 #ifndef ONLY_SETPOINTS
     /* P2: a member that has promised nothing could keep the old generation going beside the new. */
     assert((members & ~promised) == 0);
@@ -303,10 +395,14 @@ inline cold_start() {
       printf("the unit cold-starts from state %d, as state %d\n", best, head + 1);
       cold_starts++;
       members = promised;
+      asked_under = prepared_under;
       decide_state(best, prepared_under);
       keep_configuration();
+      configured = max(configured, asked_under);
+      configured = (drops_move -> asked_under : configured);
       is_vacant = (members & ~current.hosts) != 0;
       members = members & current.hosts;
+      assert(replicas_in(members) >= 2);
       check();
 #ifdef NEVER
       assert(!NEVER)
@@ -322,7 +418,8 @@ inline cold_start() {
 /* Nothing can be lost after the last cold start, so the run ends there. */
 proctype on_host(byte host) provided (cold_starts < COLD_STARTS) {
   do
-  :: move_here()
+  :: move_here(false)
+  :: move_here(true)
   :: admit()
   :: save_state()
   :: restart()
@@ -330,12 +427,21 @@ proctype on_host(byte host) provided (cold_starts < COLD_STARTS) {
   under_any_assignment(announce)
   under_any_assignment(save_assignment)
   under_any_assignment(promise_under)
+  under_any_assignment(promise_unsaved_under)
   od
 }
 
 active proctype cold_starter() {
   do
   :: cold_start()
+  od
+}
+
+active proctype unit_and_turbine() provided (cold_starts < COLD_STARTS) {
+  do
+  :: outdate()
+  :: lose_turbines_disk()
+  under_any_assignment(save_at_turbine)
   od
 }
 

@@ -28,6 +28,9 @@
 #ifndef MOVED
 #define MOVED 2
 #endif
+#ifndef EXCHANGE /* the step that moves a replica may also admit the spare */
+#define EXCHANGE 0
+#endif
 #ifndef LAWS /* the configuration may change, and with it the control law */
 #define LAWS 0
 #endif
@@ -78,6 +81,7 @@ typedef Replica {
 typedef Proposal {
   bool sent;
   bool members_are_committed;
+  bool is_exchange;
   byte base_members;
   Value value
 }
@@ -208,6 +212,12 @@ hidden byte i, j;
 #define stays(value) names(value.members, index, me.incarnation)
 #endif
 
+#ifdef WITHOUT_FRESH_SUCCESSOR
+#define may_succeed(spare) true
+#else
+#define may_succeed(spare) replicas[spare].joining
+#endif
+
 #ifdef WITHOUT_LAW_LEAD
 #define switch_cycle(value) (value.since + LEAD - 1)
 #else
@@ -301,6 +311,9 @@ inline decide(value) {
 #define spare_leads (this_epoch % REPLICAS == MOVED && \
                      names(me.accepted.members, MOVED, replicas[REPLICAS].incarnation))
 
+#define spare_serves_without_replica_1 (process == REPLICAS && replicas[1].promised == 0 && \
+                                        replicas[1].accepted.cycle == 0)
+
 /* Likewise for NEVER_LEADING: a leader adopts another's cold start, and attests a joining replica.
  * */
 #define is_named_joiner(other) (replicas[other].joining && \
@@ -348,6 +361,7 @@ inline drop_dead_frames() {
        is_past(replicas[after(i / CYCLES, 2)], proposals[i].value) &&
        !spares_may_accept(i / CYCLES, proposals[i]) ->
        proposals[i].sent = false; proposals[i].members_are_committed = false;
+       proposals[i].is_exchange = false;
        proposals[i].base_members = 0; copy(proposals[i].value, blank)
     :: else
     fi;
@@ -412,7 +426,8 @@ inline withdraw_cold_start() {
 inline accept_proposal(n) {
   d_step {
     n <= CYCLES && proposal(n).sent && !is_past(me, proposal(n).value) &&
-    names(proposal(n).base_members, index, me.incarnation) && stays(proposal(n).value) &&
+    names(proposal(n).base_members, index, me.incarnation) &&
+    (stays(proposal(n).value) || proposal(n).is_exchange && !me.joining) &&
     (!me.joining || admits(proposal(n))) ->
     printf("%d accepts cycle %d in epoch %d\n", process, n, this_epoch);
     me.promised = this_epoch;
@@ -420,7 +435,10 @@ inline accept_proposal(n) {
     copy(me.accepted, proposal(n).value);
     me.admitted = me.accepted.members;
     decide(me.accepted);
-    assert_is_member();
+    if
+    :: proposal(n).is_exchange
+    :: else -> assert_is_member()
+    fi;
     me.horizon = (HORIZON -> n + HORIZON : 0);
     vote(n) = HORIZON > 0;
     command(n) = ACTUATOR && passes_fence(fence, n);
@@ -478,6 +496,27 @@ inline take_lead(from) {
   }
 }
 
+/* Only a follower accepts its own exchange, so its promise shows that the value is decided. */
+inline learn_exchange(from) {
+  d_step {
+    EXCHANGE && is_for_me(promise(from)) && !me.joining && !promise(from).joining &&
+    this_epoch > me.promised &&
+    (is_later(promise(from)) || same(promise(from).accepted, me.accepted) &&
+                                !has_committed_members) &&
+    !names(promise(from).accepted.members, index_of(from), promise(from).incarnation) &&
+    names(promise(from).accepted.members, index, me.incarnation) ->
+    printf("%d learns from %d that its exchange is decided\n", process, from);
+    assert(same(decided[promise(from).accepted.cycle], promise(from).accepted));
+    if
+    :: is_later(promise(from)) -> copy(me.accepted, promise(from).accepted)
+    :: else
+    fi;
+    raise(me.promised, promise(from).accepted.epoch);
+    me.admitted = me.accepted.members;
+    drop_dead_frames()
+  }
+}
+
 /* A promise may come from an instance that does not know it has been replaced. The cold start then
  * completes the move. */
 #define member_to_name(from) (is_assigned(from) -> promise(from).incarnation : VACANT)
@@ -529,6 +568,12 @@ inline run_law(value, n) {
 #define may_admit(other, n) :: has_committed_members && has_asked(other, n) -> \
                                me.accepted.members = with_member(me.accepted.members, other, n)
 
+#define may_exchange(spare) \
+    :: EXCHANGE && has_committed_members && has_handed_over && !is_assigned(spare) && \
+       may_succeed(spare) && !names(me.accepted.members, MOVED, replicas[spare].incarnation) -> \
+       me.accepted.members = with_member(me.accepted.members, MOVED, replicas[spare].incarnation); \
+       proposal(n).is_exchange = true
+
 /* Paxos phase 2a. Steps to cycle n, or proposes the previous leader's value for it again. */
 inline lead(n) {
   atomic {
@@ -544,6 +589,7 @@ inline lead(n) {
        may_admit(after(index, 2), 1) may_admit(after(index, 2), 2)
        :: SPARES && has_committed_members && has_handed_over ->
           me.accepted.members = with_member(me.accepted.members, MOVED, VACANT)
+       may_exchange(MOVED) may_exchange(PROCESSES - 1)
        :: true
        fi;
        d_step { run_law(me.accepted, n) };
@@ -595,10 +641,13 @@ inline act_as_deputy(n) {
 #define knows_it_is_vacant(stayer) \
     (replicas[stayer].admitted == replicas[stayer].accepted.members && \
      (replicas[stayer].admitted >> 2 * MOVED & 3) == VACANT)
+#define knows_of_exchange(stayer) (EXCHANGE && replicas[stayer].admitted != NOBODY && \
+                                   names(replicas[stayer].admitted, MOVED, me.incarnation))
 inline be_assigned() {
   d_step {
-    SPARES && !is_assigned(process) && knows_it_is_vacant(after(MOVED, 1)) &&
-    knows_it_is_vacant(after(MOVED, 2)) ->
+    SPARES && !is_assigned(process) &&
+    (knows_it_is_vacant(after(MOVED, 1)) && knows_it_is_vacant(after(MOVED, 2)) ||
+     knows_of_exchange(after(MOVED, 1)) || knows_of_exchange(after(MOVED, 2))) ->
     printf("%d is assigned\n", process);
     assigned = process
   }
@@ -667,13 +716,15 @@ inline accept_deputy(n) {
 #define in_any_cycle(rule) :: rule(1) :: rule(2) :: rule(3) :: rule(4)
 
 /* A spare sends no promise to another instance of its own replica, so there these never run. */
-#define with_spare(spare) :: take_lead(spare) :: cold_start(spare, third_index)
+#define with_spare(spare) :: take_lead(spare) :: learn_exchange(spare) \
+                          :: cold_start(spare, third_index)
 #define third_index (0 + 1 + 2 - index - MOVED)
 
 proctype as_owner(byte process, index, this_epoch) {
   do
   :: take_lead(after(index, 1))
   :: take_lead(after(index, 2))
+  :: learn_exchange(MOVED)
   :: cold_start(after(index, 1), after(index, 2))
 #if SPARES
   with_spare(REPLICAS)

@@ -73,6 +73,13 @@ model_check(TheSearchReachesASpareLeading breaks ${moving} NEVER=spare_leads)
 model_check(TheSearchReachesAReplacedDeputy breaks ${cut_off_leader} SPARES=2 HORIZON=2
             NEVER_DEPUTY=was_replaced)
 
+set(exchanging ${moving} EXCHANGE)
+model_check(AnExchangeKeepsOneHistory holds ${exchanging})
+model_check(AColdStartDuringAnExchangeIsSafe holds ${cold_start_in_a_move} EXCHANGE)
+model_check(OnlyACandidateMayBeExchanged breaks ${exchanging} WITHOUT_FRESH_SUCCESSOR)
+model_check(TheSearchReachesAnExchangeWithoutOneReplica breaks ${exchanging}
+            NEVER=spare_serves_without_replica_1)
+
 set(laws EPOCHS=2 CYCLES=3 RESTARTS=0 HORIZON=2 LAWS)
 model_check(DeputiesAgreeAcrossAChangeOfLaw holds ${laws})
 model_check(ALawMustWaitForTheStartLead breaks ${laws} WITHOUT_LAW_LEAD)
@@ -98,3 +105,8 @@ model_check(StateAndAssignmentMustShareARecord breaks ${two_moves} ONLY_SETPOINT
             WITHOUT_ONE_RECORD)
 model_check(TheSearchReachesASetpointOnlyOnASpare breaks ${one_move}
             NEVER=only_a_spare_has_the_setpoint)
+model_check(SetpointsSurviveAnExchangeOrAForce holds ${one_move} EXCHANGE FORCED)
+model_check(AnExchangeMustWaitForBothDisks breaks ${one_move} EXCHANGE WITHOUT_CATCHING_UP)
+model_check(TheOldHostMustNotSaveItsExchange breaks ${one_move} EXCHANGE WITHOUT_LEAVING)
+model_check(TheTurbineMustSaveToStandIn breaks ${one_move} EXCHANGE WITHOUT_TURBINES_DISK)
+model_check(AForceMustDropAMoveThatLeavesOne breaks ${one_move} FORCED WITHOUT_DROPPING)
