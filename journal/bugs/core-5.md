@@ -1,6 +1,6 @@
-# CORE-5: A cold start cannot be forced while the replica with the newest disk is running but cannot save a move
+# CORE-5: A cold start waits for ever for a replica that is heard but cannot promise
 
-**State:** open, tried
+**State:** fixed
 
 **Showed:** With one replica cut from the plant, or unable to save a move, or with a fast clock, the
 unit never started. It showed no block, and could not be forced.
@@ -12,11 +12,11 @@ as missing.
 reports `replica_missing`, and a force goes ahead with two. A replica that has the order gets a turn
 even if the first in line lacks it. The fast clock also needed [SIM-3](sim-3.md).
 
-**Remains:** The status offers that replica's setpoints, but it cannot promise, so no force matches
-them. The turbine stays stopped until its host is switched off
-(`tests/bugs/core/repro/force_fails_beside_a_newest_disk_that_cannot_save.py`).
+A replica that cannot save the assignment promises all the same, once the cold start is forced from
+its own setpoints. So the newest disk is used, although it is broken.
 
-**Test:** `AColdStart.CanBeForcedWithoutAReplicaThatIsHeardButHasNoSamples`.
+**Test:** `AColdStart.CanBeForcedWithoutAReplicaThatIsHeardButHasNoSamples`,
+`AColdStart.CanBeForcedFromTheNewestDiskThoughThatCannotSave`, and `FORCED` in `spec/move.pml`.
 
 **Cost:** None.
 

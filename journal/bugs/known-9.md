@@ -1,14 +1,20 @@
 # KNOWN-9: One host's failure during a planned move puts a turbine out until an engineer comes
 
-**State:** open, not reached
+**State:** fixed
 
 **Showed:** Four healthy hosts, and a hand-back. Of 25 deaths 10 ms apart, 6 latch a stop. A restart helps in none of them, though
 three hosts are alive.
 
-**Cause:** `src/core/unit/state_machine.cpp` evicts the old replica before the new one has the state.
+**Cause:** A move left the replica vacant, and then needed both others to save it twice and to admit the new host.
 
-**Fix:** None yet.
+**Fix:** A move is an exchange (`src/core/unit/reconfiguration.hpp`). One step replaces the old incarnation with the candidate's, and
+any two of the old three can decide it. It waits until both that stay have saved all setpoints. If one of them then fails, the other
+announces the move, and attests to the new host once its own disk and the turbine's have the assignment.
 
-**Test:** `tests/bugs/known/repro/one_failure_during_hand_back_stops_turbine.py`, as an expected failure.
+A cold start from two promises would have been simpler. But the two that stay could each have begun one, and it latches the stop.
 
-**Cost:** none
+**Test:** `AMove.OutlivesTheDeathOfEitherReplicaThatStays`, and `EXCHANGE` in both models.
+
+**Cost:** Needs format 11, at the turbine too, and a plant that can save. The death still causes a safe stop, which rides through:
+the new host must first synchronize its clock. So P4 goes on counting a move as a failure. While a move waits for a disk, so do
+setpoints that are neither stops nor timed: for one or two writes, or up to a second if that disk hangs.

@@ -54,6 +54,25 @@ TEST(Spares, NoneIsUsedForADrainedHostOrOneProcessOrManyHosts) {
   EXPECT_EQ(count(play_shipped("spare-stays-idle"), EventKind::drained), 3);
 }
 
+// Hosts 6, 7 and 8 are the spares of zones 0, 1 and 2. With slow disks, all three have candidates
+// by the time that the units can move.
+TEST(Spares, OneIsTakenFromAZoneThatTheUnitDoesNotUse) {
+  for (const int delay_ms : {1, 900}) {
+    const Scenario scenario = parse_scenario(fmt::format(R"(
+        name = "test"
+        duration_s = 7
+        array = {{ turbines = 6, hosts = 6, zones = 3, spares = 3, spare_after_s = 0.5 }}
+        event = [{{at_s = 0.1, do = "slow_disk", target = "host:all", delay_ms = {}, for_ms = 2500}},
+                 {{at_s = 0.5, do = "kill", target = "host:1"}},
+                 {{at_s = 6, do = "kill", target = "zone:0"}}])",
+                                                         delay_ms),
+                                             "test");
+    const auto run = play(scenario);
+    EXPECT_EQ(moves_to(7, run), 3) << delay_ms;
+    EXPECT_TRUE(run.report.kept_running()) << delay_ms;
+  }
+}
+
 TEST(Spares, APowerCutInAMoveLosesNoSetpoint) {
   const auto run = play_shipped("power-cut-in-a-move");
   EXPECT_GT(moves_to(7, run), 0);

@@ -30,6 +30,34 @@ TEST(AMove, DoesNotEvictASoundReplicaBesideADiskThatHasBrokenUnused) {
   EXPECT_EQ(run.report.figures.unserved, 0);
 }
 
+// Host 0's replica is on the spare, and is handed back at 3 s.
+Run play_hand_back(std::string_view fault, int host, int after_ms) {
+  return play(fmt::format(R"({{at_s = 0.1, do = "cut", target = "host:0", for_ms = 1000}},
+                             {{at_s = 3, do = "hand_back", target = "host:0"}},
+                             {{at_s = {}, do = "{}", target = "host:{}"}})",
+                          3 + after_ms / 1e3, fault, host),
+              {.duration_s = 4.5, .spares = 1});
+}
+
+TEST(AMove, OutlivesTheDeathOfEitherReplicaThatStays) {
+  for (const int host : {1, 2}) {
+    for (int after_ms = 0; after_ms < 150; after_ms += 4) {
+      const auto run = play_hand_back("kill", host, after_ms);
+      EXPECT_TRUE(run.report.kept_running()) << host << " " << after_ms;
+      EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 1) << host << " " << after_ms;
+    }
+  }
+}
+
+TEST(AMove, IsFinishedOrNotBegunIfEitherDiskBreaks) {
+  for (const int host : {1, 2}) {
+    for (int after_ms = 0; after_ms < 150; after_ms += 10) {
+      const auto run = play_hand_back("failing_disk", host, after_ms);
+      EXPECT_TRUE(run.report.recovered()) << host << " " << after_ms;
+    }
+  }
+}
+
 TEST(AColdStart, CanBeForcedWithoutAReplicaThatIsHeardButHasNoSamples) {
   for (int host = 0; host < 3; ++host) {
     const auto run =
@@ -51,6 +79,22 @@ TEST(AColdStart, CanBeForcedThoughTheReplicaWithoutSamplesHasTheNewestDisk) {
       {at_s = 3, do = "reform", target = "turbine:0"})",
                         {.duration_s = 4});
   EXPECT_TRUE(run.evidence.units.at(0).cold_starts.back().forced);
+}
+
+// The unit has moved a replica, so each must save the assignment again before it promises.
+TEST(AColdStart, CanBeForcedFromTheNewestDiskThoughThatCannotSave) {
+  const auto run = play(R"({at_s = 0.5, do = "kill", target = "host:2"},
+      {at_s = 7.5, do = "curtail", percent = 60, target = "turbine:0"},
+      {at_s = 8, do = "kill", target = ["host:0", "spare:0"], disk = "empty", for_ms = 300},
+      {at_s = 8, do = "kill", target = "host:1", for_ms = 300},
+      {at_s = 8.1, do = "failing_disk", target = "host:1"},
+      {at_s = 11, do = "reform", target = "turbine:0"},
+      {at_s = 12, do = "restart_turbine", target = "turbine:0"})",
+                        {.duration_s = 13, .setpoints_per_s = 0, .spares = 1});
+  const UnitEvidence& unit = run.evidence.units.at(0);
+  EXPECT_EQ(unit.cold_starts.size(), 2);
+  EXPECT_EQ(unit.steps.back().setpoints.power_limit_w, 300'000);
+  EXPECT_EQ(unit.samples.back().latched_stop, Cycle{});
 }
 
 TEST(AColdStart, EndsItsHoldThoughItsLeaderIsCutFromTheGateways) {
@@ -83,24 +127,28 @@ TEST(AMove, ThatOnlyTheGatewaysRememberIsTaughtToTheUnitAgain) {
   EXPECT_EQ(run.evidence.units.at(0).steps.back().setpoints.power_limit_w, 300'000);
 }
 
+// Host 2 restarts, or it would finish the move alone.
 TEST(AMove, ThatIsHalfDoneIsDroppedByAForcedColdStartThatWouldHaveOneMember) {
   const auto run = play_with_engineer(R"(
       {at_s = 0.4, do = "slow_disk", target = "host:0", delay_ms = 900},
       {at_s = 0.5, do = "kill", target = "host:1", for_ms = 3500},
-      {at_s = 2.9, do = "kill", target = "host:0"})");
+      {at_s = 2.9, do = "kill", target = "host:0"},
+      {at_s = 2.9, do = "kill", target = "host:2", for_ms = 100})");
   const UnitEvidence& unit = run.evidence.units.at(0);
   ASSERT_NE(unit.configurations.at(1).configuration.assignment.since, Cycle{});
   EXPECT_LT(unit.cold_starts.size(), 4);
   EXPECT_EQ(unit.samples.back().latched_stop, Cycle{});
 }
 
-// Host 2 comes back believing that host 0's replica is on the spare, which is dead.
+// Host 2 comes back believing that host 0's replica is on the spare, which is dead. The plant's
+// disk is from before the move. With none at all, cycle numbers could go back, which P1 excludes.
 TEST(AMove, ThatAForcedColdStartHasLostPutsNoSoundReplicaOut) {
   const auto run = play_with_engineer(R"(
       {at_s = 0.5, do = "kill", target = "host:0", for_ms = 2500},
       {at_s = 3.5, do = "kill", target = "host:3"},
       {at_s = 3.5, do = "kill", target = "host:2", for_ms = 8500},
-      {at_s = 3.5, do = "kill", target = ["plant", "host:0", "host:1", "gateway:all"], disk = "empty", for_ms = 200})");
+      {at_s = 3.5, do = "kill", target = "plant", disk = "stale", for_ms = 200},
+      {at_s = 3.5, do = "kill", target = ["host:0", "host:1", "gateway:all"], disk = "empty", for_ms = 200})");
   EXPECT_TRUE(run.report.recovered());
   EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 2);
 }

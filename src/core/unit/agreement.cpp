@@ -32,9 +32,10 @@ Acceptance Agreement::consider(const Proposal& proposal) {
   const bool in_base = includes(proposal.base.membership, index_, incarnation_);
   if (is_member() && proposal.members_are_committed && !in_base) return Acceptance::evicted;
   const bool admitted = in_base && (is_member() || proposal.members_are_committed);
-  if (!admitted || !includes(value.state.membership, index_, incarnation_)) {
-    return Acceptance::not_admitted;
-  }
+  const bool is_exchange =
+      proposal.inputs && proposal.inputs->reconfiguration && proposal.inputs->admission;
+  const bool stays = includes(value.state.membership, index_, incarnation_);
+  if (!admitted || !(stays || (is_exchange && is_member()))) return Acceptance::not_admitted;
 
   raise_promise(proposal.epoch);
   if (prepare_ && (prepare_->cold_start || prepare_->cycle <= value.state.cycle)) prepare_.reset();
@@ -83,6 +84,22 @@ bool Agreement::count(ReplicaIndex from, Incarnation incarnation, const Promise&
     decided_ = false;
   }
   take_lead();
+  return true;
+}
+
+// Only a follower accepts its own exchange, so that value is decided.
+bool Agreement::learn_exchange(ReplicaIndex from, Incarnation incarnation, const Promise& promise) {
+  const std::optional<GroundState>& theirs = promise.accepted;
+  if (!theirs || !accepted_ || leading_) return false;
+  const bool is_exchange = !includes(theirs->membership, from, incarnation) &&
+                           includes(theirs->membership, index_, incarnation_);
+  const bool is_own = hash_of(*theirs) == accepted_->hash;
+  if (!is_exchange || !(is_own || is_later_than_accepted(promise.accepted_epoch, theirs->cycle))) {
+    return false;
+  }
+  if (!is_own) accepted_ = AcceptedValue{promise.accepted_epoch, *theirs, hash_of(*theirs)};
+  promised_ = std::max(promised_, promise.accepted_epoch);
+  mark_decided();
   return true;
 }
 
@@ -163,6 +180,10 @@ Cycle Agreement::horizon_end(int horizon_cycles) const {
 
 bool Agreement::has_committed_members() const {
   return incarnations_of(accepted().state.membership) == committed_members_;
+}
+
+bool Agreement::is_exchanged() const {
+  return accepted_ && !includes(accepted_->state.membership, index_, incarnation_);
 }
 
 bool Agreement::is_intact() const {

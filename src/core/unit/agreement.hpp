@@ -30,6 +30,11 @@
 // Once the admission is decided, either of the two can attest to it, in a Proposal or a Prepare, so
 // the other may fail at once.
 //
+// Exchange. When a replica moves, the step admits an incarnation on the new host while the old one
+// may still run. The old one has forgotten nothing, so it may accept that value too, as its last.
+// Its promises then elect nobody, but show that the value is decided. So any two of the old members
+// can decide the exchange, and the new member counts only beside a replica that holds it.
+//
 // Cold start. When two replicas have restarted, nobody can admit them. The unit then starts a new
 // generation from its saved setpoints (cold_start.hpp), with a Prepare that all three must promise.
 // That ends the old generation for good, if its epoch is above any that the old incarnations
@@ -98,6 +103,9 @@ class Agreement {
   // Whether this made it the leader.
   bool count(ReplicaIndex from, Incarnation incarnation, const Promise& promise);
 
+  // Whether the promise shows a value that has exchanged its sender, which this replica then has.
+  bool learn_exchange(ReplicaIndex from, Incarnation incarnation, const Promise& promise);
+
   // Whether the unit has cold-started without this incarnation, which must then join anew.
   [[nodiscard]] bool is_left_behind(const Promise& promise) const;
 
@@ -126,6 +134,8 @@ class Agreement {
   [[nodiscard]] const StateMachine& machine() const { return machine_; }
   // It has been admitted and knows it, since it has accepted a value that includes it.
   [[nodiscard]] bool is_member() const { return accepted_.has_value(); }
+  // It has accepted its own exchange, and will accept nothing more.
+  [[nodiscard]] bool is_exchanged() const;
   [[nodiscard]] bool is_leading() const { return leading_; }
   [[nodiscard]] Cycle decided_cycle() const { return decided_cycle_; }
 

@@ -145,8 +145,7 @@ bool ColdStart::may_take_part(const ReplicaContext& replica) const {
 // With no membership to give an order of succession, the replicas go by their indices.
 std::optional<Slot> ColdStart::slot(const ReplicaContext& replica) const {
   constexpr std::array by_index{Slot::first_takeover, Slot::second_takeover, Slot::third_takeover};
-  const bool may_prepare =
-      !replica.round.prepared_in && !is_leaving_ && may_take_part(replica);
+  const bool may_prepare = !replica.round.prepared_in && !is_leaving_ && may_take_part(replica);
   return may_prepare ? std::optional{by_index[replica.self.index]} : std::nullopt;
 }
 

@@ -37,6 +37,7 @@ class FailureDetector {
   void on_participation(ReplicaIndex from, Cycle cycle, bool can_lead) {
     PeerState& peer = peers_[from];
     peer.asked_to_join = peer.ready_to_join = {};
+    peer.is_newcomer = false;
     if (can_lead) peer.active = std::max(peer.active, cycle);
   }
   void on_vote(ReplicaIndex from, const Vote& vote) {
@@ -65,6 +66,7 @@ class FailureDetector {
 
   // The replica has moved to another host, and nothing that the old one said still holds.
   void forget(ReplicaIndex index) { peers_[index] = {}; }
+  void on_newcomer(ReplicaIndex index) { peers_[index].is_newcomer = true; }
 
   // ---- Conclusions ----
 
@@ -116,6 +118,13 @@ class FailureDetector {
   [[nodiscard]] std::int64_t silent_cycles(ReplicaIndex index) const {
     return peers_[index].silent_cycles;
   }
+  // It has moved to its host, and has not yet taken part from there.
+  [[nodiscard]] bool is_newcomer(ReplicaIndex index) const { return peers_[index].is_newcomer; }
+  // It has stopped taking part, or its last vote said that it is not healthy.
+  [[nodiscard]] bool has_failed(ReplicaIndex index, Cycle now) const {
+    const PeerState& peer = peers_[index];
+    return now - peer.active > recent_cycles || peer.healthy < peer.voted;
+  }
 
   // ---- What the peers' last votes said ----
 
@@ -154,6 +163,7 @@ class FailureDetector {
     Incarnation joining_as{};
     DiskVersion saved;
     bool disk_tested = false;
+    bool is_newcomer = false;
     std::optional<Configuration> wanted;
     std::int64_t silent_cycles = 0;
   };

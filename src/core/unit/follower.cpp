@@ -31,6 +31,16 @@ bool contradicts(const Inputs& inputs, const Sample& own) {
   return has_other_latch || differs(inputs.sample) || std::ranges::any_of(inputs.earlier, differs);
 }
 
+// A replica does not learn its own exchange, but its vote may be the one that decides it.
+void log_last_vote(ReplicaContext& replica) {
+  const auto& [epoch, state, hash] = replica.agreement.accepted();
+  replica.log.push_back(Decided{.cycle = state.cycle,
+                                .epoch = epoch,
+                                .hash = hash,
+                                .revision = state.setpoint_state.revision_in_force(),
+                                .restarts = {state.setpoint_state.counted_restarts()}});
+}
+
 }  // namespace
 
 void Follower::on_proposal(ReplicaContext& replica, ReplicaIndex from, const Proposal& proposal) {
@@ -71,7 +81,13 @@ void Follower::vote(ReplicaContext& replica, Endpoint& endpoint, const Status& s
   const Cycle cycle = replica.cycle();
   const ReplicaIndex leader = owner_of(value.epoch);
   const Command command = command_of(value.epoch, value.state, proposal_.durable);
-  replica.send(turbine_node_index, MajorityCommand{command, leader, proposal_.signature});
+  // The cycle of an exchange is the new host's, so the old one only votes.
+  const bool may_command = !replica.agreement.is_exchanged();
+  if (may_command) {
+    replica.send(turbine_node_index, MajorityCommand{command, leader, proposal_.signature});
+  } else {
+    log_last_vote(replica);
+  }
   if (value.state.cycle < cycle) replica.count_branch(Branch::accepted_late);
   if (status.forwarded) replica.count_branch(Branch::forwarded_request);
 
@@ -85,7 +101,7 @@ void Follower::vote(ReplicaContext& replica, Endpoint& endpoint, const Status& s
             .wanted = status.wanted,
             .forwarded = status.forwarded,
             .disk_tested = {replica.persister.has_passed_test(cycle)}};
-  const bool steady = proposal_.steady;
+  const bool steady = proposal_.steady && may_command;
   if (!steady) vote.signature = endpoint.sign(NodeId::turbine(replica.self.unit), command);
 
   const bool has_saved_more = std::exchange(last_voted_disk_, vote.saved) != vote.saved;
@@ -104,6 +120,7 @@ void Follower::vote(ReplicaContext& replica, Endpoint& endpoint, const Status& s
 
 void Deputy::command(ReplicaContext& replica) {
   if (replica.is_cycle_decided() || replica.round.sent_solo_command) return;
+  if (replica.agreement.is_exchanged()) return;
   if (!replica.has_sample() || replica.sample.feedback.latch.is_set()) return;
   const std::optional<GroundState> state =
       replica.agreement.predict(replica.sample, replica.timetable.timing.horizon_cycles);

@@ -134,7 +134,7 @@ Inputs Leader::inputs_of_cycle(const ReplicaContext& replica, bool is_healthy) c
                 .present = detector.present(base.cycle, replica.cycle())};
   inputs.earlier.erase_if([&](const PlantInput& each) { return each.cycle <= base.cycle; });
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    if (is_vacant(base.membership.members[index])) inputs.present[index] = false;
+    if (is_newcomer(replica, index)) inputs.present[index] = false;
   }
 
   // One change of members at a time, each decided before the next is proposed.
@@ -162,7 +162,9 @@ void Leader::propose(ReplicaContext& replica, Endpoint& endpoint,
   Agreement& agreement = replica.agreement;
   if (!inputs) replica.count_branch(Branch::proposed_again);
   if (inputs && !agreement.is_committed()) replica.count_branch(Branch::built_on_undecided);
+  const bool holds_back_newcomer = newcomer_to_hold_back(replica).has_value();
   proposal_ = agreement.propose(inputs);
+  if (holds_back_newcomer) proposal_.members_are_committed = false;
   const bool stays_leader = replica.membership().leader == replica.self.index;
   if (inputs && !stays_leader) agreement.resign();  // a planned handover
 
@@ -222,7 +224,8 @@ Command Leader::command(const ReplicaContext& replica) const {
 void Leader::on_vote(ReplicaContext& replica, ReplicaIndex from, const Vote& vote) {
   Agreement& agreement = replica.agreement;
   agreement.count(vote);
-  if (agreement.is_member() && vote.hash == agreement.accepted().hash) {
+  if (agreement.is_member() && vote.hash == agreement.accepted().hash &&
+      !is_newcomer(replica, from)) {
     cosignature_ = Cosignature{vote.epoch, vote.hash, from, vote.signature};
   }
   replica.detector.on_vote(from, vote);

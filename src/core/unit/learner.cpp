@@ -19,7 +19,8 @@ void keep_ceiling_for_turbine(ReplicaContext& replica) {
 }  // namespace
 
 bool Learner::learn(ReplicaContext& replica, const Proposal& proposal) {
-  if (!replica.agreement.is_decided()) return false;
+  // A replica must save and acknowledge nothing from its own exchange on.
+  if (!replica.agreement.is_decided() || replica.agreement.is_exchanged()) return false;
   const auto& [epoch, state, hash] = replica.agreement.accepted();
   SetpointPersister& persister = replica.persister;
   if (state.cycle <= persister.cycle()) return false;

@@ -13,6 +13,14 @@ ReplicaIndex other_peer(const ReplicaContext& replica, ReplicaIndex peer) {
   return replica.peers[replica.peers[0] == peer ? 1 : 0];
 }
 
+// Whether one of the two replicas that stay in a move has failed. That is also how it looks to one
+// that a forced cold start has left out, which must not revive its generation with the newcomer.
+bool has_either_failed(const ReplicaContext& replica, ReplicaIndex other) {
+  const Cycle generation = replica.persister.state().version.generation;
+  if (replica.sample.feedback.durable.generation > generation) return false;
+  return replica.persister.is_failing() || replica.detector.has_failed(other, replica.cycle());
+}
+
 bool can_move(const ReplicaContext& replica, const Endpoint& endpoint, ReplicaIndex moved,
               const UnitHosts& hosts, LocalTime now) {
   const Topology& topology = replica.topology;
@@ -147,31 +155,81 @@ std::optional<Configuration> outdating(const ReplicaContext& replica, Cycle riva
   return wanted;
 }
 
-bool is_move_on_two_disks(const ReplicaContext& replica) {
+// A candidate that follows the present assignment knows that it is no member, so it has accepted
+// nothing. Any other is admitted in a step of its own.
+std::optional<Admission> successor(const ReplicaContext& replica, const Endpoint& endpoint,
+                                   const std::optional<Configuration>& change) {
+  if (!change || change->format < 11) return std::nullopt;
+  const GroundState& base = replica.agreement.accepted().state;
+  const auto moved = moved_replica(base.setpoint_state.configuration, *change);
+  if (!moved || moved == replica.self.index) return std::nullopt;
+  const Instance candidate{{replica.self.unit, *moved}, change->assignment.hosts[*moved]};
+  const auto incarnation = endpoint.incarnation_under(change->assignment.since, candidate);
+  if (!incarnation) return std::nullopt;
+  return Admission{*moved, *incarnation};
+}
+
+// The admission takes the room of a pending order in the proposal.
+bool may_exchange(const ReplicaContext& replica, ReplicaIndex moved) {
+  const SetpointState& base = replica.agreement.accepted().state.setpoint_state;
+  const Version peers = replica.detector.saved_by(other_peer(replica, moved)).setpoints;
+  return replica.persister.saved() == base.version && peers == base.version && !base.pending.full();
+}
+
+bool may_announce_move(const ReplicaContext& replica) {
   const Configuration& decided = replica.configuration();
-  if (decided.assignment.since <= replica.persister.assignment().since) return false;
-  return replica.persister.on_disk().configuration == decided.since &&
-         std::ranges::any_of(replica.peers, [&](ReplicaIndex peer) {
-           return replica.detector.saved_by(peer).configuration == decided.since;
-         });
+  const Assignment& announced = replica.persister.assignment();
+  if (decided.assignment.since <= announced.since) return false;
+  const auto has_saved = [&](ReplicaIndex peer) {
+    return replica.detector.saved_by(peer).configuration == decided.since;
+  };
+  const bool is_on_own_disk = replica.persister.on_disk().configuration == decided.since;
+  if (is_on_own_disk && std::ranges::any_of(replica.peers, has_saved)) return true;
+
+  const std::optional<ReplicaIndex> exchanged = newcomer_to_hold_back(replica);
+  if (!exchanged || decided.assignment.hosts[*exchanged] == announced.hosts[*exchanged]) {
+    return false;
+  }
+  const ReplicaIndex other = other_peer(replica, *exchanged);
+  return (is_on_own_disk || has_saved(other)) && has_either_failed(replica, other);
+}
+
+bool is_newcomer(const ReplicaContext& replica, ReplicaIndex index) {
+  const GroundState& state = replica.agreement.accepted().state;
+  const Assignment& accepted = state.setpoint_state.configuration.assignment;
+  const Assignment& announced = replica.persister.assignment();
+  const bool is_unannounced =
+      accepted.since > announced.since && accepted.hosts[index] != announced.hosts[index];
+  return is_vacant(state.membership.members[index]) || is_unannounced ||
+         replica.detector.is_newcomer(index);
+}
+
+std::optional<ReplicaIndex> newcomer_to_hold_back(const ReplicaContext& replica) {
+  if (!replica.agreement.is_member() || !is_moving(replica)) return std::nullopt;
+  for (const ReplicaIndex peer : replica.peers) {
+    if (is_newcomer(replica, peer) && !is_vacant(replica.membership().members[peer])) return peer;
+  }
+  return std::nullopt;
 }
 
 bool is_moving(const ReplicaContext& replica) {
   const GroundState& state = replica.agreement.accepted().state;
   const Cycle since = state.setpoint_state.configuration.assignment.since;
-  if (since == Cycle{} || std::ranges::none_of(state.membership.members, is_vacant)) return false;
-  const bool peer_has_saved = std::ranges::any_of(replica.peers, [&](ReplicaIndex peer) {
-    return !is_vacant(state.membership.members[peer]) &&
-           replica.detector.saved_by(peer).assignment == since;
-  });
-  return replica.persister.on_disk().assignment != since || !peer_has_saved;
+  const ReplicaIndex newcomer = replica.peers[is_newcomer(replica, replica.peers[0]) ? 0 : 1];
+  if (since == Cycle{} || !is_newcomer(replica, newcomer)) return false;
+  const ReplicaIndex other = other_peer(replica, newcomer);
+  const std::array has_saved{
+      replica.persister.on_disk().assignment == since,
+      !is_newcomer(replica, other) && replica.detector.saved_by(other).assignment == since,
+      replica.sample.feedback.saved_assignment.value == since && has_either_failed(replica, other)};
+  return std::ranges::count(has_saved, true) < 2;
 }
 
 bool may_admit(const ReplicaContext& replica, ReplicaIndex joiner) {
   const GroundState& base = replica.agreement.accepted().state;
   const Assignment& decided = base.setpoint_state.configuration.assignment;
   if (decided.since != replica.persister.assignment().since) return false;
-  return !is_vacant(base.membership.members[joiner]) || !is_moving(replica);
+  return !is_newcomer(replica, joiner) || !is_moving(replica);
 }
 
 Hash law_of(const ReplicaContext& replica, const Configuration& configuration) {

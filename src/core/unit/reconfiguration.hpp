@@ -15,6 +15,15 @@
 //   3. Both save that Assignment, so that no cold start can listen to the old host again.
 //   4. Only then is the new host's process admitted, like any replica that has restarted.
 //
+// That needs both other replicas to the end. So from format 11 a move is an *exchange*, which
+// either of them can finish alone:
+//
+//   - The step waits until both have saved all setpoints, and the old host acknowledges no later
+//     one. If one of them then fails, the other's disk is enough for step 1.
+//   - Every cold start needs the turbine's samples. So its disk can stand in for the failed one in
+//     step 3.
+//   - The step itself admits the candidate. Step 4 is then only to attest to that.
+//
 // A cold start that finds a move half done carries it on, so an Assignment is never taken back.
 // The model in spec/ loses a setpoint if any of these steps is left out.
 //
@@ -60,8 +69,21 @@ std::optional<Cycle> assignment_to_defend(const ReplicaContext& replica);
 // needed.
 std::optional<Configuration> outdating(const ReplicaContext& replica, Cycle rival);
 
+// For the leader: the candidate that this change can admit in exchange for the replica it moves.
+std::optional<Admission> successor(const ReplicaContext& replica, const Endpoint& endpoint,
+                                   const std::optional<Configuration>& change);
+
+// For the leader: whether both replicas that stay have saved all that is decided.
+bool may_exchange(const ReplicaContext& replica, ReplicaIndex moved);
+
 // Whether a move has just completed step 1.
-bool is_move_on_two_disks(const ReplicaContext& replica);
+bool may_announce_move(const ReplicaContext& replica);
+
+// Whether the replica is vacant in the accepted value, or has moved and has not taken part since.
+bool is_newcomer(const ReplicaContext& replica, ReplicaIndex index);
+
+// The replica that an exchange has admitted, while nobody may attest to that.
+std::optional<ReplicaIndex> newcomer_to_hold_back(const ReplicaContext& replica);
 
 // Whether the accepted value has a move that has not completed step 3.
 bool is_moving(const ReplicaContext& replica);

@@ -7,6 +7,7 @@
 #include "core/base/overloaded.hpp"
 #include "core/base/random.hpp"
 #include "core/unit/interlock.hpp"
+#include "core/unit/setpoint_state.hpp"
 
 namespace tidal {
 
@@ -111,18 +112,26 @@ void Replica::lead() {
   takeover_.discard_prepare();  // the proposal answers it sooner than a promise would
 }
 
-// A new configuration waits for a step with no admission or drain. Requests fill the room left.
+// A new configuration waits for a step with no other admission or drain. Requests fill the room
+// left.
 Inputs Replica::gather_inputs() const {
   const GroundState& base = context_.agreement.accepted().state;
   const bool is_healthy = learner_.is_healthy(context_);
   Inputs inputs = leader_.inputs_of_cycle(context_, is_healthy);
   inputs.law_diverged = divergence_.blames_law(context_.cycle());
+  bool move_awaits_disks = false;
   if (const auto redated = outdating(context_, endpoint_.rival_assignment())) {
     inputs.reconfiguration = redated;
     inputs.admission.reset();
     inputs.drain.reset();
   } else if (is_healthy && !inputs.admission && !inputs.drain) {
     inputs.reconfiguration = reconfiguration_.agreed_change(context_);
+    inputs.admission = successor(context_, endpoint_, inputs.reconfiguration);
+    move_awaits_disks = inputs.admission && !may_exchange(context_, inputs.admission->replica);
+  }
+  if (move_awaits_disks) {
+    inputs.reconfiguration.reset();
+    inputs.admission.reset();
   }
   const LockSet& at_turbine = context_.sample.feedback.locks.value;
   const auto relock = relock_request(base.setpoint_state, at_turbine, context_.cycle());
@@ -140,6 +149,11 @@ Inputs Replica::gather_inputs() const {
   // Until its locks are confirmed, the unit may lack the one that bars a start.
   if (base.awaits_locks()) {
     inputs.requests.erase_if([](const Request& each) { return would_start(each.change); });
+  }
+  // Or the disks might never catch up.
+  if (move_awaits_disks) {
+    inputs.requests.erase_if(
+        [](const Request& each) { return !is_stop(each.change) && each.start == Cycle{}; });
   }
   return inputs;
 }
@@ -179,7 +193,7 @@ void Replica::close(LocalTime now) {
   leader_.forward_confirmation(context_);
   takeover_.answer_non_member(context_);
   context_.detector.count_silence(context_.cycle());
-  if (is_move_on_two_disks(context_)) {
+  if (may_announce_move(context_)) {
     endpoint_.adopt(context_.self.unit, context_.configuration().assignment);
     follow_assignment();
   }
@@ -482,7 +496,9 @@ void Replica::follow_assignment() {
     if (prepare && prepare->cold_start) takeover_.discard_prepare();
   }
   for (const ReplicaIndex peer : context_.peers) {
-    if (before.hosts[peer] != after.hosts[peer]) context_.detector.forget(peer);
+    if (before.hosts[peer] == after.hosts[peer]) continue;
+    context_.detector.forget(peer);
+    if (context_.agreement.is_member()) context_.detector.on_newcomer(peer);
   }
   const Topology& topology = context_.topology;
   const bool is_here = after.since == Cycle{} ? topology.initially_assigned

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/unit/reconfiguration.hpp"
+
 namespace tidal {
 namespace {
 
@@ -21,6 +23,7 @@ std::optional<Slot> Takeover::slot(const ReplicaContext& replica, const ColdStar
   const Round& round = replica.round;
   if (!replica.has_sample() || replica.is_cycle_decided()) return std::nullopt;
   if (round.yielded || replica.agreement.is_leading()) return std::nullopt;
+  if (replica.agreement.is_exchanged() && !cold_start.is_needed(replica)) return std::nullopt;
   if (cold_start.is_needed(replica)) return cold_start.slot(replica);
   if (!replica.agreement.is_member()) return std::nullopt;
 
@@ -39,6 +42,7 @@ void Takeover::prepare(ReplicaContext& replica, ColdStart& cold_start, Slot slot
       replica.cycle(), std::max(of_slot, replica.highest_epoch + 1), cold_start.is_needed(replica));
   if (!prepare) return;
   prepare->hears_both = replica.hears_both_peers();
+  if (const auto waiting = newcomer_to_hold_back(replica)) prepare->admitted[*waiting] = {};
   if (prepare->cold_start) cold_start.begin_attempt();
   replica.broadcast(*prepare);
 }
@@ -60,6 +64,8 @@ Takeover::PromiseEffect Takeover::on_promise(ReplicaContext& replica, const Deli
   // for the third replica's promise instead.
   const ReplicaIndex from = frame.from.index;
   if (replica.round.miscomputed == from) return PromiseEffect::ignored;
+
+  if (agreement.learn_exchange(from, frame.incarnation, promise)) return PromiseEffect::ignored;
 
   const Hash before = agreement.accepted().hash;
   if (!agreement.count(from, frame.incarnation, promise)) {

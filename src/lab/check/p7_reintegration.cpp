@@ -90,16 +90,46 @@ bool proposed_again(const UnitEvidence& evidence, ReplicaIndex index, TrueTime s
   });
 }
 
+// From format 11 the step that moves a replica may itself admit the candidate.
+bool may_be_exchange(const UnitRun& run, const ReplicaMove& move) {
+  return !move.is_by_cold_start &&
+         std::ranges::any_of(run.evidence.configurations, [&](const Configured& record) {
+           return record.configuration.since == move.cycle && record.configuration.format >= 11;
+         });
+}
+
+// The candidate must have been running by then, and another replica must have known that the step
+// was decided before the candidate joined.
+bool was_exchanged(const UnitRun& run, const Recorded<Event>& admitted, TrueTime started) {
+  const auto moves = run.host_history.moves();
+  const auto move = std::find_if(moves.rbegin(), moves.rend(), [&](const ReplicaMove& each) {
+    return each.index == admitted.index && each.at <= admitted.at;
+  });
+  if (move == moves.rend() || !may_be_exchange(run, *move) || move->at < started) return false;
+  const auto knew_it_decided = [&](const Recorded<Decided>& decision) {
+    return decision.index != admitted.index && decision.cycle >= move->cycle &&
+           decision.cycle < admitted.cycle;
+  };
+  return HostHistory::may_be_same(move->to, admitted.host) &&
+         std::ranges::any_of(run.evidence.decisions, knew_it_decided);
+}
+
 // A replica's own record of its admission is not enough. Since its incarnation began, either both
-// other replicas have taken part in an earlier cycle, or the unit has cold-started.
+// other replicas have taken part in an earlier cycle, or an exchange has named it, or the unit has
+// cold-started.
 void check_admitters(const UnitRun& run, Findings& findings) {
   const UnitEvidence& evidence = run.evidence;
   std::map<std::pair<ReplicaIndex, HostId>, TrueTime> starts;
+  std::map<std::pair<ReplicaIndex, HostId>, TrueTime> incarnations;  // not yet admitted
   for (const auto& event : evidence.events) {
     const std::pair writer{event.index, event.host};
     if (starts_incarnation(event) || event.kind == EventKind::assigned_here)
       starts[writer] = event.at;
+    if (starts_incarnation(event) || event.kind == EventKind::assigned_elsewhere)
+      incarnations[writer] = event.at;
     if (event.kind != EventKind::admitted || !starts.contains(writer)) continue;
+    const auto candidate = incarnations.extract(writer);
+    if (candidate && was_exchanged(run, event, candidate.mapped())) continue;
     const TrueTime start = starts.at(writer);
     const auto admitted_by = [&](int offset) {
       const auto other = static_cast<ReplicaIndex>((event.index + offset) % replicas_per_unit);
@@ -143,13 +173,19 @@ void check_saved_first(const AnalyzedRun& run, Findings& findings) {
 constexpr std::int64_t cycles_present_while_silent = 10;
 
 // Only the process on a replica's present host decides. A command needs decisions behind it (P6),
-// so this also keeps every other process from contributing to a command.
+// so this also keeps every other process from contributing to a command. The old host's last vote
+// may be for its own exchange, and must then not count as reintegrated.
 void check_deciders(const UnitRun& run, Findings& findings) {
   for (const auto& decision : run.evidence.decisions) {
     const HostId host = run.host_history.in(decision.index, decision.cycle);
     if (HostHistory::may_be_same(decision.host, host) || !run.is_on_record(decision.cycle))
       continue;
-    findings.expect(false, p7, decision.cycle, "replica {} decided on host {}, but its host was {}",
+    const auto is_its_exchange = [&](const ReplicaMove& move) {
+      return move.index == decision.index && move.from == decision.host &&
+             move.cycle == decision.cycle && !decision.reintegrated && may_be_exchange(run, move);
+    };
+    findings.expect(std::ranges::any_of(run.host_history.moves(), is_its_exchange), p7,
+                    decision.cycle, "replica {} decided on host {}, but its host was {}",
                     decision.index, decision.host, host);
   }
   findings.credit(p7, run.host_history.moves().size());
