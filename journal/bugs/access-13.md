@@ -12,3 +12,6 @@ and those that were accepted.
 **Test:** `IdempotencyKeys.AForcedColdStartIsInItsTurbinesTrailWithTheValuesThatWereAccepted`.
 
 **Cost:** None.
+
+**Attacked:** The gateway was lost with its disk as the order left. The other had the entry, with
+the turbine and the values.

@@ -13,3 +13,8 @@ name holds them as in [ORDERS-22](orders-22.md).
 **Test:** `MaintenanceLocks.AreNotInheritedByANewAccountOrAProgramsToken`.
 
 **Cost:** A lock that such a caller took before the upgrade needs an engineer to remove it.
+
+**Attacked:** Broke for two tokens of one name, both made with the site token. Each now holds as
+`token NAME#3fa2c1`, so a token cannot remove the lock of one that it replaced
+(`MaintenanceLocks.AreNotSharedByProgramsWhoseTokensHaveTheSameName`). A name used three times, and
+its accounts' tokens, inherited nothing.

@@ -13,3 +13,6 @@ characters.
 `ALocksReasonCannotSteerATerminal`.
 
 **Cost:** Passwords and reasons that are stored already stay as they are.
+
+**Attacked:** Passwords of four-byte characters, and U+0080, U+0085, U+009D and a carriage return in
+a holder's name. The rules held.

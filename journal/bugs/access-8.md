@@ -13,3 +13,6 @@ is refused, and logged out at the next check. One check that throws does not end
 **Test:** "drops a login whose session was closed meanwhile" in `bridge.test.js`.
 
 **Cost:** none
+
+**Attacked:** 24 logins cut short at six moments, by a close, by a second activation and a close, or
+by dropping the socket. Then the account got a new password and was removed. The bridge lived.

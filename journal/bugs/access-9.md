@@ -14,3 +14,6 @@ before every login.
 
 **Cost:** A login that loses its place gets 503. Someone with over 600 addresses can give each a
 clean record, and then competes on equal terms.
+
+**Attacked:** Steady floods from 64, 200 and 500 addresses, against an operator who had mistyped up
+to twice. She got in each time.

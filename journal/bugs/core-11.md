@@ -14,3 +14,6 @@ does so for the turbine's newer set, and a gateway for its open entries.
 `MaintenanceLocks.AreRestoredInPlaceOfSixOldHoldersButOfNoOpenLock`.
 
 **Cost:** One byte in a request, in format 11.
+
+**Attacked:** Six open locks against six other old holders. All six were restored before the hold
+ended.

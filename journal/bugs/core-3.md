@@ -17,3 +17,6 @@ longer overrides those that decide.
 `TakesNothingFromAJoinerWhoseDiskIsFromALaterCycle`.
 
 **Cost:** Format 11.
+
+**Attacked:** A joiner with a later generation that was lost, through an outage, and a new
+generation with the very same version. The view followed the deciding replicas.

@@ -16,3 +16,6 @@ higher of the two.
 
 **Cost:** One byte each in commands, samples and the turbine's store, in format 11. While a raise is
 half done, a unit that is forced from empty disks takes the new format.
+
+**Attacked:** Forced from empty disks twice, with the turbine restarted each time and the order
+naming format 10. The unit stayed in format 11.

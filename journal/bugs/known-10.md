@@ -11,3 +11,6 @@
 **Test:** `ASampleThatIsCorruptAtTheLeader.IsRefusedAndTheTurbineGetsTheRightCommand`, with a planted bug.
 
 **Cost:** none
+
+**Attacked:** Each of the 160 bits of the readings in turn. 46 changed nothing in the step, and the
+others were refused.

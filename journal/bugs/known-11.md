@@ -15,3 +15,6 @@ beyond it.
 
 **Cost:** Two saves an hour at each replica while the fault lasts. A field in the replica's store,
 in format 11.
+
+**Attacked:** Two replicas' disks emptied in turn and two power cuts in a row, and a forced cold
+start from one disk that had the ceiling. Each began beyond it.

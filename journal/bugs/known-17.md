@@ -11,3 +11,6 @@
 **Test:** `IdempotencyKeys.ARepeatForAllGetsTheFirstAnswerThoughATurbineWasRetired`.
 
 **Cost:** A claim is a little larger.
+
+**Attacked:** Broke at a gateway that did not have the new plan yet, which still answered 422. It
+now answers 503 (`IdempotencyKeys.ARepeatIsNotRefusedByAGatewayThatHasYetToLearnOfNewTurbines`).

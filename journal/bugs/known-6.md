@@ -15,3 +15,8 @@ ids and expiries that follow from its label, so all of them issue the same ones.
 `Stops.WithALabelAreIssuedAgainAlike…`.
 
 **Cost:** A labelled stop may apply up to 1.4 s after the expiry that it names.
+
+**Attacked:** Broke at a unit that took 12 requests in each cycle just before the outage: its log
+had dropped them, and the stop ended `forgotten`. The log now keeps 16 full cycles' worth
+(`RequestConditions.AStopThatExpiredInAnOutageIsKnownNotToHaveAppliedAtABusyUnit`). The client's own
+reissue lost a condition: [NEW-27](new-27.md).

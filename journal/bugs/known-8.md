@@ -13,3 +13,7 @@ as it does under a lock, whatever the law asks.
 
 **Cost:** One byte in a command, so unit and turbine must both be in format 11. A law can no longer
 choose its own way to stop.
+
+**Attacked:** Broke for a deputy's command, whose `stop` the actuator ignored, so that the law ruled
+until the next majority. A deputy can now give the stop, and only a majority lifts it
+(`DeputyTest.HasAnOrderToStopCarriedOutThatTheLawIgnores`).

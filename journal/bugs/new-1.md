@@ -16,3 +16,6 @@ A gateway may lack the entry, so the unit also takes no start while it awaits it
 `AUnit.HoldsItsTurbineAfterAColdStartUntilThatGenerationsLocksAreConfirmed`.
 
 **Cost:** none
+
+**Attacked:** A start and a restart with an id, through either gateway, at a blocked unit. None was
+sent.

@@ -12,3 +12,5 @@ The gateway then woke, confirmed, and the turbine started.
 **Test:** `MaintenanceLocks.AreNotConfirmedByAnOrderThatWaitedInAGatewayThatHung`.
 
 **Cost:** none
+
+**Attacked:** The gateway hung just after it had read the order. That was refused too.

@@ -13,3 +13,6 @@ way, and waited for. A unit in format 10 does not wait meanwhile.
 **Test:** `MaintenanceLocks.OfAnOlderBuildAreRestoredAsSoonAsTheGatewaysHaveCaughtUp`.
 
 **Cost:** none
+
+**Attacked:** The entry was only at the gateway that started three seconds later. The lock was back
+within two seconds of that.

@@ -12,3 +12,8 @@ gateway that was down after that did not catch up.
 **Test:** `EnergyReport.GatewaysStillCatchUpAfterBothClocksWereAhead`.
 
 **Cost:** None.
+
+**Attacked:** Broke if the gateway was down from the correction until its mark was no longer ahead.
+After a start it now asks for every period once more, which for a month's periods should take some
+minutes in the background
+(`EnergyReport.AGatewayCatchesUpThoughItWasDownUntilItsMarkWasNoLongerAhead`).

@@ -12,3 +12,7 @@ that wait are sent as one. The operator's stop now takes 16 ms.
 **Test:** "floods no gateway with stops" in `opcua/test/orders.test.js`.
 
 **Cost:** A third stop of the same turbines waits for one of the first two.
+
+**Attacked:** Broke with 40 sessions of one viewer and 20 turbines: an operator's stop took 2 to 3
+s. All viewers together now have two stops under way, and it takes under 30 ms ("lets viewers' stops
+take turns"). Operators are not held to that, since they may stop every turbine anyway.

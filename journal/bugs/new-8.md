@@ -14,3 +14,7 @@ made the bridge drop the rest of its frame, and leave its gateway.
 `opcua/test/bridge.test.js`.
 
 **Cost:** none
+
+**Attacked:** 630 items with bad ranges, deadbands and queue sizes, which were then modified and
+switched off and on. Another client got every change. A sampling interval of NaN leaves its own
+request unanswered, and harms nobody else.

@@ -12,3 +12,6 @@
 **Test:** `IdempotencyKeys.AStopThatExpiresIsIssuedAgainAndInTheEndRefused`.
 
 **Cost:** None beyond theirs.
+
+**Attacked:** Three gateways, of which the first died once it had sent the stop. Both others
+reissued it under the same ids and expiries.

@@ -14,3 +14,7 @@ trail.
 **Test:** `BareLedgers.KeepTheTrailsEntryThatSaysThatOthersWereDropped`.
 
 **Cost:** None.
+
+**Attacked:** A second overflow dropped the entry about the first, so the trail counted half of the
+loss. The count now runs from the gateway's start
+(`BareLedgers.CountAllThatWasDroppedThoughTheEntryThatSaidSoWasDroppedToo`).

@@ -12,3 +12,6 @@ lacked.
 **Test:** `TwoGateways.DoNotSayCurrentWhileTheOthersEntriesCannotReachThem`.
 
 **Cost:** The trail and backups are 503 at that gateway for as long as the cut lasts.
+
+**Attacked:** Three gateways, two of them apart and one of those writing 50 times a second, at 12
+phases of the rounds. The other kept up through the third, and said `current`.

@@ -12,3 +12,6 @@ every session.
 **Test:** `TwoGateways.GoOnAfterAPauseThoughTheOtherDiedWithAnEntryUnsent`.
 
 **Cost:** None.
+
+**Attacked:** Three gateways: one hung with an entry unsent, and both others paused. They served
+again.

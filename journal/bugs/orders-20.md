@@ -13,3 +13,6 @@ steady clock. For keys that is their whole lifetime.
 **Test:** `BareLedgers.KeepAnEntryForItsLifetimeThoughItsWritersClockWasBehind`.
 
 **Cost:** Expired sessions stay in the file for a week. The file's format is unchanged.
+
+**Attacked:** Both wall clocks two days further ahead at each of three restarts, 50 minutes apart.
+Every repeat got the first answer.

@@ -14,3 +14,8 @@ collides with another that has locked the turbine.
 **Test:** `MaintenanceLocks.AreNotSharedByNamesWithTheSameHash`.
 
 **Cost:** `GET /session` has a new field, `holder`.
+
+**Attacked:** Broke when the two accounts were made at gateways that were apart. An account that is
+made while a gateway is out of touch now always adds its id
+(`MaintenanceLocks.AreNotSharedByNamesWithTheSameHashThatWereGivenWhileGatewaysWereApart`). A
+gateway takes up to a second to notice that.

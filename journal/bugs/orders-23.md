@@ -13,3 +13,7 @@ can name that one.
 **Test:** `MaintenanceLocks.KeepTheirRecordIfAnUnlockOvertakesThem`.
 
 **Cost:** See [CORE-2](core-2.md).
+
+**Attacked:** The unlock came through the other gateway, and the record was kept. If the locking
+gateway then died before it had the outcome, the lock was still recorded and restored, but without
+its reason, which only the trail then had.

@@ -11,3 +11,7 @@
 **Test:** `TwoGateways.SetAsideAFileWhoseTablesAreDamaged`.
 
 **Cost:** None.
+
+**Attacked:** Nearly 8,000 single flips, over the header, the tables and the rows. Seven, all in the
+header's byte for the write format, left the file read-only for good. That now counts as damage
+(`TwoGateways.SetAsideAFileWhoseHeaderForbidsWriting`).

@@ -13,3 +13,7 @@ existing files.
 **Test:** `TwoGateways.KeepTheTrailAndTheAccountsThoughAWallClockIsACenturyAhead`.
 
 **Cost:** None.
+
+**Attacked:** Accounts made with the clock 73, 150 and 205 years ahead, and in 1971, each with a
+week before and after the correction. All were kept. A ledger takes no entry dated after 2248, which
+is later than Linux lets a clock be set.

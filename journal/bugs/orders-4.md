@@ -12,3 +12,6 @@ stop that was saved in between.
 **Test:** `OrdersToRun.UnderAKeyNameOnlyTheStopThatTheirBodyDoes`.
 
 **Cost:** None beyond that of KNOWN-1.
+
+**Attacked:** Three gateways: the first had just woken and then died, and the repeat went to both
+others after a stop. No attempt named that stop.

@@ -19,3 +19,6 @@ current before it has read its own file.
 **Cost:** A gateway that starts on a disk that it cannot open serves only the site token, until it
 is trusted. An older build neither sends nor reads the flag, so the bug remains until both gateways
 are upgraded.
+
+**Attacked:** Three gateways, with both that had a revocation unable to read their disks, and then
+one. The token was never honoured.

@@ -13,3 +13,6 @@ its last 1,024 entries.
 **Test:** `BareLedgers.PassOnWhatAFailedDiskHasNotTaken` and `PassOnWhatAHungDiskHasNotTaken`.
 
 **Cost:** None.
+
+**Attacked:** Three gateways: the writer of a revocation died, and only one with an unreadable disk
+had it. The third did not honour the token.

@@ -14,3 +14,6 @@ console says "Not known".
 **Test:** `MaintenanceLocks.AreNotSaidToBeNoneWhereTheGatewayCannotTell`.
 
 **Cost:** A new field, and a new exit status.
+
+**Attacked:** A gateway that heard only one replica of a locked turbine, with an empty disk. It
+named the turbine in `unknown`.

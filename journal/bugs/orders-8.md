@@ -13,3 +13,7 @@ a stop must still be sent.
 **Test:** `AClientOfTwoGateways.TheOneThatHearsTheUnitsGetsTheOrder`.
 
 **Cost:** While a unit is silent, a command asks each gateway for its cycles.
+
+**Attacked:** Broke for a gateway that hears one replica of each unit. It listed none, though it can
+get no order saved. A unit is now listed unless two replicas are heard
+(`MonitoringApi.ListsAUnitAsUnheardIfTooFewReplicasAreHeardToSaveAnOrder`).

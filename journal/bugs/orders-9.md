@@ -13,3 +13,9 @@ another has been asked.
 **Test:** `AClientOfTwoGateways.AChangeThatOneRefusedIsNotCalledRefusedOnceTheOtherWasAsked`.
 
 **Cost:** None.
+
+**Attacked:** Broke for `locked`, which a gateway can also say by itself, and which the command line
+and the console took for the unit's word. Such a refusal now says `unsent`, and is unknown once
+another gateway has been asked
+(`AClientOfTwoGateways.OnlyAUnitsRefusalForALockStandsOnceTheOtherWasAsked`,
+`console/test/certainty.test.ts`).

@@ -16,3 +16,13 @@ turbine less than a request's lifetime earlier.
 
 **Cost:** Format 11. After such a loss, new keyed changes that name that turbine are `key_unchecked`
 for up to an hour.
+
+**Attacked:** Broke in three ways, each of which let the key be claimed again. The unit had been
+silent for 0.4 s: an old report now counts. The gateway had never heard the unit: that turbine is
+now sent nothing that can apply but a bare stop, and its claim explains no use. A power cut had
+added an hour to the cycles: the hour now begins anew with a cold start, for a use that seems up to
+a day old, which covers 23 power cuts. So that an expired claim does not pass for a lost one, each
+gateway writes how far its claims reach, every half hour, and keeps that for a week. See
+`ALostClaim.*` and `IdempotencyKeys.AClaimThatHasExpiredIsNotTakenForALostOneAfterAPowerCut`. The
+cost is that a keyed change is `unknown` at a turbine that its gateway has not heard since it
+started.

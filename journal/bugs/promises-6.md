@@ -15,3 +15,6 @@ parameters, Modbus and backups.
 
 **Cost:** A unit that is down to one replica shows no setpoints. A blocked one still shows what it
 could start from, in `hold`.
+
+**Attacked:** One member and one joiner, and a joiner with a later generation that was lost, beside
+two members in an outage. No wrong setpoints were shown.

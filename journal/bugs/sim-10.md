@@ -11,3 +11,6 @@
 **Test:** `LeastClockBound.IsEnoughToServeWithOneHostDead`, with a planted bug.
 
 **Cost:** A config with such a timing is now refused, with the bound that it needs. The default timing needs 241 µs, as before.
+
+**Attacked:** 40 random timings at their least bound, with the delay split between wire and jitter,
+and a host killed, paused or cut off before another died. Every promise held in two seeds each.

@@ -12,3 +12,6 @@ dropped the revision.
 **Test:** `RequestConditions.NoStartIsPromisedThatLiesBeforeTheLastColdStart`.
 
 **Cost:** A retry just after a cold start is `unknown` where it was `saved`.
+
+**Attacked:** All hosts killed 40 times, 0.23 s apart, with slow disks that lost what was unsynced,
+under 200 setpoints a second. Every promise held in 8 seeds.

@@ -11,3 +11,7 @@
 **Test:** `UnitClocks.LeaveTheColdStateThoughOneKeepsRunningAhead`, with a planted bug.
 
 **Cost:** With such a clock, the start takes the full 3 s, and units may begin a few milliseconds apart.
+
+**Attacked:** Clocks from 8% slow to 10% fast at a leader, a follower, a turbine, a whole host and
+two units at once; one that kept jumping; 10% loss; a second power cut as the timeout ran out. In 34
+runs only units with a faulty clock of their own stayed uncommanded.

@@ -11,3 +11,8 @@
 **Test:** `Requests.DoNotTakeTheirExpiryFromAReplicaWhoseReportsAreSlow`.
 
 **Cost:** None.
+
+**Attacked:** Broke in an outage, when no other replica is deciding: the slow one set the cycle back
+by its delay, which dates a stop's label. Two synchronized replicas now overrule it too
+(`Stops.DoNotTakeTheirExpiryFromASlowReplicaInAnOutage`). A link with 600 ms and jitter, through two
+outages, kept every promise in 8 seeds.
