@@ -215,3 +215,22 @@ async def a_late_restoration_undoes_no_unlock(t):
             unlock = await t.must("/unlock", {"turbines": [0]}, near)
         await t.whole()
         t.demand(not holders(row := await t.settled(0)), f"after {unlock['results']} it shows {row}")
+
+
+@trial("P3 P7")
+async def one_disk_from_before_a_total_loss_undoes_no_saved_stop(t):
+    """The site began again from nothing. In a power cut, one replica then comes back with a copy of its earlier disk."""
+    site, node = t.site, (0, t.draw.randrange(3))
+    await t.reboot(list(site.address))
+    await t.whole()
+    await t.set(0, power_limit_w=t.watts())
+    await asyncio.sleep(1)
+    old = await t.snapshot()
+    await t.reboot(list(site.address), dict.fromkeys(old, {}))
+    await t.whole()
+    stop = await t.set(0, run=False)
+    await asyncio.sleep(2)
+    await t.reboot(list(site.address), {} if IS_CONTROL else {node: old[node]})
+    await asyncio.sleep(3)
+    row = await t.row(0, lambda row: "hold" in row or row["whole_replicas"] == 3, "the cold start")
+    t.demand(not row.get("run"), f"after the stop {stop}, which two disks and the turbine still have, it shows {row}")
