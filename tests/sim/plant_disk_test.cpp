@@ -84,6 +84,16 @@ TEST(APlantsDisk, ThatIsDestroyedWhileAMajoritySleepsLeavesTheTurbineStopped) {
   }
 }
 
+// The sleepers find no sample of the stop in their sockets.
+TEST(APlantsDisk, ThatIsDestroyedAfterAStopThatNoSleeperCanSeeLeavesTheTurbineStopped) {
+  const auto events = fmt::format(R"({{at_s = 1, do = "pause", target = "host:all", for_ms = 2500}},
+      {{at_s = 1, do = "cut", target = "plant", for_ms = 1550}}, {})",
+                                  loses_its_disk);
+  const sim::Run run = play(events, {.duration_s = 6, .setpoints_per_s = 0});
+  EXPECT_FALSE(is_commanded_after(run, 0.1));
+  EXPECT_NE(run.evidence.units.front().samples.back().latched_stop, Cycle{});
+}
+
 TEST(APlantsDisk, ThatIsDestroyedLosesAStopWhichOneReplicaGivesBackAgainstTheOtherTwo) {
   const auto events = fmt::format(
       R"({{at_s = 1, do = "cut", target = ["host:1", "host:2"], from = ["host:0", "plant"], for_ms = 1550}}, {})",
