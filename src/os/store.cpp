@@ -52,10 +52,6 @@ Descriptor open_folder(const std::filesystem::path& folder) {
   return Descriptor{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
 }
 
-bool sync_folder(const std::filesystem::path& folder) {
-  return ::fsync(open_folder(folder).number()) == 0;
-}
-
 bool is_file_at(const std::filesystem::path& path, const Descriptor& file) {
   struct stat named {};
   struct stat opened {};
@@ -127,6 +123,21 @@ bool Store::sync() {
   return synced;
 }
 
+bool sync_folder_and_path(const std::filesystem::path& folder) {
+  struct stat inner {};
+  Descriptor each = open_folder(folder);
+  while (::fstat(each.number(), &inner) == 0 && ::fsync(each.number()) == 0) {
+    each = Descriptor{::openat(each.number(), "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+    // We have made nothing in a folder that we may not write to, nor on another file system.
+    struct stat outer {};
+    if (!each.is_open()) return errno == EACCES;
+    if (::fstat(each.number(), &outer) != 0) return false;
+    if (outer.st_dev != inner.st_dev || outer.st_ino == inner.st_ino) return true;
+    if (::faccessat(each.number(), ".", W_OK, 0) != 0) return true;
+  }
+  return false;
+}
+
 Descriptor lock_folder(const std::filesystem::path& folder) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
@@ -191,7 +202,7 @@ bool DiskFile::prepare() {
   if (!file_.is_open()) return false;
   const auto end = static_cast<std::size_t>(::lseek(file_.number(), 0, SEEK_END));
   if (end < size_ && !write_all(file_, end, std::vector<std::byte>(size_ - end))) return false;
-  prepared_ = sync_folder(folder) && sync_folder(folder / "..");
+  prepared_ = sync_folder_and_path(folder);
   return prepared_;
 }
 

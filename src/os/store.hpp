@@ -90,6 +90,10 @@ class StoreOf : private Store {
   using Store::sync;
 };
 
+// Makes the names in a folder durable, and those that lead to it. A first start may have made any
+// of those folders, and a power cut that took one would take all that was synced inside.
+bool sync_folder_and_path(const std::filesystem::path& folder);
+
 // Creates a folder if necessary, and locks it until the descriptor is closed. Throws InputError if
 // another process holds the lock, or if the folder is not writable.
 Descriptor lock_folder(const std::filesystem::path& folder);

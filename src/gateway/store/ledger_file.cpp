@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "core/base/hash.hpp"
+#include "os/store.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -67,6 +68,15 @@ void write_count(const std::filesystem::path& file, std::uint64_t count) {
 
 LedgerFile::LedgerFile(const std::filesystem::path& file)
     : count_file_(count_file_of(file)), database_(file, migrations) {}
+
+void LedgerFile::sync_what_was_found() {
+  if (count_file_.empty()) return;
+  database_.sync();
+  const std::filesystem::path folder = absolute(count_file_).parent_path();
+  if (!os::sync_folder_and_path(folder)) {
+    throw DiskError(folder.string() + " cannot be synced", false);
+  }
+}
 
 // An older build writes no count, and a power cut may leave half of one.
 void LedgerFile::require_nothing_lost() {

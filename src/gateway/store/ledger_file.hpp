@@ -34,6 +34,10 @@ class LedgerFile {
   // this finds the file damaged if it has fewer.
   void require_nothing_lost();
 
+  // An earlier process may have died between a commit and its sync, and a new file's name is not
+  // durable yet. Call this before counting on either.
+  void sync_what_was_found();
+
   // Returns once they are synced. A segment that would leave a gap is skipped.
   void write(const std::vector<LogSegment>& segments);
 

@@ -92,6 +92,7 @@ void LedgerPersister::open() {
     try {
       file_.emplace(path_);
       file_->require_nothing_lost();
+      file_->sync_what_was_found();
       FileContents contents{file_->versions(), file_->last_tick()};
       if (wants_segments_) {
         file_->read_all(
@@ -101,7 +102,7 @@ void LedgerPersister::open() {
     } catch (const DiskError& error) {
       if (!error.is_damage()) throw;
       set_aside();
-      file_.emplace(path_);
+      file_.emplace(path_).sync_what_was_found();
       return FileContents{};
     }
   };
