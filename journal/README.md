@@ -65,6 +65,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [model-check](model-check.md): models of the protocol, and the flaws that they found
 - [fuzzing](fuzzing.md): hostile input, and the same bits from every compiler
 - [drills](drills.md): faults on real processes, without the harness spoiling the result
+- [power-cuts](power-cuts.md): losing and tearing unsynced writes on one machine
 - [degraded-links](degraded-links.md): why lossy links stopped turbines only in a drill; and noisy hosts from a seed
 - [mended-bugs](mended-bugs.md): every bug put back, to see its test fail
 - [eased-tests](eased-tests.md): tests that had been weakened to pass, and what became of each

@@ -41,6 +41,16 @@ script_test(system.PromisesHoldThroughReconfiguration REALTIME
             python3 reconfiguration_test.py ${tidal})
 script_test(system.LocksHoldUnderLoadAndFaults REALTIME python3 locks_test.py ${tidal})
 
+# The controller is linked statically, so no preloaded library could replace its syncs.
+tidal_programs_with_law(recorded_syncs ${PROJECT_SOURCE_DIR}/src/core/control/linked_laws.cpp
+                        harness/syncs/record_syncs.cpp)
+add_dependencies(system_tests recorded_syncs)
+script_test(system.APowerCutLosesNothingThatWasAcknowledged SIDE_BY_SIDE
+            python3 power_cut_test.py --tidal ${CMAKE_BINARY_DIR}/recorded_syncs/tidal)
+script_test(system.APowerCutShowsEachSyncThatIsTakenOut SIDE_BY_SIDE
+            python3 power_cut_test.py --tidal ${CMAKE_BINARY_DIR}/recorded_syncs/tidal
+            --without-syncs)
+
 # A test machine may stall, so missed cycles are left to tests/sim.
 script_test(system.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad REALTIME
             python3 ${PROJECT_SOURCE_DIR}/bench/maintenance/rehearse.py ${CMAKE_BINARY_DIR}
