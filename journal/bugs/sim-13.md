@@ -1,17 +1,18 @@
 # SIM-13: P4 is called held in a run whose faults excuse all of it
 
-**State:** open, tried
+**State:** fixed
 
-**Showed:** A stop with no cause broke P4, but passed once the hosts' links had 1 µs more delay.
+**Showed:** A stop with no cause broke P4, but passed once the hosts' links had 1 µs more delay. With 20 ms,
+599 of 600 cycles were unserved, and P4 was `held`.
 
-**Cause:** Any `degrade` that delayed at all made its target count as lost.
+**Cause:** Any `degrade` that delayed at all made its target count as lost. And every cycle counted as a
+check of P4 that had held, as did every excused gap and stop.
 
-**Fix:** A `degrade` makes no node lost while its link, with the healthy delay and jitter, stays within the plan's network delay.
+**Fix:** A `degrade` makes no node lost while its link, with the healthy delay and jitter, stays within the
+plan's network delay. P4 counts only the cycles in which a gap would have broken it. With none it is
+`not judged`. If only some turbines have none it is `partly judged`, and the report says how many.
 
-**Remains:** With 20 ms on every host's links, 599 of 600 cycles are unserved and P4 is `held`,
-where it was not judged (`tests/bugs/sim/repro/p4_is_called_held_when_all_of_it_is_excused.py`). A
-delay of 1 µs no longer excuses anything.
-
-**Test:** `ScenarioRunner.RecordsWhetherADegradeIsNothingButLightLoss`.
+**Test:** `ScenarioRunner.RecordsWhetherADegradeIsNothingButLightLoss`,
+`P4sVerdict.IsNotHeldWhereFaultsExcuseAnEntireRun`, `P4.CountsNoCheckInCyclesThatAreExcused`.
 
 **Cost:** none

@@ -1,5 +1,6 @@
 // P4: which gaps and stops the faults in force excuse.
 #include "check/scripted_unit.hpp"
+#include "lab/sim/simulation.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -30,6 +31,37 @@ TEST_F(P4, ExcusesAGapWithTwoReplicasLost) {
   miss(3);
   EXPECT_EQ(broken(), "");
   EXPECT_EQ(report().figures.missed, 3);
+}
+
+TEST_F(P4, CountsNoCheckInCyclesThatAreExcused) {
+  fault(1, FaultKind::degrade);
+  fault(2, FaultKind::degrade);
+  miss(3);
+  const std::uint64_t checked = report().tally(PromiseId::p4).checked;
+  miss(3);
+  EXPECT_EQ(report().tally(PromiseId::p4).checked, checked);
+}
+
+std::string summary_with_slow_links_at(std::string_view target) {
+  constexpr const char* scenario = R"(
+    duration_s = 1
+    [array]
+    turbines = 2
+    hosts = 6
+    [[event]]
+    at_s = 0
+    do = "degrade"
+    target = "{}"
+    delay_ms = 20)";
+  return summarize(sim::simulate(parse_scenario(fmt::format(scenario, target), "slow")).report);
+}
+
+TEST(P4sVerdict, IsNotHeldWhereFaultsExcuseAnEntireRun) {
+  using testing::HasSubstr;
+  EXPECT_THAT(summary_with_slow_links_at("host:all"), HasSubstr("P4 not judged"));
+  EXPECT_THAT(summary_with_slow_links_at("unit:0"), HasSubstr("P4 partly judged"));
+  EXPECT_THAT(summary_with_slow_links_at("unit:0"), HasSubstr("P4 at 1 of 2 turbines"));
+  EXPECT_THAT(summary_with_slow_links_at("host:0"), HasSubstr("P4 held"));
 }
 
 TEST_F(P4, ExcusesNothingForDisksOrGarbage) {

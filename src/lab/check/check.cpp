@@ -16,6 +16,7 @@ struct UnitVerdict {
   Measures measures;
   FinalState final_state;
   std::uint64_t unreplayed = 0;
+  bool is_wholly_excused = false;  // from P4
 };
 
 // A plant that runs records its clock, even in cycles that it does not open.
@@ -88,7 +89,8 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& unit, std::span<const R
   }
   return {std::move(findings), Measures{run},
           judge_final_state(run, run.replayed.served, run.service, run.reintegration, run.lateness),
-          run.replayed.unreplayed};
+          run.replayed.unreplayed,
+          can_judge_gaps(run.info) && !never_served && run.service.judged.empty()};
 }
 
 // All that the rules for one unit need to know of the others.
@@ -174,6 +176,22 @@ RunReport open_report(const RunInfo& run, const Evidence& evidence) {
   return report;
 }
 
+void add_unjudged(RunReport& report, std::uint64_t unreplayed, std::size_t excused_turbines) {
+  if (unreplayed > 0) {
+    report.not_judged.push_back(
+        {{PromiseId::p1},
+         fmt::format("the replay of {} commands: the law's memory or a setpoint is not on record, "
+                     "or this build lacks the law",
+                     unreplayed)});
+  }
+  if (excused_turbines > 0) {
+    report.not_judged.push_back(
+        {{PromiseId::p4},
+         fmt::format("P4 at {} of {} turbines: faults or rightful stops excuse the entire run",
+                     excused_turbines, report.run.turbines())});
+  }
+}
+
 }  // namespace
 
 RunReport check(const RunInfo& run, const EvidenceReader& reader, Laws laws) {
@@ -200,19 +218,15 @@ RunReport check(const RunInfo& run, const EvidenceReader& reader, Laws laws) {
   };
   Measures measures;
   std::uint64_t unreplayed = 0;
+  std::size_t excused_turbines = 0;
   reader.read(turbines, judge, [&](TurbineId id, const UnitVerdict& verdict) {
     verdict.findings.add_to(report);
     measures.merge(verdict.measures);
     if (!info.retired_turbines.contains(id)) add_final_state(report, id, verdict.final_state);
     unreplayed += verdict.unreplayed;
+    excused_turbines += verdict.is_wholly_excused ? 1 : 0;
   });
-  if (unreplayed > 0) {
-    report.not_judged.push_back(
-        {{PromiseId::p1},
-         fmt::format("the replay of {} commands: the law's memory or a setpoint is not on record, "
-                     "or this build lacks the law",
-                     unreplayed)});
-  }
+  add_unjudged(report, unreplayed, excused_turbines);
   for (const UnitEvidence& gateway : evidence.gateways) {
     if (info.has_one_clock()) measures.add_traffic(info, gateway);
   }

@@ -54,6 +54,15 @@ class Excuses {
     return in_part ? Excuse::none : excuse;
   }
 
+  // Those of the cycles that lie in a stretch with no excuse, and with room for too long a gap.
+  [[nodiscard]] CycleSet unexcused(const CycleSet& cycles) const {
+    CycleSet found;
+    for (const CycleRange& stretch : cycles - with_stalls_) {
+      if (judged_ && count(stretch) > longest_promised_gap) found += stretch;
+    }
+    return found;
+  }
+
   // This excuses nothing. `stopped` are the cycles of the stops that starvation caused.
   [[nodiscard]] bool is_starved(CycleRange gap, const CycleSet& stopped = {}) const {
     return (lateness_.starved_any_in(gap) || intersects(stopped, gap)) &&
@@ -239,6 +248,7 @@ Service measure_service(const UnitRun& run, const Replay& replay,
     }
   }
   const StoppedCycles stopped = find_stopped_cycles(run, service.stops);
+  service.judged = excuses.unexcused(service.cycles - stopped.rightfully);
   service.unserved = service.cycles - served;
   service.missed = service.unserved - stopped.rightfully;
   service.stopped_at_end =
@@ -259,25 +269,22 @@ Service measure_service(const UnitRun& run, const Replay& replay,
 void check_continuity(const Service& service, const Lateness& lateness, Findings& findings) {
   constexpr PromiseId p4 = PromiseId::p4;
   constexpr std::string_view nobody_late = "with at most one replica lost";
-  findings.credit(p4, count(service.cycles));
+  findings.credit(p4, count(service.judged));
   for (const auto& [cycles, excuse, starved] : service.long_gaps) {
-    if (findings.expect(excuse != Excuse::none, p4, first_of(cycles),
-                        "missed {} cycles in a row, {}", count(cycles),
-                        lateness.describe(cycles, nobody_late))) {
-      continue;
-    }
+    if (excuse != Excuse::none) continue;
+    findings.expect(false, p4, first_of(cycles), "missed {} cycles in a row, {}", count(cycles),
+                    lateness.describe(cycles, nobody_late));
     findings.count_as_delay(starved);
   }
   for (const StopVerdict& each : service.stops) {
+    if (each.excuse != Excuse::none) continue;
     const bool is_false_trip = is_trip(each.stop.latch.cause);
     const std::string what = is_false_trip ? "tripped, with no cause in the samples"
                              : each.stop.held_needlessly
                                  ? "stayed stopped, though it could ride through"
                                  : "stopped, " + lateness.describe(each.cause, nobody_late);
-    if (!findings.expect(each.excuse != Excuse::none, p4, each.stop.latch.since, "{}", what) &&
-        each.is_of_delay) {
-      findings.count_as_delay(each.starved);
-    }
+    findings.expect(false, p4, each.stop.latch.since, "{}", what);
+    if (each.is_of_delay) findings.count_as_delay(each.starved);
   }
 }
 

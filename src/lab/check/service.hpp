@@ -37,6 +37,7 @@ struct StopVerdict {
 
 struct Service {
   CycleSet cycles;                 // of the window
+  CycleSet judged;                 // in which a gap would have broken P4
   CycleSet unserved;               // whatever the reason
   CycleSet missed;                 // unserved, and owed
   CycleSet plant_late;             // slept through, or sampled too late to be answered
