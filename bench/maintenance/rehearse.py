@@ -147,6 +147,13 @@ class Rehearsal:
         site.terminate(("host", 0))
         site.launch(("host", 0), other)
         require(site.ask("wait", 0, "--timeout", 2)[0] == 1, "another law kept out")
+        _, turbine, replica = site.replicas_on(0)[0]
+
+        def refusal():
+            shown = site.ask("status", "--turbine", turbine)[1]
+            return shown and shown["replicas"][replica].get("refused")
+
+        wait_for(lambda: refusal() == "other_law", "its law given as the reason")
         site.terminate(("host", 0))
         self.work.append(("another law on host 0", 0, began, self.cycle()))
         require(site.ask("undrain", 0)[0] == 0, "the host handed over to the upgrade")

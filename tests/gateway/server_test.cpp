@@ -11,6 +11,7 @@
 #include <boost/asio/write.hpp>
 #include <deque>
 #include <future>
+#include <list>
 #include <thread>
 
 #include "client/client.hpp"
@@ -370,15 +371,22 @@ TEST(Tls, ARequestThatWaitedForItsHandshakeIsNoOlderThanItsConnection) {
 
   asio::io_context clients;
   asio::ssl::context tls{asio::ssl::context::tlsv13_client};
-  asio::ssl::stream<tcp::socket> client{clients, tls};
-  const LocalTime before = local(os::true_now());
-  client.next_layer().connect({asio::ip::address_v4::loopback(), server.port()});
-  client.async_handshake(asio::ssl::stream_base::client, [&](auto /*error*/) {
-    asio::write(client, asio::buffer(std::string_view{"GET / HTTP/1.1\r\n\r\n"}));
-  });
-  clients.poll();
-  const LocalTime after = local(os::true_now());
-  if (after - before > 5ms) GTEST_SKIP() << "this client was too slow to begin its handshake";
+  // The case needs a client that begins its handshake at once. A slower one sends no request.
+  std::list<asio::ssl::stream<tcp::socket>> attempts;
+  LocalTime before;
+  LocalTime after;
+  do {
+    if (!attempts.empty()) attempts.back().next_layer().close();
+    auto& client = attempts.emplace_back(clients, tls);
+    before = local(os::true_now());
+    client.next_layer().connect({asio::ip::address_v4::loopback(), server.port()});
+    client.async_handshake(asio::ssl::stream_base::client, [&client](auto error) {
+      if (!error) asio::write(client, asio::buffer(std::string_view{"GET / HTTP/1.1\r\n\r\n"}));
+    });
+    clients.poll();
+    after = local(os::true_now());
+  } while (after - before > 5ms && attempts.size() < 200);
+  ASSERT_LE(after - before, 5ms);
   std::this_thread::sleep_for(50ms);
   while (!arrived) io.poll(), clients.poll();
   EXPECT_GT(*arrived, before - 1ms);

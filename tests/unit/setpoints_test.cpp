@@ -194,5 +194,45 @@ TEST(AProposal, FitsADatagramWithTheLongestRequestsAndAfterAnyGap) {
   }
 }
 
+TEST(AProposal, FitsADatagramWhenItAlsoAdmitsOrDrainsAReplica) {
+  using namespace fuzz;
+  Insider unit = Insider::running();
+  std::uint64_t sent = 0;
+  std::size_t longest_admitting = 0;
+  std::size_t longest_draining = 0;
+  Drain drain;
+  const auto measure = [&](const Rig::Frame& frame, const Message& message) {
+    const auto* proposal = std::get_if<Proposal>(&message);
+    if (proposal == nullptr || !proposal->inputs) return;
+    drain = proposal->base.membership.drain;
+    const std::size_t bytes = frame.bytes.size();
+    if (proposal->inputs->admission) longest_admitting = std::max(longest_admitting, bytes);
+    if (proposal->inputs->drain) longest_draining = std::max(longest_draining, bytes);
+  };
+  const auto send = [&](const Message& message) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      unit.perform(Forge{.from = Insider::gateway_id, .to = index, .message = message});
+    }
+  };
+  unit.run(5ms);
+  for (int cycle = 0; cycle < 40; ++cycle) {
+    if (cycle == 1) send(DrainOrder{.seen = drain.since});
+    if (cycle == 3) unit.perform(Restart{2});
+    const Cycle now = unit.rig().last_obeyed().cycle;
+    for (int nth = 0; nth < (cycle < 20 ? 12 : 0); ++nth) {
+      send(Request{.id = RequestId{++sent},
+                   .expiry = now + 45,
+                   .change = {1000, reference_model.speed_urad_s, false, now},
+                   .seen = Revision{1},
+                   .key = KeyCheck{}});
+    }
+    unit.run(10ms, measure);
+  }
+  for (const std::size_t longest : {longest_admitting, longest_draining}) {
+    EXPECT_LE(longest, limits::datagram_bytes);
+    EXPECT_GT(longest + max_encoded_bytes<Request>(), limits::datagram_bytes);
+  }
+}
+
 }  // namespace
 }  // namespace tidal

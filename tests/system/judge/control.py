@@ -18,7 +18,7 @@ RESUME_CYCLES = 10  # from the end of a pause to the release of its stop
 BUDGET_CYCLES, REFILL_CYCLES, REVERSAL_CYCLES = 1000, 6000, 20
 # These faults also kill the writer of the records, and with it up to this many cycles of records.
 RECORD_LOSING_FAULTS, UNWRITTEN_CYCLES = ("power cut", "replace a dead host", "lose a host"), 100
-KILL_CYCLES = 25  # from the start of "lose a host" until that host is dead
+KILL_CYCLES = 25  # from the start of a host's loss or replacement until it is dead
 
 # `undecided` is the first cycle after the last decision. It precedes `first` if deputies served.
 Outage = namedtuple("Outage", "first last stop undecided")
@@ -152,7 +152,7 @@ def may_be_unwritten(turbine, cycle):
     hosts' records are complete."""
 
     def end(cut):
-        return cut.begin + KILL_CYCLES if cut.name == "lose a host" else cut.end
+        return cut.end if cut.name == "power cut" else cut.begin + KILL_CYCLES
 
     cuts = (fault for fault in turbine.faults if fault.name in RECORD_LOSING_FAULTS)
     return any(cut.begin - UNWRITTEN_CYCLES < cycle < end(cut) for cut in cuts)

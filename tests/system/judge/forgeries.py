@@ -97,10 +97,10 @@ def undecide(turbine, row, cycles):
     turbine.hashes = [one for one in turbine.hashes if one.cycle not in gap]
 
 
-def alone_while_a_host_is_lost(turbine, row):
+def alone_while_a_host_is_lost(turbine, row, episode="lose a host"):
     undecide(turbine, row, 1)
     times = row.cycle - 50, None, None, row.cycle + 50, row.cycle + 50
-    turbine.faults = [Fault("lose a host", {0}, True, *times)]
+    turbine.faults = [Fault(episode, {0}, True, *times)]
 
 
 def deputy(turbine, row, horizon=3, undecided=1, **fields):
@@ -197,6 +197,10 @@ TURBINES = [
     (control.agreement, other_hash),
     (control.majority_behind_each, lambda turbine, row: undecide(turbine, row, 1)),
     (control.majority_behind_each, alone_while_a_host_is_lost),
+    (
+        control.majority_behind_each,
+        partial(alone_while_a_host_is_lost, episode="replace a dead host"),
+    ),
     (control.deputies, partial(deputy, horizon=0)),
     (control.deputies, partial(deputy, undecided=4)),
     (control.deputies, partial(deputy, revision=-1)),
