@@ -44,7 +44,6 @@ script_test(system.LocksHoldUnderLoadAndFaults REALTIME python3 locks_test.py ${
 # The controller is linked statically, so no preloaded library could replace its syncs.
 tidal_programs_with_law(recorded_syncs ${PROJECT_SOURCE_DIR}/src/core/control/linked_laws.cpp
                         harness/syncs/record_syncs.cpp)
-add_dependencies(system_tests recorded_syncs)
 script_test(system.APowerCutLosesNothingThatWasAcknowledged SIDE_BY_SIDE
             python3 power_cut_test.py --tidal ${CMAKE_BINARY_DIR}/recorded_syncs/tidal)
 script_test(system.APowerCutShowsEachSyncThatIsTakenOut SIDE_BY_SIDE
