@@ -72,6 +72,41 @@ TEST_F(Interlock, RefusesALockThatItHasNoRoomForButNotOneThatItHolds) {
   EXPECT_TRUE(takes(lock(ann)));
 }
 
+TEST_F(Interlock, ShowsWhichLocksOfItsLastGenerationsItDescendsFrom) {
+  ASSERT_TRUE(takes(lock(ann)));
+  EXPECT_TRUE(state.lock_lineage.value.empty()) << "format 10 has none";
+  state.configuration.format = 11;
+  std::vector<LockRevision> taken;
+  for (std::uint32_t generation = 1; generation <= limits::lock_generations + 1; ++generation) {
+    state.generation_id = {GenerationId{generation}};
+    ASSERT_TRUE(takes(lock(ann)) && takes(lock(bob)));
+    taken.push_back(lock_revision_of(GenerationId{generation}, state.version.revision).value());
+    state.generation_id = {GenerationId{100 + generation}};  // one without a lock needs no room
+    ASSERT_TRUE(takes(unlock(ann)));
+  }
+  const LockLineage lineage = state.newest_setpoints().lock_lineage.value;
+  for (const LockRevision& each : taken) {
+    const bool is_kept = each != taken.front();
+    EXPECT_EQ(descends_from(lineage, each), is_kept);
+    EXPECT_EQ(descends_from(lineage, {each.generation, each.number - 1}), is_kept);
+    EXPECT_FALSE(descends_from(lineage, {each.generation, each.number + 1}));
+  }
+}
+
+TEST_F(Interlock, DoesNotPassADisplacedHolderOffAsOneWhoHasUnlocked) {
+  state.configuration.format = 11;
+  state.generation_id = {GenerationId{1}};
+  for (std::uint32_t holder = 1; holder <= limits::locks; ++holder) {
+    ASSERT_TRUE(takes(lock(LockId{holder})));
+  }
+  state.generation_id = {GenerationId{2}};
+  Change restored = lock(LockId{99});
+  restored.displaces = {true};
+  ASSERT_TRUE(takes(restored));
+  EXPECT_FALSE(state.locks.value.holds(ann));
+  EXPECT_FALSE(descends_from(state.lock_lineage.value, {GenerationId{1}, 1}));
+}
+
 TEST_F(Interlock, TakesNoLockThatDoesNotStopAndNoneThatItsFormatLacks) {
   Change running = lock(ann);
   running.run.reset();

@@ -70,6 +70,8 @@ inline constexpr std::size_t disk_stagger_cycles = 24;
 
 // How many people can lock one turbine at once.
 inline constexpr std::size_t locks = 6;
+// A unit's state names this many of the generations in which it took locks.
+inline constexpr std::size_t lock_generations = 3;
 // The longest lease of an export allowance.
 inline constexpr std::int64_t allowance_cycles = 300;
 

@@ -12,14 +12,17 @@ void drop_oldest_but(LockSet& locks, const Locks& kept) {
   locks.held.erase_if([&](LockId id) { return id == oldest; });
 }
 
+bool lacks_room(const LockSet& locks, const Change& change) {
+  const auto added =
+      std::ranges::count_if(change.lock.value, [&](LockId id) { return !locks.holds(id); });
+  return locks.held.size() + static_cast<std::size_t>(added) > limits::locks;
+}
+
 }  // namespace
 
 bool is_barred_by_locks(const LockSet& locks, const Change& change) {
   if (would_start(change) && locks.is_locked()) return true;
-  if (change.displaces.value) return false;
-  const auto added =
-      std::ranges::count_if(change.lock.value, [&](LockId id) { return !locks.holds(id); });
-  return locks.held.size() + static_cast<std::size_t>(added) > limits::locks;
+  return !change.displaces.value && lacks_room(locks, change);
 }
 
 void apply_to_locks(LockSet& locks, const Change& change, Cycle cycle) {
@@ -31,6 +34,31 @@ void apply_to_locks(LockSet& locks, const Change& change, Cycle cycle) {
     if (locks.held.full()) drop_oldest_but(locks, change.lock.value);
     locks.held.push_back(id);
   }
+}
+
+// A holder who is displaced goes without an unlock, so the earlier generations then prove nothing.
+void extend_lock_lineage(SetpointState& state, const Change& change) {
+  if (!is_lock(change) || state.configuration.format < 11) return;
+  LockLineage& lineage = state.lock_lineage.value;
+  const auto lock = lock_revision_of(state.generation_id.value, state.version.revision);
+  if (!lock || lacks_room(state.locks.value, change)) lineage.clear();
+  if (!lock) return;
+  lineage.erase_if([&](LockRevision each) { return each.generation == lock->generation; });
+  if (lineage.full()) lineage.pop_front();
+  lineage.push_back(*lock);
+}
+
+std::optional<LockRevision> lock_revision_of(GenerationId generation, Revision revision) {
+  if (generation == GenerationId{} || revision == Revision{} || revision.value > UINT32_MAX) {
+    return std::nullopt;
+  }
+  return LockRevision{generation, static_cast<std::uint32_t>(revision.value)};
+}
+
+bool descends_from(const LockLineage& lineage, LockRevision lock) {
+  return std::ranges::any_of(lineage, [&](LockRevision each) {
+    return each.generation == lock.generation && each.number >= lock.number;
+  });
 }
 
 // The request's id is new in each cycle. It needs no receipt to apply only once, because applying

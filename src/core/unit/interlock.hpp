@@ -15,6 +15,10 @@
 // gateways' ledger still has the lock. So every generation begins *held*: it keeps its turbine
 // stopped until a gateway has restored what is missing and sent LocksConfirmed. There is no
 // timeout.
+//
+// A gateway that has missed an unlock must not take it for a lost lock. So the state has a short
+// *lineage* of the locks that it has taken. A state that descends from the revision which took a
+// lock, and lacks its holder, has had the unlock. What the lineage does not show counts as lost.
 #pragma once
 
 #include <optional>
@@ -34,6 +38,14 @@ bool is_barred_by_locks(const LockSet& locks, const Change& change);
 
 // For a change that is not barred, and is decided in `cycle`.
 void apply_to_locks(LockSet& locks, const Change& change, Cycle cycle);
+
+// For the change that has just become the newest revision, before it is applied to the locks.
+void extend_lock_lineage(SetpointState& state, const Change& change);
+
+// None if there is no such number, or no generation to go with it.
+std::optional<LockRevision> lock_revision_of(GenerationId generation, Revision revision);
+
+bool descends_from(const LockLineage& lineage, LockRevision lock);
 
 // The request with which a leader restores the locks that the turbine knows and `state` has lost.
 std::optional<Request> relock_request(const SetpointState& state, const LockSet& at_turbine,

@@ -169,8 +169,6 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
   if (state.counted_restarts() && pending.orders.released_stop != released_before)
     ++state.restarts.value;
   ++pending.revisions;
-  const bool was_locked = state.locks.value.is_locked();
-  apply_to_locks(state.locks.value, request.change, cycle);
   state.export_order = std::max(state.export_order, request.change.export_order);
 
   if (state.receipts.full()) drop_oldest_receipt(state);
@@ -180,6 +178,9 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
   state.version.revision = state.version.revision + 1;
   for_each_named(state.last_set, request.change,
                  [&](Revision& set) { set = state.version.revision; });
+  const bool was_locked = state.locks.value.is_locked();
+  extend_lock_lineage(state, request.change);
+  apply_to_locks(state.locks.value, request.change, cycle);
   // The last unlock counts as a stop too, or it would let in a start that was sent while locked.
   const bool is_last_unlock = was_locked && !state.locks.value.is_locked();
   if (is_last_unlock) state.last_set.run = state.version.revision;

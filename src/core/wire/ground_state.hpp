@@ -36,6 +36,17 @@ struct LockSet {
   friend bool operator==(const LockSet&, const LockSet&) = default;
 };
 
+// The revision that took a lock. Its number has 32 bits here, because every proposal carries some.
+struct LockRevision {
+  GenerationId generation{};
+  std::uint32_t number = 0;
+
+  friend bool operator==(const LockRevision&, const LockRevision&) = default;
+};
+
+// The last lock of each generation that took one and that a state descends from, oldest first.
+using LockLineage = Bounded<LockRevision, limits::lock_generations>;
+
 // As Change::export_share_w: lifts the share.
 inline constexpr std::int32_t no_export_share = INT32_MAX;
 
@@ -103,6 +114,7 @@ struct VersionedSetpoints {
   Since<11, GenerationId> generation_id;
   Since<11, std::optional<Revision>> unique_through;
   Since<11, ExportOrder> export_order;
+  Since<11, LockLineage> lock_lineage;
 };
 
 // Proof that a request became a revision. Every proposal carries some, so they are small.
@@ -204,6 +216,7 @@ struct SetpointState {
   // A second copy of the turbine's latch, in case the turbine's own disk loses it.
   Since<11, LatchedStop> latched;
   Since<11, std::uint32_t> latched_stops;  // counts them, so that each is saved
+  Since<11, LockLineage> lock_lineage;     // see core/unit/interlock.hpp
 
   [[nodiscard]] std::optional<std::uint32_t> counted_restarts() const {
     return configuration.format >= 9 ? std::optional{restarts.value} : std::nullopt;
@@ -224,7 +237,7 @@ struct SetpointState {
   }
   [[nodiscard]] VersionedSetpoints newest_setpoints() const {
     return {version,       newest().setpoints, newest_start, locks,
-            generation_id, unique_through,     export_order};
+            generation_id, unique_through,     export_order, lock_lineage};
   }
 };
 
