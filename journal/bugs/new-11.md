@@ -1,6 +1,6 @@
-# NEW-11: A removed lock returns with a gateway that was away, if the unit cold-starts again before they meet
+# NEW-11: A removed lock returns with a gateway that was away
 
-**State:** open, tried
+**State:** fixed
 
 **Showed:** A lock was taken while one gateway was down. After a power cut only that gateway came
 back, and the holder unlocked through it. When the other returned, it locked the running turbine.
@@ -8,12 +8,12 @@ back, and the holder unlocked through it. When the other returned, it locked the
 **Cause:** An unlock on record ended only the entries of its own generation.
 
 **Fix:** An unlock in the unit's current generation also ends that holder's entries from any other,
-since those came before it.
+since those came before it. That was not enough if the unit cold-started again before the gateways
+met. The unit's lineage now shows the unlock ([NEW-2](new-2.md)). As that is short, a saved unlock
+also records the revisions at which its gateway knew the lock, which ends those entries everywhere.
 
-**Remains:** The order of the lock and the unlock then cannot be told, and the turbine is locked
-again, though no disk was lost
-(`tests/bugs/promises/repro/removed_lock_returns_after_a_second_cold_start.py`).
+**Test:** `MaintenanceLocks.StayRemovedThoughTheirOnlyEntryWasAwayAndIsFromAnEarlierGeneration`,
+`StayRemovedThoughTheUnitColdStartsAgainBeforeTheGatewaysMeet`,
+`StayRemovedThoughTheUnitsLineageHasDroppedThemBeforeTheGatewaysMeet`.
 
-**Test:** `MaintenanceLocks.StayRemovedThoughTheirOnlyEntryWasAwayAndIsFromAnEarlierGeneration`.
-
-**Cost:** none
+**Cost:** One more ledger row for each unlock.

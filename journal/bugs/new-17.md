@@ -1,6 +1,6 @@
-# NEW-17: A keyed repeat of `confirm-locks` also confirms a later cold start
+# NEW-17: A repeat of `confirm-locks` also confirms a later cold start
 
-**State:** open, not reached
+**State:** fixed
 
 **Showed:** One gateway was away, and an engineer confirmed a cold start's locks under an
 `Idempotency-Key`. The unit cold-started again. The repeat under the same key ended the new wait too,
@@ -8,9 +8,10 @@ though nobody had checked the locks since.
 
 **Cause:** The route ignores the header, and the order names no generation.
 
-**Fix:** None yet. The order should name the generation that the engineer saw, and a keyed one should
-need it, as in [NEW-9](new-9.md).
+**Fix:** The order must give each turbine's generation as `if_generation`, with a key or without. A
+turbine in any other goes on waiting, and is listed as `unknown`. `tidal confirm-locks` reads the
+generations from the status when it is run.
 
-**Test:** `tests/bugs/promises/repro/keyed_repeat_confirms_a_later_cold_start.py`.
+**Test:** `MaintenanceLocks.AreNotConfirmedByARepeatOfTheOrderForAnEarlierColdStart`.
 
-**Cost:** none
+**Cost:** Interface: a call without the field is a 400 that says what to send.

@@ -1,6 +1,6 @@
 # NEW-2: A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk
 
-**State:** open, not reached
+**State:** fixed
 
 **Showed:** The promise check, with seed 9043, as a breach of L2. An unlock was saved while the gateways were apart. The power was cut,
 and that gateway lost its disk. The replicas and the turbine kept theirs, with the unlock. The other gateway locked the turbine again,
@@ -9,8 +9,15 @@ and it stayed stopped until a second unlock. This came with the fix of [CORE-2](
 **Cause:** A gateway restores every open entry that a unit of another generation lacks. It cannot tell a unit that started from older
 disks from one whose disks hold a later unlock.
 
-**Fix:** None yet. The unit would have to show that its state descends from the revision that took the lock.
+**Fix:** The unit's state keeps a lineage: the revision of the last lock in each of the last three
+generations that took one. A unit that descends from an entry's lock, and lacks its holder, has had the
+unlock, so the entry is ended. It must also descend from the last lock that the gateway saw it take,
+in case the holder locked again. A displaced holder clears the lineage. In any doubt the lock is restored.
 
-**Test:** `tests/bugs/promises/repro/removed_lock_returns_after_one_gateways_disk_is_lost.sh`, as an expected failure.
+**Test:** `MaintenanceLocks.StayRemovedThoughTheOnlyGatewayThatSawTheUnlockLostItsDisk`,
+`AreRestoredToDisksFromBetweenAnUnlockAndTheNextLock`, `Interlock.ShowsWhichLocksOfItsLastGenerationsItDescendsFrom`,
+`DoesNotPassADisplacedHolderOffAsOneWhoHasUnlocked`.
 
-**Cost:** none
+**Cost:** Format 11: 1 to 25 bytes in each proposal, report, answer and store. The lineage cannot clear a
+lock that was taken in format 10, or before three later generations that each took a lock. If the
+gateway's record of the unlock is lost too, such a lock is still restored.

@@ -50,9 +50,16 @@ class MaintenanceLocks : public Site {
     VersionedSetpoints newest = array.replica(turbine, 0).report.newest;
     const bool is_barred = is_barred_by_locks(newest.locks.value, request.change);
     if (!is_barred) {
+      newest.version.revision = newest.version.revision + 1;
+      SetpointState state{.version = newest.version,
+                          .configuration = array.replica(turbine, 0).report.configuration,
+                          .locks = newest.locks,
+                          .generation_id = newest.generation_id,
+                          .lock_lineage = newest.lock_lineage};
+      extend_lock_lineage(state, request.change);
+      newest.lock_lineage = state.lock_lineage;
       apply_to_locks(newest.locks.value, request.change, array.cycle());
       newest.setpoints.run = request.change.run.value_or(newest.setpoints.run);
-      newest.version.revision = newest.version.revision + 1;
     }
     report(turbine, [&](Report& it) {
       it.newest = newest;
@@ -130,6 +137,25 @@ class MaintenanceLocks : public Site {
     });
     for (Machine& machine : machines) machine.array.replica(1, 0).confirmations.clear();
   }
+
+  // Likewise, from disks that have all of this state.
+  void cold_start_from(Cycle generation, VersionedSetpoints saved) {
+    cold_start(generation, saved.locks.value);
+    report(1, [&](Report& it) {
+      it.newest.version.revision = saved.version.revision;
+      it.newest.lock_lineage = saved.lock_lineage;
+    });
+  }
+
+  // As a lock whose entries are all lost.
+  void lock_without_entry(const std::string& holder) {
+    report(1, [&](Report& it) {
+      it.newest.version.revision = it.newest.version.revision + 1;
+      it.newest.locks.value.held.push_back(lock_id_of(holder));
+    });
+  }
+
+  Json generation() { return call(0, "GET", "turbines/1").body["generation"]; }
 
   const Report& unit() { return machines[0].array.replica(1, 0).report; }
   bool holds(const std::string& name) { return unit().newest.locks.value.holds(lock_id_of(name)); }
@@ -464,9 +490,16 @@ TEST_F(MaintenanceLocks, AreConfirmedByAnEngineerOnceThoseOnRecordAreRestored) {
   kill(1);
   cold_start({1000});
   serve(1s);
-  const Json order{{"turbines", "all"}, {"reason", "permits checked"}};
+  const Json order{
+      {"turbines", "all"}, {"reason", "permits checked"}, {"if_generation", generation()}};
   EXPECT_EQ(call(0, "POST", "confirm-locks", order, olga).status, 403);
-  EXPECT_EQ(call(0, "POST", "confirm-locks", one, erin).status, 400);
+  for (const char* needed : {"reason", "if_generation"}) {
+    Json partial = order;
+    partial.erase(needed);
+    const Answered refusal = call(0, "POST", "confirm-locks", partial, erin);
+    EXPECT_EQ(refusal.status, 400);
+    EXPECT_THAT(refusal.body.value("detail", ""), HasSubstr(needed));
+  }
   EXPECT_FALSE(is_confirmed());
 
   const auto answer = begin(erin, "confirm-locks", order);
@@ -480,6 +513,21 @@ TEST_F(MaintenanceLocks, AreConfirmedByAnEngineerOnceThoseOnRecordAreRestored) {
   cold_start({2000});
   serve(3s);
   EXPECT_FALSE(is_confirmed()) << "the order was for one cold start";
+}
+
+TEST_F(MaintenanceLocks, AreNotConfirmedByARepeatOfTheOrderForAnEarlierColdStart) {
+  kill(1);
+  cold_start({1000});
+  serve(1s);
+  const Json order{{"turbines", {1}}, {"reason", "checked"}, {"if_generation", generation()}};
+  begin(site_token, "confirm-locks", order);
+  serve_until_confirmed();
+  cold_start({2000});
+  serve(1s);
+  const auto repeat = begin(site_token, "confirm-locks", order);
+  serve(3s);
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_EQ(repeat->body["unknown"], Json::array({1}));
 }
 
 TEST_F(MaintenanceLocks, StayRemovedThoughTheGatewaysWereApartAndOneNeverSawIt) {
@@ -537,6 +585,112 @@ TEST_F(MaintenanceLocks, WhoseEntriesAreLostAreRecordedAgainFromTheUnit) {
   EXPECT_FALSE(holds("olga"));
 }
 
+TEST_F(MaintenanceLocks, ThatOneGatewayHasOnlyJustShownAreRestored) {
+  machines[1].is_paused = true;
+  lock_without_entry("olga");
+  ASSERT_TRUE(until([&] { return !locks(0).empty(); }));
+  cold_start({1000});
+  machines[1].is_paused = false;
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, ThatWereShownOnlyWhileAColdStartWaitedAreRestored) {
+  kill(1);
+  cold_start({1000});
+  lock_without_entry("olga");
+  ASSERT_TRUE(until([&] { return !locks(0).empty(); }));
+  cold_start({2000});
+  start(1, /*waits=*/false);
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, ThatOnlyTheTurbineOfABlockedUnitShowedAreRestored) {
+  block_cold_start(true);
+  report(1, [](Report& it) {
+    it.sample.feedback.locks.value.changed = {950};
+    it.sample.feedback.locks.value.held.push_back(lock_id_of("olga"));
+  });
+  pass(200ms);
+  block_cold_start(false);
+  cold_start({2000});
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, StayRemovedThoughTheOnlyGatewayThatSawTheUnlockLostItsDisk) {
+  lock(olga, "divers");
+  wait_until_caught_up();
+  kill(1);
+  ASSERT_EQ(post(olga, "unlock", one).status, 200);
+  kill(0);
+  remove_all(folder(0));
+  cold_start_from({1000}, unit().newest);
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  serve_until_confirmed();
+  serve(6s);
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, StayRemovedThoughTheUnitColdStartsAgainBeforeTheGatewaysMeet) {
+  kill(1);
+  lock(olga, "divers");
+  pass(200ms);
+  kill(0);
+  cold_start_from({1000}, unit().newest);
+  report(1, [](Report& it) { it.awaits_locks = {false}; });
+  start(1, /*waits=*/false);
+  pass(500ms);
+  const Json hers{{"turbines", {1}}, {"holder", "olga"}, {"reason", "done"}};
+  ASSERT_EQ(post(site_token, "unlock", hers, 1).status, 200);
+  cold_start_from({2000}, unit().newest);
+  start(0, /*waits=*/false);
+  serve_until_confirmed();
+  serve(6s);
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, StayRemovedThoughTheUnitsLineageHasDroppedThemBeforeTheGatewaysMeet) {
+  kill(1);
+  lock(olga, "divers");
+  pass(200ms);
+  kill(0);
+  start(1, /*waits=*/false);
+  Json hers{{"turbines", {1}}, {"holder", "olga"}, {"reason", "work"}};
+  for (std::uint64_t count = 0; count < limits::lock_generations; ++count) {
+    cold_start_from({1000 + count}, unit().newest);
+    report(1, [](Report& it) { it.awaits_locks = {false}; });
+    pass(500ms);
+    ASSERT_EQ(lock(site_token, "oil", 1).status, 200);
+  }
+  ASSERT_EQ(post(site_token, "unlock", hers, 1).status, 200);
+  cold_start_from({2000}, unit().newest);
+  start(0, /*waits=*/false);
+  serve_until_confirmed();
+  serve(6s);
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, AreRestoredToDisksFromBetweenAnUnlockAndTheNextLock) {
+  lock(olga, "divers");
+  wait_until_caught_up();
+  cut(0, 1);
+  machines[1].is_paused = true;
+  post(olga, "unlock", one);
+  const VersionedSetpoints unlocked = unit().newest;
+  lock(olga, "again");
+  kill(0);
+  remove_all(folder(0));
+  machines[1].is_paused = false;
+  pass(500ms);
+  heal();
+  cold_start_from({1000}, unlocked);
+  start(0, /*waits=*/false);
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga")) << "gateway 1 has only the first entry, but saw the second lock";
+}
+
 TEST_F(MaintenanceLocks, KeepTheirReasonThoughAGatewayThatWasApartHasRecordedThemToo) {
   cut(0, 1);
   lock(olga, "divers");
@@ -563,10 +717,11 @@ TEST_F(MaintenanceLocks, AreNotConfirmedByAnOrderThatWaitedInAGatewayThatHung) {
   kill(1);
   cold_start({1000});
   serve(1s);
-  HttpRequest order{"POST",
-                    "/api/v1/confirm-locks",
-                    {{"Authorization", "Bearer secret"}},
-                    Json{{"turbines", {1}}, {"reason", "nobody is out"}}.dump()};
+  HttpRequest order{
+      "POST",
+      "/api/v1/confirm-locks",
+      {{"Authorization", "Bearer secret"}},
+      Json{{"turbines", {1}}, {"reason", "nobody is out"}, {"if_generation", generation()}}.dump()};
   order.arrived = machines[0].array.now;
   machines[0].is_paused = true;
   pass(5s);

@@ -158,9 +158,26 @@ void add_locks_command(CLI::App& app) {
   });
 }
 
+// As they are when the command is given. An order that is then delayed confirms no later cold
+// start.
+Json generations_of(gateway::Client& client, const std::vector<TurbineId>& turbines) {
+  const Json status = Json::parse(body_of(client.get(gateway::status_path)));
+  Json generations = Json::array();
+  for (const TurbineId turbine : turbines) {
+    const Json& rows = status.at("turbines");
+    generations.push_back(turbine < rows.size() ? rows[turbine].value("generation", Json{})
+                                                : Json{});
+  }
+  return generations;
+}
+
 void confirm_locks(const LockFlags& flags) {
   gateway::Client client = flags.order.connect();
-  const Json request{{"turbines", flags.order.turbines(client)}, {"reason", *flags.reason}};
+  const std::vector<TurbineId> chosen = flags.order.turbines(client);
+  client.prefer_best_informed();
+  const Json request{{"turbines", chosen},
+                     {"reason", *flags.reason},
+                     {"if_generation", generations_of(client, chosen)}};
   const std::string body =
       body_of(client.send("POST", "/api/v1/confirm-locks",
                           request.dump(-1, ' ', false, Json::error_handler_t::replace)));

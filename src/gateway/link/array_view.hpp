@@ -230,6 +230,12 @@ class ArrayView {
   // Grows whenever any turbine's newest setpoints change.
   [[nodiscard]] std::uint64_t setpoint_updates() const { return setpoint_updates_; }
 
+  // Whether its unit or the turbine has reported any. This costs far less than a whole view.
+  [[nodiscard]] bool shows_locks(TurbineId turbine) const {
+    const UnitRecord& unit = units_[turbine];
+    return unit.newest.locks.value.is_locked() || unit.sample.feedback.locks.value.is_locked();
+  }
+
   [[nodiscard]] TurbineView turbine(TurbineId turbine, LocalTime now) const;
   [[nodiscard]] Summary summary(LocalTime now) const;
   [[nodiscard]] ClockReadings clocks(LocalTime now, UtcTime utc) const {

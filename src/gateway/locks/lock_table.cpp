@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/range/iterator_range_core.hpp>
 
+#include "core/unit/interlock.hpp"
 #include "gateway/link/lock_holder.hpp"
 
 namespace tidal::gateway {
@@ -29,11 +30,21 @@ std::vector<std::span<const T>> rows_of(std::span<const T> all) {
 
 Json json_of(std::span<const LockPosition> positions) {
   Json body;
-  for (const auto& [turbine, generation, revision] : positions) {
+  for (const auto& [turbine, generation, revision, last_lock] : positions) {
+    Json at{generation.began.value, generation.id, revision.value};
+    if (last_lock) at.push_back({last_lock->generation, last_lock->number});
     body["turbines"].push_back(turbine);
-    body["positions"].push_back({generation.began.value, generation.id, revision.value});
+    body["positions"].push_back(std::move(at));
   }
   return body;
+}
+
+void append_rows(Ledger& ledger, const char* kind, LockId id, std::span<const LockPosition> all) {
+  for (const std::span<const LockPosition> row : rows_of(all)) {
+    Json body = json_of(row);
+    body["id"] = id;
+    ledger.append(kind, body, forever);
+  }
 }
 
 // An older build wrote only the turbines.
@@ -44,6 +55,7 @@ std::vector<LockPosition> positions_in(const Json& body) {
     if (body.contains("positions")) {
       const Json& at = body["positions"].at(positions.size());
       position = {turbine, {{at.at(0)}, at.at(1)}, {at.at(2)}};
+      if (at.size() > 3) position.last_lock = {at[3].at(0), at[3].at(1)};
     }
     positions.push_back(position);
   }
@@ -60,11 +72,29 @@ std::set<LockId> reported_locks(const TurbineView& view) {
   return ids;
 }
 
+LockPosition position_of(TurbineId turbine, const VersionedSetpoints& newest) {
+  LockPosition position{turbine, generation_of(newest), newest.version.revision};
+  if (!newest.lock_lineage.value.empty()) position.last_lock = newest.lock_lineage.value.back();
+  return position;
+}
+
+void LockTable::OpenEntry::note_held(const VersionedSetpoints& newest, LocalTime now) {
+  if (generation != generation_of(newest) || held_at == Revision{}) {
+    held_at = newest.version.revision;
+  }
+  generation = generation_of(newest);
+  settled_by = std::min(settled_by, now);
+  if (newest.lock_lineage.value.empty()) return;
+  seen_after = newest.lock_lineage.value.back();
+  if (!taken_by) taken_by = seen_after;
+}
+
 LockTable::LockTable(const EventLoop& loop, Ledger& ledger, const Credentials& credentials)
     : loop_(loop), ledger_(ledger), credentials_(credentials) {
   ledger.subscribe("lock", std::bind_front(&LockTable::apply_lock, this));
   ledger.subscribe("lock_ended", std::bind_front(&LockTable::apply_ending, this));
   ledger.subscribe("unlock", std::bind_front(&LockTable::apply_unlocks, this));
+  ledger.subscribe("lock_removed", std::bind_front(&LockTable::apply_removals, this));
 }
 
 // Oldest first.
@@ -82,6 +112,7 @@ std::vector<LockEntryRef> LockTable::open(std::span<const LockPosition> position
     Json body = json_of(row);
     body.update({{"holder", details.holder}, {"reason", details.reason}});
     if (details.since_utc_ms) body["since_utc_ms"] = *details.since_utc_ms;
+    if (details.may_be_old) body["may_be_old"] = true;
     const bool is_last = refs.size() + row.size() == positions.size();
     const LamportStamp stamp =
         ledger_.append("lock", body, forever, is_last ? settled : nullptr, peer_timeout).stamp;
@@ -120,25 +151,30 @@ void LockTable::end(std::span<const LockEntryRef> entries) {
 }
 
 void LockTable::record_unlocks(LockId id, std::span<const LockPosition> unlocks) {
-  for (const std::span<const LockPosition> row : rows_of(unlocks)) {
-    Json body = json_of(row);
-    body["id"] = id;
-    ledger_.append("unlock", body, forever);
-  }
+  append_rows(ledger_, "unlock", id, unlocks);
+}
+
+void LockTable::record_removals(LockId id, std::span<const LockPosition> locks) {
+  append_rows(ledger_, "lock_removed", id, locks);
 }
 
 // An entry that comes while the gateway catches up has had its outcome, and its ending comes too.
 // An older build recorded no outcome, and its lock must not wait for one while the turbine starts.
 void LockTable::apply_lock(const LedgerEntry& entry) {
   const LockDetails details{entry.body.at("holder"), entry.body.at("reason"),
-                            entry.body.value("since_utc_ms", milliseconds_of(entry.at))};
+                            entry.body.value("since_utc_ms", milliseconds_of(entry.at)),
+                            entry.body.value("may_be_old", false)};
   const LockId id = lock_id_of(details.holder);
   if (!details.holder.starts_with(unknown_holder_prefix)) holders_.emplace(id, details.holder);
-  for (const auto& [turbine, generation, revision] : positions_in(entry.body)) {
+  for (const auto& [turbine, generation, revision, last_lock] : positions_in(entry.body)) {
     const bool has_outcome = revision != Revision{} || !entry.body.contains("positions");
     const bool is_settled = has_outcome && !ledger_.status().is_current();
-    const OpenEntry opened{details, id, generation, revision,
-                           loop_.now() + (is_settled ? 0s : settling_time)};
+    const OpenEntry opened{details,
+                           id,
+                           generation,
+                           revision,
+                           loop_.now() + (is_settled ? 0s : settling_time),
+                           last_lock ? last_lock : lock_revision_of(generation.id, revision)};
     const LockEntryRef ref{turbine, entry.stamp};
     if (!ended_.contains(ref) && !was_unlocked(turbine, opened)) open_.emplace(ref, opened);
   }
@@ -154,16 +190,35 @@ void LockTable::apply_ending(const LedgerEntry& entry) {
 
 void LockTable::apply_unlocks(const LedgerEntry& entry) {
   const LockId id = entry.body.at("id");
-  for (const auto& [turbine, generation, revision] : positions_in(entry.body)) {
+  for (const auto& [turbine, generation, revision, last_lock] : positions_in(entry.body)) {
     Revision& last = last_unlocks_[{turbine, id, generation}];
     last = std::max(last, revision);
-    for (const LockEntryRef ref : open_entries(turbine, id)) {
-      if (was_unlocked(turbine, open_.at(ref))) open_.erase(ref);
-    }
+    drop_unlocked(turbine, id);
+  }
+}
+
+void LockTable::apply_removals(const LedgerEntry& entry) {
+  const LockId id = entry.body.at("id");
+  for (const LockPosition& one : positions_in(entry.body)) {
+    if (!one.last_lock) continue;
+    std::uint32_t& last = last_removed_[{one.turbine, id, one.last_lock->generation}];
+    last = std::max(last, one.last_lock->number);
+    drop_unlocked(one.turbine, id);
+  }
+}
+
+void LockTable::drop_unlocked(TurbineId turbine, LockId id) {
+  for (const LockEntryRef ref : open_entries(turbine, id)) {
+    if (was_unlocked(turbine, open_.at(ref))) open_.erase(ref);
   }
 }
 
 bool LockTable::was_unlocked(TurbineId turbine, const OpenEntry& entry) const {
+  const auto was_removed = [&](LockRevision lock) {
+    const auto last = last_removed_.find({turbine, entry.id, lock.generation});
+    return last != last_removed_.end() && lock.number <= last->second;
+  };
+  if (entry.has_only(was_removed)) return true;
   const auto unlock = last_unlocks_.find({turbine, entry.id, entry.generation});
   return entry.held_at != Revision{} && unlock != last_unlocks_.end() &&
          entry.held_at < unlock->second;
@@ -187,42 +242,34 @@ void LockTable::reconcile(const ArrayView& array) {
     const TurbineView view = array.turbine(ref.turbine, now);
     if (view.reintegrated_replicas == 0) continue;
     const LockSet& at_unit = view.newest.locks.value;
-    const Generation generation = generation_of(view.newest);
-    const Revision revision = view.newest.version.revision;
-    const bool was_held = entry.generation == generation && entry.held_at != Revision{};
     if (at_unit.holds(entry.id)) {
-      if (!was_held) entry.held_at = revision;
-      entry.generation = generation;
-      entry.settled_by = std::min(entry.settled_by, now);
-    } else if ((was_held && revision >= entry.held_at && !at_unit.held.full()) ||
-               was_unlocked_since(ref.turbine, entry, generation)) {
+      entry.note_held(view.newest, now);
+      continue;
+    }
+    const Generation generation = generation_of(view.newest);
+    const bool was_held_here = entry.generation == generation && entry.held_at != Revision{} &&
+                               view.newest.version.revision >= entry.held_at;
+    const auto is_ancestor = std::bind_front(descends_from, view.newest.lock_lineage.value);
+    const bool was_held = was_held_here || entry.has_only(is_ancestor);
+    const bool must_come_back = at_unit.held.full() && !entry.details.may_be_old;
+    if ((was_held && !must_come_back) || was_unlocked_since(ref.turbine, entry, generation)) {
       removed.push_back(ref);
-    } else if (was_held && revision >= entry.held_at) {
-      entry.generation = {};  // a restored lock may have displaced it, so it counts as lost
+    } else if (was_held) {
+      // A restored lock may have displaced it, so it counts as lost.
+      if (was_held_here) entry.generation = {};
+      entry.taken_by.reset();
     }
   }
   end(removed);
 }
 
-// A unit that awaits its locks may have old holders, which must still make room for the lost ones.
-void LockTable::record_missing(const ArrayView& array) {
-  const LocalTime now = loop_.now();
-  const auto before = std::exchange(missing_since_, {});
-  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
-    const TurbineView view = array.turbine(turbine, now);
-    if (view.reintegrated_replicas == 0 || view.awaits_locks) continue;
-    for (const LockId id : view.newest.locks.value.held) {
-      if (!open_entries(turbine, id).empty()) continue;
-      const auto known = before.find({turbine, id});
-      const LocalTime since = known == before.end() ? now : known->second;
-      if (now - since < settling_time) {
-        missing_since_[{turbine, id}] = since;
-        continue;
-      }
-      const LockPosition held{turbine, generation_of(view.newest), view.newest.version.revision};
-      open({&held, 1}, {holder_of(id)}, {});
-    }
-  }
+bool LockTable::lacks(LockId id, const LockPosition& seen, bool may_be_old) const {
+  const auto is_as_firm = [&](const auto& each) {
+    return each.second.id == id && (may_be_old || !each.second.details.may_be_old);
+  };
+  return std::ranges::none_of(entries_at(seen.turbine), is_as_firm) &&
+         !was_unlocked(seen.turbine,
+                       {.id = id, .generation = seen.generation, .held_at = seen.revision});
 }
 
 std::vector<LockEntryRef> LockTable::open_entries(TurbineId turbine, LockId id) const {
@@ -231,6 +278,18 @@ std::vector<LockEntryRef> LockTable::open_entries(TurbineId turbine, LockId id) 
     if (entry.id == id) refs.push_back(ref);
   }
   return refs;
+}
+
+std::vector<LockPosition> LockTable::revisions_of(TurbineId turbine, LockId id) const {
+  std::vector<LockPosition> positions;
+  for (const auto& [ref, entry] : entries_at(turbine)) {
+    if (entry.id != id || !entry.taken_by) continue;
+    positions.push_back({.turbine = turbine, .last_lock = entry.taken_by});
+    if (entry.seen_after && entry.seen_after != entry.taken_by) {
+      positions.push_back({.turbine = turbine, .last_lock = entry.seen_after});
+    }
+  }
+  return positions;
 }
 
 std::set<LockId> LockTable::open_locks(TurbineId turbine) const {
@@ -251,6 +310,14 @@ std::set<LockId> LockTable::lost_locks(TurbineId turbine, const TurbineView& vie
     if (is_other && entry.settled_by <= by && !view.newest.locks.value.holds(entry.id)) {
       ids.insert(entry.id);
     }
+  }
+  return ids;
+}
+
+std::set<LockId> LockTable::firm_locks(TurbineId turbine) const {
+  std::set<LockId> ids;
+  for (const auto& [ref, entry] : entries_at(turbine)) {
+    if (!entry.details.may_be_old) ids.insert(entry.id);
   }
   return ids;
 }
@@ -310,7 +377,7 @@ Json LockTable::json(TurbineId turbine, const TurbineView& view) const {
 std::string LockTable::describe(TurbineId turbine, const std::set<LockId>& ids) const {
   std::vector<std::string> parts;
   for (const LockId id : ids) {
-    const auto [holder, reason, since] = details_of(turbine, id);
+    const auto [holder, reason, since, may_be_old] = details_of(turbine, id);
     parts.push_back(reason.empty() ? holder : fmt::format("{} ({})", holder, reason));
   }
   std::ranges::sort(parts);

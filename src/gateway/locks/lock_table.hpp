@@ -15,7 +15,8 @@
 //   the same generation, and it was held      an unlock has removed it, so the entry is ended
 //   the same generation, and it was not       the unit has not taken it
 //   any other generation                      it is *lost*, and must be restored, unless it was
-//                                             held there and an unlock in this one is on record
+//                                             held there and an unlock in this one is on record, or
+//                                             the unit's lineage shows that it had the lock
 #pragma once
 
 #include <set>
@@ -29,6 +30,8 @@ struct LockDetails {
   std::string holder;
   std::string reason;  // empty if it has been lost
   std::optional<std::int64_t> since_utc_ms;
+  // It was only seen before a cold start was confirmed, so old disks may have brought it back.
+  bool may_be_old = false;
 };
 
 // One turbine's part in an entry.
@@ -44,10 +47,15 @@ struct LockPosition {
   TurbineId turbine = 0;
   Generation generation;  // zero if the gateway had not heard the unit
   Revision revision;      // zero if it is not known to have been decided
+  // For a lock that was only seen: the last that the unit had taken. Otherwise it is the above.
+  std::optional<LockRevision> last_lock;
 };
 
 // The locks that the unit or its turbine has reported.
 std::set<LockId> reported_locks(const TurbineView& view);
+
+// Where in its unit's history the locks of `newest` are known to have been held.
+LockPosition position_of(TurbineId turbine, const VersionedSetpoints& newest);
 
 class LockTable {
  public:
@@ -62,15 +70,21 @@ class LockTable {
   void end(std::span<const LockEntryRef> entries);
   // Ends the holder's entries from before these unlocks, even those that have yet to arrive here.
   void record_unlocks(LockId id, std::span<const LockPosition> unlocks);
+  // Likewise for those from `revisions_of` before an unlock. A unit's lineage may have dropped
+  // them.
+  void record_removals(LockId id, std::span<const LockPosition> locks);
 
   // Compares the entries with what the deciding units report, and ends those that were removed.
   void reconcile(const ArrayView& array);
-  // Opens an entry for each lock that a unit has long held without one, so that the ledger is a
-  // copy again after the gateways have lost their disks.
-  void record_missing(const ArrayView& array);
 
+  // Whether a lock that was seen there has neither an entry that is as firm, nor a later unlock.
+  [[nodiscard]] bool lacks(LockId id, const LockPosition& seen, bool may_be_old) const;
   [[nodiscard]] std::vector<LockEntryRef> open_entries(TurbineId turbine, LockId id) const;
+  // Each `last_lock` after which the holder is known to have held a lock there.
+  [[nodiscard]] std::vector<LockPosition> revisions_of(TurbineId turbine, LockId id) const;
   [[nodiscard]] std::set<LockId> open_locks(TurbineId turbine) const;
+  // Those of them that never make room for another.
+  [[nodiscard]] std::set<LockId> firm_locks(TurbineId turbine) const;
   [[nodiscard]] std::set<TurbineId> turbines_with_open_locks() const;
 
   // With `by`, only those whose entries have been here for so long that no ending is on its way.
@@ -79,6 +93,8 @@ class LockTable {
 
   // Those reported or lost, and while the unit is not deciding all that are open.
   [[nodiscard]] std::set<LockId> locks_at(TurbineId turbine, const TurbineView& view) const;
+
+  [[nodiscard]] std::string holder_of(LockId id) const;
 
   // Another name with an open entry there, which the unit could not tell from this one.
   [[nodiscard]] std::optional<std::string> colliding_holder(TurbineId turbine,
@@ -98,17 +114,28 @@ class LockTable {
     Generation generation;
     Revision held_at;
     LocalTime settled_by;
+    // A unit that descends from both has had the lock. The holder may have locked again after the
+    // entry's revision, so the second is the last lock that the unit had taken when last seen.
+    std::optional<LockRevision> taken_by;
+    std::optional<LockRevision> seen_after;
+
+    // Whether its revisions are known, and `fits` holds for each.
+    [[nodiscard]] bool has_only(const auto& fits) const {
+      return taken_by && fits(*taken_by) && (!seen_after || fits(*seen_after));
+    }
+    void note_held(const VersionedSetpoints& newest, LocalTime now);
   };
 
   void apply_lock(const LedgerEntry& entry);
   void apply_ending(const LedgerEntry& entry);
   void apply_unlocks(const LedgerEntry& entry);
+  void apply_removals(const LedgerEntry& entry);
+  void drop_unlocked(TurbineId turbine, LockId id);
   [[nodiscard]] bool was_unlocked(TurbineId turbine, const OpenEntry& entry) const;
   [[nodiscard]] bool was_unlocked_since(TurbineId turbine, const OpenEntry& entry,
                                         Generation current) const;
   // From the newest open entry that has a reason. Without one there is only the holder's name.
   [[nodiscard]] LockDetails details_of(TurbineId turbine, LockId id) const;
-  [[nodiscard]] std::string holder_of(LockId id) const;
   [[nodiscard]] auto entries_at(TurbineId turbine) const;
 
   const EventLoop& loop_;
@@ -117,8 +144,8 @@ class LockTable {
   std::map<LockEntryRef, OpenEntry> open_;
   std::set<LockEntryRef> ended_;
   std::map<std::tuple<TurbineId, LockId, Generation>, Revision> last_unlocks_;
+  std::map<std::tuple<TurbineId, LockId, GenerationId>, std::uint32_t> last_removed_;
   std::map<LockId, std::string> holders_;  // of every entry, open or not
-  std::map<std::pair<TurbineId, LockId>, LocalTime> missing_since_;
 };
 
 }  // namespace tidal::gateway

@@ -49,10 +49,11 @@ LockRestorer::LockRestorer(Gateway& gateway, const EventLoop& loop, AuditLog& tr
 }
 
 void LockRestorer::advance() {
-  if (loop_.now() < next_turn_) return;
+  const bool is_turn = loop_.now() >= next_turn_;
+  if (is_turn || recorder_.is_behind()) recorder_.record(loop_.now());
+  if (!is_turn) return;
   next_turn_ = loop_.now() + array_.cycle_length() * turn_cycles;
   table_.reconcile(array_);
-  if (ledger_.status().is_current()) table_.record_missing(array_);
   note_waits();
   for (const TurbineId turbine : table_.turbines_with_open_locks()) {
     if (turbine < array_.turbines()) restore(turbine);
@@ -131,7 +132,7 @@ void LockRestorer::restore(TurbineId turbine) {
   const LockSet& at_unit = view.newest.locks.value;
   const Change change = relock_change(
       at_unit, table_.lost_locks(turbine, view, is_urgent ? LocalTime::max() : loop_.now()),
-      view.configuration.format >= 11 ? std::optional{table_.open_locks(turbine)} : std::nullopt);
+      view.configuration.format >= 11 ? std::optional{table_.firm_locks(turbine)} : std::nullopt);
   const std::set<LockId> added = added_by(change, at_unit);
   if (added.empty()) return;
   audit({.turbines = {turbine}, .who = "the gateway"}, "after a cold start from older disks",
@@ -174,13 +175,15 @@ bool LockRestorer::may_be_locked(TurbineId turbine) const {
   return !table_.open_locks(turbine).empty();
 }
 
-void LockRestorer::confirm_by_order(std::span<const TurbineId> turbines, LocalTime arrived,
-                                    Done done) {
+void LockRestorer::confirm_by_order(std::span<const TurbineId> turbines,
+                                    std::span<const GenerationId> seen, Done done) {
+  note_waits();
   Order order{.deadline = loop_.now() + order_lifetime, .done = std::move(done)};
-  for (const TurbineId turbine : turbines) {
+  for (std::size_t position = 0; const TurbineId turbine : turbines) {
+    const GenerationId named = seen[position++];
     const TurbineView view = view_of(turbine);
     const auto wait = waits_.find(turbine);
-    if (wait != waits_.end() && wait->second.first_seen <= arrived) {
+    if (wait != waits_.end() && wait->second.generation.id == named) {
       wait->second.ordered_until = order.deadline;
       order.awaited[turbine] = wait->second.generation;
     } else if (view.reintegrated_replicas > 0 && !view.awaits_locks) {

@@ -11,7 +11,7 @@
 // before it is confirmed.
 #pragma once
 
-#include "gateway/locks/lock_table.hpp"
+#include "gateway/locks/recorder.hpp"
 #include "gateway/orders/routes.hpp"
 
 namespace tidal::gateway {
@@ -33,9 +33,10 @@ class LockRestorer {
 
   void advance();
 
-  // Goes by this gateway's ledger as it is. The order is only for cold starts that were known when
-  // it arrived, and lapses when `done` is called, within two seconds.
-  void confirm_by_order(std::span<const TurbineId> turbines, LocalTime arrived, Done done);
+  // Goes by this gateway's ledger as it is. The order is only for the generation that it names
+  // for each turbine, and lapses when `done` is called, within two seconds.
+  void confirm_by_order(std::span<const TurbineId> turbines, std::span<const GenerationId> seen,
+                        Done done);
 
  private:
   // A unit's wait for its locks to be confirmed.
@@ -75,6 +76,7 @@ class LockRestorer {
   Dispatcher& dispatcher_;
   Ledger& ledger_;
   LockTable& table_;
+  LockRecorder recorder_{array_, table_};
   const ArrayConfig& config_;
   std::map<TurbineId, Wait> waits_;
   std::vector<Order> orders_;

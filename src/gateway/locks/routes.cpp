@@ -191,6 +191,7 @@ void LockRoutes::unlock(LockCall call) {
   for (auto position = std::ssize(order.turbines); position-- > 0;) {
     const TurbineId turbine = order.turbines[position];
     const TurbineView view = view_of(turbine);
+    std::ranges::copy(table_.revisions_of(turbine, id), std::back_inserter(call.held));
     const bool has_no_lock = table_.open_entries(turbine, id).empty() &&
                              view.reintegrated_replicas > 0 && !reported_locks(view).contains(id);
     if (!has_no_lock) continue;
@@ -243,7 +244,7 @@ void LockRoutes::record_lock(const LockCall& call) {
     if (position.generation == generation_of(newest)) {
       position.revision = one.revision;
     } else if (newest.locks.value.holds(lock_id_of(call.details.holder))) {
-      position = {one.turbine, generation_of(newest), newest.version.revision};
+      position = position_of(one.turbine, newest);
     }
   }
   table_.replace(call.earlier, outcomes, call.details);
@@ -265,6 +266,9 @@ void LockRoutes::record_unlock(const LockCall& call) {
   std::erase_if(ended, [&](LockEntryRef ref) { return !unlocked.contains(ref.turbine); });
   table_.end(ended);
   table_.record_unlocks(call.submission.change.unlock.value, positions);
+  std::vector<LockPosition> removed = call.held;
+  std::erase_if(removed, [&](const LockPosition& one) { return !unlocked.contains(one.turbine); });
+  table_.record_removals(call.submission.change.unlock.value, removed);
 }
 
 bool LockRoutes::is_confirmed(const LockCall& call, const TurbineResult& one) const {
@@ -306,8 +310,14 @@ void LockRoutes::post_confirmation(const Call& call) {
   Fields fields{call.request.body};
   const std::vector<TurbineId> turbines = take_turbines(fields, array_.numbers());
   const std::optional<std::string> reason = take_line(fields, "reason", longest_reason);
+  const std::vector<GenerationId> seen = take_generations(fields, turbines.size());
   fields.expect_no_more();
   if (!reason) reject("reason", "is needed; say how you know that nobody is at work on them");
+  if (seen.empty()) {
+    reject("if_generation",
+           "is needed, or a repeat could confirm a later cold start; copy each turbine's "
+           "generation from /api/v1/status");
+  }
 
   const auto act = [=, this, arrived = call.request.arrived.value_or(call.now),
                     respond = call.respond](const AuditLog::Conclude& conclude) {
@@ -316,7 +326,7 @@ void LockRoutes::post_confirmation(const Call& call) {
       conclude({AuditOutcome::refused, why});
       return respond(problem_response(HttpStatus::conflict, why));
     }
-    restorer_.confirm_by_order(turbines, arrived, [=](const LockRestorer::OrderResult& result) {
+    restorer_.confirm_by_order(turbines, seen, [=](const LockRestorer::OrderResult& result) {
       const Json body{{"confirmed", result.confirmed},
                       {"not_awaiting", result.not_awaiting},
                       {"unknown", result.unknown}};

@@ -27,6 +27,7 @@ class LockRoutes {
     AuditLog::Conclude conclude;
     std::map<TurbineId, Generation> asked_in;
     std::vector<LockEntryRef> earlier;     // the holder's entries when it was asked for
+    std::vector<LockPosition> held;        // and the revisions of those, for an unlock
     std::vector<LockEntryRef> opened;      // by a lock
     std::optional<LedgerReceipt> receipt;  // of those
     Result result;

@@ -54,20 +54,6 @@ std::optional<RequestLabel> take_label(Fields& fields, std::size_t count) {
                       first_attempt.value_or(false)};
 }
 
-// Null stands for a unit that has none.
-std::vector<GenerationId> generations_from(const Json& given, std::size_t count) {
-  std::vector<GenerationId> generations;
-  for (std::size_t position = 0; position < count; ++position) {
-    const Json& item = given.is_array() && given.size() == count ? given[position] : given;
-    const auto one = item.is_string() ? generation_from(item.get<std::string>()) : std::nullopt;
-    if (!one && !item.is_null()) {
-      reject("if_generation", "must be the turbine's generation, or a list with one for each");
-    }
-    generations.push_back(one.value_or(GenerationId{}));
-  }
-  return generations;
-}
-
 void put_generation(OrderedJson& object, GenerationId generation) {
   if (generation != GenerationId{}) object["generation"] = text_of(generation);
 }
@@ -86,9 +72,9 @@ Submission complete(Fields& fields, const Change& change, const TurbineNumbers& 
   if (const std::optional<Json> seen = fields.take("if_revision")) {
     submission.seen = one_for_each<Revision>("if_revision", *seen, count, 0);
   }
-  if (const std::optional<Json> seen_in = fields.take("if_generation")) {
-    if (submission.seen.empty()) reject("if_generation", "must come with if_revision");
-    submission.seen_in = generations_from(*seen_in, count);
+  submission.seen_in = take_generations(fields, count);
+  if (!submission.seen_in.empty() && submission.seen.empty()) {
+    reject("if_generation", "must come with if_revision");
   }
   submission.start = fields.ordinal<Cycle>("start_cycle", 1).value_or(Cycle{});
   fields.expect_no_more();
@@ -172,6 +158,21 @@ std::vector<KnownStops> take_known_stops(Fields& fields, std::size_t count) {
   std::vector<KnownStops> known = known_stops_from(*given);
   if (known.size() != count) reject("known_stops", "must have one entry for each turbine");
   return known;
+}
+
+// Null stands for a unit that has none.
+std::vector<GenerationId> take_generations(Fields& fields, std::size_t count) {
+  const std::optional<Json> given = fields.take("if_generation");
+  std::vector<GenerationId> generations;
+  for (std::size_t position = 0; given && position < count; ++position) {
+    const Json& item = given->is_array() && given->size() == count ? (*given)[position] : *given;
+    const auto one = item.is_string() ? generation_from(item.get<std::string>()) : std::nullopt;
+    if (!one && !item.is_null()) {
+      reject("if_generation", "must be the turbine's generation, or a list with one for each");
+    }
+    generations.push_back(one.value_or(GenerationId{}));
+  }
+  return generations;
 }
 
 Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,

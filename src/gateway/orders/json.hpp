@@ -16,6 +16,7 @@ class Fields;
 
 std::vector<TurbineId> take_turbines(Fields& fields, const TurbineNumbers& turbines);
 std::vector<KnownStops> take_known_stops(Fields& fields, std::size_t count);
+std::vector<GenerationId> take_generations(Fields& fields, std::size_t count);  // if_generation
 Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,
                            const Ratings& ratings);
 Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines,

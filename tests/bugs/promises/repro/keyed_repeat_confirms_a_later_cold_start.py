@@ -24,11 +24,13 @@ async def main(folder):
         await need(awaits, "the unit to await its locks")
 
     async def confirm():
-        return await site.call(0, "/confirm-locks", {"turbines": [0], "reason": "checked"}, key="once")
+        return await site.call(0, "/confirm-locks", order, key="once")
 
     await cold_start()
+    order = {"turbines": [0], "reason": "checked"}
     if (await confirm())["status"] == 400:
-        return False, "a confirmation is refused under a key"
+        order["if_generation"] = (await site.row(0))["generation"]
+        await confirm()
     await need(is_confirmed, "the first confirmation")
     await cold_start()
     if not IS_CONTROL:

@@ -20,7 +20,7 @@ async def main(folder):
         return row.get("whole_replicas") == 3 and row.get("locks")
 
     await need(is_locked, "the unit to show its lock")
-    await site.call(1, "/confirm-locks", one | {"reason": "checked"})
+    await site.call(1, "/confirm-locks", one | {"reason": "checked", "if_generation": (await site.row(0, 1))["generation"]})
     await asyncio.sleep(0.5)
     await site.saved(1, "/unlock", one | {"reason": "done"})
     await asyncio.sleep(1)

@@ -1,0 +1,36 @@
+#include "gateway/locks/recorder.hpp"
+
+namespace tidal::gateway {
+
+// A lone replica may have a removed lock on an old disk. Its word counts only with a lineage, by
+// which the entry can be ended again. A turbine may have the only copy while its unit is blocked.
+void LockRecorder::record(LocalTime now) {
+  updates_ = array_.setpoint_updates();
+  for (TurbineId turbine = 0; turbine < array_.turbines(); ++turbine) {
+    if (!array_.shows_locks(turbine)) continue;
+    const TurbineView view = array_.turbine(turbine, now);
+    const LockSet& at_unit = view.newest.locks.value;
+    const LockSet& at_turbine = view.sample.feedback.locks.value;
+    const LockPosition position = position_of(turbine, view.newest);
+    if (view.state == TurbineState::held && view.is_measured() &&
+        at_turbine.changed > at_unit.changed) {
+      note(at_turbine, {turbine}, /*may_be_old=*/true);
+    } else if (view.has_setpoints || (position.last_lock && view.condition != Condition::stale)) {
+      note(at_unit, position, view.reintegrated_replicas == 0 || view.awaits_locks);
+    }
+  }
+  for (const auto& [lock, positions] : std::exchange(unwritten_, {})) {
+    table_.open(positions, {.holder = table_.holder_of(lock.first), .may_be_old = lock.second}, {});
+  }
+}
+
+void LockRecorder::note(const LockSet& locks, const LockPosition& position, bool may_be_old) {
+  const Sighting sighting{position.generation, locks.changed, may_be_old};
+  for (const LockId id : locks.held) {
+    if (!table_.lacks(id, position, may_be_old)) continue;
+    if (std::exchange(recorded_[{position.turbine, id}], sighting) == sighting) continue;
+    unwritten_[{id, may_be_old}].push_back(position);
+  }
+}
+
+}  // namespace tidal::gateway
