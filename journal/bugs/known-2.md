@@ -20,4 +20,4 @@ waives the known stops only for a unit in format 11.
 **Cost:** Format 11. After a cold start, `if_revision` without `if_generation` can conflict
 needlessly, and the answer then says so.
 
-**Attacked:** After a power cut a bare `if_revision` was refused, even a right one. After the loss of every disk it undid a stop: [NEW-15](new-15.md).
+**Attacked:** After a power cut a bare `if_revision` was refused, even a right one. After the loss of every disk it undid a stop, which is fixed: [NEW-15](new-15.md).

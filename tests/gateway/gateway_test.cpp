@@ -483,10 +483,28 @@ TEST_F(OrdersToRun, ThatAreRetriesRelyOnTheirRevisionOnlyIfTheUnitTellsGeneratio
   for (const Format format : {Format{10}, Format{11}}) {
     configure(0, {.format = format});
     run(100ms);
-    EXPECT_EQ(known_stop_of({{0}, {.run = true}, retry(), {Revision{4}}}),
-              format == 11 ? stop : StopId{});
+    Submission order{{0}, {.run = true}, retry(), {Revision{4}}};
+    if (format == 11) order.seen_in = {GenerationId{1}};
+    EXPECT_EQ(known_stop_of(order), format == 11 ? stop : StopId{});
     run(1s);
   }
+}
+
+// The command line adds the stops that it finds when it sends, which its operator may not have
+// seen.
+TEST_F(OrdersToRun, WithARevisionButNoGenerationLiftNoStopAndAreToldWhatToSend) {
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
+  configure(0, {.format = 11});
+  run(100ms);
+  Submission order{.turbines = {0}, .change = {.run = true}, .seen = {Revision{3}}};
+  EXPECT_EQ(known_stop_of(order), StopId{});
+  answer({0, 0}, Outcome::stopped_since);
+  EXPECT_THAT(gateway.take_finished().at(0).result.turbines.at(0).detail,
+              testing::HasSubstr("if_generation"));
+  order.known_stops = {{stop}};
+  EXPECT_EQ(known_stop_of(order), StopId{});
+  order.seen_in = {GenerationId{1}};
+  EXPECT_EQ(known_stop_of(order), stop);
 }
 
 TEST_F(OrdersToRun, ThatWaitedAtABridgeNameTheStopThatItKnewEvenAtTheFirstAttempt) {

@@ -199,6 +199,25 @@ TEST_F(IdempotencyKeys, AGatewayThatCannotCheckAKeySendsABareStopAndNoOther) {
   EXPECT_EQ(await(bare).status, 200);
 }
 
+TEST_F(IdempotencyKeys, AnUncheckedStopIsMadeOnlyWhereItsUnitDoesNotRememberItAndSaysSo) {
+  cut(0, 1);
+  kill(0);
+  start(0, /*waits=*/false);
+  pass(300ms);
+  const Pending stop = post(0, {{"turbines", {0, 1}}, {"run", false}});
+  answer(0, 0, Outcome::on_disk);
+  pass(40ms);  // turbine 1 does not answer the question
+  const Cycle now = machines[0].array.cycle();
+  for (const Request& each : sent(0, 0)) EXPECT_LT(each.expiry, now);
+  ASSERT_THAT(sent(0, 1), testing::Not(testing::IsEmpty()));
+  EXPECT_GT(sent(0, 1).back().expiry, now);
+  answer(0, 1, Outcome::on_disk);
+  const Answered answered = await(stop);
+  EXPECT_EQ(answered.status, 200);
+  EXPECT_FALSE(answered.body["results"][0].contains("detail"));
+  EXPECT_THAT(answered.body["results"][1].value("detail", ""), testing::HasSubstr("the second"));
+}
+
 TEST_F(IdempotencyKeys, ABareStopDoesNotWaitForAGatewayThatIsAway) {
   machines[1].is_paused = true;
   post(0, {{"turbines", {0}}, {"run", false}});

@@ -96,6 +96,34 @@ TEST_F(RequestConditions, AStopsKeyIsCheckedLikeAnyOther) {
   EXPECT_EQ(answer_to(repeat).value().outcome, Outcome::unchecked);
 }
 
+TEST_F(RequestConditions, AKeyedStopIsRememberedInItsGenerationForNearlyAsLongAsItsKey) {
+  setpoint_state.configuration.format = 11;
+  Request keyed = request(stop);
+  keyed.key = KeyCheck{};
+  step({keyed});
+  step({request({.run = true})});
+  save();
+  ASSERT_EQ(answer_to(keyed).value().outcome, Outcome::on_disk);
+  keyed.expiry = {1};
+  const auto ask_after = [&](Duration span) {
+    cycle = cycle + span / 10ms;
+    step();
+    persister.forget_keyed_stops(10ms);
+    step({keyed});
+    save();
+    return answer_to(keyed).value();
+  };
+  const Answer remembered = ask_after(58min);
+  EXPECT_EQ(remembered.outcome, Outcome::on_disk);
+  EXPECT_EQ(remembered.revision, Revision{1});
+  EXPECT_TRUE(setpoint_state.newest().setpoints.run);
+
+  RevisionLog after_cold_start = persister.log();
+  after_cold_start.extend({.version = {.generation = cycle}}, {});
+  EXPECT_FALSE(after_cold_start.keyed_stop_of(keyed));
+  EXPECT_EQ(ask_after(2min).outcome, Outcome::forgotten);
+}
+
 TEST_F(RequestConditions, AStopThatExpiredInTheLongestOutageIsKnownNotToHaveApplied) {
   step({request(power)});
   const Request late = request(stop);

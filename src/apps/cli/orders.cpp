@@ -83,7 +83,8 @@ struct SeenFlags {
                 "Refuse if a value named has been set since this revision, as in `tidal status`")
             ->type_name("N");
     command
-        .add_option("--if-generation", generation, "The generation that went with that revision")
+        .add_option("--if-generation", generation,
+                    "The generation that went with that revision; needed to lift a stop")
         ->type_name("ID")
         ->check(check)
         ->needs(if_revision);

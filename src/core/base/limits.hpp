@@ -63,6 +63,11 @@ static_assert(receipt_kept_cycles + lead_time_cycles <= UINT8_MAX);  // see Rece
 inline constexpr std::size_t receipts = 32;
 static_assert(receipts >= 2 * requests_per_cycle);
 
+// Each replica also remembers this many stops that had an idempotency key. That is for less than
+// the hour after which a key may name a new request.
+inline constexpr std::size_t keyed_stops = 16;
+inline constexpr std::chrono::minutes keyed_stop_kept{59};
+
 inline constexpr std::size_t waiting_requests = 256;  // at one replica, not yet answered
 // When a request changes many turbines, replicas that share a disk spread their writes over this
 // many cycles.

@@ -29,6 +29,7 @@ bool Learner::learn(ReplicaContext& replica, const Proposal& proposal) {
   static constexpr Requests unknown;
   const bool has_inputs = proposal.hash == hash && proposal.inputs;
   persister.persist(setpoints, state.cycle, has_inputs ? proposal.inputs->requests : unknown);
+  persister.forget_keyed_stops(replica.timetable.timing.cycle);
   keep_ceiling_for_turbine(replica);
 
   const ReplicaIndex self = replica.self.index;

@@ -25,9 +25,19 @@ std::optional<Outcome> refusal_of(const Request& request, const SetpointPersiste
   return would_undo_a_stop(state, request) ? Outcome::stopped_since : Outcome::expired;
 }
 
+// Not every replica has the same keyed stops. So they answer only a request that no leader will
+// take.
+std::optional<AssignedRevision> known_revision_of(const Request& request,
+                                                  const SetpointPersister& persister) {
+  if (const auto assigned = persister.log().revision_of(request)) return assigned;
+  const bool is_closed =
+      persister.cycle() > request.expiry || may_repeat_a_key(persister.state(), request);
+  return is_closed ? persister.log().keyed_stop_of(request) : std::nullopt;
+}
+
 std::optional<Answer> answer_to(const Request& request, const SetpointPersister& persister) {
   const VersionedSetpoints newest = persister.state().newest_setpoints();
-  if (const auto assigned = persister.log().revision_of(request)) {
+  if (const auto assigned = known_revision_of(request, persister)) {
     const auto [revision, start] = *assigned;
     // A generation that left no trace on any disk may have run without it since that start.
     if (start < newest.version.generation) {

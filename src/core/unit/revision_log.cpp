@@ -51,6 +51,10 @@ void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
     if (entries_.size() == most_entries) drop_oldest(1);
     entries_.push_back(entry);
     version_.revision = version_.revision + 1;
+    if (request != nullptr && request->key && is_stop(request->change)) {
+      if (keyed_stops_.full()) keyed_stops_.pop_front();
+      keyed_stops_.push_back({receipt_id_of(*request), {version_.revision, entry.start}});
+    }
   }
 }
 
@@ -60,6 +64,22 @@ void RevisionLog::forget_old(Cycle now) {
     return now - each.start <= (is_lasting ? lasting_cycles : limits::receipt_kept_cycles);
   });
   if (kept != entries_.begin()) drop_oldest(static_cast<std::size_t>(kept - entries_.begin()));
+}
+
+void RevisionLog::forget_keyed_stops(Cycle now, Duration cycle_length) {
+  keyed_stops_.erase_if([&](const KeyedStop& each) {
+    return now - each.assigned.start > limits::keyed_stop_kept / cycle_length;
+  });
+}
+
+std::optional<AssignedRevision> RevisionLog::keyed_stop_of(const Request& request) const {
+  if (!request.key) return std::nullopt;
+  const RequestId receipt = receipt_id_of(request);
+  std::optional<AssignedRevision> newest;
+  for (const KeyedStop& each : keyed_stops_) {
+    if (each.receipt == receipt) newest = each.assigned;
+  }
+  return newest;
 }
 
 // Most requests that are asked about are among the newest.
@@ -89,10 +109,12 @@ std::optional<Setpoints> RevisionLog::setpoints_of(Revision revision) const {
 void RevisionLog::add_regions(Regions& regions) {
   add_region(regions, version_, dropped_setpoints_);
   if (!entries_.empty()) add_region(regions, entries_.front(), entries_.back());
+  if (!keyed_stops_.empty()) add_region(regions, keyed_stops_);
 }
 
 void RevisionLog::start_over(const SetpointState& state) {
   entries_.clear();
+  if (state.version.generation != version_.generation) keyed_stops_.clear();
   version_ = {state.version.generation, state.last_without_receipt()};
   dropped_start_ = state.dropped_start;
   dropped_setpoints_ = setpoints_in(state, version_.revision);

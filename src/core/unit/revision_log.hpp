@@ -6,6 +6,9 @@
 // decided state. A replica that was away while some receipts came and went has a gap in its log,
 // which is never filled. It cannot tell whether a request that is old enough to lie in the gap is a
 // repeat. As leader it takes such a request only from a follower that has ruled that out.
+//
+// A stop is made even if no gateway can check its idempotency key. So the log keeps the last keyed
+// stops of its generation for much longer, and a gateway asks about those first.
 #pragma once
 
 #include <optional>
@@ -23,8 +26,10 @@ class RevisionLog {
   // `requests` are the inputs of the step that made this decided state, if they are at hand.
   void extend(const SetpointState& state, const Requests& requests);
   void forget_old(Cycle now);
+  void forget_keyed_stops(Cycle now, Duration cycle_length);
 
   [[nodiscard]] std::optional<AssignedRevision> revision_of(const Request& request) const;
+  [[nodiscard]] std::optional<AssignedRevision> keyed_stop_of(const Request& request) const;
 
   // Whether it has every revision that the request can have become, so far as they are decided.
   [[nodiscard]] bool covers(const Request& request) const {
@@ -49,6 +54,11 @@ class RevisionLog {
     std::optional<Setpoints> setpoints;
   };
 
+  struct KeyedStop {
+    RequestId receipt{};
+    AssignedRevision assigned;
+  };
+
   void start_over(const SetpointState& state);
   void drop_oldest(std::size_t count);
   [[nodiscard]] Revision last_dropped() const { return version_.revision - std::ssize(entries_); }
@@ -58,6 +68,7 @@ class RevisionLog {
   std::optional<Setpoints> dropped_setpoints_;  // likewise
   std::vector<LoggedRevision>
       entries_;  // reserved, so that a quiet turbine touches none of the memory
+  Bounded<KeyedStop, limits::keyed_stops> keyed_stops_;  // oldest first
 };
 
 }  // namespace tidal

@@ -28,6 +28,7 @@ class SetpointPersister {
     log_.extend(decided, requests);
     log_.forget_old(cycle);
   }
+  void forget_keyed_stops(Duration cycle_length) { log_.forget_keyed_stops(cycle_, cycle_length); }
   void persist(const Assignment& assignment) { disk_state_.assignment = assignment; }
   void raise_ceiling(Cycle cycle) { disk_state_.ceiling = {std::max(ceiling(), cycle)}; }
 

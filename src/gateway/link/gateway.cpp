@@ -49,6 +49,11 @@ bool is_sent_in_two(const Submission& submission) {
          (!submission.seen.empty() || submission.is_overdue);
 }
 
+// Whether a request with this expiry only asks what the unit knows of a stop's key.
+bool is_question(const Submission& submission, Cycle expiry) {
+  return expiry == only_ask && submission.label && !submission.label->checks.empty();
+}
+
 // The ids of the requests that follow from one. Every gateway works out the same.
 enum class Successor : std::uint8_t { reissue, values };
 RequestId id_after(RequestId id, Successor successor) {
@@ -56,9 +61,23 @@ RequestId id_after(RequestId id, Successor successor) {
   return RequestId{static_cast<std::uint64_t>(hash_of(parts)) | 1U};
 }
 
+// Whether it is an order to run with a revision, but without the generation of that. A unit that
+// has lost every disk takes itself for new, so a number alone cannot show which stops were seen.
+bool starts_on_bare_revision(const Submission& submission, std::size_t position, Format format) {
+  const bool has_generation =
+      !submission.seen_in.empty() && submission.seen_in[position] != GenerationId{};
+  return submission.change.run.value_or(false) && !submission.seen.empty() && !has_generation &&
+         (format >= 11 || format == 0);
+}
+
 // For a refusal that a fuller request might not have met.
 std::string advice_on(const TurbineResult& result, const Submission& submission,
-                      std::size_t position) {
+                      std::size_t position, Format format) {
+  if (result.reason == Reason::stopped_since &&
+      starts_on_bare_revision(submission, position, format)) {
+    return "a revision number alone lifts no stop, as it may have been used twice; look at the "
+           "turbine, and give its generation along with the revision (if_generation)";
+  }
   if (result.reason == Reason::stopped_since && !is_first_attempt(submission) &&
       submission.known_stops.empty()) {
     return "what may be a repeat lifts only the stops that it names; look at the turbine, and send "
@@ -326,6 +345,9 @@ bool Gateway::reissue(Subrequest& subrequest, const PendingSubmission& pending,
 bool Gateway::is_key_in_doubt(const Subrequest& subrequest, const PendingSubmission& pending,
                               Reason reason, LocalTime now) const {
   if (!subrequest.request || !subrequest.request->key) return false;
+  if (is_question(pending.submission, subrequest.expiry)) {
+    return reason != Reason::none && reason != Reason::one_disk;
+  }
   const TurbineView view = view_.turbine(pending.submission.turbines[subrequest.position], now);
   return reason == Reason::key_unchecked ||
          (reason == Reason::forgotten &&
@@ -391,19 +413,24 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   if (is_stop(pending.submission.change)) {
     subrequest.deadline = std::max(subrequest.deadline, end_of_ride_through(pending));
   }
+  // A stop hardly waits for the answer to a question.
+  if (is_question(pending.submission, subrequest.expiry)) {
+    subrequest.deadline = now + cycles(resend_cycles);
+  }
   send_request(entry, now);
 }
 
 // The stops that this request may undo. One that names them is held to them, as it may have waited
 // elsewhere. A retry may arrive long after its first attempt, so its arrival shows nothing. But an
-// order to run that names the revision it saw meets any later stop as a conflict, provided that its
-// unit can tell generations apart.
+// order to run that names the revision it saw and its generation meets any later stop as a
+// conflict.
 KnownStops Gateway::undoable_stops(const PendingSubmission& pending, std::size_t position) const {
   const Submission& submission = pending.submission;
-  if (position < submission.known_stops.size()) return submission.known_stops[position];
   const TurbineId turbine = submission.turbines[position];
-  const bool is_conditional = submission.change.run && !submission.seen.empty() &&
-                              view_.turbine(turbine, pending.submitted).configuration.format >= 11;
+  const Format format = view_.turbine(turbine, pending.submitted).configuration.format;
+  if (starts_on_bare_revision(submission, position, format)) return {};
+  if (position < submission.known_stops.size()) return submission.known_stops[position];
+  const bool is_conditional = submission.change.run && !submission.seen.empty() && format >= 11;
   if (!is_first_attempt(submission) && !is_conditional) return {};
   return view_.known_stops(turbine, submission.arrived.value_or(pending.submitted));
 }
@@ -463,15 +490,20 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
   const Subrequest& subrequest = entry->second;
   PendingSubmission& pending = submissions_.at(ticket);
   result.turbine = turbine;
-  result.expiry = subrequest.expiry;
+  result.expiry = is_question(pending.submission, subrequest.expiry) ? Cycle{} : subrequest.expiry;
   result.reissued_as = subrequest.reissued_as;
   // A retry may get the answer to an earlier attempt, which found another stop latched.
   result.released_stop = pending.submission.change.release_stop.value_or(Cycle{});
   if (subrequest.request && is_first_attempt(pending.submission)) {
     result.released_stop = subrequest.request->change.release_stop.value_or(Cycle{});
   }
-  if (result.detail.empty())
-    result.detail = advice_on(result, pending.submission, subrequest.position);
+  if (result.detail.empty() && result.reason != Reason::none) {
+    const Format format = view_.turbine(turbine, pending.submitted).configuration.format;
+    result.detail = advice_on(result, pending.submission, subrequest.position, format);
+  }
+  if (subrequest.has_left_label && result.outcome == RequestOutcome::saved) {
+    result.detail = "its key could not be checked, so this is a new stop, and may be the second";
+  }
   pending.result.turbines[subrequest.position] = result;
   timers_.erase({subrequest.due, entry->first});
   subrequests_.erase(entry);

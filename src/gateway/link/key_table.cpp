@@ -225,6 +225,14 @@ RequestId id_for(Hash key, Hash body) {
   return RequestId{static_cast<std::uint64_t>(hash_of(std::array{key, body})) | 1U};
 }
 
+Submission with_unchecked_key(Submission stop, Hash key, Hash body) {
+  const std::size_t count = stop.turbines.size();
+  stop.label = {.id = id_for(key, body),
+                .expiries = std::vector(count, only_ask),
+                .checks = std::vector(count, KeyCheck{})};
+  return stop;
+}
+
 Result unchecked(const Submission& submission) {
   return unsent(submission, RequestOutcome::unknown, Reason::key_unchecked);
 }

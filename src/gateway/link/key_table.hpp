@@ -133,6 +133,10 @@ class KeyTable {
 // The id under which units know a request with an idempotency key.
 RequestId id_for(Hash key, Hash body);
 
+// For a bare stop whose key can be neither claimed nor checked. Its units are asked whether they
+// have made it, and it is made anew at those that do not say so.
+Submission with_unchecked_key(Submission stop, Hash key, Hash body);
+
 // The result for a key that can be neither claimed nor sent.
 Result unchecked(const Submission& submission);
 

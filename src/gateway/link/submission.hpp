@@ -33,6 +33,9 @@ inline constexpr Cycle the_latched_stop{};
 // As an expiry in a label: the restart found this turbine running, so every gateway must skip it.
 inline constexpr Cycle skip_turbine{};
 
+// As an expiry in a label: it is long past, so the unit takes nothing, and only says what it knows.
+inline constexpr Cycle only_ask{1};
+
 // What makes a retry, through any gateway, apply at most once. A unit remembers an id only until
 // shortly after its expiry, so the same id with a later expiry could apply twice. A retry must
 // therefore repeat both.

@@ -189,12 +189,14 @@ void Idempotency::send(const KeyedCall& call, const Submission& submission, cons
   });
 }
 
-// A bare stop goes as the gateway's own, since to stop a turbine again does less harm than to leave
-// it running. Another gateway may have sent it too, so no refusal is certain.
+// A bare stop that its unit does not remember goes as the gateway's own, since to stop a turbine
+// again does less harm than to leave it running. Another gateway may have sent it too, so no
+// refusal is certain.
 void Idempotency::send_unchecked(const KeyedCall& call, const Submission& submission,
                                  const Done& done) {
   if (!is_bare_stop(submission.change)) return done(unchecked(submission));
-  dispatcher_.submit(submission, [this, call, done](Result result) {
+  const Submission stop = with_unchecked_key(submission, call.key, call.body);
+  dispatcher_.submit(stop, [this, call, done](Result result) {
     for (TurbineResult& one : result.turbines) {
       if (one.outcome == RequestOutcome::refused) one.outcome = RequestOutcome::unknown;
     }

@@ -31,16 +31,16 @@ constexpr double chance_of_break = 0.03;  // both chances are per period
 constexpr double chance_of_repair = 0.1;
 constexpr Duration write_time = 3ms;
 
-void send_unchecked(GatewayProcess& asked, const gateway::Submission& submission,
+void send_unchecked(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
                     const GatewayProcess::Done& done) {
   if (!gateway::is_bare_stop(submission.change)) return done(gateway::unchecked(submission));
-  asked.submit(submission, done);
+  asked.submit(gateway::with_unchecked_key(submission, key, {}), done);
 }
 
 void send(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
           const GatewayProcess::Done& done) {
   const auto labelled = asked.keys().labelled(submission, key, asked.local_now());
-  if (!labelled) return send_unchecked(asked, submission, done);
+  if (!labelled) return send_unchecked(asked, key, submission, done);
   asked.submit(*labelled, [&asked, key, done](gateway::Result result) {
     asked.keys().allow_for_competing_claims(result, key);
     done(result);
@@ -62,7 +62,7 @@ KeyReplication::KeyReplication(Environment& env, std::deque<GatewayProcess>& gat
 void KeyReplication::submit(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
                             const GatewayProcess::Done& done) {
   const gateway::KeyClaim* made = asked.keys().claim(key, {}, submission, asked.local_now());
-  if (made == nullptr) return send_unchecked(asked, submission, done);
+  if (made == nullptr) return send_unchecked(asked, key, submission, done);
 
   const auto settle = [=, this, &asked, claim = *made] {
     asked.store(claim);
