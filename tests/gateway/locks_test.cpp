@@ -138,13 +138,15 @@ class MaintenanceLocks : public Site {
     for (Machine& machine : machines) machine.array.replica(1, 0).confirmations.clear();
   }
 
-  // Likewise, from disks that have all of this state.
+  // Likewise, from disks that have all of this state. A gateway's view outlives `kill` here, so
+  // time passes until no view shows the last generation.
   void cold_start_from(Cycle generation, VersionedSetpoints saved) {
     cold_start(generation, saved.locks.value);
     report(1, [&](Report& it) {
       it.newest.version.revision = saved.version.revision;
       it.newest.lock_lineage = saved.lock_lineage;
     });
+    pass(500ms);
   }
 
   // As a lock whose entries are all lost.
@@ -542,6 +544,25 @@ TEST_F(MaintenanceLocks, StayRemovedThoughTheGatewaysWereApartAndOneNeverSawIt) 
   machines[0].is_paused = false;
   serve_until_confirmed();
   serve(6s);
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, StayRemovedLikewiseInFormat10WhichHasNoLineage) {
+  report(1, [](Report& it) {
+    it.configuration.format = 10;
+    it.newest.generation_id = {};
+  });
+  pass(600ms);
+  cut(0, 1);
+  lock(olga, "divers");
+  machines[0].is_paused = true;
+  pass(200ms);
+  EXPECT_EQ(post(olga, "unlock", one, 1).status, 200);
+  report(1, [](Report& it) { it.newest.version.generation = {1000}; });
+  pass(200ms);
+  heal();
+  machines[0].is_paused = false;
+  serve(7s);
   EXPECT_FALSE(holds("olga"));
 }
 
