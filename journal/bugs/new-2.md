@@ -11,13 +11,14 @@ disks from one whose disks hold a later unlock.
 
 **Fix:** The unit's state keeps a lineage: the revision of the last lock in each of the last three
 generations that took one. A unit that descends from an entry's lock, and lacks its holder, has had the
-unlock, so the entry is ended. It must also descend from the last lock that the gateway saw it take,
-in case the holder locked again. A displaced holder clears the lineage. In any doubt the lock is restored.
+unlock, so the entry is ended. The holder may have locked again unrecorded, so a gateway that sees the
+unit take any later lock opens another entry. A displaced holder clears the lineage. In any doubt the lock is restored.
 
 **Test:** `MaintenanceLocks.StayRemovedThoughTheOnlyGatewayThatSawTheUnlockLostItsDisk`,
 `AreRestoredToDisksFromBetweenAnUnlockAndTheNextLock`, `Interlock.ShowsWhichLocksOfItsLastGenerationsItDescendsFrom`,
 `DoesNotPassADisplacedHolderOffAsOneWhoHasUnlocked`.
 
-**Cost:** Format 11: 1 to 25 bytes in each proposal, report, answer and store. The lineage cannot clear a
+**Cost:** Format 11: 1 to 25 bytes in each proposal, report, answer and store. A lock adds a ledger
+row from each gateway for each other holder. The lineage cannot clear a
 lock that was taken in format 10, or before three later generations that each took a lock. If the
 gateway's record of the unlock is lost too, such a lock is still restored.

@@ -84,9 +84,14 @@ void LockTable::OpenEntry::note_held(const VersionedSetpoints& newest, LocalTime
   }
   generation = generation_of(newest);
   settled_by = std::min(settled_by, now);
-  if (newest.lock_lineage.value.empty()) return;
-  seen_after = newest.lock_lineage.value.back();
-  if (!taken_by) taken_by = seen_after;
+  if (asked_in == GenerationId{} || newest.lock_lineage.value.empty()) return;
+  const LockRevision last = newest.lock_lineage.value.back();
+  if (last.generation != asked_in) {
+    taken_by.reset();
+    asked_in = {};
+  } else if (!taken_by || taken_by->number < last.number) {
+    taken_by = last;
+  }
 }
 
 LockTable::LockTable(const EventLoop& loop, Ledger& ledger, const Credentials& credentials)
@@ -174,7 +179,8 @@ void LockTable::apply_lock(const LedgerEntry& entry) {
                            generation,
                            revision,
                            loop_.now() + (is_settled ? 0s : settling_time),
-                           last_lock ? last_lock : lock_revision_of(generation.id, revision)};
+                           last_lock ? last_lock : lock_revision_of(generation.id, revision),
+                           revision == Revision{} ? generation.id : GenerationId{}};
     const LockEntryRef ref{turbine, entry.stamp};
     if (!ended_.contains(ref) && !was_unlocked(turbine, opened)) open_.emplace(ref, opened);
   }
@@ -214,11 +220,10 @@ void LockTable::drop_unlocked(TurbineId turbine, LockId id) {
 }
 
 bool LockTable::was_unlocked(TurbineId turbine, const OpenEntry& entry) const {
-  const auto was_removed = [&](LockRevision lock) {
-    const auto last = last_removed_.find({turbine, entry.id, lock.generation});
-    return last != last_removed_.end() && lock.number <= last->second;
-  };
-  if (entry.has_only(was_removed)) return true;
+  if (entry.taken_by) {
+    const auto removed = last_removed_.find({turbine, entry.id, entry.taken_by->generation});
+    if (removed != last_removed_.end() && entry.taken_by->number <= removed->second) return true;
+  }
   const auto unlock = last_unlocks_.find({turbine, entry.id, entry.generation});
   return entry.held_at != Revision{} && unlock != last_unlocks_.end() &&
          entry.held_at < unlock->second;
@@ -249,8 +254,9 @@ void LockTable::reconcile(const ArrayView& array) {
     const Generation generation = generation_of(view.newest);
     const bool was_held_here = entry.generation == generation && entry.held_at != Revision{} &&
                                view.newest.version.revision >= entry.held_at;
-    const auto is_ancestor = std::bind_front(descends_from, view.newest.lock_lineage.value);
-    const bool was_held = was_held_here || entry.has_only(is_ancestor);
+    const LockLineage& lineage = view.newest.lock_lineage.value;
+    const bool was_held =
+        was_held_here || (entry.taken_by && descends_from(lineage, *entry.taken_by));
     const bool must_come_back = at_unit.held.full() && !entry.details.may_be_old;
     if ((was_held && !must_come_back) || was_unlocked_since(ref.turbine, entry, generation)) {
       removed.push_back(ref);
@@ -258,18 +264,28 @@ void LockTable::reconcile(const ArrayView& array) {
       // A restored lock may have displaced it, so it counts as lost.
       if (was_held_here) entry.generation = {};
       entry.taken_by.reset();
+      entry.asked_in = {};
     }
   }
   end(removed);
 }
 
 bool LockTable::lacks(LockId id, const LockPosition& seen, bool may_be_old) const {
-  const auto is_as_firm = [&](const auto& each) {
-    return each.second.id == id && (may_be_old || !each.second.details.may_be_old);
+  const auto is_as_late = [&](const OpenEntry& entry) {
+    if (!seen.last_lock || !entry.taken_by || entry.asked_in != GenerationId{}) return true;
+    return entry.taken_by->generation == seen.last_lock->generation &&
+           entry.taken_by->number >= seen.last_lock->number;
   };
-  return std::ranges::none_of(entries_at(seen.turbine), is_as_firm) &&
-         !was_unlocked(seen.turbine,
-                       {.id = id, .generation = seen.generation, .held_at = seen.revision});
+  const auto will_do = [&](const auto& each) {
+    const OpenEntry& entry = each.second;
+    return entry.id == id && (may_be_old || !entry.details.may_be_old) && is_as_late(entry);
+  };
+  const OpenEntry wanted{.id = id,
+                         .generation = seen.generation,
+                         .held_at = seen.revision,
+                         .taken_by = seen.last_lock};
+  return std::ranges::none_of(entries_at(seen.turbine), will_do) &&
+         !was_unlocked(seen.turbine, wanted);
 }
 
 std::vector<LockEntryRef> LockTable::open_entries(TurbineId turbine, LockId id) const {
@@ -283,10 +299,8 @@ std::vector<LockEntryRef> LockTable::open_entries(TurbineId turbine, LockId id) 
 std::vector<LockPosition> LockTable::revisions_of(TurbineId turbine, LockId id) const {
   std::vector<LockPosition> positions;
   for (const auto& [ref, entry] : entries_at(turbine)) {
-    if (entry.id != id || !entry.taken_by) continue;
-    positions.push_back({.turbine = turbine, .last_lock = entry.taken_by});
-    if (entry.seen_after && entry.seen_after != entry.taken_by) {
-      positions.push_back({.turbine = turbine, .last_lock = entry.seen_after});
+    if (entry.id == id && entry.taken_by) {
+      positions.push_back({.turbine = turbine, .last_lock = entry.taken_by});
     }
   }
   return positions;

@@ -77,7 +77,8 @@ class LockTable {
   // Compares the entries with what the deciding units report, and ends those that were removed.
   void reconcile(const ArrayView& array);
 
-  // Whether a lock that was seen there has neither an entry that is as firm, nor a later unlock.
+  // Whether a lock that was seen there has neither a later unlock, nor an entry that is as firm and
+  // as late. Its holder may have locked again since an earlier entry, which old disks could end.
   [[nodiscard]] bool lacks(LockId id, const LockPosition& seen, bool may_be_old) const;
   [[nodiscard]] std::vector<LockEntryRef> open_entries(TurbineId turbine, LockId id) const;
   // Each `last_lock` after which the holder is known to have held a lock there.
@@ -114,15 +115,10 @@ class LockTable {
     Generation generation;
     Revision held_at;
     LocalTime settled_by;
-    // A unit that descends from both has had the lock. The holder may have locked again after the
-    // entry's revision, so the second is the last lock that the unit had taken when last seen.
-    std::optional<LockRevision> taken_by;
-    std::optional<LockRevision> seen_after;
+    std::optional<LockRevision> taken_by;  // a unit that descends from this has had the lock
+    // If its outcome is unknown, `taken_by` follows the locks that this generation is seen to take.
+    GenerationId asked_in{};
 
-    // Whether its revisions are known, and `fits` holds for each.
-    [[nodiscard]] bool has_only(const auto& fits) const {
-      return taken_by && fits(*taken_by) && (!seen_after || fits(*seen_after));
-    }
     void note_held(const VersionedSetpoints& newest, LocalTime now);
   };
 
