@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from lab import IS_CONTROL, PLANT, CannotSetUp, need, outcome, until
+from lab import IS_CONTROL, PLANT, PLANT_NODE, CannotSetUp, need, outcome, until
 from trial import holders, told, trial
 
 RUN, STOP = {"turbines": [0], "run": True}, {"turbines": [0], "run": False}
@@ -234,3 +234,60 @@ async def one_disk_from_before_a_total_loss_undoes_no_saved_stop(t):
     await asyncio.sleep(3)
     row = await t.row(0, lambda row: "hold" in row or row["whole_replicas"] == 3, "the cold start")
     t.demand(not row.get("run"), f"after the stop {stop}, which two disks and the turbine still have, it shows {row}")
+
+
+async def disks_from_before_a_total_loss(t):
+    """Their cycles are far ahead, and name a lock that was removed and a stop that was restarted."""
+    await t.reboot(list(t.site.address))
+    await t.whole()
+    await t.lock(0, holder="ann")
+    await t.must("/unlock", {"turbines": [0], "holder": "ann", "reason": "done"})
+    await t.set(0, run=True)
+    await t.latch(3)
+    await t.must("/restart", {"turbines": [3]})
+    await asyncio.sleep(1.5)
+    old = await t.snapshot()
+    await t.reboot(list(t.site.address), dict.fromkeys(old, {}))
+    await t.whole()
+    return old
+
+
+@trial("P8 P6 P3")
+async def the_plants_disk_from_before_a_total_loss_lifts_no_lock_and_no_stop(t):
+    old = await disks_from_before_a_total_loss(t)
+    async with t.keeping_orders():
+        await t.reboot(t.draw.choice([[PLANT], list(t.site.address)]), {PLANT_NODE: old[PLANT_NODE]})
+        await asyncio.sleep(4)
+        for row in await t.site.rows(0):
+            if hold := row.get("hold"):
+                await t.call(f"/turbines/{row['turbine']}/reform", {name: hold[name] for name in ("formation", "revision")})
+
+
+@trial("P8 L1")
+async def a_gateways_disk_from_before_a_total_loss_ends_no_later_lock(t):
+    """The lock is then lost everywhere but in the other gateway's ledger."""
+    site, gateway = t.site, ("gateway", t.gateway())
+    old = await disks_from_before_a_total_loss(t)
+    await asyncio.sleep(1.2)
+    unlocked = {node: files for node, files in (await t.snapshot()).items() if node[0] != "gateway"}
+    await t.lock(0, holder="ann")
+    await t.reboot([site.machine_of(gateway)], {gateway: old[gateway]})
+    await t.whole()
+    await asyncio.sleep(1)
+    await t.reboot(list(site.address), unlocked)
+    await t.whole()
+    t.demand(holders(row := await t.settled(0)) == ["ann"], f"Ann's lock is not shown in {row}")
+
+
+@trial("P8 L1")
+async def disks_from_before_a_total_loss_lift_no_lock(t):
+    """Those of a replica and the plant, and perhaps of a gateway."""
+    old, node = await disks_from_before_a_total_loss(t), (0, t.draw.randrange(3))
+    await t.lock(0, holder="ann")
+    await asyncio.sleep(1.5)
+    await t.reboot(list(t.site.address), {one: old[one] for one in [node, PLANT_NODE, ("gateway", t.gateway())][: t.draw.choice([2, 3])]})
+    for _ in range(80):
+        row = await t.site.row(0, t.gateway())
+        t.demand(row.get("state") not in ("starting", "generating"), f"under Ann's lock it shows {row}")
+        await asyncio.sleep(0.05)
+    t.demand(holders(row) == ["ann"], f"Ann's lock is not shown in {row}")
