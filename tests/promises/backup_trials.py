@@ -186,3 +186,17 @@ async def a_restore_undoes_no_export_limit_that_was_set_after_a_total_loss(t):
         t.demand(sum(shares) <= limit_w and shown["limit_w"] == limit_w, f"under {limit_w} W the shares are {shares}, and it shows {shown}")
         await t.reboot(list(t.site.address))
         await t.whole()
+
+
+@trial("G9 L5")
+async def a_restore_of_six_locks_lifts_no_seventh(t):
+    names = ["ann", "bob", "cyd", "dee", "eve", "fay"]
+    for name in names:
+        await t.lock(0, holder=name)
+    file = await back_up_and_lose_everything(t)
+    await t.lock(0, holder="gus")
+    status, text = await t.tidal("restore", file, "--setpoints", "--ledgers")
+    await t.shake()
+    await asyncio.sleep(3)
+    t.demand("gus" in holders(row := await t.settled(0)), f"Gus's lock is not shown in {row}")
+    t.demand(status == 1 or len(holders(row)) == 7, f"it shows {row}, but the restore exits with {status}: {text}")

@@ -146,7 +146,7 @@ async def wrong_clocks_lift_no_stop_and_no_lock(t):
         for _ in range(5):
             for name in t.draw.sample(list(site.address), 3):
                 control, step_s = "wall", t.draw.choice([-1, 1]) * t.draw.choice([1, 3600, 86400 * 400])
-                if name in site.hosts and t.draw.random() < 0.7:
+                if t.draw.random() < 0.7:
                     control, step_s = "monotonic", site.machines[name].seconds["monotonic"] + t.draw.choice([0.003, 0.2, 30, 7200])
                 t.faults.append(f"{control} clock of {name} to {step_s} s")
                 site.machines[name].set(control, step_s)

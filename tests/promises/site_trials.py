@@ -11,7 +11,7 @@ from trial import holders, told, trial
 OLDER_BUILD = {"TIDAL_ACT_AS_OLDER_BUILD": "1"}
 
 
-async def stage(t, *words):
+async def stage(t, *words, with_power_cuts=False):
     """Runs `tidal grow` or `tidal retire`, which is first killed once or twice."""
     async with t.hook(t.site.reload) as reload:
         for limit_s in [t.draw.uniform(0.05, 1.5) for _ in range(t.draw.randint(1, 2))]:
@@ -20,16 +20,19 @@ async def stage(t, *words):
                 if (await asyncio.wait_for(t.tidal(*words, "--reload", reload), limit_s))[0] == 0:
                     break
             await asyncio.sleep(0.5)
+            if with_power_cuts:
+                await t.reboot(list(t.site.services))
+                await asyncio.sleep(3)
         else:
             status, text = await t.tidal(*words, "--reload", reload)
             t.demand(status == 0, f"the repeat of `tidal {words[0]}` exits with {status}: {text[-600:]}")
     t.site.read_plan()
 
 
-async def grow(t, turbines):
+async def grow(t, turbines, **options):
     host = f"h{len(t.site.hosts)}"
     t.site.address[host] = f"127.9.1.{len(t.site.hosts) + 1}"
-    await stage(t, "grow", "--turbines", turbines, "--hosts", t.site.address[host])
+    await stage(t, "grow", "--turbines", turbines, "--hosts", t.site.address[host], **options)
     t.site.hosts.append(host)
     t.site.turbines = turbines
 
@@ -43,11 +46,11 @@ async def demand_running(t, turbines, after):
 async def growth_and_a_hosts_retirement_keep_every_order(t):
     site = t.site
     async with t.keeping_orders():
-        await grow(t, 11)
+        await grow(t, 11, with_power_cuts=t.draw.random() < 0.7)
         await t.whole()
         await demand_running(t, range(4, 11), "the growth")
         host = t.draw.choice(site.hosts)
-        await stage(t, "retire", "--host", host[1:])
+        await stage(t, "retire", "--host", host[1:], with_power_cuts=t.draw.random() < 0.7)
         await site.kill(host)
         site.hosts.remove(host)
         del site.address[host]
@@ -120,6 +123,12 @@ async def an_upgrade_rolls_both_ways_and_a_format_is_never_lowered(t):
         await t.reboot([PLANT])
         await t.whole()
         before = (await t.must("/hosts"))["formats"]
+        if t.draw.random() < 0.7:
+            raising = asyncio.create_task(t.tidal("raise-format"))
+            await asyncio.sleep(t.draw.uniform(0.03, 0.15))
+            await t.reboot(list(site.address))
+            await raising
+            await t.whole()
         await t.command("raise-format")
         raised = (await t.must("/hosts"))["formats"]
         t.demand(raised == [{"format": before[0]["format"] + 1, "units": 8}], f"the formats were {before}, and are {raised}")
