@@ -244,7 +244,8 @@ enum class RandomStream : std::uint8_t {
   laws,
   locks,
   export_limits,
-  plant_disks
+  plant_disks,
+  lasting_faults
 };
 Random random_for(const Scenario& scenario, RandomStream stream);
 

@@ -32,7 +32,7 @@ bool is_locked_at(const UnitEvidence& unit, TrueTime time) {
   return next != unit.samples.begin() && std::prev(next)->locks.value.is_locked();
 }
 
-void demand_recovery(Run& run) {
+void demand_recovery(const Scenario& scenario, Run& run) {
   std::vector<std::size_t> unsaved;
   std::vector<std::size_t> locked;
   for (std::size_t turbine = 0; turbine < run.evidence.units.size(); ++turbine) {
@@ -46,7 +46,9 @@ void demand_recovery(Run& run) {
         fmt::format("no recovery: {} at turbine {}", what, fmt::join(turbines, ", ")));
   };
   demand_none(run.report.uncommanded_turbines, "no commands");
-  demand_none(run.report.degraded_turbines, "a replica is not reintegrated");
+  if (!ends_under_a_fault(scenario)) {
+    demand_none(run.report.degraded_turbines, "a replica is not reintegrated");
+  }
   demand_none(unsaved, "the closing setpoint was not saved");
   demand_none(locked, "a lock was not removed");
 }
@@ -263,7 +265,7 @@ std::vector<Run> run_seed(std::uint64_t seed, const Trace& trace) {
   replay_of_this_thread = replay_command(seed);
   std::vector<Run> runs;
   for (const Scenario& scenario : draw_scenarios(seed)) {
-    demand_recovery(runs.emplace_back(simulate(scenario, trace)));
+    demand_recovery(scenario, runs.emplace_back(simulate(scenario, trace)));
   }
   return runs;
 }

@@ -149,7 +149,7 @@ Scenario with_moves(Scenario scenario, ScenarioRng& rng, bool tolerated) {
     scenario = with_spares(scenario, rng, fault_span);
     if (rng.chance(0.7)) return scenario;
   }
-  // A drain can take effect after its undrain, and would then legitimately block a stage.
+  // An undrain can be lost in an outage, and the drain would then rightly block a stage.
   scenario.events.push_back({.at = fault_span,
                              .verb = verb::UndrainHost{},
                              .target = selectors({"host:all"}),
@@ -253,7 +253,34 @@ void draw_plant_disks(const Scenario& main, std::vector<Scenario>& scenarios) {
   scenarios.push_back(rng.chance(0.3) ? with_locks(scenario, rng, fault_span) : scenario);
 }
 
+// One more run, in which one host's fault outlasts the recovery, and the site loses its power
+// meanwhile. A cold start that waits for that fault to end shows only here.
+void draw_lasting_fault(Scenario scenario, std::vector<Scenario>& scenarios) {
+  ScenarioRng rng{random_for(scenario, RandomStream::lasting_faults).next()};
+  if (!rng.chance(0.15)) return;
+  scenario.name = fmt::format("seed {}, a lasting fault", scenario.seed);
+  ScenarioEvent fault = FaultMix::tolerated(rng).draw(rng, rng.between(0ms, 2s));
+  // A step or a flipped bit cannot last. A wrong rate can, and the mix seldom draws one.
+  if (!fault.lasts || rng.chance(0.2)) {
+    fault.verb = verb::Clock{.drift_ppm = rng.one_of({-50'000.0, 5'000.0, 50'000.0})};
+  }
+  fault.target = selectors({"host:any"});
+  fault.lasts = 2 * (fault_span + recovery_span);
+  const Duration cut = fault.at + rng.log_uniform(1ms, 3s);
+  scenario.events = {
+      fault,
+      {cut, verb::Kill{DiskFate::unsynced_lost}, selectors({"host:all", "plant", "gateway:all"}),
+       rng.log_uniform(20ms, 500ms)}};
+  add_recovery(scenario, true);
+  scenarios.push_back(scenario);
+}
+
 }  // namespace
+
+bool ends_under_a_fault(const Scenario& scenario) {
+  return std::ranges::any_of(
+      scenario.events, [&](const ScenarioEvent& event) { return event.lasts > scenario.duration; });
+}
 
 std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   ScenarioRng rng{seed};
@@ -290,6 +317,7 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
     if (tolerated && needs_engineer(upgrade)) add_engineer(upgrade);
   }
   draw_plant_disks(scenario, scenarios);
+  draw_lasting_fault(scenario, scenarios);
   return scenarios;
 }
 

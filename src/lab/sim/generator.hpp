@@ -2,8 +2,9 @@
 //
 // Faults drawn uniformly from all kinds hide each other: a unit that is always down is never caught
 // halfway through a takeover. So a seed first selects a few kinds of fault and their timing, and
-// only then draws the faults (swarm testing, Groce et al.). Every fault ends. Operators then
-// restart what has stopped, and finally send one closing setpoint to every turbine.
+// only then draws the faults (swarm testing, Groce et al.). Every fault ends, except in one
+// variant. Operators then restart what has stopped, and finally send one closing setpoint to every
+// turbine.
 #pragma once
 
 #include <algorithm>
@@ -21,6 +22,9 @@ namespace tidal::lab::sim {
 // The seed's main scenario, and for some seeds variants of it. A variant's faults cannot be judged
 // among all others, so it is a separate run and leaves the main scenario as it is.
 std::vector<Scenario> draw_scenarios(std::uint64_t seed);
+
+// Whether one host's fault outlasts the run. Its replicas then need not be reintegrated at the end.
+bool ends_under_a_fault(const Scenario& scenario);
 
 // The closing setpoint's power limit, which no other request of a generated scenario uses.
 inline constexpr double closing_percent = 87.5;
