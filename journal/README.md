@@ -69,6 +69,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [degraded-links](degraded-links.md): why lossy links stopped turbines only in a drill; and noisy hosts from a seed
 - [mended-bugs](mended-bugs.md): every bug put back, to see its test fail
 - [eased-tests](eased-tests.md): tests that had been weakened to pass, and what became of each
+- [known-faults](known-faults.md): the failing seeds, blind spots and loosened tests that an audit listed, and the state of each
 - [rare-branches](rare-branches.md): directed scenarios for what random faults never reach
 - [simulated-moves](simulated-moves.md): faults and promises when a replica changes hosts
 - [overload](overload.md): safety when every process is late
