@@ -262,7 +262,7 @@ void draw_lasting_fault(Scenario scenario, std::vector<Scenario>& scenarios) {
   ScenarioEvent fault = FaultMix::tolerated(rng).draw(rng, rng.between(0ms, 2s));
   // A step or a flipped bit cannot last. A wrong rate can, and the mix seldom draws one.
   if (!fault.lasts || rng.chance(0.2)) {
-    fault.verb = verb::Clock{.drift_ppm = rng.one_of({-50'000.0, 5'000.0, 50'000.0})};
+    fault.verb = verb::Clock{.drift_ppm = rng.one_of({-80'000.0, 5'000.0, 80'000.0})};
   }
   fault.target = selectors({"host:any"});
   fault.lasts = 2 * (fault_span + recovery_span);
