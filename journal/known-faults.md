@@ -11,7 +11,7 @@ changed so much that the others may just no longer reach their case. The failure
 machines and never traced were not tried again.
 
 The campaign now also draws a fault that outlasts a power cut and the recovery. Before, only a dead host with a
-spare did, which is how [SIM-3](bugs/sim-3.md) was missed.
+spare did, which is how [SIM-3](bugs/sim-3.md) was missed. With that bug put back, one of the first 300 seeds fails.
 
 ## Blind spots of `tidal check`
 
