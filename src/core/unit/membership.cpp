@@ -53,7 +53,7 @@ void apply_drain(Membership& membership, const DrainOrder& order, Cycle cycle) {
     Member& member = membership.members[index];
     if (membership.drain.replica == index) member.penalties = member.depositions = 0;
   }
-  membership.drain = {order.replica, cycle};
+  membership.drain = {order.replica, cycle, order.owner};
 }
 
 // Who leads the next cycle. It is the same replica, but for a planned handover.
@@ -85,7 +85,11 @@ bool may_drain(const Membership& membership, const DrainOrder& order,
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (index != order.replica && healthy[index]) ++left;
   }
-  return *order.replica < replicas_per_unit && !membership.drain.replica && left == 2;
+  // An owner may have a drain decided again, which shows that the other two can still save.
+  const bool is_repeat =
+      membership.drain.replica == order.replica && order.owner.value != DrainOwner{};
+  return *order.replica < replicas_per_unit && (!membership.drain.replica || is_repeat) &&
+         left == 2;
 }
 
 Membership next_membership(Membership membership, const Inputs& inputs) {

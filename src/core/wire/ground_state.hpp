@@ -275,11 +275,15 @@ struct Member {
   Cycle stable_since;            // present and not deposed
 };
 
+// Stands for whoever made a drain; zero for nobody. Only gateways interpret it.
+enum class DrainOwner : std::uint32_t {};
+
 // The one replica that engineers may take out of service. It votes as before, but leads only if
 // nobody else can.
 struct Drain {
   std::optional<ReplicaIndex> replica;
   Cycle since;  // when this was last decided
+  Since<11, DrainOwner> owner;
 };
 
 // Counts only against the Drain that its sender saw, so one that is late, repeated or overtaken by
@@ -287,6 +291,7 @@ struct Drain {
 struct DrainOrder {
   std::optional<ReplicaIndex> replica;  // none to end the drain
   Cycle seen;
+  Since<11, DrainOwner> owner;  // only for a unit whose format has it
 };
 
 using Incarnations = std::array<Incarnation, replicas_per_unit>;  // by index

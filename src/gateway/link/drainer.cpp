@@ -14,11 +14,28 @@ using Orders = UnitOrders<DrainOrder>;
 
 bool is_deciding(const TurbineView& view) { return view.reintegrated_replicas > 0; }
 
+bool is_anothers(NodeId replica, const Drain& drain, DrainCaller caller) {
+  const DrainOwner owner = drain.owner.value;
+  return drain.replica == replica.index && owner != DrainOwner{} && owner != caller.owner;
+}
+
+DrainOwner owner_to_send(const TurbineView& view, DrainCaller caller) {
+  return view.configuration.format >= 11 ? caller.owner : DrainOwner{};
+}
+
+// A disk may have broken since the drain that a job found, and only a decision tests the disks.
+bool awaits_repeat(std::optional<Cycle> found, const TurbineView& view, DrainCaller caller) {
+  return found == view.drain.since && owner_to_send(view, caller) != DrainOwner{};
+}
+
 // What prevents switching off this replica's host, as far as its unit is concerned.
 std::optional<DrainObstacle> find_obstacle(NodeId replica, std::optional<Cycle> found,
-                                           const TurbineView& view) {
-  const auto& [drained, since] = view.drain;
+                                           const TurbineView& view, DrainCaller caller) {
+  const auto& [drained, since, owner] = view.drain;
   if (!is_deciding(view)) return DrainObstacle{replica.unit, ObstacleKind::no_answer};
+  if (is_anothers(replica, view.drain, caller)) {
+    return DrainObstacle{replica.unit, ObstacleKind::other_owner, replica.index};
+  }
   if (drained && drained != replica.index) {
     return DrainObstacle{replica.unit, ObstacleKind::other_drained, *drained};
   }
@@ -27,7 +44,7 @@ std::optional<DrainObstacle> find_obstacle(NodeId replica, std::optional<Cycle> 
       return DrainObstacle{replica.unit, ObstacleKind::other_unhealthy, index};
     }
   }
-  if (!drained) {
+  if (!drained || awaits_repeat(found, view, caller)) {
     const bool superseded = found != since;
     return DrainObstacle{replica.unit,
                          superseded ? ObstacleKind::superseded : ObstacleKind::no_answer};
@@ -47,7 +64,7 @@ bool have_others_reported(NodeId replica, const ArrayView& array, LocalTime sinc
 
 // The other kinds may clear up with the next report, decision or handover.
 bool is_final(const DrainObstacle& obstacle) {
-  return obstacle.kind == ObstacleKind::other_drained || obstacle.kind == ObstacleKind::superseded;
+  return obstacle.kind <= ObstacleKind::other_drained || obstacle.kind == ObstacleKind::superseded;
 }
 
 // Turns the job into an undrain, to roll back whatever it has ordered. Like the two below, returns
@@ -69,7 +86,7 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
   for (auto& [replica, ordered_against, found] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
     if (!found && is_deciding(view)) found = view.drain.since;
-    const auto obstacle = find_obstacle(replica, found, view);
+    const auto obstacle = find_obstacle(replica, found, view, job.caller);
     if (!obstacle) continue;
     obstacles.push_back(*obstacle);
     looks_possible =
@@ -89,19 +106,27 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
   }
 
   for (auto& [replica, ordered_against, found] : job.tasks) {
-    const Drain drain = array.turbine(replica.unit, now).drain;
-    if (!looks_possible || drain.replica) continue;
-    ordered_against = drain.since;
-    orders.push_back({replica.unit, {replica.index, drain.since}});
+    const TurbineView view = array.turbine(replica.unit, now);
+    const bool is_decided = view.drain.replica && !awaits_repeat(found, view, job.caller);
+    if (!looks_possible || is_decided) continue;
+    if (!view.drain.replica) ordered_against = view.drain.since;  // a repeat is not rolled back
+    const DrainOwner owner = owner_to_send(view, job.caller);
+    orders.push_back({replica.unit, {replica.index, view.drain.since, {owner}}});
   }
   return false;
 }
 
 bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& orders) {
   std::vector<DrainObstacle> waiting;
+  std::vector<DrainObstacle> kept;
   const bool is_rollback = job.result.outcome == DrainOutcome::refused;
   for (auto& [replica, ordered_against, found] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
+    if (!job.caller.forces && is_anothers(replica, view.drain, job.caller)) {
+      kept.push_back({replica.unit, ObstacleKind::other_owner, replica.index});
+      if (!is_deciding(view)) waiting.push_back({replica.unit, ObstacleKind::no_answer});
+      continue;
+    }
     // A drain may be waiting at any gateway, and only a decision tells it that it is superseded.
     if (!is_rollback && !found && is_deciding(view)) {
       found = view.drain.since;
@@ -112,6 +137,9 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
         view.drain.replica == replica.index || ordered_against == view.drain.since;
     if (in_force) orders.push_back({replica.unit, {std::nullopt, view.drain.since}});
     if (in_force || !is_deciding(view)) waiting.push_back({replica.unit, ObstacleKind::no_answer});
+  }
+  if (waiting.empty() && !kept.empty() && !is_rollback) {
+    job.result = {job.result.ticket, DrainOutcome::refused, std::move(kept)};
   }
   if (waiting.empty()) return true;
   if (now - job.since < array.cycle_length() * undrain_timeout_cycles) return false;
@@ -125,8 +153,9 @@ bool DrainJob::poll(const ArrayView& array, LocalTime now, Orders& orders) {
   return draining ? poll_drain(*this, array, now, orders) : poll_undrain(*this, array, now, orders);
 }
 
-Ticket Drainer::begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now) {
-  DrainJob job{.draining = draining, .since = now};
+Ticket Drainer::begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now,
+                      DrainCaller caller) {
+  DrainJob job{.caller = caller, .draining = draining, .since = now};
   for (const NodeId replica : replicas) job.tasks.push_back({replica});
   return add(std::move(job), now);
 }

@@ -4,6 +4,9 @@
 // drain two of its three. A gateway only asks, and reads the decisions from the reports. If any
 // unit refuses, the drain is rolled back in the others.
 //
+// A unit keeps the owner of its drain. Nobody else is told that the host may be stopped, and nobody
+// else ends the drain without force. A unit in format 10 has no room for an owner.
+//
 // A drained replica still leads if no other can, and a dead one looks healthy until its last report
 // is stale. So a drain succeeds only once newer reports have confirmed that it is safe.
 #pragma once
@@ -23,6 +26,7 @@ enum class DrainOutcome : std::uint8_t {
 
 // In order of blame: a refusal lists only the obstacles of the earliest kind found.
 enum class ObstacleKind : std::uint8_t {
+  other_owner,      // somebody else has drained this very replica
   other_drained,    // the obstacle's replica is drained
   other_unhealthy,  // the obstacle's replica is not reintegrated, or its disk is failing
   superseded,       // another engineer's order came first
@@ -43,6 +47,12 @@ struct DrainResult {
   std::vector<DrainObstacle> obstacles;
 };
 
+// Who gives the order.
+struct DrainCaller {
+  DrainOwner owner{};
+  bool forces = false;  // an undrain then ends anybody's drain
+};
+
 struct DrainJob {
   static constexpr std::int64_t poll_period_cycles = 3;
 
@@ -53,6 +63,7 @@ struct DrainJob {
   };
 
   std::vector<ReplicaTask> tasks;
+  DrainCaller caller;
   bool draining = false;  // or else undraining, as asked or after a refusal
   LocalTime since;
   std::optional<LocalTime> clear_since;  // no poll from then on has found an obstacle
@@ -64,7 +75,8 @@ struct DrainJob {
 class Drainer : public JobList<DrainJob, DrainOrder> {
  public:
   // Drains one host's replicas, or else undrains them, within about three hundred cycles.
-  Ticket begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now);
+  Ticket begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now,
+               DrainCaller caller = {});
 };
 
 // A unit that is not reporting, and so might have a replica on this host.

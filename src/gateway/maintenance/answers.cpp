@@ -13,8 +13,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view name_of(ObstacleKind kind) {
-  return name_among(kind, "other_drained", "other_not_whole", "overtaken", "still_leading",
-                    "no_answer");
+  return name_among(kind, "other_owner", "other_drained", "other_not_whole", "overtaken",
+                    "still_leading", "no_answer");
 }
 
 std::string explain(const DrainObstacle& obstacle, HostId other_host, const SiteNames& names) {
@@ -23,6 +23,11 @@ std::string explain(const DrainObstacle& obstacle, HostId other_host, const Site
   const std::string other = names.host(other_host);
   const std::string alone = fmt::format("turbine {} would be left with one replica", turbine);
   switch (obstacle.kind) {
+    case other_owner:
+      return fmt::format(
+          "somebody else has drained it, and may stop it at any moment; `tidal audit` says who, "
+          "and once that work is over, `tidal undrain {} --force` ends the drain",
+          other);
     case other_drained:
       return fmt::format("{}, as host {} is drained; undrain that first", alone, other);
     case other_unhealthy:
@@ -87,9 +92,10 @@ MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draini
   const bool refused = result.outcome == DrainOutcome::refused;
   MaintenanceAnswer answer{refused ? HttpStatus::conflict : HttpStatus::gateway_timeout};
   const DrainObstacle& first = result.obstacles.front();
-  answer.detail = fmt::format("host {} {}: {}", names.host(host),
-                              refused ? "must not be stopped" : "may be drained in part",
-                              explain(first, host_in(first), names));
+  const char* refusal = draining ? "must not be stopped" : "stays drained";
+  answer.detail =
+      fmt::format("host {} {}: {}", names.host(host), refused ? refusal : "may be drained in part",
+                  explain(first, host_in(first), names));
 
   Json json = problem(answer.status, answer.detail);
   json.update({{"host", host}, {"outcome", refused ? "refused" : "unknown"}});
