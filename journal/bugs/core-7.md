@@ -19,3 +19,8 @@ that stays writes its state again, and agrees only once that has been synced.
 **Cost:** A drain, a move and a spare's takeover each wait for one more save. A disk that takes over
 2 s for it keeps them from happening. A vote has one more byte in format 11; in format 10 only the
 leader's own disk is tested for a drain.
+
+**Attacked:** The manual says to repeat a drain just before the host is stopped. A repeat tested no
+disk, and said "may be stopped" beside one that had broken since. In format 11 each unit now decides
+a repeat too, at the cost of a save:
+`AMixedUnit.RefusesARepeatedDrainBesideADiskThatHasBrokenUnused`.

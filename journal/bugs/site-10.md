@@ -1,21 +1,23 @@
 # SITE-10: Growing after an upgrade ends the rollback
 
-**State:** open, tried
+**State:** fixed
 
 **Showed:** A turbine that was added between an upgrade and its raise started in the new format. The
 rollback was then refused.
 
-**Cause:** A new unit takes the newest format that its replicas speak.
+**Cause:** A new unit took the newest format that its replicas speak.
 
-**Fix:** `tidal grow` adds no turbine while a unit's format is older than that of a running build.
-Still open: new hosts report no build until they have replicas. If they are given a newer one than
-the array runs, a unit that lies on them alone starts in its format. `tidal grow` would have to learn
-their builds before it sends out the plan.
+**Fix:** A unit that a stage adds waits until a gateway has answered, and starts in that gateway's
+format, whatever build its hosts have. `tidal grow` adds no turbine unless every gateway's build has
+the format of the units, and no host's has a newer one.
 
-**Test:** `ATargetBuild.KeepsNewTurbinesOutUntilItsFormatIsRaised`. What is left shows in
-`tests/bugs/run SITE-10`.
+**Test:** `AMixedUnit.ThatIsAddedWaitsForAGatewayAndTakesItsFormat` and
+`ATargetBuild.KeepsNewTurbinesOutUntilItsFormatIsRaised`.
 
-**Cost:** the format must be raised, or the upgrade rolled back, before turbines are added.
+**Cost:** The format must be raised, or the upgrade rolled back, before turbines are added. An added
+unit does not start for the first time while no gateway runs.
 
-**Attacked:** An array in format 10 grew onto three hosts with the newer build. `tidal grow` exited
-with 0, and the new units were in format 11.
+**Attacked:** The first fix was the check in `tidal grow` alone, and an array in format 10 that grew
+onto three hosts with the newer build got units in format 11. A unit that had lost all three disks
+also took the newest format when it was forced to start. It now takes the array's:
+`AMixedUnit.ThatHasLostAllItsDisksIsForcedToStartInTheArraysFormat`.

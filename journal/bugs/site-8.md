@@ -1,23 +1,29 @@
 # SITE-8: Two engineers can take two hosts away, since a drain has no owner
 
-**State:** open, tried
+**State:** fixed
 
 **Showed:** Two `tidal upgrade` began together, restarted two hosts at once, and stopped every
 turbine. An upgrade also undrained a host that somebody else had drained.
 
-**Cause:** A second drain of a host succeeds, and any undrain ends it. The upgrade took no lock.
+**Cause:** A second drain of a host succeeded, and any undrain ended it. The upgrade took no lock.
 
-**Fix:** `tidal upgrade` locks the site's folder, as `tidal grow` does. It notes its own drains
-there, and stops at any other. The manual runs the playbook under the same lock. Still open: a drain
-has no owner in the unit, which needs a new format. So engineers with two copies of the folder, or
-who drain by hand, can still end each other's drain, as does the playbook.
+**Fix:** In format 11 each unit decides a drain together with its owner: a hash of the account and
+the place, which for the command line is the user, the machine and the site's folder. Anybody else's
+drain or undrain of that host is refused. `tidal undrain --force` ends it, and is audited as such.
+`tidal upgrade` also locks the site's folder and notes its own drains there, which keeps two runs
+from one place apart.
 
-**Test:** `AnUpgrade.IsRefusedWhileAnotherEngineerChangesTheSite` and
-`AnUpgrade.LeavesAloneAHostThatSomebodyElseHasDrained`. No test shows what is left.
+**Test:** `AMixedUnit.KeepsADrainForItsOwnerThroughAColdStart`,
+`AMixedUnit.GivesADrainToOnlyOneOfTwoWhoAskAtOnce`,
+`AnUpgrade.IsRefusedWhileAnotherEngineerChangesTheSite` and
+`AnUpgrade.LeavesAloneAHostThatSomebodyElseHasDrained`.
 
-**Cost:** `tidal upgrade --restart` must be able to write beside its config.
+**Cost:** Up to five bytes in a proposal and a report. To end one's own drain from another place takes
+`--force`, which the console lacks. `tidal upgrade --restart` must be able to write beside its config.
+A unit in format 10 has no room for an owner, and the older gateways know of none, so during the
+upgrade to format 11 only the folder's lock and notes protect. Two people who share an account, a user and
+a folder are one owner.
 
-**Attacked:** A refused drain left its note behind, so the next upgrade took a later drain by hand
-for its own. The note now goes:
-`AnUpgrade.LeavesAloneAHostThatSomebodyDrainedAfterItsOwnDrainWasRefused`. It still stays if the
-upgrade's own drain is ended by hand, and another is made before the next run.
+**Attacked:** The first fix was the lock and the notes alone. A refused drain left its note behind
+(`AnUpgrade.LeavesAloneAHostThatSomebodyDrainedAfterItsOwnDrainWasRefused`), and two copies of the
+folder got round both. With the owner, a drain, an undrain and an upgrade from a copy were refused.

@@ -81,7 +81,7 @@ std::string body_of(Reply reply) {
 class Client::Impl {
  public:
   Impl(const Access& access, std::size_t preferred)
-      : gateways_(thread_.get_executor(), access, preferred) {}
+      : gateways_(thread_.get_executor(), access, preferred), place_(access.place) {}
   Impl(const Impl&) = delete;
   Impl& operator=(const Impl&) = delete;
   ~Impl() { thread_.join(); }
@@ -123,9 +123,11 @@ class Client::Impl {
     return submit_through(gateways_, cycles_, std::move(submission));
   }
 
-  awaitable<Reply> set_drained(HostId host, bool drained) {
+  // A gateway of the older build ignores the query, and would refuse such a body.
+  awaitable<Reply> set_drained(HostId host, bool drained, bool force = false) {
     const Cycles now = co_await cycles_.current();
-    std::string path = fmt::format("{}/{}/{}", hosts_path, host, drained ? "drain" : "undrain");
+    std::string path = fmt::format("{}/{}/{}?place={}{}", hosts_path, host,
+                                   drained ? "drain" : "undrain", place_, force ? "&force=1" : "");
     co_return co_await gateways_.ask("POST", std::move(path), "{}",
                                      one_at_a_time(now.length * drain_timeout_cycles));
   }
@@ -148,6 +150,7 @@ class Client::Impl {
  private:
   asio::thread_pool thread_{1};
   GatewayPool gateways_;
+  std::string place_;
   CycleEstimate cycles_{gateways_};
 };
 
@@ -178,8 +181,8 @@ Reply Client::send(std::string method, std::string path, std::string json) {
 
 void Client::prefer_best_informed() { impl_->wait_for(impl_->cycles()); }
 
-Reply Client::set_drained(HostId host, bool drained) {
-  return impl_->wait_for(impl_->set_drained(host, drained));
+Reply Client::set_drained(HostId host, bool drained, bool force) {
+  return impl_->wait_for(impl_->set_drained(host, drained, force));
 }
 
 Reply Client::reconfigure(std::string path, std::string json) {

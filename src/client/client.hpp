@@ -33,9 +33,12 @@ struct Access {
   std::vector<std::string> gateways;  // each like http://127.0.0.1:8080
   std::string token;
   std::filesystem::path authority;  // the certificate to trust for https; if empty, the system's
+  std::string place;  // from where the caller works, percent-encoded; a drain belongs to it
 
   // For a question about one particular gateway, which no other may answer in its place.
-  [[nodiscard]] Access only(const std::string& url) const { return {{url}, token, authority}; }
+  [[nodiscard]] Access only(const std::string& url) const {
+    return {{url}, token, authority, place};
+  }
 };
 
 // Reads the access.json that `tidal up` and `tidal init` write. Throws InputError.
@@ -75,7 +78,7 @@ class Client {
   void prefer_best_informed();
 
   // These ask the next gateway only after the previous one has failed or timed out.
-  Reply set_drained(HostId host, bool drained);
+  Reply set_drained(HostId host, bool drained, bool force = false);
 
   // So do these changes of the units' configuration, which may take minutes.
   Reply reconfigure(std::string path, std::string json);

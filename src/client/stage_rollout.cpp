@@ -182,10 +182,7 @@ class StageRollout {
           behind.first +
           "; to finish an earlier stage, run `tidal grow` with no size, and the same --reload");
     }
-    if (next.schedule.config.turbines > present.schedule.config.turbines) {
-      const auto reason = gateway::unfinished_upgrade(gateway::fetch_fleet(client_));
-      if (reason) throw std::runtime_error(*reason);
-    }
+    if (next.schedule.config.turbines > present.schedule.config.turbines) require_one_format();
     require_idle(retiring_spares(next.schedule.config));
     stop(last_stage(next.schedule.config).retired_turbines);
     write_private_file(folder_.config_file(), next.text);
@@ -209,6 +206,14 @@ class StageRollout {
   }
 
  private:
+  void require_one_format() const {
+    for (const std::string& url : access_.gateways) {
+      Client client{access_.only(url)};
+      const auto reason = gateway::unfinished_upgrade(gateway::fetch_fleet(client));
+      if (reason) throw std::runtime_error(*reason);
+    }
+  }
+
   static std::vector<HostId> retiring_spares(const ArrayConfig& config) {
     std::vector<HostId> hosts = last_stage(config).retired_hosts;
     std::erase_if(hosts, [&](HostId host) {

@@ -179,7 +179,7 @@ class RollingUpgrade {
     if (fetch_fleet(client_).hosts.at(host).drained == 0 || exists(note_of_drain(host))) return;
     throw UpgradeFailure(fmt::format(
         "host {0} is drained, and not by an upgrade from this folder; once the work on it is "
-        "over, run `tidal undrain {0}`",
+        "over, run `tidal undrain {0} --force`",
         host));
   }
 
@@ -359,6 +359,10 @@ std::optional<std::string> unfinished_upgrade(const Fleet& fleet) {
   Format newest = fleet.gateway_build.format;
   for (const BuildFacts& build : fleet.builds) newest = std::max(newest, build.format);
   for (const auto& [format, units] : fleet.formats) {
+    if (format > fleet.gateway_build.format) {
+      return fmt::format("gateway {} does not speak the array's format, {}; upgrade it first",
+                         fleet.gateway, format);
+    }
     if (format >= newest) continue;
     return fmt::format(
         "{} units are in format {}, and a new one might start in format {}, which would end the "

@@ -5,8 +5,9 @@
 // anything is stopped. core/wire/build.hpp has the rule.
 //
 // The procedure reads from the array what is left to do. So after an interruption it is simply run
-// again, and a rollback is an upgrade to the old build. A drain does not say who made it, so the
-// upgrade notes its own in the site's folder, which it keeps locked against other engineers.
+// again, and a rollback is an upgrade to the old build. A drain in format 10 does not say who made
+// it, and none says for what. So the upgrade notes its own in the site's folder, which it keeps
+// locked.
 #pragma once
 
 #include <filesystem>
@@ -28,8 +29,8 @@ TargetBuild target_build_in(const std::filesystem::path& programs, Schedule sche
 // Why the target cannot serve beside what runs now, if there is a reason.
 std::optional<std::string> incompatibility(const TargetBuild& target, const Fleet& fleet);
 
-// Why no turbine may be added yet, if there is a reason. A new unit takes the newest format that
-// its replicas speak.
+// Why no turbine may be added yet, if there is a reason. A new unit takes the format of a gateway,
+// so ask each.
 std::optional<std::string> unfinished_upgrade(const Fleet& fleet);
 
 struct UpgradeOptions {

@@ -80,6 +80,92 @@ TEST_F(AMixedUnit, FirstColdStartsInTheNewestFormatThatAllThreeSpeak) {
   EXPECT_EQ(view().reintegrated_replicas, 3);
 }
 
+TEST_F(AMixedUnit, ThatIsAddedWaitsForAGatewayAndTakesItsFormat) {
+  for (const Formats of_array : {older, newer}) {
+    rig = Rig{};
+    rig.count_as_added();
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) rig.restart(index, false);
+    rig.run(6s, [](const Rig::Frame&) { return true; });
+    EXPECT_EQ(rig.last_obeyed().cycle, Cycle{});
+    gateway =
+        Gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key, os::installed_laws()),
+                Incarnation{78}, of_array};
+    run(2s);
+    EXPECT_EQ(format(), of_array.newest);
+    EXPECT_EQ(view().reintegrated_replicas, 3);
+  }
+}
+
+TEST_F(AMixedUnit, ThatHasLostAllItsDisksIsForcedToStartInTheArraysFormat) {
+  restart_all(false, {older, older, older});
+  gateway.submit({.turbines = {Rig::unit}, .change = {.power_limit_w = 77'000}}, now());
+  run(1s);
+  restart_all(false, {newer, newer, newer});
+  ASSERT_EQ(view().blocked_by, ColdStartBlock::setpoints_lost);
+  ASSERT_TRUE(gateway.force_cold_start(Rig::unit, view().best_available.version, now()));
+  run(2s);
+  EXPECT_EQ(view().reintegrated_replicas, 3);
+  EXPECT_EQ(format(), oldest_format);
+}
+
+TEST_F(AMixedUnit, KeepsADrainForItsOwnerThroughAColdStart) {
+  const auto outcome_of = [&](bool draining, DrainCaller caller) {
+    gateway.drainer().begin({{Rig::unit, 0}}, draining, now(), caller);
+    run(4s);
+    return gateway.drainer().take_finished().at(0).outcome;
+  };
+  constexpr DrainOwner ann{1};
+  constexpr DrainOwner bob{2};
+  restart_all(false, {newer, newer, newer});
+  ASSERT_EQ(outcome_of(true, {ann}), DrainOutcome::done);
+  rig.restart(0, true);
+  restart(1, true, newer);
+  run(4s);
+  EXPECT_EQ(outcome_of(true, {bob}), DrainOutcome::refused);
+  EXPECT_EQ(outcome_of(false, {bob}), DrainOutcome::refused);
+  EXPECT_EQ(view().drain.replica, 0);
+  EXPECT_EQ(outcome_of(true, {ann}), DrainOutcome::done);
+  EXPECT_EQ(outcome_of(false, {ann}), DrainOutcome::done);
+
+  ASSERT_EQ(outcome_of(true, {bob}), DrainOutcome::done);
+  EXPECT_EQ(outcome_of(false, {.owner = ann, .forces = true}), DrainOutcome::done);
+  EXPECT_EQ(view().drain.replica, std::nullopt);
+}
+
+TEST_F(AMixedUnit, RefusesARepeatedDrainBesideADiskThatHasBrokenUnused) {
+  restart_all(false, {newer, newer, newer});
+  for (const DrainOutcome outcome : {DrainOutcome::done, DrainOutcome::refused}) {
+    gateway.drainer().begin({{Rig::unit, 0}}, true, now(), {DrainOwner{1}});
+    run(4s);
+    EXPECT_EQ(gateway.drainer().take_finished().at(0).outcome, outcome);
+    EXPECT_EQ(view().drain.replica, 0);
+    rig.break_disk(2);
+  }
+}
+
+TEST_F(AMixedUnit, GivesADrainToOnlyOneOfTwoWhoAskAtOnce) {
+  restart_all(false, {newer, newer, newer});
+  for (const DrainOwner owner : {DrainOwner{1}, DrainOwner{2}}) {
+    gateway.drainer().begin({{Rig::unit, 0}}, true, now(), {owner});
+  }
+  run(4s);
+  const auto results = gateway.drainer().take_finished();
+  EXPECT_EQ(std::ranges::count(results, DrainOutcome::done, &DrainResult::outcome), 1);
+  EXPECT_EQ(std::ranges::count(results, DrainOutcome::refused, &DrainResult::outcome), 1);
+  EXPECT_EQ(view().drain.replica, 0) << "the loser's rollback has ended the winner's drain";
+}
+
+TEST_F(AMixedUnit, IsGivenNoOwnerOfADrainThatItsFormatCannotHold) {
+  restart_all(false, {older, older, older});
+  restart_all(true, {newer, newer, newer});
+  gateway.drainer().begin({{Rig::unit, 0}}, true, now(), {DrainOwner{1}});
+  for (int cycle = 0; cycle < 200; ++cycle) {
+    run(10ms);
+    ASSERT_EQ(view().drain.owner.value, DrainOwner{});
+  }
+  EXPECT_EQ(view().drain.replica, 0);
+}
+
 TEST_F(AMixedUnit, IsRaisedOnlyOnceItsLastReplicaSpeaksTheFormat) {
   restart_all(false, {newer, newer, older});
   EXPECT_FALSE(reaches(newest_format));

@@ -9,6 +9,7 @@
 #include "client/upgrade.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
+#include "gateway/http/call.hpp"
 #include "gateway/http/server.hpp"
 #include "gateway/monitoring/status.hpp"
 #include "gateway/test_address.hpp"
@@ -92,6 +93,8 @@ TEST_F(ATargetBuild, KeepsNewTurbinesOutUntilItsFormatIsRaised) {
   fleet.builds.push_back({"new", 10});
   EXPECT_THAT(unfinished_upgrade(fleet).value_or(""), HasSubstr("tidal raise-format"));
   fleet.formats = {{10, 400}};
+  EXPECT_THAT(unfinished_upgrade(fleet).value_or(""), HasSubstr("gateway 0 does not speak"));
+  fleet.gateway_build.format = 10;
   EXPECT_EQ(unfinished_upgrade(fleet), std::nullopt);
 }
 
@@ -147,7 +150,7 @@ class AnUpgrade : public testing::Test {
   std::string answer(const std::string& target) {
     if (target.ends_with("/cycles")) return to_json(Cycles{10ms, {Cycle{1000}}});
     if (target.ends_with("/summary")) return to_json(summary());
-    if (target.ends_with("/drain")) ++drains_;
+    if (path_of(target).ends_with("/drain")) ++drains_;
     if (target.ends_with("/hosts") && drains_ > 0) --polls_after_drain_;
 
     HostFacts host{.drained = drains_ > 0 ? 1 : 0, .leading = drains_ > 0 ? 0 : 1};
@@ -173,7 +176,8 @@ class AnUpgrade : public testing::Test {
   ScratchFolder folder_;
   boost::asio::io_context io_;
   HttpServer server_{io_, test_address, 0, [this](const auto& request, const auto& respond) {
-                       const bool refuses = refuses_drains && request.target.ends_with("/drain");
+                       const bool refuses =
+                           refuses_drains && path_of(request.target).ends_with("/drain");
                        respond(refuses ? json_response("{}", HttpStatus::conflict)
                                        : json_response(answer(request.target)));
                      }};

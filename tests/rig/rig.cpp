@@ -62,6 +62,7 @@ void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other
   shell = {.booted = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
   NodeConfig node_config = node_config_of(NodeId{unit, index}, schedule(), site_key);
   node_config.timetable.timing.horizon_cycles = horizon_cycles_;
+  node_config.was_added = was_added_;
   const Incarnation incarnation{++incarnations_};
   if (index == turbine_node_index) {
     const auto memory = keeps_disk ? std::optional{turbine_->disk_state()} : std::nullopt;
@@ -88,8 +89,8 @@ void Rig::wake(ReplicaIndex index, const Network& network) {
   Replica& replica = *replicas_[index];
   serve(replica, index, network);
   if (const DiskState* state = replica.next_save()) {
-    shells_[index].disk = *state;
-    replica.save_finished(true);
+    if (shells_[index].saves) shells_[index].disk = *state;
+    replica.save_finished(shells_[index].saves);
   }
 }
 

@@ -48,7 +48,10 @@ class Rig {
                Formats formats = {});
   // The rig has no gateway to confirm locks, so only replicas that start after this wait for one.
   void hold_for_locks() { holds_for_locks_ = true; }
+  // Likewise, they take their unit for one that a stage has added.
+  void count_as_added() { was_added_ = true; }
   void fail_turbine_saves(bool fail = true) { turbine_saves_ = !fail; }
+  void break_disk(ReplicaIndex index) { shells_.at(index).saves = false; }  // until it restarts
   void stall(ReplicaIndex index, Duration span) { shells_.at(index).stalled_until = now_ + span; }
   void step_clock(ReplicaIndex index, Duration by) { shells_.at(index).booted -= by; }
 
@@ -70,6 +73,7 @@ class Rig {
     bool wakes_on_datagram = false;
     TrueTime stalled_until;
     int wakes = 0;
+    bool saves = true;
     std::optional<DiskState> disk;
   };
 
@@ -82,6 +86,7 @@ class Rig {
   int horizon_cycles_;
   Laws laws_;
   bool holds_for_locks_ = false;
+  bool was_added_ = false;
   bool turbine_saves_ = true;
   TrueTime now_;
   std::uint64_t incarnations_ = 0;

@@ -1,7 +1,9 @@
 #include "apps/cli/gateway_flags.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <climits>
 #include <cstdlib>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -16,6 +18,17 @@ namespace tidal {
 namespace fs = std::filesystem;
 
 namespace {
+
+// Like "ann@desk:/home/ann/site".
+std::string place_of_work(const std::optional<fs::path>& access_file) {
+  const char* user = ::secure_getenv("SUDO_USER");
+  if (user == nullptr) user = ::secure_getenv("USER");
+  std::array<char, HOST_NAME_MAX + 1> machine{};
+  ::gethostname(machine.data(), HOST_NAME_MAX);
+  return fmt::format("{}@{}:{}", user != nullptr ? user : std::to_string(::getuid()),
+                     machine.data(),
+                     access_file ? canonical(access_file->parent_path()).string() : "");
+}
 
 gateway::TurbineNumbers fetch_numbers(gateway::Client& client) {
   const auto numbers = gateway::numbers_from(body_of(client.get(gateway::status_path)));
@@ -105,6 +118,7 @@ gateway::Access GatewayFlags::addresses() const {
 // A session's token is sent only to the gateways that it was opened for.
 gateway::Access GatewayFlags::access() const {
   gateway::Access access = addresses();
+  access.place = percent_encoded(place_of_work(access_file()));
   const char* inherited = ::secure_getenv("TIDAL_TOKEN");
   const auto covers_gateways = [&](const gateway::Access& session) {
     return std::ranges::all_of(access.gateways, [&](const std::string& url) {

@@ -62,6 +62,7 @@ struct HostsFlags {
   GatewayFlags gateway;
   IdSelection hosts;
   Duration timeout = 60s;
+  bool force = false;
 
   void add_to(CLI::App& command) {
     add_selection_option(command, "hosts,--host", "HOSTS", hosts, "Each in turn")
@@ -88,7 +89,7 @@ void add_timeout_flag(CLI::App& command, Duration& timeout, const char* help) {
 
 bool set_drained(const HostsFlags& flags, HostId host, bool drained) {
   using gateway::HttpStatus;
-  gateway::Reply reply = flags.gateway.connect().set_drained(host, drained);
+  gateway::Reply reply = flags.gateway.connect().set_drained(host, drained, flags.force);
   const HttpStatus status{reply.status};
   const bool failed = status == HttpStatus::conflict || status == HttpStatus::gateway_timeout;
   const std::string body = failed ? reply.body : body_of(std::move(reply));
@@ -144,7 +145,11 @@ void add_drain_commands(CLI::App& app) {
   CLI::App* undrain =
       app.add_subcommand("undrain", "Put a host back in service; its leaders return");
   flags->add_to(*undrain);
-  undrain->footer("Example: tidal undrain ctl-03");
+  undrain->add_flag("--force", flags->force, "Also end a drain that somebody else made");
+  undrain->footer(
+      "Example: tidal undrain ctl-03\n\n"
+      "Exits with 1 if the drain was made by another person, on another machine or with another "
+      "--dir.");
   undrain->callback(
       [flags] { flags->for_each([&](HostId host) { return set_drained(*flags, host, false); }); });
 }

@@ -27,6 +27,15 @@ Cycle latest_cycle_in(const SetpointState& saved) {
                    saved.latched.value.since});
 }
 
+// The newest format of any gateway that has answered, or zero.
+Format format_of_gateways(const Topology& topology, const Endpoint& endpoint) {
+  for (Format format = newest_format; format >= first_format; --format) {
+    const auto speaks_it = [&](NodeId gateway) { return endpoint.speaks({gateway}, format); };
+    if (std::ranges::any_of(topology.gateways, speaks_it)) return format;
+  }
+  return 0;
+}
+
 void log_cold_start(ReplicaContext& replica, Version from, bool forced) {
   const auto& [epoch, state, hash] = replica.agreement.accepted();
   const SetpointState& setpoints = state.setpoint_state;
@@ -69,7 +78,7 @@ void ColdStartTally::add(const ActuatorFeedback& turbine) {
 
 Format ColdStartTally::format(Format of_array) const {
   const Format saved = best_.configuration.format;
-  if (saved == 0 && promises() == replicas_per_unit) return newest_common_;
+  if (saved == 0 && of_array == 0 && promises() == replicas_per_unit) return newest_common_;
   const Format known = std::max(at_turbine_, saved == 0 ? of_array : Format{0});
   return std::max({saved, oldest_common_, std::min(known, newest_common_)});
 }
@@ -93,7 +102,7 @@ GroundState ColdStartTally::initial_state(ReplicaIndex leader, const Configurati
     }
   }
   state.membership.leader = leader;
-  state.membership.drain = {drain_.replica, latest_};
+  state.membership.drain = {drain_.replica, latest_, drain_.owner};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const bool stays = configuration.assignment.hosts[index] == senders[index];
     const Incarnation incarnation = stays ? incarnations_[index] : Incarnation{};
@@ -191,14 +200,15 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   if (!was_moving || lost_a_host || leaves_one) configuration.assignment = current;
   configuration.since = std::max(configuration.since, configuration.assignment.since);
   configuration.law = law_of(replica, configuration);
-  configuration.format = tally_.format(forced_ ? forced_->format : 0);
+  const std::optional<Format> format = choose_format(replica, endpoint);
+  configuration.format = format.value_or(0);
 
   const ColdStartBlock block = lost_a_host ? ColdStartBlock::setpoints_lost
                                            : tally_.blocked_by(replica.sample.feedback.durable);
   setpoints_lost_ = block == ColdStartBlock::setpoints_lost;
   const bool is_blocked = block != ColdStartBlock::none;
   const bool forced = is_blocked && is_forced_from_these;
-  if (is_blocked && !forced) {
+  if ((is_blocked && !forced) || !format) {
     if (setpoints_lost_) replica.count_branch(Branch::blocked_by_lost_setpoints);
     agreement.withdraw_prepare();
     return false;
@@ -215,6 +225,18 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   agreement.initialize(state);
   log_cold_start(replica, tally_.best(), forced);
   return true;
+}
+
+// The hosts of an added unit may have a newer build than the array, whose rollback that unit must
+// not end. So it waits for a gateway, and `tidal grow` sees to it that those have the array's
+// format.
+std::optional<Format> ColdStart::choose_format(const ReplicaContext& replica,
+                                               const Endpoint& endpoint) const {
+  if (forced_) return tally_.format(forced_->format);
+  if (!replica.topology.was_added || !tally_.is_new_unit()) return tally_.format();
+  const Format of_array = format_of_gateways(replica.topology, endpoint);
+  if (of_array == 0 && !replica.topology.gateways.empty()) return std::nullopt;
+  return tally_.format(of_array);
 }
 
 // A node that misses the message is soon alone in its time, and steps to the others. If all three

@@ -39,9 +39,13 @@ class ColdStartTally {
   void add(const ActuatorFeedback& turbine);
 
   // The saved format, or the higher one that the turbine remembers, unless a replica no longer
-  // speaks that. A new unit takes the newest that all three speak. If only two have promised and
-  // their disks are empty, it takes `of_array`.
+  // speaks that. With empty disks it is `of_array`, or without that the newest that all three
+  // speak.
   [[nodiscard]] Format format(Format of_array = 0) const;
+
+  [[nodiscard]] bool is_new_unit() const {
+    return best_.configuration.format == 0 && !has_run_before_;
+  }
 
   // Why the promises so far are not enough, if they are not.
   [[nodiscard]] ColdStartBlock blocked_by(Version durable) const;
@@ -101,6 +105,9 @@ class ColdStart {
 
  private:
   static constexpr int longest_futile_cycles = 50;
+
+  [[nodiscard]] std::optional<Format> choose_format(const ReplicaContext& replica,
+                                                    const Endpoint& endpoint) const;
 
   struct Forced {
     Version seen;  // the setpoints that the engineer has looked at

@@ -16,6 +16,7 @@ std::array<ReplicaIndex, 2> peers_of(ReplicaIndex index) {
 Topology::Topology(const NodeConfig& config)
     : host(config.host),
       initially_assigned(config.initially_assigned),
+      was_added(config.was_added),
       instances(config.instances),
       spare_after(config.spare_after) {
   planned_hosts[config.self.index] = instances[0].host;

@@ -147,12 +147,14 @@ std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyrin
 }
 
 NodeConfig node_config_of(Instance self, const Schedule& schedule, const Keyring& keyring) {
+  const std::vector<EarlierStage>& stages = schedule.config.earlier_stages;
   NodeConfig node_config{.self = self.node,
                          .address = schedule.address_of(self),
                          .schedule = schedule.timing_fingerprint,
                          .timetable = schedule.timetable(self.node.unit),
                          .host = self.host,
                          .initially_assigned = self == schedule.initial_instance(self.node),
+                         .was_added = !stages.empty() && self.node.unit >= stages.front().turbines,
                          .instances = schedule.instances_of(self.node),
                          .spare_after = schedule.config.spare_after,
                          .ratings = schedule.config.ratings};

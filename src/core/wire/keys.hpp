@@ -82,6 +82,7 @@ struct NodeConfig {
   Bounded<Peer, limits::links> peers;
   HostId host = no_host;
   bool initially_assigned = true;
+  bool was_added = false;                                  // its unit was, by a stage
   Bounded<Instance, limits::hosts_per_replica> instances;  // of this node; the planned one is first
   Duration spare_after{};
   Ratings ratings;

@@ -4,6 +4,7 @@
 
 #include "gateway/http/fields.hpp"
 #include "gateway/link/array_view.hpp"
+#include "gateway/link/lock_holder.hpp"
 #include "gateway/link/reconfigurer.hpp"
 #include "gateway/maintenance/answers.hpp"
 #include "gateway/maintenance/fleet.hpp"
@@ -61,8 +62,13 @@ Format lowest_format(const ArrayView& array, LocalTime now) {
 }  // namespace
 
 MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
-                                     const Monitoring& monitoring, std::uint16_t own_index)
-    : gateway_(gateway), loop_(loop), monitoring_(monitoring), own_index_(own_index) {
+                                     const Monitoring& monitoring, const Credentials& credentials,
+                                     std::uint16_t own_index)
+    : gateway_(gateway),
+      loop_(loop),
+      monitoring_(monitoring),
+      credentials_(credentials),
+      own_index_(own_index) {
   using Self = MaintenanceRoutes;
   router.add("GET", "/api/v1/hosts", AccessRole::view, &Self::get_hosts, this);
   router.add({"POST", "/api/v1/hosts/{host}/drain", AccessRole::engineer,
@@ -104,19 +110,28 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
                     "answer; try again when it does",
                     monitoring_.names().host(host), monitoring_.names().turbine(*turbine)));
   }
+  // Engineers share the site token, and one may run two upgrades, so the place counts too.
+  const std::string place = call.text("place").value_or("");
+  const LockId id = lock_id_of(credentials_.holder_of(call.caller) + '\n' + place);
+  const DrainCaller caller{static_cast<DrainOwner>(id),
+                           !draining && call.number("force", 0, 1) == 1};
   const HostSnapshot before = monitoring_.snapshot().hosts[host];
-  call.audit({.action = draining ? "host.drain" : "host.undrain",
-              .subject = fmt::format("host {}", host),
-              .before = {{"drained_replicas", before.drained_replicas}},
-              .after = {{"drained_replicas", draining ? before.replicas.size() : 0}}},
-             std::bind_front(&MaintenanceRoutes::begin_drain, this, host, draining, call.respond));
+  nlohmann::json after{{"drained_replicas", draining ? before.replicas.size() : 0}};
+  if (!place.empty()) after["place"] = place;
+  if (caller.forces) after["force"] = true;
+  call.audit(
+      {.action = draining ? "host.drain" : "host.undrain",
+       .subject = fmt::format("host {}", host),
+       .before = {{"drained_replicas", before.drained_replicas}},
+       .after = after},
+      std::bind_front(&MaintenanceRoutes::begin_drain, this, host, draining, caller, call.respond));
 }
 
-void MaintenanceRoutes::begin_drain(HostId host, bool draining, const Respond& respond,
-                                    const AuditLog::Conclude& conclude) {
+void MaintenanceRoutes::begin_drain(HostId host, bool draining, DrainCaller caller,
+                                    const Respond& respond, const AuditLog::Conclude& conclude) {
   const LocalTime now = loop_.now();
   const Ticket ticket = gateway_.drainer().begin(
-      replicas_running_on(host, array_, monitoring_.schedule(), now), draining, now);
+      replicas_running_on(host, array_, monitoring_.schedule(), now), draining, now, caller);
   drains_[ticket] = [this, host, draining, respond, conclude](const DrainResult& result) {
     const MaintenanceAnswer answer = answer_for(
         result, host, draining, monitoring_.snapshot().replica_hosts, monitoring_.names());

@@ -3,6 +3,7 @@
 // and is answered when that job has ended.
 #pragma once
 
+#include "gateway/accounts/credentials.hpp"
 #include "gateway/http/router.hpp"
 #include "gateway/link/gateway.hpp"
 #include "gateway/maintenance/answers.hpp"
@@ -13,7 +14,8 @@ namespace tidal::gateway {
 class MaintenanceRoutes {
  public:
   MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
-                    const Monitoring& monitoring, std::uint16_t own_index);
+                    const Monitoring& monitoring, const Credentials& credentials,
+                    std::uint16_t own_index);
 
   // Answers the calls whose jobs have ended.
   void advance();
@@ -21,7 +23,7 @@ class MaintenanceRoutes {
  private:
   void get_hosts(const Call& call);
   void set_drained(bool draining, const Call& call);
-  void begin_drain(HostId host, bool draining, const Respond& respond,
+  void begin_drain(HostId host, bool draining, DrainCaller caller, const Respond& respond,
                    const AuditLog::Conclude& conclude);
 
   void move_replicas(const Call& call);
@@ -37,6 +39,7 @@ class MaintenanceRoutes {
   const ArrayView& array_ = gateway_.view();
   const EventLoop& loop_;
   const Monitoring& monitoring_;
+  const Credentials& credentials_;
   std::uint16_t own_index_;
   std::map<Ticket, std::function<void(const DrainResult&)>> drains_;
   std::map<Ticket, std::function<void(const ReconfigurationResult&)>> reconfigurations_;

@@ -131,7 +131,9 @@ TEST_F(ADrainedHost, ShowsInTheStatusAndTheAuditTrailUntilItIsUndrained) {
   EXPECT_THAT(tidal({"status", "--turbine", "0"}),
               testing::ContainsRegex(R"(\+[0-9a-f]{8}  drained)"));
 
-  EXPECT_THAT(tidal({"undrain", "1"}), HasSubstr("back in service"));
+  RunningTidal undrain{{"undrain", "1", "--dir", folder_.path()}};
+  EXPECT_EQ(undrain.end_with(0), 1) << "it was drained from another place";
+  EXPECT_THAT(tidal({"undrain", "1", "--force"}), HasSubstr("back in service"));
   EXPECT_TRUE(has_audited({{"action", "host.undrain"}, {"outcome", "done"}}));
   EXPECT_THAT(tidal({"hosts"}), testing::Not(HasSubstr("drained")));
 }
