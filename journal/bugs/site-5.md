@@ -13,3 +13,9 @@ fails, and the next one makes the file anew.
 **Test:** `DiskFile.CallsNothingSavedInAFileThatWasDeletedAndMakesANewOne`.
 
 **Cost:** Two `stat` calls for each save, off the cycle's thread.
+
+**Attacked:** An older copy was put in the place of a store. If its sequence numbers were higher, a
+restart preferred it to the next save, which had been acknowledged. A save now reads the other slot
+back, and fails if that would win: `DiskFile.CallsNothingSavedThatACopyPutInItsPlaceWouldOutrank`.
+With the whole data folder removed, or a gateway's files, nothing was called saved, but the files
+are made anew only by a restart.

@@ -113,14 +113,25 @@ bool Store::write(Bytes value, Format format) {
 }
 
 bool Store::sync() {
-  const bool synced = file_.sync();
+  bool synced = file_.sync();
   if (synced) found_unsynced_ = false;
+  if (synced && written_ && is_outranked()) synced = false;
   if (synced && written_) {
     free_slot_ = 1 - free_slot_;
     second_unread_ = false;
   }
   written_ = false;  // after a failed sync the kernel may have dropped the write
   return synced;
+}
+
+// Somebody may have put another copy of the file in its place. If a restart would prefer that
+// copy's other slot to what was just written, the next write gets a higher sequence number.
+bool Store::is_outranked() {
+  if (!file_.read((1 - free_slot_) * slot_.size(), slot_)) return false;
+  const auto other = contents_of(slot_);
+  if (!other || other->sequence < sequence_) return false;
+  sequence_ = other->sequence;
+  return true;
 }
 
 bool sync_folder_and_path(const std::filesystem::path& folder) {

@@ -55,6 +55,8 @@ class Store {
   void mark_unreadable() { foreign_format_ = found_format_; }
 
  private:
+  bool is_outranked();
+
   File& file_;
   std::vector<std::byte> slot_;
   std::optional<std::vector<std::byte>> found_;

@@ -203,6 +203,24 @@ TEST(DiskFile, CallsNothingSavedInAFileThatWasDeletedAndMakesANewOne) {
   EXPECT_EQ(Numbers{again}.found(), 3U);
 }
 
+TEST(DiskFile, CallsNothingSavedThatACopyPutInItsPlaceWouldOutrank) {
+  for (const bool keeps_inode : {false, true}) {
+    const ScratchFolder folder;
+    DiskFile old_file{folder / "old", Numbers::file_bytes()};
+    Numbers old{old_file};
+    for (std::uint64_t value = 1; value <= 9; ++value) ASSERT_TRUE(save(old, value));
+    DiskFile file{folder / "store", Numbers::file_bytes()};
+    Numbers store{file};
+    ASSERT_TRUE(save(store, 100));
+    if (!keeps_inode) std::filesystem::remove(folder / "store");
+    copy_file(folder / "old", folder / "store", std::filesystem::copy_options::overwrite_existing);
+
+    ASSERT_TRUE(save(store, 101) || save(store, 101) || save(store, 101));
+    DiskFile again{folder / "store", Numbers::file_bytes()};
+    EXPECT_EQ(Numbers{again}.found(), 101U);
+  }
+}
+
 TEST(AReplicasStore, CountsAsEmptyAndIsKeptIfItIsAnotherSitesOrTurbines) {
   const ScratchFolder folder;
   DiskFile file{folder / "data" / store_file_name, StoreOf<DiskState>::file_bytes()};
