@@ -12,3 +12,8 @@ all its controllers.
 **Test:** `AService.OutlivesTheReaderOfItsLog`.
 
 **Cost:** none.
+
+**Attacked:** With the log's pipe open but full, the supervisor waited to report a crash, and never
+restarted that controller. A line for which the log has no room within 20 ms is now dropped:
+`AService.DoesNotWaitForALogThatNobodyReads`. A host that was started with all three standard
+streams closed ran, and restarted a controller.

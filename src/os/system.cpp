@@ -1,5 +1,6 @@
 #include "os/system.hpp"
 
+#include <poll.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -43,8 +44,18 @@ void fail_to(std::string_view action, std::string_view remedy) {
   throw InputError("cannot " + std::string{action} + ": " + reason + "; " + std::string{remedy});
 }
 
-void warn(const std::string& message) {
-  (void)std::fprintf(stderr, "tidal: %s\n", message.c_str());
+void warn(const std::string& message) { write_log(stderr, "tidal: " + message + '\n'); }
+
+void write_log(std::FILE* stream, const std::string& text) {
+  constexpr int longest_wait_ms = 20;
+  ::flockfile(stream);  // or another thread could take the room that this one has found
+  pollfd room{.fd = ::fileno(stream), .events = POLLOUT};
+  if (::poll(&room, 1, longest_wait_ms) > 0) {
+    (void)std::fputs(text.c_str(), stream);
+    (void)std::fflush(stream);
+    std::clearerr(stream);
+  }
+  ::funlockfile(stream);
 }
 
 std::uint64_t random_bits() {

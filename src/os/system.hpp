@@ -2,6 +2,7 @@
 // randomness and signals.
 #pragma once
 
+#include <cstdio>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -40,6 +41,9 @@ inline constexpr std::string_view raise_limits =
 
 // Prints "tidal: <message>" on standard error, and never throws for a failed write.
 void warn(const std::string& message);
+
+// Drops the text if the stream has no room, since no service may wait for the reader of its log.
+void write_log(std::FILE* stream, const std::string& text);
 
 // Unpredictable bits from the kernel. Never zero, which ids reserve for "none". For seeded,
 // repeatable numbers see core/base/random.hpp.

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -18,6 +19,22 @@ namespace {
   ::dup2(ends[1], STDERR_FILENO);
   warn("a controller died");
   ::_exit(0);
+}
+
+[[noreturn]] void log_to_a_full_pipe() {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_NONBLOCK) != 0) ::_exit(1);
+  while (::write(ends[1], "x", 1) == 1) {
+  }
+  ::fcntl(ends[1], F_SETFL, 0);
+  ::dup2(ends[1], STDERR_FILENO);
+  ::alarm(20);
+  warn("a controller died");
+  ::_exit(0);
+}
+
+TEST(AService, DoesNotWaitForALogThatNobodyReads) {
+  EXPECT_EXIT(log_to_a_full_pipe(), testing::ExitedWithCode(0), "");
 }
 
 TEST(AService, OutlivesTheReaderOfItsLog) {

@@ -23,9 +23,7 @@ inline bool stdout_is_terminal() { return ::isatty(STDOUT_FILENO) == 1; }
 // longer be written is no reason to stop an array.
 inline void log_line(std::string_view text, std::string_view ending = "\n") {
   const std::string_view clear_line = stdout_is_terminal() ? "\r\033[K" : "";
-  (void)std::fputs(fmt::format("{}{}{}", clear_line, text, ending).c_str(), stdout);
-  (void)std::fflush(stdout);
-  std::clearerr(stdout);
+  os::write_log(stdout, fmt::format("{}{}{}", clear_line, text, ending));
 }
 
 // Warns if the processes will have no real-time priority.

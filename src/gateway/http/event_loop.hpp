@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "core/base/time.hpp"
+#include "os/system.hpp"
 
 namespace tidal::gateway {
 
@@ -38,7 +39,7 @@ class EventLoop {
 
 // Reports a failed disk. The log may be on that same disk, where fmt::print would throw.
 inline void log_error(const std::string& text) {
-  (void)std::fprintf(stderr, "tidal-gateway: %s\n", text.c_str());
+  os::write_log(stderr, "tidal-gateway: " + text + '\n');
 }
 
 // A thread that runs slow jobs for the loop, one at a time and in order. Declare it after whatever

@@ -194,11 +194,9 @@ std::optional<DiskState> if_own(const std::optional<DiskState>& found, const Sto
   const std::filesystem::path copy = folder / "store.foreign";
   std::error_code ignored;
   std::filesystem::copy_file(folder / store_file_name, copy, ignored);
-  (void)std::fprintf(
-      stderr,
-      "%s holds the store of turbine %u at site %u, so it counts as empty; if that is "
-      "this site, set site_id in the config to it\n",
-      folder.c_str(), unsigned{named.turbine}, named.site);
+  warn(folder.string() + " holds the store of turbine " + std::to_string(named.turbine) +
+       " at site " + std::to_string(named.site) +
+       ", so it counts as empty; if that is this site, set site_id in the config to it");
   return std::nullopt;
 }
 
