@@ -15,3 +15,9 @@ and its turbine, and takes any other store for empty. For the assignment see [CO
 
 **Cost:** A new key in the config, `site_id`, which the older build refuses. An existing site must
 add it, and a store is marked only from its first save in format 11.
+
+**Attacked:** A gateway was given the disk of another site's gateway. That site's engineer could log
+in, and its lock stopped a turbine. A gateway's folder now holds the site's id too, and another
+site's is renamed: `AGatewaysFolder.IsSetAsideIfItIsAnotherSites`. A wrong `site_id` on all hosts
+blocked the units and lost nothing. Two sites with one `site_id`, as from a copied config, cannot be
+told apart.

@@ -36,8 +36,10 @@ class AGatewaysFolder : public testing::Test {
  protected:
   // Gives what the folder of the gateway with this number holds, once it is ready to start.
   std::string start(std::uint16_t gateway) {
-    const LaunchPlan launch{
-        .schedule = plan(config), .share = {.gateways = {gateway}}, .data = data.path()};
+    const LaunchPlan launch{.schedule = plan(config),
+                            .share = {.gateways = {gateway}},
+                            .data = data.path(),
+                            .site_id = site_id};
     ProcessSpec spec = planned_processes(launch).front();
     spec.program = "/bin/sh";
     prepare(spec, launch.schedule);
@@ -54,7 +56,21 @@ class AGatewaysFolder : public testing::Test {
   const ScratchFolder data;
   const LoopbackLease lease{loopback_config(1, 3)};
   ArrayConfig config = lease.config();
+  std::uint32_t site_id = 0;
 };
+
+TEST_F(AGatewaysFolder, IsSetAsideIfItIsAnotherSites) {
+  fill("gateway-0");
+  for (const std::uint32_t id : {0, 7, 0, 7}) {
+    site_id = id;
+    EXPECT_EQ(start(0), "gateway-0");
+  }
+  std::ofstream{data / "gateway-0" / "site"} << "5 7";
+  EXPECT_EQ(start(0), "gateway-0") << "a damaged mark is no other site's";
+  site_id = 8;
+  EXPECT_EQ(start(0), "");
+  EXPECT_TRUE(exists(data / "gateway-0.site-7" / "ledger"));
+}
 
 TEST_F(AGatewaysFolder, IsKeptWhenAnEarlierGatewayIsTakenOut) {
   fill("gateway-1");

@@ -44,11 +44,32 @@ void require_certificate(std::uint16_t gateway, const LaunchPlan& launch) {
 
 std::string gateway_folder_name(std::size_t gateway) { return fmt::format("gateway-{}", gateway); }
 
+// Another site's ledgers would spread to the other gateways, with their accounts and locks.
+void set_aside_if_foreign(const std::filesystem::path& folder, std::uint32_t site_id) {
+  constexpr const char* site_file = "site";
+  if (site_id == 0) return;
+  std::uint32_t found = 0;
+  std::uint32_t again = 0;  // it is written twice, so that damage does not look like another site
+  std::ifstream{folder / site_file} >> found >> again;
+  if (found != again) found = 0;
+  if (found == site_id) return;
+  if (found != 0) {
+    const std::string aside = fmt::format("{}.site-{}", folder.string(), found);
+    if (std::rename(folder.c_str(), aside.c_str()) != 0) {
+      os::fail_to("set aside " + folder.string() + ", which is another site's", "move it away");
+    }
+    os::warn(fmt::format("{} was another site's, and is now {}", folder.string(), aside));
+  }
+  std::error_code broken;
+  create_directories(folder, broken);
+  std::ofstream{folder / site_file} << site_id << ' ' << site_id << '\n';
+}
+
 // A gateway's folder is named by its number, which changes when the config loses or gains an
 // earlier gateway. So the folder says whose it is, and a gateway that finds none under its number
 // takes its own back, or else one under a number that the config no longer has.
 void claim_gateway_folder(std::uint16_t gateway, const std::filesystem::path& folder,
-                          const Schedule& schedule) {
+                          std::uint32_t site_id, const Schedule& schedule) {
   constexpr const char* owner_file = "address";
   const std::string address = to_string(schedule.gateways[gateway]);
   std::error_code broken;  // a gateway without a disk must still relay a stop order
@@ -58,6 +79,7 @@ void claim_gateway_folder(std::uint16_t gateway, const std::filesystem::path& fo
     std::ifstream{other / owner_file} >> owner;
     if (owner == address || number >= schedule.gateways.size()) rename(other, folder, broken);
   }
+  set_aside_if_foreign(folder, site_id);
   create_directories(folder, broken);
   std::ofstream{folder / owner_file} << address << '\n';
 }
@@ -142,7 +164,8 @@ std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch) {
     specs.push_back({.nodes = {{NodeId::gateway(gateway)}},
                      .title = fmt::format("gateway {}", gateway),
                      .program = launch.programs / "tidal-gateway",
-                     .data_folder = launch.data / gateway_folder_name(gateway)});
+                     .data_folder = launch.data / gateway_folder_name(gateway),
+                     .site_id = launch.site_id});
   }
   return specs;
 }
@@ -178,7 +201,7 @@ void prepare(const ProcessSpec& spec, const Schedule& schedule) {
     if (gateway.modbus.port != 0) {
       os::reserve_tcp({parse_ip(gateway.modbus.address).value_or(0), gateway.modbus.port});
     }
-    return claim_gateway_folder(node.unit, spec.data_folder, schedule);
+    return claim_gateway_folder(node.unit, spec.data_folder, spec.site_id, schedule);
   }
   os::lock_folder(spec.data_folder);
   if (spec.first().is_replica()) {
