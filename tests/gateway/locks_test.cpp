@@ -365,6 +365,25 @@ TEST_F(MaintenanceLocks, ThatTheDiskLacksGoAheadOfAForcedColdStartAndAreRepeated
   EXPECT_THAT(requests(1, 1), IsEmpty());
 }
 
+// After one more cold start, nothing would show that its order to run is only the default.
+TEST_F(MaintenanceLocks, DoNotDelayTheStopOfATurbineThatIsAddedToAStoppedFarm) {
+  post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});
+  kill(1);
+  kill(0);
+  ScriptedArray& array = machines[0].array;
+  array.take_stage({.new_turbines = 1});
+  array.for_unit(2, [](ScriptedArray::Replica& it) {
+    it.report.configuration.format = 11;
+    it.report.newest = {.version = {Cycle{900}, {}}, .generation_id = {GenerationId{9}}};
+    it.report.newest.setpoints.run = true;
+    it.report.awaits_locks = {true};
+  });
+  start(0, /*waits=*/false);
+  ASSERT_TRUE(until([&] { return !requests(0, 2).empty(); }));
+  EXPECT_EQ(requests(0, 2).front().change.run, false);
+  EXPECT_THAT(array.replica(2, 0).confirmations, IsEmpty());
+}
+
 TEST_F(MaintenanceLocks, KeepAKeyedStartFromWaitingAtAUnitThatIsAboutToColdStart) {
   lock(olga, "divers");
   block_cold_start(true);

@@ -80,9 +80,10 @@ bool LockRestorer::has_every_entry(const Wait& wait) const {
 }
 
 void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
+  // First, since after another cold start the turbine would no longer count as added.
+  if (is_added(turbine) && !follow_farm(turbine)) return;
   if (!has_every_entry(wait) && !is_ordered(wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
-  if (is_added(turbine) && !follow_farm(turbine)) return;
   gateway_.confirm_locks(turbine, wait.generation.id);
 }
 
