@@ -14,3 +14,9 @@ one supersedes it, at whichever gateway it waits.
 
 **Cost:** An undrain also supersedes a waiting drain of another host that shares a unit. That drain
 is refused, and says so.
+
+**Attacked:** A drain waited in the socket of a frozen gateway, and took effect after an undrain at
+the other. A drain, an undrain or a reconfiguration that has waited through a hang is now refused,
+as an order is, and an undrain sends nothing once its time is over:
+`TheApi.GivesNoMaintenanceOrderThatWaitedThroughAHangOfTheGateway` and
+`ARepeatedDrain.IsNotEndedByAnUndrainThatHasOutlivedItsTime`.

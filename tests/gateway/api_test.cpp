@@ -68,6 +68,26 @@ TEST_F(TheApi, LetsOnlyEngineersDrainAndOnlyHostsThatExist) {
             HttpStatus::bad_request);
 }
 
+TEST_F(TheApi, GivesNoMaintenanceOrderThatWaitedThroughAHangOfTheGateway) {
+  for (const char* path : {"hosts/0/drain", "hosts/0/undrain", "places/move"}) {
+    const LocalTime arrived = now;
+    run(5s);
+    response = {};
+    api.handle({.method = "POST",
+                .target = std::string{"/api/v1/"} + path,
+                .headers = {{"Authorization", "Bearer secret"}},
+                .body = "{}",
+                .arrived = arrived},
+               [this](HttpResponse given) { response = std::move(given); });
+    ASSERT_TRUE(loop.turn_until([&] {
+      run(1ms);
+      api.advance();
+      return response.body != nullptr;
+    }));
+    EXPECT_THAT(*response.body, testing::HasSubstr("waited too long")) << path;
+  }
+}
+
 TEST_F(TheApi, LetsOnlyEngineersMoveReplicasAndAuditsTheResult) {
   const std::string path = "/api/v1/places/move";
   EXPECT_EQ(std::ranges::find(api.routes(), path, &Route::path)->required_role,

@@ -123,6 +123,12 @@ TEST_F(ADrain, ThatWaitsIsEndedByAnUndrainAtAnyGateway) {
   for (const DrainOrder& order : replica(0, 0).drain_orders) EXPECT_FALSE(order.replica);
 }
 
+TEST_F(ARepeatedDrain, IsNotEndedByAnUndrainThatHasOutlivedItsTime) {
+  gateway.drainer().begin(schedule.replicas_on(0), false, now - 5s);
+  EXPECT_EQ(result_after(100ms).value().outcome, DrainOutcome::unknown);
+  EXPECT_TRUE(replica(0, own(0)).drain_orders.empty());
+}
+
 TEST(ADrainsAnswer, CallsHostsByTheirNames) {
   const SiteNames names{.hosts = {"ctl-01", "ctl-02", "ctl-03"}};
   const std::vector<UnitHosts> hosts{{0, 1, 2}};

@@ -120,6 +120,8 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
   std::vector<DrainObstacle> waiting;
   std::vector<DrainObstacle> kept;
   const bool is_rollback = job.result.outcome == DrainOutcome::refused;
+  // After a hang of the gateway, an order could end a drain that was made since.
+  const bool overdue = now - job.since >= array.cycle_length() * undrain_timeout_cycles;
   for (auto& [replica, ordered_against, found] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
     if (!job.caller.forces && is_anothers(replica, view.drain, job.caller)) {
@@ -135,14 +137,14 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
     // An order that is still in flight is voided by any other that is decided first.
     const bool in_force =
         view.drain.replica == replica.index || ordered_against == view.drain.since;
-    if (in_force) orders.push_back({replica.unit, {std::nullopt, view.drain.since}});
+    if (in_force && !overdue) orders.push_back({replica.unit, {std::nullopt, view.drain.since}});
     if (in_force || !is_deciding(view)) waiting.push_back({replica.unit, ObstacleKind::no_answer});
   }
   if (waiting.empty() && !kept.empty() && !is_rollback) {
     job.result = {job.result.ticket, DrainOutcome::refused, std::move(kept)};
   }
   if (waiting.empty()) return true;
-  if (now - job.since < array.cycle_length() * undrain_timeout_cycles) return false;
+  if (!overdue) return false;
   job.result = {job.result.ticket, DrainOutcome::unknown, std::move(waiting)};
   return true;
 }

@@ -63,11 +63,12 @@ Format lowest_format(const ArrayView& array, LocalTime now) {
 
 MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                                      const Monitoring& monitoring, const Credentials& credentials,
-                                     std::uint16_t own_index)
+                                     const Dispatcher& dispatcher, std::uint16_t own_index)
     : gateway_(gateway),
       loop_(loop),
       monitoring_(monitoring),
       credentials_(credentials),
+      dispatcher_(dispatcher),
       own_index_(own_index) {
   using Self = MaintenanceRoutes;
   router.add("GET", "/api/v1/hosts", AccessRole::view, &Self::get_hosts, this);
@@ -119,7 +120,8 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
   nlohmann::json after{{"drained_replicas", draining ? before.replicas.size() : 0}};
   if (!place.empty()) after["place"] = place;
   if (caller.forces) after["force"] = true;
-  call.audit(
+  audit_unless_stale(
+      call,
       {.action = draining ? "host.drain" : "host.undrain",
        .subject = fmt::format("host {}", host),
        .before = {{"drained_replicas", before.drained_replicas}},
@@ -202,6 +204,18 @@ void MaintenanceRoutes::raise_format(const Call& call) {
               {fmt::format("are in format {}", *format)});
 }
 
+// Its sender may since have gone to another gateway, and have ordered the opposite there.
+void MaintenanceRoutes::audit_unless_stale(const Call& call, AuditEvent event,
+                                           const AuditLog::Act& act) const {
+  call.audit(std::move(event), [this, act, arrived = call.request.arrived,
+                                respond = call.respond](const AuditLog::Conclude& conclude) {
+    if (!dispatcher_.has_waited_too_long(arrived)) return act(conclude);
+    const char* why = "nothing was changed, as the order waited too long; give it again";
+    conclude({AuditOutcome::refused, why});
+    respond(problem_response(HttpStatus::service_unavailable, why));
+  });
+}
+
 void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& goals,
                                     AuditEvent event, const GoalWording& words) {
   if (reconfigurations_.size() >= most_open_calls) {
@@ -209,14 +223,15 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
                     "too many changes are under way; wait until they end");
   }
   for (const Goal& goal : goals) event.turbines.push_back(goal.turbine);
-  call.audit(std::move(event), [=, this, respond = call.respond](const auto& conclude) {
-    const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
-    reconfigurations_[ticket] = [this, words, respond, conclude](const auto& result) {
-      const MaintenanceAnswer answer = answer_for(result, words, monitoring_.names());
-      conclude({outcome_of(result), answer.detail});
-      respond(json_response(answer.json, answer.status));
-    };
-  });
+  audit_unless_stale(
+      call, std::move(event), [=, this, respond = call.respond](const auto& conclude) {
+        const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
+        reconfigurations_[ticket] = [this, words, respond, conclude](const auto& result) {
+          const MaintenanceAnswer answer = answer_for(result, words, monitoring_.names());
+          conclude({outcome_of(result), answer.detail});
+          respond(json_response(answer.json, answer.status));
+        };
+      });
 }
 
 }  // namespace tidal::gateway

@@ -8,6 +8,7 @@
 #include "gateway/link/gateway.hpp"
 #include "gateway/maintenance/answers.hpp"
 #include "gateway/monitoring/monitoring.hpp"
+#include "gateway/orders/idempotency.hpp"
 
 namespace tidal::gateway {
 
@@ -15,7 +16,7 @@ class MaintenanceRoutes {
  public:
   MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                     const Monitoring& monitoring, const Credentials& credentials,
-                    std::uint16_t own_index);
+                    const Dispatcher& dispatcher, std::uint16_t own_index);
 
   // Answers the calls whose jobs have ended.
   void advance();
@@ -31,6 +32,9 @@ class MaintenanceRoutes {
   void switch_law(const Call& call);
   void raise_format(const Call& call);
 
+  // Call::audit, unless the request has waited through a hang of this gateway.
+  void audit_unless_stale(const Call& call, AuditEvent event, const AuditLog::Act& act) const;
+
   // The event's turbines are filled in from the goals.
   void reconfigure(const Call& call, const std::vector<Goal>& goals, AuditEvent event,
                    const GoalWording& words);
@@ -40,6 +44,7 @@ class MaintenanceRoutes {
   const EventLoop& loop_;
   const Monitoring& monitoring_;
   const Credentials& credentials_;
+  const Dispatcher& dispatcher_;
   std::uint16_t own_index_;
   std::map<Ticket, std::function<void(const DrainResult&)>> drains_;
   std::map<Ticket, std::function<void(const ReconfigurationResult&)>> reconfigurations_;
