@@ -12,3 +12,6 @@ retired.
 **Test:** `Growth.ATurbineInASafeStopIsRetiredOnlyOnceItsRotorRests`.
 
 **Cost:** The seconds that a rotor takes to stop.
+
+**Attacked:** A second run skipped the wait if one gateway had retired the turbine already; see
+[SITE-2](site-2.md).

@@ -18,3 +18,9 @@ switched off.
 
 **Cost:** A retirement that is given up before its stage begins leaves a lock, which an engineer
 removes.
+
+**Attacked:** The first run reloaded only one gateway. Through the other, an engineer removed the
+lock and started the turbine. The second run asked the first gateway, heard "retired", and took the
+controllers from a generating turbine. It now asks each gateway:
+`SiteStage.StopsARetiringTurbineThroughAGatewayThatHasYetToRetireIt`. So every gateway must answer
+before a turbine is stopped for retirement.

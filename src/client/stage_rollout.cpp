@@ -246,14 +246,22 @@ class StageRollout {
     require_idle(spares);
   }
 
-  // The lock keeps every order to run away from a turbine until it has lost its controllers.
-  void stop(std::vector<TurbineId> turbines) {
+  // An earlier run may have reloaded only some gateways, and the others can still start a turbine.
+  void stop(const std::vector<TurbineId>& turbines) {
     if (turbines.empty()) return;
-    const Json before = turbine_rows();
+    for (const std::string& url : access_.gateways) {
+      Client client{access_.only(url)};
+      stop_through(client, turbines);
+    }
+  }
+
+  // The lock keeps every order to run away from a turbine until it has lost its controllers.
+  void stop_through(Client& client, std::vector<TurbineId> turbines) {
+    const Json before = turbine_rows(client);
     std::erase_if(turbines, [&](TurbineId id) { return before.at(id).at("state") == "retired"; });
     if (turbines.empty() || std::exchange(stopped_, turbines) == turbines) return;
     const Json lock{{"turbines", turbines}, {"holder", "tidal retire"}, {"reason", "retirement"}};
-    const gateway::Reply reply = client_.send("POST", "/api/v1/lock", lock.dump());
+    const gateway::Reply reply = client.send("POST", "/api/v1/lock", lock.dump());
     if (gateway::HttpStatus{reply.status} != gateway::HttpStatus::ok) {
       throw std::runtime_error("the stop is not saved: " + gateway::detail_of(reply.body));
     }
@@ -261,7 +269,7 @@ class StageRollout {
                                        fmt::join(turbines, ", ")));
     await("stopping", [&] {
       return unfinished_among(
-          turbines, "is not at rest, with its stop in force", [](const Json& turbine) {
+          client, turbines, "is not at rest, with its stop in force", [](const Json& turbine) {
             const std::string state = turbine.at("state");
             return !turbine.value("run", true) &&
                    (state == "switched_off" || state == "safe_stop") &&
@@ -317,20 +325,21 @@ class StageRollout {
     std::vector<TurbineId> turbines = config.turbines_in_service();
     std::erase_if(turbines,
                   [&](TurbineId id) { return id < config.earlier_stages.back().turbines; });
-    return unfinished_among(turbines, "is not commanded by three replicas",
+    return unfinished_among(client_, turbines, "is not commanded by three replicas",
                             [](const Json& turbine) {
                               return turbine.at("condition") == "commanded" &&
                                      turbine.at("whole_replicas") == replicas_per_unit;
                             });
   }
 
-  Json turbine_rows() {
-    return Json::parse(gateway::body_of(client_.get(gateway::status_path))).at("turbines");
+  static Json turbine_rows(Client& client) {
+    return Json::parse(gateway::body_of(client.get(gateway::status_path))).at("turbines");
   }
 
-  Remainder unfinished_among(std::vector<TurbineId> turbines, std::string_view problem,
-                             bool (*is_done)(const Json& turbine)) {
-    const Json status = turbine_rows();
+  static Remainder unfinished_among(Client& client, std::vector<TurbineId> turbines,
+                                    std::string_view problem,
+                                    bool (*is_done)(const Json& turbine)) {
+    const Json status = turbine_rows(client);
     std::erase_if(turbines, [&](TurbineId turbine) { return is_done(status.at(turbine)); });
     if (turbines.empty()) return {};
     return {turbines.size(), fmt::format("turbine {} {}", turbines.front(), problem)};

@@ -1,11 +1,16 @@
 // `tidal grow` and `tidal retire`: the stage that a request becomes, and how it reaches the
 // machines.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
+
+#include <thread>
 
 #include "client/stage_rollout.hpp"
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/plan.hpp"
+#include "gateway/http/server.hpp"
+#include "gateway/test_address.hpp"
 #include "os/scratch_folder.hpp"
 #include "schedule/refusal.hpp"
 #include "site/init.hpp"
@@ -99,6 +104,39 @@ TEST_F(SiteStage, IsNoChangeOfScheduleToInit) {
   const WrittenSite written = init_site(scratch / "site", std::nullopt);
   EXPECT_FALSE(written.schedule_changed);
   EXPECT_THAT(written.machines, testing::Contains("10.0.0.1"));
+}
+
+TEST_F(SiteStage, StopsARetiringTurbineThroughAGatewayThatHasYetToRetireIt) {
+  const ScratchFolder scratch;
+  init_site(scratch / "site", new_site_);
+  write_private_file(scratch / "site/array.toml",
+                     text_ + last_stage_toml(after({.retired_turbines = {0}})));
+  std::atomic<bool> was_asked_to_lock = false;
+  const auto showing = [&](const std::string& state) {
+    return [&, state](const gateway::HttpRequest& request, const gateway::Respond& respond) {
+      const bool is_lock = request.target.ends_with("/lock");
+      if (is_lock) was_asked_to_lock = true;
+      respond(gateway::json_response(
+          R"({"turbines":[{"state":")" + state + R"("}]})",
+          is_lock ? gateway::HttpStatus::conflict : gateway::HttpStatus::ok));
+    };
+  };
+  boost::asio::io_context io;
+  const gateway::HttpServer reloaded{io, gateway::test_address, 0, showing("retired")};
+  const gateway::HttpServer behind{io, gateway::test_address, 0, showing("generating")};
+  write_private_file(
+      scratch / "site/access.json",
+      fmt::format(R"({{"token":"t","gateways":["http://{0}:{1}","http://{0}:{2}"]}})",
+                  gateway::test_address, reloaded.port(), behind.port()));
+  const std::jthread serving{[&](const std::stop_token& stop) {
+    const std::stop_callback end{stop, [&] { io.stop(); }};
+    io.run();
+  }};
+
+  const std::string reload = "touch " + (scratch / "reloaded").string();
+  EXPECT_FALSE(roll_out_stage({}, {.folder = scratch / "site", .reload = reload, .timeout = 0s}));
+  EXPECT_TRUE(was_asked_to_lock);
+  EXPECT_FALSE(exists(scratch / "reloaded"));
 }
 
 TEST_F(SiteStage, TakesARetiredHostOutOfTheInventoryOnceItsReplicasHaveMoved) {
