@@ -13,3 +13,7 @@ reports its records as lost, and tries again.
 
 **Cost:** A gateway's folder with the wrong owner now shows as `"disk": "failing"` and in the log,
 and not as a refusal to start.
+
+**Attacked:** It served with a file or a dangling link in the place of its folder. But an earlier
+record file whose size could not be read ended it with 1. That now counts as empty:
+`RecordFiles.AreWrittenBesideAnEarlierOneThatCannotBeExamined`.

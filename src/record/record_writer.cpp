@@ -56,7 +56,11 @@ RecordWriter::RecordWriter(const fs::path& run, std::string name,
                            std::optional<std::uint64_t> cap_bytes, IfUnwritable if_unwritable)
     : folder_(records_folder(run)), name_(std::move(name)), cap_bytes_(cap_bytes) {
   const Segments earlier = find_segments(folder_)[name_];
-  for (const auto& [number, path] : earlier) segments_.push_back({number, fs::file_size(path)});
+  for (const auto& [number, path] : earlier) {
+    std::error_code unreadable;  // a failing disk must keep no service from starting
+    const std::uint64_t bytes = fs::file_size(path, unreadable);
+    segments_.push_back({number, unreadable ? 0 : bytes});
+  }
   if (!start_segment() && if_unwritable == IfUnwritable::refuse && errno != ENOSPC &&
       errno != EDQUOT) {
     throw InputError(fmt::format("{}: cannot write records ({}); choose a writable folder",

@@ -75,6 +75,13 @@ TEST_F(RecordFiles, KeepToTheirCapAfterASecondWriterHasComeAndGone) {
   EXPECT_THAT(losses.damage, IsEmpty());
 }
 
+TEST_F(RecordFiles, AreWrittenBesideAnEarlierOneThatCannotBeExamined) {
+  create_directories(records_folder(run()));
+  fs::create_symlink("nowhere", file(0));
+  const RecordWriter writer{run(), "host", 4096};
+  EXPECT_TRUE(exists(file(1)));
+}
+
 TEST_F(RecordFiles, GiveBackEverythingInOrderAcrossChunks) {
   std::vector<std::uint64_t> written;
   {
