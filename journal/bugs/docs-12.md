@@ -12,3 +12,6 @@ cannot be written.
 **Test:** `cli.Files`, `test_output_that_cannot_be_written_is_a_failure`.
 
 **Cost:** None.
+
+**Attacked:** `token add`, `status`, `hosts`, `audit`, `backup` and `--help` all exited with 1, on a
+full disk and with the output closed. `status --watch` runs on.

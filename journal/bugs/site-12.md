@@ -13,3 +13,6 @@ renames the one with its address, or else one under a number that the config no 
 
 **Cost:** One more file, `address`. A folder that only an older build has used lacks it, and is
 taken over only by the second rule.
+
+**Attacked:** Of three gateways the first was taken out, and the last given its number, in one edit.
+Both kept their folders, and the token was still listed.

@@ -15,3 +15,8 @@ the data, token and certificate, or the cap on records.
 **Test:** `Host.AReloadIsRefusedIfItChangesWhatOnlyARestartWouldApply`.
 
 **Cost:** After such an edit, that machine takes no new plan or keys until it is restarted.
+
+**Attacked:** A new secret in the token's file, under the same path, is not noticed: the reload
+succeeds, and the old token works until the restart that
+[security.md](../../docs/security.md#certificates-and-the-site-token) asks for. That was left, since
+a refusal would hold up a rotation of keys.

@@ -13,3 +13,6 @@ failure after that exits with 1.
 **Test:** `Accounts.ARestoreThatItsCallerMayNotFinishChangesNothing`.
 
 **Cost:** A restore needs an engineer even if only setpoints differ.
+
+**Attacked:** A backup of five turbines, restored into three, exited with 2 before it ordered
+anything.

@@ -12,3 +12,6 @@ began another file, and dropped none.
 **Test:** `RecordFiles.KeepToTheirCapAfterASecondWriterHasComeAndGone`.
 
 **Cost:** none.
+
+**Attacked:** 25 second starts, with the record files deleted halfway, left 96 kB under a cap of 0.1
+MiB.

@@ -17,3 +17,6 @@ at the old rating, in a restore as in a running unit, and the status shows it.
 **Test:** `Accounts.ABackupIsRestoredWithItsLawItsLongEntriesAndLowerRatings`.
 
 **Cost:** `tidal restore --setpoints` may switch laws.
+
+**Attacked:** A backup with a stop and a lock was restored after the locked turbine had been retired
+and two added, and into a new array with one gateway dead. Both came back as saved.

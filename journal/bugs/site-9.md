@@ -17,3 +17,6 @@ while it leads. The ranges of `tidal retire` include what is retired.
 drain has only its script in `tests/bugs`.
 
 **Cost:** none.
+
+**Attacked:** A dead, drained host and a living one were retired in one range, which left four of
+six. It finished in one run.
