@@ -11,3 +11,5 @@
 **Test:** `ADrainsAnswer.CallsHostsByTheirNames`.
 
 **Cost:** None.
+
+**Attacked:** `drain`, its refusal, `undrain` and `wait` all answered with the names.

@@ -12,3 +12,7 @@ that uses the site token although a login for other gateways exists says so.
 **Test:** `Accounts.ALoginOutlastsARestartOfUp`, among the tests with real processes.
 
 **Cost:** `session.json` has one more key.
+
+**Attacked:** After a retirement and a restart, a viewer's stop was refused through a link to the
+folder, and with no `--dir` at all. `tidal grow` and `tidal retire` use the site token whoever is
+logged in, as they need the folder's keys anyway.

@@ -11,3 +11,5 @@
 **Test:** `cli.Files`, `test_up_refuses_the_folder_of_a_site`.
 
 **Cost:** None.
+
+**Attacked:** The folder was also refused through a link, and as `site/machines/..`.

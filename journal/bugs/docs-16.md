@@ -11,3 +11,5 @@
 **Test:** `test_the_builds_laws_are_listed_as_json` in `tests/cli/command_line_test.py`.
 
 **Cost:** none.
+
+**Attacked:** It held with the flags in the other order, and with a `--dir` that does not exist.

@@ -14,3 +14,6 @@
 
 **Cost:** Flags and `--config` must be given at each run, as they must for an array that has not
 grown.
+
+**Attacked:** After a retirement, a run without flags kept neither `--modbus-writes-as` nor
+`--horizon`.

@@ -11,3 +11,6 @@
 **Test:** `LawRollout.GoesToOneTurbineThenToAllAndBackWithTheirParameters`.
 
 **Cost:** none.
+
+**Attacked:** With two laws in service after a partial rollout, the page and `--json` both printed.
+So they did with a retired turbine.
