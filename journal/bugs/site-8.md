@@ -18,7 +18,8 @@ from one place apart.
 `AnUpgrade.IsRefusedWhileAnotherEngineerChangesTheSite` and
 `AnUpgrade.LeavesAloneAHostThatSomebodyElseHasDrained`.
 
-**Cost:** Up to five bytes in a proposal and a report. To end one's own drain from another place takes
+**Cost:** Up to three bytes in a proposal, which are its last. The hash has 16 bits, so one pair of
+owners in 65,535 counts as one. To end one's own drain from another place takes
 `--force`, which the console lacks. `tidal upgrade --restart` must be able to write beside its config.
 A unit in format 10 has no room for an owner, and the older gateways know of none, so during the
 upgrade to format 11 only the folder's lock and notes protect. Two people who share an account, a user and

@@ -276,7 +276,7 @@ struct Member {
 };
 
 // Stands for whoever made a drain; zero for nobody. Only gateways interpret it.
-enum class DrainOwner : std::uint32_t {};
+enum class DrainOwner : std::uint16_t {};  // a proposal has room for no more
 
 // The one replica that engineers may take out of service. It votes as before, but leads only if
 // nobody else can.
