@@ -14,6 +14,7 @@ needed new fields, and these were designed together. [bugs](bugs/README.md) has 
 | `stop` in each command | only the law carried a stop out | KNOWN-8 |
 | the unit's format, at the turbine | lost disks lowered it | CORE-4 |
 | an ordinal for each export order | a share did not say which order it came from | FARM-2 to 7 |
+| the export cap, told to the law | a slow ramp of its own broke the limit | FARM-8 |
 | receipts that cover the change | a reused id got another request's answer | KNOWN-15 |
 | a move that admits its candidate, and the assignment that the turbine has saved | a move needed both other replicas to the end | KNOWN-9, CORE-6 |
 | a lineage of the locks that a state has taken | a missed unlock looked like a lost lock | NEW-2, NEW-11 |

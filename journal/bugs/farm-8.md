@@ -1,4 +1,4 @@
-# FARM-8: Lifting derates breaks both bounds of the export limit
+# FARM-8: A farm that is let go from far below its export limit is more than 2% under it for ten seconds
 
 **State:** open, tried
 
@@ -14,17 +14,25 @@ of the limit at a time. `tidal check` now fails a run that was over the limit.
 **Test:** `DrawnFarm.KeepsWithinBothBoundsWhenTurbinesAreLetGo` draws sizes, limits and seeds; also
 `ExportLimit.FailsTheCheckIfItWasExceeded`. No constant was tuned after the first try. In the model, 2,500
 further drawn runs (lifts, starts, storms and failing gateways) were at most 0.14% over. Of those, 23 of the
-500 lifts were more than 2% under, by up to 13%. In those that were traced the farm had been far below its
-limit, and the turbines rose at their full 150 kW/s. No allocator can mend that, nor the dip when most of the
-output goes at once. With `power_ramp_kw_s` from 10 to 70, 2 of 300 were over: one by 0.05% more than is
-allowed, and one while its turbine was still coming down at its own rate.
+500 lifts were more than 2% under, by up to 13%.
 
-**Open:** The reported runs now keep both bounds, but those two cases do not. With `power_ramp_kw_s` at 10,
-three turbines were 530% over a limit of 75 kW, 30 s after its ramp:
-`tests/bugs/farm/repro/limit_exceeded_with_a_slow_power_ramp.py`. The dip is shown by
-`tests/bugs/farm/repro/limit_missed_when_a_farm_far_below_it_is_let_go.sh`. Both need the control law to
-follow an export cap faster than its own ramp, which is a new law. A gateway cannot do it.
+**A slow ramp:** With `power_ramp_kw_s` at 10, three turbines were still 530% over a limit of 75 kW. From
+format 11 a law is told its export cap, and the shipped laws shed what is above it at 150 kW/s, whatever their
+ramp. In format 10 and in the fingerprint's trial they are told none, so both builds compute alike and the
+laws keep their fingerprints. `DrawnFarm.StaysUnderItsLimitHoweverSlowTheTurbinesOwnRampsAre` fails in 13 of
+its 30 cases without that, and `tests/bugs/farm/repro/limit_exceeded_with_a_slow_power_ramp.py` now passes.
 
-**Cost:** Turbines that are let go take some tens of seconds to come level with the others.
+**Open:** `tests/bugs/farm/repro/limit_missed_when_a_farm_far_below_it_is_let_go.sh` lifts seven derates of
+eight at 0.85 MW, under a limit of 2.4 MW. The first 10 s mean is 6.1% under. At 150 kW/s each, the rise alone
+costs 4.8%. A faster law would not do either. On the rotor's model, with the blades turning at their full
+10°/s from the first cycle, at rated speed, the loss is 1.3 to 1.9% at a limit of 60% of rated power, and 2.3
+to 2.9% at 80%. The aim adds 0.5%, and the gateway's 0.3 s about 2%. Only the rotors' own momentum could fill
+the rest, by slowing them well below their target, so that was not built.
 
-**Attacked:** The slow ramp and the dip were reproduced against the first bounds, so the bug is open again.
+**Cost:** Turbines that are let go take some tens of seconds to come level with the others. While the limit
+binds, a turbine can come down faster than its `power_ramp_kw_s`. It never rises faster. A site's own law must
+read `export_cap_w` to do the same.
+
+**Attacked:** The slow ramp and the dip were reproduced against the first bounds. The first fix of the ramp
+also hurried a derate under a limit that had room; see
+`ExportControl.LeavesADerateToTheTurbinesOwnRampWhileTheLimitHasRoom`.

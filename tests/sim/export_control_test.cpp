@@ -15,6 +15,8 @@
 namespace tidal::lab {
 namespace {
 
+constexpr std::size_t ramp_parameter = 3;
+
 class LimitedFarm {
  public:
   struct Turbine {
@@ -86,8 +88,9 @@ class LimitedFarm {
     turbine.state.cycle = cycle_;
     turbine.loop.setpoints = effective_setpoints(turbine.state);
     Sensors sensors;
-    turbine.loop.step([&](LawMemory& memory, const LawInput& input) {
+    turbine.loop.step([&](LawMemory& memory, LawInput input) {
       sensors = input.sensors;
+      input.export_cap_w = {export_cap_for_law(turbine.state)};
       return turbine.loop.law(memory, input);
     });
     const bool is_generating = turbine.loop.actuation.mode == Mode::generating;
@@ -248,6 +251,19 @@ TEST_P(DrawnFarm, StaysUnderItsLimitWhenTurbinesAreLetGoAsTheLastGatewayFails) {
   EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5);
 }
 
+TEST_P(DrawnFarm, StaysUnderItsLimitHoweverSlowTheTurbinesOwnRampsAre) {
+  LimitedFarm farm{count, random.chance(0.5) ? SeaProfile::storm : SeaProfile::flood, 0s,
+                   GetParam()};
+  const auto ramp_kw_s =
+      static_cast<std::uint16_t>(random.chance(0.5) ? 10 : 10 + random.below(60));
+  for (auto& turbine : farm.turbines) turbine.setpoints().tuning[ramp_parameter] = ramp_kw_s;
+  farm.limit(0.02 * std::pow(45, random.fraction()), 1'000'000'000);
+  farm.run(10ms * random.below(4'000) + 1s);
+  farm.has_gateway = random.chance(0.7);
+  farm.run(35s);
+  EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5);
+}
+
 INSTANTIATE_TEST_SUITE_P(ExportControl, DrawnFarm, testing::Range<std::uint64_t>(5'000, 5'030));
 
 TEST(ExportControl, GivesWhatStoppedAndDeratedTurbinesLeaveToTheOthers) {
@@ -278,6 +294,21 @@ TEST(ExportControl, DoesNotOvershootWhenTheWholeFarmStartsAtOnce) {
     farm.run(40s);
     EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5) << part;
   }
+}
+
+TEST(ExportControl, LeavesADerateToTheTurbinesOwnRampWhileTheLimitHasRoom) {
+  const auto power_after_derate_w = [](std::optional<double> part_of_rated) {
+    LimitedFarm farm{3, SeaProfile::flood};
+    farm.order(part_of_rated, std::nullopt);
+    farm.turbines[0].setpoints().tuning[ramp_parameter] = 10;
+    farm.turbines[1].setpoints().run = false;
+    farm.run(40s);
+    farm.turbines[0].setpoints().power_limit_w = 0;
+    farm.run(10s);
+    return farm.turbines[0].loop.rotor().power_w();
+  };
+  EXPECT_GT(power_after_derate_w(std::nullopt), 350'000);
+  EXPECT_NEAR(power_after_derate_w(0.9), power_after_derate_w(std::nullopt), 5'000);
 }
 
 TEST(ExportControl, FollowsTheTideThroughItsTurn) {
@@ -335,6 +366,7 @@ TEST(ExportControl, AllowsForATurbineThatIgnoresItsCapAndSaysWhenItCannot) {
   farm.turbines[0].loop.law = [](LawMemory& memory, const LawInput& input) {
     LawInput free = input;
     free.setpoints.power_limit_w = reference_model.power_w;
+    free.export_cap_w = {};
     return pitch_and_brake_law(memory, free);
   };
   farm.limit(0.2);

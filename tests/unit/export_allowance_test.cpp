@@ -36,6 +36,14 @@ TEST_F(AnExportAllowance, NeverLiftsTheTurbinesOwnLimitAndCannotBeMadeToLast) {
   EXPECT_EQ(limit_in(1'001 + limits::allowance_cycles), 100);
 }
 
+TEST_F(AnExportAllowance, IsToldToTheLawOnlyFromFormat11) {
+  EXPECT_EQ(export_cap_for_law(state), std::nullopt);
+  state.setpoint_state.configuration.format = 11;
+  EXPECT_EQ(export_cap_for_law(state), 100);
+  setpoints.export_share_w = {};
+  EXPECT_EQ(export_cap_for_law(state), std::nullopt);
+}
+
 // A deputy must be able to rely on what it knows of the next cycles.
 TEST_F(AnExportAllowance, IsNotReplacedBeforeItHasTakenEffect) {
   grant(state, {.power_w = 250, .until = Cycle{1'100}});

@@ -34,6 +34,9 @@ TunedValues tuned_values(const Tuning& tuning) {
   return {at(0), at(1), at(2), at(3) * 1e3, at(4) / 1e3, at(5) / 1e3, at(6) / 1e3};
 }
 
+// Whatever the tuned ramp, power above an export cap is shed at the fastest that may be tuned.
+constexpr double shedding_w_s = shipped_parameters[3].maximum * 1e3;
+
 constexpr double torque_rate_nm_s = 40'000;  // for the reference model; scaled by rated torque
 
 // Torque is flat within this share of the target speed, and steep on either side.
@@ -74,6 +77,7 @@ struct StepInput {
   double torque_nm;
   double power_w;
   double power_limit_w;
+  double export_cap_w;
   double speed_limit_rad_s;
   double step_s;
   TunedValues tuned;
@@ -93,6 +97,8 @@ StepInput step_input(const LawInput& input) {
       .torque_nm = std::min<double>(sensors.torque_nm, rated.peak_torque_nm()),
       .power_w = std::min<double>(sensors.power_w, rated.power_w),
       .power_limit_w = std::clamp<double>(setpoints.power_limit_w, 0, rated.power_w),
+      .export_cap_w =
+          std::clamp<double>(input.export_cap_w.value.value_or(rated.power_w), 0, rated.power_w),
       .speed_limit_rad_s = speed_limit_urad_s / 1e6,
       .step_s = in_s(std::clamp(input.elapsed, 0ns, longest_step)),
       .tuned = tuned_values(setpoints.tuning),
@@ -164,7 +170,9 @@ void ramp_limits(PitchLawState& state, const StepInput& now) {
   const double wanted_w = state.mode == Mode::generating ? now.power_limit_w : 0;
   // A falling ceiling starts from the power now being generated, so that it takes effect at once.
   const double from_w = std::min(state.power_ceiling_w, std::max(wanted_w, now.power_w));
-  state.power_ceiling_w = approach(from_w, wanted_w, now.tuned.power_ramp_w_s * now.step_s);
+  state.power_ceiling_w =
+      std::min(approach(from_w, wanted_w, now.tuned.power_ramp_w_s * now.step_s),
+               std::max(now.export_cap_w, from_w - shedding_w_s * now.step_s));
   state.target_speed_rad_s = approach(state.target_speed_rad_s, now.speed_limit_rad_s,
                                       now.tuned.speed_ramp_rad_s2 * now.step_s);
 }

@@ -39,16 +39,27 @@ inline void grant(GroundState& state, Allowance allowance) {
   allowances = {allowances.newest, allowance, state.cycle + limits::lead_time_cycles};
 }
 
+// What the share and the allowance leave the turbine in the state's cycle.
+inline std::int32_t export_cap_w(const GroundState& state) {
+  const std::int32_t share_w =
+      state.setpoint_state.in_force.setpoints.export_share_w.value.value_or(no_export_share);
+  const std::optional<Allowance> allowance = state.allowances.value.in_force(state.cycle);
+  if (!allowance) return share_w;
+  const bool has_lapsed = state.cycle > allowance->until;
+  return has_lapsed ? std::min(share_w, allowance->power_w) : allowance->power_w;
+}
+
+// A build that speaks only format 10 never tells its law, and all replicas must compute alike.
+inline std::optional<std::int32_t> export_cap_for_law(const GroundState& state) {
+  const std::int32_t cap_w = export_cap_w(state);
+  const bool is_told = state.setpoint_state.configuration.format >= 11 && cap_w != no_export_share;
+  return is_told ? std::optional{cap_w} : std::nullopt;
+}
+
 // The setpoints that the control law gets in the state's cycle.
 inline Setpoints effective_setpoints(const GroundState& state) {
   Setpoints setpoints = state.setpoint_state.in_force.setpoints;
-  const std::optional<Allowance> allowance = state.allowances.value.in_force(state.cycle);
-  std::int32_t cap_w = setpoints.export_share_w.value.value_or(no_export_share);
-  if (allowance) {
-    const bool has_lapsed = state.cycle > allowance->until;
-    cap_w = has_lapsed ? std::min(cap_w, allowance->power_w) : allowance->power_w;
-  }
-  setpoints.power_limit_w = std::min(setpoints.power_limit_w, cap_w);
+  setpoints.power_limit_w = std::min(setpoints.power_limit_w, export_cap_w(state));
   if (state.is_held()) setpoints.run = false;
   return setpoints;
 }

@@ -108,7 +108,8 @@ void StateMachine::run_law(GroundState& state, const PlantInput& sample) const {
                  .setpoints = effective_setpoints(state),
                  .stop_latched = sample.stop != StopCause::none,
                  .elapsed = is_initial(state) ? 0ns : cycles * cycle_length,
-                 .ratings = ratings};
+                 .ratings = ratings,
+                 .export_cap_w = {export_cap_for_law(state)}};
   const Configuration& configuration = state.setpoint_state.configuration;
   if (configuration.law != state.law.fingerprint &&
       state.cycle >= configuration.since + limits::lead_time_cycles) {

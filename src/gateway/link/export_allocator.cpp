@@ -51,6 +51,7 @@ struct TurbinePlan {
   double lingering_w = 0;  // what it may go on giving in the next round, whatever that is
   double reachable_w = 0;  // in the next round
   double own_limit_w = 0;
+  double unhurried_w = 0;  // that leaves it to approach that limit at its own rate
 
   [[nodiscard]] double committed_w() const { return std::max(planned_w, lingering_w); }
 };
@@ -75,6 +76,7 @@ TurbinePlan plan_for(const TurbineView& turbine, double trend_w, double last_w, 
       .lingering_w = std::min(power_w, drifting_w),
       .own_limit_w = std::min<double>(turbine.newest.setpoints.power_limit_w, rated_w)};
   plan.reachable_w = std::min(std::max(power_w, drifting_w) + step_w, plan.own_limit_w);
+  plan.unhurried_w = std::max(plan.own_limit_w, std::min(power_w, rated_w));
   if (!turbine.allowance || ignores_cap) {
     plan.uptake = Uptake::fixed;
     plan.planned_w = ignores_cap ? drifting_w : std::min(drifting_w, std::max(cap_w, power_w));
@@ -157,7 +159,7 @@ void share_out(TurbinePlans plans, double budget_w, double target_w, double rate
   raise_to(plans, budget_w + std::min(shedding_w, transfer_w), rated_w, reach_of(Uptake::held));
   even_out(plans, transfer_w - shedding_w, rated_w);
   raise_to(plans, budget_w + most_overbooked * target_w, rated_w, reach_of(Uptake::free));
-  raise_to(plans, budget_w, rated_w, &TurbinePlan::own_limit_w);
+  raise_to(plans, budget_w, rated_w, &TurbinePlan::unhurried_w);
 }
 
 // The shipped laws approach a new cap at this rate.

@@ -200,7 +200,7 @@ bool SetpointsInForce::advance_to(Cycle cycle) {
   return known_;
 }
 
-Setpoints SetpointsInForce::for_law(Cycle cycle) const {
+std::optional<std::int32_t> SetpointsInForce::export_cap_w(Cycle cycle) const {
   std::optional<std::int32_t> cap_w = setpoints_.export_share_w.value;
   const auto& granted = generation_.allowances;
   const auto next = std::ranges::upper_bound(granted, cycle, {}, &AllowanceGranted::from);
@@ -212,6 +212,11 @@ Setpoints SetpointsInForce::for_law(Cycle cycle) const {
       cap_w = std::min(last.power_w, cap_w.value_or(last.power_w));
     }
   }
+  return cap_w;
+}
+
+Setpoints SetpointsInForce::for_law(Cycle cycle) const {
+  const std::optional<std::int32_t> cap_w = export_cap_w(cycle);
   Setpoints capped = setpoints_;
   if (cycle < generation_.held_until) capped.run = false;
   if (cap_w) capped.power_limit_w = std::min(capped.power_limit_w, *cap_w);

@@ -86,8 +86,10 @@ class SetpointsInForce {
   }
   [[nodiscard]] const Setpoints& setpoints() const { return setpoints_; }
 
-  // The same, with the power limit lowered to the export allowance of `cycle` or else to the share,
-  // and with the turbine stopped while it is held.
+  // The export allowance of `cycle`, or else the share.
+  [[nodiscard]] std::optional<std::int32_t> export_cap_w(Cycle cycle) const;
+
+  // The setpoints with the power limit lowered to that, and the turbine stopped while it is held.
   [[nodiscard]] Setpoints for_law(Cycle cycle) const;
 
   // How many restarts have come into force. A change that is not on record may have been one.

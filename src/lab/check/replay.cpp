@@ -40,8 +40,10 @@ class LawReplay {
     pass_cycles_before(step.cycle);
     in_force_.advance_to(step);
     const Expected expected{step.cycle, step.revision, run_law(step.cycle)};
-    if (const Configured* record = configured_by(step.hash))
-      next_ = {.since = step.cycle, .law = record->configuration.law};
+    if (const Configured* record = configured_by(step.hash)) {
+      next_ = record->configuration;
+      next_.since = step.cycle;
+    }
     return expected;
   }
 
@@ -79,6 +81,7 @@ class LawReplay {
                    .stop_latched = sample->latched_stop != Cycle{},
                    .elapsed = elapsed,
                    .ratings = run_.info.ratings};
+    if (next_.format >= 11) input.export_cap_w = {in_force_.export_cap_w(cycle)};
     switch_law_if_due(input);
     resume_on_restart(input);
     known_ &= failed_ || is_reported_failed_ || find_law(laws_, law_) != nullptr;
