@@ -11,3 +11,6 @@
 **Test:** `ExportLimit.IsNotTakenUpAnOlderRampToTheSameLimit`.
 
 **Cost:** None. It needs format 11.
+
+**Attacked:** It held in the 80 drawn runs of [FARM-3](farm-3.md), in which half of the earlier orders ramped
+at 0.1 MW/min.

@@ -13,3 +13,7 @@ holds.
 **Test:** `ExportRoutesTest.DoesNotPlayARampAgainWhenItsCyclesComeRound`.
 
 **Cost:** A cold start of the whole farm ends a ramp at once, as a power cut already did.
+
+**Attacked:** 16 drawn runs with three gateways cut the power after a ramp, with empty, old or unsynced disks,
+and took none, one or all gateways along. The limit held, except in the two where every disk of the site was
+emptied, so that no copy of the order was left.

@@ -223,5 +223,26 @@ TEST(ExportLimit, IsSharedAnewWhenTheFarmGrows) {
   EXPECT_THAT(shares_kw(run, 4), ElementsAre(-1, 199));
 }
 
+// A gateway that has just started waits before it writes shares, but not before it confirms locks.
+TEST(ExportLimit, HoldsWhenTheLastGatewayFailsWhileTheFarmGrows) {
+  const auto run = play_limited(R"({at_s = 3, do = "grow", new_turbines = 2},
+      {at_s = 3.1, do = "kill", target = "gateway:all", for_ms = 100},
+      {at_s = 4.4, do = "kill", target = "gateway:all"})",
+                                22);
+  EXPECT_LT(output_from(run, 20s).second, 1.0);
+}
+
+// Such a gateway cannot know how far the other shares must be lowered.
+TEST(ExportLimit, KeepsNewTurbinesStoppedWhileNoGatewayHasTheOrder) {
+  const auto run = play_limited(R"(
+      {at_s = 3, do = "kill", target = "gateway:all", disk = "empty", for_ms = 100},
+      {at_s = 5, do = "grow", new_turbines = 2},
+      {at_s = 24, do = "export_limit", mw = 1.2, ramp_mw_min = 600})",
+                                44);
+  EXPECT_THAT(shares_kw(run, 5), ElementsAre(-1, 199));
+  EXPECT_LT(output_from(run, 0s).second, 1.25);
+  EXPECT_GT(run.evidence.units[5].samples.back().sensors.power_w, 100'000);
+}
+
 }  // namespace
 }  // namespace tidal::lab::sim

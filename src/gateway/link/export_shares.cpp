@@ -30,13 +30,15 @@ Submission writing(std::int32_t share_w, ExportOrder ordinal) {
 }
 
 // An order that this gateway lacks may have reached only some units before its own gateway failed.
-// Its share goes to those that have a higher one.
+// Its share goes to those that have a higher one. But a unit that has just begun with none may be
+// new to the farm, and then only the order tells how far all the shares must be lowered.
 Submission lower_share_of_newest(std::span<const TurbineView> turbines) {
   const VersionedSetpoints* newest = newest_share(turbines);
   if (newest == nullptr) return {};
   Submission submission = writing(share_w_of(*newest), newest->export_order.value);
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
+    if (turbine.awaits_locks && turbine.newest.export_order.value == ExportOrder{}) continue;
     if (can_be_written(turbine) && share_w_of(turbine.newest) > share_w_of(*newest) &&
         ordinal_at(turbine, newest->export_order.value) != ExportOrder{}) {
       submission.turbines.push_back(static_cast<TurbineId>(id));
@@ -115,6 +117,10 @@ std::int32_t ShareWriter::share_w() const {
   return share_of(order_, numbers_.count, ratings_).value_or(no_export_share);
 }
 
+bool ShareWriter::lacks_share(const TurbineView& turbine) const {
+  return share_w_of(turbine.newest) > (is_outranked_ ? newest_share_w_ : share_w());
+}
+
 bool ShareWriter::awaits(std::size_t id, LocalTime now) const {
   return now < insists_until_ && !shares_[id].is_saved;
 }
@@ -144,6 +150,8 @@ void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> tu
   }
   is_outranked_ =
       highest_ordinal(turbines) > order_.ordinal || (has_restarted && 2 * lower_by_order > heard);
+  const VersionedSetpoints* newest = newest_share(turbines);
+  newest_share_w_ = newest != nullptr ? share_w_of(*newest) : no_export_share;
   is_confirmed_ = !is_outranked_ && 2 * lower <= heard;
   is_superseded_ = is_outranked_ || (!is_confirmed_ && now >= written_by_);
 }

@@ -76,6 +76,9 @@ class ShareWriter {
   std::optional<Submission> next(std::span<const TurbineView> turbines, LocalTime now);
   void conclude(const Result& result);
 
+  // It may give more than the order allows, or than the one that has replaced it.
+  [[nodiscard]] bool lacks_share(const TurbineView& turbine) const;
+
   // The units show nothing against this order.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
   [[nodiscard]] bool is_superseded() const { return is_superseded_; }
@@ -102,8 +105,9 @@ class ShareWriter {
   LocalTime repair_due_ = LocalTime::min();
   LocalTime written_by_ = LocalTime::min();  // if its gateway could write it at all
   LocalTime insists_until_ = LocalTime::min();
-  bool was_numbered_ = false;  // the last submission
-  bool is_outranked_ = false;  // the units have a later order, or may have
+  std::int32_t newest_share_w_ = no_export_share;  // that any unit has
+  bool was_numbered_ = false;                      // the last submission
+  bool is_outranked_ = false;                      // the units have a later order, or may have
   bool is_confirmed_ = false;
   bool is_superseded_ = false;
 };

@@ -161,7 +161,7 @@ void Gateway::receive(Bytes bytes, LocalTime arrived) {
     view_.observe(delivery->from, *report, arrived);
     observe_stop(report->saved_stop);
     if (confirms_at_once_ && report->awaits_locks.value) {
-      confirm_locks(delivery->from.unit, report->newest.generation_id.value);
+      confirm_locks(delivery->from.unit, report->newest.generation_id.value, arrived);
     }
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
@@ -227,7 +227,8 @@ Format Gateway::format_of_array(LocalTime now) const {
   return highest != 0 ? highest : newest_format;
 }
 
-void Gateway::confirm_locks(TurbineId turbine, GenerationId generation) {
+void Gateway::confirm_locks(TurbineId turbine, GenerationId generation, LocalTime now) {
+  if (export_controller_.shares().lacks_share(view_.turbine(turbine, now))) return;
   send_to_unit(turbine, LocksConfirmed{generation});
 }
 

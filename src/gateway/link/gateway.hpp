@@ -72,8 +72,9 @@ class Gateway {
   bool force_cold_start(TurbineId turbine, Version seen, LocalTime now);
   [[nodiscard]] bool is_blocked_at(TurbineId turbine, Version seen, LocalTime now) const;
 
-  // Tells a unit that holds its turbine after a cold start that it lacks no lock. Sent once.
-  void confirm_locks(TurbineId turbine, GenerationId generation);
+  // Tells a unit that holds its turbine after a cold start that it lacks no lock. Sent once, and
+  // not while it lacks its share of the export limit, since no gateway may live to give it that.
+  void confirm_locks(TurbineId turbine, GenerationId generation, LocalTime now);
 
   // Answers each report of such a hold at once. That is right only where no ledger of locks exists.
   void set_confirms_at_once(bool at_once) { confirms_at_once_ = at_once; }

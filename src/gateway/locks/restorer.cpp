@@ -84,7 +84,7 @@ void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
   if (is_added(turbine) && !follow_farm(turbine)) return;
   if (!has_every_entry(wait) && !is_ordered(wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
-  gateway_.confirm_locks(turbine, wait.generation.id);
+  gateway_.confirm_locks(turbine, wait.generation.id, loop_.now());
 }
 
 // It has never been let start, so it still has the default order to run.
