@@ -15,3 +15,7 @@ sends that as `if_order`, and a gateway that has another answers 409.
 
 **Cost:** Two optional fields. The condition is checked by one gateway, so of two orders given at
 two gateways in the same moment, the newer wins.
+
+**Attacked:** Two orders that named the same `order` came to one gateway at once. Both were taken, since the
+first was still waiting for its audit entry. The second now gets 409:
+`ExportRoutesTest.TakesOnlyOneOfTwoOrdersThatNameTheSameOne`.

@@ -102,6 +102,16 @@ TEST_F(ExportRoutesTest, RefusesAnOrderThatNamesAnotherThanTheNewest) {
   EXPECT_TRUE(until([&] { return status(1)["limit_w"].is_null(); }));
 }
 
+// The second arrives while the first waits for its entry in the audit trail.
+TEST_F(ExportRoutesTest, TakesOnlyOneOfTwoOrdersThatNameTheSameOne) {
+  const Json seen = status(0)["order"];
+  order({{"limit_w", 300'000}, {"if_order", seen}});
+  const auto second = order({{"limit_w", 900'000}, {"if_order", seen}});
+  pass(300ms);
+  EXPECT_EQ(second->status, 409);
+  EXPECT_EQ(status(0)["limit_w"], 300'000);
+}
+
 TEST_F(ExportRoutesTest, TakesNoOrderUnderAKeyThatNamesNoOrder) {
   limit_to_half();
   const auto answer = ask(0, {"POST",

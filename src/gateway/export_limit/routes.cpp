@@ -120,7 +120,7 @@ void ExportRoutes::post_order(const Call& call) {
   if (!seen && !call.header("Idempotency-Key").empty()) {
     reject("if_order", "is needed with an Idempotency-Key, or a repeat could undo a later order");
   }
-  if (seen && *seen != name_of_order(newest_, array_, call.now)) {
+  if (seen && (auditing_ > 0 || *seen != name_of_order(newest_, array_, call.now))) {
     throw HttpError(HttpStatus::conflict,
                     "nothing was changed, as someone else changed the export limit first; see what "
                     "is in force");
@@ -144,6 +144,7 @@ void ExportRoutes::post_order(const Call& call) {
     return Json{{"export_limit_w", or_null(limit)}, {"ramp_w_s", ramp}};
   };
   const bool is_known = before.state != ExportState::unknown;
+  ++auditing_;
   call.audit({.action = "export_limit",
               .subject = "array",
               .before = is_known ? values(before.limit_w, before.ramp_w_s) : Json{},
@@ -155,6 +156,7 @@ void ExportRoutes::post_order(const Call& call) {
 
 void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, const Respond& respond,
                              const AuditLog::Conclude& conclude) {
+  --auditing_;
   ledger_.append(order_kind, entry_of(order, by), forever,
                  [=, this, ordinal = order.ordinal](LedgerReceipt receipt) {
                    if (is_newest(ordinal)) controller_.insist(loop_.now());

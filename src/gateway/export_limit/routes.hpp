@@ -46,6 +46,7 @@ class ExportRoutes {
   std::optional<LedgerEntry> numbered_;    // of the highest ordinal
   std::optional<LedgerEntry> unnumbered_;  // the last that an older build took
   LamportStamp last_numbered_;
+  int auditing_ = 0;  // orders that were taken, and are not in the ledger yet
   std::vector<OpenOrder> open_;
 };
 
