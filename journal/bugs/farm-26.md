@@ -17,3 +17,7 @@ after it.
 **Cost:** A step rewrites the rows since the restart, on the thread that writes history. Only the
 last downtime is revised. After a blackout no clock can tell whether the wall clock was wrong before
 it too, and it is taken to have been right.
+
+**Attacked:** A stop that latched while the gateway was down was dated rightly by its cycle, and the
+correction then moved it by a day. Such rows now stay:
+`TheHistory.DoesNotMoveAStopOfTheDowntimeWhenTheClockIsCorrected`.

@@ -120,6 +120,24 @@ TEST_F(TheHistory, IsDatedRightlyOnceAClockThatWasWrongSinceTheRestartIsCorrecte
   }
 }
 
+TEST_F(TheHistory, DoesNotMoveAStopOfTheDowntimeWhenTheClockIsCorrected) {
+  for (const auto error : {24h, -24h}) {
+    record(3s, 100);
+    pass(20s);
+    const ClockReadings stopped = now;
+    pass(20s);
+    now.utc += error;
+    restart();
+    history->record({.clocks = now,
+                     .readings = std::vector(42, no_readings),
+                     .stops = {{40, {stopped.cycle, StopCause::overspeed}}}});
+    record(3s, 200);
+    now.utc -= error;
+    record(3s, 300);
+    EXPECT_EQ(history->stop(40, stopped.cycle, now)["utc_ms"], milliseconds_of(stopped.utc));
+  }
+}
+
 TEST_F(TheHistory, KeepsADowntimeThatTheCyclesConfirmWhenAClockThatWasAlwaysWrongIsCorrected) {
   const ClockReadings before = now;
   record(3s, 100);

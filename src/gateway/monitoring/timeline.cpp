@@ -10,14 +10,18 @@ namespace {
 // Even if the wall clock has gone back, a restart shows as a gap.
 constexpr HistoryTime least_downtime = 2s;
 
+// A cycle that is this recent is dated from the present, and not from an anchor.
+constexpr Duration recent = 2s;
+
 // Array time drifts from the gateway's, so a new anchor is recorded every few minutes.
 constexpr std::int64_t tolerated_drift_cycles = 2;
 
 // By way of a time that no row has, or a row could replace one that has yet to move.
-void move_rows(Database& database, const char* table, std::int64_t after, std::int64_t by) {
+void move_rows(Database& database, const char* table, std::int64_t after, std::int64_t by,
+               std::string_view which = "true") {
   constexpr std::int64_t aside = std::int64_t{1} << 60;
   const std::string update =
-      fmt::format("UPDATE OR REPLACE {} SET at = at + ? WHERE at > ?", table);
+      fmt::format("UPDATE OR REPLACE {} SET at = at + ? WHERE at > ? AND {}", table, which);
   database.execute(update, aside, after);
   database.execute(update, by - aside, aside / 2);
 }
@@ -49,9 +53,15 @@ void Timeline::revise_downtime(const ClockReadings& now) {
   database_.transaction([&] {
     const auto last_second = std::chrono::floor<std::chrono::seconds>(restart_->last_seen);
     move_rows(database_, "trends", last_second.count(), shift.count());
-    for (const char* table : {"events", "stops", "anchors", "last_seen"}) {
-      move_rows(database_, table, restart_->last_seen.count(), HistoryTime{shift}.count());
-    }
+    const auto move = [&](const char* table, std::string_view which) {
+      move_rows(database_, table, restart_->last_seen.count(), HistoryTime{shift}.count(), which);
+    };
+    // What happened while the gateway was down was dated by the cycles from before, and stays.
+    const std::string was_up = fmt::format("NOT BETWEEN {} AND {}", restart_->first_missed.value,
+                                           restart_->last_missed.value);
+    move("events", "cycle " + was_up);
+    move("stops", "since " + was_up);
+    for (const char* table : {"anchors", "last_seen"}) move(table, "true");
   });
   restart_->downtime += shift;
   ahead_of_local_ += shift;
@@ -66,10 +76,11 @@ void Timeline::record(const ClockReadings& now) {
   for (const auto& [cycle, at] : newest) {
     const Cycle expected = Cycle{cycle} + (present(now) - HistoryTime{at}) / now.cycle_length;
     const std::int64_t drift_cycles = std::abs(now.cycle - expected);
-    // Cycles that ran on meanwhile confirm the downtime.
-    if (restart_ && !std::exchange(restart_->has_seen_cycles, true) &&
-        drift_cycles <= 2 * least_downtime / now.cycle_length) {
-      restart_.reset();
+    if (restart_ && !std::exchange(restart_->has_seen_cycles, true)) {
+      restart_->first_missed = Cycle{cycle};
+      restart_->last_missed = now.cycle - std::min(recent / now.cycle_length, now.cycle - Cycle{});
+      // Cycles that ran on meanwhile confirm the downtime.
+      if (drift_cycles <= 2 * least_downtime / now.cycle_length) restart_.reset();
     }
     if (drift_cycles <= tolerated_drift_cycles) return;
   }
@@ -84,7 +95,7 @@ HistoryTime Timeline::present(const ClockReadings& now) const {
 HistoryTime Timeline::of(Cycle cycle, const ClockReadings& now) const {
   const auto before = database_.query<std::uint64_t, std::int64_t>(
       "SELECT cycle, at FROM anchors WHERE cycle <= ? ORDER BY rowid DESC LIMIT 1", cycle.value);
-  if (before.empty() || cycle + 2s / now.cycle_length > now.cycle) {
+  if (before.empty() || cycle + recent / now.cycle_length > now.cycle) {
     return of(now.utc_of(cycle), now);
   }
   const auto [anchor, at] = before.front();

@@ -45,6 +45,8 @@ class Timeline {
     HistoryTime first_downtime;  // by the wall clock as it was then
     HistoryTime downtime;
     bool has_seen_cycles = false;
+    Cycle first_missed;  // these two bound the cycles that the last anchor before it dates
+    Cycle last_missed;
   };
 
   Database& database_;
