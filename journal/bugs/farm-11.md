@@ -13,3 +13,6 @@ noticed. Paging no longer depends on the date, since [FARM-10](farm-10.md).
 **Test:** `TheWebhook.SendsAStopFromBeforeTheCyclesLeaptAndDoesNotDateItByThem`.
 
 **Cost:** The alarm for a stop that no gateway saw begin has the time when one first saw it.
+
+**Attacked:** With three gateways down through the leap, the only one to return had a clock 400 days behind,
+and the turbine was restarted before a second came. The stop was paged once.

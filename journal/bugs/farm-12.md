@@ -13,3 +13,6 @@ raises a new occurrence. The 2 s allow for another gateway that saw the restart 
 **Test:** `Alarms.AStopThatComesBackFromAnOldDiskIsANewAlarm`.
 
 **Cost:** none
+
+**Attacked:** With three gateways, the stop came back while only one ran, which had been down for the restart.
+It came back again after the cycles had gone back. Each time it was one new alarm, and was paged once.

@@ -16,3 +16,8 @@ which it saw that all was well.
 `Alarms.AnAcknowledgementThatArrivesLateCoversNoOccurrenceAfterAllWasWell`.
 
 **Cost:** A few more events while a gateway is down. An older build reads them rightly.
+
+**Attacked:** It failed if the other gateways had restarted before the later fault, since they then knew of no
+time at which all was well. They now clear for the absent one as of when they began to watch:
+`AlarmsOfFourGateways.AnOldAcknowledgementCoversNoFaultThatRestartedGatewaysFind`. A fault that did last may
+so become two alarms. Three gateways also showed [NEW-29](new-29.md).

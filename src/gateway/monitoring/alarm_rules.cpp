@@ -225,6 +225,7 @@ void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& 
     for (AlarmPoint point{traits.kind}; point.subject < evaluations.size(); ++point.subject) {
       TimedEvaluation& current = evaluations[point.subject];
       const Evaluation evaluation = rules.evaluate(point);
+      if (current.evaluation == Evaluation::unknown) current.watched_from = now.cycle;
       if (std::exchange(current.evaluation, evaluation) != evaluation) current.since = now.local;
       if (can_date && has_lasted(point, Evaluation::normal, now.local)) {
         current.normal_at = now.cycle - off_delay_cycles;
@@ -273,11 +274,14 @@ void AlarmDebouncer::raise_points(const ClockReadings& now, const GatewayStates&
       if (!has_lasted(point, Evaluation::abnormal, now.local)) continue;
       const auto active = table_.active().find(point);
       if (active != table_.active().end() && active->second.raised_by.contains(self)) continue;
-      // An earlier occurrence, of which only an absent gateway knows, had ended by then.
-      const Cycle normal_at = evaluations[point.subject].normal_at;
-      if (normal_at != Cycle{} && normal_at < now.cycle &&
-          table_.next_cycle(point, normal_at) == normal_at) {
-        clear_for_absent({point, normal_at, AlarmEvent::Action::clear, self, now.utc_of(normal_at)},
+      // An earlier occurrence, of which only an absent gateway knows, had ended when all was last
+      // well. It may also have ended while this one was not watching, and is then taken to have.
+      const TimedEvaluation& seen = evaluations[point.subject];
+      const Cycle ended = active == table_.active().end()
+                              ? std::max(seen.normal_at, seen.watched_from)
+                              : seen.normal_at;
+      if (ended != Cycle{} && ended < now.cycle && table_.next_cycle(point, ended) == ended) {
+        clear_for_absent({point, ended, AlarmEvent::Action::clear, self, now.utc_of(ended)},
                          gateways, events);
       }
       events.push_back(
@@ -303,7 +307,7 @@ void AlarmDebouncer::clear_points(const Snapshot& snapshot, const GatewayStates&
         clear.gateway = raiser;
         events.push_back(clear);
         clears_any = true;
-      } else if (is_absent(raiser, gateways)) {
+      } else if (is_absent(raiser, gateways) && !would_raise_again(raiser, point, gateways)) {
         clears_any = true;
       }
     }
@@ -324,6 +328,29 @@ bool AlarmDebouncer::is_absent(std::uint16_t gateway, const GatewayStates& gatew
   return gateway != gateways.self &&
          (!gateways.is_up[gateway] ||
           table_.active().contains({AlarmKind::gateway_cut_off, gateway}));
+}
+
+// A gateway's events also come by way of others. If one that still sees the fault learned of a
+// clear in its name, it would raise the alarm again, and so on without end. One that is cut off
+// from the array still sees the faults of gateways.
+bool AlarmDebouncer::would_raise_again(std::uint16_t raiser, const AlarmPoint& point,
+                                       const GatewayStates& gateways) const {
+  const auto has_lost = [&](std::size_t one, std::size_t other) {
+    const auto lost =
+        table_.active().find({AlarmKind::gateway_lost, static_cast<std::uint16_t>(other)});
+    return lost != table_.active().end() &&
+           lost->second.raised_by.contains(static_cast<std::uint16_t>(one));
+  };
+  std::vector<bool> is_reached = gateways.is_up;
+  for (std::size_t hop = 2; hop < is_reached.size(); ++hop) {
+    for (std::size_t via = 0; via < is_reached.size(); ++via) {
+      for (std::size_t to = 0; to < is_reached.size(); ++to) {
+        if (via != gateways.self && is_reached[via] && !has_lost(via, to)) is_reached[to] = true;
+      }
+    }
+  }
+  return is_reached[raiser] && (traits_of(point.kind).subject == Subject::gateway ||
+                                !table_.active().contains({AlarmKind::gateway_cut_off, raiser}));
 }
 
 // A point whose subject the config no longer has counts as normal, so that its alarm clears.

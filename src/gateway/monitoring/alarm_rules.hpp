@@ -77,7 +77,8 @@ class AlarmDebouncer {
   struct TimedEvaluation {
     Evaluation evaluation = Evaluation::unknown;
     LocalTime since;
-    Cycle normal_at;  // the latest that was followed by a whole off-delay of being normal
+    Cycle normal_at;     // the latest that was followed by a whole off-delay of being normal
+    Cycle watched_from;  // the first since it was last unknown
   };
 
   void evaluate_all(const AlarmRules& rules, const ClockReadings& now);
@@ -89,6 +90,8 @@ class AlarmDebouncer {
   void clear_for_absent(AlarmEvent clear, const GatewayStates& gateways,
                         std::vector<AlarmEvent>& events) const;
   [[nodiscard]] bool is_absent(std::uint16_t gateway, const GatewayStates& gateways) const;
+  [[nodiscard]] bool would_raise_again(std::uint16_t raiser, const AlarmPoint& point,
+                                       const GatewayStates& gateways) const;
   [[nodiscard]] bool has_lasted(const AlarmPoint& point, Evaluation evaluation,
                                 LocalTime now) const;
 

@@ -1,0 +1,76 @@
+// Alarms at gateways with real ledgers, some of which reach each other only by way of others.
+#include "gateway/site.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+class AlarmsOfFourGateways : public Site {
+ protected:
+  AlarmsOfFourGateways() : Site(4) {
+    for (Machine& machine : machines) {
+      for (const TurbineId id : every_turbine(2)) {
+        machine.array.for_unit(
+            id, [](auto& one) { one.report.membership.members.fill({.present = true}); });
+      }
+    }
+    pass(1s);
+  }
+
+  void set_heard(int gateway, TurbineId id, bool is_heard) {
+    machines[gateway].array.for_unit(id, [=](auto& one) { one.reports = is_heard; });
+  }
+
+  Json alarms(int gateway, const std::string& search) {
+    return call(gateway, "GET", "alarms?show=all&search=" + search).body["alarms"];
+  }
+
+  std::vector<std::string> states(const std::string& search) {
+    std::vector<std::string> found;
+    for (const Json& alarm : alarms(0, search)) found.push_back(alarm["state"]);
+    return found;
+  }
+};
+
+TEST_F(AlarmsOfFourGateways, AFaultIsOneAlarmThoughTheyReachEachOtherOnlyInAChain) {
+  for (const auto& [one, other] : {std::pair{0, 2}, {0, 3}, {1, 3}}) cut(one, other);
+  set_heard(3, 1, false);
+  pass(12s);
+  EXPECT_THAT(states("turbine_unheard"), ElementsAre("unacknowledged"));
+  EXPECT_THAT(states("gateway_lost"), ElementsAre("unacknowledged"));
+
+  kill(3);
+  pass(7s);
+  EXPECT_THAT(states("turbine_unheard"), ElementsAre("returned"));
+}
+
+TEST_F(AlarmsOfFourGateways, OneThatIsCutOffFromTheArrayKeepsItsAlarmAboutAnotherGateway) {
+  for (const TurbineId id : every_turbine(2)) set_heard(1, id, false);
+  cut(1, 2);
+  pass(12s);
+  EXPECT_THAT(states("gateway_lost"), ElementsAre("unacknowledged", "unacknowledged"));
+}
+
+TEST_F(AlarmsOfFourGateways, AnOldAcknowledgementCoversNoFaultThatRestartedGatewaysFind) {
+  for (const int other : {0, 1, 2}) cut(3, other);
+  set_heard(3, 1, false);
+  pass(4s);
+  const std::string id = alarms(3, "turbine_unheard").at(0)["id"];
+  ASSERT_EQ(call(3, "POST", "alarms/" + id + "/acknowledge").status, 200);
+  for (const int gateway : {0, 1, 2, 3}) kill(gateway);
+  heal();
+  pass(1s);
+  for (const int gateway : {0, 1, 2}) {
+    set_heard(gateway, 1, false);
+    start(gateway, /*waits=*/false);
+  }
+  pass(12s);
+  start(3);
+  pass(1s);
+  EXPECT_THAT(states("turbine_unheard"), UnorderedElementsAre("cleared", "unacknowledged"));
+}
+
+}  // namespace
+}  // namespace tidal::gateway
