@@ -17,3 +17,7 @@ outages and wrong clocks and demands the exact sum.
 **Cost:** `energy.db` is about twice as large. This build and the one before do not fill each other's gaps,
 and after a rollback the older one does not show the energy of recent gaps. Days older than 31 are still
 copied whole, so a gateway that was down for longer than that can be off by what both missed.
+
+**Attacked:** Three logs were run through 840 drawn cases, with outages, cut links, new disks, clocks up to 5
+s off, and power cuts in which the meter went back and the cycles leapt or went back. Every total was within
+0.1% of the meter. A clock that is wrong at the start broke it: [NEW-31](new-31.md).

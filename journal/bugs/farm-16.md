@@ -12,3 +12,6 @@ gap.
 **Test:** `EnergyOnDisk.AGapThatIsFilledBitByBitIsCountedOnce`.
 
 **Cost:** As for FARM-15.
+
+**Attacked:** It held in the drawn cases of [FARM-15](farm-15.md), in which gateways return at any point of a
+period.

@@ -13,3 +13,6 @@ step of the wall clock has lasted for a minute.
 `EnergyReport.AWallClockThatIsWrongForAMomentMovesNoEnergy`.
 
 **Cost:** A corrected clock takes effect a minute later.
+
+**Attacked:** A clock that is days or decades off when the gateway starts lost the energy of its downtime:
+[NEW-31](new-31.md).

@@ -14,3 +14,7 @@ than its period is not taken.
 `EnergyOfTwoGateways.AlwaysSumsToTheMeter`.
 
 **Cost:** None.
+
+**Attacked:** One of three gateways started with its clock minutes or days off. If the cycles had also gone
+back, the others ended up to 6% over. They no longer take a step of its clock for time before their first
+reading, and were within 0.5% in 360 drawn cases. See [NEW-31](new-31.md).

@@ -12,3 +12,6 @@ becomes its last reading.
 **Test:** `EnergyOnDisk.AGatewayThatWasCutOffIsRightAsSoonAsItReadsAgain`.
 
 **Cost:** None.
+
+**Attacked:** It held in the drawn cases of [FARM-15](farm-15.md), with links between the three gateways cut
+and healed at random.

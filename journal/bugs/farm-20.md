@@ -12,3 +12,6 @@ is sent.
 **Test:** `EnergyOnDisk.APeriodInWhichThePlantRestartedReachesANewDisk`.
 
 **Cost:** None.
+
+**Attacked:** New disks caught up in the drawn cases of [FARM-15](farm-15.md), through any number of restarts
+of the plant. One whose clock was wrong at its start did not: [NEW-31](new-31.md).

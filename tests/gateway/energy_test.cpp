@@ -277,6 +277,49 @@ TEST_F(EnergyOnDisk, AWallClockThatIsFarAheadErasesNothing) {
   EXPECT_NEAR(kwh(own), 1'200, 7);
 }
 
+TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyOnceAClockThatWasWrongAtTheStartIsCorrected) {
+  observe(other, 3h, 8h);
+  for (const auto ahead : {-48h, 48h, -57 * 365 * 24h, 400 * 24h}) {
+    EnergyLog log{{}, rules};
+    observe(log, 3h, 4h);
+    observe(log, 7h, 7h, ahead);
+    if (ahead > 0h) backfill(log, other, ten_minutes, midnight + 6h);
+    observe(log, 7h + 30s, 8h);
+    EXPECT_NEAR(kwh(log), 2'000, 3.5) << ahead.count();
+  }
+}
+
+TEST_F(EnergyOnDisk, ANewDiskCatchesUpOnceAClockThatWasWrongAtItsStartIsCorrected) {
+  observe(other, 3h, 8h);
+  for (const auto ahead :
+       std::to_array<std::chrono::minutes>({-48h, 48h, -125min, -57 * 365 * 24h})) {
+    EnergyLog log{{}, rules};
+    observe(log, 7h, 7h, ahead);
+    backfill(log, other, ten_minutes,
+             midnight + std::min<std::chrono::minutes>(7h + ahead + 5min, 6h));
+    observe(log, 7h + 30s, 8h);
+    backfill(log, other, ten_minutes, midnight + 8h);
+    EXPECT_NEAR(kwh(log), 2'000, 3.5) << ahead.count();
+    EXPECT_NEAR(report(log, midnight + 8h)["steps"][29]["energy_kwh"], 400 / 6.0, 3.5);
+  }
+}
+
+TEST_F(EnergyOnDisk, ANewDiskTakesNothingThatAClockMisdatedBeforeItWasCorrected) {
+  observe(other, 3h, 4h);
+  observe(other, 5h, 5h + 1min, -48h);
+  observe(other, 5h + 90s, 8h);
+  observe(own, 7h, 8h);
+  exchange(8h);
+  EXPECT_NEAR(kwh(own), 2'000, 0.001);
+}
+
+TEST_F(EnergyOnDisk, AnOutageThatTheCyclesBearOutStaysWhenTheClockGoesWrongLater) {
+  observe(own, 3h, 4h);
+  observe(own, 7h, 8h);
+  observe(own, 8h + 30s, 9h, 48h);
+  EXPECT_NEAR(kwh(own), 2'000, 3.5);
+}
+
 // The meter goes back by a second in the blackout, so only the gateway that returns late meters it.
 TEST_F(EnergyOnDisk, AGuessOfAGatewayThatReturnedLateIsNeverCopied) {
   const std::int64_t lost_j = 400'000LL * 3'601;
@@ -392,6 +435,14 @@ TEST_F(EnergyOnDisk, ARetiredTurbineKeepsItsGapsUntilItsRetirement) {
   EXPECT_EQ(gap_s(midnight), 23 * 3'600);
   EXPECT_EQ(gap_s(midnight + 24h), 6 * 3'600);
   EXPECT_EQ(gap_s(midnight + 48h), 0);
+}
+
+TEST_F(EnergyOnDisk, AGatewayThatMissedARetirementLearnsWhenItWas) {
+  for (EnergyLog* log : {&own, &other}) observe(*log, 1h, 2h);
+  other.note_retired(0, midnight + 5h);
+  other.record({{1, {reading_at(6h, 1), reading_at(6h + 30s, 1)}}}, midnight + 6h);
+  exchange(7h);
+  EXPECT_EQ(own.retired_at(0), midnight + 5h);
 }
 
 TEST_F(EnergyOnDisk, AWallClockThatStepsBackLosesNoEnergy) {

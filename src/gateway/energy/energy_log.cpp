@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/control/arithmetic.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -107,6 +109,22 @@ void spread(const EnergyTotals& totals, UtcTime from, UtcTime to, PeriodLength l
 // The ten minutes in which a span ends.
 UtcTime period_of(const EnergyReading& end) { return start_of_period(end.at - 1ms, ten_minutes); }
 
+// How much more time passed by the wall clock than by the cycles.
+UtcTime::duration clock_gain(const EnergySpan& gap, const AccountingRules& rules) {
+  const double cycles_s =
+      in_s(rules.cycle_length) * static_cast<double>(gap.to.cycle - gap.from.cycle);
+  return gap.to.at - gap.from.at - 1ms * std::llround(1e3 * cycles_s);
+}
+
+bool is_believed(const EnergySpan& gap) { return gap.to.at - gap.from.at < longest_gap; }
+
+// A gap by the wall clock alone.
+bool is_clock_step(const EnergySpan& span, const AccountingRules& rules) {
+  return span.is_gap && span.from.cycle < span.to.cycle &&
+         span.to.cycle - span.from.cycle <= rules.longest_observed / rules.cycle_length &&
+         abs(span.to.at - span.from.at) / 1ms > rules.longest_observed / 1ms;
+}
+
 enum class SpanTable : std::uint8_t { spans, gaps, last = gaps };
 
 std::vector<EnergySpan> select_spans(Database& database, SpanTable table, std::string_view where,
@@ -173,9 +191,10 @@ void EnergyLog::record(TurbineId turbine, std::span<const EnergyReading> reading
                        LastReadings& last) {
   if (last.try_emplace(turbine, LastReading{readings.front()}).second) {
     save_reading("first_readings", turbine, readings.front());
+    last.at(turbine).outage = gap_between(turbine, readings.front(), readings.front(), rules_);
     readings = readings.subspan(1);
   }
-  auto& [before, span] = last.at(turbine);
+  auto& [before, span, outage] = last.at(turbine);
   std::map<UtcTime, EnergyTotals> by_period;
   for (const EnergyReading& after : readings) {
     const bool is_seen = is_observed(before, after, rules_);
@@ -188,14 +207,61 @@ void EnergyLog::record(TurbineId turbine, std::span<const EnergyReading> reading
       spread(totals, before.at, after.at, ten_minutes, by_period);
       span = {turbine, span ? span->from : before, after,
               totals.energy_j + (span ? span->energy_j : 0)};
-    } else if (after.at - before.at < longest_gap) {
-      save(gap_between(turbine, before, after, rules_));
+    } else {
+      record_gap(gap_between(turbine, before, after, rules_), outage);
     }
     before = after;
   }
   if (span) save(*span);
   for (const auto& [start, totals] : by_period) add(ten_minutes, {start, turbine, totals});
   save_reading("meters", turbine, before);
+}
+
+// A gateway may start with a wrong clock, which then misdates the end of its outage and so all the
+// energy of it. If the cycles bear out a later step of the clock, that end moves with the step. On
+// a new disk the outage ends at the first reading, and nothing speaks against any step.
+void EnergyLog::record_gap(EnergySpan gap, std::optional<EnergySpan>& outage) {
+  if (!is_clock_step(gap, rules_)) {
+    outage = gap;
+  } else if (outage) {
+    const UtcTime::duration step = clock_gain(gap, rules_);
+    const UtcTime::duration gain = clock_gain(*outage, rules_);
+    const UtcTime::duration length = outage->to.at - outage->from.at;
+    const bool is_borne_out = length + step >= 0s && (length < 0s || abs(gain + step) < abs(gain));
+    if (is_borne_out) {
+      // What was read in between stays where it was booked, but is not passed on.
+      open().execute(
+          "DELETE FROM spans WHERE start_ms BETWEEN ? AND ? AND turbine = ? AND from_cycle >= ? "
+          "AND to_cycle <= ?",
+          milliseconds_of(period_of(outage->to)), milliseconds_of(period_of(gap.from)), gap.turbine,
+          outage->to.cycle.value, gap.from.cycle.value);
+      gap.from.at += step;
+    }
+    if (is_borne_out || outage->from.cycle == outage->to.cycle) move_end(*outage, step);
+  }
+  if (is_believed(gap)) save(gap);
+}
+
+void EnergyLog::move_end(EnergySpan& outage, UtcTime::duration by) {
+  // Other gateways' spans may have left only its last part.
+  std::vector<EnergySpan> parts =
+      select_spans(open(), SpanTable::gaps, "turbine = ? AND to_ms = ? AND to_cycle = ?",
+                   outage.turbine, milliseconds_of(outage.to.at), outage.to.cycle.value);
+  if (!is_believed(outage) && outage.from.cycle != outage.to.cycle) parts = {outage};
+  outage.to.at += by;
+  open().execute("UPDATE first_readings SET utc_ms = ? WHERE turbine = ? AND cycle = ?",
+                 milliseconds_of(outage.to.at), outage.turbine, outage.to.cycle.value);
+  for (EnergySpan& part : parts) {
+    remove(part);
+    part.to.at = outage.to.at;
+    if (is_believed(part)) save(part);
+  }
+}
+
+void EnergyLog::remove(const EnergySpan& gap) {
+  open().execute(
+      "DELETE FROM gaps WHERE turbine = ? AND to_ms = ? AND from_ms = ? AND from_cycle = ?",
+      gap.turbine, milliseconds_of(gap.to.at), milliseconds_of(gap.from.at), gap.from.cycle.value);
 }
 
 void EnergyLog::save_reading(std::string_view table, TurbineId turbine,
@@ -309,6 +375,11 @@ std::optional<EnergyPeriod> EnergyLog::first_period(PeriodLength length, UtcTime
   }
   if (start >= to) return std::nullopt;
   EnergyPeriod period{start, rows(length, start, start + length)};
+  for (const auto& [turbine, utc_ms] : open().query<TurbineId, std::int64_t>(
+           "SELECT * FROM retirements WHERE utc_ms >= ? AND utc_ms < ?", from_ms,
+           milliseconds_of(start + length))) {
+    period.retirements[turbine] = UtcTime{1ms * utc_ms};
+  }
   if (length == one_day) return period;
   for (const SpanTable table : {SpanTable::gaps, SpanTable::spans}) {
     std::ranges::copy(
@@ -330,6 +401,7 @@ void EnergyLog::merge(std::uint16_t gateway, PeriodLength length, const EnergyPe
       if (length != one_day) more.energy_j = more.gap_energy_j = more.metered_ms = 0;
       add(length, {start, row.turbine, more});
     }
+    for (const auto& [turbine, at] : theirs.retirements) note_retired(turbine, at);
     for (const EnergySpan& span : theirs.spans) {
       extend_to(span, last, now);
       fill_gaps(span);
@@ -360,7 +432,8 @@ void EnergyLog::extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime 
     // Whatever the other gateway's clock called it.
     const bool was_read = first.cycle < from.cycle && from.cycle <= newest.reading.cycle &&
                           first.meter_j <= from.meter_j && from.meter_j <= newest.reading.meter_j;
-    if (was_read || first.at < first_detailed_day(now) || !precedes(from, first, rules_)) continue;
+    if (was_read || is_clock_step(theirs, rules_)) continue;
+    if (first.at < first_detailed_day(now) || !precedes(from, first, rules_)) continue;
     save(gap_between(turbine, from, first, rules_));
     save_reading("first_readings", turbine, from);
   }
@@ -373,10 +446,7 @@ void EnergyLog::fill_gaps(const EnergySpan& theirs) {
            milliseconds_of(theirs.from.at) - skew_ms, milliseconds_of(theirs.to.at) + skew_ms)) {
     const std::vector<EnergySpan> pieces = split(gap, theirs, rules_);
     if (pieces.empty()) continue;
-    open().execute(
-        "DELETE FROM gaps WHERE turbine = ? AND to_ms = ? AND from_ms = ? AND from_cycle = ?",
-        gap.turbine, milliseconds_of(gap.to.at), milliseconds_of(gap.from.at),
-        gap.from.cycle.value);
+    remove(gap);
     for (const EnergySpan& piece : pieces) book(piece);
   }
 }

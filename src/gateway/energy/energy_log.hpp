@@ -41,7 +41,8 @@ struct EnergyRow {
 struct EnergyPeriod {
   UtcTime start;
   std::vector<EnergyRow> rows;
-  std::vector<EnergySpan> spans;  // that end in it; none for a day
+  std::vector<EnergySpan> spans;             // that end in it; none for a day
+  std::map<TurbineId, UtcTime> retirements;  // since the period that was told of before
 };
 
 using ReadingsByTurbine = std::map<TurbineId, std::vector<EnergyReading>>;  // oldest first
@@ -62,7 +63,7 @@ class EnergyLog {
   [[nodiscard]] UtcTime counted_until(TurbineId turbine, UtcTime now) const;
 
   void note_retired(TurbineId turbine, UtcTime now);
-  // If this gateway did not see that happen, the turbine's last reading stands for it.
+  // If no gateway saw that happen, the turbine's last reading stands for it.
   UtcTime retired_at(TurbineId turbine);
 
   // The first period in [from, to) of which anything is known.
@@ -79,13 +80,17 @@ class EnergyLog {
   // Where a turbine's spans have got to.
   struct LastReading {
     EnergyReading reading;
-    std::optional<EnergySpan> open;  // that the next reading may extend
+    std::optional<EnergySpan> open;    // that the next reading may extend
+    std::optional<EnergySpan> outage;  // the last gap since the start that was no step of the clock
   };
   using LastReadings = std::map<TurbineId, LastReading>;
 
   Database& open();
   void change(const std::function<void(LastReadings&)>& work);
   void record(TurbineId turbine, std::span<const EnergyReading> readings, LastReadings& last);
+  void record_gap(EnergySpan gap, std::optional<EnergySpan>& outage);
+  void move_end(EnergySpan& outage, UtcTime::duration by);
+  void remove(const EnergySpan& gap);
   void add(PeriodLength length, const EnergyRow& row);
   void book(const EnergySpan& span);
   void save(const EnergySpan& span);

@@ -75,6 +75,10 @@ std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
   EnergyReading from = starts_later ? other.from : gap.from;
   EnergyReading to = ends_earlier ? other.to : gap.to;
   if (!precedes(from, to, rules) || (other.is_gap && !starts_later && !ends_earlier)) return {};
+  // If it reaches the gap's end only by a wrong clock, it must not take all that is left.
+  const std::int64_t skew_cycles = tolerated_skew / rules.cycle_length;
+  const bool has_cycles = !other.is_gap && other.to.cycle != Cycle{};
+  if (has_cycles && !ends_earlier && gap.to.cycle - other.to.cycle > skew_cycles) return {};
 
   const std::int64_t observed_j = energy_within(other, from, to, rules);
   from.at = std::clamp(from.at, gap.from.at, gap.to.at);
