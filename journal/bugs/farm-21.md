@@ -12,3 +12,6 @@ ride-throughs changes, or when its meter goes back.
 **Test:** `OneReading.ARestartBetweenTwoReadingsIsAFault`.
 
 **Cost:** None.
+
+**Attacked:** With real processes, the plant crashed under an export limit that held the turbines to a fifth.
+Three gateways charged 0.89 to 0.90 kWh to `fault`, and nothing more once the turbine was back at its cap.

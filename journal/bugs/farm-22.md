@@ -14,3 +14,7 @@ while the rotor is at its limit and below its cap, and otherwise that of rated t
 **Test:** `OneReading.ASpeedLimitsLossIsChargedNeitherToTheExportLimitNorToAnEarlierStop`.
 
 **Cost:** Where both limits bind, the export limit's part is an upper bound.
+
+**Attacked:** With real processes, a speed limit of 0.7 rad/s cost 0.35 kWh in 6 s, alone or under an export
+limit with room. Under one that bound, only the further 0.32 kWh went to the export limit. Three gateways
+agreed.

@@ -14,3 +14,7 @@ output leaves out.
 **Test:** `ExportRoutesTest.ShowsNoLimitAndNoOutputOnceItHearsNoTurbine`.
 
 **Cost:** `output_w` is null when no turbine is measured.
+
+**Attacked:** With real processes and three gateways, one heard one unit of four while the limit was changed,
+and later two of four with a new disk and no other gateway. It said `unknown` both times, with no mean. With
+the plant dead, the limit was shown with no output and no mean.

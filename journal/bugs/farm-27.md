@@ -12,3 +12,6 @@ normal.
 **Test:** `Alarms.AZoneWhoseHostsAreAllRetiredIsNotLost`.
 
 **Cost:** none
+
+**Attacked:** With real processes and three gateways, both hosts of a lost zone were retired in one stage. The
+alarm cleared, and stayed so when two gateways were restarted.

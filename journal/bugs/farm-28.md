@@ -11,3 +11,7 @@
 **Test:** `AnOutgoingPost.GoesByTheAnswerThatFollowsInterimOnes`.
 
 **Cost:** none
+
+**Attacked:** A real gateway posted to receivers that sent interim answers with a length or chunks, a byte at
+a time, or followed by a 500 or a close. Each was judged by its final answer. A 101 failed, and an endless
+stream of 102 timed out after 10 s.

@@ -27,7 +27,8 @@ eight at 0.85 MW, under a limit of 2.4 MW. The first 10 s mean is 6.1% under. At
 costs 4.8%. A faster law would not do either. On the rotor's model, with the blades turning at their full
 10°/s from the first cycle, at rated speed, the loss is 1.3 to 1.9% at a limit of 60% of rated power, and 2.3
 to 2.9% at 80%. The aim adds 0.5%, and the gateway's 0.3 s about 2%. Only the rotors' own momentum could fill
-the rest, by slowing them well below their target, so that was not built.
+the rest, by slowing them well below their target, so that was not built. A slower
+`power_ramp_kw_s` deepens any such dip.
 
 **Cost:** Turbines that are let go take some tens of seconds to come level with the others. While the limit
 binds, a turbine can come down faster than its `power_ramp_kw_s`. It never rises faster. A site's own law must
