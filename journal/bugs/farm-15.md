@@ -20,4 +20,4 @@ copied whole, so a gateway that was down for longer than that can be off by what
 
 **Attacked:** Three logs were run through 840 drawn cases, with outages, cut links, new disks, clocks up to 5
 s off, and power cuts in which the meter went back and the cycles leapt or went back. Every total was within
-0.1% of the meter. A clock that is wrong at the start broke it: [NEW-31](new-31.md).
+0.4% of the meter. A clock that is wrong at the start broke it: [NEW-31](new-31.md).
