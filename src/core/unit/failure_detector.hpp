@@ -115,6 +115,9 @@ class FailureDetector {
   [[nodiscard]] bool have_both_voted_since(Cycle cycle) const {
     return count([&](const PeerState& peer) { return peer.voted >= cycle; }) == 2;
   }
+  [[nodiscard]] bool has_voted_since(ReplicaIndex index, Cycle cycle) const {
+    return peers_[index].voted >= cycle;
+  }
   [[nodiscard]] std::int64_t silent_cycles(ReplicaIndex index) const {
     return peers_[index].silent_cycles;
   }

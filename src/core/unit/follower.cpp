@@ -15,6 +15,8 @@ bool is_well_formed(const Proposal& proposal, ReplicaIndex from) {
   return proposal.inputs->proposer == from && cycle_of(proposal) > proposal.base.cycle;
 }
 
+auto order_of(const Proposal& proposal) { return std::pair{cycle_of(proposal), proposal.epoch}; }
+
 // The leader's copy of a sample may have been corrupted since its frame was authenticated.
 bool contradicts(const Inputs& inputs, const Sample& own) {
   const auto differs = [&](const PlantInput& theirs) {
@@ -47,10 +49,20 @@ void Follower::on_proposal(ReplicaContext& replica, ReplicaIndex from, const Pro
   if (!is_well_formed(proposal, from)) return;
   replica.detector.on_participation(from, cycle_of(proposal), true);
   replica.observe(proposal.epoch);
-  const auto order = [](const Proposal& each) { return std::pair{cycle_of(each), each.epoch}; };
-  if (is_pending_ && order(proposal) <= order(proposal_)) return;
+  if (is_pending_ && !is_forwarded_ && order_of(proposal) <= order_of(proposal_)) return;
   proposal_ = proposal;
   is_pending_ = true;
+  is_forwarded_ = false;
+}
+
+// Only a member that has missed the last cycle takes one, and never in place of the leader's own.
+void Follower::on_forwarded_proposal(const ReplicaContext& replica, const Proposal& proposal) {
+  const ReplicaIndex leader = owner_of(proposal.epoch);
+  if (leader == replica.self.index || !is_well_formed(proposal, leader)) return;
+  if (!replica.agreement.is_member() || replica.persister.cycle() + 1 >= cycle_of(proposal)) return;
+  if (is_pending_ && (!is_forwarded_ || order_of(proposal) <= order_of(proposal_))) return;
+  proposal_ = proposal;
+  is_pending_ = is_forwarded_ = true;
 }
 
 const Proposal* Follower::take_proposal(Cycle now, Cycle latest) {

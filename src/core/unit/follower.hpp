@@ -21,6 +21,7 @@ class Follower {
 
   // Keeps only the newest.
   void on_proposal(ReplicaContext& replica, ReplicaIndex from, const Proposal& proposal);
+  void on_forwarded_proposal(const ReplicaContext& replica, const Proposal& proposal);
   void discard_proposal() { is_pending_ = false; }
 
   // The pending proposal, if it is for a cycle up to `latest`. `consider` and `vote` then act on
@@ -30,14 +31,20 @@ class Follower {
   Acceptance consider(ReplicaContext& replica) const;
   void vote(ReplicaContext& replica, Endpoint& endpoint, const Status& status);
 
+  // A proposal that came by way of the other follower is accepted, so that this replica can save
+  // setpoints and answer for them. But it gets no vote, or this replica would pass for one that the
+  // leader can count on without the third.
+  [[nodiscard]] bool is_forwarded() const { return is_forwarded_; }
+
   __attribute__((no_sanitize("bool"))) void add_regions(Regions& regions) {
-    add_region(regions, last_voted_disk_, is_pending_);
+    add_region(regions, last_voted_disk_, is_forwarded_);
     if (is_pending_) add_region(regions, proposal_);
   }
 
  private:
   DiskVersion last_voted_disk_;  // as its last vote reported it
   bool is_pending_ = false;
+  bool is_forwarded_ = false;
   Proposal proposal_;
 };
 

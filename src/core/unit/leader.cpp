@@ -65,6 +65,15 @@ LatchedStop uncopied_latch(const SetpointState& state, const Latch& latch) {
   return {latch.since, latch.cause};
 }
 
+auto order_of(const Allowance& allowance) { return std::pair{rank_of(allowance), allowance.until}; }
+
+// Whether the unit has yet to grant this allowance, or any that a gateway sent after it.
+bool is_news(const ReplicaContext& replica, const Allowance& allowance) {
+  const Allowance& newest = replica.agreement.accepted().state.allowances.value.newest;
+  return allowance.until > replica.cycle() &&
+         (order_of(allowance) > order_of(newest) || newest.until < replica.cycle());
+}
+
 }  // namespace
 
 void Leader::begin(ReplicaContext& replica) {
@@ -257,9 +266,27 @@ void Leader::forward_confirmation(ReplicaContext& replica) const {
 
 // Of those that arrive between two proposals, the highest rank wins, and then the latest.
 void Leader::on_allowance(const Allowance& allowance, Cycle now) {
-  const auto order = [](const Allowance& each) { return std::pair{rank_of(each), each.until}; };
-  if (!allowance_ || allowance_->until < now || order(allowance) >= order(*allowance_)) {
+  if (!allowance_ || allowance_->until < now || order_of(allowance) >= order_of(*allowance_)) {
     allowance_ = allowance;
+  }
+}
+
+// A slow follower must not bring back an allowance that has since been replaced.
+void Leader::on_forwarded_allowance(const ReplicaContext& replica, const Allowance& allowance,
+                                    Cycle now) {
+  if (replica.agreement.is_member() && is_news(replica, allowance)) on_allowance(allowance, now);
+}
+
+// For a follower that has just accepted a value. The leader may be cut off from the gateway, so it
+// is sent the orders that have come here and that the value does not show.
+void Leader::forward_orders(ReplicaContext& replica) const {
+  const NodeId leader{replica.self.unit, replica.membership().leader};
+  if (leader == replica.self || replica.configuration().format < 11) return;
+  if (allowance_ && is_news(replica, *allowance_)) {
+    replica.outbox.post(leader, ExportAllowance{*allowance_});
+  }
+  if (drain_order_ && drain_order_->seen == replica.membership().drain.since) {
+    replica.outbox.post(leader, *drain_order_);
   }
 }
 

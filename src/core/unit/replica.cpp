@@ -95,12 +95,15 @@ void Replica::follow(Cycle latest) {
   if (acceptance != Acceptance::accepted) return;
 
   learn(*proposal);
+  leader_.forward_orders(context_);
   leader_.on_following();
+  if (follower_.is_forwarded()) return;
   const Cycle accepted = context_.agreement.accepted().state.cycle;
   follower_.vote(context_, endpoint_,
                  {.is_healthy = learner_.is_healthy(context_),
                   .wanted = reconfiguration_.wanted(),
                   .forwarded = requests_.to_forward(context_.persister, accepted)});
+  takeover_.forward_proposal(context_, *proposal);
 }
 
 void Replica::lead() {
@@ -331,7 +334,7 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
   const ReplicaIndex from = frame.from.index;
   context_.detector.on_frame(from, now);
   const Overloaded dispatch{
-      [&](const Proposal& proposal) { follower_.on_proposal(context_, from, proposal); },
+      [&](const Proposal& proposal) { on_proposal(from, proposal); },
       [&](const Vote& vote) {
         leader_.on_vote(context_, from, vote);
         if (vote.forwarded) requests_.receive(*vote.forwarded, frame.from, now, vote.cycle);
@@ -347,6 +350,10 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
       },
       [&](const Leap& leap) { cold_start_.on_leap(context_, leap, now); },
       [&](const LocksConfirmed& locks) { leader_.on_locks_confirmed(locks.generation); },
+      [&](const ExportAllowance& lease) {
+        leader_.on_forwarded_allowance(context_, lease.allowance, now);
+      },
+      [&](const DrainOrder& order) { on_drain_order(order, now); },
       [&](const Heartbeat& heartbeat) {
         context_.observe(heartbeat.promised);
         if (heartbeat.disagrees_with_both) divergence_.on_peer_disagreeing_with_both(from, now);
@@ -361,6 +368,19 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
   std::visit(dispatch, frame.message);
 }
 
+void Replica::on_proposal(ReplicaIndex from, const Proposal& proposal) {
+  if (owner_of(proposal.epoch) == from) {
+    follower_.on_proposal(context_, from, proposal);
+  } else if (context_.configuration().format >= 11) {
+    follower_.on_forwarded_proposal(context_, proposal);
+  }
+}
+
+void Replica::on_drain_order(const DrainOrder& order, Cycle now) {
+  if (order.replica && learner_.is_reintegrated()) context_.persister.test_disk(now);
+  leader_.on_drain_order(order);
+}
+
 void Replica::on_gateway_frame(const Delivery& frame, Cycle now) {
   const Overloaded dispatch{
       [&](const Request& request) {
@@ -371,10 +391,7 @@ void Replica::on_gateway_frame(const Delivery& frame, Cycle now) {
       },
       [&](const ExportAllowance& lease) { leader_.on_allowance(lease.allowance, now); },
       [&](const LocksConfirmed& locks) { leader_.on_locks_confirmed(locks.generation); },
-      [&](const DrainOrder& order) {
-        if (order.replica && learner_.is_reintegrated()) context_.persister.test_disk(now);
-        leader_.on_drain_order(order);
-      },
+      [&](const DrainOrder& order) { on_drain_order(order, now); },
       [&](const Reconfiguration& order) { reconfiguration_.on_order(order, now); },
       [&](const ForceColdStart& order) { cold_start_.on_force(context_, order, now); },
       [](const auto& /*only its time stamps matter*/) {},

@@ -85,6 +85,8 @@ class Replica {
 
   void on_sample(const Delivery& frame, const Sample& sample, LocalTime arrived);
   void on_peer_frame(const Delivery& frame, Cycle now);
+  void on_proposal(ReplicaIndex from, const Proposal& proposal);
+  void on_drain_order(const DrainOrder& order, Cycle now);
   void on_gateway_frame(const Delivery& frame, Cycle now);
   [[nodiscard]] bool is_plausible(Epoch epoch, Cycle now) const;
 

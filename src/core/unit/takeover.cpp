@@ -130,4 +130,17 @@ void Takeover::answer_non_member(ReplicaContext& replica) {
   if (sender && replica.is_cycle_decided()) replica.send(*sender, replica.agreement.last_promise());
 }
 
+// A member that keeps preparing in vain, and never votes, is cut off from the leader. If the
+// gateways cannot hear the leader either, they need that member's answers, so it is sent the
+// proposal that this follower has accepted.
+void Takeover::forward_proposal(ReplicaContext& replica, const Proposal& accepted) const {
+  if (!prepare_ || prepare_->cold_start || non_member_) return;
+  const Cycle cycle = cycle_of(accepted);
+  const ReplicaIndex peer = owner_of(prepare_->epoch);
+  const bool is_cut_off =
+      prepare_->cycle + 1 == cycle && peer != owner_of(accepted.epoch) &&
+      !replica.detector.has_voted_since(peer, cycle - limits::steady_copy_period_cycles);
+  if (is_cut_off && replica.configuration().format >= 11) replica.send(peer, accepted);
+}
+
 }  // namespace tidal

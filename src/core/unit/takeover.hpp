@@ -49,6 +49,7 @@ class Takeover {
                                                       const ColdStart& cold_start) const;
   void promise(ReplicaContext& replica, const Learner& learner, ArrayTime time);
   void answer_non_member(ReplicaContext& replica);
+  void forward_proposal(ReplicaContext& replica, const Proposal& accepted) const;
 
  private:
   std::optional<Prepare> prepare_;
