@@ -371,6 +371,7 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
 void Replica::on_proposal(ReplicaIndex from, const Proposal& proposal) {
   if (owner_of(proposal.epoch) == from) {
     follower_.on_proposal(context_, from, proposal);
+    takeover_.on_proposal(from);
   } else if (context_.configuration().format >= 11) {
     follower_.on_forwarded_proposal(context_, proposal);
   }

@@ -23,10 +23,10 @@ class Round {
   // delayed by as much.
   void sample_arrived(ArrayTime at) { delay_ = std::max(at - start_of(Slot::proposal), 0ns); }
 
-  // A little before the first takeover slot, so that a Prepare from a replica whose clock is just
-  // ahead of this one's need not wait for a timer.
+  // A leader counts as on time if it wakes less than two slots late. Its wake is also rounded up by
+  // as much as half a slot (Timing::tick), and its proposal then has to arrive.
   [[nodiscard]] ArrayTime proposal_overdue_at() const {
-    return start_of(Slot::first_takeover) + delay_ - slot_ / 4;
+    return start_of(Slot::first_takeover) + delay_ + slot_ / 2 + slot_ / 8;
   }
 
   // When to send the Prepare of this slot. If the replica has just promised the designated leader,

@@ -8,6 +8,9 @@
 namespace tidal {
 namespace {
 
+// For this long an unused promise counts against its receiver: longer than any gap that P4 allows.
+constexpr std::int64_t wasted_promise_cycles = limits::tolerated_empty_cycles + 1;
+
 // Whether the membership already names the sender as the leader, as it does after a handover.
 bool is_from_designated_leader(const ReplicaContext& replica, const Prepare& prepare) {
   return replica.agreement.is_member() && replica.membership().leader == owner_of(prepare.epoch);
@@ -97,7 +100,13 @@ void Takeover::on_prepare(ReplicaContext& replica, const Delivery& frame, const 
   if (!prepare_ || order(prepare) > order(*prepare_)) prepare_ = prepare;
 }
 
-// The designated leader is answered at once. Any other must wait until the proposal is overdue.
+bool Takeover::has_wasted_a_promise(ReplicaIndex peer, Cycle now) const {
+  const std::optional<Cycle>& promised = unused_promises_[peer];
+  return promised && *promised < now && now <= *promised + wasted_promise_cycles;
+}
+
+// The designated leader is answered at once. Any other must wait until the proposal is overdue. One
+// that has wasted a promise may be slow, and waits until the other two have had their slots.
 std::optional<ArrayTime> Takeover::promise_time(const ReplicaContext& replica,
                                                 const ColdStart& cold_start) const {
   const Round& round = replica.round;
@@ -105,6 +114,9 @@ std::optional<ArrayTime> Takeover::promise_time(const ReplicaContext& replica,
     return std::nullopt;
   if (prepare_->cold_start && !cold_start.may_promise(replica, *prepare_)) return std::nullopt;
   if (round.prepared_in && round.proposed) return std::nullopt;  // it has just taken over itself
+  if (!prepare_->cold_start && has_wasted_a_promise(owner_of(prepare_->epoch), round.cycle())) {
+    return round.time_of(Slot::third_takeover);
+  }
   return is_from_designated_leader(replica, *prepare_) ? round.start_of(Slot::proposal)
                                                        : round.proposal_overdue_at();
 }
@@ -118,6 +130,7 @@ void Takeover::promise(ReplicaContext& replica, const Learner& learner, ArrayTim
   if (prepare.cold_start) {
     replica.send(owner_of(prepare.epoch), cold_start_promise(replica, learner, prepare.epoch));
   } else {
+    unused_promises_[owner_of(prepare.epoch)] = replica.cycle();
     replica.send(owner_of(prepare.epoch), replica.agreement.last_promise());
   }
 }

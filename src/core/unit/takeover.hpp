@@ -8,6 +8,7 @@
 //
 // A replica promises only while it has not seen the cycle decided, and a leader that has proposed
 // answers with its proposal instead. So one follower that cannot hear the leader deposes nobody.
+// A promise silences the working leader, so a replica that has left one unused loses its turn.
 //
 // This file decides when to prepare and promise. Whether that is safe is up to agreement.hpp.
 #pragma once
@@ -43,6 +44,7 @@ class Takeover {
                   Cycle now);
   [[nodiscard]] const std::optional<Prepare>& pending_prepare() const { return prepare_; }
   void discard_prepare() { prepare_.reset(); }
+  void on_proposal(ReplicaIndex from) { unused_promises_[from].reset(); }
 
   // When the pending Prepare is to be answered, if at all.
   [[nodiscard]] std::optional<ArrayTime> promise_time(const ReplicaContext& replica,
@@ -52,9 +54,13 @@ class Takeover {
   void forward_proposal(ReplicaContext& replica, const Proposal& accepted) const;
 
  private:
+  [[nodiscard]] bool has_wasted_a_promise(ReplicaIndex peer, Cycle now) const;
+
   std::optional<Prepare> prepare_;
   std::optional<ReplicaIndex>
       non_member_;  // has sent a Prepare, though it is not in the membership
+  // The cycle in which each peer was last promised, unless it has proposed since.
+  std::array<std::optional<Cycle>, replicas_per_unit> unused_promises_{};
 };
 
 }  // namespace tidal
