@@ -31,6 +31,13 @@ TEST(Drain, MovesEveryLeaderAwayAndBackAndMissesNoCycle) {
   EXPECT_NEAR(static_cast<double>(commands_from(run, 2, 6s, 7s)), 2 * 100, 2);
 }
 
+TEST(Drain, ReachesALeaderThatIsCutFromTheGateways) {
+  const auto run = play(R"({at_s = 0.5, do = "cut", target = "host:0", from = "gateway:all"},
+                           {at_s = 1.5, do = "drain", target = "host:0"})");
+  EXPECT_EQ(count(run, EventKind::drained), 1);
+  EXPECT_EQ(count(run, EventKind::undrained), 0);
+}
+
 TEST(Drain, OutlivesARestartOfItsHostWithAnEmptyDisk) {
   const auto run = play(R"({at_s = 3, do = "drain", target = "host:2"},
                            {at_s = 3.5, do = "kill", target = "host:2", for_ms = 500, disk = "empty"})",

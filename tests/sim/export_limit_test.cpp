@@ -64,6 +64,20 @@ TEST(ExportLimit, IsTakenOverWithoutABumpFromAGatewayThatDiesOrPauses) {
   EXPECT_LE(run.report.figures.export_under_percent_max.value_or(100), 2);
 }
 
+// The standby gateway may still reach the leader, or none may.
+TEST(ExportLimit, IsUsedInFullThoughALeaderIsCutFromTheGateways) {
+  for (const std::string_view gateways : {"gateway:0", "gateway:all"}) {
+    const auto run = play_limited(
+        fmt::format(R"({{at_s = 24, do = "cut", target = "leader:0", from = "{}"}})", gateways),
+        30);
+    const auto is_late = [&](const auto& granted) {
+      return granted.at > *run.report.run.judged_from + 29s;
+    };
+    EXPECT_TRUE(std::ranges::any_of(run.evidence.units[0].allowances, is_late)) << gateways;
+    EXPECT_GT(output_from(run, 24s).first, 0.98) << gateways;
+  }
+}
+
 // No turbine runs after a power cut until a gateway has confirmed its locks. These gateways come
 // back only for that, and know of no limit.
 TEST(ExportLimit, HoldsWithNoGatewayThroughAPowerCutAndTheReportShowsWhatIsLost) {

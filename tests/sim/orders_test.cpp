@@ -36,6 +36,20 @@ TEST(Setpoints, AreAnsweredInTheCycleThatDecidesThemIfTheDisksAreQuick) {
   EXPECT_GT(within(10ms), within(1s) / 5);
 }
 
+// Only one follower has the leader's proposals, and a gateway needs the answers of two replicas.
+TEST(Setpoints, AreSavedThoughTheLeaderIsCutFromTheGatewaysAndFromAFollower) {
+  constexpr auto cut = R"({{at_s = 0.5, do = "cut", target = "host:0", one_way = {}, from = [
+      "gateway:all", "host:{}"]}})";
+  for (const bool one_way : {false, true}) {
+    for (const int follower : {1, 2}) {
+      const auto run = play(fmt::format(cut, one_way, follower));
+      EXPECT_GT(run.report.figures.setpoints_saved, 40) << one_way << follower;
+      EXPECT_EQ(run.report.figures.setpoints_unknown, 0) << one_way << follower;
+      EXPECT_EQ(count(run, EventKind::leading), 0) << one_way << follower;
+    }
+  }
+}
+
 TEST(Setpoints, ForTheHottestTurbineAreNotRefusedAtASlowCycle) {
   Scenario scenario = scenario_with("", {.duration_s = 60, .setpoints_per_s = 40});
   scenario.timing.cycle = 20ms;

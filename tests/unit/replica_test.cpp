@@ -107,6 +107,21 @@ TEST(Replica, OneDeafFollowerDeposesNobody) {
   EXPECT_EQ(rig.last_obeyed().epoch, epoch);
 }
 
+// Its vote would show the unit as able to do without the follower in between.
+TEST(Replica, AFollowerThatIsCutFromTheLeaderLearnsFromTheOtherButDoesNotVote) {
+  Rig rig = running_unit();
+  Report last_report;
+  cycles_missed(rig, 50, [&](Rig::Frame& frame) {
+    if (frame.from.index == 1) {
+      EXPECT_FALSE(carries<Vote>(frame) || carries<MajorityCommand>(frame));
+      if (carries<Report>(frame)) last_report = std::get<Report>(message_in(frame));
+    }
+    return frame.from.index != leader || frame.to != NodeId{Rig::unit, 1};
+  });
+  EXPECT_LE(last_report.cycle - last_report.decided, 1);
+  EXPECT_FALSE(last_report.reintegrated);
+}
+
 // A steady unit repeats itself every eight cycles. This is one copy of it from each.
 std::vector<Rig> at_each_steady_phase(int horizon_cycles = 0) {
   std::vector<Rig> rigs{running_unit(horizon_cycles)};

@@ -91,6 +91,16 @@ TEST_F(Roles, ALeaderStandsDownInTheThirdCycleThatTheTurbineHasNotHeardIt) {
   EXPECT_FALSE(replicas[0].agreement.is_leading());
 }
 
+TEST_F(Roles, ALeaderTakesNoForwardedAllowanceThatItHasReplaced) {
+  const Allowance older{100'000, cycle + 100, 4};
+  const Allowance newer{200'000, cycle + 120, 4};
+  leader.on_forwarded_allowance(replicas[0], newer, cycle);
+  for (int wait = 0; wait <= limits::lead_time_cycles; ++wait) decide_a_cycle();
+  leader.on_forwarded_allowance(replicas[0], older, cycle);
+  decide_a_cycle();
+  EXPECT_EQ(replicas[0].agreement.accepted().state.allowances.value.newest, newer);
+}
+
 TEST_F(Roles, AFollowerRelaysTheCommandWithTheLeadersSignature) {
   const Proposal proposal = propose();
   Follower follower;
