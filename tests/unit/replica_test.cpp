@@ -289,6 +289,26 @@ TEST(Replica, ALateLeaderAnswersAPrepareWithItsProposal) {
   EXPECT_EQ(cycles_missed(rig, 1, falls_behind_again), 0);
 }
 
+// It is 1.9 ms late for a wake that was rounded up by half a slot.
+TEST(Replica, ALeaderThatIsUnderTwoSlotsLateIsNotDeposed) {
+  Rig rig = running_unit();
+  const Epoch epoch = rig.last_obeyed().epoch;
+  rig.stall(leader, 3400us);
+  EXPECT_EQ(cycles_missed(rig, 3, delivers), 0);
+  EXPECT_EQ(rig.last_obeyed().epoch, epoch);
+}
+
+// The first successor is always in time with its Prepare, and never with its proposal.
+TEST(Replica, APromiseThatGoesUnusedCostsItsReceiverItsTurn) {
+  Rig rig = running_unit();
+  rig.stall(leader, 1h);
+  const auto never_elected = [](Rig::Frame& frame) {
+    return frame.to.index != 1 || !carries<Promise>(frame);
+  };
+  EXPECT_EQ(cycles_missed(rig, 10, never_elected), 1);
+  EXPECT_EQ(rig.last_obeyed().replica, 2);
+}
+
 TEST(Replica, ALoneSurvivorAsksForTheStopInTheThirdEmptyCycle) {
   Rig rig = running_unit();
   const Cycle last_served = rig.last_obeyed().cycle;
