@@ -153,12 +153,15 @@ TEST(AMove, ThatAForcedColdStartHasLostPutsNoSoundReplicaOut) {
   EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 2);
 }
 
+// The plant starts with a later clock, or cycle numbers would go back whenever the restarts happen
+// to reset all three clocks.
 TEST(AMove, ThatAForcedColdStartHasLostKeepsNoReturningReplicaOut) {
   const auto run = play_with_engineer(R"(
       {at_s = 0.5, do = "kill", target = "host:0", for_ms = 1500},
       {at_s = 2.5, do = "hand_back", target = "host:0"},
       {at_s = 3.5, do = "kill", target = ["host:2", "host:3"], for_ms = 8500},
-      {at_s = 3.5, do = "kill", target = ["plant", "host:0", "host:1", "gateway:all"], disk = "empty", for_ms = 200})");
+      {at_s = 3.5, do = "kill", target = ["plant", "host:0", "host:1", "gateway:all"], disk = "empty", for_ms = 200},
+      {at_s = 3.75, do = "clock", target = "turbine:0", step_us = 10000000})");
   EXPECT_TRUE(run.report.recovered());
 }
 
