@@ -240,6 +240,22 @@ TEST_F(UnitClocks, AClockAtTheEdgeOfTheBoundDoesNotSilenceTheOnlyOtherReplica) {
   EXPECT_TRUE(is_synchronized(0));
 }
 
+// The turbine reads nobody, so it is still off, and unsynchronized, when replica 1's clock fails.
+// Readings are about 140 us wide, which leaves the other two hardly any margin.
+TEST_F(UnitClocks, TheLastTwoReplicasDoNotStayAtTheEdgeOfTheirTurbinesBound) {
+  slowness = [](ReplicaIndex, ReplicaIndex) { return 110us; };
+  start(Sync::on);
+  reaches = [](ReplicaIndex, ReplicaIndex to) { return to != turbine_node_index; };
+  members[turbine_node_index].reported_at_most = ClockState::unsynchronized;
+  members[turbine_node_index].offset += 90us;
+  members[1].reported_at_most = ClockState::unsynchronized;
+  run(30ms);
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{2}}) {
+    EXPECT_LT(abs(time(index) - time(turbine_node_index)), 35us) << int{index};
+    EXPECT_TRUE(is_synchronized(index)) << int{index};
+  }
+}
+
 TEST_F(UnitClocks, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
   start(Sync::on);
   members[1].alive = false;

@@ -13,6 +13,8 @@ constexpr double unit_rate_gain = 1;
 constexpr double distant_rate_gain = 0.1;
 // Offsets within a unit are mostly noise, so that rate is an exponential moving average.
 constexpr double unit_rate_smoothing = 0.03;
+// Offset correction while only the turbine can prove a replica's clock: see `slew_to_turbine`.
+constexpr double turbine_offset_gain = 0.5;
 
 constexpr int reading_lifetime_cycles = 25;
 // A clock that has been silent for longer than this no longer counts towards the error bound.
@@ -245,7 +247,7 @@ void ArrayClock::steer(LocalTime now) {
   if (others.size() == 1) others = offsets(ClockGroup::unit, ClockState::unsynchronized, now);
   const Duration bound = timing_.clock_bound;
   const Duration behind_unit = std::clamp(fault_tolerant_average(others), -bound, bound);
-  const Duration slew = gain_over(behind_unit, offset_gain * 1e6);
+  const Duration slew = slew_to_turbine(now).value_or(gain_over(behind_unit, offset_gain * 1e6));
 
   // The fault-tolerant average never moves the middle clock of three, so a replica that its distant
   // peers pull away could not take its unit along. This median leaves the local clock out, and so
@@ -273,6 +275,24 @@ void ArrayClock::steer(LocalTime now) {
   for (RemoteClock& remote : remotes_) {
     if (remote.reading) remote.reading->corrected += slew - std::clamp(slew, -drift, drift);
   }
+}
+
+// With fewer than two synchronized clocks to go by, a replica has only proof 2, and so must keep
+// well within the bound of its turbine. The average would leave the turbine out, as an extreme. The
+// last two replicas would then stay at the edge of the bound, and fall silent in turn.
+std::optional<Duration> ArrayClock::slew_to_turbine(LocalTime now) const {
+  const Offsets synchronized =
+      offsets(ClockGroup::unit, ClockState::synchronized, now, Recency::recent_frame);
+  if (synchronized.size() >= 2) return std::nullopt;
+  for (const RemoteClock& remote : remotes_) {
+    const bool is_running = remote.state != ClockState::cold && is_recent(remote.last_frame, now);
+    if (!remote.node.is_turbine() || !is_running || !is_usable(remote, now)) continue;
+    const Duration offset = remote.reading->offset - remote.reading->corrected;
+    if (!is_near(offset)) continue;
+    const Duration bound = timing_.clock_bound;
+    return gain_over(std::clamp(offset, -bound, bound), turbine_offset_gain * 1e6);
+  }
+  return std::nullopt;
 }
 
 // The rate that moves this clock towards the median of `others`. Each of the two medians is limited

@@ -10,7 +10,8 @@
 // too, but takes the rate from the change in an offset, where this takes it from the offset itself.
 //
 // The turbine's clock has one privilege, because it decides whether a command is on time: it breaks
-// ties, and if it stays away from all three replicas for a second, they follow it.
+// ties, and if it stays away from all three replicas for a second, they follow it. A replica that
+// hears fewer than two synchronized clocks slews towards it, if it is near.
 //
 // Across the array. Each replica also adjusts its rate towards a few replicas of other units, its
 // distant peers, and the rest of its unit follows. This keeps the units' phases apart, so that they
@@ -117,6 +118,7 @@ class ArrayClock {
   void steer(LocalTime now);
   void step(LocalTime now, Duration by);
 
+  [[nodiscard]] std::optional<Duration> slew_to_turbine(LocalTime now) const;
   [[nodiscard]] double rate_towards_ppm(const Offsets& others, double gain) const;
   [[nodiscard]] bool is_usable(const RemoteClock& remote, LocalTime now) const;
   [[nodiscard]] bool has_proof(LocalTime now) const;
