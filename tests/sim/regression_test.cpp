@@ -125,18 +125,19 @@ TEST(Regression, TheLeadStaysPutAtATurbineThatStoppedJustAfterADeputy) {
 }
 
 // If the member was the leader, it still believes so, and is the first to send a Prepare in every
-// cycle.
+// cycle. If the third replica has restarted meanwhile, no proposal will ever tell it otherwise.
 TEST(Regression, AMemberThatAForcedColdStartLeftBehindDoesNotBlockItsUnit) {
-  for (const int away : {0, 1, 2}) {
-    const auto run =
-        play(fmt::format(R"({{at_s = 0.5, do = "pause", target = "host:{}", for_ms = 1500}},
-        {{at_s = 0.5, do = "kill", target = "host:{}", for_ms = 10}},
-        {{at_s = 1.2, do = "reform", target = "turbine:0"}},
-        {{at_s = 1.8, do = "pause", target = "host:{}", for_ms = 400}},
-        {{at_s = 2.5, do = "restart_turbine", target = "turbine:0"}})",
-                         away, (away + 1) % 3, (away + 2) % 3));
-    ASSERT_EQ(count(run, &UnitEvidence::cold_starts, std::mem_fn(&ColdStarted::forced)), 1);
-    EXPECT_TRUE(run.report.recovered()) << away;
+  constexpr auto script = R"({{at_s = 0.5, do = "pause", target = "host:{}", for_ms = 1500}},
+      {{at_s = 0.5, do = "kill", target = "host:{}", for_ms = 10}},
+      {{at_s = 1.2, do = "reform", target = "turbine:0"}},
+      {{at_s = 1.8, do = "{}", target = "host:{}", for_ms = 400}},
+      {{at_s = 2.5, do = "restart_turbine", target = "turbine:0"}})";
+  for (const std::string_view fault : {"pause", "kill"}) {
+    for (const int away : {0, 1, 2}) {
+      const auto run = play(fmt::format(script, away, (away + 1) % 3, fault, (away + 2) % 3));
+      ASSERT_EQ(count(run, &UnitEvidence::cold_starts, std::mem_fn(&ColdStarted::forced)), 1);
+      EXPECT_TRUE(run.report.recovered()) << fault << away;
+    }
   }
 }
 
@@ -192,9 +193,16 @@ TEST(Regression, AUnitColdStartsIfItsLastTwoMembersAreOfDifferentGenerations) {
       {{at_s = 1.2, do = "reform", target = "turbine:0"}},
       {{at_s = 1.8, do = "kill", target = "host:{1}", for_ms = 10}},
       {{at_s = 2.5, do = "restart_turbine", target = "turbine:0"}})";
+  // Without samples the old member sends no Prepare, so no Promise can show it the new generation.
+  constexpr auto no_samples =
+      R"(, {{at_s = 1.9, do = "cut", target = "plant", from = "host:{}", one_way = true}})";
+  const auto is_unforced = [](const ColdStarted& start) { return !start.forced; };
   for (const int away : {0, 1, 2}) {
     for (const int restarted : {(away + 1) % 3, (away + 2) % 3}) {
-      EXPECT_TRUE(play(fmt::format(script, away, restarted)).report.recovered());
+      const std::string events = fmt::format(script, away, restarted);
+      EXPECT_TRUE(play(events).report.recovered());
+      const auto run = play(events + fmt::format(no_samples, away));
+      EXPECT_EQ(count(run, &UnitEvidence::cold_starts, is_unforced), 1) << away << restarted;
     }
   }
 }

@@ -250,5 +250,32 @@ TEST_F(Roles, AnOrderedChangeOfLawIsWantedOnlyWhileAllThreeArePresent) {
   EXPECT_EQ(policy.wanted(), std::nullopt);
 }
 
+// A leader that has just taken over may build on a later state than the one on which it chose.
+TEST_F(Roles, AMoveThatWasChosenBeforeADrainIsNotProposedAfterIt) {
+  for (int wait = 0; wait <= limits::lead_time_cycles; ++wait) decide_a_cycle();
+  ReplicaContext& replica = replicas[0];
+  const GroundState& state = replica.agreement.accepted().state;
+  replica.persister.persist(state.setpoint_state, state.cycle);
+  Configuration wanted = replica.configuration();
+  wanted.assignment.hosts[0] = replica.topology.host;
+  ReconfigurationPolicy policy;
+  policy.on_order({wanted}, cycle);
+  policy.choose(replica, endpoint, {});
+
+  const auto agreed_after_step = [&](std::optional<DrainOrder> drain) {
+    Inputs inputs = leader.inputs_of_cycle(replica, true);
+    inputs.drain = drain;
+    replica.agreement.propose(inputs);
+    for (const ReplicaIndex peer : replica.peers) {
+      replica.detector.on_vote(
+          peer, {.cycle = cycle, .can_lead = true, .healthy = true, .wanted = wanted});
+    }
+    next_cycle();
+    return policy.agreed_change(replica);
+  };
+  EXPECT_EQ(agreed_after_step(std::nullopt), wanted);
+  EXPECT_EQ(agreed_after_step(DrainOrder{1, state.membership.drain.since}), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tidal
