@@ -32,10 +32,13 @@ TEST(Drain, MovesEveryLeaderAwayAndBackAndMissesNoCycle) {
 }
 
 TEST(Drain, ReachesALeaderThatIsCutFromTheGateways) {
-  const auto run = play(R"({at_s = 0.5, do = "cut", target = "host:0", from = "gateway:all"},
-                           {at_s = 1.5, do = "drain", target = "host:0"})");
-  EXPECT_EQ(count(run, EventKind::drained), 1);
-  EXPECT_EQ(count(run, EventKind::undrained), 0);
+  constexpr auto script = R"({{at_s = 0.5, do = "cut", target = "host:{0}", from = "gateway:all"}},
+      {{at_s = 1.5, do = "drain", target = "host:{0}"}})";
+  for (const int host : {0, 1, 2}) {
+    const auto run = play(fmt::format(script, host));
+    EXPECT_EQ(count(run, EventKind::drained), 1) << host;
+    EXPECT_EQ(count(run, EventKind::undrained), 0) << host;
+  }
 }
 
 TEST(Drain, OutlivesARestartOfItsHostWithAnEmptyDisk) {

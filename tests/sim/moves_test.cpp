@@ -162,6 +162,14 @@ TEST(Spares, AReplicaThatFellSilentWhileThePlantWasAwayIsAbsentFromTheFirstStepA
   EXPECT_EQ(count(run, &UnitEvidence::events, is_absence_in_first_step), 1);
 }
 
+TEST(Spares, HandBackAReplicaThatLeadsThoughItIsCutFromTheGateways) {
+  const auto run = play(R"({at_s = 0.5, do = "kill", target = "host:2", for_ms = 2000},
+      {at_s = 4.8, do = "cut", target = "host:3", from = "gateway:all"},
+      {at_s = 5, do = "hand_back", target = "host:2"})",
+                        {.turbines = 6, .duration_s = 8, .setpoints_per_s = 0, .spares = 1});
+  EXPECT_EQ(moves_to(2, run), 6);
+}
+
 // The disk first fills just after it has been tested for the move.
 TEST(Spares, AMoveWaitsForADiskThatFillsAgainAndAgain) {
   const auto run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},

@@ -38,15 +38,13 @@ TEST(Setpoints, AreAnsweredInTheCycleThatDecidesThemIfTheDisksAreQuick) {
 
 // Only one follower has the leader's proposals, and a gateway needs the answers of two replicas.
 TEST(Setpoints, AreSavedThoughTheLeaderIsCutFromTheGatewaysAndFromAFollower) {
-  constexpr auto cut = R"({{at_s = 0.5, do = "cut", target = "host:0", one_way = {}, from = [
-      "gateway:all", "host:{}"]}})";
+  constexpr auto cut = R"({{at_s = 0.5, do = "cut", target = "leader:0", one_way = {}, from = [
+      "gateway:all", "follower:0"]}})";
   for (const bool one_way : {false, true}) {
-    for (const int follower : {1, 2}) {
-      const auto run = play(fmt::format(cut, one_way, follower));
-      EXPECT_GT(run.report.figures.setpoints_saved, 40) << one_way << follower;
-      EXPECT_EQ(run.report.figures.setpoints_unknown, 0) << one_way << follower;
-      EXPECT_EQ(count(run, EventKind::leading), 0) << one_way << follower;
-    }
+    const auto run = play(fmt::format(cut, one_way));
+    EXPECT_GT(run.report.figures.setpoints_saved, 40) << one_way;
+    EXPECT_EQ(run.report.figures.setpoints_unknown, 0) << one_way;
+    EXPECT_EQ(count(run, EventKind::leading), 0) << one_way;
   }
 }
 

@@ -58,7 +58,7 @@ class Outbox {
 
   std::size_t posted_ = 0;
   std::size_t sent_ = 0;
-  std::array<Uninitialized, 28> storage_;
+  std::array<Uninitialized, 29> storage_;
 };
 
 // ---- Log entries. The checker knows a replica only from these ----

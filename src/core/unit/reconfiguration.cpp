@@ -92,7 +92,21 @@ std::optional<Configuration> move_to_spare(const ReplicaContext& replica, const 
 }  // namespace
 
 void ReconfigurationPolicy::on_order(const Reconfiguration& order, Cycle now) {
-  ordered_ = Ordered{order.wanted, now + order_valid_cycles};
+  ordered_ = Ordered{order.wanted, now + order_valid_cycles, true};
+}
+
+// It never replaces an order from a gateway, and is not forwarded again, so it cannot go round.
+void ReconfigurationPolicy::on_forwarded_order(const Reconfiguration& order, Cycle now) {
+  if (!ordered_) ordered_ = Ordered{order.wanted, now + order_valid_cycles, false};
+}
+
+// The leader may be cut off from the gateway, and proposes only a change that it wants itself.
+void ReconfigurationPolicy::forward_order(ReplicaContext& replica) {
+  const NodeId leader{replica.self.unit, replica.membership().leader};
+  if (!ordered_ || leader == replica.self || replica.configuration().format < 11) return;
+  if (std::exchange(ordered_->is_to_forward, false)) {
+    replica.outbox.post(leader, Reconfiguration{ordered_->wanted});
+  }
 }
 
 void ReconfigurationPolicy::choose(ReplicaContext& replica, const Endpoint& endpoint,
@@ -103,6 +117,7 @@ void ReconfigurationPolicy::choose(ReplicaContext& replica, const Endpoint& endp
     wanted_.reset();
   } else if (ordered_ && can_adopt(replica, endpoint, ordered_->wanted, now)) {
     wanted_ = ordered_->wanted;
+    forward_order(replica);
   } else {
     wanted_ = move_to_spare(replica, endpoint, now);
   }

@@ -44,6 +44,7 @@ inline constexpr int candidate_heartbeat_period_cycles = 10;
 class ReconfigurationPolicy {
  public:
   void on_order(const Reconfiguration& order, Cycle now);
+  void on_forwarded_order(const Reconfiguration& order, Cycle now);
 
   // Call at the close of each cycle.
   void choose(ReplicaContext& replica, const Endpoint& endpoint, LocalTime now);
@@ -56,7 +57,10 @@ class ReconfigurationPolicy {
   struct Ordered {
     Configuration wanted;
     Cycle until;
+    bool is_to_forward = false;
   };
+
+  void forward_order(ReplicaContext& replica);
 
   std::optional<Ordered> ordered_;
   std::optional<Configuration> wanted_;

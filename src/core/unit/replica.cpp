@@ -354,6 +354,7 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
         leader_.on_forwarded_allowance(context_, lease.allowance, now);
       },
       [&](const DrainOrder& order) { on_drain_order(order, now); },
+      [&](const Reconfiguration& order) { reconfiguration_.on_forwarded_order(order, now); },
       [&](const Heartbeat& heartbeat) {
         context_.observe(heartbeat.promised);
         if (heartbeat.disagrees_with_both) divergence_.on_peer_disagreeing_with_both(from, now);
