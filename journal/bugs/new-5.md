@@ -10,7 +10,7 @@ which a drain had been decided since.
 
 **Fix:** The leader checks the drain again, in the state that it builds on.
 
-**Test:** `FixedSeedsOverloaded.LoseCyclesButBreakNoPromise`, with the bug planted back.
+**Test:** `Roles.AMoveThatWasChosenBeforeADrainIsNotProposedAfterIt`, with the bug planted back.
 
 **Cost:** None.
 
