@@ -18,6 +18,7 @@ needed new fields, and these were designed together. [bugs](bugs/README.md) has 
 | receipts that cover the change | a reused id got another request's answer | KNOWN-15 |
 | a move that admits its candidate, and the assignment that the turbine has saved | a move needed both other replicas to the end | KNOWN-9, CORE-6 |
 | a lineage of the locks that a state has taken | a missed unlock looked like a lost lock | NEW-2, NEW-11 |
+| an endorsement in heartbeats | no replica could be admitted without a sample | KNOWN-19 |
 | a store's owner, and a tested disk in votes | disks were not what they seemed | SITE-1, SITE-4 |
 | a drain's owner | any undrain ended anybody's drain | SITE-8 |
 

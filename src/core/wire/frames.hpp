@@ -205,12 +205,24 @@ struct Leap {
   }
 };
 
+// "I hold this value, have promised no later epoch, and will hear no more from the incarnation that
+// this one replaces." It stands for a vote on the admission while there are no cycles to decide.
+struct Endorsement {
+  Epoch epoch;
+  Hash value{};
+  ReplicaIndex replica = 0;
+  Incarnation incarnation{};
+
+  friend bool operator==(const Endorsement&, const Endorsement&) = default;
+};
+
 // Sent in a cycle in which a replica has nothing else to send, or which it has not seen decided.
 struct Heartbeat {
   Epoch promised;
   bool joining = false;              // it is no member, and asks to be admitted
   LawFingerprints laws;              // a joiner that lacks its unit's law is not admitted
   bool disagrees_with_both = false;  // see DivergenceDetector
+  Since<11, std::optional<Endorsement>> endorsement;
 };
 
 // ---- Between replicas and gateways; a gateway sends a Request or an engineer's order ----
