@@ -74,6 +74,9 @@ So the first command after a silence now comes with the admission. In 5,000 seed
 promise. The model holds with the new rule. Without the attestation it breaks, though only with four epochs: at three,
 where we looked first, it passed.
 
+We later built the third after all ([KNOWN-19](bugs/known-19.md)). It needs no synchronized clock, since it goes in
+heartbeats and commands nothing.
+
 ## Setpoints
 
 Each replica answers the gateway for its own disk, and the gateway waits for two such answers. Collecting the two

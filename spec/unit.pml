@@ -31,6 +31,9 @@
 #ifndef EXCHANGE /* the step that moves a replica may also admit the spare */
 #define EXCHANGE 0
 #endif
+#ifndef ENDORSE /* two members may admit a joining replica without a cycle */
+#define ENDORSE 0
+#endif
 #ifndef LAWS /* the configuration may change, and with it the control law */
 #define LAWS 0
 #endif
@@ -76,6 +79,10 @@ typedef Replica {
   byte floor; /* no earlier incarnation promised more, since epochs count cycles */
   byte admitted; /* the members of the last value that it knew decided, or cold-started */
   byte horizon; /* HORIZON past the newest cycle that it knows decided, or 0 if it knows none */
+#if ENDORSE
+  byte heard; /* as members: its links deliver no frame of an earlier incarnation than these */
+  byte endorsed; /* 1 + the replica whose admission both have endorsed at the accepted value */
+#endif
   Value accepted
 }
 typedef Proposal {
@@ -98,6 +105,10 @@ typedef Promise { /* or a ColdStartPromise, of which only `latest` counts */
 Replica replicas[PROCESSES]; /* initially members, with cycle 0 decided and replica 0 leading */
 Proposal proposals[EPOCHS * CYCLES];
 Promise promises[EPOCHS * PROCESSES];
+#if ENDORSE
+/* By sender, joining replica and its incarnation: the value that it was given at, or 0. */
+byte endorsements[REPLICAS * REPLICAS * 2];
+#endif
 bool votes[EPOCHS * CYCLES];
 bool commands[EPOCHS * CYCLES]; /* from a majority */
 bool deputy_commands[EPOCHS * CYCLES];
@@ -218,6 +229,28 @@ hidden byte i, j;
 #define may_succeed(spare) replicas[spare].joining
 #endif
 
+#define incarnation_in(members, index) ((members) >> 2 * (index) & 3)
+#if ENDORSE && !defined(WITHOUT_SWITCHED_LINK)
+#define is_delivered(from, incarnation) ((incarnation) >= incarnation_in(me.heard, from))
+#else
+#define is_delivered(from, incarnation) true
+#endif
+
+#define is_from_a_heard_leader(proposal) \
+    is_delivered(this_epoch % REPLICAS, incarnation_in(proposal.base_members, this_epoch % REPLICAS))
+
+#ifdef WITHOUT_SAME_EPOCH
+#define may_endorse !me.joining
+#else
+#define may_endorse (!me.joining && me.promised == me.accepted.epoch)
+#endif
+
+#ifdef WITHOUT_SECOND_ENDORSEMENT
+#define has_endorsed(peer, joiner, n) true
+#else
+#define has_endorsed(peer, joiner, n) (endorsement(peer, joiner, n) == name_of(me.accepted))
+#endif
+
 #ifdef WITHOUT_LAW_LEAD
 #define switch_cycle(value) (value.since + LEAD - 1)
 #else
@@ -314,6 +347,9 @@ inline decide(value) {
 #define spare_serves_without_replica_1 (process == REPLICAS && replicas[1].promised == 0 && \
                                         replicas[1].accepted.cycle == 0)
 
+#define joiner_serves_without_replica_1 (me.incarnation && replicas[1].accepted.cycle == 0 && \
+                                         index != 1)
+
 /* Likewise for NEVER_LEADING: a leader adopts another's cold start, and attests a joining replica.
  * */
 #define is_named_joiner(other) (replicas[other].joining && \
@@ -393,6 +429,37 @@ inline drop_dead_frames() {
 
 #define has_committed_members (me.accepted.members == me.admitted)
 
+#if ENDORSE
+#define endorsement(sender, joiner, n) endorsements[((sender) * REPLICAS + (joiner)) * 2 + n - 1]
+#define name_of(value) (1 + value.epoch * 8 + value.cycle)
+#define is_endorsed(from, incarnation) (me.endorsed == (from) + 1 && \
+                                        names(me.admitted, from, incarnation))
+#define forget_endorsement() me.endorsed = 0
+
+inline endorse(joiner, n) {
+  d_step {
+    may_endorse && !is_cold_started(me.accepted) && replicas[joiner].incarnation >= n &&
+    n > incarnation_in(me.accepted.members, joiner) && n >= incarnation_in(me.heard, joiner) ->
+    printf("%d endorses incarnation %d of %d\n", process, n, joiner);
+    me.heard = with_member(me.heard, joiner, n);
+    endorsement(process, joiner, n) = name_of(me.accepted)
+  }
+}
+
+inline count_endorsement(peer, joiner, n) {
+  d_step {
+    may_endorse && endorsement(process, joiner, n) == name_of(me.accepted) &&
+    n == incarnation_in(me.heard, joiner) && has_endorsed(peer, joiner, n) ->
+    printf("%d counts the endorsement of %d\n", process, peer);
+    me.endorsed = joiner + 1;
+    me.admitted = with_member(me.accepted.members, joiner, n)
+  }
+}
+#else
+#define is_endorsed(from, incarnation) false
+#define forget_endorsement() skip
+#endif
+
 /* A vote, which may never come, shows the leader that a decided value had these members. */
 #define keeps_members_of(n) (decided[n].cycle && decided[n].members == me.accepted.members && \
                              decided[n].history == digits_through(me.accepted, n))
@@ -426,6 +493,7 @@ inline withdraw_cold_start() {
 inline accept_proposal(n) {
   d_step {
     n <= CYCLES && proposal(n).sent && !is_past(me, proposal(n).value) &&
+    is_from_a_heard_leader(proposal(n)) &&
     names(proposal(n).base_members, index, me.incarnation) &&
     (stays(proposal(n).value) || proposal(n).is_exchange && !me.joining) &&
     (!me.joining || admits(proposal(n))) ->
@@ -434,6 +502,7 @@ inline accept_proposal(n) {
     me.joining = false;
     copy(me.accepted, proposal(n).value);
     me.admitted = me.accepted.members;
+    forget_endorsement();
     decide(me.accepted);
     if
     :: proposal(n).is_exchange
@@ -480,13 +549,16 @@ inline send_promise(candidate) {
 inline take_lead(from) {
   d_step {
     this_epoch > me.promised && is_for_me(promise(from)) && !me.joining &&
-    (!promise(from).joining || can_attest) &&
-    names(later_members(promise(from)), index_of(from), promise(from).incarnation) &&
+    is_delivered(index_of(from), promise(from).incarnation) &&
+    ((!promise(from).joining || can_attest) &&
+     names(later_members(promise(from)), index_of(from), promise(from).incarnation) ||
+     promise(from).joining && is_endorsed(from, promise(from).incarnation)) &&
     names(later_members(promise(from)), index, me.incarnation) ->
     printf("%d leads epoch %d, on the promise of %d\n", process, this_epoch, from);
     me.promised = this_epoch;
     if
-    :: is_later(promise(from)) -> copy(me.accepted, promise(from).accepted); forget_decision()
+    :: is_later(promise(from)) -> copy(me.accepted, promise(from).accepted); forget_decision();
+       forget_endorsement()
     :: else
     fi;
 #ifdef NEVER_LEADING
@@ -536,6 +608,7 @@ inline cold_start(a, b) {
     me.promised = this_epoch;
     me.joining = false;
     me.accepted.epoch = this_epoch;
+    forget_endorsement();
     me.accepted.members = with_member(NOBODY, index, me.incarnation);
     me.accepted.members = with_member(me.accepted.members, index_of(a), member_to_name(a));
     me.accepted.members = with_member(me.accepted.members, index_of(b), member_to_name(b));
@@ -590,6 +663,9 @@ inline lead(n) {
        :: SPARES && has_committed_members && has_handed_over ->
           me.accepted.members = with_member(me.accepted.members, MOVED, VACANT)
        may_exchange(MOVED) may_exchange(PROCESSES - 1)
+#if ENDORSE
+       :: me.endorsed -> me.accepted.members = me.admitted
+#endif
        :: true
        fi;
        d_step { run_law(me.accepted, n) };
@@ -601,6 +677,7 @@ inline lead(n) {
        :: true
        fi;
 #endif
+       forget_endorsement();
        me.accepted.history = me.accepted.history | this_epoch + 1 << 3 * n
     :: else
     fi;
@@ -665,6 +742,7 @@ inline restart() {
     me.promised = 0;
     me.admitted = NOBODY;
     me.horizon = 0;
+    forget_endorsement();
     copy(me.accepted, blank);
     me.accepted.cycle = latest_cycle
   }
@@ -764,6 +842,11 @@ proctype in_any_epoch(byte process, index) {
   do
   :: restart()
   :: be_assigned()
+#if ENDORSE
+#define for_joiner(peer, joiner, n) :: endorse(joiner, n) :: count_endorsement(peer, joiner, n)
+  for_joiner(after(index, 1), after(index, 2), 1) for_joiner(after(index, 1), after(index, 2), 2)
+  for_joiner(after(index, 2), after(index, 1), 1) for_joiner(after(index, 2), after(index, 1), 2)
+#endif
   in_any_cycle(act_as_deputy)
   od
 }

@@ -1,15 +1,17 @@
 # KNOWN-19: A replica cannot rejoin while its turbine is silent, so one later failure puts the turbine out
 
-**State:** open, not reached
+**State:** fixed
 
 **Showed:** The plant pauses for 4 s. One replica restarts, and 3.5 s later another dies. The turbine latches a stop, and a
 restart does not help.
 
-**Cause:** An admission is decided in a cycle, and a unit decides nothing without a sample. By the documents' count two replicas
-have then failed, so this is close to a limit of the design.
+**Cause:** An admission is decided in a cycle, and a unit decides nothing without a sample.
 
-**Fix:** None yet.
+**Fix:** The two members *endorse* the new incarnation in their heartbeats (`src/core/unit/agreement.hpp`). Once one has the other's
+endorsement of the value that it holds itself, it counts the joiner's promise, and its next step writes the admission down.
 
-**Test:** `tests/bugs/known/repro/one_failure_stops_turbine_after_silence.py`, as an expected failure.
+**Test:** `AReplica.ThatRestartsWhileItsTurbineIsSilentCanStandInForAnyOther`, and `ENDORSE` in `spec/unit.pml`.
 
-**Cost:** none
+**Cost:** Needs format 11. The joiner takes part from the second cycle after the silence, so P4 goes on counting it as lost until
+then. Two members that hold different values, or were in a takeover when the samples ended, cannot endorse. That takes a lost frame or
+a failure in the last cycle before the silence.

@@ -58,6 +58,20 @@ TEST(AMove, IsFinishedOrNotBegunIfEitherDiskBreaks) {
   }
 }
 
+TEST(AReplica, ThatRestartsWhileItsTurbineIsSilentCanStandInForAnyOther) {
+  for (int restarted = 0; restarted < 3; ++restarted) {
+    for (const int dead : {(restarted + 1) % 3, (restarted + 2) % 3}) {
+      const auto run = play(fmt::format(R"(
+          {{at_s = 1, do = "pause", target = "plant", for_ms = 1000}},
+          {{at_s = 1.2, do = "kill", target = "host:{}", for_ms = 50}},
+          {{at_s = 1.8, do = "kill", target = "host:{}"}})",
+                                        restarted, dead));
+      EXPECT_EQ(run.report.figures.latched_stops, 0) << restarted << " " << dead;
+      EXPECT_TRUE(run.report.uncommanded_turbines.empty()) << restarted << " " << dead;
+    }
+  }
+}
+
 TEST(AColdStart, CanBeForcedWithoutAReplicaThatIsHeardButHasNoSamples) {
   for (int host = 0; host < 3; ++host) {
     const auto run =

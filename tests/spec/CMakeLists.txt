@@ -24,6 +24,14 @@ model_check(TheSearchReachesANewGeneration breaks ${cold_start} NEVER=unit_cold_
 model_check(TheSearchReachesAttestingAfterAColdStart breaks ${adopting}
             NEVER_LEADING=attests_after_a_cold_start)
 
+set(endorsing EPOCHS=3 CYCLES=2 RESTARTS=1 ENDORSE)
+model_check(AdmissionByEndorsementIsSafe holds ${endorsing})
+model_check(AnEndorserMustNotHearTheOldIncarnation breaks ${endorsing} WITHOUT_SWITCHED_LINK)
+model_check(AnEndorserMustHavePromisedNothingLater breaks ${endorsing} WITHOUT_SAME_EPOCH)
+model_check(BothMembersMustEndorse breaks ${endorsing} WITHOUT_SECOND_ENDORSEMENT)
+model_check(TheSearchReachesAnEndorsedReplica breaks ${endorsing}
+            NEVER=joiner_serves_without_replica_1)
+
 set(lead_of_three EPOCHS=3 CYCLES=4 RESTARTS=0 HORIZON=3)
 set(obeying EPOCHS=2 CYCLES=3 RESTARTS=0 HORIZON=2 ACTUATOR)
 set(forced EPOCHS=2 CYCLES=3 RESTARTS=1 HORIZON=1 FORCED)

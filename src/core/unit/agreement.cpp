@@ -72,6 +72,11 @@ bool Agreement::count(ReplicaIndex from, Incarnation incarnation, const Promise&
   // A joiner's promise has no value, and counts only if its admission is known to be decided. Any
   // promise counts only if both replicas are members of the value that the leader would build on.
   const std::optional<GroundState>& theirs = promise.accepted;
+  const std::optional<Admission> endorsed = endorsed_admission();
+  if (!theirs && endorsed && endorsed->replica == from && endorsed->incarnation == incarnation) {
+    take_lead();
+    return true;
+  }
   if (!theirs && !has_committed_members()) return false;
   const bool theirs_is_later =
       theirs && is_later_than_accepted(promise.accepted_epoch, theirs->cycle);
@@ -157,6 +162,30 @@ void Agreement::count(const Relayed& relayed) {
   count(Vote{.epoch = relayed.epoch, .cycle = relayed.cycle, .hash = accepted_->hash});
 }
 
+bool Agreement::endorse(const Admission& joiner) {
+  const AcceptedValue& value = accepted();
+  if (promised_ != value.epoch || is_initial(value.state)) return false;
+  const Endorsement own{value.epoch, value.hash, joiner.replica, joiner.incarnation};
+  return std::exchange(own_endorsement_, own) != own;
+}
+
+std::optional<Endorsement> Agreement::endorsement() const {
+  const bool holds =
+      accepted_ && own_endorsement_.value == accepted_->hash && own_endorsement_.epoch == promised_;
+  return holds ? std::optional{own_endorsement_} : std::nullopt;
+}
+
+void Agreement::count(const Endorsement& theirs) {
+  if (endorsement() != theirs) return;
+  joint_endorsement_ = theirs;
+  commit_members();
+}
+
+std::optional<Admission> Agreement::endorsed_admission() const {
+  if (!accepted_ || joint_endorsement_.value != accepted_->hash) return std::nullopt;
+  return Admission{joint_endorsement_.replica, joint_endorsement_.incarnation};
+}
+
 std::optional<GroundState> Agreement::predict(const Sample& sample, int horizon_cycles) const {
   if (!accepted_ || decided_cycle_ == Cycle{} || is_initial(accepted_->state)) return std::nullopt;
   const GroundState& base = accepted_->state;
@@ -218,7 +247,14 @@ bool Agreement::may_take_part(const Prepare& prepare) const {
 void Agreement::mark_decided() {
   decided_ = true;
   decided_cycle_ = accepted().state.cycle;
+  commit_members();
+}
+
+void Agreement::commit_members() {
   committed_members_ = incarnations_of(accepted().state.membership);
+  if (const auto joiner = endorsed_admission()) {
+    committed_members_[joiner->replica] = joiner->incarnation;
+  }
 }
 
 void Agreement::raise_promise(Epoch epoch) {

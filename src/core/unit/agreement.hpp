@@ -30,6 +30,11 @@
 // Once the admission is decided, either of the two can attest to it, in a Proposal or a Prepare, so
 // the other may fail at once.
 //
+// Endorsement. Without samples no value is proposed. Two members that hold the same value, have
+// promised nothing later, and whose links have both turned to the new incarnation, may admit it by
+// telling each other so. The old one can then have no part in any later quorum, and the new one
+// counts as if it had accepted that value. The next step writes the admission down.
+//
 // Exchange. When a replica moves, the step admits an incarnation on the new host while the old one
 // may still run. The old one has forgotten nothing, so it may accept that value too, as its last.
 // Its promises then elect nobody, but show that the value is decided. So any two of the old members
@@ -120,6 +125,16 @@ class Agreement {
   void count(const Relayed& relayed);
   void resign() { leading_ = false; }
 
+  // ---- Admitting without a cycle ----
+
+  // The caller must hand over no frame of the joiner's earlier incarnations from now on. Returns
+  // whether the endorsement is a new one.
+  bool endorse(const Admission& joiner);
+  [[nodiscard]] std::optional<Endorsement> endorsement() const;  // its own, while that holds
+  void count(const Endorsement& theirs);
+  // That both members have endorsed, and the next step must make.
+  [[nodiscard]] std::optional<Admission> endorsed_admission() const;
+
   // ---- As a deputy ----
 
   // The state that any majority will reach for this sample, as far as the command goes. There is
@@ -160,6 +175,7 @@ class Agreement {
   [[nodiscard]] bool is_later_than_accepted(Epoch epoch, Cycle cycle) const;
   [[nodiscard]] bool may_take_part(const Prepare& prepare) const;
   void mark_decided();
+  void commit_members();
   void raise_promise(Epoch epoch);
   void take_lead();
 
@@ -175,6 +191,8 @@ class Agreement {
   Cycle decided_cycle_;   // the last that it knows of; the accepted value may have gone further
   Incarnations committed_members_{};  // of the last value that it knew to be committed
   std::optional<Prepare> prepare_;
+  Endorsement own_endorsement_;
+  Endorsement joint_endorsement_;
   bool leading_ = false;  // under `promised_`
 };
 

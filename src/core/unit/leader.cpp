@@ -150,6 +150,7 @@ Inputs Leader::inputs_of_cycle(const ReplicaContext& replica, bool is_healthy) c
   if (replica.agreement.has_committed_members()) {
     inputs.admission = detector.joiner(base.membership, replica.cycle());
   }
+  if (const auto endorsed = replica.agreement.endorsed_admission()) inputs.admission = endorsed;
   if (inputs.admission && !may_admit(replica, inputs.admission->replica)) inputs.admission.reset();
 
   if (drain_order_ &&

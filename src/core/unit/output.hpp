@@ -139,8 +139,8 @@ enum class EventKind : std::uint8_t {
   reintegrated,
   leading,
   stood_down,
-  absent,   // logged by the leader, about `subject`
-  present,  // likewise
+  absent,   // logged by the leader, about `subject`, or by a member that endorses its admission
+  present,  // logged by the leader, about `subject`
   corrupt,  // its state failed a check, so it joins again as a new incarnation
   disk_failed,
   drained,             // logged by the leader, about `subject`

@@ -201,6 +201,7 @@ void Replica::close(LocalTime now) {
     follow_assignment();
   }
   reconfiguration_.choose(context_, endpoint_, now);
+  endorse_joiner();
   cold_start_.end_cycle(context_, takeover_.pending_prepare());
 
   const bool expects_decision = context_.round.proposed && leader_.proposal().steady;
@@ -211,6 +212,25 @@ void Replica::close(LocalTime now) {
                            clock_.error_bound(now));
   }
   Reporter::send_time_frames(context_, learner_);
+}
+
+// While the turbine is silent no step can admit a replica, so the two members do (agreement.hpp).
+// A link never goes back to an earlier incarnation, but a proposal of one may still be waiting.
+void Replica::endorse_joiner() {
+  Agreement& agreement = context_.agreement;
+  if (!agreement.is_member() || agreement.is_exchanged()) return;
+  const GroundState& state = agreement.accepted().state;
+  const Configuration& configuration = state.setpoint_state.configuration;
+  const Cycle last = std::max(state.cycle, context_.sample.cycle);
+  if (configuration.format < 11 || context_.cycle() <= last + limits::watchdog_cycles) return;
+  const auto joiner = context_.detector.joiner(state.membership, context_.cycle());
+  if (!joiner || !may_admit(context_, joiner->replica)) return;
+  const Instance instance{{context_.self.unit, joiner->replica},
+                          assignment().hosts[joiner->replica]};
+  if (endpoint_.incarnation_under(assignment().since, instance) != joiner->incarnation) return;
+  if (!agreement.endorse(*joiner)) return;
+  follower_.discard_proposal();
+  context_.log_event(EventKind::absent, joiner->replica);
 }
 
 // A client that hears that its stop is saved may at once ask any gateway to lift it. So every
@@ -357,6 +377,8 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
       [&](const Reconfiguration& order) { reconfiguration_.on_forwarded_order(order, now); },
       [&](const Heartbeat& heartbeat) {
         context_.observe(heartbeat.promised);
+        const std::optional<Endorsement>& endorsement = heartbeat.endorsement.value;
+        if (endorsement && endorsement->replica != from) context_.agreement.count(*endorsement);
         if (heartbeat.disagrees_with_both) divergence_.on_peer_disagreeing_with_both(from, now);
         const bool is_too_new = context_.agreement.is_member() && !frame.formats.speaks(format);
         if (heartbeat.joining && has_compatible_laws(context_, heartbeat.laws) && !is_too_new) {

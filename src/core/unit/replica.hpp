@@ -79,6 +79,7 @@ class Replica {
   void learn(const Proposal& proposal);
   [[nodiscard]] bool is_done(ArrayTime time) const;
   void close(LocalTime now);
+  void endorse_joiner();
   void answer_requests();
   [[nodiscard]] Wake next_wake(ArrayTime time) const;
   [[nodiscard]] bool awaits_disk_turn() const;

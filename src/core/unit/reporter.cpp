@@ -39,7 +39,8 @@ void Reporter::send_heartbeats(ReplicaContext& replica, const DivergenceDetector
   const Heartbeat heartbeat{.promised = replica.agreement.promised(),
                             .joining = !replica.agreement.is_member(),
                             .laws = replica.build.laws,
-                            .disagrees_with_both = divergence.disagrees_with_both(replica.cycle())};
+                            .disagrees_with_both = divergence.disagrees_with_both(replica.cycle()),
+                            .endorsement = {replica.agreement.endorsement()}};
   for (const ReplicaIndex peer : replica.peers) {
     if (!replica.round.sent_to[peer] || !is_going_well) replica.send(peer, heartbeat);
   }

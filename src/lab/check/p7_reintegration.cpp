@@ -90,6 +90,16 @@ bool proposed_again(const UnitEvidence& evidence, ReplicaIndex index, TrueTime s
   });
 }
 
+// While the turbine is silent, a member's part in an admission is its endorsement. A leader records
+// the same event only along with a step.
+bool endorsed(const UnitEvidence& evidence, ReplicaIndex index, TrueTime since,
+              const Recorded<Event>& admitted) {
+  return std::ranges::any_of(evidence.events, [&](const Recorded<Event>& event) {
+    return event.kind == EventKind::absent && event.index == index &&
+           event.subject == admitted.index && event.at >= since && event.cycle < admitted.cycle;
+  });
+}
+
 // From format 11 the step that moves a replica may itself admit the candidate.
 bool may_be_exchange(const UnitRun& run, const ReplicaMove& move) {
   return !move.is_by_cold_start &&
@@ -135,7 +145,8 @@ void check_admitters(const UnitRun& run, Findings& findings) {
       const auto other = static_cast<ReplicaIndex>((event.index + offset) % replicas_per_unit);
       return took_part(evidence.steps, other, start, event.cycle) ||
              took_part(evidence.decisions, other, start, event.cycle) ||
-             proposed_again(evidence, other, start, event.cycle);
+             proposed_again(evidence, other, start, event.cycle) ||
+             endorsed(evidence, other, start, event);
     };
     const bool cold_started =
         std::ranges::any_of(evidence.cold_starts, [&](const auto& cold_start) {
