@@ -155,16 +155,23 @@ TEST(AMove, ThatIsHalfDoneIsDroppedByAForcedColdStartThatWouldHaveOneMember) {
 }
 
 // Host 2 comes back believing that host 0's replica is on the spare, which is dead. The plant's
-// disk is from before the move. With none at all, cycle numbers could go back, which P1 excludes.
+// disk is from before the move, or it has none and a later clock. Otherwise cycle numbers could go
+// back, which P1 excludes.
 TEST(AMove, ThatAForcedColdStartHasLostPutsNoSoundReplicaOut) {
-  const auto run = play_with_engineer(R"(
-      {at_s = 0.5, do = "kill", target = "host:0", for_ms = 2500},
-      {at_s = 3.5, do = "kill", target = "host:3"},
-      {at_s = 3.5, do = "kill", target = "host:2", for_ms = 8500},
-      {at_s = 3.5, do = "kill", target = "plant", disk = "stale", for_ms = 200},
-      {at_s = 3.5, do = "kill", target = ["host:0", "host:1", "gateway:all"], disk = "empty", for_ms = 200})");
-  EXPECT_TRUE(run.report.recovered());
-  EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 2);
+  for (
+      const std::string_view loss : {
+          R"({at_s = 3.5, do = "kill", target = "plant", disk = "stale", for_ms = 200},
+              {at_s = 3.5, do = "kill", target = ["host:0", "host:1", "gateway:all"], disk = "empty", for_ms = 200})",
+          R"({at_s = 3.5, do = "kill", target = ["plant", "host:0", "host:1", "gateway:all"], disk = "empty", for_ms = 200},
+              {at_s = 3.75, do = "clock", target = "turbine:0", step_us = 10000000})"}) {
+    const auto run = play_with_engineer(fmt::format(R"(
+        {{at_s = 0.5, do = "kill", target = "host:0", for_ms = 2500}},
+        {{at_s = 3.5, do = "kill", target = "host:3"}},
+        {{at_s = 3.5, do = "kill", target = "host:2", for_ms = 8500}}, {})",
+                                                    loss));
+    EXPECT_TRUE(run.report.recovered()) << loss;
+    EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 2) << loss;
+  }
 }
 
 // The plant starts with a later clock, or cycle numbers would go back whenever the restarts happen
