@@ -103,13 +103,43 @@ The first new test has the old limit of 250 ms, and the other two look at the fa
 | The example turbine's `waiting_test.py` | Each wake takes a cycle's time | Sound. A stop is now timed, and the counts and assertions are the same |
 | Planted bugs `released-after-the-window`, `stop-of-a-waiting-turbine-does-not-age` | Switch off the stop's new timer | Sound. The same complaint and test, and the timer has planted bugs of its own |
 
+## The last round
+
+Someone who wrote none of these changes read every changed line of the tests and the checker from eb6cd236 to 38727ff4.
+No planted bug was run again for it.
+
+**Two tests were changed after they had failed:** `AMove.ThatAForcedColdStartHasLost…`, both of them. The reason given was that
+cycle numbers go back if every disk is empty and every restart happens to reset its clock. We played both old forms with 40 seeds,
+and 16 of the 80 runs failed. In each the first breach is a cycle that went back, which P1 excludes and the checker cannot judge.
+So we read their traces, and those of 17 more in which cycles went back by 30 s. In all 33, the three right hosts
+were deciding at the end. No fault of the system was hidden. The new forms pass all 40 seeds.
+But no test now plays a lost move with cycles that go back.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `…PutsNoSoundReplicaOut` | The plant's disk is stale, not empty | **Was a milder fault.** It now plays the empty disk too, with a later clock |
+| `…KeepsNoReturningReplicaOut` | The restarted plant's clock is 10 s ahead | Sound. Same faults, seed and assertions |
+| `AMove.ThatIsHalfDoneIsDropped…` | A second host restarts | Sound. It would finish the move alone, and the case would not arise |
+| Checker, P7, the old host's vote | It may decide the cycle of its own move | Sound. That cycle only, in format 11, and never as reintegrated |
+| Checker, P7, endorsements | One counts as a member's part in an admission | As strict. Both members are needed, and a leader's `absent` always came with a step or a decision. As before, the rule does not see what they agreed on |
+| Checker, P7, exchanges | A candidate may join once one other replica has decided its move | **Weaker.** It takes every move in format 11 for an exchange. A candidate whose step left the seat vacant could admit itself and pass. To close that, the step's record must say whether it seated the candidate |
+| Checker, P4 and the replay | Excused cycles count as no checks. The law is told its cap | The same runs break P4, and the replay is still exact |
+| Campaign, recovery | A run that ends under a fault need not have every replica back | Sound. Only the new run with a lasting fault ends so |
+| Promise check | Three or four gateways. With those, a gateway that was cut off may lack an entry | Sound. With two it demands what it did |
+| Console on a phone | The finger rests for 200 ms | Same assertions. But the timing changed after a failure whose cause is not proved: [NEW-21](bugs/new-21.md) |
+| Tests and scripts of `confirm-locks`, of an order to run, and of an undrain | Send the generation, or `--force` | Stricter: each test also demands that the old form is refused |
+| Script of KNOWN-3 | Kills the hosts, and does not pause them | Harder. The old form is kept, and passes |
+| The TLS handshake, the replaced host's records, the rehearsal | No skip, 25 cycles excused, and a reason demanded | Stricter |
+| Two regression tests, and the model farm | Gain a case each. Pass the export cap | Sound. Every old case stays |
+| Planted bugs | Quotations follow the code, and two name a new test | Sound. The old tests still run |
+
 ## Promises that are weaker than they were
 
 These come from comparing `promises.md`, `api.md`, `security.md`, `export-limit.md` and `energy.md`. Most exceptions were removed, and
-`security.md` lost no promise. The first five below are words in place of a fix.
+`security.md` lost no promise. The first five below were words in place of a fix.
 
-- **A removed lock can come back.** Before, that could happen only if the removal's outcome was unknown. Now it can after a saved one:
-  [NEW-2](bugs/new-2.md).
+- **A removed lock can come back.** Before, that could happen only if the removal's outcome was unknown. Now it can after a saved one,
+  though since the fix of [NEW-2](bugs/new-2.md) only from an older disk, or where the unit's lineage does not reach.
 - **A keyed stop can apply twice** if its key cannot be checked. That exception is narrower than it was, but it is still there.
 - **In format 10**, a unit does not wait for its locks, and only one gateway can raise an export share. The fixes need format 11.
 - **A stop's age** is timed by the oscillator in `turbine-interface.md`. NEW-6 says where that differs from true time.
@@ -119,7 +149,7 @@ These come from comparing `promises.md`, `api.md`, `security.md`, `export-limit.
 - **An unlock is no longer safe to repeat** without `known_stops`, and the command line does not repeat it at another gateway.
 - **A keyed start or restart must name its stops**, and `if_revision` without `if_generation` can conflict though nothing changed.
 - **A key's outcome can be unknown for an hour** after an isolated gateway loses its disk.
-- **A ramp of the export limit** takes longer if the turbines' own ramp is slow, and a cap waits up to 12 s before it rises to its share.
+- **A ramp of the export limit** takes longer in format 10 if the turbines' own ramp is slow, and a cap waits up to 12 s before it rises to its share.
 - **Energy** is booked to a wall clock that stays wrong for over a minute, and the detail takes about 200 MB, not 95 MB.
 
 The last seven are the price of a fix, or limits that were there before and are now written down.
