@@ -106,7 +106,7 @@ The first new test has the old limit of 250 ms, and the other two look at the fa
 ## The last round
 
 Someone who wrote none of these changes read every changed line of the tests and the checker from eb6cd236 to 38727ff4.
-No planted bug was run again for it.
+The three planted bugs of admission, and the two of CORE-14, were run again and are still caught.
 
 **Two tests were changed after they had failed:** `AMove.ThatAForcedColdStartHasLost…`, both of them. The reason given was that
 cycle numbers go back if every disk is empty and every restart happens to reset its clock. We played both old forms with 40 seeds,
