@@ -196,7 +196,7 @@ async def a_restore_of_six_locks_lifts_no_seventh(t):
     file = await back_up_and_lose_everything(t)
     await t.lock(0, holder="gus")
     status, text = await t.tidal("restore", file, "--setpoints", "--ledgers")
-    await t.shake()
-    await asyncio.sleep(3)
+    await t.reboot(list(t.site.address))  # with a lock that has no room, the turbine then goes on awaiting its locks
+    await asyncio.sleep(5)
     t.demand("gus" in holders(row := await t.settled(0)), f"Gus's lock is not shown in {row}")
     t.demand(status == 1 or len(holders(row)) == 7, f"it shows {row}, but the restore exits with {status}: {text}")
