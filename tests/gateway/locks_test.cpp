@@ -459,6 +459,23 @@ TEST_F(MaintenanceLocks, OfAnOlderBuildAreRestoredAsSoonAsTheGatewaysHaveCaughtU
   EXPECT_TRUE(holds("olga"));
 }
 
+TEST_F(MaintenanceLocks, AreSentAheadOfAColdStartInFormat10OnceEveryGatewayIsBack) {
+  lock(olga, "divers");
+  pass(200ms);
+  kill(1);
+  block_cold_start(true);
+  ScriptedArray::Replica& replica = machines[0].array.replica(1, 0);
+  replica.requests.clear();
+  replica.confirmations.clear();
+  report(1, [](Report& it) { it.blocked_by = ColdStartBlock::locks_unconfirmed; });
+  pass(3s);
+  EXPECT_TRUE(replica.confirmations.empty());
+  start(1);
+  ASSERT_TRUE(until([&] { return !replica.confirmations.empty(); }));
+  ASSERT_FALSE(replica.requests.empty());
+  EXPECT_EQ(replica.requests.front().change.lock.value.front(), lock_id_of("olga"));
+}
+
 TEST_F(MaintenanceLocks, AreRestoredInPlaceOfSixOldHoldersButOfNoOpenLock) {
   lock(olga, "divers");
   lock(otto, "oil");

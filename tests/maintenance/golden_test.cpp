@@ -30,7 +30,7 @@ std::string shape_of(Format format) {
   if (!is_in<T>(format)) return {};
   std::string shape;
   if constexpr (requires { T::last; }) {
-    shape = fmt::format("enum{}<={}", sizeof(T), static_cast<int>(T::last));
+    shape = fmt::format("enum{}<={}", sizeof(T), static_cast<int>(last_in<T>(format)));
   } else if constexpr (Scalar<T>) {
     shape = fmt::format("{}{}",
                         std::is_same_v<T, bool> ? "bool"

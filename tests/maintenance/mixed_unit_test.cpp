@@ -69,6 +69,19 @@ class AMixedUnit : public testing::Test {
   std::set<Format> to_gateway;
 };
 
+TEST_F(AMixedUnit, InFormat10ColdStartsOnlyOnceAGatewayHasConfirmedItsLocks) {
+  restart_all(false, {older, older, older});
+  rig.hold_for_locks();
+  gateway.set_confirms_at_once(false);
+  restart_all(true, {newer, newer, newer});
+  EXPECT_EQ(view().blocked_by, ColdStartBlock::locks_unconfirmed);
+  EXPECT_EQ(view().reintegrated_replicas, 0);
+  gateway.confirm_locks(Rig::unit, {}, now());
+  run(1s);
+  EXPECT_EQ(view().reintegrated_replicas, 3);
+  EXPECT_EQ(format(), older.newest);
+}
+
 TEST_F(AMixedUnit, FirstColdStartsInTheNewestFormatThatAllThreeSpeak) {
   restart_all(false, {newer, newer, newer});
   EXPECT_EQ(format(), newest_format);

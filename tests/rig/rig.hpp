@@ -50,6 +50,7 @@ class Rig {
   void hold_for_locks() { holds_for_locks_ = true; }
   // Likewise, they take their unit for one that a stage has added.
   void count_as_added() { was_added_ = true; }
+  std::optional<DiskState>& disk(ReplicaIndex index) { return shells_.at(index).disk; }
   void fail_turbine_saves(bool fail = true) { turbine_saves_ = !fail; }
   void break_disk(ReplicaIndex index) { shells_.at(index).saves = false; }  // until it restarts
   void stall(ReplicaIndex index, Duration span) { shells_.at(index).stalled_until = now_ + span; }

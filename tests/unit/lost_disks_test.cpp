@@ -87,6 +87,40 @@ TEST_F(AUnit, KeepsTheOrderToForceItsColdStartThroughALeap) {
   EXPECT_GT(sample.cycle, stopped.start);
 }
 
+TEST_F(AUnit, IsBlockedByOneDiskFromAHistoryThatWasGivenUpUntilThatIsEmptied) {
+  std::optional<DiskState> given_up = unit.rig().disk(1);
+  given_up.value().setpoint_state.version.generation = sample.cycle + 1'000'000;
+  restart_replicas(false);
+  unit.perform(Restart{turbine_node_index, false});
+  run(3s);
+  order({.run = false});
+  run(2s);
+  ASSERT_FALSE(report.newest.setpoints.run);
+  unit.rig().disk(1) = given_up;
+  cut_power(true);
+  run(8s);
+  EXPECT_FALSE(is_commanded());
+  EXPECT_EQ(unit.gateway().view().turbine(Rig::unit, unit.now()).blocked_by,
+            ColdStartBlock::disks_disagree);
+  unit.perform(Restart{1, false});
+  run(5s);
+  EXPECT_TRUE(is_commanded());
+  EXPECT_FALSE(report.newest.setpoints.run);
+}
+
+TEST_F(AUnit, ColdStartsFromTheOnlyDiskThatSavedItsLastGeneration) {
+  const std::array before{unit.rig().disk(0), unit.rig().disk(2)};
+  cut_power(true);
+  run(5s);
+  order({.run = false});
+  unit.rig().disk(0) = before[0];
+  unit.rig().disk(2) = before[1];
+  cut_power(false);
+  run(8s);
+  EXPECT_TRUE(is_commanded());
+  EXPECT_FALSE(report.newest.setpoints.run);
+}
+
 TEST_F(AUnit, TakesNoLeapWhileItDecides) {
   run(10ms);
   const Cycle before = sample.cycle;

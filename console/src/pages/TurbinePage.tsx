@@ -167,7 +167,12 @@ function Setpoints({ id, hold }: { id: number; hold: Unit["hold"] }) {
 
 function BlockedColdStart({ id, hold }: { id: number; hold: NonNullable<Unit["hold"]> }) {
   const { formation, revision, reason } = hold;
-  const why = reason === "replica_missing" ? "a replica is missing" : "saved setpoints were lost";
+  const why = {
+    replica_missing: "a replica is missing",
+    setpoints_lost: "saved setpoints were lost",
+    disks_disagree: "the disk that seems newest may be an old copy, which should be emptied",
+    locks_unconfirmed: "a gateway that has not been heard may know of a lock",
+  }[reason];
   const facts = {
     "Starts from": `${describeValues(hold)} (revision ${revision})`,
     Risk: "Newer setpoints may have been saved. If so, they are lost for good.",

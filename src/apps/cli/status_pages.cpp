@@ -144,11 +144,23 @@ std::string replica_row(const Json& replica, const SiteNames& names) {
                                      : "  blocked: " + plain(replica, "hold"));
 }
 
+std::string why_blocked(const Json& reason) {
+  if (reason == name_of(ColdStartBlock::replica_missing)) {
+    return "A replica is missing, and its disk may hold newer setpoints.\n";
+  }
+  if (reason == name_of(ColdStartBlock::disks_disagree)) {
+    return "One disk seems newest, but does not follow from the others. If it was put back from\n"
+           "a copy, its setpoints are old: empty it and restart that replica, and force nothing.\n";
+  }
+  if (reason == name_of(ColdStartBlock::locks_unconfirmed)) {
+    return "Its disks may lack a lock. It starts once every gateway has been heard.\n";
+  }
+  return "The turbine has seen saved setpoints that no disk now holds.\n";
+}
+
 std::string advice_on_blocked_start(const Json& turbine) {
   const Json& block = turbine.at("hold");
-  std::string text = block.at("reason") == "replica_missing"
-                         ? "A replica is missing, and its disk may hold newer setpoints.\n"
-                         : "The turbine has seen saved setpoints that no disk now holds.\n";
+  std::string text = why_blocked(block.at("reason"));
   text += fmt::format(
       "The newest available: {} kW, {} rad/s, {}.\n", scaled(block, "power_limit_w", 1e3, 0),
       scaled(block, "speed_limit_urad_s", 1e6, 3), block.at("run") == true ? "run" : "stop");

@@ -68,6 +68,13 @@ constexpr bool is_in([[maybe_unused]] Format format) {
   return true;
 }
 
+// The highest value of an enumeration in this format. A higher one is sent as this.
+template <typename T>
+constexpr T last_in([[maybe_unused]] Format format) {
+  if constexpr (requires { T::last_in_10; }) return format <= 10 ? T::last_in_10 : T::last;
+  return T::last;
+}
+
 template <typename T>
 inline constexpr bool is_since = false;
 template <Format F, typename T>
@@ -131,7 +138,9 @@ class Encoder {
         if (!is_used) return;
       }
     }
-    if constexpr (Scalar<T>) {
+    if constexpr (requires { T::last_in_10; }) {
+      put(static_cast<std::underlying_type_t<T>>(std::min(value, last_in<T>(format_))));
+    } else if constexpr (Scalar<T>) {
       put_raw(std::as_bytes(std::span{&value, 1}));
     } else if constexpr (Counted<T> || Array<T>) {
       if constexpr (Counted<T>) put(static_cast<std::uint8_t>(value.size()));
@@ -235,7 +244,7 @@ class Decoder {
     std::memcpy(static_cast<void*>(&value), rest_.data(), sizeof(T));
     rest_ = rest_.subspan(sizeof(T));
     if constexpr (requires { T::last; }) {
-      if (value > T::last) {
+      if (value > codec_detail::last_in<T>(format_)) {
         value = T::last;
         ok_ = false;
       }

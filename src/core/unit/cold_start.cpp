@@ -36,6 +36,16 @@ Format format_of_gateways(const Topology& topology, const Endpoint& endpoint) {
   return 0;
 }
 
+bool has_locks_elsewhere(const ReplicaContext& replica) {
+  return replica.holds_for_locks && !replica.topology.gateways.empty();
+}
+
+bool has_heard_an_older_gateway(const Topology& topology, const Endpoint& endpoint) {
+  return std::ranges::any_of(topology.gateways, [&](NodeId gateway) {
+    return endpoint.last_heard({gateway}) && !endpoint.speaks({gateway}, LocksConfirmed::new_in);
+  });
+}
+
 void log_cold_start(ReplicaContext& replica, Version from, bool forced) {
   const auto& [epoch, state, hash] = replica.agreement.accepted();
   const SetpointState& setpoints = state.setpoint_state;
@@ -50,7 +60,11 @@ void log_cold_start(ReplicaContext& replica, Version from, bool forced) {
 void ColdStartTally::add(ReplicaIndex from, Incarnation incarnation,
                          const ColdStartPromise& promise) {
   const SetpointState& saved = promise.setpoint_state;
-  if (promises() == 0 || DiskState{saved}.version() > DiskState{best_}.version()) best_ = saved;
+  if (promises() == 0 || DiskState{saved}.version() > DiskState{best_}.version()) {
+    best_ = saved;
+    before_best_ = promise.earlier_generations.value;
+  }
+  disks_[from] = {saved.generation_id.value, saved.version.generation};
   incarnations_[from] = incarnation;
   latest_ = std::max({latest_, promise.latest, promise.assigned, latest_cycle_in(saved)});
   if (promise.drain.since > drain_.since) drain_ = promise.drain;
@@ -85,7 +99,22 @@ Format ColdStartTally::format(Format of_array) const {
 
 ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
   if (promises() < replicas_per_unit) return ColdStartBlock::replica_missing;
-  return best_.version < durable ? ColdStartBlock::setpoints_lost : ColdStartBlock::none;
+  if (best_.version < durable) return ColdStartBlock::setpoints_lost;
+  return is_best_disk_unrelated(durable) ? ColdStartBlock::disks_disagree : ColdStartBlock::none;
+}
+
+// The turbine names a generation only by its cycle, which two may share.
+bool ColdStartTally::is_best_disk_unrelated(Version durable) const {
+  const GenerationId best = best_.generation_id.value;
+  if (best == GenerationId{} || std::ranges::count(disks_, best, &Disk::id) > 1) return false;
+  const Cycle generation = best_.version.generation;
+  const bool is_named_by_cycle = std::ranges::count(disks_, generation, &Disk::generation) == 1;
+  if (durable.generation == generation && is_named_by_cycle) return false;
+  const auto came_before = [&](const Disk& disk) {
+    return std::ranges::count(before_best_, disk.id) > 0;
+  };
+  const bool has_rival = std::ranges::count(disks_, GenerationId{}, &Disk::id) < 2;
+  return has_rival && std::ranges::none_of(disks_, came_before);
 }
 
 GroundState ColdStartTally::initial_state(ReplicaIndex leader, const Configuration& configuration,
@@ -124,7 +153,8 @@ ColdStartPromise cold_start_promise(const ReplicaContext& replica, const Learner
       .setpoint_state = replica.persister.state(),
       .drain = learner.last_decided().membership.drain,
       .assigned = replica.persister.assignment().since,
-      .formats = replica.build.formats};
+      .formats = replica.build.formats,
+      .earlier_generations = {replica.persister.earlier_generations()}};
 }
 
 bool ColdStart::is_needed(const ReplicaContext& replica) const {
@@ -141,7 +171,7 @@ ColdStartBlock ColdStart::blocked_by(const ReplicaContext& replica) const {
       !replica.agreement.is_member() || replica.detector.joining(now) > 0;
   const bool lacks_one = !replica.hears_both_peers() || has_waited_in_vain();
   if (someone_restarted && lacks_one) return ColdStartBlock::replica_missing;
-  return setpoints_lost_ ? ColdStartBlock::setpoints_lost : ColdStartBlock::none;
+  return found_;
 }
 
 // A replica must first save the assignment (reconfiguration.hpp). But if it cannot, a force may
@@ -203,13 +233,14 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   const std::optional<Format> format = choose_format(replica, endpoint);
   configuration.format = format.value_or(0);
 
-  const ColdStartBlock block = lost_a_host ? ColdStartBlock::setpoints_lost
-                                           : tally_.blocked_by(replica.sample.feedback.durable);
-  setpoints_lost_ = block == ColdStartBlock::setpoints_lost;
+  const ColdStartBlock block =
+      lost_a_host ? ColdStartBlock::setpoints_lost : find_block(replica, endpoint, format);
+  found_ = block == ColdStartBlock::replica_missing ? ColdStartBlock::none : block;
   const bool is_blocked = block != ColdStartBlock::none;
   const bool forced = is_blocked && is_forced_from_these;
   if ((is_blocked && !forced) || !format) {
-    if (setpoints_lost_) replica.count_branch(Branch::blocked_by_lost_setpoints);
+    if (found_ == ColdStartBlock::setpoints_lost)
+      replica.count_branch(Branch::blocked_by_lost_setpoints);
     agreement.withdraw_prepare();
     return false;
   }
@@ -220,8 +251,8 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   }
 
   GroundState state = tally_.initial_state(self, configuration, current.hosts);
-  const bool has_locks_elsewhere = replica.holds_for_locks && !replica.topology.gateways.empty();
-  if (configuration.format >= 11 && has_locks_elsewhere) state.held_until = {until_confirmed};
+  if (configuration.format >= 11 && has_locks_elsewhere(replica))
+    state.held_until = {until_confirmed};
   agreement.initialize(state);
   log_cold_start(replica, tally_.best(), forced);
   return true;
@@ -237,6 +268,23 @@ std::optional<Format> ColdStart::choose_format(const ReplicaContext& replica,
   const Format of_array = format_of_gateways(replica.topology, endpoint);
   if (of_array == 0 && !replica.topology.gateways.empty()) return std::nullopt;
   return tally_.format(of_array);
+}
+
+// A state in format 10 cannot hold its turbine (interlock.hpp), so the cold start itself waits. But
+// no confirmation comes while the site has a gateway of the older build.
+ColdStartBlock ColdStart::find_block(const ReplicaContext& replica, const Endpoint& endpoint,
+                                     std::optional<Format> format) const {
+  const ColdStartBlock of_disks = tally_.blocked_by(replica.sample.feedback.durable);
+  if (of_disks != ColdStartBlock::none || !format) return of_disks;
+  const bool can_be_confirmed = replica.build.formats.speaks(LocksConfirmed::new_in) &&
+                                !has_heard_an_older_gateway(replica.topology, endpoint);
+  const bool waits = *format < LocksConfirmed::new_in && has_locks_elsewhere(replica) &&
+                     can_be_confirmed && replica.cycle() > confirmed_until_;
+  return waits ? ColdStartBlock::locks_unconfirmed : ColdStartBlock::none;
+}
+
+void ColdStart::on_locks_confirmed(Cycle now) {
+  if (found_ == ColdStartBlock::locks_unconfirmed) confirmed_until_ = now + limits::watchdog_cycles;
 }
 
 // A node that misses the message is soon alone in its time, and steps to the others. If all three
@@ -295,7 +343,9 @@ void ColdStart::on_force(const ReplicaContext& replica, const ForceColdStart& or
 }
 
 void ColdStart::on_decision() {
-  setpoints_lost_ = is_leaving_ = false;
+  found_ = ColdStartBlock::none;
+  is_leaving_ = false;
+  confirmed_until_ = {};
   futile_cycles_ = 0;
   forced_.reset();
 }

@@ -10,6 +10,10 @@
 // engineer has looked at the setpoints and forces the cold start. A replica that is heard but has
 // not promised for half a second counts as missing: it may lack a sample, a clock or a disk.
 //
+// If a site has ever gone back to old disks, cycles have repeated, and the highest version may be
+// from the history that it gave up. So one disk prevails alone only if the turbine has run in its
+// generation, or if it has itself held that of another disk. Otherwise the unit is blocked too.
+//
 // Stops, locks, moves and generations are all ordered by cycles. But a unit that starts late takes
 // its time from those that are running, and that may lie before what its own disks hold. So the
 // unit's four clocks first *leap* past everything on those disks.
@@ -57,6 +61,15 @@ class ColdStartTally {
                                           const UnitHosts& senders = {}) const;
 
  private:
+  struct Disk {
+    GenerationId id{};  // zero if it is empty, or in format 10
+    Cycle generation;
+  };
+
+  [[nodiscard]] bool is_best_disk_unrelated(Version durable) const;
+
+  std::array<Disk, replicas_per_unit> disks_{};
+  EarlierGenerations before_best_;
   Incarnations incarnations_{};
   Format oldest_common_ = first_format;
   Format newest_common_ = newest_format;
@@ -93,6 +106,7 @@ class ColdStart {
   // ---- Events ----
 
   void on_force(const ReplicaContext& replica, const ForceColdStart& order, Cycle now);
+  void on_locks_confirmed(Cycle now);
   void on_leap(const ReplicaContext& replica, const Leap& leap, Cycle now);
   std::optional<Leap> take_leap();
   void on_decision();
@@ -120,12 +134,15 @@ class ColdStart {
   [[nodiscard]] bool has_waited_in_vain() const { return futile_cycles_ == longest_futile_cycles; }
   [[nodiscard]] bool may_take_part(const ReplicaContext& replica) const;
   void leap(ReplicaContext& replica);
+  [[nodiscard]] ColdStartBlock find_block(const ReplicaContext& replica, const Endpoint& endpoint,
+                                          std::optional<Format> format) const;
 
   std::optional<Forced> forced_;
   std::optional<Leap> leap_;  // that the clock has yet to take
   int declined_cycles_ = 0;   // in which it has refused to help cold-start from two disks
   int futile_cycles_ = 0;     // in which a cold start was needed, since it last had three promises
-  bool setpoints_lost_ = false;
+  Cycle confirmed_until_;     // a gateway has sent the locks that the disks lack
+  ColdStartBlock found_ = ColdStartBlock::none;  // by its last attempt with three promises
   bool is_leaving_ = false;  // some disk says that this replica is to move, so it proposes nothing
   ColdStartTally tally_;
 };

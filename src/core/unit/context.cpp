@@ -45,7 +45,10 @@ ReplicaContext::ReplicaContext(const NodeConfig& config, const ReplicaStart& sta
                 {start.laws, timetable.timing.cycle, config.ratings, start.guard}),
       persister(start.disk ? start.disk->setpoint_state
                            : SetpointState{.in_force = {unlimited(config.ratings)}}) {
-  if (start.disk) persister.raise_ceiling(start.disk->ceiling.value);
+  if (start.disk) {
+    persister.raise_ceiling(start.disk->ceiling.value);
+    for (const GenerationId each : start.disk->earlier_generations.value) persister.remember(each);
+  }
   build.laws = fingerprints_of(start.laws);
 }
 

@@ -414,7 +414,10 @@ void Replica::on_gateway_frame(const Delivery& frame, Cycle now) {
         }
       },
       [&](const ExportAllowance& lease) { leader_.on_allowance(lease.allowance, now); },
-      [&](const LocksConfirmed& locks) { leader_.on_locks_confirmed(locks.generation); },
+      [&](const LocksConfirmed& locks) {
+        leader_.on_locks_confirmed(locks.generation);
+        cold_start_.on_locks_confirmed(now);
+      },
       [&](const DrainOrder& order) { on_drain_order(order, now); },
       [&](const Reconfiguration& order) { reconfiguration_.on_order(order, now); },
       [&](const ForceColdStart& order) { cold_start_.on_force(context_, order, now); },

@@ -23,6 +23,7 @@ class SetpointPersister {
 
   // Only decided states. On disk an undecided one could outrank what was acknowledged in its place.
   void persist(const SetpointState& decided, Cycle cycle, const Requests& requests = {}) {
+    if (decided.generation_id != state().generation_id) remember(state().generation_id.value);
     disk_state_.setpoint_state = decided;
     cycle_ = cycle;
     log_.extend(decided, requests);
@@ -30,6 +31,12 @@ class SetpointPersister {
   }
   void forget_keyed_stops(Duration cycle_length) { log_.forget_keyed_stops(cycle_, cycle_length); }
   void persist(const Assignment& assignment) { disk_state_.assignment = assignment; }
+  void remember(GenerationId earlier) {
+    EarlierGenerations& generations = disk_state_.earlier_generations.value;
+    if (earlier == GenerationId{}) return;
+    if (generations.full()) generations.pop_front();
+    generations.push_back(earlier);
+  }
   void raise_ceiling(Cycle cycle) { disk_state_.ceiling = {std::max(ceiling(), cycle)}; }
 
   // `now` lets a replica retry a failed write even while it decides nothing.
@@ -74,6 +81,9 @@ class SetpointPersister {
   [[nodiscard]] Cycle cycle() const { return cycle_; }
   [[nodiscard]] const Assignment& assignment() const { return disk_state_.assignment; }
   [[nodiscard]] Cycle ceiling() const { return disk_state_.ceiling.value; }
+  [[nodiscard]] const EarlierGenerations& earlier_generations() const {
+    return disk_state_.earlier_generations.value;
+  }
   [[nodiscard]] const RevisionLog& log() const { return log_; }
 
   [[nodiscard]] SavedStop saved_stop() const { return saved_stop_; }

@@ -191,6 +191,7 @@ struct ColdStartPromise {
   Drain drain;     // as it last knew
   Cycle assigned;  // the `since` of the Assignment that it follows
   Formats formats;
+  Since<11, EarlierGenerations> earlier_generations;
 };
 
 // A cold start has found a disk that is ahead of the unit's time. So all four clocks step forward
@@ -262,7 +263,10 @@ enum class ColdStartBlock : std::uint8_t {
   none,
   replica_missing,  // the absent disk may hold newer setpoints
   setpoints_lost,   // the turbine has seen a saved revision that no disk now holds
-  last = setpoints_lost,
+  last_in_10 = setpoints_lost,
+  disks_disagree,     // the disk that seems newest may be from a history that was given up
+  locks_unconfirmed,  // the unit is in format 10, and cannot wait for that once it has started
+  last = locks_unconfirmed,
 };
 
 // An engineer's order to cold-start a blocked unit, from exactly these setpoints. Valid for 100

@@ -252,6 +252,9 @@ struct StoreOwner {
   friend bool operator==(const StoreOwner&, const StoreOwner&) = default;
 };
 
+// The last few generations that a replica held before its present one, oldest first.
+using EarlierGenerations = Bounded<GenerationId, 4>;
+
 // All that a replica saves.
 struct DiskState {
   SetpointState setpoint_state;
@@ -259,6 +262,7 @@ struct DiskState {
   // While the turbine cannot save its own: a cycle that it has not reached. See cycle_lease.hpp.
   Since<11, Cycle> ceiling;
   Since<11, std::optional<StoreOwner>> owner;  // written and checked by the shell
+  Since<11, EarlierGenerations> earlier_generations;
 
   [[nodiscard]] DiskVersion version() const {
     return {setpoint_state.version, setpoint_state.configuration.since, assignment.since,

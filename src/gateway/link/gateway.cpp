@@ -160,7 +160,8 @@ void Gateway::receive(Bytes bytes, LocalTime arrived) {
   } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
     view_.observe(delivery->from, *report, arrived);
     observe_stop(report->saved_stop);
-    if (confirms_at_once_ && report->awaits_locks.value) {
+    const bool is_blocked = report->blocked_by == ColdStartBlock::locks_unconfirmed;
+    if (confirms_at_once_ && (report->awaits_locks.value || is_blocked)) {
       confirm_locks(delivery->from.unit, report->newest.generation_id.value, arrived);
     }
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
@@ -228,7 +229,9 @@ Format Gateway::format_of_array(LocalTime now) const {
 }
 
 void Gateway::confirm_locks(TurbineId turbine, GenerationId generation, LocalTime now) {
-  if (export_controller_.shares().lacks_share(view_.turbine(turbine, now))) return;
+  const TurbineView view = view_.turbine(turbine, now);
+  const bool can_save_share = view.blocked_by != ColdStartBlock::locks_unconfirmed;
+  if (can_save_share && export_controller_.shares().lacks_share(view)) return;
   send_to_unit(turbine, LocksConfirmed{generation});
 }
 

@@ -43,7 +43,10 @@ LockRestorer::LockRestorer(Gateway& gateway, const EventLoop& loop, AuditLog& tr
       ledger_(ledger),
       table_(table),
       config_(config) {
-  orders.before_forced_cold_start(std::bind_front(&LockRestorer::send_ahead, this));
+  orders.before_forced_cold_start([this](const Call& call, TurbineId turbine) {
+    send_ahead({.turbines = {turbine}, .who = call.caller.name, .from = call.request.from},
+               "ahead of a forced cold start");
+  });
   gateway.set_confirms_at_once(false);
   gateway.bar_starts(std::bind_front(&LockRestorer::may_be_locked, this));
 }
@@ -59,6 +62,7 @@ void LockRestorer::advance() {
     if (turbine < array_.turbines()) restore(turbine);
   }
   for (const auto& [turbine, wait] : waits_) confirm(turbine, wait);
+  confirm_blocked_units();
   std::erase_if(orders_, [&](Order& order) { return try_to_finish(order); });
 }
 
@@ -147,15 +151,30 @@ void LockRestorer::submit(TurbineId turbine, const Change& change) {
                      [this, turbine](const Result& /*result*/) { restoring_.erase(turbine); });
 }
 
-// A unit in format 10 does not wait for its locks, so they must be there when it starts.
-void LockRestorer::send_ahead(const Call& call, TurbineId turbine) {
+// A unit in format 10 cannot hold its turbine, so it waits for this before it cold-starts.
+void LockRestorer::confirm_blocked_units() {
+  for (TurbineId turbine = 0; turbine < array_.turbines(); ++turbine) {
+    if (view_of(turbine).blocked_by != ColdStartBlock::locks_unconfirmed) {
+      blocked_.erase(turbine);
+      continue;
+    }
+    const auto [wait, is_new] = blocked_.try_emplace(turbine, Wait{.first_seen = loop_.now()});
+    if (is_new) ledger_.start_anti_entropy();
+    if (!has_every_entry(wait->second)) continue;
+    send_ahead({.turbines = {turbine}, .who = "the gateway"}, "ahead of a cold start");
+    gateway_.confirm_locks(turbine, {}, loop_.now());
+  }
+}
+
+// The replicas keep the request, and decide it in their first cycle.
+void LockRestorer::send_ahead(const AuditEvent& event, std::string_view when) {
+  const TurbineId turbine = event.turbines.front();
   const LockSet on_disk = view_of(turbine).best_available.locks.value;
   const Change change = relock_change(on_disk, table_.open_locks(turbine));
   const std::set<LockId> added = added_by(change, on_disk);
   if (added.empty()) return;
-  gateway_.send_unawaited(turbine, change, call.now);
-  audit({.turbines = {turbine}, .who = call.caller.name, .from = call.request.from},
-        "ahead of a forced cold start", added);
+  gateway_.send_unawaited(turbine, change, loop_.now());
+  audit(event, when, added);
 }
 
 // Once, however often the request has to be repeated.

@@ -59,7 +59,8 @@ class LockRestorer {
   bool follow_farm(TurbineId turbine);
   [[nodiscard]] bool is_added(TurbineId turbine) const;
   void submit(TurbineId turbine, const Change& change);
-  void send_ahead(const Call& call, TurbineId turbine);
+  void confirm_blocked_units();
+  void send_ahead(const AuditEvent& event, std::string_view when);
   void audit(AuditEvent event, std::string_view when, const std::set<LockId>& ids);
   bool try_to_finish(Order& order) const;
   [[nodiscard]] bool is_ordered(const Wait& wait) const { return loop_.now() < wait.ordered_until; }
@@ -79,6 +80,7 @@ class LockRestorer {
   LockRecorder recorder_{array_, table_};
   const ArrayConfig& config_;
   std::map<TurbineId, Wait> waits_;
+  std::map<TurbineId, Wait> blocked_;  // units in format 10, before their cold start
   std::vector<Order> orders_;
   std::set<TurbineId> restoring_;                  // a request is on its way
   std::map<TurbineId, std::set<LockId>> audited_;  // until they are back
