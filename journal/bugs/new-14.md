@@ -1,16 +1,20 @@
 # NEW-14: A locked turbine starts from disks that are older than the raise to format 11
 
-**State:** open, tried
+**State:** fixed
 
 **Showed:** A site was upgraded and raised, and a turbine was locked. The hosts and the plant came
-back with disks from before the upgrade, and the gateways were late. The turbine made 307 kW. This is
-what is left of [CORE-12](core-12.md).
+back with disks from before the upgrade, and the gateways were late. The turbine made 307 kW. This was
+what was left of [CORE-12](core-12.md).
 
 **Cause:** Such disks start the unit in format 10, whose state has no hold.
 
-**Fix:** None. The gateways now [restore the lock at once](new-13.md), but nothing holds the
-turbine while they are away. Replace the disk images of a site after raising its format.
+**Fix:** The cold start itself waits, blocked as `locks_unconfirmed`. A gateway that has every entry sends the
+missing locks ahead and then confirms, so they are decided in the first cycle. If that request is lost,
+they are [restored at once](new-13.md). A unit that hears a gateway of the older build does not wait, since that
+would never confirm.
 
-**Test:** `tests/bugs/promises/repro/locked_turbine_starts_from_disks_of_format_10.py`, as an expected failure.
+**Test:** `AMixedUnit.InFormat10ColdStartsOnlyOnceAGatewayHasConfirmedItsLocks`,
+`MaintenanceLocks.AreSentAheadOfAColdStartInFormat10OnceEveryGatewayIsBack`.
 
-**Cost:** none
+**Cost:** In format 10 too, a cold start now waits for a report and an exchange between the gateways. While one
+is away it needs `tidal force-cold-start`.

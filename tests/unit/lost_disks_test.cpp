@@ -92,7 +92,7 @@ TEST_F(AUnit, IsBlockedByOneDiskFromAHistoryThatWasGivenUpUntilThatIsEmptied) {
   given_up.value().setpoint_state.version.generation = sample.cycle + 1'000'000;
   restart_replicas(false);
   unit.perform(Restart{turbine_node_index, false});
-  run(3s);
+  run(8s);
   order({.run = false});
   run(2s);
   ASSERT_FALSE(report.newest.setpoints.run);

@@ -63,6 +63,7 @@ void ColdStartTally::add(ReplicaIndex from, Incarnation incarnation,
   if (promises() == 0 || DiskState{saved}.version() > DiskState{best_}.version()) {
     best_ = saved;
     before_best_ = promise.earlier_generations.value;
+    may_best_be_a_copy_ = !promise.has_decided.value;
   }
   disks_[from] = {saved.generation_id.value, saved.version.generation};
   incarnations_[from] = incarnation;
@@ -106,7 +107,8 @@ ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
 // The turbine names a generation only by its cycle, which two may share.
 bool ColdStartTally::is_best_disk_unrelated(Version durable) const {
   const GenerationId best = best_.generation_id.value;
-  if (best == GenerationId{} || std::ranges::count(disks_, best, &Disk::id) > 1) return false;
+  const bool is_alone = best != GenerationId{} && std::ranges::count(disks_, best, &Disk::id) == 1;
+  if (!is_alone || !may_best_be_a_copy_) return false;
   const Cycle generation = best_.version.generation;
   const bool is_named_by_cycle = std::ranges::count(disks_, generation, &Disk::generation) == 1;
   if (durable.generation == generation && is_named_by_cycle) return false;
@@ -154,7 +156,8 @@ ColdStartPromise cold_start_promise(const ReplicaContext& replica, const Learner
       .drain = learner.last_decided().membership.drain,
       .assigned = replica.persister.assignment().since,
       .formats = replica.build.formats,
-      .earlier_generations = {replica.persister.earlier_generations()}};
+      .earlier_generations = {replica.persister.earlier_generations()},
+      .has_decided = {replica.persister.cycle() != Cycle{}}};
 }
 
 bool ColdStart::is_needed(const ReplicaContext& replica) const {

@@ -11,8 +11,9 @@
 // not promised for half a second counts as missing: it may lack a sample, a clock or a disk.
 //
 // If a site has ever gone back to old disks, cycles have repeated, and the highest version may be
-// from the history that it gave up. So one disk prevails alone only if the turbine has run in its
-// generation, or if it has itself held that of another disk. Otherwise the unit is blocked too.
+// from the history that it gave up. So a disk that has just been read prevails alone only if the
+// turbine has run in its generation, or if it has itself held that of another disk. Otherwise the
+// unit is blocked too.
 //
 // Stops, locks, moves and generations are all ordered by cycles. But a unit that starts late takes
 // its time from those that are running, and that may lie before what its own disks hold. So the
@@ -70,6 +71,7 @@ class ColdStartTally {
 
   std::array<Disk, replicas_per_unit> disks_{};
   EarlierGenerations before_best_;
+  bool may_best_be_a_copy_ = false;
   Incarnations incarnations_{};
   Format oldest_common_ = first_format;
   Format newest_common_ = newest_format;

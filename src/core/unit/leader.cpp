@@ -39,7 +39,9 @@ void log_step(ReplicaContext& replica, const GroundState& base, const Requests& 
     replica.log.push_back(HoldEnded{hash, state.held_until.value});
   }
   if (after.configuration != before.configuration) {
-    replica.log.push_back(Configured{hash, after.configuration});
+    const auto moved = moved_replica(before.configuration, after.configuration);
+    const bool is_exchange = moved && !is_vacant(state.membership.members[*moved]);
+    replica.log.push_back(Configured{hash, after.configuration, {is_exchange}});
   }
   for (const Event& event : replica.membership_log.on_step(base.membership, state)) {
     replica.log.push_back(event);

@@ -96,6 +96,7 @@ struct ColdStarted {
 struct Configured {
   Hash step{};
   Configuration configuration;
+  Since<11, bool> is_exchange;  // the step moved a replica, and admitted its candidate
 };
 
 // In the step with this hash the law was found faulty. Comes after its Stepped.

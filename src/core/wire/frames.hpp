@@ -192,6 +192,7 @@ struct ColdStartPromise {
   Cycle assigned;  // the `since` of the Assignment that it follows
   Formats formats;
   Since<11, EarlierGenerations> earlier_generations;
+  Since<11, bool> has_decided;  // since it read its disk, so these setpoints are no old copy
 };
 
 // A cold start has found a disk that is ahead of the unit's time. So all four clocks step forward
