@@ -4,51 +4,34 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (15)
+## Open: tried, and not fixed in full (7)
 
 **Control, stops and locks**
-- A latched stop that the plant could not save is lost in its crash, unless a running replica asks for it in time ([KNOWN-3, CORE-10](known-3.md))
+- A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
 
 **Orders and their answers**
-- A bare keyed stop applies twice if its repeat reaches a gateway that cannot check the key ([KNOWN-5](known-5.md))
+- A bare keyed stop applies twice if a gateway cannot check the key and the unit does not remember it ([KNOWN-5](known-5.md))
 
 **The export limit, alarms and energy**
-- Lifting derates breaks both bounds of the export limit ([FARM-8](farm-8.md))
+- A farm that is let go from far below its export limit is more than 2% under it for ten seconds ([FARM-8](farm-8.md))
 
 **Starting, moving and maintaining**
-- A cold start cannot be forced while the replica with the newest disk is running but cannot save a move ([CORE-5](core-5.md))
-- One slow replica stops a turbine, where a dead one costs at most a cycle ([NOISE-1](noise-1.md))
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
-- A move sticks if a disk breaks just after its test ([CORE-6](core-6.md))
-- Two engineers can take two hosts away, since a drain has no owner ([SITE-8](site-8.md))
-- Growing after an upgrade ends the rollback ([SITE-10](site-10.md))
-
-**The checker, the tests and the documents**
-- P4 is called held in a run whose faults excuse all of it ([SIM-13](sim-13.md))
 
 **Found since the audit**
-- Gateways that lost their disks confirm a cold start without a lock that they have shown for under five seconds ([NEW-10](new-10.md))
-- A removed lock returns with a gateway that was away, if the unit cold-starts again before they meet ([NEW-11](new-11.md))
-- A locked turbine starts from disks that are older than the raise to format 11 ([NEW-14](new-14.md))
-- `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-15](new-15.md))
+- `if_revision` without a generation overwrites a limit after every disk was emptied ([NEW-19](new-19.md))
+- A replica's clock fault stops a turbine whose own clock is still twice the bound away, and the checker counts one failure ([NEW-33](new-33.md))
 - A turbine that is both paused and has its time stepped can misjudge a stop's age ([NEW-6](new-6.md))
 
-## Open: not reached (7)
-
-**Orders and their answers**
-- A leader that is cut from the gateways keeps the lead, so orders go unanswered and the farm stays under its export limit ([SIM-9](sim-9.md))
-
-**Starting, moving and maintaining**
-- One host's failure during a planned move puts a turbine out until an engineer comes ([KNOWN-9](known-9.md))
-- A spare is taken from the wrong zone, and the loss of one zone then stops turbines ([KNOWN-18](known-18.md))
-- A replica cannot rejoin while its turbine is silent, so one later failure puts the turbine out ([KNOWN-19](known-19.md))
+## Open: not reached (4)
 
 **Found since the audit**
-- A keyed repeat of `confirm-locks` also confirms a later cold start ([NEW-17](new-17.md))
-- A replica's clock fault soon after the turbine's can cost five cycles ([NEW-18](new-18.md))
-- A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-2](new-2.md))
+- A power cut at the gateways loses the energy of a turbine's first half minute ([NEW-26](new-26.md))
+- A restore after a total loss displaces an export limit that was set since ([NEW-28](new-28.md))
+- Two forward jumps of a turbine's clock latch a stop that could be ridden through ([NEW-32](new-32.md))
+- One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 
-## Fixed (150)
+## Fixed (178)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -99,6 +82,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - An OPC UA stop waits behind its session's other writes ([ACCESS-12](access-12.md))
 - The command line stays with a gateway that hears no unit ([ORDERS-8](orders-8.md))
 - One slow link to the gateways gets setpoints refused ([SIM-8](sim-8.md))
+- A leader that is cut from the gateways leaves orders unanswered, and the farm under its export limit ([SIM-9](sim-9.md))
 - A gateway whose disk is read-only exits with 2 and stays down ([SITE-20](site-20.md))
 - One blocked unit keeps `tidal up` from letting clients in ([DOCS-4](docs-4.md))
 - The stop key is dead in two dialogs ([DOCS-17](docs-17.md))
@@ -171,12 +155,20 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 **Starting, moving and maintaining**
 - One fast clock keeps the entire array from starting after a power cut ([SIM-3](sim-3.md))
+- A cold start waits for ever for a replica that is heard but cannot promise ([CORE-5](core-5.md))
 - After a move that some disks forgot, a blocked unit shows no block and cannot be forced ([CORE-13, SIM-7](core-13.md))
 - After a forced cold start, a returning replica with a later assignment is never admitted ([CORE-14](core-14.md))
 - A replica proposes, votes and commands while far out of bound ([SIM-4, PROMISES-14](sim-4.md))
+- One slow replica stops a turbine, where a dead one costs at most a cycle ([NOISE-1](noise-1.md))
 - The planner accepts timings under which P4 fails ([SIM-10](sim-10.md))
+- A move sticks if a disk breaks just after its test ([CORE-6](core-6.md))
+- One host's failure during a planned move puts a turbine out until an engineer comes ([KNOWN-9](known-9.md))
+- A spare is taken from the wrong zone, and the loss of one zone then stops turbines ([KNOWN-18](known-18.md))
 - After a machine gets a new address, spares silently do not take over ([SITE-3](site-3.md))
+- A replica cannot rejoin while its turbine is silent, so one later failure puts the turbine out ([KNOWN-19](known-19.md))
+- Two engineers can take two hosts away, since a drain has no owner ([SITE-8](site-8.md))
 - `tidal retire --host` can never finish ([SITE-9](site-9.md))
+- Growing after an upgrade ends the rollback ([SITE-10](site-10.md))
 - A key rotation cannot be finished, and does not shut out a stolen gateway ([SITE-11](site-11.md))
 - The manual's way to give a gateway a new address is refused ([SITE-13](site-13.md))
 - An upgrade reports success without upgrading ([SITE-21](site-21.md))
@@ -194,6 +186,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - The checker stops comparing clocks for as long as a second fault lasts ([SIM-6](sim-6.md))
 - `tidal check` passes a run that has lost most of its records ([SIM-11](sim-11.md))
 - `tidal check` passes a restart or a setpoint that nobody ordered ([SIM-12](sim-12.md))
+- P4 is called held in a run whose faults excuse all of it ([SIM-13](sim-13.md))
 - The checker fails a run in which a turbine is retired at once ([SIM-15](sim-15.md))
 - `tidal check` calls P7 broken in sound records of an older build ([SITE-15](site-15.md))
 - After new ratings, limits read 200% and `tidal check` calls a faultless run broken ([DOCS-7](docs-7.md))
@@ -204,10 +197,28 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 **Found since the audit**
 - After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-1](new-1.md))
+- Gateways that lost their disks confirm a cold start without a lock that they have just shown ([NEW-10](new-10.md))
+- A removed lock returns with a gateway that was away ([NEW-11](new-11.md))
 - An abandoned `confirm-locks` starts turbines when its gateway wakes ([NEW-12](new-12.md))
 - A lock that the older build took is restored five seconds late ([NEW-13](new-13.md))
+- A locked turbine starts from disks that are older than the raise to format 11 ([NEW-14](new-14.md))
+- `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-15](new-15.md))
 - Gateways stop filling each other's energy gaps after both clocks were ahead ([NEW-16](new-16.md))
+- A repeat of `confirm-locks` also confirms a later cold start ([NEW-17](new-17.md))
+- A replica's clock fault soon after the turbine's can cost five cycles ([NEW-18](new-18.md))
+- A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-2](new-2.md))
+- The records call a replica absent for ever, after a step that was never decided ([NEW-20](new-20.md))
+- The console's test on a phone can see the page move by one pixel ([NEW-21](new-21.md))
+- A power cut soon after a machine's first start can take all that it has saved ([NEW-22](new-22.md))
+- A gateway that crashed calls entries synced that are only in the page cache ([NEW-23](new-23.md))
+- A new turbine starts without a share of the export limit, and runs free if the gateways then die ([NEW-24](new-24.md))
+- A farm that grows after its gateways lost their ledgers exceeds its export limit ([NEW-25](new-25.md))
+- A stop that the command line issues again sets its other values without their condition ([NEW-27](new-27.md))
+- With three gateways and one link cut, alarms are raised and cleared without end ([NEW-29](new-29.md))
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
+- New turbines run without a share of the export limit ([NEW-30](new-30.md))
+- A gateway that starts with a wrong clock loses the energy of its downtime ([NEW-31](new-31.md))
+- After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))
 - On a phone, the page moves under a finger ([NEW-4](new-4.md))
 - A spare is given a replica whose host has just been drained ([NEW-5](new-5.md))
 - One OPC UA Write of many stops holds up everybody's ([NEW-7](new-7.md))
