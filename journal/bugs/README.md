@@ -21,14 +21,13 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 **Found since the audit**
 - `if_revision` without a generation overwrites a limit after every disk was emptied ([NEW-19](new-19.md))
 - A replica's clock fault stops a turbine whose own clock is still twice the bound away, and the checker counts one failure ([NEW-33](new-33.md))
-- A turbine that is both paused and has its time stepped can misjudge a stop's age ([NEW-6](new-6.md))
+- A turbine whose time is stepped during a stop can misjudge that stop's age ([NEW-6, NEW-32](new-6.md))
 
-## Open: not reached (4)
+## Open: not reached (3)
 
 **Found since the audit**
 - A power cut at the gateways loses the energy of a turbine's first half minute ([NEW-26](new-26.md))
 - A restore after a total loss displaces an export limit that was set since ([NEW-28](new-28.md))
-- Two forward jumps of a turbine's clock latch a stop that could be ridden through ([NEW-32](new-32.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 
 ## Fixed (178)

@@ -1,4 +1,4 @@
-# NEW-6: A turbine that is both paused and has its time stepped can misjudge a stop's age
+# NEW-6, NEW-32: A turbine whose time is stepped during a stop can misjudge that stop's age
 
 **State:** open, tried
 
@@ -12,10 +12,12 @@ And a wake that opened no cycle began the count of three majorities again, which
 **Fix:** All of the above is fixed. A stop is timed by the oscillator: in full after a wake that opened no cycle, and for one cycle at most
 after any other. It is released only if it is young enough at the end of the cycle. A wait leaves the count of majorities alone.
 
-Two cases remain, found by reasoning. By its oscillator and its replicas' time, a turbine cannot tell a step forward of the oscillator
+Two cases remain. By its oscillator and its replicas' time, a turbine cannot tell a step forward of the oscillator
 from a pause in which the replicas' time steps back. So no rule on those is exact for both.
 
-- A step forward *during* a wait is taken for a pause. The stop can latch early, which is safe.
+- A step forward *during* a wait is taken for a pause. The stop can latch early, which is safe but breaks P4. Seed
+  3623140155458826 does so, and `tests/bugs/sim/repro/two_clock_jumps_latch_a_young_stop.py`. Counting wakes instead was the first
+  rule, and released a stop late.
 - A pause in an *opened* cycle counts only through the cycle numbers. If the replicas' time also steps back during that stop, it can be
   released late, by the smaller of the pause and the step. That was so before, too.
 
