@@ -7,7 +7,7 @@ needed new fields, and these were designed together. [bugs](bugs/README.md) has 
 | Added | Why | Bugs |
 |---|---|---|
 | a random id for each generation | two starts from the same disks begin in the same cycle | CORE-2, CORE-3 |
-| the last revision that cannot have been used twice | a bare `if_revision` stays safe | KNOWN-2 |
+| the last revision that cannot have been used twice | now only tells a new unit from one that has run | KNOWN-2, NEW-37 |
 | `Leap` | no unit decides before a cycle on its disks | CORE-1 |
 | a hold, until `LocksConfirmed` | only the gateways can tell old disks from a power cut | CORE-12 |
 | the unit's copy of the latch, `LostStop`, a ceiling, and `disk_failing` | the plant's disk had the only copy | KNOWN-3, KNOWN-11 |
@@ -27,8 +27,8 @@ needed new fields, and these were designed together. [bugs](bugs/README.md) has 
 
 **Revisions still repeat.** Skipping numbers at each cold start would have let a bare `if_revision`
 work for ever. But nothing bounds the numbers that old disks have lost, so it would not be safe. A
-condition now names its generation. One that does not is judged as if it had seen only what cannot
-have been lost, so after a cold start it may conflict needlessly, and the answer says what to send.
+condition now names its generation. One that names another, or none, is judged as if it had seen
+nothing, so it may conflict needlessly, and the answer says what to send.
 
 **Every cold start is held**, and not only one that finds the turbine restarted. The narrower rule
 needs the turbine to remember that it was confirmed, which one in format 10 cannot. After any other

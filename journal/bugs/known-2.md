@@ -8,16 +8,15 @@ under the same number or a lower one, and the operator's order to run overwrote 
 **Cause:** The unit compared bare numbers, and the gateway waived the known stops for any order with
 `if_revision`.
 
-**Fix:** Each cold start draws an id for its generation, and the state keeps the last number that
-cannot have been used twice. A revision of another generation, or of none, counts only up to that
-number. Answers and the status show `generation`, and orders take `if_generation`. The gateway
+**Fix:** Each cold start draws an id for its generation. A revision of another generation, or of
+none, counts for nothing ([NEW-37](new-37.md)). Answers and the status show `generation`, and orders take `if_generation`. The gateway
 waives the known stops only for a unit in format 11.
 
 **Test:** `OrdersToRun.ThatAreRetriesRelyOnTheirRevisionOnlyIfTheUnitTellsGenerationsApart`,
 `IdempotencyKeys.ARevisionGoesToTheUnitWithItsGenerationWhichTheAnswerGives`,
 `RequestConditions.ARevisionNumberThatMayHaveBeenUsedTwiceCountsOnlyWithItsGeneration`.
 
-**Cost:** Format 11. After a cold start, `if_revision` without `if_generation` can conflict
+**Cost:** Format 11. After a cold start, or without `if_generation`, `if_revision` can conflict
 needlessly, and the answer then says so.
 
 **Attacked:** After a power cut a bare `if_revision` was refused, even a right one. After the loss of every disk it undid a stop, which is fixed: [NEW-15](new-15.md).

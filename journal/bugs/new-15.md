@@ -9,11 +9,10 @@ refused. This is what is left of [KNOWN-2](known-2.md).
 **Cause:** A unit whose disks are all empty takes itself for new, and a new unit trusts a bare number,
 even one above its newest revision.
 
-**Fix:** From format 11, an order to run that gives `if_revision` without `if_generation` lifts no stop.
-That holds even with `known_stops`, which the command line reads only when it sends. Every gateway
-judges so from the request alone. Other values can still be overwritten: [NEW-19](new-19.md).
+**Fix:** That of [NEW-19](new-19.md), which replaced a rule in the gateway for stops alone.
 
-**Test:** `OrdersToRun.WithARevisionButNoGenerationLiftNoStopAndAreToldWhatToSend`.
+**Test:** `RequestConditions.AUnitThatTakesItselfForNewTrustsNoRevisionWithoutItsGeneration`.
 
-**Cost:** Interface. At a turbine that has ever been stopped, such an order is refused as
-`stopped_since` after half a second, and the answer says what to send. The console sends both already.
+**Cost:** That of NEW-19.
+
+**Attacked:** With one more power cut after the loss, the stop was undone even with `if_generation`: [NEW-37](new-37.md).

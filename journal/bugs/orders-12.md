@@ -13,3 +13,6 @@ also [KNOWN-15](known-15.md).
 **Test:** `Requests.HaveIdsThatDependOnASecret`.
 
 **Cost:** None.
+
+**Attacked:** The id of a keyed stop can still be worked out from a guessed key. From format 11 that id
+alone gains nothing, but its receipt could be aimed at: [NEW-40](new-40.md).

@@ -490,21 +490,18 @@ TEST_F(OrdersToRun, ThatAreRetriesRelyOnTheirRevisionOnlyIfTheUnitTellsGeneratio
   }
 }
 
-// The command line adds the stops that it finds when it sends, which its operator may not have
-// seen.
-TEST_F(OrdersToRun, WithARevisionButNoGenerationLiftNoStopAndAreToldWhatToSend) {
-  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
+TEST_F(OrdersToRun, WithARevisionButNoGenerationAreToldWhatToSend) {
   configure(0, {.format = 11});
+  for_unit(0, [](Replica& it) {
+    it.report.newest = {{{900}, {1}}, {}, {}, {}, {GenerationId{1}}};
+  });
   run(100ms);
-  Submission order{.turbines = {0}, .change = {.run = true}, .seen = {Revision{3}}};
-  EXPECT_EQ(known_stop_of(order), StopId{});
-  answer({0, 0}, Outcome::stopped_since);
+  known_stop_of({.turbines = {0}, .change = {.run = true}, .seen = {Revision{3}}});
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) {
+    answer({0, index}, Outcome::conflict);
+  }
   EXPECT_THAT(gateway.take_finished().at(0).result.turbines.at(0).detail,
               testing::HasSubstr("if_generation"));
-  order.known_stops = {{stop}};
-  EXPECT_EQ(known_stop_of(order), StopId{});
-  order.seen_in = {GenerationId{1}};
-  EXPECT_EQ(known_stop_of(order), stop);
 }
 
 TEST_F(OrdersToRun, ThatWaitedAtABridgeNameTheStopThatItKnewEvenAtTheFirstAttempt) {

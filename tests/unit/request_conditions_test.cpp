@@ -410,7 +410,40 @@ TEST_F(RequestConditions, ARevisionNumberThatMayHaveBeenUsedTwiceCountsOnlyWithI
   EXPECT_TRUE(conflicts({.run = true}, lost));
   EXPECT_TRUE(conflicts({.run = true}, GenerationId{}));
   EXPECT_FALSE(conflicts({.run = true}, present));
-  EXPECT_FALSE(conflicts(power, lost));
+  EXPECT_TRUE(conflicts(power, lost)) << "that generation may be from before every disk was lost";
+  EXPECT_FALSE(conflicts(speed, lost)) << "it has never been set";
+}
+
+TEST_F(RequestConditions, AUnitThatTakesItselfForNewTrustsNoRevisionWithoutItsGeneration) {
+  setpoint_state.configuration.format = 11;
+  setpoint_state.generation_id = {GenerationId{2}};
+  step({request(power), request(stop)});
+  step({if_unchanged({.power_limit_w = 5}, 3), if_unchanged({.run = true}, 3)});
+  EXPECT_EQ(setpoint_state.version.revision, Revision{2});
+}
+
+// The unit lacks the lock. Its holder may remove it before or after another gateway restores it.
+TEST_F(RequestConditions, ALateRestorationOfALockUndoesNoUnlock) {
+  setpoint_state.configuration.format = 11;
+  Change lock = stop;
+  lock.lock.value.push_back(LockId{7});
+  for (const bool is_restored_first : {true, false}) {
+    const std::uint64_t seen = setpoint_state.version.revision.value;
+    step({request(power)});
+    if (is_restored_first) step({if_unchanged(lock, seen)});
+    EXPECT_EQ(setpoint_state.locks.value.is_locked(), is_restored_first);
+    step({request({.unlock = {LockId{7}}})});
+    step({if_unchanged(lock, seen)});
+    EXPECT_FALSE(setpoint_state.locks.value.is_locked());
+  }
+}
+
+// XXH3 multiplies the next eight bytes by zero if its input begins with this.
+TEST_F(RequestConditions, AClientCannotChooseAnIdThatGivesTwoRequestsOneReceipt) {
+  const Request first{.id = RequestId{0xbe4ba423396cfeb8}, .expiry = {100}, .change = stop};
+  Request second = first;
+  second.expiry = {101};
+  EXPECT_NE(receipt_id_of(first), receipt_id_of(second));
 }
 
 TEST_F(RequestConditions, AShareNeverReplacesThatOfAHigherExportOrder) {

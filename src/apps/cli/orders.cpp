@@ -84,7 +84,7 @@ struct SeenFlags {
             ->type_name("N");
     command
         .add_option("--if-generation", generation,
-                    "The generation that went with that revision; needed to lift a stop")
+                    "The generation that went with that revision, which counts only with it")
         ->type_name("ID")
         ->check(check)
         ->needs(if_revision);

@@ -1,11 +1,19 @@
 #include "core/unit/setpoint_state.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "core/unit/interlock.hpp"
+#include "core/wire/keys.hpp"
 
 namespace tidal {
 namespace {
+
+// A stop waits for no condition. A lock has one only if it is being restored.
+bool is_conditional(const SetpointState& state, const Request& request) {
+  const bool is_restoration = is_lock(request.change) && state.configuration.format >= 11;
+  return request.seen && (!is_stop(request.change) || is_restoration);
+}
 
 // Visits the revisions that last set the values which `change` names.
 void for_each_named(auto& last_set, const Change& change, auto visit) {
@@ -31,12 +39,10 @@ bool may_have_conflicted(const SetpointState& state, const Request& request) {
 
 // How much of the unit's history the sender of a conditional request has certainly seen. In another
 // generation, or an unknown one, the number that it names may have meant a revision that is lost.
+// Even a unit that takes itself for new may have had others, before it lost every disk.
 Revision surely_seen(const SetpointState& state, const Request& request) {
-  const Revision seen = request.seen.value_or(Revision{});
-  const GenerationId named = request.seen_in.value;
-  if (state.configuration.format < 11 || named == state.generation_id.value) return seen;
-  const Revision if_first_generation = named == GenerationId{} ? seen : Revision{};
-  return std::min(seen, state.unique_through.value.value_or(if_first_generation));
+  const bool counts = state.configuration.format < 11 || request.seen_in == state.generation_id;
+  return counts ? request.seen.value_or(Revision{}) : Revision{};
 }
 
 bool is_from_older_export_order(const SetpointState& state, const Change& change) {
@@ -109,7 +115,7 @@ bool would_undo_a_stop(const SetpointState& state, const Request& request) {
 
 std::optional<Revision> conflict_of(const SetpointState& state, const Request& request) {
   if (is_from_older_export_order(state, request.change)) return state.last_set.export_share.value;
-  if (!request.seen || is_stop(request.change)) return std::nullopt;
+  if (!is_conditional(state, request)) return std::nullopt;
   Revision newest;
   for_each_named(state.last_set, request.change,
                  [&](Revision set) { newest = std::max(newest, set); });
@@ -183,18 +189,22 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
   apply_to_locks(state.locks.value, request.change, cycle);
   // The last unlock counts as a stop too, or it would let in a start that was sent while locked.
   const bool is_last_unlock = was_locked && !state.locks.value.is_locked();
-  if (is_last_unlock) state.last_set.run = state.version.revision;
+  // Any unlock is a conflict for a restoration that was sent without knowing of it.
+  const bool ends_restorations = is_unlock(request.change) && state.configuration.format >= 11;
+  if (is_last_unlock || ends_restorations) state.last_set.run = state.version.revision;
   if (is_stop(request.change) || is_last_unlock) state.last_stop = stop_decided_in(cycle);
   if (request.key && request.key->alone)
     record_isolated_use(state.isolated_use, request.key->gateway, cycle);
 }
 
 // Attempts may differ in the stop that a restart finds, and in the expiry that a key is given.
+// Clients choose ids, and with `hash_of` they could work out one that has another's receipt.
 RequestId receipt_id_of(const Request& request) {
   Request same{.id = request.id, .change = request.change};
   if (!request.key) same.expiry = request.expiry;
   if (same.change.release_stop) same.change.release_stop = Cycle{};
-  return static_cast<RequestId>(hash_of(same, 11));
+  const Tag tag = authenticate(LinkKey{}, Encoded{same, Format{11}}.bytes());
+  return std::bit_cast<std::array<RequestId, 2>>(tag)[0];
 }
 
 const Request* request_of(const Receipt& receipt, const Requests& requests) {

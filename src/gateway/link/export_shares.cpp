@@ -188,6 +188,8 @@ Submission ShareWriter::unnumbered_writes(std::span<const TurbineView> turbines,
     if (!seen) continue;
     submission.turbines.push_back(static_cast<TurbineId>(id));
     submission.seen.push_back(*seen);
+    const bool is_newest = *seen == turbine.newest.version.revision;
+    submission.seen_in.push_back(is_newest ? turbine.newest.generation_id.value : GenerationId{});
   }
   return submission;
 }

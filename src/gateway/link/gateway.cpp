@@ -61,23 +61,9 @@ RequestId id_after(RequestId id, Successor successor) {
   return RequestId{static_cast<std::uint64_t>(hash_of(parts)) | 1U};
 }
 
-// Whether it is an order to run with a revision, but without the generation of that. A unit that
-// has lost every disk takes itself for new, so a number alone cannot show which stops were seen.
-bool starts_on_bare_revision(const Submission& submission, std::size_t position, Format format) {
-  const bool has_generation =
-      !submission.seen_in.empty() && submission.seen_in[position] != GenerationId{};
-  return submission.change.run.value_or(false) && !submission.seen.empty() && !has_generation &&
-         (format >= 11 || format == 0);
-}
-
 // For a refusal that a fuller request might not have met.
 std::string advice_on(const TurbineResult& result, const Submission& submission,
-                      std::size_t position, Format format) {
-  if (result.reason == Reason::stopped_since &&
-      starts_on_bare_revision(submission, position, format)) {
-    return "a revision number alone lifts no stop, as it may have been used twice; look at the "
-           "turbine, and give its generation along with the revision (if_generation)";
-  }
+                      std::size_t position) {
   if (result.reason == Reason::stopped_since && !is_first_attempt(submission) &&
       submission.known_stops.empty()) {
     return "what may be a repeat lifts only the stops that it names; look at the turbine, and send "
@@ -86,12 +72,13 @@ std::string advice_on(const TurbineResult& result, const Submission& submission,
   if (!result.current || submission.seen.empty()) return {};
   const GenerationId named =
       submission.seen_in.empty() ? GenerationId{} : submission.seen_in[position];
-  const std::optional<Revision> unique = result.current->unique_through.value;
-  if (named == result.current->generation_id.value || !unique ||
-      *unique >= submission.seen[position])
-    return {};
-  return "that revision number may be from before its unit last restarted; look at the turbine, "
-         "and give its generation along with the revision";
+  const GenerationId present = result.current->generation_id.value;
+  if (named == present || present == GenerationId{}) return {};
+  if (named != GenerationId{}) {
+    return "its unit has restarted since that revision was shown; look at the turbine again";
+  }
+  return "a revision number alone may have been used twice; look at the turbine, and give its "
+         "generation along with the revision (if_generation)";
 }
 
 TurbineResult with_values(TurbineResult stop, const TurbineResult& values) {
@@ -432,7 +419,6 @@ KnownStops Gateway::undoable_stops(const PendingSubmission& pending, std::size_t
   const Submission& submission = pending.submission;
   const TurbineId turbine = submission.turbines[position];
   const Format format = view_.turbine(turbine, pending.submitted).configuration.format;
-  if (starts_on_bare_revision(submission, position, format)) return {};
   if (position < submission.known_stops.size()) return submission.known_stops[position];
   const bool is_conditional = submission.change.run && !submission.seen.empty() && format >= 11;
   if (!is_first_attempt(submission) && !is_conditional) return {};
@@ -501,9 +487,9 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
   if (subrequest.request && is_first_attempt(pending.submission)) {
     result.released_stop = subrequest.request->change.release_stop.value_or(Cycle{});
   }
-  if (result.detail.empty() && result.reason != Reason::none) {
-    const Format format = view_.turbine(turbine, pending.submitted).configuration.format;
-    result.detail = advice_on(result, pending.submission, subrequest.position, format);
+  const std::string advice = advice_on(result, pending.submission, subrequest.position);
+  if (!advice.empty()) {
+    result.detail += (result.detail.empty() ? "" : "; ") + advice;
   }
   if (subrequest.has_left_label && result.outcome == RequestOutcome::saved) {
     result.detail = "its key could not be checked, so this is a new stop, and may be the second";

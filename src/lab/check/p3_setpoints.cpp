@@ -259,10 +259,27 @@ void check_terms(const Requested& request, Revision seen, std::span<const Applie
   }
 }
 
+// Whether the unit may have had a generation id here, and another than the request names. The id
+// that a unit draws when its format is raised is not on record.
+bool names_another_generation(const Requested& request, const AnalyzedRun& run,
+                              const GenerationLog& generation) {
+  const auto is_named = [&](const GenerationLog& each) {
+    return each.cold_start() != nullptr && each.cold_start()->id.value != GenerationId{} &&
+           each.cold_start()->id == request.seen_in;
+  };
+  const std::span<const GenerationLog> all = run.generations;
+  if (std::ranges::any_of(all.subspan(&generation - all.data()), is_named)) return false;
+  if (generation.cold_start()->id.value != GenerationId{}) return true;
+  const auto has_ids = [](const Configured& each) { return each.configuration.format >= 11; };
+  return std::ranges::any_of(run.evidence.configurations, has_ids) &&
+         (request.seen_in.value == GenerationId{} || &generation != all.data());
+}
+
 // A request that was refused for a conflict must really have had one. Unless it names the
-// generation, no number after the first cold start's can be told from a lost revision's.
-void check_conflict(const Requested& request, std::span<const GenerationLog> generations,
-                    Cycle answered, Findings& findings) {
+// generation, its number cannot be told from a lost revision's.
+void check_conflict(const Requested& request, const AnalyzedRun& run, Cycle answered,
+                    Findings& findings) {
+  const std::span<const GenerationLog> generations = run.generations;
   const auto may_explain = [&](const AppliedChange& other) {
     if (!other.change) return true;
     const bool is_unlock = other.change->unlock.value != LockId{};
@@ -275,6 +292,9 @@ void check_conflict(const Requested& request, std::span<const GenerationLog> gen
     if (start == nullptr || !generation.origin_known) return true;
     if (start->from != Version{} || &generation != generations.data()) {
       unique = std::min(unique, start->from.revision);
+    }
+    if (names_another_generation(request, run, generation)) {
+      return std::ranges::any_of(generation.changes, may_explain);
     }
     const bool counts_in_full = start->id == request.seen_in;
     return std::ranges::any_of(unseen(generation.changes, counts_in_full ? named : unique),
@@ -401,7 +421,7 @@ void check_setpoints(const AnalyzedRun& run, Findings& findings) {
                   std::span{generation.changes}.first(location->change + 1), findings);
     }
     if (request.conflict) {
-      check_conflict(request, run.generations, run.timeline.cycle_at(request.at), findings);
+      check_conflict(request, run, run.timeline.cycle_at(request.at), findings);
     }
     if (request.outcome == RequestOutcome::refused) {
       findings.expect(!applied, p3, run.timeline.cycle_at(request.at),

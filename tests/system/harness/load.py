@@ -267,8 +267,9 @@ class Editors(ClientProcess):
         """Two operators who saw the same revision edit the same value, at different gateways."""
         turbine = self.client.pick()
         seen = self.client.read(f"/turbines/{turbine}", self._random.randrange(2)) or {}
+        terms = {f"if_{name}": seen[name] for name in ("revision", "generation") if name in seen}
         for gateway in (0, 1) if "revision" in seen else ():
-            self._send([turbine], self._power(), gateway=gateway, if_revision=seen["revision"])
+            self._send([turbine], self._power(), gateway=gateway, **terms)
 
     def _stop(self):
         """A stop with every field that would delay or refuse another change."""

@@ -60,9 +60,11 @@ class Orders : public LocalArray {
 };
 
 TEST_F(Orders, TheSecondOfTwoOperatorsGetsAConflictAndTheAuditTrailSaysFromWhat) {
-  const Json seen = post(0, R"({"turbines":[0],"run":true})").body["results"][0]["revision"];
+  const Json seen = post(0, R"({"turbines":[0],"run":true})").body["results"][0];
   const auto edit = [&](Json values) {
-    values.update({{"turbines", {0}}, {"if_revision", seen}});
+    values.update({{"turbines", {0}},
+                   {"if_revision", seen["revision"]},
+                   {"if_generation", seen["generation"]}});
     return values.dump();
   };
   EXPECT_EQ(post(0, edit({{"power_limit_w", 300'000}})).status, 200);
