@@ -218,6 +218,30 @@ TEST_F(IdempotencyKeys, AnUncheckedStopIsMadeOnlyWhereItsUnitDoesNotRememberItAn
   EXPECT_THAT(answered.body["results"][1].value("detail", ""), testing::HasSubstr("the second"));
 }
 
+TEST_F(IdempotencyKeys, AStopSaysThatItMayBeTheSecondWhileAnotherGatewayIsAway) {
+  machines[0].array.configure(0, {.format = 11});
+  pass(200ms);
+  machines[1].is_paused = true;
+  const Pending stop = post(0, {{"turbines", {0}}, {"run", false}});
+  answer(0, 0, Outcome::on_disk);
+  EXPECT_THAT(await(stop).body["results"][0].value("detail", ""), testing::HasSubstr("the second"));
+}
+
+TEST_F(IdempotencyKeys, AStopSaysThatItMayBeTheSecondAfterAnUncheckedOneThatHadNoAnswer) {
+  const Json body{{"turbines", {0}}, {"run", false}};
+  cut(0, 1);
+  kill(0);
+  start(0, /*waits=*/false);
+  pass(300ms);
+  ASSERT_EQ(await(post(0, body)).status, 504);
+  heal();
+  pass(1500ms);
+  ASSERT_TRUE(until([&] { return is_current(0) && is_current(1); }));
+  const Pending stop = post(1, body);
+  answer(1, 0, Outcome::on_disk);
+  EXPECT_THAT(await(stop).body["results"][0].value("detail", ""), testing::HasSubstr("the second"));
+}
+
 TEST_F(IdempotencyKeys, ABareStopDoesNotWaitForAGatewayThatIsAway) {
   machines[1].is_paused = true;
   post(0, {{"turbines", {0}}, {"run", false}});

@@ -119,6 +119,7 @@ Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatc
   ledger.subscribe("reach",
                    [this](const LedgerEntry& entry) { keys_.observe(reach_from(entry.body)); });
   ledger.subscribe("answer", std::bind_front(&Idempotency::apply_answer, this));
+  ledger.subscribe("unchecked_stop", std::bind_front(&Idempotency::apply_unchecked_stop, this));
 }
 
 void Idempotency::advance() {
@@ -184,6 +185,7 @@ void Idempotency::send(const KeyedCall& call, const Submission& submission, cons
   if (!labelled) return send_unchecked(call, submission, done);
   dispatcher_.submit(*labelled, [this, call, done](Result result) {
     keys_.allow_for_competing_claims(result, call.key);
+    warn_of_unchecked_attempt(call, result);
     keep_answer(call, result);
     done(std::move(result));
   });
@@ -195,6 +197,7 @@ void Idempotency::send(const KeyedCall& call, const Submission& submission, cons
 void Idempotency::send_unchecked(const KeyedCall& call, const Submission& submission,
                                  const Done& done) {
   if (!is_bare_stop(submission.change)) return done(unchecked(submission));
+  ledger_.append("unchecked_stop", {{"key", call.key}}, key_lifetime);
   const Submission stop = with_unchecked_key(submission, call.key, call.body);
   dispatcher_.submit(stop, [this, call, done](Result result) {
     for (TurbineResult& one : result.turbines) {
@@ -203,6 +206,22 @@ void Idempotency::send_unchecked(const KeyedCall& call, const Submission& submis
     keep_answer(call, result);
     done(std::move(result));
   });
+}
+
+// The unit never saw the key of such a stop, so only the gateway that made it can tell of it.
+void Idempotency::warn_of_unchecked_attempt(const KeyedCall& call, Result& result) const {
+  if (!is_bare_stop(result.change)) return;
+  if (keys_.is_shared(call.key) && !unchecked_stops_.contains(call.key)) return;
+  for (TurbineResult& one : result.turbines) {
+    if (one.outcome != RequestOutcome::saved || !one.detail.empty()) continue;
+    one.detail = "a gateway may have served its key unchecked, so this stop may be the second";
+  }
+}
+
+void Idempotency::apply_unchecked_stop(const LedgerEntry& entry) {
+  const LocalTime now = loop_.now();
+  std::erase_if(unchecked_stops_, [&](const auto& it) { return now - it.second > key_lifetime; });
+  unchecked_stops_[entry.body.at("key").get<Hash>()] = now;
 }
 
 // An unknown outcome is not stored, so that a repeat asks the units again.

@@ -86,9 +86,11 @@ class Idempotency {
 
   void send(const KeyedCall& call, const Submission& submission, const Done& done);
   void send_unchecked(const KeyedCall& call, const Submission& submission, const Done& done);
+  void warn_of_unchecked_attempt(const KeyedCall& call, Result& result) const;
   void keep_answer(const KeyedCall& call, const Result& result);
   void keep_reach(LocalTime now);
   void apply_answer(const LedgerEntry& entry);
+  void apply_unchecked_stop(const LedgerEntry& entry);
 
   EventLoop& loop_;
   Ledger& ledger_;
@@ -97,6 +99,7 @@ class Idempotency {
   std::vector<WaitingCall> waiting_calls_;
   std::map<RequestId, HttpResponse> answers_;
   std::deque<std::pair<LocalTime, RequestId>> answers_by_age_;
+  std::map<Hash, LocalTime> unchecked_stops_;  // by key, with when each became known here
   std::size_t answer_bytes_ = 0;
   ClaimReach kept_reach_;
   LocalTime reach_kept_at_ = loop_.now();
