@@ -18,3 +18,6 @@ disks may have brought such a holder back, so that entry makes room for a lost l
 
 **Cost:** Up to two ledger rows from each gateway for such a lock. A lock that only a lone replica
 shows is recorded only if it was taken in format 11.
+
+**Attacked:** With a lock whose entry an earlier unlock had ended, and with holders that no gateway had
+seen arrive. Each was recorded, the first without its reason, which is fixed ([ORDERS-23](orders-23.md)).

@@ -17,3 +17,6 @@ also records the revisions at which its gateway knew the lock, which ends those 
 `StayRemovedThoughTheUnitsLineageHasDroppedThemBeforeTheGatewaysMeet`.
 
 **Cost:** One more ledger row for each unlock.
+
+**Attacked:** By reading: an unlock records only revisions that its gateway knew before it was sent, so it
+ends no later lock. A removed lock still returns if it had been restored: [NEW-41](new-41.md).

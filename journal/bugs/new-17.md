@@ -15,3 +15,7 @@ generations from the status when it is run.
 **Test:** `MaintenanceLocks.AreNotConfirmedByARepeatOfTheOrderForAnEarlierColdStart`.
 
 **Cost:** Interface: a call without the field is a 400 that says what to send.
+
+**Attacked:** `tidal confirm-locks` was run against real processes with one gateway down, and restored the
+lock before it confirmed. The console does not send this order. The command reads the generations when
+it is run, so to run it again is a new order.

@@ -12,3 +12,7 @@ had been made.
 **Test:** `AClient.DoesNotRepeatAChangeWhoseAnswerIsLostAndCallsItUnknown`.
 
 **Cost:** None beyond that of ORDERS-3.
+
+**Attacked:** By reading every change that the client sends. A 503 moves it to the next gateway, and each
+route answers so only before it acts. `tidal reform` may repeat its order, but judges by the unit's status.
+Nothing was found. Drains, moves, format raises and alarm orders are still repeated, and were not tried.

@@ -10,10 +10,11 @@ lock was then saved with no reason or date, and no gateway would have restored i
 **Fix:** A lock that is not refused writes a new entry once it has its outcome. No earlier unlock
 can name that one.
 
-**Test:** `MaintenanceLocks.KeepTheirRecordIfAnUnlockOvertakesThem`.
+**Test:** `MaintenanceLocks.KeepTheirRecordIfAnUnlockOvertakesThem`, and `…AndNobodySeesThemTaken`.
 
 **Cost:** See [CORE-2](core-2.md).
 
 **Attacked:** The unlock came through the other gateway, and the record was kept. If the locking
-gateway then died before it had the outcome, the lock was still recorded and restored, but without
-its reason, which only the trail then had.
+gateway then died before it had the outcome, the lock was recorded again without its reason. A gateway
+that sees a lock within five seconds of its request now takes the reason from that, though its entry has
+been ended: `MaintenanceLocks.KeepTheirReasonIfAnUnlockOvertakesThemAndTheirGatewayThenDies`.

@@ -813,6 +813,97 @@ TEST_F(MaintenanceLocks, KeepTheirRecordIfAnUnlockOvertakesThem) {
   EXPECT_EQ(locks(0)[0]["reason"], "divers");
 }
 
+TEST_F(MaintenanceLocks, KeepTheirRecordIfAnUnlockOvertakesThemAndNobodySeesThemTaken) {
+  machines[1].is_paused = true;
+  const auto slow_lock = begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}});
+  pass(50ms);
+  ASSERT_EQ(post(olga, "unlock", one).status, 200);
+  ASSERT_TRUE(until([&] { return slow_lock->status == 504; }));
+  cold_start_from({1000}, {});
+  EXPECT_EQ(locks(0)[0]["reason"], "divers");
+}
+
+TEST_F(MaintenanceLocks, KeepTheirReasonIfAnUnlockOvertakesThemAndTheirGatewayThenDies) {
+  begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}});
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+  ASSERT_EQ(post(olga, "unlock", one, 1).status, 200);
+  kill(0);
+  decide(0, 1);
+  pass(300ms);
+  EXPECT_EQ(locks(1)[0]["reason"], "divers");
+
+  ASSERT_EQ(post(olga, "unlock", one, 1).status, 200);
+  lock_without_entry("olga");
+  pass(300ms);
+  EXPECT_FALSE(locks(1)[0].contains("reason")) << "that is another lock";
+}
+
+TEST_F(MaintenanceLocks, AreRestoredOnlyOnConditionThatTheUnitIsStillAsItWasSeen) {
+  lock(olga, "divers");
+  wait_until_caught_up();
+  cold_start_from({1000}, {.version = {.revision = {7}}});
+  ASSERT_TRUE(until([&] { return !requests(1, 1).empty(); }));
+  EXPECT_EQ(requests(1, 1).back().seen, Revision{7});
+  EXPECT_EQ(requests(1, 1).back().seen_in, unit().newest.generation_id);
+}
+
+TEST_F(MaintenanceLocks, AreNotRestoredAgainBeforeTheRecordOfTheirUnlockCanHaveArrived) {
+  lock(olga, "divers");
+  wait_until_caught_up();
+  cold_start_from({1000}, {});
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty() && !requests(1, 1).empty(); }));
+  ScriptedArray& far = machines[1].array;
+  far.for_unit(1, [](ScriptedArray::Replica& it) { it.reports = false; });
+  cut(0, 1);
+  decide(0, 1);
+  report(1, [](Report& it) { it.awaits_locks = {false}; });
+  ASSERT_EQ(post(olga, "unlock", one).status, 200);
+  far.for_unit(1, [&](ScriptedArray::Replica& it) {
+    it.reports = true;
+    far.say(it, Answer{.request = it.requests.back().id,
+                       .outcome = Outcome::conflict,
+                       .newest = it.report.newest});
+    it.requests.clear();
+  });
+  serve(400ms);
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, ThatWereDisplacedAreRestoredOnceThereIsRoomThoughTheGatewaysRestart) {
+  lock(olga, "divers");
+  wait_until_caught_up();
+  const auto set_holders = [&](std::uint32_t count) {
+    report(1, [&](Report& it) {
+      it.newest.version.revision = it.newest.version.revision + 1;
+      Locks& held = it.newest.locks.value.held;
+      for (held.clear(); held.size() < count;) held.push_back(static_cast<LockId>(held.size() + 1));
+      it.sample.feedback.locks = it.newest.locks;
+    });
+    pass(500ms);
+  };
+  set_holders(limits::locks);
+  wait_until_caught_up();
+  for (const int gateway : {0, 1}) kill(gateway);
+  set_holders(limits::locks - 1);
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  serve(7s);
+  EXPECT_TRUE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, WithoutAnOutcomeAreNotTakenForAnEarlierLockThatOldDisksShow) {
+  lock(olga, "oil");
+  const VersionedSetpoints locked = unit().newest;
+  post(olga, "unlock", one);
+  const VersionedSetpoints unlocked = unit().newest;
+  pass(300ms);
+  begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}});
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+  kill(0);
+  cold_start_from({1000}, locked);
+  cold_start_from({2000}, unlocked);
+  EXPECT_EQ(locks(1)[0]["reason"], "divers");
+}
+
 TEST_F(MaintenanceLocks, AreNotSaidToBeNoneWhereTheGatewayCannotTell) {
   const auto silence = [&](TurbineId turbine) {
     machines[0].array.for_unit(turbine, [](ScriptedArray::Replica& it) { it.reports = false; });

@@ -47,6 +47,21 @@ void append_rows(Ledger& ledger, const char* kind, LockId id, std::span<const Lo
   }
 }
 
+void append_refs(Ledger& ledger, const char* kind, std::span<const LockEntryRef> all) {
+  for (const std::span<const LockEntryRef> row : rows_of(all)) {
+    Json list;
+    for (const auto& [turbine, stamp] : row) list.push_back({turbine, stamp.tick, stamp.log});
+    ledger.append(kind, {{"entries", list}}, forever);
+  }
+}
+
+std::vector<LockEntryRef> refs_in(const Json& body) {
+  std::vector<LockEntryRef> refs;
+  for (const Json& each : body.at("entries"))
+    refs.push_back({each.at(0), {each.at(1), each.at(2)}});
+  return refs;
+}
+
 // An older build wrote only the turbines.
 std::vector<LockPosition> positions_in(const Json& body) {
   std::vector<LockPosition> positions;
@@ -86,7 +101,8 @@ void LockTable::OpenEntry::note_held(const VersionedSetpoints& newest, LocalTime
   settled_by = std::min(settled_by, now);
   if (asked_in == GenerationId{} || newest.lock_lineage.value.empty()) return;
   const LockRevision last = newest.lock_lineage.value.back();
-  if (last.generation != asked_in) {
+  // Old disks may show an earlier lock of that generation, and not the one that was asked for.
+  if (last.generation != asked_in || generation.id != asked_in) {
     taken_by.reset();
     asked_in = {};
   } else if (!taken_by || taken_by->number < last.number) {
@@ -94,10 +110,18 @@ void LockTable::OpenEntry::note_held(const VersionedSetpoints& newest, LocalTime
   }
 }
 
+// It then counts as lost, whatever the unit descends from.
+void LockTable::OpenEntry::note_displaced() {
+  generation = {};
+  taken_by.reset();
+  asked_in = {};
+}
+
 LockTable::LockTable(const EventLoop& loop, Ledger& ledger, const Credentials& credentials)
     : loop_(loop), ledger_(ledger), credentials_(credentials) {
   ledger.subscribe("lock", std::bind_front(&LockTable::apply_lock, this));
   ledger.subscribe("lock_ended", std::bind_front(&LockTable::apply_ending, this));
+  ledger.subscribe("lock_displaced", std::bind_front(&LockTable::apply_displacement, this));
   ledger.subscribe("unlock", std::bind_front(&LockTable::apply_unlocks, this));
   ledger.subscribe("lock_removed", std::bind_front(&LockTable::apply_removals, this));
 }
@@ -148,11 +172,7 @@ void LockTable::replace(std::span<const LockEntryRef> earlier,
 }
 
 void LockTable::end(std::span<const LockEntryRef> entries) {
-  for (const std::span<const LockEntryRef> row : rows_of(entries)) {
-    Json list;
-    for (const auto& [turbine, stamp] : row) list.push_back({turbine, stamp.tick, stamp.log});
-    ledger_.append("lock_ended", {{"entries", list}}, forever);
-  }
+  append_refs(ledger_, "lock_ended", entries);
 }
 
 void LockTable::record_unlocks(LockId id, std::span<const LockPosition> unlocks) {
@@ -174,23 +194,35 @@ void LockTable::apply_lock(const LedgerEntry& entry) {
   for (const auto& [turbine, generation, revision, last_lock] : positions_in(entry.body)) {
     const bool has_outcome = revision != Revision{} || !entry.body.contains("positions");
     const bool is_settled = has_outcome && !ledger_.status().is_current();
-    const OpenEntry opened{details,
-                           id,
-                           generation,
-                           revision,
-                           loop_.now() + (is_settled ? 0s : settling_time),
-                           last_lock ? last_lock : lock_revision_of(generation.id, revision),
-                           revision == Revision{} ? generation.id : GenerationId{}};
+    OpenEntry opened{details,
+                     id,
+                     generation,
+                     revision,
+                     loop_.now() + (is_settled ? 0s : settling_time),
+                     last_lock ? last_lock : lock_revision_of(generation.id, revision),
+                     revision == Revision{} ? generation.id : GenerationId{}};
     const LockEntryRef ref{turbine, entry.stamp};
+    if (displaced_.contains(ref)) opened.note_displaced();
+    if (has_outcome) {
+      asked_.erase({turbine, id});
+    } else {
+      asked_[{turbine, id}] = {details, generation, milliseconds_of(entry.at)};
+    }
     if (!ended_.contains(ref) && !was_unlocked(turbine, opened)) open_.emplace(ref, opened);
   }
 }
 
 void LockTable::apply_ending(const LedgerEntry& entry) {
-  for (const Json& each : entry.body.at("entries")) {
-    const LockEntryRef ref{each.at(0), {each.at(1), each.at(2)}};
+  for (const LockEntryRef ref : refs_in(entry.body)) {
     ended_.insert(ref);
     open_.erase(ref);
+  }
+}
+
+void LockTable::apply_displacement(const LedgerEntry& entry) {
+  for (const LockEntryRef ref : refs_in(entry.body)) {
+    displaced_.insert(ref);
+    if (const auto found = open_.find(ref); found != open_.end()) found->second.note_displaced();
   }
 }
 
@@ -242,6 +274,7 @@ bool LockTable::was_unlocked_since(TurbineId turbine, const OpenEntry& entry,
 void LockTable::reconcile(const ArrayView& array) {
   const LocalTime now = loop_.now();
   std::vector<LockEntryRef> removed;
+  std::vector<LockEntryRef> displaced;
   for (auto& [ref, entry] : open_) {
     if (ref.turbine >= array.turbines()) continue;
     const TurbineView view = array.turbine(ref.turbine, now);
@@ -261,13 +294,13 @@ void LockTable::reconcile(const ArrayView& array) {
     if ((was_held && !must_come_back) || was_unlocked_since(ref.turbine, entry, generation)) {
       removed.push_back(ref);
     } else if (was_held) {
-      // A restored lock may have displaced it, so it counts as lost.
-      if (was_held_here) entry.generation = {};
-      entry.taken_by.reset();
-      entry.asked_in = {};
+      // A restored lock may have displaced it. Once there is room, only the ledger can show that.
+      entry.note_displaced();
+      displaced.push_back(ref);
     }
   }
   end(removed);
+  append_refs(ledger_, "lock_displaced", displaced);
 }
 
 bool LockTable::lacks(LockId id, const LockPosition& seen, bool may_be_old) const {
@@ -286,6 +319,14 @@ bool LockTable::lacks(LockId id, const LockPosition& seen, bool may_be_old) cons
                          .taken_by = seen.last_lock};
   return std::ranges::none_of(entries_at(seen.turbine), will_do) &&
          !was_unlocked(seen.turbine, wanted);
+}
+
+LockDetails LockTable::details_for(LockId id, const LockPosition& seen) const {
+  const auto asked = asked_.find({seen.turbine, id});
+  const bool is_that_lock =
+      asked != asked_.end() && asked->second.generation == seen.generation &&
+      1ms * (milliseconds_of(loop_.utc()) - asked->second.utc_ms) < settling_time;
+  return is_that_lock ? asked->second.details : LockDetails{holder_of(id)};
 }
 
 std::vector<LockEntryRef> LockTable::open_entries(TurbineId turbine, LockId id) const {

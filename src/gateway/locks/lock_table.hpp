@@ -32,6 +32,8 @@ struct LockDetails {
   std::optional<std::int64_t> since_utc_ms;
   // It was only seen before a cold start was confirmed, so old disks may have brought it back.
   bool may_be_old = false;
+
+  friend bool operator==(const LockDetails&, const LockDetails&) = default;
 };
 
 // One turbine's part in an entry.
@@ -80,6 +82,8 @@ class LockTable {
   // Whether a lock that was seen there has neither a later unlock, nor an entry that is as firm and
   // as late. Its holder may have locked again since an earlier entry, which old disks could end.
   [[nodiscard]] bool lacks(LockId id, const LockPosition& seen, bool may_be_old) const;
+  // For the entry of such a lock. It has a reason only if the holder has just asked for one there.
+  [[nodiscard]] LockDetails details_for(LockId id, const LockPosition& seen) const;
   [[nodiscard]] std::vector<LockEntryRef> open_entries(TurbineId turbine, LockId id) const;
   // Each `last_lock` after which the holder is known to have held a lock there.
   [[nodiscard]] std::vector<LockPosition> revisions_of(TurbineId turbine, LockId id) const;
@@ -120,10 +124,19 @@ class LockTable {
     GenerationId asked_in{};
 
     void note_held(const VersionedSetpoints& newest, LocalTime now);
+    void note_displaced();
+  };
+
+  // An entry without an outcome. An unlock may end it though its lock is still on the way.
+  struct AskedLock {
+    LockDetails details;
+    Generation generation;
+    std::int64_t utc_ms = 0;
   };
 
   void apply_lock(const LedgerEntry& entry);
   void apply_ending(const LedgerEntry& entry);
+  void apply_displacement(const LedgerEntry& entry);
   void apply_unlocks(const LedgerEntry& entry);
   void apply_removals(const LedgerEntry& entry);
   void drop_unlocked(TurbineId turbine, LockId id);
@@ -139,6 +152,8 @@ class LockTable {
   const Credentials& credentials_;
   std::map<LockEntryRef, OpenEntry> open_;
   std::set<LockEntryRef> ended_;
+  std::set<LockEntryRef> displaced_;
+  std::map<std::pair<TurbineId, LockId>, AskedLock> asked_;
   std::map<std::tuple<TurbineId, LockId, Generation>, Revision> last_unlocks_;
   std::map<std::tuple<TurbineId, LockId, GenerationId>, std::uint32_t> last_removed_;
   std::map<LockId, std::string> holders_;  // of every entry, open or not

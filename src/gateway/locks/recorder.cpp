@@ -1,5 +1,7 @@
 #include "gateway/locks/recorder.hpp"
 
+#include <algorithm>
+
 namespace tidal::gateway {
 
 // A lone replica may have a removed lock on an old disk. Its word counts only with a lineage, by
@@ -19,8 +21,8 @@ void LockRecorder::record(LocalTime now) {
       note(at_unit, position, view.reintegrated_replicas == 0 || view.awaits_locks);
     }
   }
-  for (const auto& [lock, positions] : std::exchange(unwritten_, {})) {
-    table_.open(positions, {.holder = table_.holder_of(lock.first), .may_be_old = lock.second}, {});
+  for (const auto& [details, positions] : std::exchange(unwritten_, {})) {
+    table_.open(positions, details, {});
   }
 }
 
@@ -29,7 +31,11 @@ void LockRecorder::note(const LockSet& locks, const LockPosition& position, bool
   for (const LockId id : locks.held) {
     if (!table_.lacks(id, position, may_be_old)) continue;
     if (std::exchange(recorded_[{position.turbine, id}], sighting) == sighting) continue;
-    unwritten_[{id, may_be_old}].push_back(position);
+    LockDetails details = table_.details_for(id, position);
+    details.may_be_old = may_be_old;
+    auto entry = std::ranges::find(unwritten_, details, &Unwritten::details);
+    if (entry == unwritten_.end()) entry = unwritten_.insert(entry, {details});
+    entry->positions.push_back(position);
   }
 }
 

@@ -27,6 +27,11 @@ class LockRecorder {
     friend bool operator==(const Sighting&, const Sighting&) = default;
   };
 
+  struct Unwritten {
+    LockDetails details;
+    std::vector<LockPosition> positions;
+  };
+
   void note(const LockSet& locks, const LockPosition& position, bool may_be_old);
 
   const ArrayView& array_;
@@ -34,7 +39,7 @@ class LockRecorder {
   std::uint64_t updates_ = 0;
   // A gateway with later news may end such an entry, and it must then not be written again.
   std::map<std::pair<TurbineId, LockId>, Sighting> recorded_;
-  std::map<std::pair<LockId, bool>, std::vector<LockPosition>> unwritten_;  // by id and may_be_old
+  std::vector<Unwritten> unwritten_;
 };
 
 }  // namespace tidal::gateway

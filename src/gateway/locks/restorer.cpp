@@ -8,6 +8,9 @@ constexpr std::int64_t turn_cycles = limits::report_period_cycles / 2;
 
 constexpr Duration order_lifetime = 2s;
 
+// For another gateway to have the answer to an unlock, and to pass on its record.
+constexpr std::int64_t unlock_news_cycles = 100;
+
 // The change that adds `wanted` to `locks`, as far as there is room. If `kept` is given, the
 // holders that it does not name make room.
 Change relock_change(const LockSet& locks, const std::set<LockId>& wanted,
@@ -29,6 +32,22 @@ std::set<LockId> added_by(const Change& change, const LockSet& locks) {
   std::set<LockId> ids{change.lock.value.begin(), change.lock.value.end()};
   std::erase_if(ids, [&](LockId id) { return locks.holds(id); });
   return ids;
+}
+
+// Whether the lock may have been restored and removed just now, and there is time to hear of that.
+bool may_await_an_unlock(const TurbineView& view) {
+  const Cycle changed = view.newest.locks.value.changed;
+  return !view.newest.setpoints.run && view.newest.version.generation < changed &&
+         changed <= view.cycle && view.cycle - changed < unlock_news_cycles;
+}
+
+// It must not apply after an unlock that this gateway has not seen.
+Submission restoration(TurbineId turbine, const Change& change, const TurbineView& view) {
+  if (view.configuration.format < 11) return {{turbine}, change};
+  return {.turbines = {turbine},
+          .change = change,
+          .seen = {view.newest.version.revision},
+          .seen_in = {view.newest.generation_id.value}};
 }
 
 }  // namespace
@@ -118,7 +137,7 @@ bool LockRestorer::follow_farm(TurbineId turbine) {
                  .after = {{"run", false}},
                  .who = "the gateway"},
                 {AuditOutcome::done, "sent to a new turbine, as no other is ordered to run"});
-  submit(turbine, {.run = false});
+  submit({{turbine}, {.run = false}});
   return false;
 }
 
@@ -132,7 +151,7 @@ void LockRestorer::restore(TurbineId turbine) {
   const bool is_urgent = wait != waits_.end() && is_ordered(wait->second);
   const bool is_informed =
       wait != waits_.end() ? has_every_entry(wait->second) : !ledger_.status().is_catching_up();
-  if (!is_informed && !is_urgent) return;
+  if ((!is_informed || may_await_an_unlock(view)) && !is_urgent) return;
 
   const LockSet& at_unit = view.newest.locks.value;
   const Change change = relock_change(
@@ -142,12 +161,13 @@ void LockRestorer::restore(TurbineId turbine) {
   if (added.empty()) return;
   audit({.turbines = {turbine}, .who = "the gateway"}, "after a cold start from older disks",
         added);
-  submit(turbine, change);
+  submit(restoration(turbine, change, view));
 }
 
-void LockRestorer::submit(TurbineId turbine, const Change& change) {
+void LockRestorer::submit(const Submission& submission) {
+  const TurbineId turbine = submission.turbines.front();
   restoring_.insert(turbine);
-  dispatcher_.submit({{turbine}, change},
+  dispatcher_.submit(submission,
                      [this, turbine](const Result& /*result*/) { restoring_.erase(turbine); });
 }
 

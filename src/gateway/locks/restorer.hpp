@@ -58,7 +58,7 @@ class LockRestorer {
   void restore(TurbineId turbine);
   bool follow_farm(TurbineId turbine);
   [[nodiscard]] bool is_added(TurbineId turbine) const;
-  void submit(TurbineId turbine, const Change& change);
+  void submit(const Submission& submission);
   void confirm_blocked_units();
   void send_ahead(const AuditEvent& event, std::string_view when);
   void audit(AuditEvent event, std::string_view when, const std::set<LockId>& ids);
