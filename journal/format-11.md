@@ -10,7 +10,7 @@ needed new fields, and these were designed together. [bugs](bugs/README.md) has 
 | the last revision that cannot have been used twice | now only tells a new unit from one that has run | KNOWN-2, NEW-37 |
 | `Leap` | no unit decides before a cycle on its disks | CORE-1 |
 | a hold, until `LocksConfirmed` | only the gateways can tell old disks from a power cut | CORE-12 |
-| the unit's copy of the latch, `LostStop`, a ceiling, and `disk_failing` | the plant's disk had the only copy | KNOWN-3, KNOWN-11 |
+| the unit's copy of the latch, each replica's own, `LostStop`, a ceiling, and `disk_failing` | the plant's disk had the only copy | KNOWN-3, KNOWN-11 |
 | `stop` in each command | only the law carried a stop out | KNOWN-8 |
 | the unit's format, at the turbine | lost disks lowered it | CORE-4 |
 | an ordinal for each export order | a share did not say which order it came from | FARM-2 to 7 |

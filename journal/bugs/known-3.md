@@ -9,7 +9,7 @@ disk. After the plant's next crash the turbine ran, with no restart.
 save.
 
 **Fix:** The unit copies a latched stop into its saved state, and each command carries it until a
-restart names it. Before the unit has that copy, any replica that saw the stop gives it back to a
+restart names it. Before the unit has that copy, any replica that saw the stop saves it, and gives it back to a
 turbine that lacks it, even against the other two. A replica that slept while the turbine fell silent
 does not command it after its restart, and if a majority slept, the turbine latches a new stop
 (`LatchMonitor`). A turbine whose saves fail or hang says so in its samples, which raises an alarm.
@@ -24,9 +24,14 @@ disk. After those the turbine must run again by itself, so no rule can serve bot
 `AUnit.GivesALatchedStopBackToATurbineThatHasLostIt`, `AUnit.KeepsItsCopyOfALatchedStopThroughAPowerCut`,
 `ActuatorTest.KeepsTheNameOfItsOwnStopWhenItIsGivenAnOlderOneBack`.
 
-**Cost:** Each replica saves once for each latched stop. A restart that was never acknowledged can
+**Cost:** Each replica saves twice for each latched stop. A restart that was never acknowledged can
 be undone by a power cut, which leaves the turbine stopped. A plant that crashes while two replicas
-sleep needs a restart, even if it had no stop. Fields and one frame in format 11.
+sleep needs a restart, even if it had no stop. A replica that was away with an old stop, while a later one was
+released, stops the turbine if it returns just as the plant restarts. Fields and one frame in format 11.
 
 **Attacked:** A stop that latched while two replicas were down was not yet copied, and was lost with
 the plant's disk. So it was if they woke while the plant was down, or if all three slept. Those are fixed.
+A second attack killed two replicas, let the third see the stop for over a second, and then cut the power with the plant's disk
+full. The turbine ran again, since the third had the stop only in memory. It now saves it
+(`APlantsDisk.ThatIsFullAtAPowerCutLosesAStopWhichTheLastReplicaHasSaved`). In 900 plant restarts with any disk, and at most one replica
+paused, killed, cut or with a clock step, no stop latched and every turbine ran again.

@@ -103,6 +103,21 @@ TEST(APlantsDisk, ThatIsDestroyedLosesAStopWhichOneReplicaGivesBackAgainstTheOth
   EXPECT_EQ(unit.samples.back().latched_stop, unit.latches.front().latch.since);
 }
 
+// The unit decides nothing between the stop and the power cut, so it has no copy.
+TEST(APlantsDisk, ThatIsFullAtAPowerCutLosesAStopWhichTheLastReplicaHasSaved) {
+  for (const std::string_view first_to_die : {R"("host:0", "host:1")", R"("host:1", "host:2")"}) {
+    const auto events = fmt::format(R"(
+        {{at_s = 0.9, do = "full_disk", target = "plant", for_ms = 2150}},
+        {{at_s = 1, do = "kill", target = [{}], for_ms = 2500}},
+        {{at_s = 3, do = "kill", target = ["host:all", "plant"], for_ms = 500}})",
+                                    first_to_die);
+    const sim::Run run = play(events, {.duration_s = 8, .setpoints_per_s = 0});
+    const UnitEvidence& unit = run.evidence.units.front();
+    EXPECT_FALSE(is_commanded_after(run, 0.2)) << events;
+    EXPECT_EQ(unit.samples.back().latched_stop, unit.latches.front().latch.since) << events;
+  }
+}
+
 TEST(APlant, ThatRestartsWhileOneReplicaSleepsRunsAgain) {
   for (const std::string_view sleeper : {"leader:0", "follower:0"}) {
     for (const int for_ms : {1550, 1700, 2500}) {

@@ -48,6 +48,7 @@ ReplicaContext::ReplicaContext(const NodeConfig& config, const ReplicaStart& sta
   if (start.disk) {
     persister.raise_ceiling(start.disk->ceiling.value);
     for (const GenerationId each : start.disk->earlier_generations.value) persister.remember(each);
+    persister.persist(start.disk->uncopied_stop.value);
   }
   build.laws = fingerprints_of(start.laws);
 }

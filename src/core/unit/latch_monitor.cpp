@@ -12,11 +12,13 @@ bool is_new_and_unlatched(const ActuatorFeedback& turbine) {
 
 }  // namespace
 
-void LatchMonitor::on_sample(const ReplicaContext& replica, Format turbine_format) {
+void LatchMonitor::on_sample(ReplicaContext& replica, Format turbine_format) {
   const ActuatorFeedback& turbine = replica.sample.feedback;
   turbine_takes_stops_back_ = turbine_format >= LostStop::new_in;
   if (replica.configuration().format < LostStop::new_in || is_new_and_unlatched(turbine)) return;
-  if (turbine.latch.needs_restart()) seen_ = {turbine.latch.since, turbine.latch.cause};
+  if (turbine.latch.needs_restart()) {
+    replica.persister.persist(LatchedStop{turbine.latch.since, turbine.latch.cause});
+  }
   may_have_missed_a_stop_ = true;
   abstained_cycles_ = 0;
 }
@@ -31,7 +33,10 @@ void LatchMonitor::watch(ReplicaContext& replica) {
   }
 
   const SetpointState& decided = replica.persister.state();
-  if (decided.latched.value == seen_ || decided.in_force.released_stop >= seen_.since) seen_ = {};
+  const LatchedStop seen = replica.persister.uncopied_stop();
+  if (decided.latched.value == seen || decided.in_force.released_stop >= seen.since) {
+    replica.persister.persist(LatchedStop{});
+  }
   if (std::exchange(answered_, replica.sample.cycle) != replica.sample.cycle)
     answer_sample(replica);
 }
@@ -39,13 +44,15 @@ void LatchMonitor::watch(ReplicaContext& replica) {
 bool LatchMonitor::abstains(const ReplicaContext& replica) const {
   if (!is_new_and_unlatched(replica.sample.feedback)) return false;
   const bool unit_has_a_copy = replica.persister.state().latched.value.is_set();
-  return (may_have_missed_a_stop_ || seen_.is_set()) && !unit_has_a_copy;
+  return (may_have_missed_a_stop_ || replica.persister.uncopied_stop().is_set()) &&
+         !unit_has_a_copy;
 }
 
 void LatchMonitor::answer_sample(ReplicaContext& replica) {
   const Sample& sample = replica.sample;
-  if (seen_.is_set() && turbine_takes_stops_back_ && !sample.feedback.latch.needs_restart()) {
-    replica.send(turbine_node_index, LostStop{sample.cycle, seen_});
+  const LatchedStop& seen = replica.persister.uncopied_stop();
+  if (seen.is_set() && turbine_takes_stops_back_ && !sample.feedback.latch.needs_restart()) {
+    replica.send(turbine_node_index, LostStop{sample.cycle, seen});
   }
   if (!abstains(replica) || !replica.is_synchronized()) return;
   if (abstained_cycles_ < cycles_to_ask_for_stop) {

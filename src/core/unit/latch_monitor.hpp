@@ -4,8 +4,8 @@
 // most stops latch because the unit decides nothing, and a disk can fail or be replaced. A turbine
 // that restarts without a latch may therefore have had one. Each replica answers for what it saw.
 //
-// It saw a latched stop. It then offers that stop back, in every cycle whose sample lacks one,
-// until the unit has a copy or an operator has released it. The turbine needs no majority for that.
+// It saw a latched stop. It saves that stop, and offers it back in every cycle whose sample lacks
+// one, until the unit has a copy or an operator has released it. Neither needs a majority.
 //
 // It cannot tell, because it was asleep when the turbine fell silent, or the last sample showed a
 // stop that had yet to latch. It then abstains until the turbine is commanded or stopped. If a
@@ -23,7 +23,7 @@ namespace tidal {
 class LatchMonitor {
  public:
   // Call this for each new sample, once the context has it.
-  void on_sample(const ReplicaContext& replica, Format turbine_format);
+  void on_sample(ReplicaContext& replica, Format turbine_format);
   // And this at each wake.
   void watch(ReplicaContext& replica);
 
@@ -36,7 +36,6 @@ class LatchMonitor {
 
   void answer_sample(ReplicaContext& replica);
 
-  LatchedStop seen_;                     // until it is copied or released
   bool may_have_missed_a_stop_ = false;  // since the last sample of a turbine that had run
   bool turbine_takes_stops_back_ = false;
   int abstained_cycles_ = 0;

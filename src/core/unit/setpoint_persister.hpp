@@ -37,6 +37,7 @@ class SetpointPersister {
     if (generations.full()) generations.pop_front();
     generations.push_back(earlier);
   }
+  void persist(const LatchedStop& uncopied) { disk_state_.uncopied_stop = {uncopied}; }
   void raise_ceiling(Cycle cycle) { disk_state_.ceiling = {std::max(ceiling(), cycle)}; }
 
   // `now` lets a replica retry a failed write even while it decides nothing.
@@ -45,11 +46,13 @@ class SetpointPersister {
     if (saving_ && now_ != before) ++saving_cycles_;
     const bool just_failed =
         failed_ == disk_state_.version() && std::abs(now_ - failed_in_) < retry_cycles;
-    const bool is_wanted = saved_ != disk_state_.version() || test_ == Test::wanted || failed_;
+    const bool is_wanted = saved_ != disk_state_.version() || test_ == Test::wanted || failed_ ||
+                           written_uncopied_ != uncopied_stop();
     if (saving_ || !is_wanted || just_failed) return nullptr;
     if (test_ == Test::wanted) test_ = Test::running;
     saving_ = disk_state_.version();
     saving_stop_ = state().last_stop;
+    written_uncopied_ = uncopied_stop();
     return &disk_state_;
   }
 
@@ -84,6 +87,7 @@ class SetpointPersister {
   [[nodiscard]] const EarlierGenerations& earlier_generations() const {
     return disk_state_.earlier_generations.value;
   }
+  [[nodiscard]] const LatchedStop& uncopied_stop() const { return disk_state_.uncopied_stop.value; }
   [[nodiscard]] const RevisionLog& log() const { return log_; }
 
   [[nodiscard]] SavedStop saved_stop() const { return saved_stop_; }
@@ -125,6 +129,7 @@ class SetpointPersister {
   DiskVersion saved_;
   std::optional<DiskVersion> saving_;
   std::optional<DiskVersion> failed_;
+  LatchedStop written_uncopied_;  // in the last write that was begun
   StopId saving_stop_{};
   SavedStop saved_stop_;
   StopId announced_stop_{};

@@ -263,6 +263,7 @@ struct DiskState {
   Since<11, Cycle> ceiling;
   Since<11, std::optional<StoreOwner>> owner;  // written and checked by the shell
   Since<11, EarlierGenerations> earlier_generations;
+  Since<11, LatchedStop> uncopied_stop;  // see core/unit/latch_monitor.hpp
 
   [[nodiscard]] DiskVersion version() const {
     return {setpoint_state.version, setpoint_state.configuration.since, assignment.since,
