@@ -23,3 +23,4 @@ If a disk breaks after its test, the other replica finishes the move, as in [KNO
 
 **Attacked:** Random runs with moves beside slow, full and failing disks and power cuts. No move
 stuck once the disks worked.
+The runs against [KNOWN-9](known-9.md) included disks that broke during the exchange, and each unit was whole at the end.

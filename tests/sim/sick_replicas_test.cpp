@@ -31,11 +31,11 @@ TEST(AMove, DoesNotEvictASoundReplicaBesideADiskThatHasBrokenUnused) {
 }
 
 // Host 0's replica is on the spare, and is handed back at 3 s.
-Run play_hand_back(std::string_view fault, int host, int after_ms) {
+Run play_hand_back(std::string_view fault, int host, int after_ms, std::string_view more = {}) {
   return play(fmt::format(R"({{at_s = 0.1, do = "cut", target = "host:0", for_ms = 1000}},
                              {{at_s = 3, do = "hand_back", target = "host:0"}},
-                             {{at_s = {}, do = "{}", target = "host:{}"}})",
-                          3 + after_ms / 1e3, fault, host),
+                             {{at_s = {}, do = "{}", target = "host:{}"{}}})",
+                          3 + after_ms / 1e3, fault, host, more),
               {.duration_s = 4.5, .spares = 1});
 }
 
@@ -43,6 +43,16 @@ TEST(AMove, OutlivesTheDeathOfEitherReplicaThatStays) {
   for (const int host : {1, 2}) {
     for (int after_ms = 0; after_ms < 150; after_ms += 4) {
       const auto run = play_hand_back("kill", host, after_ms);
+      EXPECT_TRUE(run.report.kept_running()) << host << " " << after_ms;
+      EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 1) << host << " " << after_ms;
+    }
+  }
+}
+
+TEST(AMove, OutlivesAQuickRestartOfEitherReplicaThatStays) {
+  for (const int host : {1, 2}) {
+    for (int after_ms = 30; after_ms < 90; after_ms += 4) {
+      const auto run = play_hand_back("kill", host, after_ms, ", for_ms = 10");
       EXPECT_TRUE(run.report.kept_running()) << host << " " << after_ms;
       EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 1) << host << " " << after_ms;
     }

@@ -244,6 +244,9 @@ bool may_admit(const ReplicaContext& replica, ReplicaIndex joiner) {
   const GroundState& base = replica.agreement.accepted().state;
   const Assignment& decided = base.setpoint_state.configuration.assignment;
   if (decided.since != replica.persister.assignment().since) return false;
+  // Only the third replica can decide the step, and nobody could attest to a newcomer after it.
+  const ReplicaIndex third = other_peer(replica, joiner);
+  if (is_newcomer(replica, third) && !is_vacant(base.membership.members[third])) return false;
   return !is_newcomer(replica, joiner) || !is_moving(replica);
 }
 

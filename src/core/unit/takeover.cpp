@@ -1,6 +1,7 @@
 #include "core/unit/takeover.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "core/unit/reconfiguration.hpp"
@@ -16,6 +17,22 @@ bool is_from_designated_leader(const ReplicaContext& replica, const Prepare& pre
   return replica.agreement.is_member() && replica.membership().leader == owner_of(prepare.epoch);
 }
 
+// A newcomer asks to join until a member attests to its exchange. If the third replica restarts
+// just then, that looks like a case for a cold start, which would latch the turbine's stop. So the
+// member first takes the time to finish the move alone.
+bool is_finishing_exchange(const ReplicaContext& replica) {
+  constexpr std::int64_t longest_cycles = 40;
+  if (!replica.agreement.is_member() || replica.agreement.is_exchanged()) return false;
+  if (std::abs(replica.cycle() - replica.persister.cycle()) > longest_cycles) return false;
+  return std::ranges::any_of(replica.peers, [&](ReplicaIndex peer) {
+    return is_newcomer(replica, peer) && !is_vacant(replica.membership().members[peer]);
+  });
+}
+
+bool needs_cold_start(const ReplicaContext& replica, const ColdStart& cold_start) {
+  return cold_start.is_needed(replica) && !is_finishing_exchange(replica);
+}
+
 }  // namespace
 
 // Rank 0 in the succession is the designated leader. If it has no epoch yet, as after a handover,
@@ -26,9 +43,8 @@ std::optional<Slot> Takeover::slot(const ReplicaContext& replica, const ColdStar
   const Round& round = replica.round;
   if (!replica.has_sample() || replica.is_cycle_decided()) return std::nullopt;
   if (round.yielded || replica.agreement.is_leading()) return std::nullopt;
-  if (replica.agreement.is_exchanged() && !cold_start.is_needed(replica)) return std::nullopt;
-  if (cold_start.is_needed(replica)) return cold_start.slot(replica);
-  if (!replica.agreement.is_member()) return std::nullopt;
+  if (needs_cold_start(replica, cold_start)) return cold_start.slot(replica);
+  if (!replica.agreement.is_member() || replica.agreement.is_exchanged()) return std::nullopt;
 
   const bool has_tried = has_stood_down || round.proposed || round.prepared_in;
   const std::array by_rank{has_tried ? Slot::third_takeover : Slot::proposal, Slot::first_takeover,
@@ -41,8 +57,9 @@ std::optional<Slot> Takeover::slot(const ReplicaContext& replica, const ColdStar
 void Takeover::prepare(ReplicaContext& replica, ColdStart& cold_start, Slot slot) {
   replica.round.prepared_in = slot;
   const Epoch of_slot = epoch_floor(replica.cycle()) + static_cast<int>(slot);
-  std::optional<Prepare> prepare = replica.agreement.prepare(
-      replica.cycle(), std::max(of_slot, replica.highest_epoch + 1), cold_start.is_needed(replica));
+  std::optional<Prepare> prepare =
+      replica.agreement.prepare(replica.cycle(), std::max(of_slot, replica.highest_epoch + 1),
+                                needs_cold_start(replica, cold_start));
   if (!prepare) return;
   prepare->hears_both = replica.hears_both_peers();
   if (const auto waiting = newcomer_to_hold_back(replica)) prepare->admitted[*waiting] = {};
@@ -92,6 +109,7 @@ void Takeover::on_prepare(ReplicaContext& replica, const Delivery& frame, const 
   if (owner_of(prepare.epoch) != from) return;
   if (prepare.cold_start) {
     replica.detector.on_outsider(from, now);
+    if (is_finishing_exchange(replica)) return;
   } else if (replica.agreement.is_member() &&
              !includes(replica.membership(), from, frame.incarnation)) {
     non_member_ = from;
