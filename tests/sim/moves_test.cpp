@@ -73,6 +73,22 @@ TEST(Spares, OneIsTakenFromAZoneThatTheUnitDoesNotUse) {
   }
 }
 
+// With four zones, the spare of another zone suits some of a host's units and not others.
+TEST(Spares, OneDeadHostUsesOneWhateverTheirZones) {
+  for (const auto& [host, delay_ms] : {std::pair{1, 1}, {1, 900}, {2, 1}}) {
+    const Scenario scenario = parse_scenario(fmt::format(R"(
+        name = "test"
+        duration_s = 7
+        array = {{ turbines = 12, hosts = 8, zones = 4, spares = 2, spare_after_s = 0.5 }}
+        event = [{{at_s = 0.1, do = "slow_disk", target = "host:all", delay_ms = {}, for_ms = 2500}},
+                 {{at_s = 0.5, do = "kill", target = "host:{}"}}])",
+                                                         delay_ms, host),
+                                             "test");
+    const auto run = play(scenario);
+    EXPECT_EQ(std::max(moves_to(8, run), moves_to(9, run)), 5) << host << " " << delay_ms;
+  }
+}
+
 TEST(Spares, APowerCutInAMoveLosesNoSetpoint) {
   const auto run = play_shipped("power-cut-in-a-move");
   EXPECT_GT(moves_to(7, run), 0);

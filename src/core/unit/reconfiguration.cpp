@@ -59,23 +59,29 @@ bool can_adopt(const ReplicaContext& replica, const Endpoint& endpoint, const Co
 }
 
 // Both survivors try the spares in the same order, so they come to want the same one. A spare in
-// the zone of either comes last. It is still better than none, since the loss of that zone would
-// stop the turbine in any case.
+// the silent host's zone comes first, since that suits all of its units. One in the zone of either
+// survivor comes last. It is still better than none, since the loss of that zone would stop the
+// turbine in any case.
 std::optional<Configuration> best_spare_for(const ReplicaContext& replica, const Endpoint& endpoint,
                                             ReplicaIndex moved, LocalTime now) {
-  const TurbineId unit = replica.self.unit;
-  const ReplicaIndex other = other_peer(replica, moved);
-  const Instance survivor{{unit, other}, replica.configuration().assignment.hosts[other]};
+  const auto instance_of = [&](ReplicaIndex index, const Configuration& configuration) {
+    return Instance{{replica.self.unit, index}, configuration.assignment.hosts[index]};
+  };
+  const Instance silent = instance_of(moved, replica.configuration());
+  const Instance survivor = instance_of(other_peer(replica, moved), replica.configuration());
+  std::optional<Configuration> in_free_zone;
   std::optional<Configuration> in_used_zone;
   for (const NodeId monitor : replica.topology.monitors) {
     const HostId spare = monitor.unit;
     Configuration wanted = replica.configuration();
     if (std::exchange(wanted.assignment.hosts[moved], spare) == spare) continue;
     if (!can_move(replica, endpoint, moved, wanted.assignment.hosts, now)) continue;
-    if (!endpoint.shares_a_zone({{unit, moved}, spare}, survivor)) return wanted;
-    if (!in_used_zone) in_used_zone = wanted;
+    const bool is_free = !endpoint.shares_a_zone(instance_of(moved, wanted), survivor);
+    if (is_free && endpoint.shares_a_zone(instance_of(moved, wanted), silent)) return wanted;
+    std::optional<Configuration>& first = is_free ? in_free_zone : in_used_zone;
+    if (!first) first = wanted;
   }
-  return in_used_zone;
+  return in_free_zone ? in_free_zone : in_used_zone;
 }
 
 std::optional<Configuration> move_to_spare(const ReplicaContext& replica, const Endpoint& endpoint,

@@ -110,19 +110,25 @@ HostId SpareMonitor::host_of(NodeId replica) const {
   return endpoint_.assignment(replica.unit).hosts[replica.index];
 }
 
-// Each spare waits a little longer than the one before, so that the first usually wins. Those in
-// the zone of one of the unit's other replicas come last.
-Duration SpareMonitor::delay_for(NodeId replica) const {
+// Whether the spare is in the zone of one of the unit's other replicas.
+bool SpareMonitor::is_in_used_zone(HostId spare, NodeId replica) const {
   const auto zone_of = [&](HostId host) {
     return host < config_.zones.size() ? config_.zones[host] : no_host;
   };
-  const auto is_in_free_zone = [&](HostId spare) {
-    return std::ranges::none_of(endpoint_.assignment(replica.unit).hosts, [&](HostId host) {
-      return host != host_of(replica) && host != spare && zone_of(host) == zone_of(spare);
-    });
-  };
+  return std::ranges::any_of(endpoint_.assignment(replica.unit).hosts, [&](HostId host) {
+    return host != host_of(replica) && host != spare && zone_of(host) == zone_of(spare);
+  });
+}
+
+// Each spare waits a little longer than the one before, so that the first usually wins. The first
+// is the one whose zone the fewest of these units use. All of a host's replicas get the same order,
+// or one dead host would use up several spares.
+Duration SpareMonitor::delay_for(const std::vector<NodeId>& replicas_of_host) const {
   std::vector<HostId> order = config_.spares;
-  std::stable_partition(order.begin(), order.end(), is_in_free_zone);
+  std::ranges::stable_sort(order, {}, [&](HostId spare) {
+    return std::ranges::count_if(replicas_of_host,
+                                 [&](NodeId replica) { return is_in_used_zone(spare, replica); });
+  });
   const auto rank = std::ranges::find(order, config_.host) - order.begin();
   return config_.spare_after + rank * delay_per_spare;
 }
@@ -130,12 +136,18 @@ Duration SpareMonitor::delay_for(NodeId replica) const {
 std::map<HostId, SpareMonitor::HostEvidence> SpareMonitor::assess_hosts() const {
   std::map<HostId, HostEvidence> hosts;
   if (reports_.empty()) return hosts;
-  for (const Instance& each : initial_instances_) assess(each.node, hosts[host_of(each.node)]);
-  hosts.erase(config_.host);
+  std::map<HostId, std::vector<NodeId>> replicas_on;
+  for (const Instance& each : initial_instances_)
+    replicas_on[host_of(each.node)].push_back(each.node);
+  replicas_on.erase(config_.host);
+  for (const auto& [host, replicas] : replicas_on) {
+    const Duration delay = delay_for(replicas);
+    for (const NodeId replica : replicas) assess(replica, delay, hosts[host]);
+  }
   return hosts;
 }
 
-void SpareMonitor::assess(NodeId replica, HostEvidence& state) const {
+void SpareMonitor::assess(NodeId replica, Duration delay, HostEvidence& state) const {
   int silent_to = 0;
   int overdue_for = 0;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
@@ -144,7 +156,7 @@ void SpareMonitor::assess(NodeId replica, HostEvidence& state) const {
     const MissingReplicas& missing = report->second.missing;
     const std::uint32_t silence = missing.silent_cycles[replica.index];
     if (silence >= limits::missing_after_cycles) ++silent_to;
-    if (silence > 0 && silence * config_.cycle_length >= delay_for(replica)) ++overdue_for;
+    if (silence * config_.cycle_length >= delay) ++overdue_for;
     state.drained = state.drained || missing.drained == replica.index;
   }
   ++state.replicas;

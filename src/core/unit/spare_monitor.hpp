@@ -61,9 +61,10 @@ class SpareMonitor {
   };
 
   [[nodiscard]] HostId host_of(NodeId replica) const;
-  [[nodiscard]] Duration delay_for(NodeId replica) const;
+  [[nodiscard]] bool is_in_used_zone(HostId spare, NodeId replica) const;
+  [[nodiscard]] Duration delay_for(const std::vector<NodeId>& replicas_of_host) const;
   [[nodiscard]] std::map<HostId, HostEvidence> assess_hosts() const;
-  void assess(NodeId replica, HostEvidence& state) const;
+  void assess(NodeId replica, Duration delay, HostEvidence& state) const;
   [[nodiscard]] std::optional<HostId> choose(const std::map<HostId, HostEvidence>& hosts) const;
 
   MonitorNodeConfig config_;
