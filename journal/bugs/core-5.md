@@ -25,3 +25,5 @@ setpoints, and no force could match them. The status now offers those of the two
 (`AColdStart.CanBeForcedThoughTheReplicaWithoutSamplesHasTheNewestDisk`).
 A second attack cut the newest disk's replica from its peers, the plant or the gateways, both ways or
 one way. The turbine ran again in all 21 runs.
+A third forced 250 cold starts after a move, with one disk that could not save and the others sound, old or empty. Half had a power cut
+just after the force. Every turbine ran again, and every promise held.

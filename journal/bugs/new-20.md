@@ -13,3 +13,5 @@ A leader that dies before its next decision cannot, and no decision rests on the
 **Test:** `Roles.ALeaderTakesBackAnAbsenceThatWasNeverDecided`.
 
 **Cost:** none
+
+**Attacked:** In 300 runs of 25 short pauses and one-way cuts between replicas, each replica's last record said `present`.
