@@ -34,4 +34,5 @@ the plant's disk. So it was if they woke while the plant was down, or if all thr
 A second attack killed two replicas, let the third see the stop for over a second, and then cut the power with the plant's disk
 full. The turbine ran again, since the third had the stop only in memory. It now saves it
 (`APlantsDisk.ThatIsFullAtAPowerCutLosesAStopWhichTheLastReplicaHasSaved`). In 900 plant restarts with any disk, and at most one replica
-paused, killed, cut or with a clock step, no stop latched and every turbine ran again.
+paused, killed, cut or with a clock step, no stop latched and every turbine ran again. In 500 in which the one replica that had seen the
+stop then died or slept, every turbine ended stopped. But if the other two were cut off, they run it until that replica is back.

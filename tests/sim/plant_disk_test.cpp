@@ -118,6 +118,17 @@ TEST(APlantsDisk, ThatIsFullAtAPowerCutLosesAStopWhichTheLastReplicaHasSaved) {
   }
 }
 
+// The other two have seen no stop, and run the turbine meanwhile.
+TEST(APlantsDisk, ThatIsDestroyedLosesAStopWhichADeadReplicaGivesBackWhenItReturns) {
+  const auto events = fmt::format(
+      R"({{at_s = 1, do = "cut", target = ["host:1", "host:2"], for_ms = 1550}},
+         {{at_s = 2.3, do = "kill", target = "host:0", for_ms = 2000}}, {})",
+      loses_its_disk);
+  const sim::Run run = play(events, {.duration_s = 6, .setpoints_per_s = 0});
+  const UnitEvidence& unit = run.evidence.units.front();
+  EXPECT_EQ(unit.samples.back().latched_stop, unit.latches.front().latch.since);
+}
+
 TEST(APlant, ThatRestartsWhileOneReplicaSleepsRunsAgain) {
   for (const std::string_view sleeper : {"leader:0", "follower:0"}) {
     for (const int for_ms : {1550, 1700, 2500}) {

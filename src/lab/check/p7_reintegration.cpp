@@ -351,12 +351,25 @@ void check_recovery(const AnalyzedRun& run, Findings& findings) {
   }
 }
 
+// The cycles in which the turbine latched a stop again that it had lost, and that nobody had
+// released. The replica that had saved it may give it back just as it rejoins.
+CycleSet stops_given_back(const UnitEvidence& evidence) {
+  CycleSet cycles;
+  Latch last;
+  for (const Recorded<LatchChanged>& change : evidence.latches) {
+    if (last.needs_restart() && change.latch == last) cycles += through(change.cycle, change.cycle);
+    last = change.latch;
+  }
+  return cycles;
+}
+
 void check_rejoin_cost(const AnalyzedRun& run, std::span<const Rejoin> rejoins,
                        Findings& findings) {
   findings.credit(p7, rejoins.empty() ? 0 : 1);
   if (run.service.missed.empty()) return;
   CycleSet explained =
       run.service.plant_late + beyond_promise(run.outages, [](const Outage&) { return true; });
+  explained += stops_given_back(run.evidence);
   for (const Outage& outage : run.outages) {
     if (outage.is_move) continue;
     if (outage.is(FaultKind::machine_stall)) {
