@@ -15,3 +15,6 @@ endorsement of the value that it holds itself, it counts the joiner's promise, a
 **Cost:** Needs format 11. The joiner takes part from the second cycle after the silence, so P4 goes on counting it as lost until
 then. Two members that hold different values, or were in a takeover when the samples ended, cannot endorse. That takes a lost frame or
 a failure in the last cycle before the silence.
+
+**Attacked:** 1,000 silences with up to three restarts during them, short cuts and pauses at both ends, and often a second failure as the
+samples returned. Every promise held, and every unit was whole at the end.

@@ -34,3 +34,4 @@ does not allow for that slew while no frames arrive (P5 says so).
 jump back hides up to a cycle of its age, and P5 allows three. Nor does it make long silences. With
 hosts and plant stalled for a tenth of the time it caused one, within a cycle. With 0.8 ms of jitter at
 one host, 270 silences lasted three cycles or more, and 271 without the rule.
+A second attack stepped or sped up the turbine's clock beside a replica's clock fault or death. All 400 runs kept every promise.

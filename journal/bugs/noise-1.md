@@ -11,3 +11,5 @@
 **Test:** `Replica.APromiseThatGoesUnusedCostsItsReceiverItsTurn` and `Replica.ALeaderThatIsUnderTwoSlotsLateIsNotDeposed`, each with a planted bug. The new rule gave two older bugs a way out of their tests, so those of `member-left-behind-blocks-its-unit` and `members-of-two-generations-wait-for-ever` each have a further case that closes it.
 
 **Cost:** A takeover from a dead leader ends about 0.6 ms later. After a lost Promise, the next takeover falls to the other replica, two slots later.
+
+**Attacked:** 400 runs with one replica stalled for up to 80% of the time, or behind links up to 8 ms slow, kept every promise.

@@ -24,3 +24,4 @@ gateway sends it nothing to miss. Forwarding needs no such guess, and does nothi
 every other cycle while a follower is cut from the leader.
 
 **Attacked:** Cuts in one direction, cuts from the acting gateway only, and an old allowance from a slow follower.
+A second attack put such cuts beside hand-backs, drains, export limits and power cuts with a lost disk. All 400 runs kept every promise.
