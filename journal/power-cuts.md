@@ -29,4 +29,4 @@ which tore 218 stores and 563 write-ahead logs.
 
 **Not covered.** A disk that lies about a sync, or harms bytes that were not written. A file that is written
 twice between syncs keeps only the old and the newest bytes. Idempotency keys, history and energy lose their
-writes too, but nothing is demanded of them. The engineer's folder keeps its power.
+writes too, but this test demands nothing of them. The engineer's folder keeps its power.

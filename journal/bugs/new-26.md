@@ -1,6 +1,6 @@
 # NEW-26: A power cut at the gateways loses the energy of a turbine's first half minute
 
-**State:** open, not reached
+**State:** fixed
 
 **Showed:** The gateways of a site that was 20 s old lost power, and what they had not synced. Their
 reports then lacked the 11 kWh that they had shown before, though the turbines' meters still had it.
@@ -8,8 +8,9 @@ reports then lacked the 11 kWh that they had shown before, though the turbines' 
 **Cause:** `EnergyLog` never syncs `energy.db`. That is harmless once any reading of a meter is on disk,
 since the next difference covers the rest. But the first reading can be lost, until the kernel writes it back.
 
-**Fix:** None yet. `EnergyLog::record` should sync after it has saved a turbine's first reading.
+**Fix:** The file and its folders are synced after a turbine's first reading, and after the first write of a
+gateway's run. A sync that fails is repeated with the next write.
 
-**Test:** `tests/bugs/promises/repro/power_cut_loses_the_first_energy.sh`.
+**Test:** `EnergyLogFile.IsSyncedAfterATurbinesFirstReadingUntilThatSucceeds`.
 
-**Cost:** none
+**Cost:** A few syncs at a gateway's start, on the energy log's own thread.

@@ -204,6 +204,22 @@ class EnergyOnDisk : public testing::Test {
   EnergyLog other{{}, rules};
 };
 
+// SQLite goes on writing to a log that has been renamed, but the sync does not find it.
+TEST(EnergyLogFile, IsSyncedAfterATurbinesFirstReadingUntilThatSucceeds) {
+  const ScratchFolder folder;
+  EnergyLog log{folder / "energy.db", rules};
+  const auto record = [&](TurbineId turbine, Duration time) {
+    log.record({{turbine, {reading_at(time, 1)}}}, midnight);
+  };
+  record(0, 0s);
+  std::filesystem::rename(folder / "energy.db-wal", folder / "aside");
+  EXPECT_NO_THROW(record(0, 1s));
+  EXPECT_THROW(record(1, 2s), DiskError);
+  EXPECT_THROW(record(1, 3s), DiskError);
+  std::filesystem::rename(folder / "aside", folder / "energy.db-wal");
+  EXPECT_NO_THROW(record(1, 4s));
+}
+
 TEST_F(EnergyOnDisk, AGapIsNeitherAvailableNorZero) {
   observe(own, 1h, 2h);
   observe(own, 4h, 5h);
@@ -286,6 +302,18 @@ TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyOnceAClockThatWasWrongAtTheStartIsCor
     if (ahead > 0h) backfill(log, other, ten_minutes, midnight + 6h);
     observe(log, 7h + 30s, 8h);
     EXPECT_NEAR(kwh(log), 2'000, 3.5) << ahead.count();
+  }
+}
+
+TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyThoughTheClockIsCorrectedInTwoSteps) {
+  for (const auto& [first, second] : std::to_array<std::pair<UtcTime::duration, UtcTime::duration>>(
+           {{48h, 24h}, {-48h, -24h}, {48h, -24h}, {-24h, 48h}, {24h, 48h}, {-24h, -48h}})) {
+    EnergyLog log{{}, rules};
+    observe(log, 3h, 4h);
+    observe(log, 7h, 7h, first);
+    observe(log, 7h + 30s, 7h + 30s, second);
+    observe(log, 7h + 1min, 8h);
+    EXPECT_NEAR(kwh(log), 2'000, 7) << first / 1h << " h, and then " << second / 1h;
   }
 }
 

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "core/control/arithmetic.hpp"
+#include "os/store.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -160,6 +161,7 @@ Database& EnergyLog::open() {
   if (database_) return *database_;
   Database database = Database::open_or_replace(file_, migrations);
   last_.clear();
+  synced_turbines_ = 0;
   for (const auto& [turbine, utc_ms, cycle, meter_j] :
        database.query<TurbineId, std::int64_t, std::uint64_t, std::uint64_t>(
            "SELECT * FROM meters")) {
@@ -185,6 +187,18 @@ void EnergyLog::record(const ReadingsByTurbine& readings, UtcTime now) {
     if (today != pruned_on_) prune(now);
   });
   pruned_on_ = today;
+  sync_first_readings();
+}
+
+// This includes those that were found in the file, which a crash may have left unsynced.
+void EnergyLog::sync_first_readings() {
+  if (file_.empty() || last_.size() == synced_turbines_) return;
+  open().sync();
+  const std::filesystem::path folder = absolute(file_).parent_path();
+  if (!os::sync_folder_and_path(folder)) {
+    throw DiskError(folder.string() + " cannot be synced", false);
+  }
+  synced_turbines_ = last_.size();
 }
 
 void EnergyLog::record(TurbineId turbine, std::span<const EnergyReading> readings,
@@ -194,7 +208,7 @@ void EnergyLog::record(TurbineId turbine, std::span<const EnergyReading> reading
     last.at(turbine).outage = gap_between(turbine, readings.front(), readings.front(), rules_);
     readings = readings.subspan(1);
   }
-  auto& [before, span, outage] = last.at(turbine);
+  auto& [before, span, outage, stepped] = last.at(turbine);
   std::map<UtcTime, EnergyTotals> by_period;
   for (const EnergyReading& after : readings) {
     const bool is_seen = is_observed(before, after, rules_);
@@ -208,7 +222,7 @@ void EnergyLog::record(TurbineId turbine, std::span<const EnergyReading> reading
       span = {turbine, span ? span->from : before, after,
               totals.energy_j + (span ? span->energy_j : 0)};
     } else {
-      record_gap(gap_between(turbine, before, after, rules_), outage);
+      record_gap(gap_between(turbine, before, after, rules_), outage, stepped);
     }
     before = after;
   }
@@ -218,26 +232,36 @@ void EnergyLog::record(TurbineId turbine, std::span<const EnergyReading> reading
 }
 
 // A gateway may start with a wrong clock, which then misdates the end of its outage and so all the
-// energy of it. If the cycles bear out a later step of the clock, that end moves with the step. On
+// energy of it. If the cycles bear out the clock's later steps, that end moves with their sum. On
 // a new disk the outage ends at the first reading, and nothing speaks against any step.
-void EnergyLog::record_gap(EnergySpan gap, std::optional<EnergySpan>& outage) {
+void EnergyLog::record_gap(EnergySpan gap, std::optional<EnergySpan>& outage,
+                           UtcTime::duration& stepped) {
   if (!is_clock_step(gap, rules_)) {
     outage = gap;
+    stepped = {};
   } else if (outage) {
     const UtcTime::duration step = clock_gain(gap, rules_);
+    const UtcTime::duration earlier = std::exchange(stepped, stepped + step);
     const UtcTime::duration gain = clock_gain(*outage, rules_);
     const UtcTime::duration length = outage->to.at - outage->from.at;
-    const bool is_borne_out = length + step >= 0s && (length < 0s || abs(gain + step) < abs(gain));
+    const bool is_undone = abs(stepped) / 1ms <= rules_.longest_observed / 2ms;
+    const bool is_borne_out =
+        !is_undone && length + stepped >= 0s && (length < 0s || abs(gain + stepped) < abs(gain));
     if (is_borne_out) {
       // What was read in between stays where it was booked, but is not passed on.
-      open().execute(
-          "DELETE FROM spans WHERE start_ms BETWEEN ? AND ? AND turbine = ? AND from_cycle >= ? "
-          "AND to_cycle <= ?",
-          milliseconds_of(period_of(outage->to)), milliseconds_of(period_of(gap.from)), gap.turbine,
-          outage->to.cycle.value, gap.from.cycle.value);
+      for (const UtcTime::duration shift : {UtcTime::duration{}, earlier}) {
+        open().execute(
+            "DELETE FROM spans WHERE start_ms BETWEEN ? AND ? AND turbine = ? AND from_cycle >= ? "
+            "AND to_cycle <= ?",
+            milliseconds_of(period_of({outage->to.at + shift})),
+            milliseconds_of(period_of({gap.from.at - earlier + shift})), gap.turbine,
+            outage->to.cycle.value, gap.from.cycle.value);
+      }
       gap.from.at += step;
     }
-    if (is_borne_out || outage->from.cycle == outage->to.cycle) move_end(*outage, step);
+    if (is_borne_out || outage->from.cycle == outage->to.cycle) {
+      move_end(*outage, std::exchange(stepped, {}));
+    }
   }
   if (is_believed(gap)) save(gap);
 }

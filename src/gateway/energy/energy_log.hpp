@@ -2,7 +2,8 @@
 //
 // A turbine's last meter reading is saved in the same transaction as the totals that it led to. So
 // whatever a crash or a power cut takes from the file, the next reading brings back its energy, and
-// none is counted twice.
+// none is counted twice. Only a turbine's first reading is synced, as nothing would bring that
+// back.
 //
 // The totals hold what was observed. A gap is kept as its two readings, since another gateway's
 // spans may yet split it (spans.hpp), and its energy is spread over its time only when it is read.
@@ -82,13 +83,15 @@ class EnergyLog {
     EnergyReading reading;
     std::optional<EnergySpan> open;    // that the next reading may extend
     std::optional<EnergySpan> outage;  // the last gap since the start that was no step of the clock
+    UtcTime::duration stepped{};       // the steps since, that its end has not followed
   };
   using LastReadings = std::map<TurbineId, LastReading>;
 
   Database& open();
   void change(const std::function<void(LastReadings&)>& work);
   void record(TurbineId turbine, std::span<const EnergyReading> readings, LastReadings& last);
-  void record_gap(EnergySpan gap, std::optional<EnergySpan>& outage);
+  void sync_first_readings();
+  void record_gap(EnergySpan gap, std::optional<EnergySpan>& outage, UtcTime::duration& stepped);
   void move_end(EnergySpan& outage, UtcTime::duration by);
   void remove(const EnergySpan& gap);
   void add(PeriodLength length, const EnergyRow& row);
@@ -104,6 +107,7 @@ class EnergyLog {
   std::optional<Database> database_;
   LastReadings last_;  // as committed
   UtcTime pruned_on_;  // the day
+  std::size_t synced_turbines_ = 0;
 };
 
 }  // namespace tidal::gateway
