@@ -1,6 +1,6 @@
 # NEW-28: A restore after a total loss displaces an export limit that was set since
 
-**State:** open, not reached
+**State:** fixed
 
 **Showed:** Every disk was lost, and an operator set a limit. After `tidal restore --ledgers` the gateways
 showed the limit as `unknown`, and granted no allowances. The shares stayed, so the farm kept under the limit.
@@ -9,8 +9,11 @@ But a restore is to undo nothing that the gateways know.
 **Cause:** `ExportRoutes::apply_order` ranks orders by their ordinals, which follow the cycle. Cycles began
 again with the loss, so the backup's order outranks the newer one.
 
-**Fix:** None yet. A restore should leave the backup's orders out if the gateways have one that the backup lacks.
+**Fix:** A restore leaves the backup's orders out, and says so, if the gateway's ledger or the units have an
+order that the backup lacks.
 
-**Test:** `tests/bugs/promises/repro/restore_displaces_a_newer_export_limit.sh`.
+**Test:** `Accounts.ARestoreBringsBackAnExportLimitOnlyIfNoneWasSetSince`.
 
-**Cost:** none
+**Cost:** If two backups from either side of a total loss are restored, the limit of the first stays, even if
+it is the older. The command asks just before it sends the orders, so it misses one that is given in that
+instant, or that neither its gateway nor any unit has seen yet.

@@ -20,6 +20,7 @@
 #include "apps/cli/gateway_flags.hpp"
 #include "client/terminal.hpp"
 #include "core/base/hash.hpp"
+#include "gateway/export_limit/routes.hpp"
 #include "gateway/maintenance/fleet.hpp"
 #include "gateway/monitoring/status.hpp"
 #include "gateway/orders/json.hpp"
@@ -86,6 +87,7 @@ struct BackupCounts {
   std::set<TurbineId> left_out;
   std::size_t entries = 0;
   std::size_t locks = 0;
+  bool keeps_export_limit = false;
   std::map<TurbineId, std::string> not_started;  // with who has locked it
 
   [[nodiscard]] bool print(std::string_view verb, bool json) const {
@@ -417,12 +419,20 @@ void check_rights(gateway::Client& client, const BackupFlags& flags) {
   }
 }
 
-void restore_ledgers(gateway::Client& client, const std::string& file, BackupCounts& counts) {
+// Export orders rank by the cycle in which they were given, and a total loss may take the cycles
+// back. So the backup's orders could displace any other, and are left out if there is one.
+void restore_ledgers(gateway::Client& client, const std::string& file,
+                     const gateway::KnownExportOrders& orders, BackupCounts& counts) {
   std::map<std::string, gateway::VersionVector> restored;
   read_backup(file, "restoring", [&](const Json& line) {
     if (!line.contains("ledger")) return;
-    const gateway::LogSegment segment = line.at("stretch");
-    restore_segment(client, line["ledger"], line["stretch"]);
+    gateway::LogSegment segment = line.at("stretch");
+    if (std::ranges::any_of(segment.rows, gateway::is_export_order) &&
+        !orders.includes(send_with_retries(client, "GET", gateway::export_limit_path))) {
+      std::erase_if(segment.rows, gateway::is_export_order);
+      counts.keeps_export_limit = true;
+    }
+    restore_segment(client, line["ledger"], segment);
     restored[line["ledger"]].extend(segment);
     counts.entries += segment.rows.size();
   });
@@ -433,18 +443,26 @@ bool restore(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   BackupCounts counts;
   std::optional<ValueRestore> values;
+  gateway::KnownExportOrders orders;
   read_backup(flags.file, "checking", [&](const Json& line) {
     if (flags.setpoints && line.contains("turbines")) values.emplace(client, line, counts);
-    if (flags.ledgers && line.contains("ledger") && !gateway::is_plausible(line.at("stretch"))) {
+    if (!flags.ledgers || !line.contains("ledger")) return;
+    const gateway::LogSegment segment = line.at("stretch");
+    if (!gateway::is_plausible(segment)) {
       throw InputError(flags.file + " has entries that no gateway takes; nothing was restored");
     }
+    orders.add(segment);
   });
   check_rights(client, flags);
   try {
     if (values) values->run();
-    if (flags.ledgers) restore_ledgers(client, flags.file, counts);
+    if (flags.ledgers) restore_ledgers(client, flags.file, orders, counts);
   } catch (const InputError& error) {  // which would promise that nothing has changed
     throw std::runtime_error(fmt::format("the restore is incomplete; repeat it: {}", error.what()));
+  }
+  if (counts.keeps_export_limit) {
+    clear_progress();
+    fmt::print(stderr, "The export limit was set since the backup, and stays as it is.\n");
   }
   return counts.print("Restored", flags.gateway.json());
 }

@@ -61,16 +61,23 @@ ExportOrder ordinal_of(const LedgerEntry& entry) {
   return {entry.body.value("ordinal", std::uint64_t{0})};
 }
 
+constexpr const char* no_entry = "none";
+
+std::string name_of_entry(LamportStamp stamp) {
+  return fmt::format("{:x}-{:x}", stamp.tick, stamp.log);
+}
+
+std::string name_of_ordinal(ExportOrder ordinal) { return fmt::format("-{:x}", ordinal.value); }
+
 // It also changes with an order that only the units have shown to this gateway.
 std::string name_of_order(const std::optional<LedgerEntry>& entry, const ArrayView& array,
                           LocalTime now) {
-  std::string name = entry ? fmt::format("{:x}-{:x}", entry->stamp.tick, entry->stamp.log) : "none";
+  std::string name = entry ? name_of_entry(entry->stamp) : no_entry;
   ExportOrder highest;
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     highest = std::max(highest, array.turbine(id, now).newest.export_order.value);
   }
-  if (highest > (entry ? ordinal_of(*entry) : ExportOrder{}))
-    name += fmt::format("-{:x}", highest.value);
+  if (highest > (entry ? ordinal_of(*entry) : ExportOrder{})) name += name_of_ordinal(highest);
   return name;
 }
 
@@ -96,6 +103,26 @@ std::string export_order_json(std::optional<std::int64_t> limit_w,
   Json body{{"limit_w", or_null(limit_w)}};
   if (ramp_w_s) body["ramp_w_s"] = *ramp_w_s;
   return body.dump();
+}
+
+bool is_export_order(const LedgerRow& row) { return row.kind == order_kind; }
+
+void KnownExportOrders::add(const LogSegment& segment) {
+  for (const LedgerRow& row : segment.rows) {
+    if (!is_export_order(row)) continue;
+    entries_.insert(name_of_entry({row.tick, segment.log}));
+    ordinals_.insert(name_of_ordinal(ordinal_of({.body = Json::parse(row.body)})));
+  }
+}
+
+// An older build names no order.
+bool KnownExportOrders::includes(const Json& status) const {
+  const std::string name = status.value("order", no_entry);
+  const auto is_named = [&](const std::string& entry) {
+    return name == entry ||
+           (name.starts_with(entry) && ordinals_.contains(name.substr(entry.size())));
+  };
+  return is_named(no_entry) || std::ranges::any_of(entries_, is_named);
 }
 
 ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& loop, Ledger& ledger)

@@ -3,6 +3,8 @@
 // safe there, and each turbine has saved its share.
 #pragma once
 
+#include <set>
+
 #include "gateway/http/router.hpp"
 #include "gateway/link/gateway.hpp"
 #include "gateway/store/ledger.hpp"
@@ -14,6 +16,21 @@ inline constexpr const char* export_limit_path = "/api/v1/export-limit";
 // The body to post there. No limit lifts it, and no ramp rate keeps the last one.
 std::string export_order_json(std::optional<std::int64_t> limit_w,
                               std::optional<std::int64_t> ramp_w_s);
+
+bool is_export_order(const LedgerRow& row);
+
+// The orders among some entries of the ledger, such as a backup's.
+class KnownExportOrders {
+ public:
+  void add(const LogSegment& segment);
+
+  // Whether a gateway's status names no other order, in its ledger or at the units.
+  [[nodiscard]] bool includes(const nlohmann::json& status) const;
+
+ private:
+  std::set<std::string> entries_;
+  std::set<std::string> ordinals_;
+};
 
 class ExportRoutes {
  public:

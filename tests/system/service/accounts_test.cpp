@@ -177,6 +177,44 @@ TEST_F(Accounts, ABackupIsRestoredWithItsLawItsLongEntriesAndLowerRatings) {
   EXPECT_EQ(get("/api/v1/turbines/1")["power_limit_w"], 470'000);
 }
 
+// The backup's order has an ordinal as from a site whose cycles had run for much longer.
+TEST_F(Accounts, ARestoreBringsBackAnExportLimitOnlyIfNoneWasSetSince) {
+  const std::string backup = folder_ / "backup";
+  const auto post = [&](const std::string& path, const Json& body) {
+    return gateway::Client{access_}.send("POST", "/api/v1/" + path, body.dump()).status;
+  };
+  const auto is_limit = [&](int limit_w) {
+    return get("/api/v1/export-limit")["limit_w"] == limit_w;
+  };
+  start(folder_ / "old");
+  const Json order{{"ordinal", 1LL << 52U}, {"limit_w", 700'000}, {"ramp_w_s", 0}, {"from_w", 0},
+                   {"from_cycle", 0},       {"in_service", 2},    {"numbered", 2}};
+  const Json row{{"number", 1},          {"tick", 1},
+                 {"utc_ms", 1},          {"kind", "export_limit"},
+                 {"body", order.dump()}, {"expires_utc_ms", 1LL << 42U}};
+  ASSERT_EQ(post("ledgers/accounts", {{"life", 7}, {"after", 0}, {"through", 1}, {"rows", {row}}}),
+            200);
+  for (const int gateway : {0, 1}) {
+    ASSERT_TRUE(eventually([&] {
+      const gateway::Reply reply = ask(gateway, access_.token, "/api/v1/ledgers/accounts?life=7");
+      return reply.body.find("export_limit") != std::string::npos;
+    }));
+  }
+  tidal({"backup", backup});
+  array_.reset();
+
+  start(folder_ / "unlimited");
+  tidal({"restore", backup, "--ledgers"});
+  EXPECT_TRUE(eventually([&] { return is_limit(700'000); }));
+  array_.reset();
+
+  start(folder_ / "limited");
+  ASSERT_TRUE(eventually([&] { return post("export-limit", {{"limit_w", 300'000}}) == 200; }));
+  ASSERT_TRUE(eventually([&] { return is_limit(300'000); }));
+  tidal({"restore", backup, "--ledgers"});
+  EXPECT_TRUE(is_limit(300'000));
+}
+
 TEST_F(Accounts, ARestoreThatItsCallerMayNotFinishChangesNothing) {
   start(folder_ / "run");
   tidal({"account", "add", "ada", "--role", "engineer", "--password-file", password_file});
