@@ -37,3 +37,5 @@ read `export_cap_w` to do the same.
 **Attacked:** The slow ramp and the dip were reproduced against the first bounds. The first fix of the ramp
 also hurried a derate under a limit that had room; see
 `ExportControl.LeavesADerateToTheTurbinesOwnRampWhileTheLimitHasRoom`.
+In eight simulated runs the format was raised from 10 within seconds of a new limit. Then a leader was killed,
+the law was switched and the gateways died. The checker's replay of the laws agreed, and no mean was over.

@@ -15,3 +15,5 @@ that they could have written to.
 **Test:** `system.APowerCutLosesNothingThatWasAcknowledged`, in its first cut.
 
 **Cost:** One more sync at a process's start for each such folder, off the cycle's thread.
+
+**Attacked:** The test passed with two further seeds, 4107 and 4108.

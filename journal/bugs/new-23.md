@@ -14,3 +14,5 @@ or a lock's record would go the same way.
 
 **Cost:** A gateway that starts on a disk which it can read but not sync is now one that cannot read its
 disk: it answers 503 to all but the site token, until the disk works or it is trusted.
+
+**Attacked:** The test passed with two further seeds, 4107 and 4108.

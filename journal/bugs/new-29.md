@@ -15,3 +15,6 @@ way of the third, and raised them again.
 
 **Cost:** With three or more gateways, what a dead one raised is cleared only once all the others have raised
 `gateway_lost`.
+
+**Attacked:** 30 drawn runs with four gateways cut each direction of each link with a chance of 40%. One gateway
+did not hear a turbine, and in most runs one died. No gateway had a new alarm once that had settled.

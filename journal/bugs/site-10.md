@@ -21,3 +21,5 @@ unit does not start for the first time while no gateway runs.
 onto three hosts with the newer build got units in format 11. A unit that had lost all three disks
 also took the newest format when it was forced to start. It now takes the array's:
 `AMixedUnit.ThatHasLostAllItsDisksIsForcedToStartInTheArraysFormat`.
+Eight simulated arrays in format 10 grew onto hosts with the newer build while both gateways restarted, and were
+then rolled back. Every turbine was commanded at the end.
