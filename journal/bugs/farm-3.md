@@ -15,4 +15,4 @@ its shares.
 
 **Attacked:** 80 drawn runs in the simulator gave three to six orders at three gateways, from 20 ms apart,
 with slow and fast ramps. Gateways were cut apart or from a unit, paused, and restarted with empty disks. The
-last order held within both bounds in all. Growth under a limit found [NEW-30](new-30.md).
+last order held within both bounds in all. Growth under a limit found [NEW-30](new-24.md).

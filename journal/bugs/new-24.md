@@ -1,16 +1,35 @@
-# NEW-24: A new turbine starts without a share of the export limit, and runs free if the gateways then die
+# NEW-24, NEW-25, NEW-30: New turbines run without a share of the export limit
 
 **State:** fixed
 
-**Showed:** A farm of 8 grew to 12 under an export limit. The new turbines were let start while they had
-no share, and the old ones still had an eighth each. The gateways died then, and the farm went over its limit.
+**Showed:** The last gateway died within two seconds of a growth, and the farm stayed up to 245% over its limit.
+And when the farm grew while no gateway had the order, it stayed 44 to 49% over. Both showed in the simulator
+and on real processes.
 
-**Cause:** A gateway confirms a new unit's locks without regard to the limit. `ShareWriter` writes the
-shares on its own, up to 1.5 s later. A unit that has lost all its disks likewise starts with no share.
+**Cause:** A new turbine's locks were confirmed before its share was written. A gateway that lacked the order
+gave it the others' share, and lowered none.
 
-**Fix:** That of [NEW-30](new-30.md), which is the same bug, found in the simulator.
+**Fix:** No gateway confirms the locks of a unit whose share is higher than the order allows. One that lacks the
+order passes no share to a unit that is held and has never had one. An added turbine's first start also waits
+until every older one that may be running has its lower share. And an added turbine that has never had a share
+waits until a unit of the first stage has shown whether there is a limit.
 
-**Test:** `ExportLimit.HoldsWhenTheLastGatewayFailsWhileTheFarmGrows`, and with real processes
-`tests/bugs/promises/repro/new_turbine_starts_without_a_share.sh`.
+**Test:** `ExportLimit.HoldsWhenTheLastGatewayFailsWhileTheFarmGrows`,
+`ExportLimit.KeepsNewTurbinesStoppedWhileNoGatewayHasTheOrder` and the tests of `ExportLimitOfAGrowingFarm`.
 
-**Cost:** See NEW-30.
+**Cost:** Under a limit, a unit that is new or has lost its disks starts up to 1.5 s later. If no gateway has
+the order, it waits until the limit is set again. An older turbine that the gateways cannot reach keeps new ones
+waiting until it is back or retired. With or without a limit, added turbines wait after a black start until one
+unit of the first stage reports, or for `tidal confirm-locks`. Their state is `awaiting_locks` in each case. The
+status and the alarm point to the export limit as a possible reason, but do not say which reason holds. A unit
+in format 10 is not held.
+
+**Attacked:** The first fix looked only at a turbine's own share. So a new turbine started though an older one
+had not been lowered. It also started without any share if it was the first to report after a black start, to
+gateways that lacked the order. And the status advised only what does not help, to bring back a gateway. Eight
+simulated black starts of a grown farm whose gateways lost their disks, under a limit, a lifted one or none,
+kept every promise.
+
+Two cases are not covered. A new turbine that has its share, and has a second cold start while it waits, no
+longer waits for the others' shares. And of the first stage's units only the first that reports is asked, and it
+may have lost its share with its disks; the limit then holds a new turbine only once another has been heard.

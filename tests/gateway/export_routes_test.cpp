@@ -265,6 +265,91 @@ TEST_F(ExportRoutesTest, ShowsNoLimitAndNoOutputOnceItHearsNoTurbine) {
   EXPECT_THAT(*metrics->response.body, testing::Not(HasSubstr("\ntidal_export_exceeded")));
 }
 
+class ExportLimitOfAGrowingFarm : public ExportRoutesTest {
+ protected:
+  // Turbine 2 awaits its locks, in its first cold start unless it is told otherwise.
+  void grow(std::optional<Revision> unique_through = {}) {
+    for (Machine& machine : machines) {
+      machine.array.take_stage({.new_turbines = 1});
+      machine.array.for_unit(2, [&](ScriptedArray::Replica& it) {
+        it.report.configuration.format = 11;
+        it.report.newest = {.version = {Cycle{900}, {}},
+                            .generation_id = {GenerationId{9}},
+                            .unique_through = {unique_through}};
+        it.report.newest.setpoints.run = true;
+        it.report.awaits_locks = {true};
+      });
+    }
+  }
+
+  void report_share(TurbineId id, std::int32_t share_w, ExportOrder order) {
+    for (Machine& machine : machines) {
+      machine.array.for_unit(id, [&](ScriptedArray::Replica& it) {
+        it.report.newest.version.revision = it.report.newest.version.revision + 1;
+        it.report.newest.setpoints.run = true;
+        it.report.newest.setpoints.export_share_w = {share_w};
+        it.report.newest.export_order = {order};
+      });
+    }
+  }
+
+  void set_reporting(bool reports) {
+    for (const int gateway : {0, 1}) for_replicas(gateway, [=](auto& it) { it.reports = reports; });
+  }
+
+  bool is_let_start() {
+    return std::ranges::any_of(
+        machines, [](Machine& each) { return !each.array.replica(2, 0).confirmations.empty(); });
+  }
+
+  void restart_around(const std::function<void()>& change) {
+    for (const int gateway : {0, 1}) kill(gateway);
+    change();
+    for (Machine& machine : machines) machine.array.run(3s);
+    for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  }
+};
+
+TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineStoppedUntilEveryOtherHasItsLowerShare) {
+  limit_to_half();
+  const ExportOrder order = requests(0).back().change.export_order.value;
+  restart_around([&] {
+    grow();
+    report_share(0, 165'833, order);
+    report_share(2, 165'833, order);
+  });
+  pass(3s);
+  EXPECT_FALSE(is_let_start());
+  EXPECT_EQ(status(0)["lacking"], Json::array({1}));
+  report_share(1, 165'833, order);
+  EXPECT_TRUE(until([&] { return is_let_start(); }));
+}
+
+// A black start, in which the new turbine is the first to report.
+TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineStoppedWhileOnlyUnheardUnitsKnowTheLimit) {
+  restart_around([&] {
+    for (const TurbineId id : every_turbine(2)) report_share(id, 248'750, ExportOrder{77});
+    set_reporting(false);
+    grow(Revision{});
+  });
+  pass(3s);
+  EXPECT_FALSE(is_let_start());
+  set_reporting(true);
+  pass(3s);
+  EXPECT_FALSE(is_let_start());
+  EXPECT_EQ(status(0)["state"], "unknown");
+}
+
+TEST_F(ExportLimitOfAGrowingFarm, HoldsNoTurbineBackWhereThereIsNone) {
+  restart_around([&] {
+    for (Machine& machine : machines) {
+      machine.array.for_unit(0, [](auto& it) { it.reports = false; });
+    }
+    grow(Revision{});
+  });
+  EXPECT_TRUE(until([&] { return is_let_start(); }));
+}
+
 TEST(ExportOrdinal, PutsTheLowerOfTwoSimultaneousLimitsFirstAndIsUnique) {
   EXPECT_GT(ordinal_for(Cycle{7}, 0.2, 0), ordinal_for(Cycle{7}, 0.3, 3));
   EXPECT_GT(ordinal_for(Cycle{8}, 1, 0), ordinal_for(Cycle{7}, 0, 3));

@@ -187,7 +187,8 @@ void confirm_locks(const LockFlags& flags) {
   for (const auto& [field, words] :
        {std::pair{"confirmed", "confirmed; they follow their setpoints and locks"},
         {"not_awaiting", "were not waiting"},
-        {"unknown", "still waiting, or not heard; look at them, and try again"}}) {
+        {"unknown",
+         "still waiting, or not heard; look at them and at the export limit, and try again"}}) {
     const std::vector<TurbineId> turbines = answer.at(field);
     if (turbines.empty()) continue;
     text += fmt::format("turbines {}: {}\n", selection_text(turbines, names.turbines), words);

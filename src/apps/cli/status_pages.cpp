@@ -173,7 +173,8 @@ std::string advice_on_blocked_start(const Json& turbine) {
 std::string advice_on_awaited_locks() {
   return pasteable(
       "After a cold start a turbine stays stopped until every gateway has told of its locks.\n"
-      "Bring back the gateway that is away, or see `tidal confirm-locks --help`.\n");
+      "Bring back the gateway that is away, or see `tidal confirm-locks --help`.\n"
+      "It also waits for its share of an export limit, until `tidal export-limit` is in force.\n");
 }
 
 std::string event_text(const Json& event, const SiteNames& names) {

@@ -107,14 +107,54 @@ void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
   if (is_added(turbine) && !follow_farm(turbine)) return;
   if (!has_every_entry(wait) && !is_ordered(wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
+  if (is_of_later_stage(turbine) &&
+      (may_lack_share(turbine, wait) || awaits_lower_shares(turbine))) {
+    return;
+  }
   gateway_.confirm_locks(turbine, wait.generation.id, loop_.now());
+}
+
+bool LockRestorer::is_of_later_stage(TurbineId turbine) const {
+  return !config_.earlier_stages.empty() && turbine >= config_.earlier_stages.front().turbines;
+}
+
+// The gateways may have lost the order of an export limit, which then only the older units know.
+// While none of those is heard, a turbine that has never had a share waits for one or an engineer.
+bool LockRestorer::may_lack_share(TurbineId turbine, const Wait& wait) const {
+  const VersionedSetpoints own = view_of(turbine).newest;
+  if (own.setpoints.export_share_w.value || own.export_order.value != ExportOrder{}) return false;
+  bool is_one_unknown = false;
+  for (const TurbineId other : array_.numbers().in_service()) {
+    if (is_of_later_stage(other)) break;
+    const TurbineView view = view_of(other);
+    if (view.has_setpoints) {
+      return view.newest.setpoints.export_share_w.value &&
+             view.newest.export_order.value != ExportOrder{};
+    }
+    is_one_unknown = true;
+  }
+  return is_one_unknown && !is_ordered(wait);
+}
+
+// A new turbine's share is taken from the others', so its first start waits for all that may run.
+bool LockRestorer::awaits_lower_shares(TurbineId turbine) const {
+  const VersionedSetpoints own = view_of(turbine).newest;
+  if (own.unique_through.value || !own.setpoints.export_share_w.value) return false;
+  TurbineId older = 0;  // the others of the last growth are held to the same share as this one
+  for (const EarlierStage& stage : config_.earlier_stages) {
+    if (stage.turbines < config_.turbines) older = std::max(older, stage.turbines);
+  }
+  return std::ranges::any_of(array_.numbers().in_service(), [&](TurbineId other) {
+    if (other >= older) return false;
+    const TurbineView view = view_of(other);
+    const bool is_held = view.awaits_locks || view.blocked_by != ColdStartBlock::none;
+    return !is_held && gateway_.export_controller().shares().lacks_share(view);
+  });
 }
 
 // It has never been let start, so it still has the default order to run.
 bool LockRestorer::is_added(TurbineId turbine) const {
-  if (config_.earlier_stages.empty() || turbine < config_.earlier_stages.front().turbines) {
-    return false;
-  }
+  if (!is_of_later_stage(turbine)) return false;
   const TurbineView view = view_of(turbine);
   return view.awaits_locks && !view.newest.unique_through.value && view.newest.setpoints.run;
 }

@@ -8,7 +8,7 @@
 // other gateway or for an engineer's order.
 //
 // A turbine that a stage has just added waits likewise. If the farm is stopped, it is stopped too
-// before it is confirmed.
+// before it is confirmed. Nor is it confirmed before the export limit has room for it.
 #pragma once
 
 #include "gateway/locks/recorder.hpp"
@@ -58,6 +58,9 @@ class LockRestorer {
   void restore(TurbineId turbine);
   bool follow_farm(TurbineId turbine);
   [[nodiscard]] bool is_added(TurbineId turbine) const;
+  [[nodiscard]] bool is_of_later_stage(TurbineId turbine) const;
+  [[nodiscard]] bool awaits_lower_shares(TurbineId turbine) const;
+  [[nodiscard]] bool may_lack_share(TurbineId turbine, const Wait& wait) const;
   void submit(const Submission& submission);
   void confirm_blocked_units();
   void send_ahead(const AuditEvent& event, std::string_view when);

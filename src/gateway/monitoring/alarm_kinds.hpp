@@ -111,7 +111,8 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "Tell whoever is on call by other means. Its panel, or `tidal webhook`, says why."},
     {AlarmKind::locks_unconfirmed, "locks_unconfirmed", Subject::array, Priority::high, 10s,
      "turbines stay stopped until their locks are confirmed",
-     "Bring back the gateway that is away, or have an engineer use `tidal confirm-locks`."},
+     "Bring back the gateway that is away, or have an engineer use `tidal confirm-locks`. If none "
+     "is away, see to it that `tidal export-limit` is known and in force."},
 });
 
 constexpr const AlarmTraits& traits_of(AlarmKind kind) {
