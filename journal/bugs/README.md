@@ -19,18 +19,16 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
 
 **Found since the audit**
-- `if_revision` without a generation overwrites a limit after every disk was emptied ([NEW-19](new-19.md))
 - A replica's clock fault stops a turbine whose own clock is still twice the bound away, and the checker counts one failure ([NEW-33](new-33.md))
+- A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A turbine whose time is stepped during a stop can misjudge that stop's age ([NEW-6, NEW-32](new-6.md))
 
-## Open: not reached (3)
+## Open: not reached (1)
 
 **Found since the audit**
-- A power cut at the gateways loses the energy of a turbine's first half minute ([NEW-26](new-26.md))
-- A restore after a total loss displaces an export limit that was set since ([NEW-28](new-28.md))
-- One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
+- A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
 
-## Fixed (178)
+## Fixed (184)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -205,20 +203,26 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - Gateways stop filling each other's energy gaps after both clocks were ahead ([NEW-16](new-16.md))
 - A repeat of `confirm-locks` also confirms a later cold start ([NEW-17](new-17.md))
 - A replica's clock fault soon after the turbine's can cost five cycles ([NEW-18](new-18.md))
+- `if_revision` without a generation overwrites a limit after every disk was emptied ([NEW-19](new-19.md))
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-2](new-2.md))
 - The records call a replica absent for ever, after a step that was never decided ([NEW-20](new-20.md))
 - The console's test on a phone can see the page move by one pixel ([NEW-21](new-21.md))
 - A power cut soon after a machine's first start can take all that it has saved ([NEW-22](new-22.md))
 - A gateway that crashed calls entries synced that are only in the page cache ([NEW-23](new-23.md))
-- A new turbine starts without a share of the export limit, and runs free if the gateways then die ([NEW-24](new-24.md))
-- A farm that grows after its gateways lost their ledgers exceeds its export limit ([NEW-25](new-25.md))
+- New turbines run without a share of the export limit ([NEW-24, NEW-25, NEW-30](new-24.md))
+- A power cut at the gateways loses the energy of a turbine's first half minute ([NEW-26](new-26.md))
 - A stop that the command line issues again sets its other values without their condition ([NEW-27](new-27.md))
+- A restore after a total loss displaces an export limit that was set since ([NEW-28](new-28.md))
 - With three gateways and one link cut, alarms are raised and cleared without end ([NEW-29](new-29.md))
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
-- New turbines run without a share of the export limit ([NEW-30](new-30.md))
 - A gateway that starts with a wrong clock loses the energy of its downtime ([NEW-31](new-31.md))
+- One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))
+- A revision from before every disk was emptied counts again after the next cold start ([NEW-37](new-37.md))
+- A displaced lock is taken for unlocked if the gateways restart before there is room for it ([NEW-38](new-38.md))
+- A lock of unknown outcome is taken for the holder's earlier one, and is not restored ([NEW-39](new-39.md))
 - On a phone, the page moves under a finger ([NEW-4](new-4.md))
+- A client can choose an id whose receipt is that of another request ([NEW-40](new-40.md))
 - A spare is given a replica whose host has just been drained ([NEW-5](new-5.md))
 - One OPC UA Write of many stops holds up everybody's ([NEW-7](new-7.md))
 - One OPC UA client's subscription keeps changes from the others ([NEW-8](new-8.md))

@@ -246,7 +246,7 @@ class PowerCuts:
         if name not in tokens_at(self._client, 1):
             raise Finding("a token is lost that a current gateway had")
 
-    def cut_leaving_only_the_plants_disk(self):
+    def cut_leaving_only_the_plants_disk(self, tears=False):
         """The turbine has a copy of its lock. This ends a run, since all else is forgotten."""
         site, client, plant = self._site, self._client, self._site.disks[PLANT]
 
@@ -264,7 +264,7 @@ class PowerCuts:
         once(is_confirmed, "a lock")
         saved = plant.syncs_of("store") + 2  # one save may have begun before the lock
         once(lambda: plant.syncs_of("store") >= saved, "the plant to save")
-        site.lose_power(self._draw, replaced=[*site.hosts, *GATEWAYS])
+        site.lose_power(self._draw if tears else None, replaced=[*site.hosts, *GATEWAYS])
         site.switch_on()
         if not (row := once(has_started, "a cold start")).get("locks"):
             raise Finding(f"the turbine's lock is lost: it shows {row}")
@@ -277,7 +277,7 @@ def every_cut(cuts, rounds):
         for stalls, replaces in itertools.product((True, False), repeat=2):
             cuts.cut(tears=True, stalls=stalls, replaces=replaces)
         cuts.cut(stalls=True, replaces=True)
-    cuts.cut_leaving_only_the_plants_disk()
+    cuts.cut_leaving_only_the_plants_disk(tears=True)
 
 
 # For each sync that is taken out: the paths that it is of, the episode, and how its finding begins.
