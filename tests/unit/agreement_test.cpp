@@ -421,5 +421,45 @@ TEST(ColdStartTally, TakesTheNewestGenerationThenTheNewestRevision) {
   EXPECT_EQ(cold_start.initial_state(0, {}).setpoint_state.version, (Version{{950}, {8}}));
 }
 
+// An id of zero is format 10's, or with a generation of zero an empty disk's.
+ColdStartPromise disk_of(std::uint32_t id, Cycle generation, std::uint32_t earlier_id = 0) {
+  ColdStartPromise disk{.setpoint_state = {.version = {generation, {}}}};
+  disk.setpoint_state.generation_id = {GenerationId{id}};
+  if (earlier_id != 0) disk.earlier_generations.value.push_back(GenerationId{earlier_id});
+  return disk;
+}
+
+bool disagree(const std::array<ColdStartPromise, replicas_per_unit>& disks, Cycle at_turbine) {
+  ColdStartTally tally;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    tally.add(index, Incarnation{7}, disks.at(index));
+  }
+  return tally.blocked_by({at_turbine, {}}) == ColdStartBlock::disks_disagree;
+}
+
+TEST(ColdStartTally, DoubtsTheNewestDiskIfTheOthersOrTheTurbineAreOfAnotherHistory) {
+  const ColdStartPromise shared = disk_of(1, {100});
+  const ColdStartPromise kept = disk_of(2, {500}, 1);
+  const ColdStartPromise copy = disk_of(3, {900}, 1);
+  const ColdStartPromise in_format_10 = disk_of(0, {500});
+  EXPECT_TRUE(disagree({copy, kept, kept}, {})) << "the turbine's disk is empty";
+  EXPECT_TRUE(disagree({copy, kept, kept}, {100})) << "it is old";
+  EXPECT_TRUE(disagree({copy, kept, kept}, {900})) << "it is from the same copy";
+  EXPECT_TRUE(disagree({copy, kept, shared}, {500})) << "one replica has been away";
+  EXPECT_TRUE(disagree({copy, in_format_10, in_format_10}, {500}));
+  EXPECT_TRUE(disagree({disk_of(3, {500}), kept, {}}, {500})) << "both began in one cycle";
+}
+
+TEST(ColdStartTally, TakesTheNewestDiskIfTheOthersAreOnlyBehind) {
+  const ColdStartPromise first = disk_of(1, {100});
+  const ColdStartPromise newest = disk_of(3, {900}, 1);
+  const ColdStartPromise before_the_raise = disk_of(0, {900});
+  EXPECT_FALSE(disagree({newest, first, first}, {100}));
+  EXPECT_FALSE(disagree({newest, first, disk_of(2, {500}, 1)}, {100})) << "two hardly began";
+  EXPECT_FALSE(disagree({disk_of(3, {900}), first, {}}, {900})) << "it was emptied since";
+  EXPECT_FALSE(disagree({newest, before_the_raise, before_the_raise}, {900}));
+  EXPECT_FALSE(disagree({newest, {}, {}}, {}));
+}
+
 }  // namespace
 }  // namespace tidal

@@ -104,19 +104,26 @@ ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
   return is_best_disk_unrelated(durable) ? ColdStartBlock::disks_disagree : ColdStartBlock::none;
 }
 
-// The turbine names a generation only by its cycle, which two may share.
+// A *rival* is a disk whose generation the best has never held. The turbine names a generation only
+// by its cycle, which two may share, and its disk may be from the same copy as the best. So its
+// word counts against the best before it counts for it, and does not outweigh two rivals.
 bool ColdStartTally::is_best_disk_unrelated(Version durable) const {
   const GenerationId best = best_.generation_id.value;
   const bool is_alone = best != GenerationId{} && std::ranges::count(disks_, best, &Disk::id) == 1;
   if (!is_alone || !may_best_be_a_copy_) return false;
   const Cycle generation = best_.version.generation;
-  const bool is_named_by_cycle = std::ranges::count(disks_, generation, &Disk::generation) == 1;
-  if (durable.generation == generation && is_named_by_cycle) return false;
   const auto came_before = [&](const Disk& disk) {
-    return std::ranges::count(before_best_, disk.id) > 0;
+    const bool is_before_raise = disk.id == GenerationId{} && disk.generation == generation;
+    return is_before_raise || std::ranges::count(before_best_, disk.id) > 0;
   };
-  const bool has_rival = std::ranges::count(disks_, GenerationId{}, &Disk::id) < 2;
-  return has_rival && std::ranges::none_of(disks_, came_before);
+  int rivals = 0;
+  for (const Disk& disk : disks_) {
+    if (disk.id == best || disk.generation == Cycle{} || came_before(disk)) continue;
+    if (disk.generation == durable.generation) return true;
+    ++rivals;
+  }
+  if (rivals != 1) return rivals == 2;
+  return durable.generation != generation && std::ranges::none_of(disks_, came_before);
 }
 
 GroundState ColdStartTally::initial_state(ReplicaIndex leader, const Configuration& configuration,
