@@ -122,16 +122,30 @@ But no test now plays a lost move with cycles that go back.
 | `AMove.ThatIsHalfDoneIsDropped…` | A second host restarts | Sound. It would finish the move alone, and the case would not arise |
 | Checker, P7, the old host's vote | It may decide the cycle of its own move | Sound. That cycle only, in format 11, and never as reintegrated |
 | Checker, P7, endorsements | One counts as a member's part in an admission | As strict. Both members are needed, and a leader's `absent` always came with a step or a decision. As before, the rule does not see what they agreed on |
-| Checker, P7, exchanges | A candidate may join once one other replica has decided its move | **Weaker.** It takes every move in format 11 for an exchange. A candidate whose step left the seat vacant could admit itself and pass. To close that, the step's record must say whether it seated the candidate |
+| Checker, P7, exchanges | A candidate may join once one other replica has decided its move | **Was weaker:** it took every move in format 11 for an exchange. Since ba171631 the step's record says whether it filled the seat, and any other candidate needs both members again. No test forges that record |
 | Checker, P4 and the replay | Excused cycles count as no checks. The law is told its cap | The same runs break P4, and the replay is still exact |
 | Campaign, recovery | A run that ends under a fault need not have every replica back | Sound. Only the new run with a lasting fault ends so |
-| Promise check | Three or four gateways. With those, a gateway that was cut off may lack an entry | Sound. With two it demands what it did |
+| Promise check | Three or four gateways. With those, a gateway that was cut off may lack an entry | With two it demands what it did. With more it is **weaker than the wording**: see below |
 | Console on a phone | The finger rests for 200 ms | Same assertions. But the timing changed after a failure whose cause is not proved: [NEW-21](bugs/new-21.md) |
 | Tests and scripts of `confirm-locks`, of an order to run, and of an undrain | Send the generation, or `--force` | Stricter: each test also demands that the old form is refused |
 | Script of KNOWN-3 | Kills the hosts, and does not pause them | Harder. The old form is kept, and passes |
 | The TLS handshake, the replaced host's records, the rehearsal | No skip, 25 cycles excused, and a reason demanded | Stricter |
 | Two regression tests, and the model farm | Gain a case each. Pass the export cap | Sound. Every old case stays |
 | Planted bugs | Quotations follow the code, and two name a new test | Sound. The old tests still run |
+
+Three later changes had another reader, who wrote none of them.
+
+- **A lost move with the plant's disk empty (d26e825a): as strict, within P1.** The first form's faults, seed and assertions are back,
+  beside the stale disk. The only addition is the later clock, which keeps out the cycles that go back.
+- **The seventh lock (13169980): was weaker, and is mended.** Its demands were the same, but it played one fault where it had drawn
+  from five, and no longer asked for recovery. The wait itself is right: a lock is missing, and six others keep the turbine stopped anyway.
+  But the status blamed a gateway that was away; the command line now gives this reason too, though the alarm and the console do not. The trial
+  draws its fault again, then cuts the power, and must recover with the seventh lock once one holder has unlocked.
+- **Three gateways (3e8675c6): weaker than the frozen wording.** C3 excuses a gateway "that is cut off while running". A7 and C2 say "at every
+  gateway" and excuse none, though `security.md` said "every connected gateway" even then. So a third gateway that is cut off, and refuses a saved token,
+  breaks C2 as it is worded. `may_lack` is also wider than a cut-off gateway. It excuses every gateway but the writer, whichever link is cut, until the whole
+  episode has healed. That includes one that has restarted meanwhile, which C3 expressly covers. With three or more gateways, the three
+  are therefore unchecked for a change made during a cut of the link, until it has healed. Runs with two lose nothing.
 
 ## Promises that are weaker than they were
 

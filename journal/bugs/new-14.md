@@ -18,3 +18,10 @@ would never confirm.
 
 **Cost:** In format 10 too, a cold start now waits for a report and an exchange between the gateways. While one
 is away it needs `tidal force-cold-start`.
+
+**Attacked:** With real processes, the script no longer shows it. It held with the lock at one gateway that came
+late, and an unlock straight after the start was not undone by a repeated request. Under an export limit the unit
+starts without its share, and then gets it. No unit waited for ever: not when one or both gateways came back
+with the older build, nor after a rollback. In those the locked turbine may begin to start, as P8 says. Added turbines
+were not tried. The status offered a force without a word about permits, and now has one. A force for another
+reason skips the wait: [NEW-42](new-42.md). Replicas that do not propose give their own reason as `replica_missing`.

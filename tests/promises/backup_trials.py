@@ -196,7 +196,13 @@ async def a_restore_of_six_locks_lifts_no_seventh(t):
     file = await back_up_and_lose_everything(t)
     await t.lock(0, holder="gus")
     status, text = await t.tidal("restore", file, "--setpoints", "--ledgers")
-    await t.reboot(list(t.site.address))  # with a lock that has no room, the turbine then goes on awaiting its locks
+    await t.shake(waits=False)  # after a cold start, a turbine awaits a lock that has no room
+    for _ in range(2):
+        await asyncio.sleep(5)
+        t.demand("gus" in holders(row := await t.settled(0)), f"Gus's lock is not shown in {row}")
+        t.demand(status == 1 or len(holders(row)) == 7, f"it shows {row}, but the restore exits with {status}: {text}")
+        await t.reboot(list(t.site.address))
     await asyncio.sleep(5)
-    t.demand("gus" in holders(row := await t.settled(0)), f"Gus's lock is not shown in {row}")
-    t.demand(status == 1 or len(holders(row)) == 7, f"it shows {row}, but the restore exits with {status}: {text}")
+    await t.must("/unlock", {"turbines": [0], "holder": "ann", "reason": "done"})
+    await t.whole()
+    t.demand(sorted(holders(row := await t.settled(0))) == [*names[1:], "gus"], f"with room for the seventh lock it shows {row}")

@@ -225,7 +225,7 @@ class Trial:
             if machine not in stay_down:
                 self.site.start(machine)
 
-    async def shake(self, machines=None, old=None):
+    async def shake(self, machines=None, old=None, waits=True):
         """One machine fails, and may come back with an empty disk or the old one. Or the power is cut."""
         site, machine = self.site, self.draw.choice(machines or [*self.site.hosts, *self.site.gateways])
         nodes, how = site.nodes_on(machine), self.draw.choice(["pause", "kept", "empty", "old" if old else "empty", "blackout"])
@@ -235,7 +235,8 @@ class Trial:
         else:
             disks = {node: old[node] if how == "old" else {} for node in nodes if how in ("empty", "old")}
             await self.reboot(list(site.address) if how == "blackout" else [machine], disks)
-        await self.whole()
+        if waits:
+            await self.whole()
 
     async def latch(self, turbine):
         """Has the turbine latch a safe stop, and returns the stop's name."""

@@ -153,7 +153,8 @@ std::string why_blocked(const Json& reason) {
            "a copy, its setpoints are old: empty it and restart that replica, and force nothing.\n";
   }
   if (reason == name_of(ColdStartBlock::locks_unconfirmed)) {
-    return "Its disks may lack a lock. It starts once every gateway has been heard.\n";
+    return "Its disks may lack a lock. It starts once every gateway has been heard. Force it only\n"
+           "if you have checked by your permits that nobody is at work.\n";
   }
   return "The turbine has seen saved setpoints that no disk now holds.\n";
 }
@@ -174,7 +175,8 @@ std::string advice_on_awaited_locks() {
   return pasteable(
       "After a cold start a turbine stays stopped until every gateway has told of its locks.\n"
       "Bring back the gateway that is away, or see `tidal confirm-locks --help`.\n"
-      "It also waits for its share of an export limit, until `tidal export-limit` is in force.\n");
+      "It also waits for its share of an export limit, until `tidal export-limit` is in force.\n"
+      "A turbine that lists more than six locks waits until enough of them are removed.\n");
 }
 
 std::string event_text(const Json& event, const SiteNames& names) {
