@@ -147,6 +147,20 @@ Three later changes had another reader, who wrote none of them.
   episode has healed. That includes one that has restarted meanwhile, which C3 expressly covers. With three or more gateways, the three
   are therefore unchecked for a change made during a cut of the link, until it has healed. Runs with two lose nothing.
 
+Another reader, who wrote none of them, judged the changes from 38727ff4 to af2f5f0d.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Checker, P3, conflicts | A request without the unit's present generation may conflict for any value that was ever set | **Wider than its reason.** Overwrites are judged as before, and so are refusals in a run with one generation. But the rule asks every generation of the run, so a cold start long after the answer excuses a false conflict of a request that named the right one. It was already blind to time: a later change of the value excuses one too. The promise check now judges such conflicts |
+| `ARevisionNumberThatMayHaveBeenUsedTwice…` | A revision of a lost generation now conflicts for a limit that was set before it | Right, since the old expectation was [NEW-37](bugs/new-37.md). A value that was never set is still no conflict, nor is the present generation. It is a weaker promise: see below |
+| `OrdersToRun.WithARevisionButNoGeneration…` | Demands only the advice | Sound. The unit now refuses such a start, and its new test demands that for a limit too |
+| The system tests' two operators | Send the generation | Sound, with the same demands. They no longer send a bare number, but the promise check does |
+| Checker, P7, a stop that is given back | Excuses the gap in which the turbine latches the very same stop again | Sound. A new stop or a released one does not match, and P4 is unchanged. As with its other excuses, the whole gap goes, with any cycles missed just before |
+| Planted bugs `bare-revision-lifts-a-stop`, `revision-compared-across-generations`, `overtaken-lock-has-no-entry`, `spare-too-soon` | The first moved to the unit with its rule, and the third names a new test. The others follow the code | Sound. The first three and `conflict-overlooked` were planted again, and caught |
+| `power_cut_test.py` | With the plant's sync taken out, the cut loses every unsynced byte | Sound, though **changed after it had failed**. That run tests the test, and a tear that spares the store is no fault of the system. The run with real syncs still tears |
+| `AUnit.IsBlockedByOneDiskFromAHistory…` | Runs 8 s before its stop, not 3 s | Same assertions, and it has a planted bug |
+| Trial of a seventh lock, as mended | Draws its fault, then cuts the power, and must recover after an unlock | Stricter than both earlier forms |
+
 ## Promises that are weaker than they were
 
 These come from comparing `promises.md`, `api.md`, `security.md`, `export-limit.md` and `energy.md`. Most exceptions were removed, and
@@ -161,7 +175,7 @@ These come from comparing `promises.md`, `api.md`, `security.md`, `export-limit.
 - **After a cold start, nothing runs** until the gateways or an engineer confirm the locks. There is no timeout.
 - **A stop with an id or a key** may apply up to 1.4 s after its expiry. Before, it was refused.
 - **An unlock is no longer safe to repeat** without `known_stops`, and the command line does not repeat it at another gateway.
-- **A keyed start or restart must name its stops**, and `if_revision` without `if_generation` can conflict though nothing changed.
+- **A keyed start or restart must name its stops**, and `if_revision` without the unit's present generation is a conflict for any value that was ever set. O3's "a change to another value is no conflict" holds only with that generation.
 - **A key's outcome can be unknown for an hour** after an isolated gateway loses its disk.
 - **A ramp of the export limit** takes longer in format 10 if the turbines' own ramp is slow, and a cap waits up to 12 s before it rises to its share.
 - **Energy** is booked to a wall clock that stays wrong for over a minute, and the detail takes about 200 MB, not 95 MB.
