@@ -24,4 +24,4 @@ late, and an unlock straight after the start was not undone by a repeated reques
 starts without its share, and then gets it. No unit waited for ever: not when one or both gateways came back
 with the older build, nor after a rollback. In those the locked turbine may begin to start, as P8 says. Added turbines
 were not tried. The status offered a force without a word about permits, and now has one. A force for another
-reason skips the wait: [NEW-42](new-42.md). Replicas that do not propose give their own reason as `replica_missing`.
+reason skipped the wait: [NEW-42](new-42.md). Replicas that do not propose give their own reason as `replica_missing`.

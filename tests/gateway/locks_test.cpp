@@ -476,6 +476,20 @@ TEST_F(MaintenanceLocks, AreSentAheadOfAColdStartInFormat10OnceEveryGatewayIsBac
   EXPECT_EQ(replica.requests.front().change.lock.value.front(), lock_id_of("olga"));
 }
 
+TEST_F(MaintenanceLocks, AreConfirmedInFormat10ByNoForceThatDoesNotSaySo) {
+  kill(1);
+  block_cold_start(true);
+  report(1, [](Report& it) { it.blocked_by = ColdStartBlock::locks_unconfirmed; });
+  pass(1s);
+  const std::vector<GenerationId>& confirmations = machines[0].array.replica(1, 0).confirmations;
+  const std::size_t before = confirmations.size();
+  EXPECT_EQ(force_cold_start(0), 409);
+  const Json order{{"formation", 900}, {"revision", 1}, {"confirm_locks", true}};
+  EXPECT_EQ(call(0, "POST", "turbines/1/reform", order).status, 202);
+  pass(100ms);
+  EXPECT_EQ(confirmations.size(), before + 1);
+}
+
 TEST_F(MaintenanceLocks, AreRestoredInPlaceOfSixOldHoldersButOfNoOpenLock) {
   lock(olga, "divers");
   lock(otto, "oil");

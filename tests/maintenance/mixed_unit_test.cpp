@@ -82,6 +82,29 @@ TEST_F(AMixedUnit, InFormat10ColdStartsOnlyOnceAGatewayHasConfirmedItsLocks) {
   EXPECT_EQ(format(), older.newest);
 }
 
+TEST_F(AMixedUnit, InFormat10AwaitsItsLocksEvenIfItsColdStartIsForced) {
+  restart_all(false, {older, older, older});
+  rig.hold_for_locks();
+  gateway.set_confirms_at_once(false);
+  rig.restart(2, true);
+  rig.stall(2, 1h);
+  rig.restart(0, true);
+  restart(1, true, newer);
+  ASSERT_EQ(view().blocked_by, ColdStartBlock::replica_missing);
+  const auto force = [&] {
+    return gateway.force_cold_start(Rig::unit, view().best_available.version, now());
+  };
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_TRUE(force());
+    run(2s);
+    ASSERT_EQ(view().blocked_by, ColdStartBlock::locks_unconfirmed);
+  }
+  ASSERT_TRUE(force());
+  gateway.confirm_locks(Rig::unit, {}, now());
+  run(1s);
+  EXPECT_EQ(view().reintegrated_replicas, 2);
+}
+
 TEST_F(AMixedUnit, FirstColdStartsInTheNewestFormatThatAllThreeSpeak) {
   restart_all(false, {newer, newer, newer});
   EXPECT_EQ(format(), newest_format);

@@ -173,14 +173,20 @@ function BlockedColdStart({ id, hold }: { id: number; hold: NonNullable<Unit["ho
     disks_disagree: "the disk that seems newest may be an old copy, which should be emptied",
     locks_unconfirmed: "a gateway that has not been heard may know of a lock",
   }[reason];
+  const awaitsLocks = reason === "locks_unconfirmed";
   const facts = {
     "Starts from": `${describeValues(hold)} (revision ${revision})`,
-    Risk: "Newer setpoints may have been saved. If so, they are lost for good.",
+    Risk: awaitsLocks
+      ? "Somebody may hold a lock, and be at the turbine."
+      : "Newer setpoints may have been saved. If so, they are lost for good.",
   };
   const force = () =>
     attempt(
       `A cold start of turbine ${turbineName(id)} is ordered`,
-      callAny(`/turbines/${id}/reform`, { method: "POST", body: { formation, revision } }),
+      callAny(`/turbines/${id}/reform`, {
+        method: "POST",
+        body: { formation, revision, ...(awaitsLocks && { confirm_locks: true }) },
+      }),
     );
   return (
     <div class="operate">

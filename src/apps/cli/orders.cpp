@@ -287,16 +287,22 @@ bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen
     const Json status = Json::parse(body_of(client.get(path)));
     return !status.contains("hold") && status.value("whole_replicas", 0) > 0;
   };
+  // Only a wait for the locks that was shown beforehand is overridden.
+  const Json reason =
+      Json::parse(body_of(client.get(path))).value("/hold/reason"_json_pointer, Json{});
+  Json order = Json::parse(gateway::to_json(seen));
+  if (reason == name_of(ColdStartBlock::locks_unconfirmed)) order["confirm_locks"] = true;
   bool has_started = false;
   for (int attempt = 0; !has_started && attempt < attempts; ++attempt) {
-    if (blocked_at() == seen) client.post(path + "/reform", gateway::to_json(seen));
+    if (blocked_at() == seen) client.post(path + "/reform", order.dump());
     std::this_thread::sleep_for(retry_period);
     has_started = is_deciding();
   }
   flags.print(client.get(path), flags.with_names(turbine_page));
   if (!has_started) {
     fmt::print(stderr,
-               "the unit has not started; it needs two replicas that can reach each other\n");
+               "the unit has not started; it needs two replicas that can reach each other, and its "
+               "locks confirmed\n");
   }
   return has_started;
 }

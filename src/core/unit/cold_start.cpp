@@ -177,6 +177,7 @@ bool ColdStart::is_needed(const ReplicaContext& replica) const {
 ColdStartBlock ColdStart::blocked_by(const ReplicaContext& replica) const {
   const Cycle now = replica.cycle();
   if (replica.persister.cycle() + limits::watchdog_cycles > now) return ColdStartBlock::none;
+  if (forced_ && found_ == ColdStartBlock::locks_unconfirmed) return found_;
   const bool someone_restarted =
       !replica.agreement.is_member() || replica.detector.joining(now) > 0;
   const bool lacks_one = !replica.hears_both_peers() || has_waited_in_vain();
@@ -243,12 +244,12 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   const std::optional<Format> format = choose_format(replica, endpoint);
   configuration.format = format.value_or(0);
 
-  const ColdStartBlock block =
-      lost_a_host ? ColdStartBlock::setpoints_lost : find_block(replica, endpoint, format);
+  ColdStartBlock block = lost_a_host ? ColdStartBlock::setpoints_lost
+                                     : tally_.blocked_by(replica.sample.feedback.durable);
+  const bool forced = is_forced_from_these && block != ColdStartBlock::none;
+  if (forced || block == ColdStartBlock::none) block = find_block(replica, endpoint, format);
   found_ = block == ColdStartBlock::replica_missing ? ColdStartBlock::none : block;
-  const bool is_blocked = block != ColdStartBlock::none;
-  const bool forced = is_blocked && is_forced_from_these;
-  if ((is_blocked && !forced) || !format) {
+  if (block != ColdStartBlock::none || !format) {
     if (found_ == ColdStartBlock::setpoints_lost)
       replica.count_branch(Branch::blocked_by_lost_setpoints);
     agreement.withdraw_prepare();
@@ -281,11 +282,11 @@ std::optional<Format> ColdStart::choose_format(const ReplicaContext& replica,
 }
 
 // A state in format 10 cannot hold its turbine (interlock.hpp), so the cold start itself waits. But
-// no confirmation comes while the site has a gateway of the older build.
+// no confirmation comes while the site has a gateway of the older build. A force is about the
+// disks, and does not end this wait.
 ColdStartBlock ColdStart::find_block(const ReplicaContext& replica, const Endpoint& endpoint,
                                      std::optional<Format> format) const {
-  const ColdStartBlock of_disks = tally_.blocked_by(replica.sample.feedback.durable);
-  if (of_disks != ColdStartBlock::none || !format) return of_disks;
+  if (!format) return ColdStartBlock::none;
   const bool can_be_confirmed = replica.build.formats.speaks(LocksConfirmed::new_in) &&
                                 !has_heard_an_older_gateway(replica.topology, endpoint);
   const bool waits = *format < LocksConfirmed::new_in && has_locks_elsewhere(replica) &&
@@ -293,8 +294,11 @@ ColdStartBlock ColdStart::find_block(const ReplicaContext& replica, const Endpoi
   return waits ? ColdStartBlock::locks_unconfirmed : ColdStartBlock::none;
 }
 
+// If the force has lapsed meanwhile, the unit shows again why it needed one.
 void ColdStart::on_locks_confirmed(Cycle now) {
-  if (found_ == ColdStartBlock::locks_unconfirmed) confirmed_until_ = now + limits::watchdog_cycles;
+  if (found_ != ColdStartBlock::locks_unconfirmed) return;
+  confirmed_until_ = now + limits::watchdog_cycles;
+  if (!is_forced(now)) forced_.reset();
 }
 
 // A node that misses the message is soon alone in its time, and steps to the others. If all three

@@ -218,15 +218,16 @@ Submission parse_parameters(std::string_view body, const TurbineNumbers& turbine
   return complete(fields, tuning, turbines);
 }
 
-Version parse_forced_cold_start(std::string_view body) {
+ForcedColdStart parse_forced_cold_start(std::string_view body) {
   Fields fields{body};
   const auto generation = fields.ordinal<Cycle>("formation", 0);
   const auto revision = fields.ordinal<Revision>("revision", 0);
+  const bool confirms_locks = fields.flag("confirm_locks").value_or(false);
   fields.expect_no_more();
   if (!generation || !revision) {
     throw InputError("give the formation and revision from the turbine's `hold`");
   }
-  return {*generation, *revision};
+  return {{*generation, *revision}, confirms_locks};
 }
 
 std::string_view action_of(const Change& change) {

@@ -23,7 +23,12 @@ Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbin
                              const Ratings& ratings);
 Submission parse_restart(std::string_view body, const TurbineNumbers& turbines);
 Submission parse_parameters(std::string_view body, const TurbineNumbers& turbines);
-Version parse_forced_cold_start(std::string_view body);
+struct ForcedColdStart {
+  Version seen;
+  bool confirms_locks = false;
+};
+
+ForcedColdStart parse_forced_cold_start(std::string_view body);
 
 // The end of the path that takes such a change, and the body to post there.
 std::string_view action_of(const Change& change);

@@ -163,9 +163,17 @@ void OrderRoutes::answer(const Respond& respond, const Result& result) {
 
 void OrderRoutes::post_forced_cold_start(const Call& call) {
   const auto turbine = static_cast<TurbineId>(call.index("turbine", gateway_.view().turbines()));
-  const Version seen = parse_forced_cold_start(call.request.body);
+  const ForcedColdStart order = parse_forced_cold_start(call.request.body);
+  const Version seen = order.seen;
   const char* why = "the turbine's `hold` does not show this formation and revision; look again";
   if (!gateway_.is_blocked_at(turbine, seen, call.now)) throw HttpError(HttpStatus::conflict, why);
+  const TurbineView view = gateway_.view().turbine(turbine, call.now);
+  const bool awaits_locks = view.blocked_by == ColdStartBlock::locks_unconfirmed;
+  if (awaits_locks && !order.confirms_locks) {
+    throw HttpError(HttpStatus::conflict,
+                    "a gateway that is away may know of a lock; bring it back, or make sure that "
+                    "nobody is at the turbine and add `\"confirm_locks\": true`");
+  }
   if (prepare_cold_start_) prepare_cold_start_(call, turbine);
 
   const auto force = [=, this, respond = call.respond](const AuditLog::Conclude& conclude) {
@@ -173,10 +181,12 @@ void OrderRoutes::post_forced_cold_start(const Call& call) {
       respond(problem_response(HttpStatus::conflict, why));
       return conclude({AuditOutcome::refused, why});
     }
+    if (awaits_locks) gateway_.confirm_locks(turbine, {}, loop_.now());
     respond(json_response(to_json(seen), HttpStatus::accepted));
-    conclude({AuditOutcome::done, "the unit was ordered to start from these setpoints"});
+    std::string detail = "the unit was ordered to start from these setpoints";
+    if (awaits_locks) detail += ", with only the locks that this gateway knows of";
+    conclude({AuditOutcome::done, detail});
   };
-  const TurbineView view = gateway_.view().turbine(turbine, call.now);
   call.audit({.action = "turbines.reform",
               .turbines = {turbine},
               .before = versioned_json(view.newest),
