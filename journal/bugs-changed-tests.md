@@ -181,3 +181,6 @@ These come from comparing `promises.md`, `api.md`, `security.md`, `export-limit.
 - **Energy** is booked to a wall clock that stays wrong for over a minute, and the detail takes about 200 MB, not 95 MB.
 
 The last seven are the price of a fix, or limits that were there before and are now written down.
+
+The seventh lock's trial, as mended, was read again: it draws its fault, demands the same after each of two cold starts, and
+then demands recovery, so it is stricter than both earlier forms. The excuse for three gateways is [NEW-50](bugs/new-50.md).

@@ -23,12 +23,13 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A turbine whose time is stepped during a stop can misjudge that stop's age ([NEW-6, NEW-32](new-6.md))
 
-## Open: not reached (1)
+## Open: not reached (2)
 
 **Found since the audit**
 - A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
+- A third gateway that is cut from the other two refuses a token that they have saved, and lacks their logbook entries ([NEW-50](new-50.md))
 
-## Fixed (184)
+## Fixed (185)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -223,6 +224,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A lock of unknown outcome is taken for the holder's earlier one, and is not restored ([NEW-39](new-39.md))
 - On a phone, the page moves under a finger ([NEW-4](new-4.md))
 - A client can choose an id whose receipt is that of another request ([NEW-40](new-40.md))
+- In format 10, a forced cold start can start a turbine whose lock is only at a gateway that is away ([NEW-42](new-42.md))
 - A spare is given a replica whose host has just been drained ([NEW-5](new-5.md))
 - One OPC UA Write of many stops holds up everybody's ([NEW-7](new-7.md))
 - One OPC UA client's subscription keeps changes from the others ([NEW-8](new-8.md))
