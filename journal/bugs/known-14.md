@@ -17,5 +17,5 @@ the default limits.
 **Attacked:** A gateway hung during the growth, so the new unit was held, and not yet stopped. After
 a power cut it no longer counted as new, and made 499 kW in a stopped farm. The stop is now sent at
 once, without waiting for the other gateway:
-`MaintenanceLocks.DoNotDelayTheStopOfATurbineThatIsAddedToAStoppedFarm`. A second cold start in the
-few cycles before that stop is saved would still get past it.
+`MaintenanceLocks.DoNotDelayTheStopOfATurbineThatIsAddedToAStoppedFarm`. A second cold start before
+that stop is saved still gets past it: [NEW-44](new-44.md).

@@ -21,7 +21,7 @@ unit take any later lock opens another entry. A displaced holder clears the line
 **Cost:** Format 11: 1 to 25 bytes in each proposal, report, answer and store. A lock adds a ledger
 row from each gateway for each other holder. The lineage cannot clear a
 lock that was taken in format 10, or before three later generations that each took a lock. If the
-gateway's record of the unlock is lost too, such a lock is still restored.
+gateway's record of the unlock is lost too, such a lock is still restored: [NEW-46](new-46.md).
 
 **Attacked:** For a lock that was never unlocked and is not restored. Two ways were found and fixed:
 displacement with a restart ([NEW-38](new-38.md)), and an unknown outcome with old disks ([NEW-39](new-39.md)).

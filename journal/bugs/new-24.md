@@ -30,6 +30,6 @@ gateways that lacked the order. And the status advised only what does not help, 
 simulated black starts of a grown farm whose gateways lost their disks, under a limit, a lifted one or none,
 kept every promise.
 
-Two cases are not covered. A new turbine that has its share, and has a second cold start while it waits, no
-longer waits for the others' shares. And of the first stage's units only the first that reports is asked, and it
-may have lost its share with its disks; the limit then holds a new turbine only once another has been heard.
+A second cold start ended the wait for the others' shares: [NEW-49](new-49.md). If the gateways have lost the
+order, and every unit that they hear has lost its share with its disks, nothing that they can reach knows of the
+limit. It then holds a new turbine only once another unit has been heard.

@@ -16,7 +16,7 @@ after it.
 
 **Cost:** What was read while the clock was wrong, a minute at least, stays at the time that it showed. So
 does the downtime, if the gateway or the site restarts again before the correction: 4 of 120 drawn runs with
-both faults were over 0.5% off, at that gateway only.
+both faults were over 0.5% off, at that gateway only ([NEW-47](new-47.md)).
 
 **Attacked:** A clock that was corrected in two steps still lost up to 60% of the day, since each step was
 judged alone. Their sum now counts: `EnergyOnDisk.AnOutageKeepsItsEnergyThoughTheClockIsCorrectedInTwoSteps`.

@@ -16,3 +16,7 @@ taken over only by the second rule.
 
 **Attacked:** Of three gateways the first was taken out, and the last given its number, in one edit.
 Both kept their folders, and the token was still listed.
+
+Each start wrote `address` again without a sync, so a power cut could empty it. It is now written only when it
+changes: `AGatewaysFolder.KeepsItsAddressUntouchedAtARestart`. That write is not synced, so that a hung disk keeps
+no gateway from starting. If a power cut takes it, the folder is as one of an older build until the next start.

@@ -325,6 +325,40 @@ TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineStoppedUntilEveryOtherHasItsLo
   EXPECT_TRUE(until([&] { return is_let_start(); }));
 }
 
+TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineWaitingForTheOthersThroughASecondColdStart) {
+  limit_to_half();
+  const ExportOrder order = requests(0).back().change.export_order.value;
+  restart_around([&] {
+    grow(Revision{1});
+    report_share(0, 165'833, order);
+    report_share(2, 165'833, order);
+  });
+  pass(3s);
+  EXPECT_FALSE(is_let_start());
+  report_share(1, 165'833, order);
+  EXPECT_TRUE(until([&] { return is_let_start(); }));
+}
+
+// The turbine may have run for years, and the other may have lost its power for good.
+TEST_F(ExportLimitOfAGrowingFarm, LetsAnEngineerConfirmALaterColdStartBesideAnUnheardTurbine) {
+  limit_to_half();
+  const ExportOrder order = requests(0).back().change.export_order.value;
+  restart_around([&] {
+    grow(Revision{1});
+    report_share(0, 165'833, order);
+    report_share(2, 165'833, order);
+    for (Machine& machine : machines) {
+      machine.array.for_unit(1, [](auto& it) { it.reports = false; });
+    }
+  });
+  pass(3s);
+  EXPECT_FALSE(is_let_start());
+  const Json generation = call(0, "GET", "turbines/2").body["generation"];
+  call(0, "POST", "confirm-locks",
+       {{"turbines", {2}}, {"reason", "1 is dead"}, {"if_generation", generation}});
+  EXPECT_TRUE(is_let_start());
+}
+
 // A black start, in which the new turbine is the first to report.
 TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineStoppedWhileOnlyUnheardUnitsKnowTheLimit) {
   restart_around([&] {

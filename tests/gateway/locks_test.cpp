@@ -365,6 +365,23 @@ TEST_F(MaintenanceLocks, ThatTheDiskLacksGoAheadOfAForcedColdStartAndAreRepeated
   EXPECT_THAT(requests(1, 1), IsEmpty());
 }
 
+TEST_F(MaintenanceLocks, StayRemovedThoughAGatewayThatMissedTheUnlockForcesAColdStart) {
+  lock(olga, "divers");
+  pass(200ms);
+  kill(1);
+  post(olga, "unlock", one);
+  const VersionedSetpoints saved = unit().newest;
+  kill(0);
+  block_cold_start(true);
+  report(1, [&](Report& it) { it.newest = saved; });
+  start(1, /*waits=*/false);
+  pass(6s);
+  const Json seen{{"formation", 900}, {"revision", saved.version.revision.value}};
+  ASSERT_EQ(call(1, "POST", "turbines/1/reform", seen).status, 202);
+  ASSERT_TRUE(until([&] { return !machines[1].array.replica(1, 0).overrides.empty(); }));
+  EXPECT_THAT(requests(1, 1), IsEmpty());
+}
+
 // After one more cold start, nothing would show that its order to run is only the default.
 TEST_F(MaintenanceLocks, DoNotDelayTheStopOfATurbineThatIsAddedToAStoppedFarm) {
   post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});

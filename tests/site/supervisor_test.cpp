@@ -85,6 +85,16 @@ TEST_F(AGatewaysFolder, IsKeptWhenTheGatewaysChangePlaces) {
   EXPECT_EQ(start(1), "gateway-0");
 }
 
+// A power cut could leave a file that has just been written again empty.
+TEST_F(AGatewaysFolder, KeepsItsAddressUntouchedAtARestart) {
+  start(0);
+  const std::filesystem::path file = data / "gateway-0" / "address";
+  last_write_time(file, last_write_time(file) - std::chrono::hours{1});
+  const auto written = last_write_time(file);
+  start(0);
+  EXPECT_TRUE(last_write_time(file) == written);
+}
+
 TEST_F(AGatewaysFolder, IsNotTakenByAnotherThatSharesItsDisk) {
   fill("gateway-1");
   EXPECT_EQ(start(0), "");

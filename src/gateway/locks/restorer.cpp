@@ -108,7 +108,7 @@ void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
   if (!has_every_entry(wait) && !is_ordered(wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
   if (is_of_later_stage(turbine) &&
-      (may_lack_share(turbine, wait) || awaits_lower_shares(turbine))) {
+      (may_lack_share(turbine, wait) || awaits_lower_shares(turbine, wait))) {
     return;
   }
   gateway_.confirm_locks(turbine, wait.generation.id, loop_.now());
@@ -136,10 +136,12 @@ bool LockRestorer::may_lack_share(TurbineId turbine, const Wait& wait) const {
   return is_one_unknown && !is_ordered(wait);
 }
 
-// A new turbine's share is taken from the others', so its first start waits for all that may run.
-bool LockRestorer::awaits_lower_shares(TurbineId turbine) const {
+// A new turbine's share is taken from the others', so it waits for all that may run. After a later
+// cold start nothing shows whether it has run before, so an engineer may vouch for the unheard.
+bool LockRestorer::awaits_lower_shares(TurbineId turbine, const Wait& wait) const {
   const VersionedSetpoints own = view_of(turbine).newest;
-  if (own.unique_through.value || !own.setpoints.export_share_w.value) return false;
+  if (!own.setpoints.export_share_w.value) return false;
+  const bool skips_unheard = own.unique_through.value && is_ordered(wait);
   TurbineId older = 0;  // the others of the last growth are held to the same share as this one
   for (const EarlierStage& stage : config_.earlier_stages) {
     if (stage.turbines < config_.turbines) older = std::max(older, stage.turbines);
@@ -147,6 +149,7 @@ bool LockRestorer::awaits_lower_shares(TurbineId turbine) const {
   return std::ranges::any_of(array_.numbers().in_service(), [&](TurbineId other) {
     if (other >= older) return false;
     const TurbineView view = view_of(other);
+    if (skips_unheard && !view.has_setpoints) return false;
     const bool is_held = view.awaits_locks || view.blocked_by != ColdStartBlock::none;
     return !is_held && gateway_.export_controller().shares().lacks_share(view);
   });
@@ -226,10 +229,13 @@ void LockRestorer::confirm_blocked_units() {
   }
 }
 
-// The replicas keep the request, and decide it in their first cycle.
+// The replicas keep the request, and decide it in their first cycle. A disk in format 11 needs
+// none, and may have had the unlock: its unit holds the turbine, and `restore` goes by its lineage.
 void LockRestorer::send_ahead(const AuditEvent& event, std::string_view when) {
   const TurbineId turbine = event.turbines.front();
-  const LockSet on_disk = view_of(turbine).best_available.locks.value;
+  const VersionedSetpoints best = view_of(turbine).best_available;
+  if (best.generation_id.value != GenerationId{}) return;
+  const LockSet& on_disk = best.locks.value;
   const Change change = relock_change(on_disk, table_.open_locks(turbine));
   const std::set<LockId> added = added_by(change, on_disk);
   if (added.empty()) return;

@@ -59,7 +59,7 @@ class LockRestorer {
   bool follow_farm(TurbineId turbine);
   [[nodiscard]] bool is_added(TurbineId turbine) const;
   [[nodiscard]] bool is_of_later_stage(TurbineId turbine) const;
-  [[nodiscard]] bool awaits_lower_shares(TurbineId turbine) const;
+  [[nodiscard]] bool awaits_lower_shares(TurbineId turbine, const Wait& wait) const;
   [[nodiscard]] bool may_lack_share(TurbineId turbine, const Wait& wait) const;
   void submit(const Submission& submission);
   void confirm_blocked_units();

@@ -65,23 +65,30 @@ void set_aside_if_foreign(const std::filesystem::path& folder, std::uint32_t sit
   std::ofstream{folder / site_file} << site_id << ' ' << site_id << '\n';
 }
 
+constexpr const char* owner_file = "address";
+
+std::string owner_of(const std::filesystem::path& folder) {
+  std::string address;
+  std::ifstream{folder / owner_file} >> address;
+  return address;
+}
+
 // A gateway's folder is named by its number, which changes when the config loses or gains an
 // earlier gateway. So the folder says whose it is, and a gateway that finds none under its number
 // takes its own back, or else one under a number that the config no longer has.
 void claim_gateway_folder(std::uint16_t gateway, const std::filesystem::path& folder,
                           std::uint32_t site_id, const Schedule& schedule) {
-  constexpr const char* owner_file = "address";
   const std::string address = to_string(schedule.gateways[gateway]);
   std::error_code broken;  // a gateway without a disk must still relay a stop order
   for (std::size_t number = 0; number < limits::gateways && !exists(folder, broken); ++number) {
     const std::filesystem::path other = folder.parent_path() / gateway_folder_name(number);
-    std::string owner;
-    std::ifstream{other / owner_file} >> owner;
-    if (owner == address || number >= schedule.gateways.size()) rename(other, folder, broken);
+    const bool is_its = owner_of(other) == address;
+    if (is_its || number >= schedule.gateways.size()) rename(other, folder, broken);
   }
   set_aside_if_foreign(folder, site_id);
   create_directories(folder, broken);
-  std::ofstream{folder / owner_file} << address << '\n';
+  // The file is not synced, so a power cut could empty one that had been written again.
+  if (owner_of(folder) != address) std::ofstream{folder / owner_file} << address << '\n';
 }
 
 // A plant's turbines, retired or not, by the stage that added them.
