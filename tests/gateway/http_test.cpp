@@ -135,6 +135,7 @@ TEST(TheServer, AnswersWhatItHasTakenAfterItIsClosed) {
   EXPECT_THROW(gateway.connect(""), boost::system::system_error);
   gateway.answer(RequestOutcome::saved, Reason::none);
   EXPECT_TRUE(result.get().succeeded());
+  gateway.close();  // the client can have the answer before the server sees that its write is done
   EXPECT_TRUE(gateway.close());
 }
 
