@@ -184,3 +184,6 @@ The last seven are the price of a fix, or limits that were there before and are 
 
 The seventh lock's trial, as mended, was read again: it draws its fault, demands the same after each of two cold starts, and
 then demands recovery, so it is stricter than both earlier forms. The excuse for three gateways is [NEW-50](bugs/new-50.md).
+
+`TheServer.AnswersWhatItHasTakenAfterItIsClosed` makes one more call before its last demand, which is unchanged. It is as strict:
+the demand is that the server is idle once it has answered, and not that it knows so before its client does.

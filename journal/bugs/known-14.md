@@ -18,4 +18,4 @@ the default limits.
 a power cut it no longer counted as new, and made 499 kW in a stopped farm. The stop is now sent at
 once, without waiting for the other gateway:
 `MaintenanceLocks.DoNotDelayTheStopOfATurbineThatIsAddedToAStoppedFarm`. A second cold start before
-that stop is saved still gets past it: [NEW-44](new-44.md).
+that stop is saved still got past it: [NEW-44](new-44.md).

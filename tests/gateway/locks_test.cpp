@@ -401,6 +401,26 @@ TEST_F(MaintenanceLocks, DoNotDelayTheStopOfATurbineThatIsAddedToAStoppedFarm) {
   EXPECT_THAT(array.replica(2, 0).confirmations, IsEmpty());
 }
 
+TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineOfAStoppedFarmAfterItsSecondColdStart) {
+  post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});
+  for (const int gateway : {0, 1}) kill(gateway);
+  for (Machine& machine : machines) {
+    machine.array.take_stage({.new_turbines = 1});
+    machine.array.for_unit(2, [](ScriptedArray::Replica& it) {
+      it.report.configuration.format = 11;
+      it.report.newest = {.version = {Cycle{900}, {}},
+                          .generation_id = {GenerationId{9}},
+                          .unique_through = {Revision{}}};
+      it.report.newest.setpoints.run = true;
+      it.report.awaits_locks = {true};
+    });
+  }
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  ASSERT_TRUE(until([&] { return !requests(0, 2).empty(); }));
+  EXPECT_EQ(requests(0, 2).front().change.run, false);
+  EXPECT_THAT(machines[0].array.replica(2, 0).confirmations, IsEmpty());
+}
+
 TEST_F(MaintenanceLocks, KeepAKeyedStartFromWaitingAtAUnitThatIsAboutToColdStart) {
   lock(olga, "divers");
   block_cold_start(true);

@@ -103,7 +103,7 @@ bool LockRestorer::has_every_entry(const Wait& wait) const {
 }
 
 void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
-  // First, since after another cold start the turbine would no longer count as added.
+  // First, since after another cold start and a change it would no longer count as added.
   if (is_added(turbine) && !follow_farm(turbine)) return;
   if (!has_every_entry(wait) && !is_ordered(wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
@@ -155,15 +155,20 @@ bool LockRestorer::awaits_lower_shares(TurbineId turbine, const Wait& wait) cons
   });
 }
 
-// It has never been let start, so it still has the default order to run.
+// It still has the default order to run: it has never been let start, or has had no change but for
+// its first share of the export limit.
 bool LockRestorer::is_added(TurbineId turbine) const {
   if (!is_of_later_stage(turbine)) return false;
   const TurbineView view = view_of(turbine);
-  return view.awaits_locks && !view.newest.unique_through.value && view.newest.setpoints.run;
+  const VersionedSetpoints& own = view.newest;
+  const Revision untouched{own.setpoints.export_share_w.value ? 1U : 0U};
+  const bool has_had_no_order = !own.unique_through.value || own.version.revision <= untouched;
+  return view.awaits_locks && has_had_no_order && own.setpoints.run;
 }
 
 // True if an added turbine may run: if another is known to be ordered to, or there is no other.
-// While none is known at all, it waits for that or for an engineer.
+// While none is known at all, it waits for that or for an engineer. One that may have run before
+// is stopped only once all the others are known to be.
 bool LockRestorer::follow_farm(TurbineId turbine) {
   bool is_one_stopped = false;
   bool is_one_unknown = false;
@@ -173,7 +178,9 @@ bool LockRestorer::follow_farm(TurbineId turbine) {
     if (view.has_setpoints && view.newest.setpoints.run) return true;
     (view.has_setpoints ? is_one_stopped : is_one_unknown) = true;
   }
-  if (!is_one_stopped) return !is_one_unknown || is_ordered(waits_.at(turbine));
+  const bool may_have_run = view_of(turbine).newest.unique_through.value.has_value();
+  if (is_one_unknown && (may_have_run || !is_one_stopped)) return is_ordered(waits_.at(turbine));
+  if (!is_one_stopped) return true;
   if (restoring_.contains(turbine)) return false;
   trail_.record({.action = "setpoints",
                  .turbines = {turbine},
