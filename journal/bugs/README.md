@@ -23,13 +23,16 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A turbine whose time is stepped during a stop can misjudge that stop's age ([NEW-6, NEW-32](new-6.md))
 
-## Open: not reached (2)
+## Open: not reached (5)
 
 **Found since the audit**
 - A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
+- Two accounts whose names have the same hash share their locks, if both are made just as the gateways are cut apart ([NEW-45](new-45.md))
+- A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
+- A gateway's downtime loses its energy, if the gateway starts with a wrong clock and restarts before that is corrected ([NEW-47](new-47.md))
 - A third gateway that is cut from the other two refuses a token that they have saved, and lacks their logbook entries ([NEW-50](new-50.md))
 
-## Fixed (185)
+## Fixed (188)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -225,6 +228,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - On a phone, the page moves under a finger ([NEW-4](new-4.md))
 - A client can choose an id whose receipt is that of another request ([NEW-40](new-40.md))
 - In format 10, a forced cold start can start a turbine whose lock is only at a gateway that is away ([NEW-42](new-42.md))
+- A turbine that is added to a stopped farm is let start, if it cold-starts again before its stop is saved ([NEW-44](new-44.md))
+- A forced cold start brings a removed lock back, though the disks have the unlock ([NEW-48](new-48.md))
+- A new turbine that cold-starts a second time no longer waits for the others to lower their shares ([NEW-49](new-49.md))
 - A spare is given a replica whose host has just been drained ([NEW-5](new-5.md))
 - One OPC UA Write of many stops holds up everybody's ([NEW-7](new-7.md))
 - One OPC UA client's subscription keeps changes from the others ([NEW-8](new-8.md))
