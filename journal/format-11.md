@@ -71,7 +71,10 @@ fixes in the unit take effect only once the format has been raised to 11.
 ## Seeds
 
 Of 20,000 fresh seeds on 82d56edd, 11 failed, all on P4. Ten were [NEW-6](bugs/new-6.md), and pass
-now. One is [NEW-18](bugs/new-18.md).
+now. One was [NEW-18](bugs/new-18.md).
+
+Of 20,000 more on 8b97e7c8, with lasting faults drawn too, 8 failed. Three are [NEW-53](bugs/new-53.md) and one is
+[NEW-54](bugs/new-54.md).
 
 ## Wrong guesses
 

@@ -23,7 +23,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A turbine whose time is stepped during a stop can misjudge that stop's age ([NEW-6, NEW-32](new-6.md))
 
-## Open: not reached (5)
+## Open: not reached (7)
 
 **Found since the audit**
 - A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
@@ -31,6 +31,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
 - A gateway's downtime loses its energy, if the gateway starts with a wrong clock and restarts before that is corrected ([NEW-47](new-47.md))
 - A third gateway that is cut from the other two refuses a token that they have saved, and lacks their logbook entries ([NEW-50](new-50.md))
+- A turbine without a share stays stopped while no gateway has the export order, and the status does not name that reason ([NEW-53](new-53.md))
+- A sound disk can be taken for an old copy, so that a cold start needs an engineer ([NEW-54](new-54.md))
 
 ## Fixed (188)
 
