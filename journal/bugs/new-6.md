@@ -18,6 +18,8 @@ from a pause in which the replicas' time steps back. So no rule on those is exac
 - A step forward *during* a wait is taken for a pause. The stop can latch early, which is safe but breaks P4. Seed
   3623140155458826 does so, and `tests/bugs/sim/repro/two_clock_jumps_latch_a_young_stop.py`. Counting wakes instead was the first
   rule, and released a stop late.
+  Seeds 3529561868344780 (a step of 15 ms in a wait) and 3529561868355916 (a step of 494 ms in the wait that another step began)
+  do so too. They latch 20 and 10 ms earlier than without that step.
 - A pause in an *opened* cycle counts only through the cycle numbers. If the replicas' time also steps back during that stop, it can be
   released late, by the smaller of the pause and the step. That was so before, too.
 
