@@ -22,6 +22,6 @@ setpoints that are neither stops nor timed: for one or two writes, or up to a se
 **Attacked:** 900 hand-backs with one fault of any host at any moment. In 6, a replica that stays restarted within 30 ms. It and the
 newcomer then both asked to join, so the unit cold-started and the stop latched. The member that is left now has 40 cycles to finish the
 move first, and admits the other only then (`AMove.OutlivesAQuickRestartOfEitherReplicaThatStays`). A cold start that is needed just
-after a move comes that much later. A death together with a missed proposal is [NEW-36](new-36.md).
+after a move comes that much later. A death together with a missed proposal is [NEW-36](new-36.md), and what remains of it [NEW-43](new-43.md).
 Slow disks under 300 setpoints a second held no move up for good. About 1,200 hand-backs with up to three faults, most then with a power
 cut and a lost disk, and some in format 10 or with an older plant, lost no setpoint and made no second history.

@@ -59,6 +59,25 @@ TEST(AMove, OutlivesAQuickRestartOfEitherReplicaThatStays) {
   }
 }
 
+// The replica that leaves misses the exchange, for up to ten cycles, or its vote is lost.
+TEST(AMove, OutlivesADeathWhileTheReplicaThatLeavesIsAway) {
+  for (const std::string_view fault :
+       {R"(do = "pause")", R"(do = "cut")", R"(do = "cut", one_way = true)"}) {
+    for (const int host : {1, 2}) {
+      for (int after_ms = 15; after_ms < 60; after_ms += 5) {
+        const auto run =
+            play(fmt::format(R"({{at_s = 0.1, do = "cut", target = "host:0", for_ms = 1000}},
+                                {{at_s = 3, do = "hand_back", target = "host:0"}},
+                                {{at_s = {}, {}, target = "spare:0", for_ms = 100}},
+                                {{at_s = {}, do = "kill", target = "host:{}"}})",
+                             3 + (after_ms - 2) / 1e3, fault, 3 + after_ms / 1e3, host),
+                 {.duration_s = 4.5, .spares = 1});
+        EXPECT_TRUE(run.report.kept_running()) << fault << " " << host << " " << after_ms;
+      }
+    }
+  }
+}
+
 TEST(AMove, IsFinishedOrNotBegunIfEitherDiskBreaks) {
   for (const int host : {1, 2}) {
     for (int after_ms = 0; after_ms < 150; after_ms += 10) {

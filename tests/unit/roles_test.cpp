@@ -73,12 +73,12 @@ class Roles : public testing::Test {
 };
 
 TEST_F(Roles, ALeaderProposesOnceInEachCycleThatHasASample) {
-  EXPECT_EQ(Leader::duty(replicas[0]), Leader::Duty::propose_next_value);
+  EXPECT_EQ(Leader{}.duty(replicas[0]), Leader::Duty::propose_next_value);
   EXPECT_EQ(cycle_of(propose()), cycle);
-  EXPECT_EQ(Leader::duty(replicas[0]), Leader::Duty::none);
+  EXPECT_EQ(Leader{}.duty(replicas[0]), Leader::Duty::none);
 
   replicas[0].round = Round{replicas[0].timetable, cycle + 1};
-  EXPECT_EQ(Leader::duty(replicas[0]), Leader::Duty::none);
+  EXPECT_EQ(Leader{}.duty(replicas[0]), Leader::Duty::none);
 }
 
 TEST_F(Roles, ALeaderStandsDownInTheThirdCycleThatTheTurbineHasNotHeardIt) {
@@ -144,8 +144,8 @@ TEST_F(Roles, ALearnerIsReintegratedOnlyOnceItsDiskHasTheSetpoints) {
 TEST_F(Roles, TheSuccessorsTakeOverInTurnAndOnePromiseElects) {
   decide_a_cycle();
   ColdStart cold_start;
-  EXPECT_EQ(Takeover::slot(replicas[1], cold_start, false), Slot::first_takeover);
-  EXPECT_EQ(Takeover::slot(replicas[2], cold_start, false), Slot::second_takeover);
+  EXPECT_EQ(Takeover::slot(replicas[1], cold_start, Leader{}), Slot::first_takeover);
+  EXPECT_EQ(Takeover::slot(replicas[2], cold_start, Leader{}), Slot::second_takeover);
   Takeover::prepare(replicas[1], cold_start, Slot::first_takeover);
 
   Takeover acceptor;
@@ -153,7 +153,7 @@ TEST_F(Roles, TheSuccessorsTakeOverInTurnAndOnePromiseElects) {
   const std::optional<ArrayTime> due = acceptor.promise_time(replicas[2], cold_start);
   ASSERT_EQ(due, replicas[2].round.proposal_overdue_at());
   acceptor.promise(replicas[2], Learner{}, due.value());
-  EXPECT_EQ(Takeover::slot(replicas[2], cold_start, false), std::nullopt) << "it has yielded";
+  EXPECT_EQ(Takeover::slot(replicas[2], cold_start, Leader{}), std::nullopt) << "it has yielded";
 
   EXPECT_EQ(Takeover::on_promise(replicas[1], frame_from(2), sent_by<Promise>(2).value()),
             Takeover::PromiseEffect::elected);

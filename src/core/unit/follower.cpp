@@ -68,6 +68,7 @@ void Follower::on_forwarded_proposal(const ReplicaContext& replica, const Propos
 const Proposal* Follower::take_proposal(Cycle now, Cycle latest) {
   if (!is_pending_ || cycle_of(proposal_) > latest) return nullptr;
   is_pending_ = false;
+  if (is_exchange(proposal_)) return &proposal_;  // its leader proposes nothing else meanwhile
   // An older one than this could extend no horizon.
   return now - cycle_of(proposal_) > limits::lead_time_cycles ? nullptr : &proposal_;
 }
@@ -83,6 +84,13 @@ Acceptance Follower::consider(ReplicaContext& replica) const {
     replica.round.miscomputed = owner_of(proposal_.epoch);
   }
   return acceptance;
+}
+
+bool Follower::is_repeated_exchange(const ReplicaContext& replica) const {
+  const Agreement& agreement = replica.agreement;
+  return is_exchange(proposal_) && agreement.is_decided() &&
+         agreement.accepted().epoch == proposal_.epoch &&
+         agreement.accepted().hash == proposal_.hash;
 }
 
 // Datagrams are most of what a controller costs. In the steady state the leader hears of the vote

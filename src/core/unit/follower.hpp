@@ -29,6 +29,8 @@ class Follower {
   // horizon.
   const Proposal* take_proposal(Cycle now, Cycle latest);
   Acceptance consider(ReplicaContext& replica) const;
+  // Whether the proposal is an exchange that it has already accepted, whose vote must go again.
+  [[nodiscard]] bool is_repeated_exchange(const ReplicaContext& replica) const;
   void vote(ReplicaContext& replica, Endpoint& endpoint, const Status& status);
 
   // A proposal that came by way of the other follower is accepted, so that this replica can save

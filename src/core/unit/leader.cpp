@@ -11,6 +11,7 @@ namespace {
 
 constexpr int troubled_cycles_to_stand_down = 3;
 constexpr int steady_cycles_to_sleep = 50;  // see journal/three-wakes.md
+constexpr int cycles_to_insist_on_exchange = 10;
 
 // Logs what the step from `base` to the accepted value has done.
 void log_step(ReplicaContext& replica, const GroundState& base, const Requests& requests) {
@@ -40,8 +41,8 @@ void log_step(ReplicaContext& replica, const GroundState& base, const Requests& 
   }
   if (after.configuration != before.configuration) {
     const auto moved = moved_replica(before.configuration, after.configuration);
-    const bool is_exchange = moved && !is_vacant(state.membership.members[*moved]);
-    replica.log.push_back(Configured{hash, after.configuration, {is_exchange}});
+    const bool exchanged = moved && !is_vacant(state.membership.members[*moved]);
+    replica.log.push_back(Configured{hash, after.configuration, {exchanged}});
   }
   for (const Event& event : replica.membership_log.on_step(base.membership, state)) {
     replica.log.push_back(event);
@@ -125,10 +126,11 @@ void Leader::check_health(ReplicaContext& replica) {
   }
 }
 
-Leader::Duty Leader::duty(const ReplicaContext& replica) {
+Leader::Duty Leader::duty(const ReplicaContext& replica) const {
   const Agreement& agreement = replica.agreement;
   if (!agreement.is_leading() || !replica.has_sample() || replica.is_cycle_decided())
     return Duty::none;
+  if (awaits_exchange(replica)) return Duty::none;
   const AcceptedValue& value = agreement.accepted();
   if (value.state.cycle < replica.cycle()) return Duty::propose_next_value;
   const bool is_adopted = value.state.cycle == replica.cycle() &&
@@ -206,8 +208,14 @@ void Leader::propose(ReplicaContext& replica, Endpoint& endpoint,
 // A Prepare shows that its sender lacks the proposal, which may only be slow. A promise would leave
 // the next cycle without a leader if the proposal then arrived first. A second copy of the proposal
 // serves the sender as well, and two trips sooner.
+//
+// An undecided exchange is repeated in later cycles too. The replica that leaves has no use for a
+// promise. One that stays gets it in the end, in case it cannot accept the step.
 bool Leader::repeat_proposal(ReplicaContext& replica, const Prepare& prepare) const {
-  if (!replica.round.proposed || replica.is_cycle_decided()) return false;
+  const bool insists = awaits_exchange(replica) &&
+                       (owner_of(prepare.epoch) == proposal_.inputs->admission->replica ||
+                        replica.cycle() <= cycle_of(proposal_) + cycles_to_insist_on_exchange);
+  if (!insists && (!replica.round.proposed || replica.is_cycle_decided())) return false;
   if (prepare.cycle != replica.cycle() || prepare.cold_start) return false;
   const Epoch epoch = proposal_.epoch;
   if (replica.agreement.promised() != epoch || prepare.promised > epoch) return false;
@@ -225,6 +233,11 @@ void Leader::repeat_command(ReplicaContext& replica) const {
   if (cosignature_->epoch != value.epoch || cosignature_->hash != value.hash) return;
   replica.send(turbine_node_index,
                MajorityCommand{command(replica), cosignature_->signer, cosignature_->signature});
+}
+
+// The vote may be what was lost, and a replica that has accepted its own exchange sends no Prepare.
+void Leader::repeat_exchange(ReplicaContext& replica) const {
+  if (awaits_exchange(replica) && !replica.round.proposed) replica.broadcast(proposal_);
 }
 
 Command Leader::command(const ReplicaContext& replica) const {
@@ -302,6 +315,12 @@ void Leader::on_following() {
 void Leader::on_reincarnation() {
   stood_down_ = false;
   cosignature_.reset();
+}
+
+bool Leader::awaits_exchange(const ReplicaContext& replica) const {
+  const Agreement& agreement = replica.agreement;
+  return is_exchange(proposal_) && agreement.is_member() && !agreement.is_decided() &&
+         agreement.promised() == proposal_.epoch && agreement.accepted().hash == proposal_.hash;
 }
 
 bool Leader::is_designated(const ReplicaContext& replica) const {

@@ -53,7 +53,7 @@ class Leader {
   // ---- In each cycle, in this order ----
 
   void check_health(ReplicaContext& replica);
-  [[nodiscard]] static Duty duty(const ReplicaContext& replica);
+  [[nodiscard]] Duty duty(const ReplicaContext& replica) const;
   [[nodiscard]] Inputs inputs_of_cycle(const ReplicaContext& replica, bool is_healthy) const;
 
   // Without inputs, proposes the accepted value again under this leader's epoch.
@@ -63,6 +63,7 @@ class Leader {
   // Answers a Prepare with this cycle's proposal, if that will do. Returns whether it has.
   bool repeat_proposal(ReplicaContext& replica, const Prepare& prepare) const;
   void repeat_command(ReplicaContext& replica) const;
+  void repeat_exchange(ReplicaContext& replica) const;
 
   // ---- Events ----
 
@@ -80,6 +81,8 @@ class Leader {
   // Whether the membership names this replica as the leader. After a handover that is so before it
   // has an epoch of its own.
   [[nodiscard]] bool is_designated(const ReplicaContext& replica) const;
+  // Whether its latest proposal is an exchange that still lacks a vote, and can still get one.
+  [[nodiscard]] bool awaits_exchange(const ReplicaContext& replica) const;
   [[nodiscard]] bool has_stood_down() const { return stood_down_; }
   [[nodiscard]] const Proposal& proposal() const { return proposal_; }  // its latest
 

@@ -190,6 +190,10 @@ std::optional<Admission> successor(const ReplicaContext& replica, const Endpoint
   return Admission{*moved, *incarnation};
 }
 
+bool is_exchange(const Proposal& proposal) {
+  return proposal.inputs && proposal.inputs->reconfiguration && proposal.inputs->admission;
+}
+
 // The admission takes the room of a pending order in the proposal.
 bool may_exchange(const ReplicaContext& replica, ReplicaIndex moved) {
   const SetpointState& base = replica.agreement.accepted().state.setpoint_state;

@@ -23,6 +23,8 @@
 //   - Every cold start needs the turbine's samples. So its disk can stand in for the failed one in
 //     step 3.
 //   - The step itself admits the candidate. Step 4 is then only to attest to that.
+//   - The old host can vote for no later step. So the leader builds on this one only when it is
+//     decided, and until then repeats it, however old it gets.
 //
 // A cold start that finds a move half done carries it on, so an Assignment is never taken back.
 // The model in spec/ loses a setpoint if any of these steps is left out.
@@ -76,6 +78,8 @@ std::optional<Configuration> outdating(const ReplicaContext& replica, Cycle riva
 // For the leader: the candidate that this change can admit in exchange for the replica it moves.
 std::optional<Admission> successor(const ReplicaContext& replica, const Endpoint& endpoint,
                                    const std::optional<Configuration>& change);
+
+bool is_exchange(const Proposal& proposal);
 
 // For the leader: whether both replicas that stay have saved all that is decided.
 bool may_exchange(const ReplicaContext& replica, ReplicaIndex moved);

@@ -92,7 +92,7 @@ void Replica::follow(Cycle latest) {
   if (acceptance == Acceptance::mismatched) {
     divergence_.on_mismatch(owner_of(proposal->epoch), context_.cycle());
   }
-  if (acceptance != Acceptance::accepted) return;
+  if (acceptance != Acceptance::accepted && !follower_.is_repeated_exchange(context_)) return;
 
   learn(*proposal);
   leader_.forward_orders(context_);
@@ -107,7 +107,7 @@ void Replica::follow(Cycle latest) {
 }
 
 void Replica::lead() {
-  const Leader::Duty duty = Leader::duty(context_);
+  const Leader::Duty duty = leader_.duty(context_);
   if (duty == Leader::Duty::none) return;
   const bool is_new = duty == Leader::Duty::propose_next_value;
   leader_.propose(context_, endpoint_, is_new ? std::optional{gather_inputs()} : std::nullopt,
@@ -169,7 +169,7 @@ void Replica::take_over(ArrayTime time) {
   const std::optional<ArrayTime> due = takeover_.promise_time(context_, cold_start_);
   if (due && time >= *due) takeover_.promise(context_, learner_, time);
 
-  const std::optional<Slot> slot = Takeover::slot(context_, cold_start_, leader_.has_stood_down());
+  const std::optional<Slot> slot = Takeover::slot(context_, cold_start_, leader_);
   if (slot && time >= context_.round.time_of(*slot)) {
     Takeover::prepare(context_, cold_start_, *slot);
   }
@@ -193,6 +193,7 @@ bool Replica::is_done(ArrayTime time) const {
 void Replica::close(LocalTime now) {
   context_.round.closed = true;
   leader_.repeat_command(context_);
+  leader_.repeat_exchange(context_);
   leader_.forward_confirmation(context_);
   takeover_.answer_non_member(context_);
   context_.detector.count_silence(context_.cycle());
@@ -269,7 +270,7 @@ Wake Replica::next_wake(ArrayTime time) const {
   };
   consider(round.start_of(Slot::vote));
   consider(takeover_.promise_time(context_, cold_start_));
-  if (const auto slot = Takeover::slot(context_, cold_start_, leader_.has_stood_down())) {
+  if (const auto slot = Takeover::slot(context_, cold_start_, leader_)) {
     consider(round.time_of(*slot));
   }
   return {.at = clock_.when(next), .on_datagram = true};

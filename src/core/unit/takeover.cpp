@@ -39,14 +39,16 @@ bool needs_cold_start(const ReplicaContext& replica, const ColdStart& cold_start
 // it prepares in the proposal's own slot. If it has had its try, it gets another after the other
 // two.
 std::optional<Slot> Takeover::slot(const ReplicaContext& replica, const ColdStart& cold_start,
-                                   bool has_stood_down) {
+                                   const Leader& leader) {
   const Round& round = replica.round;
   if (!replica.has_sample() || replica.is_cycle_decided()) return std::nullopt;
   if (round.yielded || replica.agreement.is_leading()) return std::nullopt;
   if (needs_cold_start(replica, cold_start)) return cold_start.slot(replica);
   if (!replica.agreement.is_member() || replica.agreement.is_exchanged()) return std::nullopt;
+  // The replica that leaves would promise, and could then no longer accept its exchange.
+  if (leader.awaits_exchange(replica)) return std::nullopt;
 
-  const bool has_tried = has_stood_down || round.proposed || round.prepared_in;
+  const bool has_tried = leader.has_stood_down() || round.proposed || round.prepared_in;
   const std::array by_rank{has_tried ? Slot::third_takeover : Slot::proposal, Slot::first_takeover,
                            Slot::second_takeover};
   const Slot slot = by_rank[succession_rank(replica.membership(), replica.self.index)];

@@ -17,6 +17,7 @@
 
 #include "core/unit/cold_start.hpp"
 #include "core/unit/context.hpp"
+#include "core/unit/leader.hpp"
 
 namespace tidal {
 
@@ -32,7 +33,7 @@ class Takeover {
 
   // The slot in which this replica is to send a Prepare, if it has reason to.
   [[nodiscard]] static std::optional<Slot> slot(const ReplicaContext& replica,
-                                                const ColdStart& cold_start, bool has_stood_down);
+                                                const ColdStart& cold_start, const Leader& leader);
   static void prepare(ReplicaContext& replica, ColdStart& cold_start, Slot slot);
   static PromiseEffect on_promise(ReplicaContext& replica, const Delivery& frame,
                                   const Promise& promise);
