@@ -91,12 +91,14 @@ bool proposed_again(const UnitEvidence& evidence, ReplicaIndex index, TrueTime s
 }
 
 // While the turbine is silent, a member's part in an admission is its endorsement. A leader records
-// the same event only along with a step.
-bool endorsed(const UnitEvidence& evidence, ReplicaIndex index, TrueTime since,
+// the same event only along with a step. An endorser needs no synchronized clock, so the cycle that
+// it writes down may be far ahead.
+bool endorsed(const UnitRun& run, ReplicaIndex index, TrueTime since,
               const Recorded<Event>& admitted) {
-  return std::ranges::any_of(evidence.events, [&](const Recorded<Event>& event) {
+  return std::ranges::any_of(run.evidence.events, [&](const Recorded<Event>& event) {
     return event.kind == EventKind::absent && event.index == index &&
-           event.subject == admitted.index && event.at >= since && event.cycle < admitted.cycle;
+           event.subject == admitted.index && event.at >= since &&
+           std::min(event.cycle, run.timeline.cycle_at(event.at)) < admitted.cycle;
   });
 }
 
@@ -146,7 +148,7 @@ void check_admitters(const UnitRun& run, Findings& findings) {
       return took_part(evidence.steps, other, start, event.cycle) ||
              took_part(evidence.decisions, other, start, event.cycle) ||
              proposed_again(evidence, other, start, event.cycle) ||
-             endorsed(evidence, other, start, event);
+             endorsed(run, other, start, event);
     };
     const bool cold_started =
         std::ranges::any_of(evidence.cold_starts, [&](const auto& cold_start) {
