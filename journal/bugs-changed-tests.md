@@ -147,7 +147,7 @@ Three later changes had another reader, who wrote none of them.
   episode has healed. That includes one that has restarted meanwhile, which C3 expressly covers. With three or more gateways, the three
   are therefore unchecked for a change made during a cut of the link, until it has healed. Runs with two lose nothing.
 
-Another reader, who wrote none of them, judged the changes from 38727ff4 to af2f5f0d.
+Another reader, who wrote none of them, judged the changes from 38727ff4 to af2f5f0d, and the last three below.
 
 | Test | What changed | Verdict |
 |---|---|---|
@@ -160,6 +160,11 @@ Another reader, who wrote none of them, judged the changes from 38727ff4 to af2f
 | `power_cut_test.py` | With the plant's sync taken out, the cut loses every unsynced byte | Sound, though **changed after it had failed**. That run tests the test, and a tear that spares the store is no fault of the system. The run with real syncs still tears |
 | `AUnit.IsBlockedByOneDiskFromAHistory…` | Runs 8 s before its stop, not 3 s | Same assertions, and it has a planted bug |
 | Trial of a seventh lock, as mended | Draws its fault, then cuts the power, and must recover after an unlock | Stricter than both earlier forms |
+| Checker, P7, an endorser whose clock has jumped | An endorsement also counts if its true time is before the admission | Sound. One that really came later passes no more easily, and both members are still needed |
+| `TheServer.AnswersWhatItHasTakenAfterItIsClosed` | Asks the server's thread once more, **after it had failed by chance** | Sound. The same assertion, and no wait |
+| `roles_test.cpp` | Follows two signatures | The same expectations |
+
+That reader then changed the promise check's judge in three places, which nobody else has read: see [its results](../tests/promises/results.md), from seed 20301.
 
 ## Promises that are weaker than they were
 
