@@ -192,3 +192,6 @@ then demands recovery, so it is stricter than both earlier forms. The excuse for
 
 `TheServer.AnswersWhatItHasTakenAfterItIsClosed` makes one more call before its last demand, which is unchanged. It is as strict:
 the demand is that the server is idle once it has answered, and not that it knows so before its client does.
+
+Two changes to `tests/promises/judge.py` were read again. O7 dates an answer that is repeated word for word by its first
+arrival, and X1 no longer counts an excused window as checked. Neither passes anything that a gateway newly says.

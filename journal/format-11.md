@@ -44,26 +44,29 @@ three cycles at most. That matters only with a full law memory, six locks and pa
 
 ## What all the fixes cost
 
-e275f5e0 against b9568b87, in turn, three runs each, on one VM with 32 cores of an AMD EPYC that ran
+e275f5e0 against 62f2880c, in turn, three runs each, on one VM with 32 cores of an AMD EPYC that ran
 nothing else. Each run is `build/tidal drill scenarios/calm.toml`, and then `leaders-killed.toml`.
-Every run kept every promise, and latched no stop.
+Every run kept every promise, and latched no stop. The last column is an earlier comparison, of b9568b87.
 
-| | Before | After |
-|---|---|---|
-| Calm: controller cores | 7.20, 7.07, 6.71 | 7.44, 6.64, 7.95 |
-| Calm: plant cores | 1.53, 1.54, 1.46 | 1.59, 1.41, 1.67 |
-| Calm: gateway cores | 0.79, 0.77, 0.71 | 0.85, 0.74, 0.88 |
-| Calm: unserved per million | 0, 0, 58 | 0, 0, 0 |
-| Calm: setpoint in effect, p99, ms | 44.4, 44.1, 43.9 | 45.0, 43.8, 45.4 |
-| Calm: memory of a controller, KiB | 271, 271, 272 | 291, 290, 291 |
-| Calm: steal, s | 11.7, 2.6, 2.2 | 5.0, 0.8, 8.3 |
-| Leaders killed: missed for each | 0, 0, 0 | 0, 0, 0 |
-| Leaders killed: unserved per million | 0, 0, 0 | 0, 0, 175 |
-| Leaders killed: all reintegrated, p99, ms | 401, 403, 403 | 406, 403, 404 |
-| Leaders killed: setpoint answered, p99, ms | 21, 19, 24 | 30, 19, 35 |
+| | Before | After | Earlier: before; after |
+|---|---|---|---|
+| Calm: controller cores | 7.61, 6.70, 7.45 | 7.34, 7.43, 7.37 | 7.20, 7.07, 6.71; 7.44, 6.64, 7.95 |
+| Calm: plant cores | 1.69, 1.41, 1.62 | 1.45, 1.50, 1.49 | 1.53, 1.54, 1.46; 1.59, 1.41, 1.67 |
+| Calm: gateway cores | 0.87, 0.73, 0.80 | 0.85, 0.87, 0.87 | 0.79, 0.77, 0.71; 0.85, 0.74, 0.88 |
+| Calm: unserved per million | 0, 0.4, 0 | 0, 0, 0 | 0, 0, 58; 0, 0, 0 |
+| Calm: setpoint in effect, p99, ms | 45.4, 43.9, 44.4 | 44.9, 45.3, 45.1 | 44.4, 44.1, 43.9; 45.0, 43.8, 45.4 |
+| Calm: memory of a controller, KiB | 273, 271, 271 | 293, 294, 294 | 271, 271, 272; 291, 290, 291 |
+| Calm: steal, s | 50.9, 1.0, 8.5 | 1.6, 3.0, 1.5 | 11.7, 2.6, 2.2; 5.0, 0.8, 8.3 |
+| Leaders killed: controller cores | 8.42, 7.32, 7.47 | 7.96, 8.36, 8.38 | |
+| Leaders killed: missed for each | 0, 0, 0 | 0, 0, 0 | 0, 0, 0; 0, 0, 0 |
+| Leaders killed: unserved per million | 0, 0, 0 | 13, 0, 0 | 0, 0, 0; 0, 0, 175 |
+| Leaders killed: all reintegrated, p99, ms | 403, 403, 404 | 406, 402, 407 | 401, 403, 403; 406, 403, 404 |
+| Leaders killed: setpoint answered, p99, ms | 27, 19, 20 | 27, 30, 25 | 21, 19, 24; 30, 19, 35 |
+| Leaders killed: setpoint in effect, p99, ms | 48, 44, 44 | 51, 51, 47 | |
 
-So the median of the controllers' CPU is 5% higher, within runs that differ by more, and their memory
-is 7% higher. The 175 were not traced. For the time to start, see [CORE-12](bugs/core-12.md).
+Steal raises the CPU time, and the older build met more of it. Between runs with little steal, the controllers
+take about 10% more CPU, and 8% more memory. While leaders are killed, a setpoint takes about 7 ms longer. The 13
+and the 175 were not traced. For the time to start, see [CORE-12](bugs/core-12.md).
 
 Format 9 is no longer spoken, so a site must have raised its format to 10 before it upgrades. Most
 fixes in the unit take effect only once the format has been raised to 11.
@@ -74,7 +77,7 @@ Of 20,000 fresh seeds on 82d56edd, 11 failed, all on P4. Ten were [NEW-6](bugs/n
 now. One was [NEW-18](bugs/new-18.md).
 
 Of 20,000 more on 8b97e7c8, with lasting faults drawn too, 8 failed. Three are [NEW-53](bugs/new-53.md) and one is
-[NEW-54](bugs/new-54.md).
+[NEW-54](bugs/new-54.md). Two are [NEW-6](bugs/new-6.md), and the others [NEW-55](bugs/new-55.md) and [NEW-56](bugs/new-56.md).
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (7)
+## Open: tried, and not fixed in full (8)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
@@ -21,20 +21,23 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 **Found since the audit**
 - A replica's clock fault stops a turbine whose own clock is still twice the bound away, and the checker counts one failure ([NEW-33](new-33.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
+- A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A turbine whose time is stepped during a stop can misjudge that stop's age ([NEW-6, NEW-32](new-6.md))
 
-## Open: not reached (7)
+## Open: not reached (9)
 
 **Found since the audit**
-- A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
 - Two accounts whose names have the same hash share their locks, if both are made just as the gateways are cut apart ([NEW-45](new-45.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
 - A gateway's downtime loses its energy, if the gateway starts with a wrong clock and restarts before that is corrected ([NEW-47](new-47.md))
 - A third gateway that is cut from the other two refuses a token that they have saved, and lacks their logbook entries ([NEW-50](new-50.md))
+- A gateway that starts with an empty disk can list a removed lock for a moment ([NEW-51](new-51.md))
 - A turbine without a share stays stopped while no gateway has the export order, and the status does not name that reason ([NEW-53](new-53.md))
 - A sound disk can be taken for an old copy, so that a cold start needs an engineer ([NEW-54](new-54.md))
+- A released stop comes back from a replica's old disk, and the checker then expects a plant with a full disk to have saved it ([NEW-55](new-55.md))
+- A restarted turbine latches a new stop if one replica cannot tell whether it had one, and another has lost its disk ([NEW-56](new-56.md))
 
-## Fixed (188)
+## Fixed (190)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -224,6 +227,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A gateway that starts with a wrong clock loses the energy of its downtime ([NEW-31](new-31.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))
+- A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
 - A revision from before every disk was emptied counts again after the next cold start ([NEW-37](new-37.md))
 - A displaced lock is taken for unlocked if the gateways restart before there is room for it ([NEW-38](new-38.md))
 - A lock of unknown outcome is taken for the holder's earlier one, and is not restored ([NEW-39](new-39.md))
@@ -234,6 +238,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A forced cold start brings a removed lock back, though the disks have the unlock ([NEW-48](new-48.md))
 - A new turbine that cold-starts a second time no longer waits for the others to lower their shares ([NEW-49](new-49.md))
 - A spare is given a replica whose host has just been drained ([NEW-5](new-5.md))
+- The checker misses an endorsement by a replica whose clock has jumped ahead ([NEW-52](new-52.md))
 - One OPC UA Write of many stops holds up everybody's ([NEW-7](new-7.md))
 - One OPC UA client's subscription keeps changes from the others ([NEW-8](new-8.md))
 - A keyed repeat of an unlock or an export limit undoes a later order ([NEW-9](new-9.md))

@@ -8,7 +8,8 @@
 namespace tidal {
 namespace {
 
-constexpr int seconds_per_sea = 40;  // a start from rest takes about half of it
+constexpr int seconds_per_sea = 40;   // a start from rest takes about half of it
+constexpr int longest_seconds = 400;  // a storm may be too strong for a start at first
 constexpr double loss = 0.002;
 
 class Trial {
@@ -65,15 +66,16 @@ class Trial {
 void print_history(SeaProfile profile, int horizon_cycles) {
   Trial trial{profile, horizon_cycles};
   const CommandRecord& obeyed = trial.rig().last_obeyed();
-  bool generated = false;
-  for (int second = 0; second < seconds_per_sea; ++second) {
+  int generated = 0;  // seconds
+  for (int second = 0;
+       second < (generated >= seconds_per_sea / 2 ? seconds_per_sea : longest_seconds); ++second) {
     trial.run_a_second();
-    generated |= obeyed.actuation.mode == Mode::generating;
+    if (obeyed.actuation.mode == Mode::generating) ++generated;
     fmt::print("cycle {} revision {} pitch {} torque {} history {:016x}\n", obeyed.cycle.value,
                obeyed.revision.value, obeyed.actuation.pitch_mdeg, obeyed.actuation.torque_nm,
                static_cast<std::uint64_t>(trial.rig().history()));
   }
-  ensure(generated && obeyed.revision > Revision{},
+  ensure(generated >= seconds_per_sea / 2 && obeyed.revision > Revision{},
          "a unit that never generates, or takes no setpoint, proves little");
 }
 

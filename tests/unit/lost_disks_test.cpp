@@ -183,7 +183,9 @@ TEST_F(AUnit, GivesALatchedStopBackToATurbineThatHasLostIt) {
 }
 
 TEST_F(AUnit, KeepsItsCopyOfALatchedStopThroughAPowerCut) {
+  const DiskVersion without_copy = unit.rig().disk(0).value().version();
   const Latch latch = latch_a_stop();
+  EXPECT_GT(unit.rig().disk(0).value().version(), without_copy);  // so a cold start prefers it
   cut_power(false);
   run(8s);
   EXPECT_EQ(sample.feedback.latch, latch);
