@@ -195,3 +195,9 @@ the demand is that the server is idle once it has answered, and not that it know
 
 Two changes to `tests/promises/judge.py` were read again. O7 dates an answer that is repeated word for word by its first
 arrival, and X1 no longer counts an excused window as checked. Neither passes anything that a gateway newly says.
+
+`print_history` failed its own guard, as its turbine never generated in the storm. The unit starts in the same second as at e275f5e0.
+But since [SIM-1](bugs/sim-1.md) the sea moves before the first cycle too, and by reading it is then above the cut-out. A second reader
+found the first replacement weaker, since it waited up to 400 s in either sea. Now the flood keeps its 40 s and the storm has 130. Each
+must take a setpoint within five seconds and generate for 20, where one moment was enough. That last form was not read again. The two
+tests of `Spares` that now also play format 10, and the copy of the latch, were read and are stricter.

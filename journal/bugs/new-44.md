@@ -17,4 +17,5 @@ stop, such as a limit from an operator, is taken to show that somebody has seen 
 `tests/bugs/promises/repro/added_turbine_runs_in_a_stopped_farm_after_a_power_cut.py`.
 
 **Cost:** An added turbine that has long run without any order is stopped too, and that is audited, if it cold-starts while
-all the others are stopped. While the only others that may run are unheard, it waits for them or for `tidal confirm-locks`.
+all the others are stopped, or are such turbines too. That stop has no condition, so if it is delayed it can undo a start.
+While the only others that may run are unheard, it waits for them or for `tidal confirm-locks`.

@@ -8,8 +8,8 @@
 namespace tidal {
 namespace {
 
-constexpr int seconds_per_sea = 40;   // a start from rest takes about half of it
-constexpr int longest_seconds = 400;  // a storm may be too strong for a start at first
+constexpr int seconds_per_sea = 40;  // a start from rest takes about half of it
+constexpr int storm_seconds = 130;   // it is too strong for a start until about 105 s
 constexpr double loss = 0.002;
 
 class Trial {
@@ -63,26 +63,26 @@ class Trial {
                     peers_of(gateway, Rig::schedule(), Rig::site_key)};
 };
 
-void print_history(SeaProfile profile, int horizon_cycles) {
+void print_history(SeaProfile profile, int horizon_cycles, int seconds) {
   Trial trial{profile, horizon_cycles};
   const CommandRecord& obeyed = trial.rig().last_obeyed();
   int generated = 0;  // seconds
-  for (int second = 0;
-       second < (generated >= seconds_per_sea / 2 ? seconds_per_sea : longest_seconds); ++second) {
+  for (int second = 0; second < seconds; ++second) {
     trial.run_a_second();
+    ensure(second < 4 || obeyed.revision > Revision{}, "the unit is slow to start");
     if (obeyed.actuation.mode == Mode::generating) ++generated;
     fmt::print("cycle {} revision {} pitch {} torque {} history {:016x}\n", obeyed.cycle.value,
                obeyed.revision.value, obeyed.actuation.pitch_mdeg, obeyed.actuation.torque_nm,
                static_cast<std::uint64_t>(trial.rig().history()));
   }
-  ensure(generated >= seconds_per_sea / 2 && obeyed.revision > Revision{},
-         "a unit that never generates, or takes no setpoint, proves little");
+  ensure(generated >= seconds_per_sea / 2, "a unit that hardly generates proves little");
 }
 
 }  // namespace
 }  // namespace tidal
 
 int main() {
-  tidal::print_history(tidal::SeaProfile::flood, 0);
-  tidal::print_history(tidal::SeaProfile::storm, tidal::limits::lead_time_cycles);
+  tidal::print_history(tidal::SeaProfile::flood, 0, tidal::seconds_per_sea);
+  tidal::print_history(tidal::SeaProfile::storm, tidal::limits::lead_time_cycles,
+                       tidal::storm_seconds);
 }
