@@ -24,7 +24,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A turbine whose time is stepped during a stop can misjudge that stop's age ([NEW-6, NEW-32](new-6.md))
 
-## Open: not reached (9)
+## Open: not reached (10)
 
 **Found since the audit**
 - Two accounts whose names have the same hash share their locks, if both are made just as the gateways are cut apart ([NEW-45](new-45.md))
@@ -36,6 +36,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A sound disk can be taken for an old copy, so that a cold start needs an engineer ([NEW-54](new-54.md))
 - A released stop comes back from a replica's old disk, and the checker then expects a plant with a full disk to have saved it ([NEW-55](new-55.md))
 - A restarted turbine latches a new stop if one replica cannot tell whether it had one, and another has lost its disk ([NEW-56](new-56.md))
+- The checker can blame a replica for commanding while unsynchronized, just after it has become synchronized ([NEW-57](new-57.md))
 
 ## Fixed (190)
 
