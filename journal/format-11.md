@@ -20,7 +20,7 @@ needed new fields, and these were designed together. [bugs](bugs/README.md) has 
 | a lineage of the locks that a state has taken | a missed unlock looked like a lost lock | NEW-2, NEW-11 |
 | an endorsement in heartbeats | no replica could be admitted without a sample | KNOWN-19 |
 | a store's owner, and a tested disk in votes | disks were not what they seemed | SITE-1, SITE-4 |
-| the generations that a disk held before | cycles do not order two histories | NEW-35 |
+| the generations that a disk held before, and a peer's in its heartbeat | cycles do not order two histories | NEW-35, NEW-54 |
 | a drain's owner | any undrain ended anybody's drain | SITE-8 |
 
 ## Choices

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the promise check.
+
 **Showed:** In the promise check, seed 20131. The plant and all three replicas went back to old or empty
 disks, so cycles were used again. A stop was saved after that. In a later power cut one replica came back
 with a copy of its disk from before. The unit took that disk's setpoints with no engineer, and the turbine
@@ -21,12 +23,12 @@ The first version also doubted a replica that had decided since its start, which
 `AUnit.ColdStartsFromTheOnlyDiskThatSavedItsLastGeneration`, `ColdStartTally.DoubtsTheNewestDisk…`,
 `ColdStartTally.TakesTheNewestDiskIfTheOthersAreOnlyBehind`.
 
-**Cost:** A sound disk needs an engineer if it alone holds the last generation and never held the others', or held
-it five or more cold starts ago. Fields in format 11.
+**Cost:** A sound disk needs an engineer if it alone holds the last generation, and the others' is five or more cold starts old
+(see also [NEW-54](new-54.md)). So do two sound disks, if the third and the turbine's are both that old. Fields in format 11.
 
 **Attacked:** With real processes, the script no longer shows it. In the tally it held with the plant's disk old or empty, and with two
 generations that began in one cycle. The copy still prevailed in three cases, which are now blocked: the plant's
 disk was from the same copy; one replica had been away since the generation that both histories share; or the site had
-gone back to format 10. It still prevails if it is in format 10 itself, which names no generation, if two disks are such copies,
-or if the other disks are empty. So it does if the turbine's disk is lost too and only one disk is left of the newer history,
-beside one that the copy names. A forced start takes the copy, as the status warns.
+gone back to format 10. A copy in format 10, and two copies against a disk in whose generation the turbine has run, are now blocked
+too (`ColdStartTally.DoubtsTwoSuchDisks…`). The copy still prevails if both other disks are empty, or if the turbine's disk is lost and only one
+disk is left of the newer history. Those disks look just as they do when the copy is the sound one, and P3 assumes that they are not lost. A forced start takes the copy, as the status warns.

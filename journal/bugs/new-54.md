@@ -1,15 +1,18 @@
 # NEW-54: A sound disk can be taken for an old copy, so that a cold start needs an engineer
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** Seed 3529561868354691, alone of 20,000, does not recover. A replica missed two generations, and was the only
-one to have the next on its disk after a power cut. The unit is blocked as `disks_disagree`. This came with the fix of
-[NEW-35](new-35.md), whose bug was worse.
+**Found by:** a campaign of fresh seeds.
 
-**Cause:** A disk names the generations that it has held, and not the one that its own began from.
+**Showed:** Seed 3529561868354691, alone of 20,000, did not recover. A replica missed two generations, and was the only
+one to have the next on its disk after a power cut. The unit was blocked as `disks_disagree`. This came with the fix of
+[NEW-35](new-35.md).
 
-**Fix:** None yet. The state could name its parent, but a proposal has no room left. A forced cold start ends the block.
+**Cause:** A disk named the generations that it had held, and not the one that its own began from.
 
-**Test:** `tests/bugs/sim/repro/sound_disk_is_taken_for_a_copy.sh`, as an expected failure.
+**Fix:** A heartbeat names its sender's last two generations. A replica that moves on to a new one saves those too, as earlier.
 
-**Cost:** none
+**Test:** `AUnit.ColdStartsFromSuchADiskThoughItsReplicaMissedTheGenerationBefore`, and
+`tests/bugs/sim/repro/sound_disk_is_taken_for_a_copy.sh`, which now passes.
+
+**Cost:** Eight bytes in each heartbeat of format 11.

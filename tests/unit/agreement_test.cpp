@@ -450,6 +450,19 @@ TEST(ColdStartTally, DoubtsTheNewestDiskIfTheOthersOrTheTurbineAreOfAnotherHisto
   EXPECT_TRUE(disagree({disk_of(3, {500}), kept, {}}, {500})) << "both began in one cycle";
 }
 
+TEST(ColdStartTally, DoubtsTwoSuchDisksOrOneInFormat10IfTheTurbineHasRunInAnotherHistory) {
+  const ColdStartPromise kept = disk_of(2, {500}, 1);
+  const ColdStartPromise copy = disk_of(3, {900}, 1);
+  const ColdStartPromise copy_in_format_10 = disk_of(0, {900});
+  EXPECT_TRUE(disagree({copy, copy, kept}, {500}));
+  EXPECT_TRUE(disagree({copy_in_format_10, copy_in_format_10, kept}, {500}));
+  EXPECT_TRUE(disagree({copy_in_format_10, kept, kept}, {}));
+  EXPECT_FALSE(disagree({copy, copy, kept}, {900})) << "here the third is the old copy";
+  EXPECT_FALSE(disagree({copy, copy, kept}, {}));
+  EXPECT_FALSE(disagree({copy, copy, disk_of(1, {100})}, {100})) << "two are only behind";
+  EXPECT_FALSE(disagree({copy_in_format_10, disk_of(0, {500}), disk_of(0, {500})}, {500}));
+}
+
 TEST(ColdStartTally, TakesTheNewestDiskIfTheOthersAreOnlyBehind) {
   const ColdStartPromise first = disk_of(1, {100});
   const ColdStartPromise newest = disk_of(3, {900}, 1);

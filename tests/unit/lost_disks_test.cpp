@@ -121,6 +121,27 @@ TEST_F(AUnit, ColdStartsFromTheOnlyDiskThatSavedItsLastGeneration) {
   EXPECT_FALSE(report.newest.setpoints.run);
 }
 
+TEST_F(AUnit, ColdStartsFromSuchADiskThoughItsReplicaMissedTheGenerationBefore) {
+  for (ReplicaIndex only = 0; only < replicas_per_unit; ++only) {
+    unit = Insider::running();
+    const std::optional<DiskState> long_ago = unit.rig().disk(only);
+    cut_power(true);
+    run(5s);
+    const std::array before{unit.rig().disk(0), unit.rig().disk(1), unit.rig().disk(2)};
+    unit.rig().disk(only) = long_ago;
+    cut_power(true);
+    run(5s);
+    order({.run = false});
+    for (ReplicaIndex other = 0; other < replicas_per_unit; ++other) {
+      if (other != only) unit.rig().disk(other) = before.at(other);
+    }
+    cut_power(false);
+    run(8s);
+    EXPECT_TRUE(is_commanded()) << int{only};
+    EXPECT_FALSE(report.newest.setpoints.run) << int{only};
+  }
+}
+
 TEST_F(AUnit, TakesNoLeapWhileItDecides) {
   run(10ms);
   const Cycle before = sample.cycle;

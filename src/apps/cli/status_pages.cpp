@@ -150,7 +150,8 @@ std::string why_blocked(const Json& reason) {
   }
   if (reason == name_of(ColdStartBlock::disks_disagree)) {
     return "One disk seems newest, but does not follow from the others. If it was put back from\n"
-           "a copy, its setpoints are old: empty it and restart that replica, and force nothing.\n";
+           "a copy, its setpoints are old: empty it and restart that replica, and force nothing.\n"
+           "Do the same for any other disk from that copy.\n";
   }
   if (reason == name_of(ColdStartBlock::locks_unconfirmed)) {
     return "Its disks may lack a lock. It starts once every gateway has been heard. Force it only\n"

@@ -63,9 +63,8 @@ void ColdStartTally::add(ReplicaIndex from, Incarnation incarnation,
   if (promises() == 0 || DiskState{saved}.version() > DiskState{best_}.version()) {
     best_ = saved;
     before_best_ = promise.earlier_generations.value;
-    may_best_be_a_copy_ = !promise.has_decided.value;
   }
-  disks_[from] = {saved.generation_id.value, saved.version.generation};
+  disks_[from] = {saved.generation_id.value, saved.version.generation, promise.has_decided.value};
   incarnations_[from] = incarnation;
   latest_ = std::max({latest_, promise.latest, promise.assigned, latest_cycle_in(saved)});
   if (promise.drain.since > drain_.since) drain_ = promise.drain;
@@ -104,14 +103,17 @@ ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
   return is_best_disk_unrelated(durable) ? ColdStartBlock::disks_disagree : ColdStartBlock::none;
 }
 
-// A *rival* is a disk whose generation the best has never held. The turbine names a generation only
-// by its cycle, which two may share, and its disk may be from the same copy as the best. So its
-// word counts against the best before it counts for it, and does not outweigh two rivals.
+// A *rival* is a disk whose generation the best does not know of. The turbine names a generation
+// only by its cycle, which two may share, and its disk may be from the same copy as the best. So
+// its word counts against the best before it counts for it, and does not outweigh two rivals. Disks
+// in format 10 name no generations, so none of them is the rival of another.
 bool ColdStartTally::is_best_disk_unrelated(Version durable) const {
   const GenerationId best = best_.generation_id.value;
-  const bool is_alone = best != GenerationId{} && std::ranges::count(disks_, best, &Disk::id) == 1;
-  if (!is_alone || !may_best_be_a_copy_) return false;
   const Cycle generation = best_.version.generation;
+  const auto vouches = [&](const Disk& disk) {
+    return disk.has_decided && disk.id == best && disk.generation == generation;
+  };
+  if (std::ranges::any_of(disks_, vouches)) return false;
   const auto came_before = [&](const Disk& disk) {
     const bool is_before_raise = disk.id == GenerationId{} && disk.generation == generation;
     return is_before_raise || std::ranges::count(before_best_, disk.id) > 0;
@@ -123,7 +125,8 @@ bool ColdStartTally::is_best_disk_unrelated(Version durable) const {
     ++rivals;
   }
   if (rivals != 1) return rivals == 2;
-  return durable.generation != generation && std::ranges::none_of(disks_, came_before);
+  const bool is_alone = std::ranges::count(disks_, best, &Disk::id) == 1;
+  return is_alone && durable.generation != generation && std::ranges::none_of(disks_, came_before);
 }
 
 GroundState ColdStartTally::initial_state(ReplicaIndex leader, const Configuration& configuration,

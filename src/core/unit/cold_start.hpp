@@ -12,7 +12,8 @@
 //
 // If a site has ever gone back to old disks, cycles have repeated, and the highest version may be
 // from the history that it gave up. So a disk that has just been read prevails alone only if the
-// turbine has run in its generation, or if it has itself held that of another disk. Otherwise the
+// turbine has run in its generation, or if it knows of that of another disk. Nor do two prevail
+// over a third that they do not know of, if the turbine has run in its generation. Otherwise the
 // unit is blocked too.
 //
 // Stops, locks, moves and generations are all ordered by cycles. But a unit that starts late takes
@@ -65,13 +66,13 @@ class ColdStartTally {
   struct Disk {
     GenerationId id{};  // zero if it is empty, or in format 10
     Cycle generation;
+    bool has_decided = false;  // its replica has, since it read the disk, so this is no old copy
   };
 
   [[nodiscard]] bool is_best_disk_unrelated(Version durable) const;
 
   std::array<Disk, replicas_per_unit> disks_{};
   EarlierGenerations before_best_;
-  bool may_best_be_a_copy_ = false;
   Incarnations incarnations_{};
   Format oldest_common_ = first_format;
   Format newest_common_ = newest_format;

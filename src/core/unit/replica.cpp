@@ -378,6 +378,7 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
       [&](const Reconfiguration& order) { reconfiguration_.on_forwarded_order(order, now); },
       [&](const Heartbeat& heartbeat) {
         context_.observe(heartbeat.promised);
+        context_.persister.on_peer_generations(from, heartbeat.generations.value);
         const std::optional<Endorsement>& endorsement = heartbeat.endorsement.value;
         if (endorsement && endorsement->replica != from) context_.agreement.count(*endorsement);
         if (heartbeat.disagrees_with_both) divergence_.on_peer_disagreeing_with_both(from, now);

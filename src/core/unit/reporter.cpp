@@ -40,7 +40,8 @@ void Reporter::send_heartbeats(ReplicaContext& replica, const DivergenceDetector
                             .joining = !replica.agreement.is_member(),
                             .laws = replica.build.laws,
                             .disagrees_with_both = divergence.disagrees_with_both(replica.cycle()),
-                            .endorsement = {replica.agreement.endorsement()}};
+                            .endorsement = {replica.agreement.endorsement()},
+                            .generations = {replica.persister.recent_generations()}};
   for (const ReplicaIndex peer : replica.peers) {
     if (!replica.round.sent_to[peer] || !is_going_well) replica.send(peer, heartbeat);
   }

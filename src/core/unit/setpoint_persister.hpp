@@ -23,7 +23,7 @@ class SetpointPersister {
 
   // Only decided states. On disk an undecided one could outrank what was acknowledged in its place.
   void persist(const SetpointState& decided, Cycle cycle, const Requests& requests = {}) {
-    if (decided.generation_id != state().generation_id) remember(state().generation_id.value);
+    if (decided.generation_id != state().generation_id) move_on_to(decided.generation_id.value);
     disk_state_.setpoint_state = decided;
     cycle_ = cycle;
     log_.extend(decided, requests);
@@ -34,8 +34,13 @@ class SetpointPersister {
   void remember(GenerationId earlier) {
     EarlierGenerations& generations = disk_state_.earlier_generations.value;
     if (earlier == GenerationId{}) return;
+    generations.erase_if([&](GenerationId each) { return each == earlier; });
     if (generations.full()) generations.pop_front();
     generations.push_back(earlier);
+  }
+  // These count as earlier only than the next generation, since this one may be an old copy's.
+  void on_peer_generations(ReplicaIndex peer, const RecentGenerations& generations) {
+    of_peers_[peer] = generations;
   }
   void persist(const LatchedStop& uncopied) { disk_state_.uncopied_stop = {uncopied}; }
   void raise_ceiling(Cycle cycle) { disk_state_.ceiling = {std::max(ceiling(), cycle)}; }
@@ -87,6 +92,10 @@ class SetpointPersister {
   [[nodiscard]] const EarlierGenerations& earlier_generations() const {
     return disk_state_.earlier_generations.value;
   }
+  [[nodiscard]] RecentGenerations recent_generations() const {
+    const EarlierGenerations& earlier = earlier_generations();
+    return {earlier.empty() ? GenerationId{} : earlier.back(), state().generation_id.value};
+  }
   [[nodiscard]] const LatchedStop& uncopied_stop() const { return disk_state_.uncopied_stop.value; }
   [[nodiscard]] const RevisionLog& log() const { return log_; }
 
@@ -124,7 +133,19 @@ class SetpointPersister {
     return version.generation == state().version.generation && version.revision >= revision;
   }
 
+  // The generations that the peers' disks are likeliest to hold go in last, so they stay longest.
+  void move_on_to(GenerationId next) {
+    for (std::size_t age = 0; age < RecentGenerations{}.size(); ++age) {
+      for (const RecentGenerations& generations : of_peers_) {
+        if (generations[age] != next) remember(generations[age]);
+      }
+    }
+    remember(state().generation_id.value);
+    of_peers_ = {};
+  }
+
   DiskState disk_state_;
+  std::array<RecentGenerations, replicas_per_unit> of_peers_{};
   Cycle cycle_;
   DiskVersion saved_;
   std::optional<DiskVersion> saving_;

@@ -225,6 +225,7 @@ struct Heartbeat {
   LawFingerprints laws;              // a joiner that lacks its unit's law is not admitted
   bool disagrees_with_both = false;  // see DivergenceDetector
   Since<11, std::optional<Endorsement>> endorsement;
+  Since<11, RecentGenerations> generations;  // for a peer that has missed them
 };
 
 // ---- Between replicas and gateways; a gateway sends a Request or an engineer's order ----

@@ -252,8 +252,11 @@ struct StoreOwner {
   friend bool operator==(const StoreOwner&, const StoreOwner&) = default;
 };
 
-// The last few generations that a replica held before its present one, oldest first.
+// The last few generations that a replica knew of before its present one, oldest first.
 using EarlierGenerations = Bounded<GenerationId, 4>;
+
+// The generation that a replica held last before its present one, and that one. Zero for none.
+using RecentGenerations = std::array<GenerationId, 2>;
 
 // All that a replica saves.
 struct DiskState {
