@@ -180,6 +180,8 @@ Pins pins_of_this_build() {
 TEST(Golden, EveryFormatMeansWhatItDid) {
   const char* path = TIDAL_SOURCE_DIR "/tests/maintenance/formats.txt";
   const Pins pins = pins_of_this_build();
+  // Writes the pins anew, which saves working them out by hand; no gain was measured. Off, because
+  // this test then cannot fail. Set it only for a format that is not released; journal/formats.md.
   if (std::getenv("TIDAL_PIN_FORMATS") != nullptr) {
     std::ofstream file{path};
     for (const auto& [subject, digest] : pins) file << subject << ' ' << digest << '\n';

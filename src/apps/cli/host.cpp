@@ -28,6 +28,10 @@ struct ShareOptions {
   std::filesystem::path config;
   IdSelection hosts;
   Share share;  // which has the hosts once the config is read
+
+  // Gain: a machine without the right to real-time priority says so at once, and does not miss
+  // cycles later; how many that saves was not measured. Off, so that any user can try Tidal. Turn
+  // it on in service, as the systemd units of hosts and plants do. See journal/installing.md.
   bool require_real_time = false;
 };
 

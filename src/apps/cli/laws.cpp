@@ -179,6 +179,9 @@ void add_law_test(CLI::App& command) {
 void add_law_rollout(CLI::App& command) {
   struct LawRolloutFlags {
     std::string law;
+    // Gain: the rollout does not wait for the law's test; that time was not measured. Off, because
+    // the test refuses a law that is unsafe. Use it only if this very build of the law has passed
+    // `tidal law test` already. See journal/changing-laws.md.
     bool untested = false;
     OrderFlags order;
   };

@@ -145,6 +145,9 @@ void add_drain_commands(CLI::App& app) {
   CLI::App* undrain =
       app.add_subcommand("undrain", "Put a host back in service; its leaders return");
   flags->add_to(*undrain);
+  // Gain: a drain whose owner is away can be ended; there is nothing to measure. Off, because that
+  // owner may be about to stop the host. Use it once you know otherwise. See
+  // journal/bugs/site-8.md.
   undrain->add_flag("--force", flags->force, "Also end a drain that somebody else made");
   undrain->footer(
       "Example: tidal undrain ctl-03\n\n"
@@ -207,6 +210,9 @@ void add_upgrade_command(CLI::App& app) {
                    "TIDAL_ROLE (host or gateway), TIDAL_INDEX and TIDAL_ADDRESS")
       ->type_name("COMMAND");
   action->require_option(1);
+  // Gain: a config that needs a restart is rolled out one machine at a time; this was not measured.
+  // Off, so that an upgrade that is run again skips the machines that are done. Use it if the
+  // config has changed and the build has not. See journal/maintenance.md.
   command->add_flag("--even-if-current,--all", flags->options.even_if_current,
                     "Also restart what runs this build already, as for a new config");
   add_timeout_flag(*command, flags->options.timeout, "How long a machine may take to reintegrate");

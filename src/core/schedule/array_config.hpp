@@ -36,6 +36,11 @@ constexpr std::string_view name_of(HostRole role) {
 struct HostConfig {
   PortRange ports;   // one for each replica that it runs
   std::string zone;  // empty if zones are not used
+
+  // No host is a spare unless the site says so. Gain: a dead host's units get their third replica
+  // back with no engineer, 5.3 s after a power cut with `spare_after` at 5 s. Off, because it takes
+  // a machine that otherwise stands idle. Add one if a dead host may wait long for its repair.
+  // See journal/reconfiguration.md.
   HostRole role = HostRole::active;
 };
 
@@ -45,8 +50,17 @@ struct PlantConfig {
 
 struct ModbusConfig {
   std::string address = "127.0.0.1";
-  std::uint16_t port = 0;  // zero if Modbus is not served
-  std::string writes_as;   // the name in the audit trail; empty if writes are refused
+
+  // Zero if Modbus is not served. Gain: SCADA that speaks nothing else can read the array, in
+  // 0.3 ms (median) at 400 turbines. Off, because Modbus has no passwords, and hostile clients
+  // raised a gateway's load from 0.20 cores to 0.53. Set it if such a system must connect, and only
+  // it can reach the address. See journal/modbus.md.
+  std::uint16_t port = 0;
+
+  // The name in the audit trail; empty if writes are refused. Gain: that system can also give
+  // orders, which was not measured. Off, because anyone who reaches the port could then start a
+  // turbine. Set it only if orders must come that way, on a closed network. See journal/modbus.md.
+  std::string writes_as;
 };
 
 struct GatewayConfig {

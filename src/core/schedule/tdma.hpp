@@ -36,6 +36,12 @@ struct Timing {
   double drift_ppm = 200;          // the highest drift rate of a healthy oscillator
 
   // For how many cycles after the last decision one replica may command alone, as a deputy.
+  //
+  // Gain: with a follower of every unit dead, 100 pauses of 20 ms left 2,036 cycles per million
+  // unserved at 0, and none at 3. On separate machines with much jitter, no gain was shown.
+  // Off, because no second replica checks a deputy's command before the turbine obeys it.
+  // Choose 3 if late or lost frames cost more cycles than the site can bear; `tidal doctor` says
+  // when it sees that. See journal/deputies.md, and docs/performance.md for the figures.
   int horizon_cycles = 0;
   // A stop for lack of a majority is released if the majority is back within this time.
   Duration ride_through = 500ms;

@@ -20,7 +20,10 @@
 namespace tidal::gateway {
 
 struct WebhookSettings {
-  std::string url;  // empty while it is off
+  // Empty while it is off. Gain: alarms reach people who are not at a console; in one trial, 24
+  // stops and two lost hosts made one message, 7 s after the fault. Off, because only the site can
+  // name a receiver. Set one unless a console is watched at all hours. See journal/webhook.md.
+  std::string url;
   std::string secret;
   Priority priority = Priority::medium;  // the lowest that is sent
 };
