@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Each turbine lost about 1.2 kWh. One gateway charged nothing, and the other half of it.
 
 **Cause:** The recovery began only if one of ten readings a second saw the turbine uncommanded.
@@ -9,9 +11,15 @@
 **Fix:** It also begins when a turbine goes from generating straight to starting, when its count of
 ride-throughs changes, or when its meter goes back.
 
-**Test:** `OneReading.ARestartBetweenTwoReadingsIsAFault`.
+That first fix was incomplete, and was wrongly marked as fixed: PROMISES-10's script still found the gateways
+0.13 kWh apart on up to 10 restarts of 32. A crashed plant is silent for about 0.9 s, which is also how far apart
+two readings may be. So one gateway took that time for a gap. The other charged it as lost, and booked 0.06 kWh
+that no meter had counted. Now the time across a turbine's restart is always a gap.
 
-**Cost:** None.
+**Test:** `OneReading.ARestartBetweenTwoReadingsIsAFault` and `OneReading.TheTimeAcrossARestartIsAGapHoweverShort`.
+
+**Cost:** The silence itself is charged to nothing, like any gap. Gateways can still differ on a silence of about
+0.9 s that is no restart, by what was being lost in that time.
 
 **Attacked:** With real processes, the plant crashed under an export limit that held the turbines to a fifth.
 Three gateways charged 0.89 to 0.90 kWh to `fault`, and nothing more once the turbine was back at its cap.

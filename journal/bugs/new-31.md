@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a tester of a fix.
+
 **Showed:** The clock was days off at the start, and was corrected a minute later. That day's total stayed up
 to 46% under the meter, or 76% with a new disk.
 
@@ -14,9 +16,8 @@ it. So does the first reading on a new disk. The spans that were read in between
 **Test:** `EnergyOnDisk.AnOutageKeepsItsEnergyOnceAClockThatWasWrongAtTheStartIsCorrected`, and the three
 after it.
 
-**Cost:** What was read while the clock was wrong, a minute at least, stays at the time that it showed. So
-does the downtime, if the gateway or the site restarts again before the correction: 4 of 120 drawn runs with
-both faults were over 0.5% off, at that gateway only ([NEW-47](new-47.md)).
+**Cost:** What was read while the clock was wrong, a minute at least, stays at the time that it showed. A restart
+before the correction was left for [NEW-47](new-47.md).
 
 **Attacked:** A clock that was corrected in two steps still lost up to 60% of the day, since each step was
 judged alone. Their sum now counts: `EnergyOnDisk.AnOutageKeepsItsEnergyThoughTheClockIsCorrectedInTwoSteps`.

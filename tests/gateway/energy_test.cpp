@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/base/random.hpp"
+#include "core/control/arithmetic.hpp"
 #include "gateway/energy/report.hpp"
 #include "gateway/site.hpp"
 #include "plant/closed_loop.hpp"
@@ -161,6 +162,25 @@ TEST(Meter, AJumpIsNotBelievedThoughTheSiteWasDownForPartOfTheLeap) {
   EXPECT_EQ(gap_between(0, reading_at(0s, 5'000'000), after, rules).energy_j, 0);
 }
 
+// A crashed plant is silent for about as long as readings may be apart. Gateways read at different
+// moments, so by the length alone one would charge that time as lost and the other would not.
+TEST_F(OneReading, TheTimeAcrossARestartIsAGapHoweverShort) {
+  const TurbineView running = view;
+  const auto is_observed_across = [&](const std::function<void(ActuatorFeedback&)>& change) {
+    view = running;
+    view.sample.cycle = view.sample.feedback.accepted_cycle = Cycle{100};
+    view.sample.feedback.energy_j = {9'000'000};
+    const EnergyReading before = *reader.read(view, reference_model, {});
+    view.sample.cycle = Cycle{150};
+    change(view.sample.feedback);
+    return is_observed(before, *reader.read(view, reference_model, {}), rules);
+  };
+  EXPECT_FALSE(is_observed_across([](auto& it) { it.energy_j = {8'900'000}; }));
+  EXPECT_FALSE(is_observed_across([](auto& it) { it.accepted_cycle = {}; }));
+  EXPECT_FALSE(is_observed_across([&](auto&) { view.state = TurbineState::starting; }));
+  EXPECT_TRUE(is_observed_across([](auto& it) { ++it.released_stops; }));
+}
+
 // ---- The log ----
 
 // A turbine that stands still for three hours from midnight, and then gives 400 kW.
@@ -315,6 +335,52 @@ TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyThoughTheClockIsCorrectedInTwoSteps) 
     observe(log, 7h + 1min, 8h);
     EXPECT_NEAR(kwh(log), 2'000, 7) << first / 1h << " h, and then " << second / 1h;
   }
+}
+
+// Only the 400 kW of the times that were read by the wrong clock may be missing.
+TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyThoughTheGatewayRestartsBeforeItsClockIsCorrected) {
+  for (const auto ahead : {48h, -48h, 2h, -57 * 365 * 24h}) {
+    for (const Duration corrected : {7h + 10min + 30s, 7h + 20min + 0s, 9h + 0s}) {
+      const auto file = folder / fmt::format("{}-{}.db", ahead / 1h, corrected / 1s);
+      EnergyLog first{file, rules};
+      observe(first, 3h, 4h);
+      EnergyLog second{file, rules};
+      observe(second, 7h, 7h, ahead);
+      EnergyLog third{file, rules};
+      observe(third, 7h + 10min, 7h + 10min, ahead);
+      EnergyLog fourth{file, rules};
+      EnergyLog& last = corrected < 7h + 11min ? third : fourth;
+      observe(last, corrected, corrected + 1h);
+      EXPECT_NEAR(kwh(last), 400 * in_s(corrected - 2h) / 3'600, 0.001) << file;
+    }
+  }
+}
+
+TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyIfTheClockWentWrongJustBeforeIt) {
+  observe(own, 3h, 4h);
+  observe(own, 4h + 30s, 4h + 30s, -48h);
+  EnergyLog restarted{folder / "energy.db", rules};
+  observe(restarted, 4h + 30min, 5h);
+  EXPECT_NEAR(kwh(restarted), 800, 0.001);
+}
+
+TEST_F(EnergyOnDisk, AClockThatIsWrongAtEveryStartMovesNothingThatWasDatedRightly) {
+  observe(own, 3h, 3h, 48h);
+  observe(own, 3h + 30s, 4h);
+  observe(own, 4h + 30min, 5h);
+  EnergyLog restarted{folder / "energy.db", rules};
+  observe(restarted, 5h + 30min, 5h + 30min, 48h);
+  observe(restarted, 5h + 30min + 30s, 6h);
+  EXPECT_NEAR(kwh(restarted), 1'200, 0.001);
+}
+
+// Cycles leap by an hour when the site restarts. So two hours down look like a clock that is an
+// hour ahead, and a quick restart like its correction.
+TEST_F(EnergyOnDisk, TwoRestartsOfTheSiteAreNotTakenForAWrongClock) {
+  observe(own, 3h, 5h);
+  observe(own, 6h, 6h + 5min, 1h);
+  observe(own, 7h + 10min, 8h);
+  EXPECT_NEAR(report(own, midnight + 9h)["steps"][33]["energy_kwh"], 400 / 12.0, 0.001);
 }
 
 TEST_F(EnergyOnDisk, ANewDiskCatchesUpOnceAClockThatWasWrongAtItsStartIsCorrected) {

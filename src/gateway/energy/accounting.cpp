@@ -17,10 +17,6 @@ constexpr Duration longest_recovery = 1min;
 // Too short for a turbine to have been stopped in an orderly way between two readings.
 constexpr Duration shortest_stop = 5s;
 
-// Cycles leap by an hour when the site restarts, however long it was down.
-constexpr Duration restart_leap = 1h;
-constexpr Duration least_leap = 55min;
-
 bool is_speed_limited(const TurbineView& turbine, const Ratings& ratings) {
   const std::int32_t limit_urad_s = turbine.newest.setpoints.speed_limit_urad_s;
   return limit_urad_s < ratings.speed_urad_s &&
@@ -117,13 +113,20 @@ double potential_power_w(const Ratings& ratings, double flow_m_s) {
                           ratings.power_w);
 }
 
+// Its meter goes back to what it had saved, it has yet to accept a command, or its rotor is at
+// rest.
+bool EnergyReader::has_restarted(const TurbineView& turbine) const {
+  const ActuatorFeedback& feedback = turbine.sample.feedback;
+  return feedback.energy_j.value < last_feedback_.energy_j.value ||
+         feedback.accepted_cycle < last_feedback_.accepted_cycle ||
+         (last_state_ == TurbineState::generating && turbine.state == TurbineState::starting);
+}
+
 // A crash of the plant, or a stop that is ridden through, can be over between two readings.
 bool EnergyReader::was_interrupted(const TurbineView& turbine, LocalTime now) const {
   if (now > read_at_ + shortest_stop) return false;
-  const ActuatorFeedback& feedback = turbine.sample.feedback;
-  return (last_state_ == TurbineState::generating && turbine.state == TurbineState::starting) ||
-         feedback.released_stops != last_feedback_.released_stops ||
-         feedback.energy_j.value < last_feedback_.energy_j.value;
+  return has_restarted(turbine) ||
+         turbine.sample.feedback.released_stops != last_feedback_.released_stops;
 }
 
 std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, const Ratings& ratings,
@@ -159,16 +162,17 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
         is_exporting_less ? std::clamp(potential_w - derate_w, 0.0, shortfall_w) : shortfall_w;
     lost_w(LossCause::export_limit) = shortfall_w - lost_w(LossCause::derate);
   }
+  const bool follows_restart = has_restarted(turbine);
   last_feedback_ = sample.feedback;
   last_state_ = turbine.state;
   read_at_ = now.local;
   const UtcTime at = now.utc - std::chrono::round<UtcTime::duration>(turbine.age.value_or(0ns));
-  return EnergyReading{at, sample.cycle, sample.feedback.energy_j.value, point};
+  return EnergyReading{at, sample.cycle, sample.feedback.energy_j.value, point, follows_restart};
 }
 
 bool is_observed(const EnergyReading& before, const EnergyReading& after,
                  const AccountingRules& rules) {
-  return before.point && after.point &&
+  return before.point && after.point && !after.follows_restart &&
          std::chrono::abs(after.at - before.at) / 1ms <= rules.longest_observed / 1ms;
 }
 

@@ -74,6 +74,7 @@ struct EnergyReading {
   Cycle cycle;
   std::uint64_t meter_j = 0;            // zero if the turbine has no meter
   std::optional<OperatingPoint> point;  // none in a reading from before the gateway's start
+  bool follows_restart = false;         // of the turbine, since the reading before
 };
 
 // Takes the readings of one turbine.
@@ -84,6 +85,7 @@ class EnergyReader {
                                     const ClockReadings& now);
 
  private:
+  [[nodiscard]] bool has_restarted(const TurbineView& turbine) const;
   [[nodiscard]] bool was_interrupted(const TurbineView& turbine, LocalTime now) const;
 
   Cycle last_read_;
@@ -104,11 +106,16 @@ struct AccountingRules {
 // Gateways' wall clocks are taken to be closer than this.
 inline constexpr Duration tolerated_skew = 1min;
 
+// Cycles leap by an hour when the site restarts, however long it was down.
+inline constexpr std::chrono::minutes restart_leap = 1h;
+inline constexpr std::chrono::minutes least_leap = 55min;
+
 // How far the meter has advanced, if that can be believed.
 std::optional<double> metered_j(const EnergyReading& before, const EnergyReading& after,
                                 const AccountingRules& rules);
 
-// Whether the time between them was observed, or else is a gap.
+// Whether the time between them was observed, or else is a gap. A turbine says nothing while it
+// restarts, so that is a gap at every gateway, however close their readings happen to be.
 bool is_observed(const EnergyReading& before, const EnergyReading& after,
                  const AccountingRules& rules);
 

@@ -4,9 +4,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <cmath>
 
-#include "core/control/arithmetic.hpp"
+#include "gateway/energy/wrong_clock.hpp"
 #include "os/store.hpp"
 
 namespace tidal::gateway {
@@ -109,13 +108,6 @@ void spread(const EnergyTotals& totals, UtcTime from, UtcTime to, PeriodLength l
 
 // The ten minutes in which a span ends.
 UtcTime period_of(const EnergyReading& end) { return start_of_period(end.at - 1ms, ten_minutes); }
-
-// How much more time passed by the wall clock than by the cycles.
-UtcTime::duration clock_gain(const EnergySpan& gap, const AccountingRules& rules) {
-  const double cycles_s =
-      in_s(rules.cycle_length) * static_cast<double>(gap.to.cycle - gap.from.cycle);
-  return gap.to.at - gap.from.at - 1ms * std::llround(1e3 * cycles_s);
-}
 
 bool is_believed(const EnergySpan& gap) { return gap.to.at - gap.from.at < longest_gap; }
 
@@ -237,6 +229,7 @@ void EnergyLog::record(TurbineId turbine, std::span<const EnergyReading> reading
 void EnergyLog::record_gap(EnergySpan gap, std::optional<EnergySpan>& outage,
                            UtcTime::duration& stepped) {
   if (!is_clock_step(gap, rules_)) {
+    redate_earlier_gaps(gap);
     outage = gap;
     stepped = {};
   } else if (outage) {
@@ -248,22 +241,56 @@ void EnergyLog::record_gap(EnergySpan gap, std::optional<EnergySpan>& outage,
     const bool is_borne_out =
         !is_undone && length + stepped >= 0s && (length < 0s || abs(gain + stepped) < abs(gain));
     if (is_borne_out) {
-      // What was read in between stays where it was booked, but is not passed on.
-      for (const UtcTime::duration shift : {UtcTime::duration{}, earlier}) {
-        open().execute(
-            "DELETE FROM spans WHERE start_ms BETWEEN ? AND ? AND turbine = ? AND from_cycle >= ? "
-            "AND to_cycle <= ?",
-            milliseconds_of(period_of({outage->to.at + shift})),
-            milliseconds_of(period_of({gap.from.at - earlier + shift})), gap.turbine,
-            outage->to.cycle.value, gap.from.cycle.value);
-      }
+      forget_spans(gap.turbine, outage->to, {gap.from.at - earlier, gap.from.cycle});
+      forget_spans(gap.turbine, {outage->to.at + earlier, outage->to.cycle}, gap.from);
       gap.from.at += step;
     }
     if (is_borne_out || outage->from.cycle == outage->to.cycle) {
       move_end(*outage, std::exchange(stepped, {}));
     }
+    // The outage may have been one of those gaps, and then it must not move again.
+    const std::optional<Cycle> since = is_borne_out ? std::nullopt : redate_earlier_gaps(gap);
+    if (since && *since <= outage->to.cycle) outage.reset();
+  } else {
+    redate_earlier_gaps(gap);
   }
   if (is_believed(gap)) save(gap);
+}
+
+// If the clock was corrected in `gap`, this moves its start, and every other end of a gap that the
+// wrong clock dated. Returns the cycle of the first of those.
+std::optional<Cycle> EnergyLog::redate_earlier_gaps(EnergySpan& gap) {
+  if (!disagrees_with_cycles(gap, rules_)) return std::nullopt;
+  const std::vector<EnergySpan> earlier =
+      select_spans(open(), SpanTable::gaps,
+                   "turbine = ? AND to_ms BETWEEN ? AND ? AND to_cycle <= ? ORDER BY to_cycle DESC",
+                   gap.turbine, milliseconds_of(gap.from.at - longest_wrong_clock),
+                   milliseconds_of(gap.from.at), gap.from.cycle.value);
+  const auto [first_read] = open().query<std::uint64_t>(
+      "SELECT coalesce(min(cycle), 0) FROM first_readings WHERE turbine = ?", gap.turbine)[0];
+  std::optional<ClockCorrection> found = correction_in(gap, earlier, Cycle{first_read}, rules_);
+  if (!found) return std::nullopt;
+
+  forget_spans(gap.turbine, found->first.to, gap.from);
+  move_end(found->first, found->step);
+  for (EnergySpan& each : found->between) {
+    remove(each);
+    each.from.at += found->step;
+    each.to.at += found->step;
+    save(each);
+  }
+  gap.from.at += found->step;
+  return found->first.to.cycle;
+}
+
+// What was read by a wrong clock stays where it was booked, but is not passed on.
+void EnergyLog::forget_spans(TurbineId turbine, const EnergyReading& from,
+                             const EnergyReading& to) {
+  open().execute(
+      "DELETE FROM spans WHERE start_ms BETWEEN ? AND ? AND turbine = ? AND from_cycle >= ? "
+      "AND to_cycle <= ?",
+      milliseconds_of(period_of(from)), milliseconds_of(period_of(to)), turbine, from.cycle.value,
+      to.cycle.value);
 }
 
 void EnergyLog::move_end(EnergySpan& outage, UtcTime::duration by) {

@@ -92,6 +92,8 @@ class EnergyLog {
   void record(TurbineId turbine, std::span<const EnergyReading> readings, LastReadings& last);
   void sync_first_readings();
   void record_gap(EnergySpan gap, std::optional<EnergySpan>& outage, UtcTime::duration& stepped);
+  std::optional<Cycle> redate_earlier_gaps(EnergySpan& gap);
+  void forget_spans(TurbineId turbine, const EnergyReading& from, const EnergyReading& to);
   void move_end(EnergySpan& outage, UtcTime::duration by);
   void remove(const EnergySpan& gap);
   void add(PeriodLength length, const EnergyRow& row);
