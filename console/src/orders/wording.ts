@@ -74,7 +74,8 @@ export function verdictOn(one: Progress): Verdict {
     return { text: `Unknown: ${why}. It may have been applied`, severity: "unknown" };
   }
   if (one.reason !== "conflict") return { text: `Refused: ${why}`, severity: "medium" };
-  const now = one.current ? `, to ${describeValues(one.current)}` : "";
+  const link = one.detail === undefined ? ", to" : ". It now has";
+  const now = one.current ? `${link} ${describeValues(one.current)}` : "";
   return { text: `Conflict: ${why}${now}. Yours was not applied`, severity: "medium" };
 }
 
