@@ -30,6 +30,15 @@ work for ever. But nothing bounds the numbers that old disks have lost, so it wo
 condition now names its generation. One that names another, or none, is judged as if it had seen
 nothing, so it may conflict needlessly, and the answer says what to send.
 
+That narrows the frozen promise O3, which is a cost of the fix. A bare `if_revision` still overwrites nothing, but it is now
+refused whenever the value has ever been set, even if only another value has changed since. Both halves cannot be kept.
+Let a client see revision 3, let every disk be lost, and let others then set the limit as revision 1 and the speed as
+revisions 2 to 4. A second client sees the new revision 3. Both send the same request for the limit. O3 demands that the first
+is refused and the second is taken, and nothing but the generation tells them apart. A gateway could vouch for a unit that has had only one
+generation, but not once its own disk may be lost too, and only until the site's first power cut. Numbers that never repeat
+would need no second field, but would have to be drawn at random, and revisions could then not be compared across a cold start.
+The console sends the generation, and `tidal status` prints both options.
+
 **Every cold start is held**, and not only one that finds the turbine restarted. The narrower rule
 needs the turbine to remember that it was confirmed, which one in format 10 cannot. After any other
 cold start the turbine waits for a restart anyway. The price is that a restart needs an engineer

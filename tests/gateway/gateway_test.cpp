@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/unit/keyed_stop.hpp"
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/link/gateway.hpp"
 #include "gateway/link/key_table.hpp"
@@ -235,8 +236,34 @@ TEST_F(Stops, WhoseKeyTheUnitCannotCheckGoAsTheGatewaysOwnUnlessTheyCarryValues)
   submit_unchecked({.power_limit_w = 5, .run = false});
   EXPECT_THAT(results(), Ended(unknown, Reason::key_unchecked));
   submit_unchecked(stop);
-  EXPECT_FALSE(last_sent().key);
+  EXPECT_FALSE(last_sent().key.value().alone);
+  EXPECT_EQ(last_sent().key.value().shared_until, waived_check.shared_until);
   EXPECT_NE(last_sent().id, label.id);
+  EXPECT_EQ(key_part_of(last_sent().id), key_part_of(label.id));
+}
+
+TEST_F(Stops, KeepTheirKeyWhenTheyAreIssuedAgain) {
+  RequestLabel label = retry();
+  label.checks = {{}};
+  submit(stop, label);
+  answer({0, 0}, Outcome::expired);
+  run(1ms);
+  EXPECT_NE(last_sent().id, label.id);
+  EXPECT_EQ(key_part_of(last_sent().id), key_part_of(label.id));
+}
+
+TEST_F(Stops, ThatAskFirstAreSentIfTheUnitIsSilentAndAreNotEndedByItsLateAnswer) {
+  RequestLabel label = retry();
+  label.checks = {{.alone = true}};
+  label.asks_first = true;
+  submit(stop, label);
+  const Request question = last_sent();
+  EXPECT_EQ(question.expiry, only_ask);
+  run(31ms);
+  EXPECT_EQ(last_sent().id, label.id);
+  EXPECT_EQ(last_sent().expiry, label.expiries[0]);
+  for_unit(0, [&](Replica& one) { say(one, Answer{question.id, Outcome::forgotten}); });
+  EXPECT_THAT(results(), IsEmpty());
 }
 
 TEST_F(Stops, WithAKeyOutlastAnOutageThoughTheUnitIsNewerThanWhatTheGatewaysHaveShared) {

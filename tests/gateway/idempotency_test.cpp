@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "core/unit/keyed_stop.hpp"
 #include "gateway/link/lock_holder.hpp"
 #include "gateway/site.hpp"
 
@@ -216,6 +217,27 @@ TEST_F(IdempotencyKeys, AnUncheckedStopIsMadeOnlyWhereItsUnitDoesNotRememberItAn
   EXPECT_EQ(answered.status, 200);
   EXPECT_FALSE(answered.body["results"][0].contains("detail"));
   EXPECT_THAT(answered.body["results"][1].value("detail", ""), testing::HasSubstr("the second"));
+}
+
+TEST_F(IdempotencyKeys, AGatewayThatIsApartAsksTheUnitAboutAStopThatAnotherMadeUnchecked) {
+  const Json body{{"turbines", {0}}, {"run", false}};
+  machines[1].array.configure(0, {.format = 11});
+  cut(0, 1);
+  kill(0);
+  start(0, /*waits=*/false);
+  pass(300ms);
+  const Pending made = post(0, body);
+  pass(40ms);
+  answer(0, 0, Outcome::on_disk);
+  ASSERT_EQ(await(made).status, 200);
+
+  const Pending repeat = post(1, body);
+  answer(1, 0, Outcome::on_disk);
+  EXPECT_EQ(await(repeat).status, 200);
+  for (const Request& each : sent(1, 0)) {
+    EXPECT_EQ(each.expiry, only_ask);
+    EXPECT_EQ(key_part_of(each.id), key_part_of(sent(0, 0).back().id));
+  }
 }
 
 TEST_F(IdempotencyKeys, AStopSaysThatItMayBeTheSecondWhileAnotherGatewayIsAway) {

@@ -3,6 +3,7 @@
 
 #include "core/control/shipped_laws.hpp"
 #include "core/unit/cold_start.hpp"
+#include "core/unit/keyed_stop.hpp"
 #include "core/unit/request_queue.hpp"
 #include "core/unit/setpoint_state.hpp"
 
@@ -122,6 +123,33 @@ TEST_F(RequestConditions, AKeyedStopIsRememberedInItsGenerationForNearlyAsLongAs
   after_cold_start.extend({.version = {.generation = cycle}}, {});
   EXPECT_FALSE(after_cold_start.keyed_stop_of(keyed));
   EXPECT_EQ(ask_after(2min).outcome, Outcome::forgotten);
+}
+
+TEST_F(RequestConditions, AnUncheckedStopIsRememberedByItsKeyAndIsNoIsolatedUse) {
+  setpoint_state.configuration.format = 11;
+  Request by_another = request(power);
+  by_another.key = KeyCheck{.gateway = 1, .alone = true};
+  step({by_another});
+  const Cycle last_use = setpoint_state.isolated_use.latest;
+
+  Request question = request(stop);
+  Request unchecked = question;
+  unchecked.id = id_with_key_of(question.id, RequestId{UINT64_MAX});
+  unchecked.key = waived_check;
+  step({unchecked});
+  EXPECT_FALSE(setpoint_state.newest().setpoints.run);
+  EXPECT_EQ(setpoint_state.isolated_use.latest, last_use);
+
+  step({request({.run = true})});
+  question.expiry = {1};
+  question.key = KeyCheck{};
+  Request for_another_key = question;
+  for_another_key.id = request(stop).id;
+  step({question});
+  save();
+  EXPECT_EQ(answer_to(question).value().revision, Revision{2});
+  step({for_another_key});
+  EXPECT_NE(answer_to(for_another_key).value().outcome, Outcome::on_disk);
 }
 
 TEST_F(RequestConditions, AStopThatExpiredInTheLongestOutageIsKnownNotToHaveApplied) {

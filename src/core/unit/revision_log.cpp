@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/unit/keyed_stop.hpp"
+
 namespace tidal {
 namespace {
 
@@ -23,6 +25,12 @@ std::optional<Setpoints> setpoints_in(const SetpointState& state, Revision wante
     if (revision == wanted) return each.orders.setpoints;
   }
   return std::nullopt;
+}
+
+// The same for every request that is made for one keyed stop.
+RequestId receipt_of_key(Request request) {
+  request.id = key_part_of(request.id);
+  return receipt_id_of(request);
 }
 
 }  // namespace
@@ -53,7 +61,7 @@ void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
     version_.revision = version_.revision + 1;
     if (request != nullptr && request->key && is_stop(request->change)) {
       if (keyed_stops_.full()) keyed_stops_.pop_front();
-      keyed_stops_.push_back({receipt_id_of(*request), {version_.revision, entry.start}});
+      keyed_stops_.push_back({receipt_of_key(*request), {version_.revision, entry.start}});
     }
   }
 }
@@ -74,7 +82,7 @@ void RevisionLog::forget_keyed_stops(Cycle now, Duration cycle_length) {
 
 std::optional<AssignedRevision> RevisionLog::keyed_stop_of(const Request& request) const {
   if (!request.key) return std::nullopt;
-  const RequestId receipt = receipt_id_of(request);
+  const RequestId receipt = receipt_of_key(request);
   std::optional<AssignedRevision> newest;
   for (const KeyedStop& each : keyed_stops_) {
     if (each.receipt == receipt) newest = each.assigned;

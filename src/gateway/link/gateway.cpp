@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/unit/interlock.hpp"
+#include "core/unit/keyed_stop.hpp"
 #include "core/unit/setpoint_state.hpp"
 
 namespace tidal::gateway {
@@ -49,13 +50,21 @@ bool is_sent_in_two(const Submission& submission) {
          (!submission.seen.empty() || submission.is_overdue);
 }
 
-// Whether a request with this expiry only asks what the unit knows of a stop's key.
-bool is_question(const Submission& submission, Cycle expiry) {
-  return expiry == only_ask && submission.label && !submission.label->checks.empty();
+bool is_keyed(const Submission& submission) {
+  return submission.label && !submission.label->checks.empty();
+}
+
+// Whether this expiry is that of a stop whose key no gateway has claimed.
+bool is_unclaimed(const Submission& submission, Cycle expiry) {
+  return expiry == only_ask && is_keyed(submission);
+}
+
+bool is_remembered(const TurbineResult& result) {
+  return result.outcome == RequestOutcome::saved || result.reason == Reason::one_disk;
 }
 
 // The ids of the requests that follow from one. Every gateway works out the same.
-enum class Successor : std::uint8_t { reissue, values };
+enum class Successor : std::uint8_t { reissue, values, question };
 RequestId id_after(RequestId id, Successor successor) {
   const std::array parts{static_cast<std::uint64_t>(id), static_cast<std::uint64_t>(successor)};
   return RequestId{static_cast<std::uint64_t>(hash_of(parts)) | 1U};
@@ -176,7 +185,8 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
     const SubrequestKey key{submission.turbines[position], last_ticket_};
     const auto batch = static_cast<std::int64_t>(position / subrequests_per_batch);
     const LocalTime due = now + cycles(batch) / batches_per_cycle;
-    const Subrequest subrequest{position, due, label ? label->expiries[position] : Cycle{}};
+    Subrequest subrequest{position, due, label ? label->expiries[position] : Cycle{}};
+    subrequest.is_asking = label && label->asks_first;
     const bool is_new = subrequests_.emplace(key, subrequest).second;
     ensure(is_new && key.first < view_.turbines(), "a submission names a turbine wrongly");
     timers_.emplace(due, key);
@@ -297,7 +307,10 @@ void Gateway::conclude(Subrequests::iterator entry, const TurbineResult& result,
   Subrequest& subrequest = entry->second;
   const PendingSubmission& pending = submissions_.at(entry->first.second);
   if (subrequest.saved_stop) return finish(entry, with_values(*subrequest.saved_stop, result));
-  if (result.outcome == RequestOutcome::saved && is_sent_in_two(pending.submission)) {
+  if (std::exchange(subrequest.is_asking, false)) {
+    if (is_remembered(result)) return finish(entry, result);
+    if (is_unclaimed(pending.submission, subrequest.expiry)) leave_label(subrequest, pending);
+  } else if (result.outcome == RequestOutcome::saved && is_sent_in_two(pending.submission)) {
     subrequest.saved_stop = result;
   } else if (!is_stop(pending.submission.change) || !reissue(subrequest, pending, result, now)) {
     return finish(entry, result);
@@ -313,32 +326,40 @@ void Gateway::conclude(Subrequests::iterator entry, const TurbineResult& result,
 bool Gateway::reissue(Subrequest& subrequest, const PendingSubmission& pending,
                       const TurbineResult& result, LocalTime now) {
   // To stop a turbine again does less harm than to leave it running.
-  const bool leaves_label = is_bare_stop(pending.submission.change) &&
-                            is_key_in_doubt(subrequest, pending, result.reason, now);
-  if (!leaves_label && !result.has_expired()) return false;
-  subrequest.has_left_label |= leaves_label;
+  if (is_bare_stop(pending.submission.change) &&
+      is_key_in_doubt(subrequest, pending, result.reason, now)) {
+    leave_label(subrequest, pending);
+    return true;
+  }
+  if (!result.has_expired()) return false;
   if (!pending.submission.label || subrequest.has_left_label) {
-    if (!leaves_label && now >= end_of_ride_through(pending)) return false;
-    subrequest.reissued_as = new_id();
+    if (now >= end_of_ride_through(pending)) return false;
+    subrequest.reissued_as = reissued_id(pending, new_id());
     return true;
   }
   const Duration covered = cycles(lifetime_cycles * subrequest.reissues++);
   if (pending.submitted + covered >= end_of_ride_through(pending)) return false;
   const bool is_first = subrequest.reissued_as == RequestId{};
-  subrequest.reissued_as =
-      id_after(is_first ? pending.result.id : subrequest.reissued_as, Successor::reissue);
+  const RequestId last = is_first ? pending.result.id : subrequest.reissued_as;
+  subrequest.reissued_as = reissued_id(pending, id_after(last, Successor::reissue));
   subrequest.expiry = subrequest.expiry + lifetime_cycles;
   return true;
+}
+
+void Gateway::leave_label(Subrequest& subrequest, const PendingSubmission& pending) {
+  subrequest.has_left_label = true;
+  subrequest.reissued_as = reissued_id(pending, new_id());
+}
+
+RequestId Gateway::reissued_id(const PendingSubmission& pending, RequestId fresh) {
+  return is_keyed(pending.submission) ? id_with_key_of(pending.result.id, fresh) : fresh;
 }
 
 // A unit that has cold-started since the gateways last shared their keys cannot rule out an earlier
 // use, and so never says "expired". That matters only while an outage can still be ridden through.
 bool Gateway::is_key_in_doubt(const Subrequest& subrequest, const PendingSubmission& pending,
                               Reason reason, LocalTime now) const {
-  if (!subrequest.request || !subrequest.request->key) return false;
-  if (is_question(pending.submission, subrequest.expiry)) {
-    return reason != Reason::none && reason != Reason::one_disk;
-  }
+  if (!subrequest.request || !subrequest.request->key || subrequest.has_left_label) return false;
   const TurbineView view = view_.turbine(pending.submission.turbines[subrequest.position], now);
   return reason == Reason::key_unchecked ||
          (reason == Reason::forgotten &&
@@ -405,9 +426,7 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
     subrequest.deadline = std::max(subrequest.deadline, end_of_ride_through(pending));
   }
   // A stop hardly waits for the answer to a question.
-  if (is_question(pending.submission, subrequest.expiry)) {
-    subrequest.deadline = now + cycles(resend_cycles);
-  }
+  if (subrequest.is_asking) subrequest.deadline = now + cycles(resend_cycles);
   send_request(entry, now);
 }
 
@@ -439,8 +458,12 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
     request.seen_in = {pending.submission.seen_in[subrequest.position]};
   }
   const std::optional<RequestLabel>& label = pending.submission.label;
-  if (label && !label->checks.empty() && !subrequest.has_left_label) {
-    request.key = label->checks[subrequest.position];
+  if (label && !label->checks.empty()) {
+    request.key = subrequest.has_left_label ? waived_check : label->checks[subrequest.position];
+  }
+  // A late answer to the question must not pass for one to the claimed stop that follows it.
+  if (subrequest.is_asking && std::exchange(request.expiry, only_ask) != only_ask) {
+    request.id = id_with_key_of(request.id, id_after(request.id, Successor::question));
   }
   if (subrequest.saved_stop) {
     request.id = id_after(request.id, Successor::values);
@@ -480,7 +503,7 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
   const Subrequest& subrequest = entry->second;
   PendingSubmission& pending = submissions_.at(ticket);
   result.turbine = turbine;
-  result.expiry = is_question(pending.submission, subrequest.expiry) ? Cycle{} : subrequest.expiry;
+  result.expiry = is_unclaimed(pending.submission, subrequest.expiry) ? Cycle{} : subrequest.expiry;
   result.reissued_as = subrequest.reissued_as;
   // A retry may get the answer to an earlier attempt, which found another stop latched.
   result.released_stop = pending.submission.change.release_stop.value_or(Cycle{});

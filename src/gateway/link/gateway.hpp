@@ -132,6 +132,7 @@ class Gateway {
     RequestId reissued_as{};  // zero while it has the submission's id
     bool has_room = false;    // it counts against this gateway's share of the unit's queue
     int reissues = 0;
+    bool is_asking = false;                   // whether the unit remembers this keyed stop
     bool has_left_label = false;              // it is a stop whose key could not be checked
     std::optional<TurbineResult> saved_stop;  // while the values that came with it follow
   };
@@ -153,6 +154,8 @@ class Gateway {
   void conclude(Subrequests::iterator entry, const TurbineResult& result, LocalTime now);
   bool reissue(Subrequest& subrequest, const PendingSubmission& pending,
                const TurbineResult& result, LocalTime now);
+  void leave_label(Subrequest& subrequest, const PendingSubmission& pending);
+  static RequestId reissued_id(const PendingSubmission& pending, RequestId fresh);
   [[nodiscard]] bool is_key_in_doubt(const Subrequest& subrequest, const PendingSubmission& pending,
                                      Reason reason, LocalTime now) const;
   [[nodiscard]] LocalTime end_of_ride_through(const PendingSubmission& pending) const;

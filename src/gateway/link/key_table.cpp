@@ -132,6 +132,7 @@ std::optional<Submission> KeyTable::labelled(Submission submission, Hash key, Lo
   for (const Cycle shared_until : claim.shared_until) {
     label.checks.push_back({claim.gateway, !entry->is_shared, shared_until});
   }
+  label.asks_first = is_bare_stop(submission.change) && !entry->is_shared;
   submission.label = std::move(label);
   submission.start = claim.start;
   return submission;
@@ -229,7 +230,8 @@ Submission with_unchecked_key(Submission stop, Hash key, Hash body) {
   const std::size_t count = stop.turbines.size();
   stop.label = {.id = id_for(key, body),
                 .expiries = std::vector(count, only_ask),
-                .checks = std::vector(count, KeyCheck{})};
+                .checks = std::vector(count, KeyCheck{}),
+                .asks_first = true};
   return stop;
 }
 

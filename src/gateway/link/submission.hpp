@@ -46,6 +46,8 @@ struct RequestLabel {
   // No other gateway has had it, so this one may refuse it without sending it.
   bool first_attempt = false;
   std::vector<KeyCheck> checks;  // one for each turbine, if the request has an idempotency key
+  // It is a bare stop that a gateway may have made unchecked, so each unit is asked about it first.
+  bool asks_first = false;
 };
 
 struct Submission {

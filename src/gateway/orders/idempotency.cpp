@@ -181,8 +181,11 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
 }
 
 void Idempotency::send(const KeyedCall& call, const Submission& submission, const Done& done) {
-  const std::optional<Submission> labelled = keys_.labelled(submission, call.key, loop_.now());
+  std::optional<Submission> labelled = keys_.labelled(submission, call.key, loop_.now());
   if (!labelled) return send_unchecked(call, submission, done);
+  if (labelled->label && unchecked_stops_.contains(call.key)) {
+    labelled->label->asks_first = is_bare_stop(submission.change);
+  }
   dispatcher_.submit(*labelled, [this, call, done](Result result) {
     keys_.allow_for_competing_claims(result, call.key);
     warn_of_unchecked_attempt(call, result);
@@ -191,7 +194,7 @@ void Idempotency::send(const KeyedCall& call, const Submission& submission, cons
   });
 }
 
-// A bare stop that its unit does not remember goes as the gateway's own, since to stop a turbine
+// A bare stop that its unit does not remember is made without a claim, since to stop a turbine
 // again does less harm than to leave it running. Another gateway may have sent it too, so no
 // refusal is certain.
 void Idempotency::send_unchecked(const KeyedCall& call, const Submission& submission,
@@ -208,7 +211,7 @@ void Idempotency::send_unchecked(const KeyedCall& call, const Submission& submis
   });
 }
 
-// The unit never saw the key of such a stop, so only the gateway that made it can tell of it.
+// The unit may have forgotten such a stop, and then only the gateway that made it can tell of it.
 void Idempotency::warn_of_unchecked_attempt(const KeyedCall& call, Result& result) const {
   if (!is_bare_stop(result.change)) return;
   if (keys_.is_shared(call.key) && !unchecked_stops_.contains(call.key)) return;

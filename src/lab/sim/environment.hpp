@@ -3,9 +3,12 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <tuple>
 #include <vector>
 
 #include "core/schedule/schedule.hpp"
+#include "core/unit/keyed_stop.hpp"
 #include "core/unit/output.hpp"
 #include "core/wire/ground_state.hpp"
 #include "lab/scenario/scenario.hpp"
@@ -60,6 +63,25 @@ class Assignments {
   std::vector<Assignment> newest_;  // by turbine
 };
 
+// The answer to a keyed stop may be about an earlier request with its key, whose id it does not
+// give. The operators' record needs that id, so they look it up here. No simulated node can.
+class TakenRequests {
+ public:
+  void add(TurbineId turbine, const RevisionAssigned& taken) {
+    ids_[{turbine, key_part_of(taken.request), taken.revision, taken.start}] = taken.request;
+  }
+
+  // The id with that key that became this revision, or else the one given.
+  [[nodiscard]] RequestId id_of(TurbineId turbine, const Requested& saved) const {
+    const auto found =
+        ids_.find({turbine, key_part_of(saved.request), saved.revision, saved.start});
+    return found == ids_.end() ? saved.request : found->second;
+  }
+
+ private:
+  std::map<std::tuple<TurbineId, RequestId, Revision, Cycle>, RequestId> ids_;
+};
+
 struct Environment {
   const Scenario& scenario;
   Schedule& schedule;  // the newest that any machine has
@@ -71,6 +93,7 @@ struct Environment {
   EventQueue queue{scenario.array.turbines};
   SimulatedNetwork network{*this};
   Assignments assignments{};
+  TakenRequests taken_requests{};
 
   [[nodiscard]] TrueTime now() const { return queue.now(); }
 };

@@ -81,6 +81,9 @@ Wake ReplicaProcess::advance(LocalTime now) {
 void ReplicaProcess::record_log_entries() {
   for (const ReplicaLogEntry& entry : replica_->log_entries()) {
     if (const auto* decided = std::get_if<Decided>(&entry)) decided_epoch_ = decided->epoch;
+    if (const auto* taken = std::get_if<RevisionAssigned>(&entry)) {
+      env().taken_requests.add(id().unit, *taken);
+    }
   }
   record_log_entries_of(*replica_);
 }

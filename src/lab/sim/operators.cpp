@@ -283,10 +283,14 @@ void SimulatedOperators::record(const PendingRequest& call, const gateway::Resul
     if (call.request.keyed && (record.request == call.id || record.request == RequestId{})) {
       record.request = gateway::id_for(key_of(call.id), {});
     }
+    const TurbineId turbine = result.turbines[place++].turbine;
+    if (call.request.keyed && record.outcome == RequestOutcome::saved) {
+      record.request = env_.taken_requests.id_of(turbine, record);
+    }
     record.retried = call.attempts > 1;
     // A gateway that does not know the key chooses its own start cycle.
     if (call.request.keyed && record.retried) record.named_start = {};
-    env_.record({env_.now(), NodeId::turbine(result.turbines[place++].turbine), record});
+    env_.record({env_.now(), NodeId::turbine(turbine), record});
   }
 }
 
