@@ -146,6 +146,19 @@ TEST_F(TheView, FollowsAUnitWhoseCycleNumbersHaveStartedAgain) {
   EXPECT_LT(view(0).sample.cycle, Cycle{100});
 }
 
+TEST_F(TheView, ShowsNoSampleFromBeforeCycleNumbersStartedAgain) {
+  for (const bool is_clock_back : {false, true}) {
+    ArrayView fresh{1, 10ms};
+    const Report live{.cycle = {900}, .synchronized = true, .sample = {.cycle = {900}}};
+    Report survivor = live;
+    survivor.sample.cycle = Cycle{5000};
+    if (!is_clock_back) survivor.cycle = Cycle{6000};
+    fresh.observe(NodeId::replica(0, 0), live, now);
+    fresh.observe(NodeId::replica(0, 2), survivor, now + 10ms);
+    EXPECT_EQ(fresh.turbine(0, now + 10ms).sample.cycle, Cycle{900});
+  }
+}
+
 TEST_F(TheView, FollowsAGenerationThatBeganInTheSameCycleAsTheLast) {
   for (const GenerationId id : {GenerationId{7}, GenerationId{}}) {  // before format 11 it is zero
     VersionedSetpoints locked{.version = {{900}, {1}}, .setpoints = {.run = false}};

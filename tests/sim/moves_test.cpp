@@ -54,6 +54,20 @@ TEST(Spares, NoneIsUsedForADrainedHostOrOneProcessOrManyHosts) {
   EXPECT_EQ(count(play_shipped("spare-stays-idle"), EventKind::drained), 3);
 }
 
+TEST(Spares, OneTakesOverADeadHostWhileAnotherIsDrained) {
+  const auto run = play(parse_scenario(R"(
+      name = "test"
+      duration_s = 5
+      array = { turbines = 2, hosts = 3, spares = 1, spare_after_s = 0.5 }
+      event = [{at_s = 0.5, do = "drain", target = "host:0", for_ms = 5000},
+               {at_s = 2, do = "kill", target = "host:1"},
+               {at_s = 4, do = "kill", target = "host:0"}])",
+                                       "test"));
+  EXPECT_EQ(count(run, EventKind::drained), 2);
+  EXPECT_EQ(moves_to(3, run), 2);
+  EXPECT_TRUE(run.report.kept_running());
+}
+
 // Hosts 6, 7 and 8 are the spares of zones 0, 1 and 2. With slow disks, all three have candidates
 // by the time that the units can move.
 TEST(Spares, OneIsTakenFromAZoneThatTheUnitDoesNotUse) {

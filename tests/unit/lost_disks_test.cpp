@@ -142,6 +142,51 @@ TEST_F(AUnit, ColdStartsFromSuchADiskThoughItsReplicaMissedTheGenerationBefore) 
   }
 }
 
+// Replica 2 runs on through a power cut, out of reach, and the others start again 40 s earlier.
+class ASurvivor : public AUnit {
+ protected:
+  void SetUp() override {
+    run(60s);
+    unit.perform(Mute{2});
+    for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}, turbine_node_index}) {
+      unit.perform(Restart{index, index != turbine_node_index});
+    }
+    run(8s);
+    ASSERT_LT(sample.cycle, Cycle{5000});
+  }
+  void force_cold_start() {
+    tell_replicas(ForceColdStart{report.newest.version});
+    run(2s);
+    ASSERT_TRUE(is_commanded());
+  }
+};
+
+TEST_F(ASurvivor, TakesPartInTheColdStartThoughCyclesHaveGoneBack) {
+  unit.perform(Mute{2});
+  run(3s);
+  EXPECT_TRUE(is_commanded());
+}
+
+TEST_F(ASurvivor, IsReintegratedIfTheColdStartWasForcedWithoutIt) {
+  force_cold_start();
+  unit.perform(Mute{2});
+  run(3s);
+  order({.power_limit_w = 111'000});
+  EXPECT_EQ(unit.gateway().view().turbine(Rig::unit, unit.now()).reintegrated_replicas, 3);
+  EXPECT_EQ(unit.rig().disk(2).value().setpoint_state.newest().setpoints.power_limit_w, 111'000);
+}
+
+TEST_F(ASurvivor, RefusesNoOrderByWhatItDecidedBefore) {
+  force_cold_start();
+  unit.perform(Mute{2});
+  unit.perform(Mute{turbine_node_index});
+  run(3s);
+  tell_replicas(Request{RequestId{77}, sample.cycle + 330, {.power_limit_w = 111'000}});
+  unit.run(200ms, [](const Rig::Frame&, const Message& message) {
+    EXPECT_FALSE(std::holds_alternative<Answer>(message));
+  });
+}
+
 TEST_F(AUnit, TakesNoLeapWhileItDecides) {
   run(10ms);
   const Cycle before = sample.cycle;

@@ -144,10 +144,11 @@ std::optional<Configuration> ReconfigurationPolicy::agreed_change(
                                 current.assignment.since == replica.persister.assignment().since;
   if (!last_is_complete || !replica.agreement.has_committed_members()) return std::nullopt;
   const std::optional<ReplicaIndex> moved = moved_replica(current, *wanted_);
-  // A drain may have been decided since the replicas chose. A drained host gets no spare.
+  // A drain may have been decided since the replicas chose. A drained host gets no spare, and an
+  // order moves no other. But a spare may replace a dead host while another is drained.
   const std::optional<ReplicaIndex> drained = base.membership.drain.replica;
   const bool is_ordered = ordered_ && ordered_->wanted == *wanted_;
-  if (moved && drained && (drained != moved || !is_ordered)) return std::nullopt;
+  if (moved && drained && (drained == moved) != is_ordered) return std::nullopt;
   const bool all_ready = std::ranges::all_of(replica.peers, [&](ReplicaIndex peer) {
     return peer == moved || replica.detector.wants(peer, *wanted_, base.cycle);
   });

@@ -177,6 +177,7 @@ void Replica::take_over(ArrayTime time) {
 
 void Replica::learn(const Proposal& proposal) {
   if (!learner_.learn(context_, proposal)) return;
+  context_.round.has_learnt = true;
   cold_start_.on_decision();
   divergence_.on_decision(context_.agreement.accepted().state.law);
 }
@@ -236,12 +237,16 @@ void Replica::endorse_joiner() {
 
 // A client that hears that its stop is saved may at once ask any gateway to lift it. So every
 // gateway is told of the stop before the answer goes out.
+//
+// A refusal rests on what has been decided. A clock that has gone back makes an old decision look
+// current, and that may be of a history which the unit has given up.
 void Replica::answer_requests() {
   SetpointPersister& persister = context_.persister;
   if (persister.take_newly_saved_stop()) {
     context_.outbox.post(context_.topology.gateways, persister.saved_stop());
   }
-  has_more_answers_ = context_.is_cycle_decided() && context_.agreement.is_member() &&
+  has_more_answers_ = context_.round.has_learnt && context_.is_cycle_decided() &&
+                      context_.agreement.is_member() &&
                       requests_.answer(persister, context_.outbox);
 }
 
@@ -325,8 +330,22 @@ void Replica::receive(Bytes bytes, LocalTime arrived) {
   }
 }
 
+// A turbine opens a cycle twice only if it has restarted without its disk. Even then it should step
+// to its replicas' time, so this holds only once this replica has stepped back to the turbine's.
+bool Replica::shows_that_cycles_went_back(const Delivery& frame, const Sample& sample,
+                                          LocalTime arrived) const {
+  const Cycle remembered = std::max(context_.sample.cycle, context_.persister.cycle());
+  if (frame.incarnation == turbine_ || sample.cycle + limits::watchdog_cycles >= remembered) {
+    return false;
+  }
+  const Cycle now = context_.timetable.cycle_at(clock_.estimate(arrived));
+  return context_.is_synchronized() && std::abs(now - sample.cycle) <= 1;
+}
+
 void Replica::on_sample(const Delivery& frame, const Sample& sample, LocalTime arrived) {
+  if (shows_that_cycles_went_back(frame, sample, arrived)) start_over();
   if (sample.cycle <= context_.sample.cycle) return;
+  if (sample.cycle >= context_.persister.cycle()) turbine_ = frame.incarnation;
   context_.sample = sample;
   sample_arrived_ = arrived;
   context_.agreement.on_sample(sample.cycle);
@@ -521,6 +540,22 @@ void Replica::reincarnate() {
   leader_.on_reincarnation();
   follower_.discard_proposal();
   takeover_.discard_prepare();
+}
+
+// Forgets every cycle that it has known. Of the protocol's state it keeps only what a restart would
+// find on its disk, and whether it may have missed a latched stop.
+void Replica::start_over() {
+  context_.sample = {};
+  reincarnate();
+  context_.detector = FailureDetector{context_.self.index};
+  context_.persister.forget_cycles();
+  context_.membership_log = {};
+  learner_ = {};
+  leader_ = {};
+  takeover_ = {};
+  cold_start_ = {};
+  reconfiguration_ = {};
+  divergence_ = DivergenceDetector{context_.self.index};
 }
 
 // Queued messages may be for peers that the new schedule lacks, so the shell sends them first.

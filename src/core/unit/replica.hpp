@@ -84,6 +84,8 @@ class Replica {
   [[nodiscard]] Wake next_wake(ArrayTime time) const;
   [[nodiscard]] bool awaits_disk_turn() const;
 
+  [[nodiscard]] bool shows_that_cycles_went_back(const Delivery& frame, const Sample& sample,
+                                                 LocalTime arrived) const;
   void on_sample(const Delivery& frame, const Sample& sample, LocalTime arrived);
   void on_peer_frame(const Delivery& frame, Cycle now);
   void on_proposal(ReplicaIndex from, const Proposal& proposal);
@@ -92,6 +94,7 @@ class Replica {
   [[nodiscard]] bool is_plausible(Epoch epoch, Cycle now) const;
 
   void reincarnate();
+  void start_over();
   void follow_assignment();
   Wake stand_by(LocalTime now);
   Regions regions();
@@ -102,6 +105,7 @@ class Replica {
   Follower follower_;
   ColdStart cold_start_;
   Reporter reporter_;
+  Incarnation turbine_{};  // of the last sample that was not behind this replica's memory
 
   // From here to `clock_` is one region of the checksum.
   Learner learner_;

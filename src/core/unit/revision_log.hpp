@@ -25,6 +25,7 @@ class RevisionLog {
 
   // `requests` are the inputs of the step that made this decided state, if they are at hand.
   void extend(const SetpointState& state, const Requests& requests);
+  void start_over(const SetpointState& state);
   void forget_old(Cycle now);
   void forget_keyed_stops(Cycle now, Duration cycle_length);
 
@@ -59,7 +60,6 @@ class RevisionLog {
     AssignedRevision assigned;
   };
 
-  void start_over(const SetpointState& state);
   void drop_oldest(std::size_t count);
   [[nodiscard]] Revision last_dropped() const { return version_.revision - std::ssize(entries_); }
 

@@ -40,8 +40,9 @@ class Round {
   bool health_checked = false;  // as the leader
   bool proposed = false;
   bool sent_solo_command = false;
-  bool yielded = false;  // it has promised another proposer, and will send no Prepare of its own
-  bool closed = false;   // all of this cycle's work is done
+  bool yielded = false;     // it has promised another proposer, and will send no Prepare of its own
+  bool has_learnt = false;  // a decision
+  bool closed = false;      // all of this cycle's work is done
   std::optional<ReplicaIndex> miscomputed;  // whose proposal's hash differed from this replica's
   std::optional<Slot> prepared_in;
   std::optional<ArrayTime> promised_at;

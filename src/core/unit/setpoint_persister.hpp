@@ -30,6 +30,12 @@ class SetpointPersister {
     log_.forget_old(cycle);
   }
   void forget_keyed_stops(Duration cycle_length) { log_.forget_keyed_stops(cycle_, cycle_length); }
+  // Its setpoints then count as if they had just been read from the disk.
+  void forget_cycles() {
+    cycle_ = {};
+    log_.start_over(state());
+    log_.extend(state(), {});
+  }
   void persist(const Assignment& assignment) { disk_state_.assignment = assignment; }
   void remember(GenerationId earlier) {
     EarlierGenerations& generations = disk_state_.earlier_generations.value;

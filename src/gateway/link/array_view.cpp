@@ -136,14 +136,16 @@ void ArrayView::update_majority(UnitRecord& unit, const Report& report, LocalTim
 }
 
 // Cycle numbers restart if the plant loses its disk. So here and in update_decisions, a lower cycle
-// replaces a higher one once no replica has reported the higher for a while.
+// replaces a higher one once no replica has reported the higher for a while. And a replica that has
+// run on from before may hold a higher one, which is old however far it is from its clock.
 void ArrayView::update_sample(UnitRecord& unit, const Report& report, LocalTime arrived) const {
-  if (report.sample.cycle <= unit.sample.cycle && arrived - unit.sample_taken < stale_after()) {
-    return;
-  }
+  const std::int64_t behind = report.cycle == Cycle{} ? 0 : report.cycle - report.sample.cycle;
+  const std::int64_t waited =
+      behind < -stale_cycles ? stale_cycles : std::clamp<std::int64_t>(behind, 0, stale_cycles);
+  const bool is_newer = report.sample.cycle > unit.sample.cycle && waited < stale_cycles;
+  if (!is_newer && arrived - unit.sample_taken < stale_after()) return;
   unit.sample = report.sample;
   unit.stops.observe(report.sample.feedback.latch, arrived);
-  const auto waited = std::clamp<std::int64_t>(report.cycle - report.sample.cycle, 0, stale_cycles);
   unit.sample_taken = arrived - cycle_length_ * waited;
   if (report.sample.cycle != Cycle{} && waited < stale_cycles) update_releases(unit, arrived);
 }
