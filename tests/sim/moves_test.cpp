@@ -68,6 +68,33 @@ TEST(Spares, OneTakesOverADeadHostWhileAnotherIsDrained) {
   EXPECT_TRUE(run.report.kept_running());
 }
 
+// Zone 1 has hosts 1, 4 and, if there are nine, 7. The first returns 0.8 s before the rest.
+TEST(Spares, NoneIsUsedForALostZoneHoweverSmallOrWhileItReturns) {
+  for (const int hosts : {6, 9}) {
+    const auto run = play(parse_scenario(fmt::format(R"(
+        name = "test"
+        duration_s = 6
+        array = {{ turbines = 9, hosts = {0}, zones = 3, spares = 1, spare_after_s = 1 }}
+        event = [{{at_s = 0.5, do = "kill", target = "host:1", for_ms = 3000}},
+                 {{at_s = 0.5, do = "kill", target = "host:4", for_ms = 3800}},
+                 {{at_s = 0.5, do = "kill", target = "host:{1}", for_ms = 3800}}])",
+                                                     hosts, hosts - 2),
+                                         "test"));
+    EXPECT_EQ(run.report.figures.moves, 0) << hosts;
+  }
+}
+
+TEST(Spares, OneTakesOverAHostThatDoesNotReturnWithItsZone) {
+  const auto run = play(parse_scenario(R"(
+      name = "test"
+      duration_s = 6
+      array = { turbines = 6, hosts = 6, zones = 3, spares = 1, spare_after_s = 1 }
+      event = [{at_s = 0.5, do = "kill", target = "host:1", for_ms = 2000},
+               {at_s = 0.5, do = "kill", target = "host:4"}])",
+                                       "test"));
+  EXPECT_EQ(moves_to(6, run), 3);
+}
+
 // Hosts 6, 7 and 8 are the spares of zones 0, 1 and 2. With slow disks, all three have candidates
 // by the time that the units can move.
 TEST(Spares, OneIsTakenFromAZoneThatTheUnitDoesNotUse) {

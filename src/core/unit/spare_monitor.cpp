@@ -75,7 +75,8 @@ LocalTime SpareMonitor::advance(LocalTime now) {
   });
 
   const std::map<HostId, HostEvidence> hosts = assess_hosts();
-  if (const std::optional<HostId> dead = choose(hosts)) {
+  if (is_wide_outage(hosts)) wide_outage_seen_ = now;
+  if (const std::optional<HostId> dead = choose(hosts, now)) {
     replacing_ = dead;
     for (const NodeId replica : hosts.at(*dead).overdue) candidates_[replica] = now + candidacy;
   }
@@ -110,11 +111,12 @@ HostId SpareMonitor::host_of(NodeId replica) const {
   return endpoint_.assignment(replica.unit).hosts[replica.index];
 }
 
+HostId SpareMonitor::zone_of(HostId host) const {
+  return host < config_.zones.size() ? config_.zones[host] : no_host;
+}
+
 // Whether the spare is in the zone of one of the unit's other replicas.
 bool SpareMonitor::is_in_used_zone(HostId spare, NodeId replica) const {
-  const auto zone_of = [&](HostId host) {
-    return host < config_.zones.size() ? config_.zones[host] : no_host;
-  };
   return std::ranges::any_of(endpoint_.assignment(replica.unit).hosts, [&](HostId host) {
     return host != host_of(replica) && host != spare && zone_of(host) == zone_of(spare);
   });
@@ -141,13 +143,13 @@ std::map<HostId, SpareMonitor::HostEvidence> SpareMonitor::assess_hosts() const 
     replicas_on[host_of(each.node)].push_back(each.node);
   replicas_on.erase(config_.host);
   for (const auto& [host, replicas] : replicas_on) {
-    const Duration delay = delay_for(replicas);
-    for (const NodeId replica : replicas) assess(replica, delay, hosts[host]);
+    hosts[host].delay = delay_for(replicas);
+    for (const NodeId replica : replicas) assess(replica, hosts[host]);
   }
   return hosts;
 }
 
-void SpareMonitor::assess(NodeId replica, Duration delay, HostEvidence& state) const {
+void SpareMonitor::assess(NodeId replica, HostEvidence& state) const {
   int silent_to = 0;
   int overdue_for = 0;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
@@ -156,7 +158,7 @@ void SpareMonitor::assess(NodeId replica, Duration delay, HostEvidence& state) c
     const MissingReplicas& missing = report->second.missing;
     const std::uint32_t silence = missing.silent_cycles[replica.index];
     if (silence >= limits::missing_after_cycles) ++silent_to;
-    if (silence * config_.cycle_length >= delay) ++overdue_for;
+    if (silence * config_.cycle_length >= state.delay) ++overdue_for;
     state.drained = state.drained || missing.drained == replica.index;
   }
   ++state.replicas;
@@ -164,15 +166,30 @@ void SpareMonitor::assess(NodeId replica, Duration delay, HostEvidence& state) c
   if (overdue_for == 2) state.overdue.push_back(replica);
 }
 
-// A spare has room for one host's replicas. A quarter of them silent makes a host count as dead,
-// but it takes half to replace it: the more hosts fail, the fewer survivors there are to report
-// them.
-std::optional<HostId> SpareMonitor::choose(const std::map<HostId, HostEvidence>& hosts) const {
-  const auto looks_dead = [](const auto& each) {
-    return 4 * each.second.silent_replicas >= each.second.replicas;
-  };
-  if (std::ranges::count_if(hosts, looks_dead) > most_dead_hosts) return std::nullopt;
+// Whether many hosts look dead, or all of a zone that has several. A quarter of a host's replicas
+// silent is enough for that: the more hosts fail, the fewer survivors there are to report them.
+bool SpareMonitor::is_wide_outage(const std::map<HostId, HostEvidence>& hosts) const {
+  std::multiset<HostId> dead_by_zone;
+  std::set<HostId> live_zones;
   for (const auto& [host, state] : hosts) {
+    if (4 * state.silent_replicas >= state.replicas) {
+      dead_by_zone.insert(zone_of(host));
+    } else {
+      live_zones.insert(zone_of(host));
+    }
+  }
+  return std::ssize(dead_by_zone) > most_dead_hosts ||
+         std::ranges::any_of(dead_by_zone, [&](HostId zone) {
+           return dead_by_zone.count(zone) > 1 && !live_zones.contains(zone);
+         });
+}
+
+// A spare has room for one host's replicas. Half of them must be silent. The hosts of a wide outage
+// return one by one, so the wait begins anew when that ends.
+std::optional<HostId> SpareMonitor::choose(const std::map<HostId, HostEvidence>& hosts,
+                                           LocalTime now) const {
+  for (const auto& [host, state] : hosts) {
+    if (wide_outage_seen_ && abs(now - *wide_outage_seen_) < state.delay) continue;
     const bool is_dead = 2 * state.silent_replicas >= state.replicas && !state.overdue.empty();
     if (is_dead && !state.drained && replacing_.value_or(host) == host) return host;
   }

@@ -54,6 +54,7 @@ class SpareMonitor {
   };
 
   struct HostEvidence {
+    Duration delay{};  // for which this spare waits for it
     int replicas = 0;
     int silent_replicas = 0;
     bool drained = false;
@@ -61,20 +62,24 @@ class SpareMonitor {
   };
 
   [[nodiscard]] HostId host_of(NodeId replica) const;
+  [[nodiscard]] HostId zone_of(HostId host) const;
   [[nodiscard]] bool is_in_used_zone(HostId spare, NodeId replica) const;
   [[nodiscard]] Duration delay_for(const std::vector<NodeId>& replicas_of_host) const;
   [[nodiscard]] std::map<HostId, HostEvidence> assess_hosts() const;
-  void assess(NodeId replica, Duration delay, HostEvidence& state) const;
-  [[nodiscard]] std::optional<HostId> choose(const std::map<HostId, HostEvidence>& hosts) const;
+  void assess(NodeId replica, HostEvidence& state) const;
+  [[nodiscard]] bool is_wide_outage(const std::map<HostId, HostEvidence>& hosts) const;
+  [[nodiscard]] std::optional<HostId> choose(const std::map<HostId, HostEvidence>& hosts,
+                                             LocalTime now) const;
 
   MonitorNodeConfig config_;
   Endpoint endpoint_;
   std::vector<Instance> initial_instances_;  // each replica on the host that first had it
   std::vector<NodeId> gateways_;
-  std::vector<NodeId> heartbeats_;          // the gateways that are due one
-  std::map<NodeId, Received> reports_;      // by sender, and only fresh ones
-  std::map<NodeId, LocalTime> candidates_;  // until when
-  std::set<NodeId> unheard_;                // of those on disk
+  std::vector<NodeId> heartbeats_;             // the gateways that are due one
+  std::map<NodeId, Received> reports_;         // by sender, and only fresh ones
+  std::map<NodeId, LocalTime> candidates_;     // until when
+  std::set<NodeId> unheard_;                   // of those on disk
+  std::optional<LocalTime> wide_outage_seen_;  // last
   std::optional<HostId> replacing_;
   std::set<NodeId> replicas_;
 };

@@ -1,0 +1,17 @@
+# NEW-76: A lost zone uses up a spare as it comes back
+
+**State:** fixed
+
+**Found by:** a tester of the core.
+
+**Showed:** A zone's three hosts booted a second apart. The spare took over one of them, which left a unit with two replicas in
+the spare's zone. The later loss of that zone stopped its turbine. A zone of two hosts was taken over during its outage.
+
+**Cause:** A spare held back only while more than two hosts looked dead, and counted their silence from the start of the outage.
+
+**Fix:** It also holds back while both hosts of a zone look dead, and its wait begins anew when either kind of outage ends.
+
+**Test:** `Spares.NoneIsUsedForALostZoneHoweverSmallOrWhileItReturns`, `Spares.OneTakesOverAHostThatDoesNotReturnWithItsZone`, and
+`tests/bugs/promises/repro/lost_zone_uses_up_a_spare.py`.
+
+**Cost:** A host that stays dead after such an outage gets its spare `spare_after_s` later. The two hosts of one zone get none while both are dead.
