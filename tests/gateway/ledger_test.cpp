@@ -329,6 +329,23 @@ TEST_F(TwoGateways, WorkWithFullDisksAndWriteItAllLater) {
   EXPECT_EQ(trail(0, "action=token.revoke").size(), 1);
 }
 
+TEST_F(TwoGateways, GiveNoBackupFromAFileThatLacksWhatItsDiskDidNotTake) {
+  testing::internal::CaptureStderr();
+  std::optional<FullDisk> full_disk{std::in_place};
+  ask(0, {"DELETE",
+          "/api/v1/tokens/" + token["id"].get<std::string>(),
+          {{"Authorization", "Bearer secret"}}});
+  pass(3s);
+  until([&] { return call(0, "GET", "gateways").body["disk"] == "failing"; });
+  const unsigned status = call(0, "GET", "ledgers/accounts").status;
+  full_disk.reset();
+  testing::internal::GetCapturedStderr();
+
+  EXPECT_EQ(status, 503);
+  pass(1s);
+  EXPECT_TRUE(until([&] { return call(0, "GET", "ledgers/accounts").status == 200; }));
+}
+
 TEST_F(TwoGateways, HoldUpNoStopAndNoOtherOrderForLongWhileADiskHangs) {
   kill(1);
   machines[0].hung_workers = 1;

@@ -18,6 +18,7 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
+#include "client/backup_history.hpp"
 #include "client/terminal.hpp"
 #include "core/base/hash.hpp"
 #include "gateway/export_limit/routes.hpp"
@@ -422,13 +423,14 @@ void check_rights(gateway::Client& client, const BackupFlags& flags) {
 // Export orders rank by the cycle in which they were given, and a total loss may take the cycles
 // back. So the backup's orders could displace any other, and are left out if there is one.
 void restore_ledgers(gateway::Client& client, const std::string& file,
-                     const gateway::KnownExportOrders& orders, BackupCounts& counts) {
+                     const gateway::BackupHistory& history, BackupCounts& counts) {
   std::map<std::string, gateway::VersionVector> restored;
   read_backup(file, "restoring", [&](const Json& line) {
     if (!line.contains("ledger")) return;
     gateway::LogSegment segment = line.at("stretch");
+    if (line["ledger"] == "accounts") history.drop_past(segment);
     if (std::ranges::any_of(segment.rows, gateway::is_export_order) &&
-        !orders.includes(send_with_retries(client, "GET", gateway::export_limit_path))) {
+        !history.orders().includes(send_with_retries(client, "GET", gateway::export_limit_path))) {
       std::erase_if(segment.rows, gateway::is_export_order);
       counts.keeps_export_limit = true;
     }
@@ -443,7 +445,7 @@ bool restore(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   BackupCounts counts;
   std::optional<ValueRestore> values;
-  gateway::KnownExportOrders orders;
+  gateway::BackupHistory history;
   read_backup(flags.file, "checking", [&](const Json& line) {
     if (flags.setpoints && line.contains("turbines")) values.emplace(client, line, counts);
     if (!flags.ledgers || !line.contains("ledger")) return;
@@ -451,12 +453,12 @@ bool restore(const BackupFlags& flags) {
     if (!gateway::is_plausible(segment)) {
       throw InputError(flags.file + " has entries that no gateway takes; nothing was restored");
     }
-    orders.add(segment);
+    if (line["ledger"] == "accounts") history.add(segment);
   });
   check_rights(client, flags);
   try {
     if (values) values->run();
-    if (flags.ledgers) restore_ledgers(client, flags.file, orders, counts);
+    if (flags.ledgers) restore_ledgers(client, flags.file, history, counts);
   } catch (const InputError& error) {  // which would promise that nothing has changed
     throw std::runtime_error(fmt::format("the restore is incomplete; repeat it: {}", error.what()));
   }

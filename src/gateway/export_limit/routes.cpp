@@ -107,12 +107,35 @@ std::string export_order_json(std::optional<std::int64_t> limit_w,
 
 bool is_export_order(const LedgerRow& row) { return row.kind == order_kind; }
 
+void NewestOrder::add(const LedgerEntry& entry) {
+  const auto rank = [](const LedgerEntry& each) { return std::pair{ordinal_of(each), each.stamp}; };
+  const bool is_numbered = ordinal_of(entry) != ExportOrder{};
+  std::optional<LedgerEntry>& highest = is_numbered ? numbered_ : unnumbered_;
+  if (!highest || rank(entry) > rank(*highest)) highest = entry;
+  if (is_numbered) last_numbered_ = std::max(last_numbered_, entry.stamp);
+}
+
+// Orders rank by their ordinals. One that an older build took has none, and wins only if it came
+// after all that have.
+const std::optional<LedgerEntry>& NewestOrder::entry() const {
+  return unnumbered_ && unnumbered_->stamp > last_numbered_ ? unnumbered_ : numbered_;
+}
+
 void KnownExportOrders::add(const LogSegment& segment) {
   for (const LedgerRow& row : segment.rows) {
     if (!is_export_order(row)) continue;
-    entries_.insert(name_of_entry({row.tick, segment.log}));
-    ordinals_.insert(name_of_ordinal(ordinal_of({.body = Json::parse(row.body)})));
+    const LedgerEntry entry{.stamp = {row.tick, segment.log}, .body = Json::parse(row.body)};
+    newest_.add(entry);
+    entries_.insert(name_of_entry(entry.stamp));
+    ordinals_.insert(name_of_ordinal(ordinal_of(entry)));
   }
+}
+
+void KnownExportOrders::drop_replaced(LogSegment& segment) const {
+  const std::optional<LedgerEntry>& newest = newest_.entry();
+  std::erase_if(segment.rows, [&](const LedgerRow& row) {
+    return is_export_order(row) && newest && newest->stamp != LamportStamp{row.tick, segment.log};
+  });
 }
 
 // An older build names no order.
@@ -191,16 +214,9 @@ void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, con
                  });
 }
 
-// Orders rank by their ordinals. One that an older build took has none, and wins only if it came
-// after all that have.
 void ExportRoutes::apply_order(const LedgerEntry& entry) {
-  const auto rank = [](const LedgerEntry& each) { return std::pair{ordinal_of(each), each.stamp}; };
-  const bool is_numbered = ordinal_of(entry) != ExportOrder{};
-  std::optional<LedgerEntry>& highest = is_numbered ? numbered_ : unnumbered_;
-  if (!highest || rank(entry) > rank(*highest)) highest = entry;
-  if (is_numbered) last_numbered_ = std::max(last_numbered_, entry.stamp);
-
-  const auto& newest = unnumbered_ && unnumbered_->stamp > last_numbered_ ? unnumbered_ : numbered_;
+  orders_.add(entry);
+  const std::optional<LedgerEntry>& newest = orders_.entry();
   if (!newest || (newest_ && newest_->stamp == newest->stamp)) return;
   newest_ = newest;
   controller_.follow(array_, order_of(*newest), loop_.now());

@@ -19,6 +19,18 @@ std::string export_order_json(std::optional<std::int64_t> limit_w,
 
 bool is_export_order(const LedgerRow& row);
 
+// Finds the order that counts, whichever way round the entries come.
+class NewestOrder {
+ public:
+  void add(const LedgerEntry& entry);
+  [[nodiscard]] const std::optional<LedgerEntry>& entry() const;
+
+ private:
+  std::optional<LedgerEntry> numbered_;    // of the highest ordinal
+  std::optional<LedgerEntry> unnumbered_;  // the last that an older build took
+  LamportStamp last_numbered_;
+};
+
 // The orders among some entries of the ledger, such as a backup's.
 class KnownExportOrders {
  public:
@@ -27,7 +39,11 @@ class KnownExportOrders {
   // Whether a gateway's status names no other order, in its ledger or at the units.
   [[nodiscard]] bool includes(const nlohmann::json& status) const;
 
+  // Removes every order but the one that counts.
+  void drop_replaced(LogSegment& segment) const;
+
  private:
+  NewestOrder newest_;
   std::set<std::string> entries_;
   std::set<std::string> ordinals_;
 };
@@ -59,11 +75,9 @@ class ExportRoutes {
   const ArrayView& array_;
   const EventLoop& loop_;
   Ledger& ledger_;
-  std::optional<LedgerEntry> newest_;      // the one that is followed
-  std::optional<LedgerEntry> numbered_;    // of the highest ordinal
-  std::optional<LedgerEntry> unnumbered_;  // the last that an older build took
-  LamportStamp last_numbered_;
-  int auditing_ = 0;  // orders that were taken, and are not in the ledger yet
+  NewestOrder orders_;
+  std::optional<LedgerEntry> newest_;  // the one that is followed
+  int auditing_ = 0;                   // orders that were taken, and are not in the ledger yet
   std::vector<OpenOrder> open_;
 };
 

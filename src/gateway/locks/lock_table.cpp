@@ -16,7 +16,7 @@ using Json = nlohmann::json;
 // So that a row stays far below the size of a segment.
 constexpr std::size_t turbines_per_row = 500;
 
-// Longer than a lock's request can take, and than a backup takes to bring an old entry's ending.
+// Longer than a lock's request can take.
 constexpr Duration settling_time = 5s;
 
 template <typename T>
@@ -407,6 +407,21 @@ LockDetails LockTable::details_of(TurbineId turbine, LockId id) const {
   if (!refs.empty() && !details.holder.starts_with(unknown_holder_prefix)) return details;
   details.holder = holder_of(id);
   return details;
+}
+
+// A row that is left with no turbine still gives its holder's name.
+void LockTable::drop_ended(LogSegment& segment) const {
+  for (LedgerRow& row : segment.rows) {
+    if (row.kind != "lock") continue;
+    Json body = Json::parse(row.body);
+    Json& turbines = body.at("turbines");
+    for (std::size_t index = turbines.size(); index-- > 0;) {
+      if (open_.contains({turbines[index], {row.tick, segment.log}})) continue;
+      turbines.erase(index);
+      if (body.contains("positions")) body["positions"].erase(index);
+    }
+    row.body = body.dump();
+  }
 }
 
 std::string LockTable::holder_of(LockId id) const {

@@ -99,6 +99,9 @@ class LockTable {
   // Those reported or lost, and while the unit is not deciding all that are open.
   [[nodiscard]] std::set<LockId> locks_at(TurbineId turbine, const TurbineView& view) const;
 
+  // Takes out of the segment's locks each turbine whose entry is not open here.
+  void drop_ended(LogSegment& segment) const;
+
   [[nodiscard]] std::string holder_of(LockId id) const;
 
   // Another name with an open entry there, which the unit could not tell from this one.

@@ -58,16 +58,27 @@ void require_site_token(const Call& call) {
   throw HttpError(HttpStatus::forbidden, "this needs the site token, in place of any login");
 }
 
-// `job` reads the JSON to answer with. Completeness is checked twice, because the file may be found
-// damaged and replaced while the job waits for its turn.
+// The error to answer with, if the ledger's file may lack entries.
+std::optional<HttpError> doubt_about_file(Ledger& ledger) {
+  if (ledger.persister().is_failing()) {
+    return HttpError{HttpStatus::service_unavailable,
+                     "this gateway's disk is failing, and lacks the newest entries; try another"};
+  }
+  if (!ledger.status().is_complete()) return catching_up();
+  return std::nullopt;
+}
+
+// `job` reads the JSON to answer with. The file is checked twice, because a write may fail, or the
+// file be found damaged and replaced, while the job waits for its turn.
 template <typename Job>
 void answer_from_file(Ledger& ledger, const Call& call, Job job) {
-  if (!ledger.status().is_complete()) throw catching_up();
+  if (const auto doubt = doubt_about_file(ledger)) throw HttpError{*doubt};
   if (ledger.persister().backlog() >= longest_queue) throw disk_is_busy();
   ledger.persister().read(
       [job](LedgerFile& file) { return json_response(job(file).dump()); },
       [&ledger, respond = call.respond](const HttpResponse& response) {
-        respond(ledger.status().is_complete() ? response : catching_up().response());
+        const std::optional<HttpError> doubt = doubt_about_file(ledger);
+        respond(doubt ? doubt->response() : response);
       },
       [respond = call.respond](const std::string& why) {
         respond(problem_response(HttpStatus::service_unavailable, why + "; try another gateway"));
@@ -157,10 +168,6 @@ void LedgerRoutes::trust_disk(const Call& call) {
 }
 
 void LedgerRoutes::get_audit(const Call& call) {
-  if (ledgers_.audit().persister().is_failing()) {
-    throw HttpError(HttpStatus::service_unavailable,
-                    "this gateway's disk is failing, and lacks the newest entries; try another");
-  }
   answer_from_file(ledgers_.audit(), call, [query = query_in(call)](LedgerFile& file) {
     AuditPage page = search_trail(file, query);
     Json answer{{"entries", std::move(page.entries)}};

@@ -215,6 +215,48 @@ TEST_F(Accounts, ARestoreBringsBackAnExportLimitOnlyIfNoneWasSetSince) {
   EXPECT_TRUE(is_limit(300'000));
 }
 
+// The gateways act on each segment as it comes, and a restore may break off after any of them.
+TEST_F(Accounts, ARestoreSendsNoLockThatHasEndedAndNoExportOrderThatWasReplaced) {
+  const auto row = [](int number, const char* kind, const Json& body) {
+    return Json{{"number", number}, {"tick", number},      {"utc_ms", 1},
+                {"kind", kind},     {"body", body.dump()}, {"expires_utc_ms", 1LL << 42U}};
+  };
+  const auto order = [](int ordinal) {
+    return Json{{"ordinal", ordinal}, {"limit_w", nullptr}, {"ramp_w_s", 0}, {"from_w", 0},
+                {"from_cycle", 0},    {"in_service", 2},    {"numbered", 2}};
+  };
+  Json lock{{"holder", "olga"}, {"reason", "divers"}, {"turbines", {1, 900}}};
+  lock["positions"] = {{5, 6, 7}, {5, 6, 8}};
+  const Json ending = row(4, "lock_ended", {{"entries", {{1, 2, 7}}}});
+  const Json rows{row(1, "export_limit", order(1)), row(2, "lock", lock),
+                  row(3, "export_limit", order(2)), ending};
+  const auto restored_rows = [&] {
+    const gateway::Reply reply = gateway::Client{access_}.get("/api/v1/ledgers/accounts?life=7");
+    return reply.status == 200 ? Json::parse(reply.body)["rows"] : Json::array();
+  };
+  start(folder_ / "old");
+  const Json segment{{"life", 7}, {"after", 0}, {"through", 4}, {"rows", rows}};
+  ASSERT_EQ(
+      gateway::Client{access_}.send("POST", "/api/v1/ledgers/accounts", segment.dump()).status,
+      200);
+  for (const int gateway : {0, 1}) {
+    ASSERT_TRUE(eventually([&] {
+      const gateway::Reply reply = ask(gateway, access_.token, "/api/v1/ledgers/accounts?life=7");
+      return reply.body.find("lock_ended") != std::string::npos;
+    }));
+  }
+  tidal({"backup", folder_ / "backup"});
+  array_.reset();
+
+  start(folder_ / "new");
+  tidal({"restore", folder_ / "backup", "--ledgers"});
+  Json restored;
+  ASSERT_TRUE(eventually([&] { return !(restored = restored_rows()).empty(); }));
+  lock["turbines"].erase(0);
+  lock["positions"].erase(0);
+  EXPECT_EQ(restored, (Json{row(2, "lock", lock), rows[2], ending}));
+}
+
 TEST_F(Accounts, ARestoreThatItsCallerMayNotFinishChangesNothing) {
   start(folder_ / "run");
   tidal({"account", "add", "ada", "--role", "engineer", "--password-file", password_file});

@@ -1,0 +1,46 @@
+// What a backup's entries of the accounts ledger come to in the end.
+//
+// A restore sends them a segment at a time, and the gateways act on each as it comes. A lock or an
+// export limit from long ago would then reach the turbines, and stay there, if its ending came late
+// or the restore broke off before it. So those are not sent at all.
+#pragma once
+
+#include "gateway/export_limit/routes.hpp"
+#include "gateway/locks/lock_table.hpp"
+
+namespace tidal::gateway {
+
+class BackupHistory {
+ public:
+  // Give it every segment, in the backup's order, before asking it anything.
+  void add(const LogSegment& segment) {
+    orders_.add(segment);
+    ledger_.take(segment);
+  }
+
+  // Takes out the locks that have ended, and the export orders that have been replaced.
+  void drop_past(LogSegment& segment) const {
+    orders_.drop_replaced(segment);
+    locks_.drop_ended(segment);
+  }
+
+  [[nodiscard]] const KnownExportOrders& orders() const { return orders_; }
+
+ private:
+  // The entries go through a gateway's own tables, so that both judge alike. The ledger is never
+  // advanced, so it starts no work and needs no time.
+  class IdleLoop : public EventLoop {
+   public:
+    void post(std::function<void()> /*task*/) override {}
+    [[nodiscard]] LocalTime now() const override { return {}; }
+    [[nodiscard]] UtcTime utc() const override { return {}; }
+  };
+
+  IdleLoop loop_;
+  Ledger ledger_{loop_};
+  Credentials credentials_{loop_, ledger_, "never presented"};
+  LockTable locks_{loop_, ledger_, credentials_};
+  KnownExportOrders orders_;
+};
+
+}  // namespace tidal::gateway
