@@ -17,8 +17,9 @@
     - name: Finish whatever step was begun
       ansible.builtin.import_tasks: tasks/reload.yml
 
-    - name: Take the steps that are left
+    # A machine that was stolen since an earlier rotation began has that rotation's key.
+    - name: Take the steps that are left of an earlier rotation, and then all three of a new one
       ansible.builtin.include_tasks: tasks/key-step.yml
-      loop: [1, 2, 3]
+      loop: [1, 2, 3, 4, 5]
       loop_control:
         loop_var: step

@@ -2,8 +2,11 @@
 // degrade any link.
 #pragma once
 
+#include <sched.h>
+
 #include <memory>
 
+#include "os/clocks.hpp"
 #include "os/fault_injection.hpp"
 #include "os/sockets.hpp"
 
@@ -19,6 +22,8 @@ class Port {
         delayed_(lab != nullptr ? std::make_unique<DelayQueue>(most_delayed(self.node)) : nullptr) {
   }
 
+  [[nodiscard]] Address address() const { return socket_.address(); }
+
   void send(const Datagram& datagram) const {
     if (lab_ != nullptr) return lab_->send(socket_, self_, datagram);
     socket_.send(datagram.address, datagram.bytes);
@@ -32,7 +37,38 @@ class Port {
     socket_.await(delayed_ ? std::min(deadline, delayed_->next_due()) : deadline);
   }
 
+  // Hands over one wake's share of the waiting datagrams, oldest first. Returns when the first had
+  // arrived, or the end of time. After a long sleep it drops the old ones beyond that share, or
+  // timely frames would wait behind them for many wakes.
+  TrueTime read(Inbox& inbox, Duration slept, const auto& take) {
+    TrueTime first = TrueTime::max();
+    for (int batch = 0; batch < batches_per_wake; ++batch) {
+      const auto arrivals = receive(inbox);
+      if (batch == 0 && !arrivals.empty()) first = arrivals.front().at;
+      for (const ReceivedDatagram& each : arrivals) take(each);
+      if (arrivals.size() < Inbox::capacity) return first;
+      ::sched_yield();  // a flood at one node must not starve the others on its core
+    }
+    if (slept > long_sleep) drop_older(inbox, true_now() - longest_useful_wait, take);
+    return first;
+  }
+
  private:
+  // A limit, so that a flood cannot keep the node from its schedule.
+  static constexpr int batches_per_wake = 16;
+  static constexpr Duration long_sleep = 500ms;
+  static constexpr Duration longest_useful_wait = 100ms;
+
+  void drop_older(Inbox& inbox, TrueTime oldest_useful, const auto& take) {
+    for (bool has_more = true; has_more; ::sched_yield()) {
+      const auto arrivals = receive(inbox);
+      for (const ReceivedDatagram& each : arrivals) {
+        if (each.at >= oldest_useful) take(each);
+      }
+      has_more = arrivals.size() == Inbox::capacity && arrivals.back().at < oldest_useful;
+    }
+  }
+
   // About ten seconds of what a node receives in an array of 400 turbines.
   static std::size_t most_delayed(NodeId node) {
     return node.is_gateway() || node.is_monitor() ? 131'072 : 4096;

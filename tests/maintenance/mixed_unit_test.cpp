@@ -132,6 +132,24 @@ TEST_F(AMixedUnit, ThatIsAddedWaitsForAGatewayAndTakesItsFormat) {
   }
 }
 
+TEST_F(AMixedUnit, ThatIsAddedToARaisedArrayCountsAnOlderBuildAsMissing) {
+  for (ReplicaIndex old = 0; old < replicas_per_unit; ++old) {
+    rig = Rig{};
+    rig.count_as_added();
+    gateway =
+        Gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key, os::installed_laws()),
+                Incarnation{78}};
+    std::array builds{newer, newer, newer};
+    builds.at(old) = older;
+    restart_all(false, builds);
+    EXPECT_EQ(rig.last_obeyed().cycle, Cycle{});
+    EXPECT_EQ(view().blocked_by, ColdStartBlock::replica_missing);
+    restart(old, false, newer);
+    EXPECT_EQ(format(), newest_format);
+    EXPECT_EQ(view().reintegrated_replicas, 3);
+  }
+}
+
 TEST_F(AMixedUnit, ThatHasLostAllItsDisksIsForcedToStartInTheArraysFormat) {
   restart_all(false, {older, older, older});
   gateway.submit({.turbines = {Rig::unit}, .change = {.power_limit_w = 77'000}}, now());

@@ -40,6 +40,24 @@ TEST(UdpSocket, AnOversizedDatagramIsNotMistakenForItsFirstPart) {
   EXPECT_GT(socket.receive(inbox).front().bytes.size(), limits::datagram_bytes);
 }
 
+TEST(APort, DropsWhatPiledUpDuringALongSleep) {
+  Port port{{}, any_port, nullptr};
+  const Address address = port.address();
+  const UdpSocket sender{any_port};
+  sleep_until(true_now() + 100ms);  // the kernel turns stamping on in the background
+  for (int sent = 0; sent < 1000; ++sent) sender.send(address, std::span{payload}.first(1));
+  sleep_until(true_now() + 200ms);
+
+  Inbox inbox;
+  bool has_read_it = false;
+  const auto take = [&](const ReceivedDatagram& each) { has_read_it = each.bytes.size() > 1; };
+  port.read(inbox, 20s, take);
+  sender.send(address, payload);
+  port.await(true_now() + 10s);
+  port.read(inbox, 10ms, take);
+  EXPECT_TRUE(has_read_it);
+}
+
 // Puts the calling thread on a network of its own, whose loopback takes packets up to this size.
 bool enter_narrow_network(int packet_bytes) {
   if (::unshare(CLONE_NEWNET) != 0) return false;

@@ -12,6 +12,6 @@
     - name: Distribute them
       ansible.builtin.import_tasks: reload.yml
 
-    - name: Note whether that was the last step
+    - name: Note whether that ends a rotation which this run has begun
       ansible.builtin.set_fact:
-        rotated: "{{ 'They accept one key' in written.stdout }}"
+        rotated: "{{ step >= 3 and 'They accept one key' in written.stdout }}"

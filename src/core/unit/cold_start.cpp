@@ -170,6 +170,19 @@ ColdStartPromise cold_start_promise(const ReplicaContext& replica, const Learner
       .has_decided = {replica.persister.cycle() != Cycle{}}};
 }
 
+// An older format could not hold the new turbine until the gateways have seen to it. Until one of
+// those has been heard, the array may be in the newest format that this replica speaks.
+Format format_of_added_unit(const ReplicaContext& replica, const Endpoint& endpoint) {
+  const Topology& topology = replica.topology;
+  if (!topology.was_added || replica.configuration().format != 0 || topology.gateways.empty() ||
+      replica.sample.feedback.durable != Version{}) {
+    return 0;
+  }
+  const Format own = replica.build.formats.newest;
+  const Format of_array = format_of_gateways(topology, endpoint);
+  return of_array == 0 ? own : std::min(of_array, own);
+}
+
 bool ColdStart::is_needed(const ReplicaContext& replica) const {
   const int joining =
       replica.detector.joining(replica.cycle()) + (replica.agreement.is_member() ? 0 : 1);

@@ -86,6 +86,9 @@ class ColdStartTally {
 ColdStartPromise cold_start_promise(const ReplicaContext& replica, const Learner& learner,
                                     Epoch epoch);
 
+// If this is an added unit that has never run, the format that it must start in; otherwise zero.
+Format format_of_added_unit(const ReplicaContext& replica, const Endpoint& endpoint);
+
 class ColdStart {
  public:
   [[nodiscard]] bool is_needed(const ReplicaContext& replica) const;

@@ -367,7 +367,7 @@ void Replica::on_sample(const Delivery& frame, const Sample& sample, LocalTime a
 void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
   // A build that is too old for this unit can take no part, so it counts as missing.
   const Format format = context_.configuration().format;
-  if (frame.formats.newest < format) return;
+  if (frame.formats.newest < std::max(format, format_of_added_unit(context_, endpoint_))) return;
   if (!is_plausible(epoch_in(frame.message), now)) {
     return context_.count_branch(Branch::refused_impossible_epoch);
   }

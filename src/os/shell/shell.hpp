@@ -2,8 +2,6 @@
 // core/clock/node.hpp is `listen`, `advance` and `transmit`. None of them blocks or allocates.
 #pragma once
 
-#include <sched.h>
-
 #include "core/clock/node.hpp"
 #include "os/clocks.hpp"
 #include "os/launch_args.hpp"
@@ -40,13 +38,9 @@ class NodeShell {
     node.set_losing_records(records_.is_losing());
     if (controls_ != nullptr) follow_lab_clock();
     node_configs_.update(node);  // safe here, because the outbox is empty
-    for (int batch = 0; batch < batches_per_wake; ++batch) {
-      const auto arrivals = port_.receive(inbox);
-      if (batch == 0) first_arrival_ = arrivals.empty() ? TrueTime::max() : arrivals.front().at;
-      for (const auto& [bytes, at] : arrivals) node.receive(bytes, oscillator_.read(at));
-      if (arrivals.size() < Inbox::capacity) return;
-      ::sched_yield();  // a flood at one node must not starve the others on its core
-    }
+    first_arrival_ = port_.read(inbox, woke - advanced_at_, [&](const ReceivedDatagram& each) {
+      node.receive(each.bytes, oscillator_.read(each.at));
+    });
   }
 
   // The node's log entries are recorded before any datagram that results from them is sent.
@@ -69,9 +63,6 @@ class NodeShell {
   void record_totals(const Traffic& traffic, TrueTime at);
 
  private:
-  // A limit, so that a flood cannot keep the node from its schedule.
-  static constexpr int batches_per_wake = 16;
-
   void record_log_entries(Node auto& node) {
     for (const auto& entry : node.log_entries()) {
       std::visit([this](const auto& chosen) { record(advanced_at_, chosen); }, entry);
