@@ -16,10 +16,17 @@ That first fix was incomplete, and was wrongly marked as fixed: PROMISES-10's sc
 two readings may be. So one gateway took that time for a gap. The other charged it as lost, and booked 0.06 kWh
 that no meter had counted. Now the time across a turbine's restart is always a gap.
 
-**Test:** `OneReading.ARestartBetweenTwoReadingsIsAFault` and `OneReading.TheTimeAcrossARestartIsAGapHoweverShort`.
+The fourth run of the script then showed a third cause. As a stop ends, the law is still `parked` for a cycle. A reading
+that saw that took it for slack water, and ended the recovery. And a gateway whose first reading came just after a cold start
+never began one. So about one start in four was charged nothing at some gateway, and its ten minutes could replace the
+other's. Now `parked` ends a recovery only two seconds after the stop, and a new generation begins one.
+
+**Test:** `OneReading.ARestartBetweenTwoReadingsIsAFault`, the two after it, and
+`OneReading.TheTimeAcrossARestartIsAGapHoweverShort`.
 
 **Cost:** The silence itself is charged to nothing, like any gap. Gateways can still differ on a silence of about
-0.9 s that is no restart, by what was being lost in that time.
+0.9 s that is no restart, by what was being lost in that time. One that starts during a turbine's way back from
+any other stop does not know its cause, and charges nothing.
 
 **Attacked:** With real processes, the plant crashed under an export limit that held the turbines to a fifth.
 Three gateways charged 0.89 to 0.90 kWh to `fault`, and nothing more once the turbine was back at its cap.

@@ -30,7 +30,7 @@ class OneReading : public testing::Test {
   OperatingPoint with_power(std::int32_t power_w) {
     view.sample.cycle = view.sample.cycle + 1;
     view.sample.sensors.power_w = power_w;
-    return *reader.read(view, reference_model, {})->point;
+    return *reader.read(view, reference_model, {.local = now, .cycle_length = 10ms})->point;
   }
 
   static auto is(TimeCategory category, const std::map<LossCause, double>& lost = {}) {
@@ -42,6 +42,7 @@ class OneReading : public testing::Test {
 
   TurbineView view{.condition = Condition::commanded, .state = TurbineState::generating};
   EnergyReader reader;
+  LocalTime now;
 };
 
 TEST_F(OneReading, NothingIsLostWithoutACause) {
@@ -86,6 +87,30 @@ TEST_F(OneReading, ARestartBetweenTwoReadingsIsAFault) {
   with_power(500'000);
   view.state = TurbineState::starting;
   EXPECT_THAT(with_power(0), is(TimeCategory::technical_standby, {{LossCause::fault, 500'000}}));
+}
+
+// For a cycle or a few, the law's mode is still the one of the stop. Only some readings see that.
+TEST_F(OneReading, ATurbineThatIsParkedForAMomentAfterItsStopIsStillOnItsWayBack) {
+  view.newest.setpoints.run = false;
+  with_power(0);
+  view.newest.setpoints.run = true;
+  view.state = TurbineState::parked;
+  with_power(0);
+  view.state = TurbineState::starting;
+  EXPECT_THAT(with_power(0), is(TimeCategory::technical_standby, {{LossCause::stop, 500'000}}));
+  now += 5s;
+  view.state = TurbineState::parked;
+  EXPECT_THAT(with_power(0), is(TimeCategory::out_of_environmental_specification));
+}
+
+TEST_F(OneReading, AColdStartThatWasOverBeforeTheFirstReadingIsAFault) {
+  view.state = TurbineState::starting;
+  view.newest.version.generation = Cycle{1'000};
+  view.sample.cycle = Cycle{1'020};
+  EXPECT_THAT(with_power(0), is(TimeCategory::technical_standby, {{LossCause::fault, 500'000}}));
+  reader = {};
+  view.sample.cycle = Cycle{100'000};
+  EXPECT_THAT(with_power(0), is(TimeCategory::technical_standby)) << "it was long ago";
 }
 
 TEST_F(OneReading, ASpeedLimitsLossIsChargedNeitherToTheExportLimitNorToAnEarlierStop) {

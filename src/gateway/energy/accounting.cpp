@@ -14,6 +14,9 @@ constexpr double cut_in_m_s = 0.5;
 // After a stop, a turbine has recovered once it gives this share of its potential.
 constexpr double recovered_share = 0.9;
 constexpr Duration longest_recovery = 1min;
+// The law's mode follows the end of a stop within this time. Until then `parked` says nothing of
+// the flow.
+constexpr Duration mode_delay = 2s;
 // Too short for a turbine to have been stopped in an orderly way between two readings.
 constexpr Duration shortest_stop = 5s;
 
@@ -122,9 +125,13 @@ bool EnergyReader::has_restarted(const TurbineView& turbine) const {
          (last_state_ == TurbineState::generating && turbine.state == TurbineState::starting);
 }
 
-// A crash of the plant, or a stop that is ridden through, can be over between two readings.
-bool EnergyReader::was_interrupted(const TurbineView& turbine, LocalTime now) const {
-  if (now > read_at_ + shortest_stop) return false;
+// A cold start, a crash of the plant, or a stop that is ridden through, can be over between two
+// readings.
+bool EnergyReader::was_interrupted(const TurbineView& turbine, const ClockReadings& now) const {
+  const Cycle began = turbine.newest.version.generation;
+  const double age_s = in_s(now.cycle_length) * static_cast<double>(turbine.sample.cycle - began);
+  if (began != last_generation_ && age_s < in_s(longest_recovery)) return true;
+  if (now.local > read_at_ + shortest_stop) return false;
   return has_restarted(turbine) ||
          turbine.sample.feedback.released_stops != last_feedback_.released_stops;
 }
@@ -147,14 +154,15 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
   const auto lost_w = [&](LossCause cause) -> double& {
     return point.lost_w.at(static_cast<std::size_t>(cause));
   };
-  if (standstill || was_interrupted(turbine, now.local)) {
+  if (standstill || was_interrupted(turbine, now)) {
     stopped_by_ = standstill.value_or(LossCause::fault);
-    recovering_until_ = now.local + longest_recovery;
+    stopped_at_ = now.local;
   } else if (power_w >= recovered_share * std::min(potential_w, limit_w) ||
-             point.category == TimeCategory::out_of_environmental_specification) {
-    recovering_until_ = LocalTime::min();
+             (point.category == TimeCategory::out_of_environmental_specification &&
+              now.local > stopped_at_ + mode_delay)) {
+    stopped_at_ = LocalTime::min();
   }
-  if (now.local < recovering_until_) {
+  if (now.local < stopped_at_ + longest_recovery) {
     lost_w(stopped_by_) = shortfall_w;
   } else if (point.category == TimeCategory::partial_performance) {
     // The export limit is charged only with what the turbine's own limits would have let through.
@@ -165,6 +173,7 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
   const bool follows_restart = has_restarted(turbine);
   last_feedback_ = sample.feedback;
   last_state_ = turbine.state;
+  last_generation_ = turbine.newest.version.generation;
   read_at_ = now.local;
   const UtcTime at = now.utc - std::chrono::round<UtcTime::duration>(turbine.age.value_or(0ns));
   return EnergyReading{at, sample.cycle, sample.feedback.energy_j.value, point, follows_restart};

@@ -86,15 +86,16 @@ class EnergyReader {
 
  private:
   [[nodiscard]] bool has_restarted(const TurbineView& turbine) const;
-  [[nodiscard]] bool was_interrupted(const TurbineView& turbine, LocalTime now) const;
+  [[nodiscard]] bool was_interrupted(const TurbineView& turbine, const ClockReadings& now) const;
 
   Cycle last_read_;
   ActuatorFeedback last_feedback_;
   TurbineState last_state_{};
+  Cycle last_generation_;
   LocalTime read_at_ = LocalTime::min();
   // A rotor takes a while to get back to power, and that loss belongs to whatever stopped it.
   LossCause stopped_by_{};
-  LocalTime recovering_until_ = LocalTime::min();
+  LocalTime stopped_at_ = LocalTime::min();  // when it last was, until it has recovered
 };
 
 struct AccountingRules {

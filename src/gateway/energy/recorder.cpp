@@ -28,7 +28,8 @@ void EnergyRecorder::advance() {
 
   follow_wall_clock(now);
   note_retirements();
-  const ClockReadings clocks{now, utc_of(now)};
+  const ClockReadings clocks{
+      .local = now, .utc = utc_of(now), .cycle_length = array_.cycle_length()};
   readers_.resize(array_.turbines());
   for (TurbineId id = 0; id < array_.turbines(); ++id) {
     const auto reading = readers_[id].read(array_.turbine(id, now), array_.ratings(), clocks);
