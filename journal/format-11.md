@@ -88,8 +88,8 @@ now. One was [NEW-18](bugs/new-18.md).
 Of 20,000 more on 8b97e7c8, with lasting faults drawn too, 8 failed. Three are [NEW-53](bugs/new-53.md) and one is
 [NEW-54](bugs/new-54.md). Two are [NEW-6](bugs/new-6.md), and the others [NEW-55](bugs/new-55.md) and [NEW-56](bugs/new-56.md).
 
-Of 20,000 more on 9d83c80e, 2 failed. One is [NEW-57](bugs/new-57.md). The other, 1126713247416970, has the complaint of
-[NEW-6](bugs/new-6.md), and was not traced.
+Of 20,000 more on 9d83c80e, 2 failed. One is [NEW-57](bugs/new-57.md). The other, 1126713247416970, is
+[NEW-62](bugs/new-62.md). Both were the checker's.
 
 ## Wrong guesses
 

@@ -1,15 +1,18 @@
-# NEW-57: The checker can blame a replica for commanding while unsynchronized, just after it has become synchronized
+# NEW-57: The checker blamed a replica for commanding while unsynchronized, just after it had become synchronized
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** Seed 1126713247404125, alone of 20,000, is said to break P5. In its trace the replica records that it is
+**Found by:** a campaign of fresh seeds
+
+**Showed:** Seed 1126713247404125, alone of 20,000, was said to break P5. In its trace the replica records that it is
 synchronized, and sends its command 39 µs later. The turbine was in a latched stop, and did not obey it.
 
-**Cause:** By reading: the checker dates a command by the turbine's clock, which was 0.3 ms out in that cycle, and so
-puts the sending before the replica's record.
+**Cause:** The checker dates a command by the turbine's clock, and allows for that clock's bound. But the turbine's oscillator
+ran 5% fast, and its clock was 0.4 ms out within the cycle.
 
-**Fix:** None yet. The checker should date it by the replica's own record of the step.
+**Fix:** In a cycle in which the turbine's oscillator has a fault, a leader's command is dated no earlier than its own record of the step.
 
-**Test:** `tests/bugs/sim/repro/command_is_dated_before_its_replica_was_synchronized.sh`, as an expected failure.
+**Test:** `NoFalseAlarm.ForACommandThatAFaultyOscillatorDatesBeforeItsStep`, and
+`tests/bugs/sim/repro/command_is_dated_before_its_replica_was_synchronized.sh`.
 
 **Cost:** none

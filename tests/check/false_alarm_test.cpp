@@ -179,5 +179,22 @@ TEST_F(NoFalseAlarm, ForATurbineThatIsAddedAndRetiredBeforeItsFirstCommand) {
   EXPECT_FALSE(report().passed());
 }
 
+// The turbine dates the command before the step that it comes from.
+TEST_F(NoFalseAlarm, ForACommandThatAFaultyOscillatorDatesBeforeItsStep) {
+  event(0, EventKind::unsynchronized);
+  entries.back().at -= 1ms;
+  add(0, 1ms, Event{cycle, EventKind::synchronized});
+  Entry& synchronized = entries.back();
+  Fault& of_clock = fault(turbine_node_index, FaultKind::clock, 30ms);
+  serve(10);
+  record<CommandRecord>(110, turbine_node_index).arrival = 500us;
+  EXPECT_EQ(broken(), "");
+  synchronized.at += 1us;
+  EXPECT_EQ(broken(), "P5");
+  synchronized.at -= 1us;
+  of_clock.kind = FaultKind::garbage;
+  EXPECT_EQ(broken(), "P5");
+}
+
 }  // namespace
 }  // namespace tidal::lab

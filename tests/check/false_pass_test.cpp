@@ -122,5 +122,13 @@ TEST_F(FalsePasses, AWrongClockLongAfterAClockFaultWhileAReplicaStaysDead) {
   EXPECT_EQ(broken(), "P5");
 }
 
+TEST_F(FalsePasses, BladesThatStayInTheFlowDuringASafeStop) {
+  latch_rightfully();
+  EXPECT_EQ(broken(), "");
+  for (const std::uint64_t about : {120U, 121U})
+    record<SampleRecord>(about, turbine_node_index).sensors.pitch_mdeg = 5000;
+  EXPECT_THAT(complaints(), HasSubstr("driven in a safe stop: its pitch went from 5000 to 5000"));
+}
+
 }  // namespace
 }  // namespace tidal::lab

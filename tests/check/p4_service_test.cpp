@@ -298,5 +298,63 @@ TEST_F(P4, ChargesNothingForTheLawsOwnTrip) {
   EXPECT_FALSE(verdict.recovered());
 }
 
+// The turbine's clock jumps while its links are bad, and those recover as cycle 130 begins.
+class P4AfterBadLinks : public ScriptedUnit {
+ protected:
+  std::string broken_by_gap(Duration turbine_error, int cycles_later) {
+    fault(turbine_node_index, FaultKind::degrade, 200ms);
+    fault(turbine_node_index, FaultKind::clock, 1ms);
+    clock_errors[turbine_node_index] = turbine_error;
+    serve(20 + cycles_later);
+    idle(3);
+    serve(10);
+    return broken();
+  }
+};
+
+TEST_F(P4AfterBadLinks, GivesAClockThatIsStillWrongTimeToBeCorrected) {
+  EXPECT_EQ(broken_by_gap(260us, 3), "");
+}
+
+TEST_F(P4AfterBadLinks, ExcusesNothingForAClockThatIsWithinItsBound) {
+  EXPECT_EQ(broken_by_gap(240us, 3), "P4");
+}
+
+TEST_F(P4AfterBadLinks, ExcusesNothingForAClockThatStaysWrong) {
+  EXPECT_EQ(broken_by_gap(260us, 11), "P4");
+}
+
+// The majority is back long before the plant crashes, and loses the stop with its disk.
+class P4AfterALostStop : public ScriptedUnit {
+ protected:
+  bool is_new_stop_needless(int cycles_later) {
+    for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+      fault(index, FaultKind::pause, 29ms);
+    idle(2);
+    stop(CommandKind::safe_stop);
+    voting = {true, true, true};
+    serve(250);
+    fault(turbine_node_index, FaultKind::kill, 45ms).disk = DiskFate::empty;
+    sleep(5);
+    const std::size_t restarted = entries.size();
+    idle(cycles_later);
+    stop(CommandKind::safe_stop);
+    for (std::size_t index = restarted; index < entries.size(); ++index) {
+      if (auto* sample = std::get_if<SampleRecord>(&entries[index].record))
+        sample->latched_stop = {};
+    }
+    idle(5);
+    return report().figures.needless_stops > 0;
+  }
+};
+
+TEST_F(P4AfterALostStop, ExcusesANewOneWhileThePlantIsNotYetBack) {
+  EXPECT_FALSE(is_new_stop_needless(20));
+}
+
+TEST_F(P4AfterALostStop, ExcusesNoNewOneOnceThePlantIsOverdue) {
+  EXPECT_TRUE(is_new_stop_needless(250));
+}
+
 }  // namespace
 }  // namespace tidal::lab

@@ -72,6 +72,53 @@ TEST_F(P6WithTwoDead, BreaksWhenANewPlantForgetsTheStop) {
   EXPECT_EQ(broken(), "P6");
 }
 
+TEST_F(P6WithTwoDead, LetsOnlyANewPlantTakeALaterStopInPlaceOfItsOwn) {
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(60);
+  Fault& crash = fault(turbine_node_index, FaultKind::kill, 45ms);
+  sleep(5);
+  idle(3);
+  Cycle& shown = record<SampleRecord>(180, turbine_node_index).latched_stop;
+  shown = Cycle{150};
+  EXPECT_EQ(broken(), "");
+  shown = Cycle{105};
+  EXPECT_EQ(broken(), "P6");
+  shown = Cycle{150};
+  crash.kind = FaultKind::pause;
+  EXPECT_EQ(broken(), "P6");
+}
+
+// The stop of cycle 112 is released, and an old disk later brings it back.
+class P6WithAStopThatReturns : public ScriptedUnit {
+ protected:
+  bool must_outlive_plant(int cycles_held) {
+    idle(2);
+    stop(CommandKind::safe_stop);
+    request({.release_stop = Cycle{112}});
+    idle(60);
+    serve(10);
+    const Latch returned{Cycle{112}, StopCause::no_majority};
+    add(turbine_node_index, -1ms, LatchChanged{cycle - 1, returned});
+    for (int left = cycles_held; left > 0; --left) {
+      idle();
+      record<SampleRecord>(cycle.value - 1, turbine_node_index).latched_stop = returned.since;
+    }
+    fault(turbine_node_index, FaultKind::kill, 45ms);
+    sleep(5);
+    idle();
+    return summarize(report()).find("did not outlive its plant") != std::string::npos;
+  }
+};
+
+TEST_F(P6WithAStopThatReturns, GivesThePlantTimeToSaveItAgain) {
+  EXPECT_FALSE(must_outlive_plant(49));
+}
+
+TEST_F(P6WithAStopThatReturns, WantsItSavedOnceThereHasBeenTime) {
+  EXPECT_TRUE(must_outlive_plant(50));
+}
+
 using P6 = ScriptedUnit;
 
 TEST_F(P6, WantsTheDecisionOfTheFollowerThatACommandNamesButNotTheLeaders) {

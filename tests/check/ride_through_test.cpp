@@ -175,6 +175,24 @@ TEST_F(RideThrough, IsOwedToItsLastCycleThoughAClockHadAFaultBefore) {
   EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));
 }
 
+// The turbine waits for 120 ms, and its 37 cycles after that take 9.5 ms each. So the stop latches
+// after 0.48 s, which is over half a second by an oscillator that runs 5% fast.
+TEST_F(RideThrough, IsTimedByAnOscillatorThatRunsFast) {
+  Fault& of_clock = fault(turbine_node_index, FaultKind::clock, 1s);
+  fault(1, FaultKind::pause);
+  fault(2, FaultKind::pause);
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle();
+  turbine_ahead = -120ms;
+  for (int cycles = 0; cycles < 37; ++cycles, turbine_ahead += 500us) idle();
+  cease_to_be_recoverable();
+  idle(5);
+  EXPECT_EQ(broken(), "");
+  of_clock.kind = FaultKind::garbage;
+  EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));
+}
+
 TEST_F(RideThrough, IsOwedIfADetectedStallWasShort) {
   info.kind = RunKind::drill;
   for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})

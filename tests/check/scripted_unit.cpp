@@ -111,7 +111,8 @@ Requested& ScriptedUnit::request(const Change& change) {
 }
 
 void ScriptedUnit::sample() {
-  const Sensors sensors{.flow_mm_s = flow_mm_s, .rotor_speed_urad_s = speed_urad_s};
+  const Sensors sensors{
+      .flow_mm_s = flow_mm_s, .rotor_speed_urad_s = speed_urad_s, .pitch_mdeg = 90'000};
   samples_[cycle] =
       add(turbine_node_index, 0ms,
           SampleRecord{cycle, sensors, latch_.since, 0ms, on_time, durable, latch_.cause});

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/base/random.hpp"
+#include "gateway/link/successor.hpp"
 #include "lab/check/check.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/sim/simulation.hpp"
@@ -92,6 +93,49 @@ TEST_F(Tampering, RecordsOutOfPlaceNeverCrashTheChecker) {
     failed += check(run.report.run, evidence).passed() ? 0 : 1;
   }
   EXPECT_GT(failed, 150);
+}
+
+// Operators order the turbine to stop and to run, a few times a second.
+class TamperingWithStops : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(run.passed()) << summarize(run); }
+
+  [[nodiscard]] std::string verdict() const {
+    return summarize(check(run.report.run, run.evidence));
+  }
+
+  sim::Run run = sim::simulate(parse_scenario(R"(
+      duration_s = 3
+      array = { turbines = 1, hosts = 3 }
+      operators = { count = 1, setpoints_per_s = 0, races_per_s = 3 })",
+                                              "the test"));
+  UnitEvidence& unit = run.evidence.units.at(0);
+};
+
+TEST_F(TamperingWithStops, BladesThatTurnIntoTheFlowUnderOneBreakP3) {
+  for (const Stepped& step : unit.steps) {
+    if (step.setpoints.run || step.revision == Revision{}) continue;
+    std::ranges::find(unit.samples, step.cycle + 2, &SampleRecord::cycle)->sensors.pitch_mdeg = 0;
+    break;
+  }
+  EXPECT_THAT(verdict(), testing::HasSubstr("driven under an order to stop"));
+}
+
+// A client that was told of a reissue has no record of the first id.
+TEST_F(TamperingWithStops, OneThatAlsoAppliedUnderItsFirstIdBreaksP3) {
+  const auto is_saved_stop = [](const Requested& request) {
+    return request.change.run == false && request.outcome == RequestOutcome::saved;
+  };
+  const auto first = std::ranges::find_if(unit.requests, is_saved_stop);
+  const auto second = std::find_if(std::next(first), unit.requests.end(), is_saved_stop);
+  ASSERT_NE(second, unit.requests.end());
+  const RequestId reissued = gateway::id_after(first->request, gateway::Successor::reissue);
+  for (RevisionAssigned& assigned : unit.revisions) {
+    if (assigned.request == second->request) assigned.request = reissued;
+  }
+  second->request = reissued;
+  unit.requests.erase(first);
+  EXPECT_THAT(verdict(), testing::HasSubstr("was also applied under a later id"));
 }
 
 }  // namespace

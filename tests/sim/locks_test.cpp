@@ -126,5 +126,14 @@ TEST_F(P8, BreaksWhenAnUnlockThatWasSentBeforeTheLockRemovesIt) {
   EXPECT_THAT(verdict(), HasSubstr("is a start, under the lock"));
 }
 
+TEST_F(P8, BreaksOnAStartFromBeforeTheUnlockWhateverRevisionItNames) {
+  for (Requested& request : unit.requests) {
+    if (request.change.run != true || request.outcome != RequestOutcome::saved) continue;
+    request.sent = *run.report.run.judged_from;
+    request.seen = Revision{1'000'000};
+  }
+  EXPECT_THAT(verdict(), HasSubstr("a start that was sent before the last unlock"));
+}
+
 }  // namespace
 }  // namespace tidal::lab::sim

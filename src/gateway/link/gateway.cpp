@@ -7,6 +7,7 @@
 #include "core/unit/interlock.hpp"
 #include "core/unit/keyed_stop.hpp"
 #include "core/unit/setpoint_state.hpp"
+#include "gateway/link/successor.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -61,13 +62,6 @@ bool is_unclaimed(const Submission& submission, Cycle expiry) {
 
 bool is_remembered(const TurbineResult& result) {
   return result.outcome == RequestOutcome::saved || result.reason == Reason::one_disk;
-}
-
-// The ids of the requests that follow from one. Every gateway works out the same.
-enum class Successor : std::uint8_t { reissue, values, question };
-RequestId id_after(RequestId id, Successor successor) {
-  const std::array parts{static_cast<std::uint64_t>(id), static_cast<std::uint64_t>(successor)};
-  return RequestId{static_cast<std::uint64_t>(hash_of(parts)) | 1U};
 }
 
 // For a refusal that a fuller request might not have met.

@@ -83,6 +83,7 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& unit, std::span<const R
   check_safe_stops(run, findings);
   check_membership(run, findings);
   check_locks(run, findings);
+  check_blades(run, findings);
   if (can_judge_gaps(run.info)) {
     check_continuity(run.service, run.lateness, findings);
     check_rejoining(run, rejoins, findings);

@@ -10,9 +10,9 @@ namespace {
 
 template <typename T>
 auto by_hash(const RecordList<T>& records) {
-  boost::unordered_flat_map<Hash, const T*> index;
+  boost::unordered_flat_map<Hash, const Recorded<T>*> index;
   index.reserve(records.size());
-  for (const T& record : records) index.emplace(record.hash, &record);
+  for (const Recorded<T>& record : records) index.emplace(record.hash, &record);
   return index;
 }
 
@@ -95,7 +95,7 @@ bool may_release(const AppliedChange& applied, Cycle stop, Cycle cycle) {
 DecisionHistory::DecisionHistory(const UnitEvidence& evidence) {
   const auto steps = by_hash(evidence.steps);
   auto unused_cold_starts = by_hash(evidence.cold_starts);
-  const auto step_before = [&](Hash hash, Cycle cycle) -> const Stepped* {
+  const auto step_before = [&](Hash hash, Cycle cycle) -> const Recorded<Stepped>* {
     const auto found = steps.find(hash);
     return found != steps.end() && found->second->cycle < cycle ? found->second : nullptr;
   };
@@ -109,7 +109,7 @@ DecisionHistory::DecisionHistory(const UnitEvidence& evidence) {
       if (step_before(decision.hash, reached) != nullptr) latest = &decision;
     }
     if (latest == nullptr) break;
-    for (const Stepped* record = step_before(latest->hash, reached); record != nullptr;
+    for (const auto* record = step_before(latest->hash, reached); record != nullptr;
          record = step_before(record->parent, record->cycle)) {
       steps_.push_back({record});
     }

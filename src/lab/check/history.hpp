@@ -19,7 +19,7 @@ namespace tidal::lab {
 inline constexpr std::int64_t lead_cycles = 3;
 
 struct HistoryStep {
-  const Stepped* record = nullptr;
+  const Recorded<Stepped>* record = nullptr;
   const ColdStarted* cold_start = nullptr;  // set in a generation's first step
   bool orphan = false;                      // its parent is in no record
 };

@@ -41,11 +41,40 @@ std::optional<TrueTime> replica_back(const UnitRun& run, const Reintegration& re
                                   run.timeline.cycle_at(recovering_from));
 }
 
+// Whether the last probe up to `time` shows the turbine's clock beyond the bound of two replicas'.
+bool is_turbine_out_of_bound(const UnitRun& run, TrueTime time) {
+  const Recorded<ClockProbe>* turbine = nullptr;
+  for (const auto& probe : run.evidence.probes) {
+    if (probe.index == turbine_node_index && probe.at <= time) turbine = &probe;
+  }
+  const auto is_far = [&](const Recorded<ClockProbe>& probe) {
+    return probe.at == turbine->at && probe.state == ClockState::synchronized &&
+           run.host_history.is_from_host(probe) &&
+           abs(probe.time - turbine->time) > run.info.timing.clock_bound;
+  };
+  return turbine != nullptr && std::ranges::count_if(run.evidence.probes, is_far) >= 2;
+}
+
+// A turbine cannot correct its clock while its links are bad. If the clock is still wrong when they
+// recover, it is as if it had jumped then.
+TrueTime clock_correctable_from(const UnitRun& run, TrueTime ended) {
+  TrueTime from = ended;
+  for (const Recorded<Fault>& fault : run.faults) {
+    const bool is_of_links = fault.kind == FaultKind::cut || fault.kind == FaultKind::degrade;
+    if (fault.index != turbine_node_index || !is_of_links || fault.light_loss) continue;
+    if (fault.at <= ended && fault.until > from && is_turbine_out_of_bound(run, *fault.until))
+      from = *fault.until;
+  }
+  return from;
+}
+
 std::optional<TrueTime> turbine_back(const UnitRun& run, const CycleSet& served, FaultKind kind,
                                      TrueTime ended) {
   // A stepped clock pulls the unit's time for a while before any cycle is missed.
   const Cycle from =
-      run.timeline.cycle_at(ended) + (kind == FaultKind::clock ? discovery_cycles : 1);
+      kind == FaultKind::clock
+          ? run.timeline.cycle_at(clock_correctable_from(run, ended)) + discovery_cycles
+          : run.timeline.cycle_at(ended) + 1;
   const auto next = served.lower_bound(only(from));
   if (next == served.end()) return std::nullopt;
   return run.timeline.start_of(std::max(first_of(*next), from));
@@ -211,6 +240,15 @@ std::optional<Cycle> first_lost(const UnitRun& run, const Recorded<Fault>& fault
 bool is_of_disk(const Fault& fault) {
   using enum FaultKind;
   return fault.kind == slow_disk || fault.kind == full_disk || fault.kind == failing_disk;
+}
+
+CycleSet turbine_clock_faults(const UnitRun& run) {
+  CycleSet cycles;
+  for (const Recorded<Fault>& fault : run.faults) {
+    if (fault.index == turbine_node_index && fault.kind == FaultKind::clock)
+      cycles += cycles_of(fault, run.timeline);
+  }
+  return cycles;
 }
 
 CycleSet plant_cannot_save(const UnitRun& run) {

@@ -49,6 +49,9 @@ struct Outage {
 
 bool is_of_disk(const Fault& fault);
 
+// The cycles in which the turbine's oscillator jumped, or ran at a wrong rate.
+CycleSet turbine_clock_faults(const UnitRun& run);
+
 // The cycles in which the plant's disk was bad, or may still have been busy with a slow save.
 CycleSet plant_cannot_save(const UnitRun& run);
 

@@ -2,7 +2,9 @@
 // effect: a restart releases its stop, and a unit does not wait for ever for setpoints that it has
 // lost. These rules need the records of clients and faults.
 #include <algorithm>
+#include <set>
 
+#include "gateway/link/successor.hpp"
 #include "lab/check/promises.hpp"
 
 namespace tidal::lab {
@@ -62,6 +64,26 @@ void check_unrecorded_revisions(const UnitRun& run, const GenerationLog& generat
     if (std::ranges::all_of(changes, [](const auto& each) { return each.change.has_value(); }))
       continue;
     check_changes(run, last.setpoints, next, changes, findings);
+  }
+}
+
+// A stop that has expired is issued again, under an id that follows from its own. Only one of them
+// may apply. A client records the last id, so an earlier one would be on nobody's record.
+void check_reissues(const GenerationLog& generation, Findings& findings) {
+  constexpr int most_reissues = 16;  // far more than the longest ride-through takes
+  std::set<RequestId> applied;
+  for (const AppliedChange& each : generation.changes) applied.insert(each.assigned.request);
+  for (const AppliedChange& each : generation.changes) {
+    if (each.change && each.change->run != false) continue;
+    bool applied_again = false;
+    RequestId id = each.assigned.request;
+    for (int reissue = 0; reissue < most_reissues; ++reissue) {
+      id = gateway::id_after(id, gateway::Successor::reissue);
+      applied_again |= applied.contains(id);
+    }
+    findings.expect(!applied_again, p3, each.assigned.start,
+                    "the stop of revision {} was also applied under a later id",
+                    each.assigned.revision.value);
   }
 }
 
@@ -139,6 +161,7 @@ void check_effects(const AnalyzedRun& run, Findings& findings) {
   if (!run.info.is_experiment()) return;
   for (const GenerationLog& generation : run.generations) {
     check_unrecorded_revisions(run, generation, findings);
+    check_reissues(generation, findings);
     check_restarts_release(run, generation, findings);
   }
   check_releases_were_ordered(run, findings);

@@ -259,9 +259,14 @@ void check_terms(const Requested& request, Revision seen, std::span<const Applie
   }
 }
 
+// Times that different machines recorded cannot be compared.
+bool is_after_answer(const UnitRun& run, const Recorded<Requested>& request, TrueTime time) {
+  return run.info.has_one_clock() && time > request.at;
+}
+
 // Whether the unit may have had a generation id here, and another than the request names. The id
 // that a unit draws when its format is raised is not on record.
-bool names_another_generation(const Requested& request, const AnalyzedRun& run,
+bool names_another_generation(const Recorded<Requested>& request, const AnalyzedRun& run,
                               const GenerationLog& generation) {
   const auto is_named = [&](const GenerationLog& each) {
     return each.cold_start() != nullptr && each.cold_start()->id.value != GenerationId{} &&
@@ -270,17 +275,20 @@ bool names_another_generation(const Requested& request, const AnalyzedRun& run,
   const std::span<const GenerationLog> all = run.generations;
   if (std::ranges::any_of(all.subspan(&generation - all.data()), is_named)) return false;
   if (generation.cold_start()->id.value != GenerationId{}) return true;
-  const auto has_ids = [](const Configured& each) { return each.configuration.format >= 11; };
+  const auto has_ids = [&](const Recorded<Configured>& each) {
+    return each.configuration.format >= 11 && !is_after_answer(run, request, each.at);
+  };
   return std::ranges::any_of(run.evidence.configurations, has_ids) &&
          (request.seen_in.value == GenerationId{} || &generation != all.data());
 }
 
-// A request that was refused for a conflict must really have had one. Unless it names the
-// generation, its number cannot be told from a lost revision's.
-void check_conflict(const Requested& request, const AnalyzedRun& run, Cycle answered,
+// A request that was refused for a conflict must really have had one by the time of its answer.
+// Unless it names the generation, its number cannot be told from a lost revision's.
+void check_conflict(const Recorded<Requested>& request, const AnalyzedRun& run,
                     Findings& findings) {
   const std::span<const GenerationLog> generations = run.generations;
   const auto may_explain = [&](const AppliedChange& other) {
+    if (is_after_answer(run, request, other.at)) return false;
     if (!other.change) return true;
     const bool is_unlock = other.change->unlock.value != LockId{};
     return set_the_same_value(*other.change, request.change) || (is_unlock && request.change.run);
@@ -288,6 +296,7 @@ void check_conflict(const Requested& request, const AnalyzedRun& run, Cycle answ
   const Revision named = request.seen.value_or(Revision{});
   Revision unique = named;
   const auto has_conflict = [&](const GenerationLog& generation) {
+    if (is_after_answer(run, request, generation.steps.front().record->at)) return false;
     const ColdStarted* start = generation.cold_start();
     if (start == nullptr || !generation.origin_known) return true;
     if (start->from != Version{} || &generation != generations.data()) {
@@ -301,7 +310,8 @@ void check_conflict(const Requested& request, const AnalyzedRun& run, Cycle answ
                                may_explain);
   };
   const bool is_real = is_conditional(request) && std::ranges::any_of(generations, has_conflict);
-  findings.expect(is_real, p3, answered, "a request was refused for a conflict that did not exist");
+  findings.expect(is_real, p3, run.timeline.cycle_at(request.at),
+                  "a request was refused for a conflict that did not exist");
 }
 
 // No start or restart undoes a stop that came after it was sent.
@@ -420,9 +430,7 @@ void check_setpoints(const AnalyzedRun& run, Findings& findings) {
       check_terms(request, surely_seen(request, generation),
                   std::span{generation.changes}.first(location->change + 1), findings);
     }
-    if (request.conflict) {
-      check_conflict(request, run, run.timeline.cycle_at(request.at), findings);
-    }
+    if (request.conflict) check_conflict(request, run, findings);
     if (request.outcome == RequestOutcome::refused) {
       findings.expect(!applied, p3, run.timeline.cycle_at(request.at),
                       "request {} was refused, and yet applied", number_of(request.request));

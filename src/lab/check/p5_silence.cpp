@@ -17,6 +17,16 @@ bool is_backdated(const UnitRun& run, const Recorded<CommandRecord>& command) {
          });
 }
 
+// A leader commands no earlier than it takes its step. That is the better date if the turbine's
+// oscillator was faulty in the cycle, for its clock's error then has no bound.
+TrueTime sent_no_earlier_than(const UnitRun& run, const Recorded<CommandRecord>& command) {
+  if (!holds(turbine_clock_faults(run), command.cycle)) return TrueTime::min();
+  const auto step = std::ranges::find_if(run.evidence.steps, [&](const Recorded<Stepped>& each) {
+    return each.cycle == command.cycle && each.index == command.replica && each.at <= command.at;
+  });
+  return step == run.evidence.steps.end() ? TrueTime::min() : step->at;
+}
+
 void check_messages(const UnitRun& run, Findings& findings) {
   const ReplicaFlag synchronized{
       run, EventKind::synchronized, {EventKind::unsynchronized, EventKind::started}};
@@ -34,10 +44,12 @@ void check_messages(const UnitRun& run, Findings& findings) {
   for (const auto& command : run.evidence.commands) {
     if (command.kind != CommandKind::control || command.replica >= replicas_per_unit) continue;
     // This is the leader or a deputy. A follower that sends a command has voted, as judged above.
-    findings.expect(synchronized.held_sometime(command, run.timeline.start_of(command.cycle),
-                                               latest_sending(run, command)),
-                    p5, command.cycle, "replica {} commanded while unsynchronized",
-                    command.replica);
+    const auto held_by = [&](TrueTime sent) {
+      return synchronized.held_sometime(command, run.timeline.start_of(command.cycle), sent);
+    };
+    findings.expect(
+        held_by(latest_sending(run, command)) || held_by(sent_no_earlier_than(run, command)), p5,
+        command.cycle, "replica {} commanded while unsynchronized", command.replica);
   }
 }
 

@@ -134,10 +134,12 @@ class CyclesWithout {
 
 // Only a trip takes the place of a stop that is in force. But an old disk may bring back a stop
 // that has been released, and the unit then replaces that with the later one that the disk lacks.
-bool is_still_stopped(const AnalyzedRun& run, const SampleRecord& last, const SampleRecord& next) {
+// A plant that has obeyed no command yet takes any later stop.
+bool is_still_stopped(const AnalyzedRun& run, const SampleRecord& last, const SampleRecord& next,
+                      bool is_new_plant) {
   if (next.latched_stop == last.latched_stop) return next.stop_cause == last.stop_cause;
   if (last.latched_stop < next.latched_stop && next.latched_stop < last.cycle) {
-    return is_restarted(run.generations, last.latched_stop, last.cycle);
+    return is_new_plant || is_restarted(run.generations, last.latched_stop, last.cycle);
   }
   return next.latched_stop >= last.cycle && is_trip(next.stop_cause) && !is_trip(last.stop_cause);
 }
@@ -156,6 +158,7 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
   });
 
   bool running = false;
+  bool is_new_plant = false;
   CyclesWithout of_commands{"a command"};
   CyclesWithout of_majority{"a majority"};
   const RecordList<SampleRecord>& samples = run.evidence.samples;
@@ -163,6 +166,7 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
     const SampleRecord& last = samples[index - 1];
     const SampleRecord& next = samples[index];
     const bool may_be_new_plant = restarts.may_lie_between(last.cycle, next.cycle);
+    is_new_plant = may_be_new_plant || (is_new_plant && !holds(commanded, last.cycle));
     if (!running || holds(relayed, last.cycle)) of_majority.end();
     if (!may_be_new_plant && holds(tripped, last.cycle)) {
       findings.expect(is_trip(next.stop_cause), p6, last.cycle, "a trip did not latch");
@@ -174,7 +178,7 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
       of_commands.end();
       if (!holds(relayed, last.cycle)) of_majority.extend(last, findings);
     } else if (last.latched_stop != Cycle{}) {
-      findings.expect(is_still_stopped(run, last, next), p6, next.cycle,
+      findings.expect(is_still_stopped(run, last, next, is_new_plant), p6, next.cycle,
                       "the stop of cycle {} came loose", last.latched_stop.value);
     } else if (running) {
       of_commands.extend(last, findings);
@@ -243,6 +247,16 @@ void check_stop_comes_back(const AnalyzedRun& run, const Recorded<SampleRecord>&
                   last.latched_stop.value);
 }
 
+// When the turbine last released or replaced a stop, up to this sample. An old disk may have
+// brought the same stop back since, and the plant must then save it anew.
+TrueTime last_without_stop(const UnitRun& run, const Recorded<SampleRecord>& sample) {
+  TrueTime last = TrueTime::min();
+  for (const auto& change : run.evidence.latches) {
+    if (change.order < sample.order && change.latch.since != sample.latched_stop) last = change.at;
+  }
+  return last;
+}
+
 // The plant saves a stop asynchronously, so it must itself remember only a stop that it had time,
 // and a working disk, to save.
 void check_stops_outlive_plant(const AnalyzedRun& run, Findings& findings) {
@@ -261,7 +275,9 @@ void check_stops_outlive_plant(const AnalyzedRun& run, Findings& findings) {
         });
     if (last.latched_stop == Cycle{} || released) continue;
     check_stop_comes_back(run, last, findings);
-    const auto held = std::count_if(samples.begin(), next, [&](const SampleRecord& sample) {
+    const auto first = std::ranges::lower_bound(samples, last_without_stop(run, last), {},
+                                                &Recorded<SampleRecord>::at);
+    const auto held = std::count_if(first, next, [&](const SampleRecord& sample) {
       return sample.latched_stop == last.latched_stop && !holds(unsaveable, sample.cycle);
     });
     const bool lost_its_disk = std::ranges::any_of(run.faults, [&](const Recorded<Fault>& fault) {

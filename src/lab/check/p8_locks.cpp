@@ -1,8 +1,8 @@
 // P8: from a lock's acknowledgement until its unlock is requested, the unit takes no start and the
 // turbine is not driven.
 //
-// How long a lock must hold is taken from the clients' records. That the turbine is not driven is
-// taken from the measured pitch of its blades, and not from what was commanded.
+// How long a lock must hold is taken from the clients' records. That a turbine which knows of a
+// lock is not driven is judged in blades.cpp.
 #include <algorithm>
 #include <map>
 #include <set>
@@ -13,7 +13,6 @@ namespace tidal::lab {
 namespace {
 
 constexpr PromiseId p8 = PromiseId::p8;
-constexpr std::int32_t feathered_mdeg = 90'000;
 
 std::uint32_t number_of(LockId holder) { return static_cast<std::uint32_t>(holder); }
 
@@ -22,20 +21,6 @@ bool names(const Change& change, LockId holder) {
 }
 
 bool is_any_start(const Change& change) { return change.run == true || change.release_stop; }
-
-// A turbine that knows of a lock turns its blades out of the flow, and keeps them there.
-void check_interlock(const UnitRun& run, Findings& findings) {
-  const RecordList<SampleRecord>& samples = run.evidence.samples;
-  for (std::size_t index = 1; index < samples.size(); ++index) {
-    const SampleRecord& last = samples[index - 1];
-    const SampleRecord& next = samples[index];
-    if (last.locks.value.held.empty() || next.cycle != last.cycle + 1) continue;
-    const std::int32_t from = last.sensors.pitch_mdeg;
-    const std::int32_t to = next.sensors.pitch_mdeg;
-    findings.expect(to > from || to == feathered_mdeg, p8, last.cycle,
-                    "driven while locked: its pitch went from {} to {} mdeg", from, to);
-  }
-}
 
 // A lock that nobody holds could never be removed.
 void check_holders(const UnitRun& run, Findings& findings) {
@@ -55,26 +40,22 @@ void check_holders(const UnitRun& run, Findings& findings) {
   }
 }
 
-// An unlock starts nothing: it lets in no start that was sent while the turbine was still locked.
-// As with any stop, an order to run that names the unlock's revision or a later one is exempt.
+// An unlock starts nothing: it lets in no start that was sent before the unit took the unlock,
+// whatever revision that start names.
 void check_unlocks(const AnalyzedRun& run, Findings& findings) {
   const auto attempts = first_attempts(run.evidence);
   for (const GenerationLog& generation : run.generations) {
     std::set<LockId> held;
-    Revision unlock;
-    TrueTime unlock_sent = TrueTime::min();
+    TrueTime unlocked = TrueTime::min();
     for (const auto& [assigned, change, at, is_relock] : generation.changes) {
       if (!change) continue;
       held.insert(change->lock.value.begin(), change->lock.value.end());
       if (is_relock) continue;
       const Requested& request = *attempts.at(assigned.request);
-      if (held.erase(change->unlock.value) > 0 && held.empty()) {
-        unlock = assigned.revision;
-        unlock_sent = request.sent;
-      }
+      if (held.erase(change->unlock.value) > 0 && held.empty()) unlocked = at;
       if (!is_any_start(*change)) continue;
-      findings.expect(request.sent >= unlock_sent || (change->run && request.seen >= unlock), p8,
-                      assigned.start, "revision {} is a start that was sent before the last unlock",
+      findings.expect(request.sent >= unlocked, p8, assigned.start,
+                      "revision {} is a start that was sent before the last unlock",
                       assigned.revision.value);
     }
   }
@@ -176,7 +157,6 @@ class AcknowledgedLock {
 }  // namespace
 
 void check_locks(const AnalyzedRun& run, Findings& findings) {
-  check_interlock(run, findings);
   if (!run.info.is_experiment()) return;
   check_holders(run, findings);
   if (run.info.kind == RunKind::simulation) check_unlocks(run, findings);

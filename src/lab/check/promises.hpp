@@ -122,6 +122,7 @@ void check_silence(const AnalyzedRun& run, Findings& findings);     // P5
 void check_safe_stops(const AnalyzedRun& run, Findings& findings);  // P6
 void check_membership(const AnalyzedRun& run, Findings& findings);  // P7, for safety
 void check_locks(const AnalyzedRun& run, Findings& findings);       // P8
+void check_blades(const AnalyzedRun& run, Findings& findings);      // P3, P6 and P8
 
 // P7, for service. `rejoins` are those of the entire array.
 void check_rejoining(const AnalyzedRun& run, std::span<const Rejoin> rejoins, Findings& findings);

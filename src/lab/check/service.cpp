@@ -134,8 +134,18 @@ Cycle last_majority(const UnitRun& run, const CycleSet& served, Cycle stop) {
   return last;
 }
 
-StopVerdict judge_stop(const UnitRun& run, const StopEpisode& stop, const Replay& replay,
-                       const Excuses& excuses) {
+// A stop may be lost with its plant, and a new one take its place. The cycles of the first needed
+// no command, so they did not lead to the second.
+Cycle last_stopped_before(std::span<const StopEpisode> stops, Cycle since) {
+  Cycle last;
+  for (const StopEpisode& stop : stops) {
+    if (stop.latched && !stop.released && last_of(stop.cycles) < since) last = last_of(stop.cycles);
+  }
+  return last;
+}
+
+StopVerdict judge_stop(const UnitRun& run, std::span<const StopEpisode> stops,
+                       const StopEpisode& stop, const Replay& replay, const Excuses& excuses) {
   const Cycle since = stop.latch.since;
   if (is_trip(stop.latch.cause)) {
     const bool is_true =
@@ -146,7 +156,8 @@ StopVerdict judge_stop(const UnitRun& run, const StopEpisode& stop, const Replay
   if (holds(replay.served, since)) {
     return {.stop = stop, .cause = only(since), .is_of_delay = !stop.held_needlessly};
   }
-  const Cycle last = last_majority(run, replay.served, since);
+  const Cycle last =
+      std::max(last_majority(run, replay.served, since), last_stopped_before(stops, since));
   const CycleRange gap = through(last + 1, since);
   StopVerdict verdict{stop, excuses.of_stop_after(gap), since - std::max(last, excuses.onset(gap)),
                       gap};
@@ -204,7 +215,7 @@ Excuse excuse_at_end(const UnitRun& run, const Replay& replay, std::span<const S
     for (const StopEpisode& stop : stops) {
       if (!stop.inherited && stop.latch.since <= last_of(run.window)) last_stop = &stop;
     }
-    return last_stop != nullptr ? judge_stop(run, *last_stop, replay, excuses).excuse
+    return last_stop != nullptr ? judge_stop(run, stops, *last_stop, replay, excuses).excuse
                                 : Excuse::none;
   }
   const bool in_gap =
@@ -244,7 +255,7 @@ Service measure_service(const UnitRun& run, const Replay& replay,
   const Excuses excuses{run, outages, lateness};
   for (const StopEpisode& stop : stops) {
     if (!stop.inherited && run.in_window(stop.latch.since)) {
-      service.stops.push_back(judge_stop(run, stop, replay, excuses));
+      service.stops.push_back(judge_stop(run, stops, stop, replay, excuses));
     }
   }
   const StoppedCycles stopped = find_stopped_cycles(run, service.stops);

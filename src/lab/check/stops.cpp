@@ -32,6 +32,7 @@ class StopTracker {
         books_(generations),
         tripped_(replay.tripped),
         restarts_(run, outages),
+        clock_faults_(turbine_clock_faults(run)),
         majority_(cycles_where(run.evidence.commands, [&](const CommandRecord& command) {
           return is_timely_majority(command) && votes.confirm(command);
         })) {}
@@ -54,6 +55,11 @@ class StopTracker {
   }
 
   void take(const Recorded<SampleRecord>& sample) {
+    if (holds(clock_faults_, sample.cycle - 1) && holds(clock_faults_, sample.cycle) &&
+        sampled_ >= began_) {
+      gained_ += std::max(run_.info.timing.cycle - (sample.at - sampled_), 0ns);
+    }
+    sampled_ = sample.at;
     now_ = sample.at;
     open_ = std::max(open_, sample.cycle);
     if (sample.latched_stop != (in_force_ ? current().latch.since : Cycle{})) {
@@ -110,10 +116,10 @@ class StopTracker {
            std::clamp<std::int64_t>(cycle - current().latch.since, 0, run_.cycles_in(1min));
   }
   // A stop also ages while its turbine waits for a cycle that it may open, by a cycle for each
-  // wake.
+  // wake. It is timed by the turbine's oscillator, and a fault may make that gain.
   [[nodiscard]] Duration waited(Cycle cycle) const {
     const Duration length = run_.info.timing.cycle;
-    const Duration passed = length * ((now_ - began_ + length / 2) / length + 1);
+    const Duration passed = length * ((now_ - began_ + gained_ + length / 2) / length + 1);
     return std::max(passed - age(cycle), 0ns);
   }
   [[nodiscard]] bool is_too_old(Cycle cycle) const {
@@ -158,6 +164,7 @@ class StopTracker {
     if (!latch.recoverable) current().latched = cycle;
     in_force_ = true;
     began_ = now_;
+    gained_ = 0ns;
     majority_streak_ = 0;
   }
 
@@ -184,11 +191,14 @@ class StopTracker {
   std::span<const GenerationLog> books_;
   const CycleSet& tripped_;
   PlantRestarts restarts_;
+  CycleSet clock_faults_;
   CycleSet majority_;  // the cycles in which a majority's command arrived in time
 
   std::vector<StopEpisode> stops_;
   bool in_force_ = false;  // whether the last of `stops_` is
   TrueTime began_;         // when that stop was recorded
+  Duration gained_{};      // since then, by cycles that a faulty oscillator cut short
+  TrueTime sampled_;       // the newest sample
   TrueTime now_;           // of the newest record taken
   Cycle open_;
   int majority_streak_ = 0;             // before the open cycle

@@ -1,0 +1,54 @@
+// A turbine that must stand still turns its blades out of the flow, and keeps them there: under a
+// lock (P8), in a safe stop (P6) and on an operator's order (P3). This is taken from the measured
+// pitch, and not from what was commanded.
+#include <algorithm>
+
+#include "lab/check/promises.hpp"
+
+namespace tidal::lab {
+namespace {
+
+constexpr std::int32_t feathered_mdeg = 90'000;
+
+// The cycles in which the turbine obeyed a command that was decided under an order to stop, or
+// while its locks awaited confirmation. Before format 11 the law chose its own way to stop, and a
+// service's records may not show the format.
+CycleSet ordered_to_stop(const AnalyzedRun& run, const CycleSet& obeyed) {
+  const auto is_too_old = [](const Configured& each) { return each.configuration.format < 11; };
+  if (!run.info.is_experiment() || std::ranges::any_of(run.evidence.configurations, is_too_old))
+    return {};
+  CycleSetBuilder stopped;
+  for (const GenerationLog& generation : run.generations) {
+    for (const HistoryStep& step : generation.steps) {
+      const Stepped& record = *step.record;
+      if (!record.setpoints.run || record.cycle < generation.held_until) stopped.add(record.cycle);
+    }
+  }
+  return stopped.finish() & obeyed;
+}
+
+}  // namespace
+
+void check_blades(const AnalyzedRun& run, Findings& findings) {
+  const CycleSet obeyed = cycles_where(run.evidence.commands, is_accepted_control);
+  const CycleSet ordered = ordered_to_stop(run, obeyed);
+  const CycleSet let_run = obeyed - ordered;
+  const RecordList<SampleRecord>& samples = run.evidence.samples;
+  for (std::size_t index = 1; index < samples.size(); ++index) {
+    const SampleRecord& last = samples[index - 1];
+    const SampleRecord& next = samples[index];
+    if (next.cycle != last.cycle + 1) continue;
+    const auto expect_feathering = [&](PromiseId promise, std::string_view when) {
+      const std::int32_t from = last.sensors.pitch_mdeg;
+      const std::int32_t to = next.sensors.pitch_mdeg;
+      findings.expect(to > from || to == feathered_mdeg, promise, last.cycle,
+                      "driven {}: its pitch went from {} to {} mdeg", when, from, to);
+    };
+    if (!last.locks.value.held.empty()) expect_feathering(PromiseId::p8, "while locked");
+    if (holds(let_run, last.cycle)) continue;  // the blades may follow before the next sample
+    if (last.latched_stop != Cycle{}) expect_feathering(PromiseId::p6, "in a safe stop");
+    if (holds(ordered, last.cycle - 1)) expect_feathering(PromiseId::p3, "under an order to stop");
+  }
+}
+
+}  // namespace tidal::lab
