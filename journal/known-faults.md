@@ -22,18 +22,21 @@ These states come from reading the checker.
 | Lost setpoints at a blocked unit, or a restart that never works | Closed: KNOWN-7 |
 | Anything about the plant's disk, which was never harmed | Closed: the campaign slows, fails and destroys it |
 | A keyed order to run that undid a stop | Closed: KNOWN-1. No order is dated anew |
-| Keyed stops, which were never drawn; any `if_revision` that was high enough | Closed for stops: KNOWN-2. P8's rule on unlocks still exempts a start that names a high enough revision |
+| Keyed stops, which were never drawn; any `if_revision` that was high enough | Closed: KNOWN-2. P8's rule on unlocks exempts no start, whatever revision it names |
 | A second failure during a move, or under a silent plant | See KNOWN-9 and KNOWN-19 |
-| A saved stop that does not stop the rotor, or one that an outage drops | The bugs are fixed (KNOWN-8, KNOWN-6). The checker still looks at the blades only under a lock |
+| A saved stop that does not stop the rotor, or one that an outage drops | The bugs are fixed (KNOWN-8, KNOWN-6). The checker looks at the blades under a lock, in a safe stop, and under an order to stop. The last only in a drill or simulation that is in format 11 throughout |
 | Any excess over the export limit | Closed: 0.5% breaks P3 |
 | In a drill, a start that was sent between a stop's sending and its saving; a start from before an unlock | Remains: a drill does not record when an order reached its gateway. The simulator judges both |
 | Outside the simulator, a law that was wrongly called crashed, slow or diverged | Remains: it cannot be replayed. The audits fail on any such fault |
 | A law switch or move that nobody ordered, a law that a cold start forgot, a format that went back, a spare that came while many hosts looked dead | Remains: engineers' orders are not recorded. Only directed tests and `reconfiguration_test.py` hold these |
-| A reissued stop that applied under two ids | Remains: the checker finds only an id that applied twice |
+| A reissued stop that applied under two ids | Closed for a stop with an id or key, whose later ids follow from its own. Remains for a plain stop, whose later ids are random and on no record |
 | Runs that were judged in part | They still exit 0, but no such promise is called `held`. P4 was, until [SIM-13](bugs/sim-13.md) |
 | A stall that Tidal itself caused | Remains, in drills. The simulated twins excuse none |
 | Wrong clocks while a second node is lost; 250 µs of slack for a command | The first is narrowed (SIM-6). The slack remains |
-| A lock that every copy has lost; a deputy's epoch; an added turbine's first command, however late | Remain |
+| A lock that the turbine and the unit's disks have all lost | Remains: simulated gateways keep no locks, and no record shows a gateway's copy. The checker demands only that the blades stay feathered until the locks are confirmed |
+| A conflict that only a later cold start or change explained | Closed: [NEW-60](bugs/new-60.md) |
+| A stop that the plant lost before its unit had a copy | Remains: only directed tests hold it, which is how [NEW-61](bugs/new-61.md) was missed |
+| A deputy's epoch; an added turbine's first command, however late | Remain |
 
 ## Tests that had been loosened
 

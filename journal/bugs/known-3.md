@@ -2,6 +2,8 @@
 
 **State:** open, tried
 
+**Found by:** the audit
+
 **Showed:** While the plant's disk was stalled or failing, a stop latched and no alarm named the
 disk. After the plant's next crash the turbine ran, with no restart.
 
@@ -19,7 +21,7 @@ then crashes and loses that with its disk
 (`tests/bugs/core/repro/latched_stop_that_no_replica_saw_is_lost.py`). Nobody has been shown that stop.
 Every node then has exactly the state that a power cut, or a crash of the plant, leaves with the same
 disk. After those the turbine must run again by itself, so no rule can serve both.
-Two cases in which the fix stops a turbine, and the checker objects, are [NEW-55](new-55.md) and [NEW-56](new-56.md).
+The fix can bring a released stop back ([NEW-55](new-55.md)). [NEW-56](new-56.md) and [NEW-61](new-61.md) mended two gaps in it.
 
 **Test:** `APlantsDisk.*`, `APlant.ThatRestartsWhileOneReplicaSleepsRunsAgain`,
 `AUnit.GivesALatchedStopBackToATurbineThatHasLostIt`, `AUnit.KeepsItsCopyOfALatchedStopThroughAPowerCut`,

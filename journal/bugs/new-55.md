@@ -1,20 +1,22 @@
-# NEW-55: A released stop comes back from a replica's old disk, and the checker then expects a plant with a full disk to have saved it
+# NEW-55: A released stop can come back from a replica's old disk after a power cut, and the turbine then needs another restart
 
-**State:** open, not reached
+**State:** open, tried
 
-**Showed:** Seed 3529561868340398, with bad disks at the plant, breaks P6: "the stop of cycle 162 did not outlive its plant". The
-turbine does not run without a restart. The stop is missing from one sample, and a replica gives it back in that same cycle.
+**Found by:** a campaign of fresh seeds
 
-**Cause:** An operator releases the stop in cycle 629. The plant and all three replicas then restart, and one replica has an old disk on
-which that stop is still saved. Only the turbine's memory knew of the release, so it takes the stop back
-([KNOWN-3](known-3.md)). That is safe, but needs a second restart. The plant's disk is full by then, and the plant crashes again.
+**Showed:** A replica dies with a latched stop on its disk. An operator releases that stop, and a later one too. After a power cut the
+replica gives the first stop back, and the turbine stays stopped until it is restarted again. That is safe, and breaks no promise.
 
-P6 asks the plant itself to remember only a stop that it had time, and a working disk, to save. `check_stops_outlive_plant` counts that
-time over every sample that names the stop, so also over those from before the release. Without the full disk, every promise holds.
+**Cause:** A replica offers a stop back without a majority ([KNOWN-3](known-3.md)), and only the turbine's memory knew that it had been
+released. A command names only the last release.
 
-**Fix:** None yet. The checker could count only the samples since the stop last began. To refuse a released stop, the turbine would
-have to save the last release, which changes its store.
+**Fix:** None for that. The turbine would have to save the last release, which changes its store. To lift every stop that is older
+than the last release would break P6, by which only a restart that names a stop ends it.
 
-**Test:** `tests/bugs/sim/repro/released_stop_returns_to_a_plant_that_cannot_save_it.sh`, as an expected failure.
+The checker's part is fixed. In seed 3529561868340398 the plant's disk was full when such a stop came back, and the plant crashed again.
+P6 counted the time that it had had to save the stop from before the release. It now counts from the release.
+
+**Test:** `tests/bugs/sim/repro/released_stop_comes_back_from_an_old_disk.py`, as an expected failure. For the checker,
+`P6WithAStopThatReturns.*`.
 
 **Cost:** none

@@ -1,19 +1,22 @@
-# NEW-56: A restarted turbine latches a new stop if one replica cannot tell whether it had one, and another has lost its disk
+# NEW-56: A restarted turbine latched a new stop if one replica could not tell whether it had one, and another had lost its disk
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** Seed 3529561868342506, with bad disks at the plant, breaks P4: "stopped, with at most one replica lost". The turbine had
-lost a latched stop with its plant, so it had to stay stopped. But it gets a new stop, of cycle 360845, instead of that of cycle 360686.
+**Found by:** a campaign of fresh seeds
 
-**Cause:** Replica 2 last saw the stop before it latched, so it abstains when the turbine restarts without one
-([KNOWN-3](known-3.md)). The other two have the unit's copy of the stop, but replica 0 then loses its disk, and replica 1 is cut off. Replica 1
-returns three cycles before replica 2 asks for a stop. It cannot take over, because a replica that abstains promises nothing. And it does not
-offer the stop back by itself, because the unit has a copy. The checker does not count a replica that abstains as lost.
-If replica 0 keeps its disk, the old stop comes back and every promise holds.
+**Showed:** Seed 3529561868342506 broke P4: "stopped, with at most one replica lost". The turbine had lost a latched stop with its
+plant, so it had to stay stopped. But it got a new stop in place of the old one, and so lost that one's cause.
 
-**Fix:** None yet. A replica could also offer back the unit's copy, without a majority. But then one with an old state would bring back a
-released stop more often ([NEW-55](new-55.md)).
+**Cause:** One replica had the unit's copy of the stop, but no majority to command with: one of the others abstained
+([KNOWN-3](known-3.md)), and the third had lost its disk. It offered back only a stop that the unit had not copied. And the checker
+counted the cycles of the old stop among those that had led to the new one, although the plant's crash excuses all that did.
 
-**Test:** `tests/bugs/sim/repro/abstaining_replica_and_an_empty_disk_latch_a_new_stop.sh`, as an expected failure.
+**Fix:** A member offers the unit's copy too, to a turbine that has accepted no command yet. That is safe since [NEW-61](new-61.md).
+If no such member is there in time, the turbine still gets a new stop, as P6 says. The checker judges that by the cycles since the
+old one was lost.
 
-**Cost:** none
+**Test:** `APlantsDisk.ThatIsDestroyedLosesAStopWhoseCopyOneMemberGivesBack`, `P4AfterALostStop.*`, and
+`tests/bugs/sim/repro/abstaining_replica_and_an_empty_disk_latch_a_new_stop.py`. Other fixes had led the seed away from its case.
+
+**Cost:** A member that was cut off while two stops were released brings the first back, if it returns just as the plant restarts
+([NEW-55](new-55.md)).

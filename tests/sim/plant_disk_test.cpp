@@ -129,6 +129,64 @@ TEST(APlantsDisk, ThatIsDestroyedLosesAStopWhichADeadReplicaGivesBackWhenItRetur
   EXPECT_EQ(unit.samples.back().latched_stop, unit.latches.front().latch.since);
 }
 
+// Host 2 sees no sample of the stop, so it abstains, and host 1 alone has the unit's copy.
+TEST(APlantsDisk, ThatIsDestroyedLosesAStopWhoseCopyOneMemberGivesBack) {
+  const auto events = fmt::format(R"({{at_s = 1, do = "pause", target = "host:1", for_ms = 700}},
+      {{at_s = 1, do = "pause", target = "host:2", for_ms = 1600}},
+      {{at_s = 1, do = "cut", target = "host:2", for_ms = 1550}},
+      {{at_s = 2.4, do = "kill", target = "host:0", disk = "empty", for_ms = 100}}, {})",
+                                  loses_its_disk);
+  const sim::Run run = play(events, {.duration_s = 6, .setpoints_per_s = 0});
+  const UnitEvidence& unit = run.evidence.units.front();
+  EXPECT_EQ(unit.samples.back().latched_stop, unit.latches.front().latch.since);
+}
+
+// Host 0 dies with a stop on its disk, which is then released. It is back when the plant is.
+TEST(APlantsDisk, ThatIsDestroyedWhileAMajoritySleepsIsNotStartedByAReleasedStop) {
+  const sim::Run run =
+      play(R"({at_s = 1, do = "pause", target = ["host:1", "host:2"], for_ms = 700},
+      {at_s = 1.65, do = "kill", target = "host:0", for_ms = 2380},
+      {at_s = 2.2, do = "restart_turbine", target = "turbine:0"},
+      {at_s = 3, do = "pause", target = ["host:1", "host:2"], for_ms = 1050},
+      {at_s = 3, do = "cut", target = "plant", for_ms = 1020},
+      {at_s = 4, do = "kill", target = "plant", disk = "empty", for_ms = 100})",
+           {.duration_s = 6, .setpoints_per_s = 0});
+  EXPECT_TRUE(is_commanded_after(run, 1.2));
+  EXPECT_FALSE(is_commanded_after(run, 2.1));
+  EXPECT_NE(run.evidence.units.front().samples.back().latched_stop, Cycle{});
+}
+
+// The plant's disk keeps a stop that is then released, and misses the next. One replica sees that
+// one, or none does.
+TEST(APlantsDisk, ThatHasAReleasedStopInPlaceOfALaterOneLeavesTheTurbineStopped) {
+  for (const std::string_view away : {R"("host:1", "host:2")", R"("host:all")"}) {
+    const auto events =
+        fmt::format(R"({{at_s = 1, do = "pause", target = "hosts-of:0:2", for_ms = 700}},
+        {{at_s = 2.1, do = "full_disk", target = "plant", for_ms = 1950}},
+        {{at_s = 2.2, do = "restart_turbine", target = "turbine:0"}},
+        {{at_s = 3, do = "pause", target = [{0}], for_ms = 1050}},
+        {{at_s = 3, do = "cut", target = [{0}], for_ms = 1020}},
+        {{at_s = 4, do = "kill", target = "plant", for_ms = 100}})",
+                    away);
+    const sim::Run run = play(events, {.duration_s = 8, .setpoints_per_s = 0});
+    const auto [first, last] = stops_after_restart(run);
+    EXPECT_EQ(first, run.evidence.units.front().latches.front().latch.since) << away;
+    EXPECT_GT(last, first) << away;
+    EXPECT_FALSE(is_commanded_after(run, 2.1)) << away;
+  }
+}
+
+// The restart is decided before the turbine's first command, and must not be taken for an old one.
+TEST(APlant, ThatRestartsWithItsStopIsReleasedByOneRestart) {
+  const auto events =
+      fmt::format(R"({}, {{at_s = 4.5, do = "kill", target = "plant", for_ms = 100}},
+      {{at_s = 7, do = "restart_turbine", target = "turbine:0"}})",
+                  two_hosts_away);
+  const sim::Run run = play(events, {.duration_s = 8, .setpoints_per_s = 0});
+  EXPECT_EQ(run.report.figures.safe_stops, 1);
+  EXPECT_TRUE(run.report.recovered());
+}
+
 TEST(APlant, ThatRestartsWhileOneReplicaSleepsRunsAgain) {
   for (const std::string_view sleeper : {"leader:0", "follower:0"}) {
     for (const int for_ms : {1550, 1700, 2500}) {

@@ -63,8 +63,12 @@ bool SafeStopLatch::permits(const Command& command, TurbineLogEntries& log) {
   return true;
 }
 
+// Until its first command, a turbine may hold an old stop that has long been released, so a later
+// one takes its place.
 void SafeStopLatch::recover(Cycle cycle, const LatchedStop& lost, TurbineLogEntries& log) {
-  if (released_ < lost.since && lost.since < cycle) take_back(cycle, lost, log);
+  if (lost.since <= released_ || lost.since >= cycle) return;
+  if (generation_ == Cycle{} && latch_.since < lost.since) latch_ = {};
+  take_back(cycle, lost, log);
 }
 
 // A stop of the turbine's own keeps its name, or a restart of the older one would release it.

@@ -6,8 +6,14 @@ namespace tidal {
 namespace {
 
 // A turbine that has accepted no command since it started is parked.
-bool is_new_and_unlatched(const ActuatorFeedback& turbine) {
-  return turbine.accepted_cycle == Cycle{} && !turbine.latch.is_set();
+bool is_new(const ActuatorFeedback& turbine) { return turbine.accepted_cycle == Cycle{}; }
+
+// A replica that has restarted may have an old disk, so it does not offer the unit's copy.
+LatchedStop stop_to_offer(const ReplicaContext& replica) {
+  const LatchedStop& seen = replica.persister.uncopied_stop();
+  const LatchedStop& copy = replica.persister.state().latched.value;
+  const bool may_offer_copy = replica.agreement.is_member() && is_new(replica.sample.feedback);
+  return may_offer_copy && copy.since > seen.since ? copy : seen;
 }
 
 }  // namespace
@@ -15,11 +21,13 @@ bool is_new_and_unlatched(const ActuatorFeedback& turbine) {
 void LatchMonitor::on_sample(ReplicaContext& replica, Format turbine_format) {
   const ActuatorFeedback& turbine = replica.sample.feedback;
   turbine_takes_stops_back_ = turbine_format >= LostStop::new_in;
-  if (replica.configuration().format < LostStop::new_in || is_new_and_unlatched(turbine)) return;
-  if (turbine.latch.needs_restart()) {
+  if (replica.configuration().format < LostStop::new_in || is_new_and_unlatched(replica)) return;
+  const bool shows_older_stop =
+      is_new(turbine) && turbine.latch.since < replica.persister.uncopied_stop().since;
+  if (turbine.latch.needs_restart() && !shows_older_stop) {
     replica.persister.persist(LatchedStop{turbine.latch.since, turbine.latch.cause});
   }
-  may_have_missed_a_stop_ = true;
+  may_have_missed_a_stop_ = !is_new(turbine);
   abstained_cycles_ = 0;
 }
 
@@ -28,7 +36,7 @@ void LatchMonitor::watch(ReplicaContext& replica) {
   const std::int64_t silent_cycles = replica.cycle() - replica.sample.cycle;
   const bool has_just_fallen_silent =
       silent_cycles > 1 && silent_cycles <= limits::late_watchdog_cycles;
-  if (has_just_fallen_silent && !last.latch.recoverable && !is_new_and_unlatched(last)) {
+  if (has_just_fallen_silent && !last.latch.recoverable && !is_new_and_unlatched(replica)) {
     may_have_missed_a_stop_ = false;
   }
 
@@ -41,8 +49,16 @@ void LatchMonitor::watch(ReplicaContext& replica) {
     answer_sample(replica);
 }
 
+// A stop that the unit has released counts as none, for the next command would lift it.
+bool LatchMonitor::is_new_and_unlatched(const ReplicaContext& replica) const {
+  const ActuatorFeedback& turbine = replica.sample.feedback;
+  const bool is_released = turbine_takes_stops_back_ &&
+                           turbine.latch.since == replica.persister.state().newest().released_stop;
+  return is_new(turbine) && (!turbine.latch.is_set() || is_released);
+}
+
 bool LatchMonitor::abstains(const ReplicaContext& replica) const {
-  if (!is_new_and_unlatched(replica.sample.feedback)) return false;
+  if (!is_new_and_unlatched(replica)) return false;
   const bool unit_has_a_copy = replica.persister.state().latched.value.is_set();
   return (may_have_missed_a_stop_ || replica.persister.uncopied_stop().is_set()) &&
          !unit_has_a_copy;
@@ -50,13 +66,19 @@ bool LatchMonitor::abstains(const ReplicaContext& replica) const {
 
 void LatchMonitor::answer_sample(ReplicaContext& replica) {
   const Sample& sample = replica.sample;
-  const LatchedStop& seen = replica.persister.uncopied_stop();
-  if (seen.is_set() && turbine_takes_stops_back_ && !sample.feedback.latch.needs_restart()) {
-    replica.send(turbine_node_index, LostStop{sample.cycle, seen});
+  const Latch& latch = sample.feedback.latch;
+  const LatchedStop offer = stop_to_offer(replica);
+  const bool lacks_it =
+      !latch.needs_restart() || (is_new(sample.feedback) && latch.since < offer.since);
+  if (offer.is_set() && turbine_takes_stops_back_ && lacks_it) {
+    replica.send(turbine_node_index, LostStop{sample.cycle, offer});
   }
   if (!abstains(replica) || !replica.is_synchronized()) return;
   if (abstained_cycles_ < cycles_to_ask_for_stop) {
     ++abstained_cycles_;
+  } else if (latch.is_set()) {  // a turbine that has a stop ignores a request for one
+    const LatchedStop later{sample.cycle - 1, StopCause::no_majority};
+    replica.send(turbine_node_index, LostStop{sample.cycle, later});
   } else {
     replica.request_safe_stop();
   }

@@ -2,10 +2,13 @@
 //
 // A turbine saves its latch, and its unit copies the latch in the next cycle that it decides. But
 // most stops latch because the unit decides nothing, and a disk can fail or be replaced. A turbine
-// that restarts without a latch may therefore have had one. Each replica answers for what it saw.
+// that restarts without a latch may therefore have had one. So may a turbine that has a released
+// stop back, from an old disk or from a replica that was away. Each replica answers for what it
+// saw.
 //
 // It saw a latched stop. It saves that stop, and offers it back in every cycle whose sample lacks
-// one, until the unit has a copy or an operator has released it. Neither needs a majority.
+// one, until the unit has a copy or an operator has released it. Neither needs a majority. A
+// member offers the unit's copy too, to a restarted turbine, which takes the latest stop on offer.
 //
 // It cannot tell, because it was asleep when the turbine fell silent, or the last sample showed a
 // stop that had yet to latch. It then abstains until the turbine is commanded or stopped. If a
@@ -34,6 +37,7 @@ class LatchMonitor {
   // Ample for two other replicas to take over and command the turbine.
   static constexpr int cycles_to_ask_for_stop = 20;
 
+  [[nodiscard]] bool is_new_and_unlatched(const ReplicaContext& replica) const;
   void answer_sample(ReplicaContext& replica);
 
   bool may_have_missed_a_stop_ = false;  // since the last sample of a turbine that had run

@@ -1,0 +1,20 @@
+# NEW-61: A turbine that has lost a latched stop runs without a restart, if it gets an older, released stop back
+
+**State:** fixed
+
+**Found by:** review
+
+**Showed:** A stop was released. A later one latched while two replicas slept, and the plant then crashed and lost it. The turbine
+got the first stop back, from its own disk or from a replica that had been dead since. The next command released that, and it ran.
+
+**Cause:** Replicas took any latch for a sign that the turbine had lost nothing ([KNOWN-3](known-3.md)). So sleepers ceased to abstain,
+and a replica that had seen the later stop overwrote it with the older. And the turbine kept whichever stop it was given first.
+
+**Fix:** At a turbine that has accepted no command yet, a stop that the unit has released counts as none. Replicas go on abstaining, or
+offering what they saw, and that turbine takes a later stop in place of an earlier one. The checker allows that at a new plant only.
+
+**Test:** `APlantsDisk.ThatIsDestroyedWhileAMajoritySleepsIsNotStartedByAReleasedStop`, with a planted bug,
+`APlantsDisk.ThatHasAReleasedStopInPlaceOfALaterOne…`, and `tests/bugs/sim/repro/released_stop_hides_a_lost_one.py`.
+
+**Cost:** One more rule for a *Lost stop* in the turbine's interface, in format 11. A plant that crashes with a released stop on its
+disk while two replicas sleep needs a restart, like one with no stop.
