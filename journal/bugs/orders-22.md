@@ -18,4 +18,4 @@ collides with another that has locked the turbine.
 **Attacked:** Broke when the two accounts were made at gateways that were apart. An account that is
 made while a gateway is out of touch now always adds its id
 (`MaintenanceLocks.AreNotSharedByNamesWithTheSameHashThatWereGivenWhileGatewaysWereApart`). A
-gateway takes up to a second to notice that: [NEW-45](new-45.md).
+gateway takes up to a second to notice that, so names are now claimed first ([NEW-45](new-45.md)).

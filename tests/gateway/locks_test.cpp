@@ -81,6 +81,11 @@ class MaintenanceLocks : public Site {
                {"POST", "/api/v1/" + path, {{"Authorization", "Bearer " + token}}, body.dump()});
   }
 
+  std::shared_ptr<Answered> begin_account(int gateway, const std::string& name) {
+    const Json account{{"name", name}, {"role", "operator"}, {"password", password}};
+    return begin(site_token, "accounts", account, gateway);
+  }
+
   bool decide_until(const std::function<bool()>& condition, int gateway = 0) {
     return until([&] {
       for (const TurbineId turbine : every_turbine(2)) decide(gateway, turbine);
@@ -985,6 +990,42 @@ TEST_F(MaintenanceLocks, AreNotSharedByNamesWithTheSameHashThatWereGivenWhileGat
   lock(log_in(0, "finn.gray22"), "divers");
   EXPECT_EQ(post(log_in(1, "luke.watson98"), "unlock", one, 1).status, 409);
   EXPECT_EQ(locks(0).size(), 1);
+}
+
+TEST_F(MaintenanceLocks, AreNotSharedByNamesWithTheSameHashThatWereGivenAsGatewaysWereCutApart) {
+  cut(0, 1);
+  const auto first = begin_account(0, "finn.gray22");
+  const auto second = begin_account(1, "luke.watson98");
+  ASSERT_TRUE(until([&] { return first->status == 201 && second->status == 201; }));
+  lock(log_in(0, "finn.gray22"), "divers");
+  EXPECT_EQ(post(log_in(1, "luke.watson98"), "unlock", one, 1).status, 409);
+  EXPECT_EQ(locks(0).size(), 1);
+}
+
+// Both gateways make an account of one name, and in each round the cut comes a millisecond later.
+TEST_F(MaintenanceLocks, HaveHoldersThatDifferAndNeverChangeWheneverTheGatewaysAreCutApart) {
+  for (int round = 0; round < 16; ++round) {
+    const std::string name = fmt::format("sam{}", round);
+    const auto first = begin_account(0, name);
+    const auto second = begin_account(1, name);
+    pass(round * 1ms);
+    cut(0, 1);
+    ASSERT_TRUE(until([&] { return first->status != 0 && second->status != 0; }));
+    std::set<std::string> holders;
+    for (const int gateway : {0, 1}) {
+      holders.insert(call(gateway, "GET", "session", {}, log_in(gateway, name)).body["holder"]);
+    }
+    EXPECT_TRUE(holders.size() == 2 || !holders.contains(name)) << round;
+    heal();
+    wait_until_caught_up();
+    EXPECT_TRUE(holders.contains(call(0, "GET", "session", {}, log_in(0, name)).body["holder"]));
+  }
+}
+
+TEST_F(MaintenanceLocks, AreNotTakenInANameThatAUnitCannotTellFromAnAccounts) {
+  add_account(0, "luke.watson98", "operator");
+  const Json finns{{"turbines", {1}}, {"holder", "finn.gray22"}, {"reason", "divers"}};
+  EXPECT_EQ(post(erin, "lock", finns).status, 400);
 }
 
 TEST_F(MaintenanceLocks, AreNotSharedByProgramsWhoseTokensHaveTheSameName) {

@@ -18,6 +18,12 @@ constexpr Duration logout_kept_for = 30 * 24h;
 
 AccessRole role_in(const Json& role) { return named(role.get<std::string>(), AccessRole::none); }
 
+// Tokens that were made with the site token go to many programs, which have no account in common.
+// Their names need not differ.
+std::string own_holder_of(const Credential& token) {
+  return fmt::format("token {}#{}", token.name, token.id.substr(0, 6));
+}
+
 // The result is the same in whichever order the entries arrive.
 void apply_role(Account& account, const LedgerEntry& entry) {
   RoleChanges& changes = account.role_changes;
@@ -44,6 +50,9 @@ Credentials::Credentials(EventLoop& loop, Ledger& ledger, std::string_view site_
   // The site token has an account of its own, so tokens made with it end when it is replaced.
   const std::string id = digest_of(site_token_hash_).substr(0, id_digits);
   accounts_[id] = {.id = id, .name = site_token_name, .role = AccessRole::engineer};
+  ledger.subscribe("name_claim", [this](const LedgerEntry& entry) {
+    claimed_names_[entry.body.at("id")] = entry.body.at("name");
+  });
   ledger.subscribe("account", std::bind_front(&Credentials::apply_account, this));
   ledger.subscribe("credential", std::bind_front(&Credentials::apply_credential, this));
   ledger.subscribe("revocation", std::bind_front(&Credentials::apply_revocation, this));
@@ -87,31 +96,29 @@ std::vector<const Account*> Credentials::accounts() const {
   return live;
 }
 
-// A unit knows a holder only by a hash of its name. So an account adds the start of its id if an
-// earlier one, removed or not, has a name with the same hash, or may have.
+// An older build made no claims. Its accounts yield to any earlier one, removed or not.
 std::string Credentials::holder_of(const Account& account) const {
-  const bool is_taken =
-      account.was_made_apart || std::ranges::any_of(accounts_, [&](const auto& other) {
-        return other.second.made_stamp < account.made_stamp &&
-               lock_id_of(other.second.name) == lock_id_of(account.name);
-      });
+  const bool is_taken = account.adds_id || std::ranges::any_of(accounts_, [&](const auto& other) {
+                          return !other.second.adds_id &&
+                                 other.second.made_stamp < account.made_stamp &&
+                                 lock_id_of(other.second.name) == lock_id_of(account.name);
+                        });
   return is_taken ? fmt::format("{}#{}", account.name, account.id.substr(0, 6)) : account.name;
 }
 
-// Tokens that were made with the site token go to many programs, which have no account in common.
-// Their names need not differ.
 std::string Credentials::holder_of(const Caller& caller) const {
   const Credential* used = credential(caller.credential);
   if (used == nullptr) return caller.name;
   const Account& owner = owner_of(*used);
-  return owner.name == site_token_name
-             ? fmt::format("token {}#{}", used->name, used->id.substr(0, 6))
-             : holder_of(owner);
+  return owner.name == site_token_name ? own_holder_of(*used) : holder_of(owner);
 }
 
 std::vector<std::string> Credentials::all_holders() const {
   std::vector<std::string> names;
   for (const auto& [id, account] : accounts_) names.push_back(holder_of(account));
+  for (const Credential* token : tokens()) {
+    if (owner_of(*token).name == site_token_name) names.push_back(own_holder_of(*token));
+  }
   return names;
 }
 
@@ -137,16 +144,36 @@ std::vector<const Credential*> Credentials::tokens() const {
   return good;
 }
 
-void Credentials::add_account(const std::string& name, AccessRole role,
-                              const std::string& password_hash, Ledger::Settled settled) {
-  bool is_apart = false;
+void Credentials::claim_name(const std::string& name,
+                             std::function<void(const NameClaim&)> claimed) {
+  const std::string id = random_secret().substr(0, id_digits);
+  ledger_.append("name_claim", {{"id", id}, {"name", name}}, forever,
+                 [id, name, claimed = std::move(claimed)](LedgerReceipt receipt) {
+                   claimed({id, name, receipt.everywhere});
+                 });
+}
+
+// A gateway that has not read its file may have an account there that no other knows of.
+bool Credentials::is_contested(const NameClaim& claim) const {
   for (std::uint16_t gateway = 0; gateway < ledger_.gateways(); ++gateway) {
-    is_apart |= !ledger_.is_in_touch(gateway);
+    if (!ledger_.is_in_touch(gateway)) return true;
   }
+  const auto collides = [id = lock_id_of(claim.name)](const std::string& name) {
+    return lock_id_of(name) == id;
+  };
+  const auto is_rival = [&](const auto& other) {
+    return other.first != claim.id && collides(other.second);
+  };
+  return !claim.is_everywhere || std::ranges::any_of(claimed_names_, is_rival) ||
+         std::ranges::any_of(all_holders(), collides);
+}
+
+void Credentials::add_account(const NameClaim& claim, AccessRole role,
+                              const std::string& password_hash, Ledger::Settled settled) {
   ledger_.append("account",
-                 {{"id", random_secret().substr(0, id_digits)},
-                  {"name", name},
-                  {"apart", is_apart},
+                 {{"id", claim.id},
+                  {"name", claim.name},
+                  {"apart", is_contested(claim)},
                   {"role", name_of(role)},
                   {"password_hash", password_hash}},
                  forever, std::move(settled));
@@ -215,7 +242,7 @@ void Credentials::apply_account(const LedgerEntry& entry) {
   if (body.contains("name")) {
     account.name = body["name"];
     account.made = entry.at;
-    account.was_made_apart = body.value("apart", false);
+    account.adds_id = body.value("apart", false);
     account.made_stamp = entry.stamp;
   }
   if (body.contains("role")) apply_role(account, entry);

@@ -58,7 +58,7 @@ struct Account {
   std::string password_hash;
   std::string spared_session;  // the one that set the password, and so survives the change
 
-  bool was_made_apart = false;  // by a gateway that may not have known of all earlier accounts
+  bool adds_id = false;  // to the name under which it holds locks
 
   RoleChanges role_changes;
 
@@ -66,6 +66,16 @@ struct Account {
   LamportStamp made_stamp;
   LamportStamp password_stamp;
   LamportStamp reset_stamp;  // of the last entry in which somebody else set its password
+};
+
+// The first step in making an account. A unit knows a lock's holder only by a hash of its name. So
+// an account may hold locks under its bare name only if its claim has reached every gateway, and
+// its own gateway then knows of no other with that hash. Of two such claims, at least one meets the
+// other.
+struct NameClaim {
+  std::string id;  // of the account
+  std::string name;
+  bool is_everywhere = false;
 };
 
 // A session, or a token.
@@ -114,7 +124,8 @@ class Credentials : public Authenticator {
     return accounts_.at(credential.account);
   }
 
-  void add_account(const std::string& name, AccessRole role, const std::string& password_hash,
+  void claim_name(const std::string& name, std::function<void(const NameClaim&)> claimed);
+  void add_account(const NameClaim& claim, AccessRole role, const std::string& password_hash,
                    Ledger::Settled settled);
 
   // An empty hash leaves the password as it is.
@@ -137,12 +148,14 @@ class Credentials : public Authenticator {
   void apply_credential(const LedgerEntry& entry);
   void apply_revocation(const LedgerEntry& entry);
   [[nodiscard]] bool is_live(const Account& account) const;
+  [[nodiscard]] bool is_contested(const NameClaim& claim) const;
 
   EventLoop& loop_;
   Ledger& ledger_;
   std::string site_token_hash_;
 
-  // All three by id.
+  // All four by id.
+  std::map<std::string, std::string> claimed_names_;
   std::map<std::string, Account> accounts_;
   std::map<std::string, Credential> credentials_;
   std::map<std::string, LocalTime> revoked_;  // with how long each must be remembered

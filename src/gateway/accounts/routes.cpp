@@ -310,12 +310,18 @@ void AccountRoutes::add_account(const Call& call) {
   if (!role || !password) throw InputError("give a name, a role and a password");
   require_room(passwords_.has_room({}));
 
+  const auto may_add = [name, this](const AccountChange& change) {
+    if (!change.is_still_allowed(credentials_)) return false;
+    if (credentials_.account_named(name) == nullptr) return true;
+    change.refuse(HttpStatus::conflict, "there is an account named " + name);
+    return false;
+  };
   const auto add = [=, this](const AccountChange& change, const std::string& hash) {
-    if (!change.is_still_allowed(credentials_)) return;
-    if (credentials_.account_named(name) != nullptr) {
-      return change.refuse(HttpStatus::conflict, "there is an account named " + name);
-    }
-    credentials_.add_account(name, *role, hash, change.when_settled(HttpStatus::created));
+    if (!may_add(change)) return;
+    credentials_.claim_name(name, [=, this](const NameClaim& claim) {
+      if (!may_add(change)) return;
+      credentials_.add_account(claim, *role, hash, change.when_settled(HttpStatus::created));
+    });
   };
   AccountChange::begin(
       call, {.action = "account.add", .subject = name, .after = {{"role", name_of(*role)}}},

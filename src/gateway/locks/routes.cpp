@@ -35,6 +35,16 @@ void require_engineer(const Call& call, std::string_view action) {
                                                      action, name_of(call.caller.role)));
 }
 
+// That caller's unlock would remove the lock, at a gateway that does not have its entry.
+void require_unlike_callers(const std::string& holder, const Credentials& credentials) {
+  if (holder.starts_with(unknown_holder_prefix)) return;
+  for (const std::string& other : credentials.all_holders()) {
+    if (other != holder && lock_id_of(other) == lock_id_of(holder)) {
+      reject("holder", fmt::format("cannot be told from {}; give another name", other));
+    }
+  }
+}
+
 std::set<LockId> ids_of(const Locks& locks) { return {locks.begin(), locks.end()}; }
 
 }  // namespace
@@ -100,7 +110,10 @@ void LockRoutes::post_lock(const Call& call) {
                       fields.integer<std::int64_t>("since_utc_ms", 0, latest_utc_ms)};
   fields.expect_no_more();
   if (details.reason.empty()) reject("reason", "is needed; say what work the lock is for");
-  if (details.holder != own) require_engineer(call, "a lock in another's name");
+  if (details.holder != own) {
+    require_engineer(call, "a lock in another's name");
+    require_unlike_callers(details.holder, credentials_);
+  }
   if (details.since_utc_ms) require_engineer(call, "a lock with a date of its own");
   require_distinct(details.holder, submission.turbines);
   if (!details.since_utc_ms) details.since_utc_ms = milliseconds_of(loop_.utc());
