@@ -1,17 +1,26 @@
 # NEW-50: A third gateway that is cut from the other two refuses a token that they have saved, and lacks their logbook entries
 
-**State:** open, not reached
+**State:** fixed
 
-**Showed:** The promise check with three gateways had to excuse this (`may_lack` in `tests/promises/history.py`). C2 and A7
-promise that what is `saved` holds at every gateway, and have no such exception. Two gateways are not affected.
+**Found by:** review
 
-**Cause:** `saved` means two disks. With three gateways those need not include the one that is asked, which then answers
+**Showed:** The promise check with three gateways had to excuse this. C2 and A7 promise that what is `saved` holds at every
+gateway, and have no such exception. Two gateways are not affected.
+
+**Cause:** `saved` means two disks. With three gateways those need not include the one that is asked, which then answered
 401, as if it knew the token to be invalid.
 
-**Fix:** None yet. It cannot honour what it has never seen. It could answer 503 while it is apart from two others, so that
-the client asks one of those. Or `saved` could wait for every gateway. The judge's excuse should then go, and it is
-also wider than C3's own exception.
+**Fix:** Among three or more, a gateway asks the others before it refuses an unknown token or a login, answers 404 for an
+account or a token, or shows the logbook. It needs all that all but one of them held after the call came, and none of those may have
+restarted without hearing every other, as its disk may have lost the second copy. Otherwise it answers 503. The judge no longer excuses C2
+or A7, and excuses C3 only at a gateway that could not be called, which is that promise's own exception.
 
-**Test:** `tests/bugs/promises/repro/third_gateway_refuses_a_saved_token.py`, as an expected failure.
+**Test:** `ThreeGateways.DoNotDenyWhatTheOtherTwoMayHaveSaved`, `FetchWhatWasSavedWithoutThemBeforeTheyAnswer`,
+`DoNotTakeTheWordOfOneThatMayHaveLostItsCopy`, `AnswerAloneOnceTrustedButOnlyUntilTheOthersHaveBeenBack`, and
+`tests/bugs/promises/repro/third_gateway_refuses_a_saved_token.py`.
 
-**Cost:** none
+**Cost:** Only with three gateways or more. Those calls take one more exchange, and up to a second as a link fails. A lone survivor answers
+503 for the logbook, a wrong password and an unknown token, until `tidal account trust`. So do two, if one of them has restarted since the third went.
+
+**Attacked:** By reading. A gateway that is cut off still lists the accounts, tokens and alarms that it has, and goes by the roles
+that it knows, so that a token can be revoked there.

@@ -566,6 +566,55 @@ TEST_F(ThreeGateways, DoNotCatchUpFromEachOtherWhenBothWereDown) {
   expect_never_honoured_at(2);
 }
 
+TEST_F(ThreeGateways, DoNotDenyWhatTheOtherTwoMayHaveSaved) {
+  ASSERT_EQ(revoke_at(0)["outcome"], "saved");
+  for (const int other : {0, 1}) cut(other, 2);
+  const Json made = call(0, "POST", "tokens", {{"name", "new"}}).body;
+  ASSERT_EQ(made["outcome"], "saved");
+  add_account(0, "bob", "operator");
+  EXPECT_EQ(status_with(2, made["token"]), 503);
+  EXPECT_EQ(call(2, "GET", "logbook").status, 503);
+  EXPECT_EQ(call(2, "POST", "session", {{"name", "bob"}, {"password", password}}, "").status, 503);
+  EXPECT_EQ(call(2, "DELETE", "tokens/" + made["id"].get<std::string>()).status, 503);
+  EXPECT_EQ(call(2, "DELETE", "accounts/bob").status, 503);
+  EXPECT_EQ(status_with(2, token["token"]), 401) << "it knows of the revocation";
+  EXPECT_EQ(status_with(2, log_in(2, "ada")), 200);
+  EXPECT_EQ(status_with(0, "a guess"), 401);
+}
+
+TEST_F(ThreeGateways, FetchWhatWasSavedWithoutThemBeforeTheyAnswer) {
+  cut(0, 2);
+  pass(1500ms);
+  EXPECT_EQ(status_with(2, call(0, "POST", "tokens", {{"name", "new"}}).body["token"]), 200);
+  ASSERT_EQ(call(0, "POST", "logbook", {{"text", "divers at noon"}}).body["outcome"], "saved");
+  EXPECT_EQ(call(2, "GET", "logbook").body["entries"].size(), 1);
+}
+
+TEST_F(ThreeGateways, DoNotTakeTheWordOfOneThatMayHaveLostItsCopy) {
+  for (const int other : {0, 1}) cut(other, 2);
+  const Json made = call(0, "POST", "tokens", {{"name", "new"}}).body;
+  ASSERT_EQ(made["outcome"], "saved");
+  for (const int other : {0, 1}) kill(other);
+  fs::remove_all(folder(1));
+  heal();
+  start(1);
+  for (const int gateway : {1, 2}) EXPECT_EQ(status_with(gateway, made["token"]), 503);
+  start(0);
+  for (const int gateway : {1, 2}) EXPECT_EQ(status_with(gateway, made["token"]), 200);
+}
+
+TEST_F(ThreeGateways, AnswerAloneOnceTrustedButOnlyUntilTheOthersHaveBeenBack) {
+  for (const int other : {0, 1}) kill(other);
+  EXPECT_EQ(call(2, "GET", "logbook").status, 503);
+  ASSERT_EQ(call(2, "POST", "trust").status, 200);
+  EXPECT_EQ(call(2, "GET", "logbook").status, 200);
+  EXPECT_EQ(status_with(2, "a guess"), 401);
+  for (const int other : {0, 1}) start(other);
+  pass(500ms);
+  for (const int other : {0, 1}) kill(other);
+  EXPECT_EQ(status_with(2, "a guess"), 503);
+}
+
 // One fault at a time: a gateway dies, perhaps with its disk, while tokens are made and revoked.
 TEST_F(ThreeGateways, NeverHonourATokenWhoseRevocationWasSaved) {
   Random random{7};

@@ -67,6 +67,13 @@ Caller Credentials::identify(std::string_view secret) const {
   return {owner.name, std::min(owner.role, found->max_role), found->id, found->name};
 }
 
+bool Credentials::has_ended(std::string_view secret) const {
+  const auto found = credentials_.find(digest_of(secret).substr(0, id_digits));
+  return was_revoked(secret) ||
+         (found != credentials_.end() &&
+          (found->second.has_expired(loop_) || revoked_.contains(found->second.account)));
+}
+
 AccessRole Credentials::present_role(const Caller& caller) const {
   if (caller.credential.empty()) return caller.role;
   const Credential* found = credential(caller.credential);

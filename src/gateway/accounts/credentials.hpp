@@ -107,6 +107,11 @@ class Credentials : public Authenticator {
 
   [[nodiscard]] Caller identify(std::string_view secret) const override;
   [[nodiscard]] bool is_current() const override { return ledger_.status().is_current(); }
+  [[nodiscard]] bool has_ended(std::string_view secret) const override;
+  [[nodiscard]] bool may_be_left_out() const override { return ledger_.may_be_left_out(); }
+  void fetch_saved(std::function<void(bool)> fetched) const override {
+    ledger_.fetch_saved(std::move(fetched));
+  }
   [[nodiscard]] std::uint64_t version() const override { return version_; }
 
   // The role that a caller has now, who was identified earlier.

@@ -268,13 +268,17 @@ void AccountRoutes::verify_password(const Call& call, const char* action,
                                     Verified verified) {
   require_current(credentials_);
   require_no_wait(logins_.wait(attempt));
+  const bool is_sure = call.holds_all_saved();
   require_room(logins_.has_room(attempt));
   logins_.count(attempt);
 
-  const auto checked = [refusal, verified = std::move(verified)](const AccountChange& change,
-                                                                 const Account* account) {
-    if (account == nullptr) return change.refuse(refusal, "wrong name or password");
-    verified(*account, change);
+  const auto checked = [=, verified = std::move(verified)](const AccountChange& change,
+                                                           const Account* account) {
+    if (account != nullptr) return verified(*account, change);
+    if (is_sure) return change.refuse(refusal, "wrong name or password");
+    change.refuse(
+        HttpStatus::service_unavailable,
+        fmt::format("the name or password is wrong here, but {}", may_lack_saved_entries));
   };
   // A name that is no account's may be a password typed into the wrong box, so it is not recorded.
   const bool is_known = credentials_.account_named(attempt.name) != nullptr;
@@ -420,6 +424,7 @@ void AccountRoutes::add_token(const Call& call) {
 void AccountRoutes::revoke_token(const Call& call) {
   const Credential* token = credentials_.credential(call.path.at("id"));
   if (token == nullptr || token->is_session() || !may_manage(call.caller, *token)) {
+    call.require_all_saved();
     throw HttpError(HttpStatus::not_found, "you have no token with this id");
   }
   AccountChange::begin(
@@ -433,8 +438,9 @@ void AccountRoutes::revoke_token(const Call& call) {
 Account AccountRoutes::account_in(const Call& call) const {
   const std::string& name = call.path.at("name");
   const Account* account = is_account_name(name) ? credentials_.account_named(name) : nullptr;
-  if (account == nullptr) throw HttpError(HttpStatus::not_found, "there is no such account");
-  return *account;
+  if (account != nullptr) return *account;
+  call.require_all_saved();
+  throw HttpError(HttpStatus::not_found, "there is no such account");
 }
 
 bool AccountRoutes::may_manage(const Caller& caller, const Credential& token) const {

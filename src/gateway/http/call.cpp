@@ -50,6 +50,16 @@ HttpResponse HttpError::response() const {
   return response;
 }
 
+bool Call::holds_all_saved() const {
+  if (!holds_saved) throw SavedEntriesNeeded{};
+  return *holds_saved;
+}
+
+void Call::require_all_saved() const {
+  if (holds_all_saved()) return;
+  throw HttpError(HttpStatus::service_unavailable, may_lack_saved_entries, 1s);
+}
+
 std::size_t Call::index(std::string_view name, std::size_t count) const {
   const auto index = static_cast<std::size_t>(parse_integer(path.find(name)->second).value_or(-1));
   if (index < count) return index;

@@ -73,6 +73,9 @@ class AuditLog {
 
 using UrlParameters = std::map<std::string, std::string, std::less<>>;
 
+// Thrown by a call that must wait for the other gateways. The router then serves it anew.
+struct SavedEntriesNeeded : std::exception {};
+
 struct Call {
   const HttpRequest& request;
   Caller caller;
@@ -84,6 +87,14 @@ struct Call {
   // AuditLog::perform in the caller's name. If a route changes something without calling this, the
   // router audits the call by its path and its answer alone.
   std::function<void(AuditEvent, const AuditLog::Act&)> audit;
+
+  std::optional<bool> holds_saved;  // none until the other gateways have been asked
+
+  // Whether this gateway holds all that was saved with the accounts before the call came. Among
+  // three or more it has to ask, so a route calls these before it does anything. The second throws
+  // a 503.
+  [[nodiscard]] bool holds_all_saved() const;
+  void require_all_saved() const;
 
   [[nodiscard]] std::string_view header(std::string_view name) const {
     return header_in(request.headers, name);
@@ -98,6 +109,10 @@ struct Call {
   [[nodiscard]] std::optional<std::int64_t> number(std::string_view name, std::int64_t least = 0,
                                                    std::int64_t most = INT64_MAX) const;
 };
+
+inline constexpr const char* may_lack_saved_entries =
+    "this gateway cannot reach the others, which may have saved what it lacks; try another, or if "
+    "none is left see `tidal account trust --help`";
 
 // The target of a request is like /api/v1/turbines/7/history?last_s=60.
 std::string_view path_of(std::string_view target);

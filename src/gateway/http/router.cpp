@@ -117,13 +117,27 @@ Router::Router(EventLoop& loop, const Authenticator& authenticator, AuditLog& tr
     : loop_(loop), authenticator_(authenticator), trail_(trail), origins_(std::move(origins)) {}
 
 void Router::handle(const HttpRequest& request, const Respond& respond) {
+  try {
+    attempt(request, respond,
+            authenticator_.may_be_left_out() ? std::nullopt : std::optional{true});
+  } catch (const SavedEntriesNeeded&) {
+    HttpRequest kept = request;
+    if (!kept.arrived) kept.arrived = loop_.now();
+    authenticator_.fetch_saved([this, kept = std::move(kept), respond](bool holds_saved) {
+      attempt(kept, respond, holds_saved);
+    });
+  }
+}
+
+void Router::attempt(const HttpRequest& request, const Respond& respond,
+                     std::optional<bool> holds_saved) {
   const std::string secret = secret_in(header_in(request.headers, "Authorization"));
   const Caller caller = request.caller ? *request.caller : authenticator_.identify(secret);
   const auto exchange = std::make_shared<Exchange>(
       Exchange{respond, origins_.headers_for(request), secret, caller, request.from});
   if (!caller.token_name.empty()) exchange->from += " with token " + caller.token_name;
 
-  Call call{.request = request, .caller = caller, .now = loop_.now()};
+  Call call{.request = request, .caller = caller, .now = loop_.now(), .holds_saved = holds_saved};
   call.respond = [this, exchange](HttpResponse response) {
     answer(*exchange, std::move(response));
   };
@@ -160,7 +174,7 @@ void Router::dispatch(Call& call, Exchange& exchange) {
     throw HttpError(HttpStatus::not_found, "/openapi.json lists the paths");
   exchange.required_role =
       std::ranges::min(other_methods, {}, &Route::required_role)->required_role;
-  if (request.method != "OPTIONS") authorize(exchange);
+  if (request.method != "OPTIONS") authorize(call, exchange);
   call.respond(response_to_other_method(request.method, other_methods));
 }
 
@@ -175,12 +189,12 @@ void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
                           .from = exchange.from};
   }
   origins_.admit(request);
-  authorize(exchange);
+  authorize(call, exchange);
   call.query = query_of(request.target);
   route.serve(call);
 }
 
-void Router::authorize(const Exchange& exchange) const {
+void Router::authorize(const Call& call, const Exchange& exchange) const {
   const AccessRole role = exchange.caller.role;
   if (role >= exchange.required_role) return;
   if (role != AccessRole::none) {
@@ -188,7 +202,10 @@ void Router::authorize(const Exchange& exchange) const {
                     fmt::format("this needs the role {}; yours is {}",
                                 name_of(exchange.required_role), name_of(role)));
   }
-  if (!exchange.secret.empty()) require_current(authenticator_);
+  if (!exchange.secret.empty()) {
+    require_current(authenticator_);
+    if (!authenticator_.has_ended(exchange.secret)) call.require_all_saved();
+  }
   throw HttpError(HttpStatus::unauthorized,
                   "log in, or send a valid token as \"Authorization: Bearer TOKEN\"");
 }

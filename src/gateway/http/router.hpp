@@ -53,6 +53,13 @@ class Authenticator {
   // Whether the accounts are up to date. Until they are, only the site token is valid.
   [[nodiscard]] virtual bool is_current() const = 0;
 
+  // Whether the secret is known to have been revoked, or to have expired.
+  [[nodiscard]] virtual bool has_ended(std::string_view secret) const = 0;
+
+  // As in Ledger, for the one that has the accounts.
+  [[nodiscard]] virtual bool may_be_left_out() const = 0;
+  virtual void fetch_saved(std::function<void(bool)> fetched) const = 0;
+
   // Grows with every change that could make a secret invalid.
   [[nodiscard]] virtual std::uint64_t version() const = 0;
 };
@@ -106,9 +113,10 @@ class Router {
     AccessRole required_role;
   };
 
+  void attempt(const HttpRequest& request, const Respond& respond, std::optional<bool> holds_saved);
   void dispatch(Call& call, Exchange& exchange);
   void serve_route(const Route& route, Call& call, Exchange& exchange);
-  void authorize(const Exchange& exchange) const;
+  void authorize(const Call& call, const Exchange& exchange) const;
   void answer(Exchange& exchange, HttpResponse response);
   void record(const AuditEvent& event, const HttpResponse& response);
 

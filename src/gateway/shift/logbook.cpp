@@ -74,6 +74,7 @@ void LogbookRoutes::get_entries(const Call& call) const {
                     "this gateway is catching up on the logbook; try another, or again shortly",
                     1s);
   }
+  call.require_all_saved();
   const auto is_found_in = [wanted = boost::to_lower_copy(search)](std::string text) {
     for (char& byte : text)
       byte = static_cast<char>(std::tolower(static_cast<unsigned char>(byte)));

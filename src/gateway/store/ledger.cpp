@@ -127,6 +127,7 @@ void Ledger::advance() {
     status_.update(held_);
   }
   settle();
+  finish_fetches();
 }
 
 std::string Ledger::answer(std::string_view message) {
@@ -139,7 +140,8 @@ std::string Ledger::answer(std::string_view message) {
   LedgerProgress progress{.is_current = status_.is_current(),
                           .is_behind = persister_.is_behind(),
                           .is_unread = !status_.has_read_file(),
-                          .tick = clock_.reading()};
+                          .tick = clock_.reading(),
+                          .is_partial = status_.is_partial()};
   for (LogSegment& segment : push->segments) {
     const LogId log = segment.log;
     take(std::move(segment));
@@ -155,6 +157,26 @@ std::string Ledger::answer(std::string_view message) {
 
 void Ledger::start_anti_entropy() {
   for (LedgerPeer& peer : peers_) peer.start_anti_entropy();
+}
+
+void Ledger::fetch_saved(std::function<void(bool)> fetched) {
+  start_anti_entropy();
+  fetches_.push_back({loop_.now(), std::move(fetched)});
+}
+
+// Each gives up once every peer has either been caught up with, or is not connected.
+void Ledger::finish_fetches() {
+  for (Fetch& fetch : std::exchange(fetches_, {})) {
+    const bool holds_all = status_.holds_all_saved_by(fetch.asked);
+    const bool awaits_a_peer = std::ranges::any_of(peers_, [&](const LedgerPeer& peer) {
+      return peer.is_connected() && peer.caught_up_at() < fetch.asked;
+    });
+    if (!holds_all && awaits_a_peer && loop_.now() < fetch.asked + peer_timeout) {
+      fetches_.push_back(std::move(fetch));
+    } else {
+      fetch.fetched(holds_all);
+    }
+  }
 }
 
 void Ledger::settle() {

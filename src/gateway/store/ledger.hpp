@@ -89,6 +89,12 @@ class Ledger {
   // date.
   void start_anti_entropy();
 
+  // Whether other gateways can save an entry without this one.
+  [[nodiscard]] bool may_be_left_out() const { return setup_.gateways > 2; }
+
+  // Asks the others, and says later whether this copy now holds all that was saved before the call.
+  void fetch_saved(std::function<void(bool)> fetched);
+
   // This gateway counts as connected to itself.
   [[nodiscard]] bool is_connected(std::uint16_t gateway) const;
 
@@ -114,6 +120,11 @@ class Ledger {
     Settled settled;
   };
 
+  struct Fetch {
+    LocalTime asked;
+    std::function<void(bool)> fetched;
+  };
+
   std::vector<LedgerPeer> make_peers();
   EntryRef write(EntryRef ref, std::string kind, const nlohmann::json& body, Duration keep);
   void apply(LogId log, const LedgerRow& row);
@@ -121,6 +132,7 @@ class Ledger {
   void start_new_log();
   void recover_orphans();
   void settle();
+  void finish_fetches();
   [[nodiscard]] LedgerReceipt receipt_for(EntryRef ref) const;
   [[nodiscard]] bool is_worth_waiting(EntryRef ref, LedgerReceipt receipt) const;
 
@@ -134,6 +146,7 @@ class Ledger {
   // The ends of our earlier logs, until the entries before them are back.
   std::vector<LogSegment> orphans_;
   std::vector<Waiter> waiters_;
+  std::vector<Fetch> fetches_;
   LedgerPersister persister_;
   std::vector<LedgerPeer> peers_ = make_peers();
   ReplicationStatus status_{loop_, peers_, persister_};

@@ -22,7 +22,7 @@ void from_json(const nlohmann::json& json, LedgerPush& push) {
   push = {json.at("from"), json.at("is_survey"), json.at("stretches")};
 }
 
-// Older builds ignore the last two keys, and do not send them.
+// Older builds ignore the last three keys, and do not send them.
 void to_json(nlohmann::json& json, const LedgerProgress& progress) {
   json = {{"held", progress.held},
           {"synced", progress.synced},
@@ -30,6 +30,7 @@ void to_json(nlohmann::json& json, const LedgerProgress& progress) {
           {"is_behind", progress.is_behind}};
   if (progress.is_unread) json["is_unread"] = true;
   if (progress.tick != 0) json["tick"] = progress.tick;
+  if (progress.is_partial) json["is_partial"] = true;
 }
 
 void from_json(const nlohmann::json& json, LedgerProgress& progress) {
@@ -38,7 +39,8 @@ void from_json(const nlohmann::json& json, LedgerProgress& progress) {
               json.at("is_current"),
               json.at("is_behind"),
               json.value("is_unread", false),
-              json.value("tick", std::int64_t{})};
+              json.value("tick", std::int64_t{}),
+              json.value("is_partial", false)};
 }
 
 void LedgerPeer::advance(bool awaits_sync) {
@@ -70,7 +72,10 @@ void LedgerPeer::mark_stale() {
 bool LedgerPeer::catch_up(const VersionVector& held, LocalTime stale_since) {
   if (!versions_ || !held.dominates(versions_->held)) return false;
   const LocalTime asked = versions_->asked;
-  if (!versions_->is_unread) caught_up_at_ = asked;
+  if (!versions_->is_unread) {
+    caught_up_at_ = asked;
+    was_partial_ = versions_->is_partial;
+  }
   versions_.reset();
   return asked >= stale_since && std::exchange(was_disconnected_, false);
 }
@@ -95,7 +100,7 @@ void LedgerPeer::on_reply(bool was_anti_entropy, const std::string& reply) {
   if (was_anti_entropy) {
     progress_ = std::move(*progress);
     const LocalTime unmet_since = versions_ ? versions_->unmet_since : local_.loop.now();
-    versions_ = {asked_, progress_.held, progress_.is_unread, unmet_since};
+    versions_ = {asked_, progress_.held, progress_.is_unread, progress_.is_partial, unmet_since};
     if (!progress_.is_behind) read_backlog();
   } else {
     // The reply covers only the logs that were pushed, so keep what we knew of the others.
@@ -148,6 +153,8 @@ ReplicationStatus::ReplicationStatus(const EventLoop& loop, std::span<LedgerPeer
 void ReplicationStatus::on_file_opened() {
   state_ = Freshness::unproven;
   has_opened_ = true;
+  opened_at_ = loop_.now();
+  trusted_at_.reset();
   held_on_catching_up_ = {};
   mark_stale();
 }
@@ -167,6 +174,11 @@ void ReplicationStatus::update(const VersionVector& held) {
   if (has_caught_up()) state_ = Freshness::current;
 }
 
+void ReplicationStatus::assume_current() {
+  state_ = Freshness::current;
+  trusted_at_ = loop_.now();
+}
+
 bool ReplicationStatus::is_complete() const {
   return is_current() && std::ranges::none_of(peers_, &LedgerPeer::may_bring_more) &&
          persister_.holds(held_on_catching_up_);
@@ -183,6 +195,16 @@ std::optional<LocalTime> ReplicationStatus::caught_up_at() const {
   std::optional<LocalTime> earliest = has_opened_ ? std::optional{loop_.now()} : std::nullopt;
   for (const LedgerPeer& peer : peers_) earliest = std::min(earliest, peer.caught_up_at());
   return earliest;
+}
+
+bool ReplicationStatus::is_partial() const { return !trusted_at_ && caught_up_at() < opened_at_; }
+
+bool ReplicationStatus::holds_all_saved_by(LocalTime time) const {
+  if (caught_up_at() >= time || caught_up_at() < trusted_at_) return true;
+  const auto sure_peers = std::ranges::count_if(peers_, [&](const LedgerPeer& peer) {
+    return peer.caught_up_at() >= time && !peer.was_partial();
+  });
+  return sure_peers + (is_partial() ? 0 : 1) >= std::ssize(peers_);
 }
 
 void ReplicationStatus::mark_stale() {

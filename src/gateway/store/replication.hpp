@@ -36,9 +36,10 @@ struct LedgerProgress {
   VersionVector held;
   VersionVector synced;
   bool is_current = false;
-  bool is_behind = false;  // its disk is behind, so it wants no old entries for now
-  bool is_unread = false;  // it has yet to read its file, which may have more than `held`
-  std::int64_t tick = 0;   // the reading of its TickClock
+  bool is_behind = false;   // its disk is behind, so it wants no old entries for now
+  bool is_unread = false;   // it has yet to read its file, which may have more than `held`
+  std::int64_t tick = 0;    // the reading of its TickClock
+  bool is_partial = false;  // it may have lost an entry that only an unheard gateway still has
 };
 
 void to_json(nlohmann::json& json, const LedgerPush& push);
@@ -81,6 +82,7 @@ class LedgerPeer {
 
   // We hold all that the peer held at this time, on its disk as well.
   [[nodiscard]] std::optional<LocalTime> caught_up_at() const { return caught_up_at_; }
+  [[nodiscard]] bool was_partial() const { return was_partial_; }  // at that time
 
   // An anti-entropy round has ended since then and, if the peer answered it, we hold all that it
   // had.
@@ -98,6 +100,7 @@ class LedgerPeer {
     LocalTime asked;
     VersionVector held;
     bool is_unread = false;
+    bool is_partial = false;
     LocalTime unmet_since;  // we have fallen short of each of its replies from then on
   };
 
@@ -119,6 +122,7 @@ class LedgerPeer {
   LocalTime last_round_ = LocalTime::min();
   std::optional<PeerVersions> versions_;  // the peer's last reply to a round, until we hold as much
   std::optional<LocalTime> caught_up_at_;
+  bool was_partial_ = true;
 
   bool is_backlog_being_read_ = false;
   std::optional<LogSegment> backlog_;  // from the file, for the next push
@@ -146,7 +150,7 @@ class ReplicationStatus {
   void update(const VersionVector& held);
 
   // An engineer has ordered this copy to be trusted.
-  void assume_current() { state_ = Freshness::current; }
+  void assume_current();
 
   [[nodiscard]] bool has_read_file() const { return has_opened_; }
 
@@ -163,6 +167,13 @@ class ReplicationStatus {
   // We hold all that any other gateway had written by then. Unlike `is_current`, this is never
   // assumed: a gateway that is silent, or has not read its file, holds it back.
   [[nodiscard]] std::optional<LocalTime> caught_up_at() const;
+
+  // It has been neither trusted nor caught up with every peer since it opened its file.
+  [[nodiscard]] bool is_partial() const;
+
+  // We hold all that had been *saved* by then. That is on two disks, so one gateway may go unheard,
+  // if none of the rest can have lost its copy. An engineer's trust stands in for the unheard.
+  [[nodiscard]] bool holds_all_saved_by(LocalTime time) const;
 
  private:
   enum class Freshness : std::uint8_t {
@@ -182,6 +193,8 @@ class ReplicationStatus {
   bool has_opened_ = false;
   LocalTime stale_since_;  // replies to rounds from before this prove nothing
   LocalTime last_turn_;
+  LocalTime opened_at_ = LocalTime::max();
+  std::optional<LocalTime> trusted_at_;
   VersionVector held_on_catching_up_;
 };
 
