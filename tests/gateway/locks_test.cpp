@@ -960,6 +960,37 @@ TEST_F(MaintenanceLocks, WithoutAnOutcomeAreNotTakenForAnEarlierLockThatOldDisks
   EXPECT_EQ(locks(1)[0]["reason"], "divers");
 }
 
+// The lock is in the log that a gateway pushes first, and its unlock in one that comes from its
+// file.
+TEST_F(MaintenanceLocks, ThatWereRemovedAreNotListedByAGatewayThatHasOnlyPartOfTheLedger) {
+  lock(olga, "divers", 1);
+  post(olga, "unlock", one);
+  cold_start_from({1000}, {});
+  serve_until_confirmed();
+  kill(0);
+  remove_all(folder(0));
+  start(0, /*waits=*/false);
+  int unknown = 0;
+  ASSERT_TRUE(until([&] {
+    const Json listed = call(0, "GET", "locks").body;
+    EXPECT_THAT(listed["locks"], IsEmpty());
+    EXPECT_FALSE(call(0, "GET", "turbines/1").body.contains("locks"));
+    unknown += listed["unknown"] == Json({1}) ? 1 : 0;
+    return is_current(0) || HasFailure();
+  }));
+  EXPECT_GT(unknown, 0);
+}
+
+TEST_F(MaintenanceLocks, ThatAreLostAreListedOnceAGatewayHasCaughtUp) {
+  lock(olga, "divers");
+  kill(0);
+  remove_all(folder(0));
+  cold_start_from({1000}, {});
+  start(0);
+  pass(100ms);
+  EXPECT_EQ(locks(0)[0]["reason"], "divers");
+}
+
 TEST_F(MaintenanceLocks, AreNotSaidToBeNoneWhereTheGatewayCannotTell) {
   const auto silence = [&](TurbineId turbine) {
     machines[0].array.for_unit(turbine, [](ScriptedArray::Replica& it) { it.reports = false; });

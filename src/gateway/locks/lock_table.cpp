@@ -202,6 +202,8 @@ void LockTable::apply_lock(const LedgerEntry& entry) {
                      last_lock ? last_lock : lock_revision_of(generation.id, revision),
                      revision == Revision{} ? generation.id : GenerationId{}};
     const LockEntryRef ref{turbine, entry.stamp};
+    opened.is_in_backlog =
+        entry.stamp.log != ledger_.own_log() && ledger_.status().is_receiving_backlog();
     if (displaced_.contains(ref)) opened.note_displaced();
     if (has_outcome) {
       asked_.erase({turbine, id});
@@ -275,7 +277,10 @@ void LockTable::reconcile(const ArrayView& array) {
   const LocalTime now = loop_.now();
   std::vector<LockEntryRef> removed;
   std::vector<LockEntryRef> displaced;
+  const ReplicationStatus& status = ledger_.status();
+  const bool may_get_more = status.is_catching_up() || status.is_receiving_backlog();
   for (auto& [ref, entry] : open_) {
+    entry.is_in_backlog &= may_get_more;
     if (ref.turbine >= array.turbines()) continue;
     const TurbineView view = array.turbine(ref.turbine, now);
     if (view.reintegrated_replicas == 0) continue;
@@ -390,6 +395,15 @@ std::set<LockId> LockTable::locks_at(TurbineId turbine, const TurbineView& view)
   return ids;
 }
 
+std::set<LockId> LockTable::doubtful_locks(TurbineId turbine, const TurbineView& view) const {
+  std::set<LockId> ids = locks_at(turbine, view);
+  for (const LockId id : reported_locks(view)) ids.erase(id);
+  for (const auto& [ref, entry] : entries_at(turbine)) {
+    if (!entry.is_in_backlog) ids.erase(entry.id);
+  }
+  return ids;
+}
+
 std::optional<std::string> LockTable::colliding_holder(TurbineId turbine,
                                                        const std::string& holder) const {
   if (holder.starts_with(unknown_holder_prefix)) return std::nullopt;
@@ -434,7 +448,9 @@ std::string LockTable::holder_of(LockId id) const {
 
 Json LockTable::json(TurbineId turbine, const TurbineView& view) const {
   Json list;
+  const std::set<LockId> doubtful = doubtful_locks(turbine, view);
   for (const LockId id : locks_at(turbine, view)) {
+    if (doubtful.contains(id)) continue;
     const LockDetails details = details_of(turbine, id);
     const bool is_confirmed = view.is_measured() && view.sample.feedback.locks.value.holds(id);
     Json& lock = list.emplace_back(Json{{"holder", details.holder}, {"confirmed", is_confirmed}});

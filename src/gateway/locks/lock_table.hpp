@@ -102,13 +102,18 @@ class LockTable {
   // Takes out of the segment's locks each turbine whose entry is not open here.
   void drop_ended(LogSegment& segment) const;
 
+  // Those of them for which there are only entries of an unfinished backlog. They bar starts, but
+  // are not listed, so that a reader sees such a backlog all at once.
+  [[nodiscard]] std::set<LockId> doubtful_locks(TurbineId turbine, const TurbineView& view) const;
+
   [[nodiscard]] std::string holder_of(LockId id) const;
 
   // Another name with an open entry there, which the unit could not tell from this one.
   [[nodiscard]] std::optional<std::string> colliding_holder(TurbineId turbine,
                                                             const std::string& holder) const;
 
-  // `locks_at` as a list of the objects that spec/openapi.json calls Lock. Null if there are none.
+  // `locks_at` but for the doubtful, as a list of what spec/openapi.json calls Lock. Null if there
+  // are none.
   [[nodiscard]] nlohmann::json json(TurbineId turbine, const TurbineView& view) const;
 
   // Like "locked by olga (oil change) and by erin (divers)", or "not locked".
@@ -125,6 +130,8 @@ class LockTable {
     std::optional<LockRevision> taken_by;  // a unit that descends from this has had the lock
     // If its outcome is unknown, `taken_by` follows the locks that this generation is seen to take.
     GenerationId asked_in{};
+    // It came in a backlog whose rest, with any ending, has yet to come.
+    bool is_in_backlog = false;
 
     void note_held(const VersionedSetpoints& newest, LocalTime now);
     void note_displaced();

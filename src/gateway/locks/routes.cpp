@@ -86,7 +86,9 @@ void LockRoutes::get_locks(const Call& call) const {
   for (const TurbineId turbine : array_.numbers().in_service()) {
     const TurbineView view = view_of(turbine);
     hears_any |= view.condition != Condition::stale;
-    if (!view.has_setpoints || view.awaits_locks) unknown.push_back(turbine);
+    if (!view.has_setpoints || view.awaits_locks || !table_.doubtful_locks(turbine, view).empty()) {
+      unknown.push_back(turbine);
+    }
     for (Json& lock : table_.json(turbine, view)) {
       lock["turbine"] = turbine;
       list.push_back(std::move(lock));

@@ -180,8 +180,11 @@ void ReplicationStatus::assume_current() {
 }
 
 bool ReplicationStatus::is_complete() const {
-  return is_current() && std::ranges::none_of(peers_, &LedgerPeer::may_bring_more) &&
-         persister_.holds(held_on_catching_up_);
+  return is_current() && !is_receiving_backlog() && persister_.holds(held_on_catching_up_);
+}
+
+bool ReplicationStatus::is_receiving_backlog() const {
+  return std::ranges::any_of(peers_, &LedgerPeer::may_bring_more);
 }
 
 bool ReplicationStatus::is_catching_up() const {

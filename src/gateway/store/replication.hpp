@@ -164,6 +164,9 @@ class ReplicationStatus {
   // that has asked and had no answer is neither current nor catching up.
   [[nodiscard]] bool is_catching_up() const;
 
+  // A connected peer has older entries for us, which come a segment at a time.
+  [[nodiscard]] bool is_receiving_backlog() const;
+
   // We hold all that any other gateway had written by then. Unlike `is_current`, this is never
   // assumed: a gateway that is silent, or has not read its file, holds it back.
   [[nodiscard]] std::optional<LocalTime> caught_up_at() const;
