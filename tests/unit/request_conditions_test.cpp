@@ -466,6 +466,24 @@ TEST_F(RequestConditions, ALateRestorationOfALockUndoesNoUnlock) {
   }
 }
 
+TEST_F(RequestConditions, AStopOfTheDefaultOrderUndoesNoStart) {
+  setpoint_state.configuration.format = 11;
+  setpoint_state.generation_id = {GenerationId{9}};
+  const auto stop_of_default = [&] {
+    Request one = request(stop);
+    one.seen_in = setpoint_state.generation_id;
+    return one;
+  };
+  step({request(power)});
+  step({stop_of_default()});
+  EXPECT_EQ(setpoint_state.version.revision, Revision{2});
+  Request start = request({.run = true});
+  start.known_stop = setpoint_state.last_stop;
+  step({start});
+  step({stop_of_default()});
+  EXPECT_EQ(setpoint_state.version.revision, Revision{3});
+}
+
 // XXH3 multiplies the next eight bytes by zero if its input begins with this.
 TEST_F(RequestConditions, AClientCannotChooseAnIdThatGivesTwoRequestsOneReceipt) {
   const Request first{.id = RequestId{0xbe4ba423396cfeb8}, .expiry = {100}, .change = stop};

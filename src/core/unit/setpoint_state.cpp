@@ -9,10 +9,14 @@
 namespace tidal {
 namespace {
 
-// A stop waits for no condition. A lock has one only if it is being restored.
+// An operator's stop waits for no condition. A lock has one only if it is being restored. A
+// gateway's own stop of a new turbine names a generation and no revision, and so yields to any
+// order to run.
 bool is_conditional(const SetpointState& state, const Request& request) {
+  if (!request.seen)
+    return state.configuration.format >= 11 && request.seen_in.value != GenerationId{};
   const bool is_restoration = is_lock(request.change) && state.configuration.format >= 11;
-  return request.seen && (!is_stop(request.change) || is_restoration);
+  return !is_stop(request.change) || is_restoration;
 }
 
 // Visits the revisions that last set the values which `change` names.
