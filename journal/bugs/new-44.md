@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** review
+
 **Showed:** A stopped farm grew while the gateways heard none of its older units. The hosts and the plant then
 lost power. Afterwards the new turbine was confirmed with its default order to run. This was what was left of
 [KNOWN-14](known-14.md).
@@ -13,9 +15,15 @@ the farm is stopped, so the window is a few cycles, or as long as it hears no ol
 of the export limit. It is then stopped once all the other turbines are known to be. A second change before that
 stop, such as a limit from an operator, is taken to show that somebody has seen to it.
 
-**Test:** `MaintenanceLocks.AreNotConfirmedAtAnAddedTurbineOfAStoppedFarmAfterItsSecondColdStart`, and
+That first fix had two faults. Its stop had no condition, so a delayed one could undo a start. The unit now takes it only if nobody has ever
+ordered the turbine to run or to stop. And it stopped an added turbine that had long run without an order. Each gateway now
+records in the ledger that it has seen the turbine let start, after which it no longer counts as new.
+
+**Test:** `MaintenanceLocks.AreNotConfirmedAtAnAddedTurbineOfAStoppedFarmAfterItsSecondColdStart`,
+`AreConfirmedWithoutAStopAtAnAddedTurbineThatHasRunBefore`, `AreConfirmedAtAnAddedTurbineThatRefusesItsStopForALaterOrder`,
+`RequestConditions.AStopOfTheDefaultOrderUndoesNoStart`, and
 `tests/bugs/promises/repro/added_turbine_runs_in_a_stopped_farm_after_a_power_cut.py`.
 
-**Cost:** An added turbine that has long run without any order is stopped too, and that is audited, if it cold-starts while
-all the others are stopped, or are such turbines too. That stop has no condition, so if it is delayed it can undo a start.
+**Cost:** In format 11, a request with a generation and no revision is conditional. An added turbine that has run without any order is still
+stopped after a cold start in a stopped farm, and that is audited, if no gateway within reach has the record of its start.
 While the only others that may run are unheard, it waits for them or for `tidal confirm-locks`.

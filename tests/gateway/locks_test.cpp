@@ -154,6 +154,20 @@ class MaintenanceLocks : public Site {
     pass(500ms);
   }
 
+  // Turbine 2, in its first generation and with the default order to run.
+  void add_turbine(const std::function<void(Report&)>& change) {
+    for (const int gateway : {0, 1}) kill(gateway);
+    for (Machine& machine : machines) machine.array.take_stage({.new_turbines = 1});
+    report(2, [&](Report& it) {
+      it.configuration.format = 11;
+      it.newest = {.version = {Cycle{900}, {}}, .generation_id = {GenerationId{9}}};
+      it.newest.setpoints.run = true;
+      change(it);
+    });
+    for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+    ASSERT_TRUE(until([&] { return is_current(0) && is_current(1); }));
+  }
+
   // As a lock whose entries are all lost.
   void lock_without_entry(const std::string& holder) {
     report(1, [&](Report& it) {
@@ -424,6 +438,40 @@ TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineOfAStoppedFarmAfterItsSe
   ASSERT_TRUE(until([&] { return !requests(0, 2).empty(); }));
   EXPECT_EQ(requests(0, 2).front().change.run, false);
   EXPECT_THAT(machines[0].array.replica(2, 0).confirmations, IsEmpty());
+}
+
+TEST_F(MaintenanceLocks, AreConfirmedAtAnAddedTurbineThatRefusesItsStopForALaterOrder) {
+  post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});
+  add_turbine([](Report& it) { it.awaits_locks = {true}; });
+  ASSERT_TRUE(until([&] { return !requests(0, 2).empty(); }));
+  const Request stop = requests(0, 2).front();
+  EXPECT_EQ(stop.seen_in.value, GenerationId{9});
+  EXPECT_FALSE(stop.seen);
+  ScriptedArray& array = machines[0].array;
+  array.for_unit(2, [&](ScriptedArray::Replica& it) {
+    array.say(it,
+              Answer{.request = stop.id, .outcome = Outcome::conflict, .newest = it.report.newest});
+  });
+  EXPECT_TRUE(until([&] { return !array.replica(2, 0).confirmations.empty(); }));
+}
+
+TEST_F(MaintenanceLocks, AreConfirmedWithoutAStopAtAnAddedTurbineThatHasRunBefore) {
+  add_turbine([](Report& /*it*/) {});
+  post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});
+  pass(500ms);
+  for (const int gateway : {0, 1}) kill(gateway);
+  for (Machine& machine : machines) {
+    machine.array.for_unit(2, [](ScriptedArray::Replica& it) {
+      it.report.newest.version.generation = {1000};
+      it.report.newest.generation_id = {GenerationId{10}};
+      it.report.newest.unique_through = {Revision{}};
+      it.report.awaits_locks = {true};
+    });
+  }
+  pass(500ms);
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  EXPECT_TRUE(until([&] { return !machines[0].array.replica(2, 0).confirmations.empty(); }));
+  for (const int gateway : {0, 1}) EXPECT_THAT(requests(gateway, 2), IsEmpty());
 }
 
 TEST_F(MaintenanceLocks, KeepAKeyedStartFromWaitingAtAUnitThatIsAboutToColdStart) {

@@ -67,6 +67,9 @@ LockRestorer::LockRestorer(Gateway& gateway, const EventLoop& loop, AuditLog& tr
                "ahead of a forced cold start");
   });
   gateway.set_confirms_at_once(false);
+  ledger.subscribe("turbines_started", [this](const LedgerEntry& entry) {
+    started_.merge(entry.body.at("turbines").get<std::set<TurbineId>>());
+  });
   gateway.bar_starts(std::bind_front(&LockRestorer::may_be_locked, this));
 }
 
@@ -77,6 +80,7 @@ void LockRestorer::advance() {
   next_turn_ = loop_.now() + array_.cycle_length() * turn_cycles;
   table_.reconcile(array_);
   note_waits();
+  record_first_starts();
   for (const TurbineId turbine : table_.turbines_with_open_locks()) {
     if (turbine < array_.turbines()) restore(turbine);
   }
@@ -96,6 +100,19 @@ void LockRestorer::note_waits() {
       ledger_.start_anti_entropy();
     }
   }
+}
+
+void LockRestorer::record_first_starts() {
+  if (!ledger_.status().is_ready()) return;
+  std::vector<TurbineId> turbines;
+  for (const TurbineId turbine : array_.numbers().in_service()) {
+    if (!is_of_later_stage(turbine) || started_.contains(turbine)) continue;
+    const TurbineView view = view_of(turbine);
+    if (view.reintegrated_replicas > 0 && !view.awaits_locks && view.newest.setpoints.run) {
+      turbines.push_back(turbine);
+    }
+  }
+  if (!turbines.empty()) ledger_.append("turbines_started", {{"turbines", turbines}}, forever);
 }
 
 bool LockRestorer::has_every_entry(const Wait& wait) const {
@@ -155,15 +172,17 @@ bool LockRestorer::awaits_lower_shares(TurbineId turbine, const Wait& wait) cons
   });
 }
 
-// It still has the default order to run: it has never been let start, or has had no change but for
-// its first share of the export limit.
+// It still has the default order to run: it has never been let start, or is not known to have been
+// and has had no change but for its first share of the export limit.
 bool LockRestorer::is_added(TurbineId turbine) const {
-  if (!is_of_later_stage(turbine)) return false;
+  const auto wait = waits_.find(turbine);
+  if (!is_of_later_stage(turbine) || wait == waits_.end() || wait->second.has_had_an_order)
+    return false;
   const TurbineView view = view_of(turbine);
   const VersionedSetpoints& own = view.newest;
   const Revision untouched{own.setpoints.export_share_w.value ? 1U : 0U};
-  const bool has_had_no_order = !own.unique_through.value || own.version.revision <= untouched;
-  return view.awaits_locks && has_had_no_order && own.setpoints.run;
+  const bool may_be_new = !started_.contains(turbine) && own.version.revision <= untouched;
+  return view.awaits_locks && (!own.unique_through.value || may_be_new) && own.setpoints.run;
 }
 
 // True if an added turbine may run: if another is known to be ordered to, or there is no other.
@@ -181,14 +200,28 @@ bool LockRestorer::follow_farm(TurbineId turbine) {
   const bool may_have_run = view_of(turbine).newest.unique_through.value.has_value();
   if (is_one_unknown && (may_have_run || !is_one_stopped)) return is_ordered(waits_.at(turbine));
   if (!is_one_stopped) return true;
-  if (restoring_.contains(turbine)) return false;
+  if (restoring_.contains(turbine) || (may_have_run && ledger_.status().is_catching_up()))
+    return false;
   trail_.record({.action = "setpoints",
                  .turbines = {turbine},
                  .after = {{"run", false}},
                  .who = "the gateway"},
                 {AuditOutcome::done, "sent to a new turbine, as no other is ordered to run"});
-  submit({{turbine}, {.run = false}});
+  stop_unless_ordered(turbine);
   return false;
+}
+
+// Another gateway may stop and confirm it first, and this request must not undo a start after that.
+void LockRestorer::stop_unless_ordered(TurbineId turbine) {
+  const Generation generation = waits_.at(turbine).generation;
+  restoring_.insert(turbine);
+  dispatcher_.submit({.turbines = {turbine}, .change = {.run = false}, .seen_in = {generation.id}},
+                     [this, turbine, generation](const Result& result) {
+                       restoring_.erase(turbine);
+                       const auto wait = waits_.find(turbine);
+                       if (wait == waits_.end() || wait->second.generation != generation) return;
+                       wait->second.has_had_an_order = result.count(Reason::conflict) > 0;
+                     });
 }
 
 // An entry's ending may be at another gateway. While the turbine is kept stopped, there is time to
@@ -211,13 +244,8 @@ void LockRestorer::restore(TurbineId turbine) {
   if (added.empty()) return;
   audit({.turbines = {turbine}, .who = "the gateway"}, "after a cold start from older disks",
         added);
-  submit(restoration(turbine, change, view));
-}
-
-void LockRestorer::submit(const Submission& submission) {
-  const TurbineId turbine = submission.turbines.front();
   restoring_.insert(turbine);
-  dispatcher_.submit(submission,
+  dispatcher_.submit(restoration(turbine, change, view),
                      [this, turbine](const Result& /*result*/) { restoring_.erase(turbine); });
 }
 

@@ -8,7 +8,8 @@
 // other gateway or for an engineer's order.
 //
 // A turbine that a stage has just added waits likewise. If the farm is stopped, it is stopped too
-// before it is confirmed. Nor is it confirmed before the export limit has room for it.
+// before it is confirmed. Nor is it confirmed before the export limit has room for it. The ledger
+// says which have been let start, since a unit that has had no order cannot.
 #pragma once
 
 #include "gateway/locks/recorder.hpp"
@@ -44,6 +45,8 @@ class LockRestorer {
     Generation generation;
     LocalTime first_seen;
     LocalTime ordered_until = LocalTime::min();
+    bool has_had_an_order =
+        false;  // to run or to stop, as it has refused the stop of a new turbine
   };
 
   struct Order {
@@ -54,14 +57,15 @@ class LockRestorer {
   };
 
   void note_waits();
+  void record_first_starts();
   void confirm(TurbineId turbine, const Wait& wait);
   void restore(TurbineId turbine);
   bool follow_farm(TurbineId turbine);
+  void stop_unless_ordered(TurbineId turbine);
   [[nodiscard]] bool is_added(TurbineId turbine) const;
   [[nodiscard]] bool is_of_later_stage(TurbineId turbine) const;
   [[nodiscard]] bool awaits_lower_shares(TurbineId turbine, const Wait& wait) const;
   [[nodiscard]] bool may_lack_share(TurbineId turbine, const Wait& wait) const;
-  void submit(const Submission& submission);
   void confirm_blocked_units();
   void send_ahead(const AuditEvent& event, std::string_view when);
   void audit(AuditEvent event, std::string_view when, const std::set<LockId>& ids);
@@ -85,7 +89,8 @@ class LockRestorer {
   std::map<TurbineId, Wait> waits_;
   std::map<TurbineId, Wait> blocked_;  // units in format 10, before their cold start
   std::vector<Order> orders_;
-  std::set<TurbineId> restoring_;                  // a request is on its way
+  std::set<TurbineId> started_;    // of later stages, and seen to have been let start
+  std::set<TurbineId> restoring_;  // a request is on its way
   std::map<TurbineId, std::set<LockId>> audited_;  // until they are back
   LocalTime next_turn_ = LocalTime::min();
 };
