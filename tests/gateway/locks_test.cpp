@@ -209,6 +209,19 @@ class MaintenanceLocks : public Site {
     ASSERT_TRUE(until([&] { return is_current(0) && is_current(1); }));
   }
 
+  // Gateway 1 misses Olga's unlock, gateway 0 loses its disk, and the unit cold-starts from its
+  // own.
+  void unlock_and_lose_the_record() {
+    pass(6s);
+    kill(1);
+    ASSERT_EQ(post(olga, "unlock", one).status, 200);
+    kill(0);
+    remove_all(folder(0));
+    cold_start_from({2000}, unit().newest);
+    for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+    serve_until_confirmed();
+  }
+
   std::uint32_t generations = 1;
   const Json one{{"turbines", {1}}};
   bool turbine_obeys = true;
@@ -831,6 +844,41 @@ TEST_F(MaintenanceLocks, StayRemovedThoughTheUnitsLineageHasDroppedThemBeforeThe
   serve_until_confirmed();
   serve(6s);
   EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, StayRemovedThoughTheyHadBeenRestoredAndTheUnlocksRecordIsLost) {
+  lock(olga, "divers");
+  cold_start_from({1000}, {});
+  serve_until_confirmed();
+  ASSERT_TRUE(holds("olga"));
+  unlock_and_lose_the_record();
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, StayRemovedThoughTheyOutlastedTheLineageAndTheUnlocksRecordIsLost) {
+  lock(olga, "divers");
+  for (std::uint64_t count = 0; count < limits::lock_generations; ++count) {
+    cold_start_from({1000 + count}, unit().newest);
+    serve_until_confirmed();
+    ASSERT_EQ(lock(otto, "oil").status, 200);
+  }
+  unlock_and_lose_the_record();
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, ThatHadBeenRestoredAreRestoredAgainToDisksFromBeforeThat) {
+  lock(olga, "divers");
+  kill(1);
+  cold_start_from({1000}, {});
+  lock(otto, "oil");
+  const VersionedSetpoints without = unit().newest;
+  ASSERT_FALSE(holds("olga"));
+  start(1, /*waits=*/false);
+  serve_until_confirmed();
+  pass(6s);
+  cold_start_from({2000}, without);
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
 }
 
 TEST_F(MaintenanceLocks, AreRestoredToDisksFromBetweenAnUnlockAndTheNextLock) {

@@ -122,6 +122,7 @@ LockTable::LockTable(const EventLoop& loop, Ledger& ledger, const Credentials& c
   ledger.subscribe("lock", std::bind_front(&LockTable::apply_lock, this));
   ledger.subscribe("lock_ended", std::bind_front(&LockTable::apply_ending, this));
   ledger.subscribe("lock_displaced", std::bind_front(&LockTable::apply_displacement, this));
+  ledger.subscribe("lock_held", std::bind_front(&LockTable::apply_later_holds, this));
   ledger.subscribe("unlock", std::bind_front(&LockTable::apply_unlocks, this));
   ledger.subscribe("lock_removed", std::bind_front(&LockTable::apply_removals, this));
 }
@@ -202,6 +203,7 @@ void LockTable::apply_lock(const LedgerEntry& entry) {
                      last_lock ? last_lock : lock_revision_of(generation.id, revision),
                      revision == Revision{} ? generation.id : GenerationId{}};
     const LockEntryRef ref{turbine, entry.stamp};
+    opened.arrived = loop_.now();
     opened.is_in_backlog =
         entry.stamp.log != ledger_.own_log() && ledger_.status().is_receiving_backlog();
     if (displaced_.contains(ref)) opened.note_displaced();
@@ -225,6 +227,45 @@ void LockTable::apply_displacement(const LedgerEntry& entry) {
   for (const LockEntryRef ref : refs_in(entry.body)) {
     displaced_.insert(ref);
     if (const auto found = open_.find(ref); found != open_.end()) found->second.note_displaced();
+  }
+}
+
+void LockTable::apply_later_holds(const LedgerEntry& entry) {
+  for (const Json& each : entry.body.at("entries")) {
+    const LaterHold hold{entry.stamp, {each.at(3), each.at(4)}};
+    LaterHold& known = later_holds_[{each.at(0), {each.at(1), each.at(2)}}];
+    if (known.stamp < hold.stamp) known = hold;
+  }
+}
+
+std::optional<LockRevision> LockTable::later_hold_of(LockEntryRef ref) const {
+  const auto found = later_holds_.find(ref);
+  if (found == later_holds_.end() || displaced_.contains(ref)) return std::nullopt;
+  return found->second.last_lock;
+}
+
+// An entry that has just come may be from a later generation than the unit's last report.
+void LockTable::record_later_holds(const ArrayView& array) {
+  std::vector<Json> holds;
+  for (const auto& [ref, entry] : open_) {
+    if (ref.turbine >= array.turbines() || loop_.now() < entry.arrived + settling_time ||
+        displaced_.contains(ref)) {
+      continue;
+    }
+    const TurbineView view = array.turbine(ref.turbine, loop_.now());
+    if (view.reintegrated_replicas == 0 || !view.newest.locks.value.holds(entry.id)) continue;
+    const std::optional<LockRevision> last = position_of(ref.turbine, view.newest).last_lock;
+    const GenerationId present = view.newest.generation_id.value;
+    const auto is_present = [&](std::optional<LockRevision> lock) {
+      return lock && lock->generation == present;
+    };
+    if (last && is_present(last) && !is_present(entry.taken_by) &&
+        !is_present(later_hold_of(ref))) {
+      holds.push_back({ref.turbine, ref.stamp.tick, ref.stamp.log, present, last->number});
+    }
+  }
+  for (const std::span<const Json> row : rows_of<Json>(holds)) {
+    ledger_.append("lock_held", {{"entries", std::vector<Json>(row.begin(), row.end())}}, forever);
   }
 }
 
@@ -293,8 +334,8 @@ void LockTable::reconcile(const ArrayView& array) {
     const bool was_held_here = entry.generation == generation && entry.held_at != Revision{} &&
                                view.newest.version.revision >= entry.held_at;
     const LockLineage& lineage = view.newest.lock_lineage.value;
-    const bool was_held =
-        was_held_here || (entry.taken_by && descends_from(lineage, *entry.taken_by));
+    const auto has_had = [&](auto lock) { return lock && descends_from(lineage, *lock); };
+    const bool was_held = was_held_here || has_had(entry.taken_by) || has_had(later_hold_of(ref));
     const bool must_come_back = at_unit.held.full() && !entry.details.may_be_old;
     if ((was_held && !must_come_back) || was_unlocked_since(ref.turbine, entry, generation)) {
       removed.push_back(ref);
@@ -306,17 +347,21 @@ void LockTable::reconcile(const ArrayView& array) {
   }
   end(removed);
   append_refs(ledger_, "lock_displaced", displaced);
+  record_later_holds(array);
 }
 
 bool LockTable::lacks(LockId id, const LockPosition& seen, bool may_be_old) const {
-  const auto is_as_late = [&](const OpenEntry& entry) {
-    if (!seen.last_lock || !entry.taken_by || entry.asked_in != GenerationId{}) return true;
-    return entry.taken_by->generation == seen.last_lock->generation &&
-           entry.taken_by->number >= seen.last_lock->number;
+  const auto is_as_late = [&](LockEntryRef ref, const OpenEntry& entry) {
+    std::optional<LockRevision> known = later_hold_of(ref);
+    if (!known && entry.asked_in == GenerationId{}) known = entry.taken_by;
+    return !seen.last_lock || !known ||
+           (known->generation == seen.last_lock->generation &&
+            known->number >= seen.last_lock->number);
   };
   const auto will_do = [&](const auto& each) {
     const OpenEntry& entry = each.second;
-    return entry.id == id && (may_be_old || !entry.details.may_be_old) && is_as_late(entry);
+    return entry.id == id && (may_be_old || !entry.details.may_be_old) &&
+           is_as_late(each.first, entry);
   };
   const OpenEntry wanted{.id = id,
                          .generation = seen.generation,

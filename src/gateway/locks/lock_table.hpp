@@ -17,6 +17,11 @@
 //   any other generation                      it is *lost*, and must be restored, unless it was
 //                                             held there and an unlock in this one is on record, or
 //                                             the unit's lineage shows that it had the lock
+//
+// A lineage is short, and a restored lock is not in it. So once a later generation has taken any
+// lock and holds the entry's, the ledger records that revision too. An unlock after it is one after
+// the entry. A revision of an earlier generation would not do, as old disks may have an older
+// unlock.
 #pragma once
 
 #include <set>
@@ -130,6 +135,7 @@ class LockTable {
     std::optional<LockRevision> taken_by;  // a unit that descends from this has had the lock
     // If its outcome is unknown, `taken_by` follows the locks that this generation is seen to take.
     GenerationId asked_in{};
+    LocalTime arrived;
     // It came in a backlog whose rest, with any ending, has yet to come.
     bool is_in_backlog = false;
 
@@ -144,9 +150,18 @@ class LockTable {
     std::int64_t utc_ms = 0;
   };
 
+  // The last lock that a later generation had taken while it held an entry's.
+  struct LaterHold {
+    LamportStamp stamp;
+    LockRevision last_lock;
+  };
+
   void apply_lock(const LedgerEntry& entry);
   void apply_ending(const LedgerEntry& entry);
   void apply_displacement(const LedgerEntry& entry);
+  void apply_later_holds(const LedgerEntry& entry);
+  void record_later_holds(const ArrayView& array);
+  [[nodiscard]] std::optional<LockRevision> later_hold_of(LockEntryRef ref) const;
   void apply_unlocks(const LedgerEntry& entry);
   void apply_removals(const LedgerEntry& entry);
   void drop_unlocked(TurbineId turbine, LockId id);
@@ -163,6 +178,7 @@ class LockTable {
   std::map<LockEntryRef, OpenEntry> open_;
   std::set<LockEntryRef> ended_;
   std::set<LockEntryRef> displaced_;
+  std::map<LockEntryRef, LaterHold> later_holds_;
   std::map<std::pair<TurbineId, LockId>, AskedLock> asked_;
   std::map<std::tuple<TurbineId, LockId, Generation>, Revision> last_unlocks_;
   std::map<std::tuple<TurbineId, LockId, GenerationId>, std::uint32_t> last_removed_;
