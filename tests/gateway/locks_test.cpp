@@ -361,6 +361,29 @@ TEST_F(MaintenanceLocks, AreRefusedByAUnitInAnOlderFormatOrWithNoRoom) {
   EXPECT_EQ(locks(0).size(), limits::locks);
 }
 
+TEST_F(MaintenanceLocks, ThatWereRefusedAreNotRestoredAfterAPowerCut) {
+  report(1, [](Report& it) { it.configuration.format = 9; });
+  pass(200ms);
+  ASSERT_EQ(lock(olga, "divers").body["results"][0]["outcome"], "refused");
+  kill(0);
+  remove_all(folder(0));
+  kill(1);
+  report(1, [](Report& it) { it.configuration.format = 11; });
+  cold_start_from({1000}, {});
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  serve_until_confirmed();
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, AreNotSaidToBeRefusedWhileAnotherGatewayMayYetRestoreThem) {
+  report(1, [](Report& it) { it.configuration.format = 9; });
+  pass(200ms);
+  machines[1].is_paused = true;
+  EXPECT_EQ(lock(olga, "divers").body["results"][0]["outcome"], "unknown");
+  kill(1);
+  EXPECT_EQ(lock(olga, "divers").body["results"][0]["outcome"], "refused") << "it was never sent";
+}
+
 TEST_F(MaintenanceLocks, WhoseEntriesAreLostShowTheirHoldersAndCanBeRemoved) {
   report(1, [](Report& it) {
     it.newest.version.revision = {2};

@@ -47,11 +47,13 @@ void append_rows(Ledger& ledger, const char* kind, LockId id, std::span<const Lo
   }
 }
 
-void append_refs(Ledger& ledger, const char* kind, std::span<const LockEntryRef> all) {
+void append_refs(Ledger& ledger, const char* kind, std::span<const LockEntryRef> all,
+                 const Ledger::Settled& settled = {}) {
   for (const std::span<const LockEntryRef> row : rows_of(all)) {
     Json list;
     for (const auto& [turbine, stamp] : row) list.push_back({turbine, stamp.tick, stamp.log});
-    ledger.append(kind, {{"entries", list}}, forever);
+    const bool is_last = &row.back() == &all.back();
+    ledger.append(kind, {{"entries", list}}, forever, is_last ? settled : nullptr, peer_timeout);
   }
 }
 
@@ -174,6 +176,15 @@ void LockTable::replace(std::span<const LockEntryRef> earlier,
 
 void LockTable::end(std::span<const LockEntryRef> entries) {
   append_refs(ledger_, "lock_ended", entries);
+}
+
+void LockTable::withdraw(std::span<const LockEntryRef> entries, LocalTime opened,
+                         std::function<void(bool)> done) {
+  append_refs(
+      ledger_, "lock_ended", entries,
+      [this, opened, done = std::move(done)](LedgerReceipt receipt) {
+        done(receipt.saved || (receipt.copies > 0 && !ledger_.has_sent_entries_since(opened)));
+      });
 }
 
 void LockTable::record_unlocks(LockId id, std::span<const LockPosition> unlocks) {

@@ -75,6 +75,10 @@ class LockTable {
   void replace(std::span<const LockEntryRef> earlier, std::span<const LockPosition> outcomes,
                const LockDetails& details);
   void end(std::span<const LockEntryRef> entries);
+  // Ends the entries of a lock that was refused. `done` is told within a second whether that is as
+  // safe as they were: on two disks, or on this one if they never left this gateway.
+  void withdraw(std::span<const LockEntryRef> entries, LocalTime opened,
+                std::function<void(bool)> done);
   // Ends the holder's entries from before these unlocks, even those that have yet to arrive here.
   void record_unlocks(LockId id, std::span<const LockPosition> unlocks);
   // Likewise for those from `revisions_of` before an unlock. A unit's lineage may have dropped

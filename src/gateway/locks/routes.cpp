@@ -157,11 +157,12 @@ void LockRoutes::lock(LockCall call) {
   std::vector<LockPosition> asked;
   for (const auto& [turbine, generation] : call.asked_in) asked.push_back({turbine, generation});
   const auto pending = std::make_shared<LockCall>(std::move(call));
+  pending->opened_at = loop_.now();
   pending->opened = table_.open(asked, pending->details, [this, pending](LedgerReceipt receipt) {
     pending->receipt = receipt;
     dispatcher_.submit(pending->submission, [this, pending](Result result) {
       pending->result = std::move(result);
-      on_result(std::move(*pending));
+      on_lock_result(pending);
     });
   });
 }
@@ -213,7 +214,7 @@ void LockRoutes::unlock(LockCall call) {
     order.turbines.erase(order.turbines.begin() + position);
     if (!order.known_stops.empty()) order.known_stops.erase(order.known_stops.begin() + position);
   }
-  if (call.submission.turbines.empty()) return on_result(std::move(call));
+  if (call.submission.turbines.empty()) return conclude(std::move(call));
 
   dispatcher_.submit(call.submission, [this, call](const Result& sent) mutable {
     call.result.id = sent.id;
@@ -221,13 +222,33 @@ void LockRoutes::unlock(LockCall call) {
     for (const TurbineResult& one : sent.turbines) {
       *std::ranges::find(call.result.turbines, one.turbine, &TurbineResult::turbine) = one;
     }
-    on_result(std::move(call));
+    record_unlock(call);
+    conclude(std::move(call));
   });
 }
 
-void LockRoutes::on_result(LockCall call) {
+// An entry that stays open would be restored. So a lock counts as refused only once its entry has
+// ended.
+void LockRoutes::on_lock_result(const std::shared_ptr<LockCall>& call) {
+  record_lock(*call);
+  if (call->result.count(RequestOutcome::refused) == 0) {
+    table_.end(call->opened);
+    return conclude(std::move(*call));
+  }
+  table_.withdraw(call->opened, call->opened_at, [this, call](bool has_ended) {
+    for (TurbineResult& one : call->result.turbines) {
+      if (has_ended || one.outcome != RequestOutcome::refused) continue;
+      one.outcome = RequestOutcome::unknown;
+      one.detail =
+          fmt::format("{}; it is not locked, but a gateway may keep its record and lock it later",
+                      explain(one.reason));
+    }
+    conclude(std::move(*call));
+  });
+}
+
+void LockRoutes::conclude(LockCall call) {
   const bool is_locking = is_lock(call.submission.change);
-  is_locking ? record_lock(call) : record_unlock(call);
   for (TurbineResult& one : call.result.turbines) {
     const std::set<LockId> held = ids_of(view_of(one.turbine).newest.locks.value.held);
     const std::string state = table_.describe(one.turbine, held);
@@ -263,7 +284,6 @@ void LockRoutes::record_lock(const LockCall& call) {
     }
   }
   table_.replace(call.earlier, outcomes, call.details);
-  table_.end(call.opened);
 }
 
 void LockRoutes::record_unlock(const LockCall& call) {

@@ -30,6 +30,7 @@ class LockRoutes {
     std::vector<LockPosition> held;        // and the revisions of those, for an unlock
     std::vector<LockEntryRef> opened;      // by a lock
     std::optional<LedgerReceipt> receipt;  // of those
+    LocalTime opened_at;
     Result result;
     LocalTime deadline;  // for the turbines' feedback
   };
@@ -42,7 +43,8 @@ class LockRoutes {
   void note_beginning(LockCall& call) const;
   void lock(LockCall call);
   void unlock(LockCall call);
-  void on_result(LockCall call);
+  void conclude(LockCall call);
+  void on_lock_result(const std::shared_ptr<LockCall>& call);
   void record_lock(const LockCall& call);
   void record_unlock(const LockCall& call);
   [[nodiscard]] bool is_confirmed(const LockCall& call, const TurbineResult& one) const;

@@ -218,6 +218,11 @@ bool Ledger::survives_crash(EntryRef ref) const {
          });
 }
 
+bool Ledger::has_sent_entries_since(LocalTime time) const {
+  return std::ranges::any_of(
+      peers_, [&](const LedgerPeer& peer) { return peer.entries_sent_at() >= time; });
+}
+
 bool Ledger::is_in_touch(std::uint16_t gateway) const {
   const auto peer = std::ranges::find(peers_, gateway, &LedgerPeer::gateway);
   return peer == peers_.end() || (peer->is_connected() && !peer->progress().is_unread);

@@ -101,6 +101,9 @@ class Ledger {
   // It is connected, and has read its file.
   [[nodiscard]] bool is_in_touch(std::uint16_t gateway) const;
 
+  // Whether another gateway may have an entry that this one has written since then.
+  [[nodiscard]] bool has_sent_entries_since(LocalTime time) const;
+
   // How many entries were dropped unwritten since this was last asked. Later ones are in a new log.
   std::size_t take_dropped() { return std::exchange(dropped_, 0); }
 

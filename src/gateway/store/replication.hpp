@@ -79,6 +79,7 @@ class LedgerPeer {
   [[nodiscard]] std::uint16_t gateway() const { return gateway_; }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   [[nodiscard]] const LedgerProgress& progress() const { return progress_; }
+  [[nodiscard]] LocalTime entries_sent_at() const { return entries_sent_at_; }
 
   // We hold all that the peer held at this time, on its disk as well.
   [[nodiscard]] std::optional<LocalTime> caught_up_at() const { return caught_up_at_; }
@@ -116,6 +117,7 @@ class LedgerPeer {
 
   bool is_awaiting_reply_ = false;
   LocalTime asked_ = LocalTime::min();  // when the last push was sent
+  LocalTime entries_sent_at_ = LocalTime::min();
 
   LocalTime next_round_ = LocalTime::min();
   // When the last finished round was sent, answered or not.
