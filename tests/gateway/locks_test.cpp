@@ -1178,6 +1178,27 @@ TEST_F(MaintenanceLocks, AreNotTakenInANameThatAUnitCannotTellFromAnAccounts) {
   EXPECT_EQ(post(erin, "lock", finns).status, 400);
 }
 
+TEST_F(MaintenanceLocks, StayTheirHoldersThoughABackupBringsAnEarlierAccountOfThatName) {
+  wait_until_caught_up();
+  const Json logs = call(0, "GET", "ledgers/accounts").body["by_life"];
+  Json backup;
+  for (const Json& log : logs) {
+    backup.push_back(call(0, "GET", "ledgers/accounts?life=" + log[0].dump()).body);
+  }
+  ASSERT_THAT(backup.dump(), HasSubstr("olga"));
+  for (const int gateway : {0, 1}) {
+    kill(gateway);
+    remove_all(folder(gateway));
+  }
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  wait_until_caught_up();
+  add_account(0, "olga", "operator");
+  olga = log_in(0, "olga");
+  ASSERT_EQ(lock(olga, "divers").body["holder"], "olga");
+  for (const Json& log : backup) ASSERT_EQ(call(0, "POST", "ledgers/accounts", log).status, 200);
+  EXPECT_EQ(post(olga, "unlock", one).status, 200);
+}
+
 TEST_F(MaintenanceLocks, AreNotSharedByProgramsWhoseTokensHaveTheSameName) {
   const Json scada{{"name", "scada"}, {"role", "operator"}};
   lock(call(0, "POST", "tokens", scada).body["token"], "divers");

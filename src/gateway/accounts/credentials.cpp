@@ -103,10 +103,11 @@ std::vector<const Account*> Credentials::accounts() const {
   return live;
 }
 
-// An older build made no claims. Its accounts yield to any earlier one, removed or not.
+// A claim meets no account of an older build or of a backup that comes later. So an account yields
+// to an earlier one with its hash, unless that has its very name, and so is hidden by it.
 std::string Credentials::holder_of(const Account& account) const {
   const bool is_taken = account.adds_id || std::ranges::any_of(accounts_, [&](const auto& other) {
-                          return !other.second.adds_id &&
+                          return !other.second.adds_id && other.second.name != account.name &&
                                  other.second.made_stamp < account.made_stamp &&
                                  lock_id_of(other.second.name) == lock_id_of(account.name);
                         });
