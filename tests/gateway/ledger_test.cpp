@@ -735,6 +735,24 @@ TEST_F(BareLedgers, PassOnWhatAHungDiskHasNotTaken) {
   Database{folder / "0.db", {}}.transaction([&] { expect_many_notes_to_reach_a_newcomer(1); });
 }
 
+TEST_F(BareLedgers, PassOnWhatTheyWriteBeforeTheyHaveReadTheirFiles) {
+  Ledger& sound = start(1, "1.db");
+  pass(100ms);
+  Database{folder / "0.db", {}}.transaction([&] {
+    Ledger& starting = start(0, "0.db");
+    const Ledger::EntryRef note = starting.append("note", 1, 1h);
+    for (int turn = 0; turn < 5; ++turn) {
+      pass(1ms, /*hung_workers=*/1);
+      EXPECT_FALSE(sound.is_connected(0));
+    }
+    EXPECT_FALSE(starting.status().has_read_file());
+    EXPECT_TRUE(starting.survives_crash(note));
+    EXPECT_EQ(notes[1], 1);
+  });
+  pass(100ms);
+  EXPECT_TRUE(ledgers[0]->status().is_complete());
+}
+
 TEST_F(BareLedgers, KeepAnEntryForItsLifetimeThoughItsWritersClockWasBehind) {
   Ledger& ledger = start(0, "0.db", 1);
   const auto rows_on_disk = [&] { return LedgerFile{folder / "0.db"}.read(7, 0).rows.size(); };

@@ -122,10 +122,11 @@ void Ledger::advance() {
   }
   recover_orphans();
   persister_.advance(/*urgent=*/std::ranges::none_of(peers_, &LedgerPeer::is_connected));
-  if (status_.is_ready()) {
-    for (LedgerPeer& peer : peers_) peer.advance(/*awaits_sync=*/!waiters_.empty());
-    status_.update(held_);
+  // Our own log is new at each start, so its entries need not wait for the file to be opened.
+  for (LedgerPeer& peer : peers_) {
+    peer.advance(/*awaits_sync=*/!waiters_.empty(), /*is_starting=*/!status_.is_ready());
   }
+  if (status_.is_ready()) status_.update(held_);
   settle();
   finish_fetches();
 }
@@ -135,7 +136,7 @@ std::string Ledger::answer(std::string_view message) {
   if (!push || !status_.is_ready()) return {};
   const auto sender = std::ranges::find(peers_, push->from, &LedgerPeer::gateway);
   if (sender == peers_.end()) return {};
-  sender->on_push();
+  if (!push->is_starting) sender->on_push();
 
   LedgerProgress progress{.is_current = status_.is_current(),
                           .is_behind = persister_.is_behind(),
@@ -225,12 +226,12 @@ bool Ledger::has_sent_entries_since(LocalTime time) const {
 
 bool Ledger::is_in_touch(std::uint16_t gateway) const {
   const auto peer = std::ranges::find(peers_, gateway, &LedgerPeer::gateway);
-  return peer == peers_.end() || (peer->is_connected() && !peer->progress().is_unread);
+  return peer == peers_.end() || (is_connected(gateway) && !peer->progress().is_unread);
 }
 
 bool Ledger::is_connected(std::uint16_t gateway) const {
   return std::ranges::none_of(peers_, [&](const LedgerPeer& peer) {
-    return peer.gateway() == gateway && !peer.is_connected();
+    return peer.gateway() == gateway && !(peer.is_connected() && status_.is_ready());
   });
 }
 

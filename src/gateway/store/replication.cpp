@@ -13,13 +13,15 @@ constexpr Duration noticeable_pause = peer_timeout / 2;
 
 }  // namespace
 
-// Older builds use these keys.
+// Older builds use the first three keys, and ignore the last.
 void to_json(nlohmann::json& json, const LedgerPush& push) {
   json = {{"from", push.from}, {"is_survey", push.is_anti_entropy}, {"stretches", push.segments}};
+  if (push.is_starting) json["is_starting"] = true;
 }
 
 void from_json(const nlohmann::json& json, LedgerPush& push) {
-  push = {json.at("from"), json.at("is_survey"), json.at("stretches")};
+  push = {json.at("from"), json.at("is_survey"), json.at("stretches"),
+          json.value("is_starting", false)};
 }
 
 // Older builds ignore the last three keys, and do not send them.
@@ -43,12 +45,12 @@ void from_json(const nlohmann::json& json, LedgerProgress& progress) {
               json.value("is_partial", false)};
 }
 
-void LedgerPeer::advance(bool awaits_sync) {
+void LedgerPeer::advance(bool awaits_sync, bool is_starting) {
   if (is_awaiting_reply_) return;
   const LocalTime now = local_.loop.now();
   const bool is_anti_entropy = now >= next_round_ || backlog_;
   if (!is_anti_entropy && !is_connected_) return;
-  LedgerPush push{local_.gateway, is_anti_entropy, {newest_entries()}};
+  LedgerPush push{local_.gateway, is_anti_entropy, {newest_entries()}, is_starting};
   const bool polls = awaits_sync && now - poll_period >= asked_;
   if (!is_anti_entropy && !polls && push.segments.front().rows.empty()) return;
 

@@ -30,6 +30,7 @@ struct LedgerPush {
   std::uint16_t from = 0;
   bool is_anti_entropy = false;  // the reply must have the whole version vectors
   std::vector<LogSegment> segments;
+  bool is_starting = false;  // the sender is opening its file, and answers no push until then
 };
 
 struct LedgerProgress {
@@ -63,7 +64,7 @@ class LedgerPeer {
 
   // Sends a push if one is due. While an entry waits for the peer's disk, even an empty push is
   // due.
-  void advance(bool awaits_sync);
+  void advance(bool awaits_sync, bool is_starting);
 
   void start_anti_entropy() { next_round_ = local_.loop.now(); }
 
@@ -156,7 +157,7 @@ class ReplicationStatus {
 
   [[nodiscard]] bool has_read_file() const { return has_opened_; }
 
-  // The file has been read, or has failed, so this gateway can exchange entries with the others.
+  // The file has been read, or has failed, so this gateway can take entries from the others.
   [[nodiscard]] bool is_ready() const { return has_opened_ || persister_.is_failing(); }
 
   [[nodiscard]] bool is_current() const { return state_ == Freshness::current && !was_paused(); }
