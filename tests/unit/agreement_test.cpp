@@ -450,6 +450,14 @@ TEST(ColdStartTally, DoubtsTheNewestDiskIfTheOthersOrTheTurbineAreOfAnotherHisto
   EXPECT_TRUE(disagree({disk_of(3, {500}), kept, {}}, {500})) << "both began in one cycle";
 }
 
+TEST(ColdStartTally, TakesWhatCameBeforeTheNewestGenerationFromAnyOfItsDisks) {
+  ColdStartPromise was_away = disk_of(3, {900}, 1);
+  was_away.setpoint_state.version.revision = Revision{99};
+  const ColdStartPromise behind = disk_of(2, {500}, 1);
+  EXPECT_FALSE(disagree({was_away, disk_of(3, {900}, 2), behind}, {500}));
+  EXPECT_TRUE(disagree({was_away, disk_of(4, {700}, 2), behind}, {500})) << "but from no other";
+}
+
 TEST(ColdStartTally, DoubtsTwoSuchDisksOrOneInFormat10IfTheTurbineHasRunInAnotherHistory) {
   const ColdStartPromise kept = disk_of(2, {500}, 1);
   const ColdStartPromise copy = disk_of(3, {900}, 1);

@@ -60,11 +60,9 @@ void log_cold_start(ReplicaContext& replica, Version from, bool forced) {
 void ColdStartTally::add(ReplicaIndex from, Incarnation incarnation,
                          const ColdStartPromise& promise) {
   const SetpointState& saved = promise.setpoint_state;
-  if (promises() == 0 || DiskState{saved}.version() > DiskState{best_}.version()) {
-    best_ = saved;
-    before_best_ = promise.earlier_generations.value;
-  }
-  disks_[from] = {saved.generation_id.value, saved.version.generation, promise.has_decided.value};
+  if (promises() == 0 || DiskState{saved}.version() > DiskState{best_}.version()) best_ = saved;
+  disks_[from] = {saved.generation_id.value, saved.version.generation, promise.has_decided.value,
+                  promise.earlier_generations.value};
   incarnations_[from] = incarnation;
   latest_ = std::max({latest_, promise.latest, promise.assigned, latest_cycle_in(saved)});
   if (promise.drain.since > drain_.since) drain_ = promise.drain;
@@ -110,13 +108,16 @@ ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
 bool ColdStartTally::is_best_disk_unrelated(Version durable) const {
   const GenerationId best = best_.generation_id.value;
   const Cycle generation = best_.version.generation;
-  const auto vouches = [&](const Disk& disk) {
-    return disk.has_decided && disk.id == best && disk.generation == generation;
+  const auto is_of_best = [&](const Disk& disk) {
+    return disk.id == best && disk.generation == generation;
   };
+  const auto vouches = [&](const Disk& disk) { return disk.has_decided && is_of_best(disk); };
   if (std::ranges::any_of(disks_, vouches)) return false;
   const auto came_before = [&](const Disk& disk) {
     const bool is_before_raise = disk.id == GenerationId{} && disk.generation == generation;
-    return is_before_raise || std::ranges::count(before_best_, disk.id) > 0;
+    return is_before_raise || std::ranges::any_of(disks_, [&](const Disk& other) {
+             return is_of_best(other) && std::ranges::count(other.earlier, disk.id) > 0;
+           });
   };
   int rivals = 0;
   for (const Disk& disk : disks_) {

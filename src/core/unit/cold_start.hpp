@@ -67,12 +67,12 @@ class ColdStartTally {
     GenerationId id{};  // zero if it is empty, or in format 10
     Cycle generation;
     bool has_decided = false;  // its replica has, since it read the disk, so this is no old copy
+    EarlierGenerations earlier;
   };
 
   [[nodiscard]] bool is_best_disk_unrelated(Version durable) const;
 
   std::array<Disk, replicas_per_unit> disks_{};
-  EarlierGenerations before_best_;
   Incarnations incarnations_{};
   Format oldest_common_ = first_format;
   Format newest_common_ = newest_format;
