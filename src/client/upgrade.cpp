@@ -127,11 +127,9 @@ class RollingUpgrade {
            (host.replicas == 0 || host.builds == std::set{target_.controller.name});
   }
 
-  // Such a host has no replica to report its build, so it is always restarted: on an old build it
-  // might be unable to take a replica over.
-  static bool is_standing_by(const HostFacts& host) {
-    return host.replicas == 0 && (host.role == HostRole::spare || !host.replaced_by.empty());
-  }
+  // Such a host has no replica to report its build, so it is always restarted: a takeover or a
+  // growth may give it one.
+  static bool is_standing_by(const HostFacts& host) { return host.replicas == 0; }
 
   // Degraded hosts go first, because no host that shares a unit with one can be drained. A host
   // that was only late for a moment does not count as degraded, and may need no restart at all.

@@ -224,6 +224,13 @@ TEST_F(AnUpgrade, RestartsAnIdleSpareAndSkipsADeadHostThatWasReplaced) {
   EXPECT_TRUE(has_restarted(2));
 }
 
+TEST_F(AnUpgrade, RestartsAnActiveHostThatHasNoReplica) {
+  idle_hosts = {{.host = 1}, {.host = 2, .role = HostRole::retired}};
+  EXPECT_TRUE(upgrade_while({}, 0));
+  EXPECT_TRUE(has_restarted(1));
+  EXPECT_FALSE(has_restarted(2));
+}
+
 TEST_F(AnUpgrade, HaltsForAStopThatLatchesOnlyAfterTheFirstPoll) {
   after_riding_through = TurbineState::safe_stop;
   EXPECT_FALSE(upgrade_while({}, 0));

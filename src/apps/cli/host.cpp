@@ -55,13 +55,13 @@ LaunchPlan launch_for(const ShareOptions& options, const SiteConfig& site) {
   return launch;
 }
 
-// These are read only at the start.
+// These are read only at the start. A site's first id is let through, and waits for the machine's
+// next start, or a plant would have to be restarted for it.
 void require_same_files(const SiteFiles& now, const SiteFiles& next) {
   const auto fixed = [](const SiteFiles& files) {
-    return std::tie(files.data, files.gateway_token, files.certificate, files.records_cap_mib,
-                    files.site_id);
+    return std::tie(files.data, files.gateway_token, files.certificate, files.records_cap_mib);
   };
-  if (fixed(now) == fixed(next)) return;
+  if (fixed(now) == fixed(next) && (now.site_id == 0 || now.site_id == next.site_id)) return;
   throw InputError(
       "the config changes data, gateway_token, certificate, site_id or records_cap_mib, which "
       "takes a restart");

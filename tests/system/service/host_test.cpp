@@ -254,6 +254,7 @@ TEST_F(Host, AReloadIsRefusedIfItChangesWhatOnlyARestartWouldApply) {
   EXPECT_THAT(reload_with({lease_.config()}), HasSubstr("takes a restart"));
   EXPECT_THAT(reload_with({site.array, {.records_cap_mib = 5}}), HasSubstr("takes a restart"));
   EXPECT_THAT(reload_with(site), HasSubstr("is in force"));
+  EXPECT_THAT(reload_with({site.array, {.site_id = 77}}), HasSubstr("is in force"));
 }
 
 TEST_F(Host, AGatewayServesThoughItCanWriteNothing) {

@@ -1,0 +1,16 @@
+# NEW-78: `tidal upgrade` skipped an active host that had no replica, and said that every host ran the new build
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools
+
+**Showed:** A retirement left a host without replicas. The upgrade never restarted it, and a later growth put new units on the old build.
+
+**Cause:** A host without replicas reports no build. Only a spare or a replaced host was restarted for that reason.
+
+**Fix:** Every such host is, unless it is retired.
+
+**Test:** `AnUpgrade.RestartsAnActiveHostThatHasNoReplica`, and `tests/bugs/site/repro/upgrade_skips_host_without_replicas.py`, which
+needs an older build.
+
+**Cost:** none
