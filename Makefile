@@ -110,6 +110,7 @@ test-builds: everything test-sanitized
 test-deploy: deb
 	deploy/check build
 	deploy/check-rotation build
+	deploy/check-upgrade build
 	scripts/promtool check config --syntax-only deploy/prometheus/prometheus.yml
 	scripts/promtool check rules --lint-fatal deploy/prometheus/alerts.yml
 	scripts/promtool test rules deploy/prometheus/alerts_test.yml

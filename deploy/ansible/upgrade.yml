@@ -4,8 +4,31 @@
 #   mkdir -p SITE/stage.lock
 #   flock -n SITE/stage.lock ansible-playbook -i SITE/inventory.yml upgrade.yml -e package=$PWD/tidal.deb
 ---
-- name: Upgrade Tidal
+# No host that shares a unit with a drained or degraded one can be drained, so those go first.
+- name: Find the hosts at which an earlier run stopped
   hosts: tidal
+  any_errors_fatal: true
+  gather_facts: false
+  tasks:
+    - name: Ask the array # noqa: run-once[task]
+      ansible.builtin.command: tidal hosts --json --dir {{ inventory_dir | quote }}
+      register: fleet
+      delegate_to: localhost
+      run_once: true
+      changed_when: false
+
+    - name: Sort the machines
+      ansible.builtin.group_by:
+        key: "{{ 'unfinished' if drained or degraded else 'untouched' }}"
+      vars:
+        numbers: "{{ tidal_parts | selectattr('kind', 'eq', 'host') | map(attribute='number') }}"
+        own: "{{ (fleet.stdout | from_json).hosts | selectattr('host', 'in', numbers) }}"
+        drained: "{{ own | sum(attribute='drained') > 0 }}"
+        degraded: "{{ own | sum(attribute='whole') < own | sum(attribute='replicas') }}"
+      changed_when: false
+
+- name: Upgrade Tidal
+  hosts: unfinished*:tidal
   serial: 1
   any_errors_fatal: true
   gather_facts: false
@@ -15,6 +38,11 @@
     restarted: "{{ tidal_parts | rejectattr('kind', 'eq', 'plant') }}"
     host_numbers: "{{ tidal_parts | selectattr('kind', 'eq', 'host') | map(attribute='number') }}"
   tasks:
+    # Ansible itself goes on to the next machine after one that it cannot reach.
+    - name: Make sure that no earlier machine has failed
+      ansible.builtin.meta: end_play
+      when: ansible_play_hosts | length < ansible_play_hosts_all | length
+
     - name: Ask the package's build whether it can run beside the array
       ansible.builtin.shell: |
         set -e

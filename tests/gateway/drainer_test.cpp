@@ -48,6 +48,20 @@ TEST_F(ADrain, IsDoneOnlyWhenNoUnitIsLedFromTheHost) {
   EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::done);
 }
 
+// Meanwhile the engineer has repeated it at another gateway, and switched the host off.
+TEST_F(ADrain, IsNotRolledBackByAGatewayThatHasHungSinceItOrderedIt) {
+  begin();
+  run(50ms);
+  now += 10s;
+  gateway.advance(now);
+  for (const TurbineId turbine : {TurbineId{0}, TurbineId{1}}) {
+    decide(turbine, own(turbine), other(turbine));
+    replica(turbine, other(turbine)).drain_orders.clear();
+  }
+  EXPECT_EQ(result_after(2s).value().outcome, DrainOutcome::unknown);
+  EXPECT_TRUE(replica(0, other(0)).drain_orders.empty());
+}
+
 // A gateway's view may be out of date, and a unit that is drained already is not asked.
 class ARepeatedDrain : public ADrain {
  protected:

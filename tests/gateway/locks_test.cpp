@@ -964,6 +964,23 @@ TEST_F(MaintenanceLocks, AreNotConfirmedByAnOrderThatWaitedInAGatewayThatHung) {
   EXPECT_FALSE(is_confirmed());
 }
 
+TEST_F(MaintenanceLocks, MeetNoColdStartThatWasForcedByAnOrderWhichWaitedInAGatewayThatHung) {
+  block_cold_start(true);
+  HttpRequest order{"POST",
+                    "/api/v1/turbines/1/reform",
+                    {{"Authorization", "Bearer secret"}},
+                    Json{{"formation", 900}, {"revision", 1}}.dump()};
+  order.arrived = machines[0].array.now;
+  machines[0].is_paused = true;
+  pass(5s);
+  machines[0].is_paused = false;
+  serve(300ms);
+  const auto answer = ask(0, order);
+  serve(1s);
+  EXPECT_THAT(answer->body.value("detail", ""), HasSubstr("waited too long"));
+  EXPECT_THAT(machines[0].array.replica(1, 0).overrides, IsEmpty());
+}
+
 TEST_F(MaintenanceLocks, StayRemovedThoughTheUnlockWasNeverAnswered) {
   lock(olga, "divers");
   report(1, [](Report& it) {

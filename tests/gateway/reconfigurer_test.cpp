@@ -94,6 +94,19 @@ TEST_F(AReconfiguration, GivesUpALawThatAnotherOrderHasReplaced) {
   EXPECT_EQ(result_after(200ms).value().failures.at(0).kind, FailureKind::superseded);
 }
 
+TEST_F(AReconfiguration, OrdersNothingMoreOnceItsGatewayHasHung) {
+  begin({{.law = Hash{7}}});
+  run(20ms);
+  Configuration switched_back = asked(0);
+  switched_back.law = Hash{8};
+  now += 2s;
+  configure(0, switched_back);
+  replica(0, 2).wanted.clear();
+  const auto result = result_after(500ms);
+  EXPECT_THAT(replica(0, 2).wanted, IsEmpty());
+  EXPECT_EQ(result.value().failures.at(0).kind, FailureKind::interrupted);
+}
+
 TEST_F(AReconfiguration, IsReachedOnlyOnceTwoDisksHaveIt) {
   begin({{.law = Hash{7}}});
   run(100ms);
@@ -166,6 +179,16 @@ TEST_F(AReconfiguration, ToThePlanNamesOnlyReplicasThatAHostRunsOrShouldRun) {
 TEST_F(AReconfiguration, ToThePlanDoesNotAssumeThatASilentUnitIsDone) {
   const ArrayView unheard{2, 10ms};
   EXPECT_EQ(goals_of_plan(0, unheard, schedule, now).size(), 2);
+}
+
+TEST_F(AReconfiguration, TrustsNoHostsThatOnlyACutOffReplicaNames) {
+  EXPECT_EQ(unit_possibly_on(spare, gateway.view(), schedule, now), std::nullopt);
+  for_unit(0, [](Replica& each) { each.reports = false; });
+  replica(0, 1).reports = true;
+  replica(0, 1).decides = false;
+  run(1s);
+  EXPECT_EQ(plan_for(planned(1)).size(), 1);
+  EXPECT_EQ(unit_possibly_on(spare, gateway.view(), schedule, now), 0);
 }
 
 class ALargeReconfiguration : public AReconfiguration {

@@ -121,7 +121,8 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
   std::vector<DrainObstacle> kept;
   const bool is_rollback = job.result.outcome == DrainOutcome::refused;
   // After a hang of the gateway, an order could end a drain that was made since.
-  const bool overdue = now - job.since >= array.cycle_length() * undrain_timeout_cycles;
+  const bool overdue = (is_rollback && job.pace.has_hung) ||
+                       now - job.since >= array.cycle_length() * undrain_timeout_cycles;
   for (auto& [replica, ordered_against, found] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
     if (!job.caller.forces && is_anothers(replica, view.drain, job.caller)) {
@@ -166,7 +167,10 @@ std::optional<TurbineId> unit_possibly_on(HostId host, const ArrayView& array,
                                           const Schedule& schedule, LocalTime now) {
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     const TurbineView view = array.turbine(turbine, now);
-    if (view.condition != Condition::stale && view.configuration != Configuration{}) continue;
+    // A replica that is cut off may name the hosts from before a move.
+    const bool is_listed = std::ranges::count(replica_hosts_of(turbine, view, schedule), host) > 0;
+    const bool is_heard = is_listed ? view.condition != Condition::stale : is_deciding(view);
+    if (is_heard && view.configuration != Configuration{}) continue;
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       const auto instances = schedule.instances_of({turbine, index});
       if (instances.size() > 1 && std::ranges::count(instances, host, &Instance::host) > 0)

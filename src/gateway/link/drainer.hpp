@@ -2,7 +2,7 @@
 //
 // Each unit decides for itself whether it can spare a replica, so no race between gateways can
 // drain two of its three. A gateway only asks, and reads the decisions from the reports. If any
-// unit refuses, the drain is rolled back in the others.
+// unit refuses, the drain is rolled back in the others, unless this gateway has hung meanwhile.
 //
 // A unit keeps the owner of its drain. Nobody else is told that the host may be stopped, and nobody
 // else ends the drain without force. A unit in format 10 has no room for an owner.
@@ -67,6 +67,7 @@ struct DrainJob {
   bool draining = false;  // or else undraining, as asked or after a refusal
   LocalTime since;
   std::optional<LocalTime> clear_since;  // no poll from then on has found an obstacle
+  JobPace pace;
   DrainResult result;
 
   bool poll(const ArrayView& array, LocalTime now, UnitOrders<DrainOrder>& orders);
@@ -79,7 +80,7 @@ class Drainer : public JobList<DrainJob, DrainOrder> {
                DrainCaller caller = {});
 };
 
-// A unit that is not reporting, and so might have a replica on this host.
+// A unit whose hosts are not known for sure, and which might have a replica on this host.
 std::optional<TurbineId> unit_possibly_on(HostId host, const ArrayView& array,
                                           const Schedule& schedule, LocalTime now);
 

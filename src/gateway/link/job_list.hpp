@@ -18,8 +18,20 @@ using Ticket = Ordinal<struct TicketTag>;
 template <typename Order>
 using UnitOrders = std::vector<std::pair<TurbineId, Order>>;
 
-// A Job has a `result` with a `ticket`, a `poll_period_cycles`, and a `poll` that returns whether
-// it has finished.
+// While a gateway hangs, the engineer may go to another, and repeat the order or take it back.
+struct JobPace {
+  static constexpr std::int64_t shortest_hang_cycles = 50;
+
+  void on_poll(LocalTime now, Duration cycle_length) {
+    if (now - std::exchange(polled, now) >= cycle_length * shortest_hang_cycles) has_hung = true;
+  }
+
+  LocalTime polled;
+  bool has_hung = false;  // since the job began
+};
+
+// A Job has a `result` with a `ticket`, a `pace`, a `poll_period_cycles`, and a `poll` that returns
+// whether it has finished.
 template <typename Job, typename Order>
 class JobList {
  public:
@@ -30,6 +42,7 @@ class JobList {
     UnitOrders<Order> orders;
     if (!due_ || now < *due_) return orders;
     for (auto job = jobs_.begin(); job != jobs_.end();) {
+      job->pace.on_poll(now, array.cycle_length());
       if (job->poll(array, now, orders)) {
         finished_.push_back(std::move(job->result));
         job = jobs_.erase(job);
@@ -49,6 +62,7 @@ class JobList {
   Ticket add(Job job, LocalTime now) {
     last_ticket_ = last_ticket_ + 1;
     job.result.ticket = last_ticket_;
+    job.pace.polled = now;
     jobs_.push_back(std::move(job));
     due_ = now;
     return last_ticket_;

@@ -128,7 +128,7 @@ std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& arr
   for (const TurbineId turbine : array.numbers().in_service()) {
     const TurbineView view = array.turbine(turbine, now);
     const UnitHosts replica_hosts = replica_hosts_of(turbine, view, schedule);
-    const bool is_known = view.configuration != Configuration{};
+    const bool is_known = view.reintegrated_replicas > 0 && view.configuration != Configuration{};
     Goal goal{turbine};
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       const ReplicaPlan& plan = schedule.units[turbine].replicas[index];
@@ -142,6 +142,15 @@ std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& arr
 }
 
 bool ReconfigurationJob::poll(const ArrayView& array, LocalTime now, Orders& orders) {
+  if (pace.has_hung) {
+    for (const UnitTask& task : tasks) {
+      result.failures.push_back({task.goal.turbine, FailureKind::interrupted});
+    }
+    for (const Goal& goal : waiting) {
+      result.failures.push_back({goal.turbine, FailureKind::interrupted});
+    }
+    return true;
+  }
   const auto is_finished = [&](UnitTask& task) {
     return poll_unit(task, result, array, now, orders);
   };

@@ -42,7 +42,8 @@ enum class FailureKind : std::uint8_t {
   unreachable,  // the replicas receive nothing from a candidate on `host`
   not_ready,    // a replica lacks the law or the format
   superseded,   // the unit had the law, and another engineer's order has replaced it
-  last = superseded,
+  interrupted,  // this gateway has hung, and orders nothing more
+  last = interrupted,
 };
 
 // Why a unit did not reach its goal. An order that is still in flight may yet take it there.
@@ -71,6 +72,7 @@ struct ReconfigurationJob {
 
   std::vector<Goal> waiting;  // the last is next
   std::vector<UnitTask> tasks;
+  JobPace pace;
   ReconfigurationResult result;
 
   bool poll(const ArrayView& array, LocalTime now, UnitOrders<Reconfiguration>& orders);

@@ -51,7 +51,7 @@ std::string_view state_after(bool draining, bool holds_replicas) {
 
 constexpr std::string_view name_of(FailureKind kind) {
   return name_among(kind, "no_answer", "not_whole", "drained", "not_heard", "not_ready",
-                    "overtaken");
+                    "overtaken", "no_answer");
 }
 
 std::string explain(const GoalFailure& failure, const GoalWording& words, const SiteNames& names) {
@@ -66,6 +66,7 @@ std::string explain(const GoalFailure& failure, const GoalWording& words, const 
     case unreachable:
       return fmt::format("its unit cannot reach host {}; start that host, or fix its link", host);
     case superseded: return "another engineer has switched its law meanwhile; look again";
+    case interrupted: return "this gateway hung before it knew the outcome; look again";
     case not_ready: break;
   }
   return words.not_ready;

@@ -96,6 +96,16 @@ void MaintenanceRoutes::get_hosts(const Call& call) {
       json_response(to_json(fleet_of(monitoring_.snapshot(), monitoring_.schedule(), own_index_))));
 }
 
+void MaintenanceRoutes::require_known_replicas(HostId host, LocalTime now) const {
+  const auto turbine = unit_possibly_on(host, array_, monitoring_.schedule(), now);
+  if (!turbine) return;
+  throw HttpError(
+      HttpStatus::service_unavailable,
+      fmt::format("host {} may hold a replica of turbine {}, whose unit does not "
+                  "answer; try again when it does",
+                  monitoring_.names().host(host), monitoring_.names().turbine(*turbine)));
+}
+
 void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
   const auto host =
       static_cast<HostId>(call.index("host", monitoring_.schedule().config.hosts.size()));
@@ -104,13 +114,7 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
     throw HttpError(HttpStatus::too_many_requests,
                     "too many drains are under way; take one host at a time");
   }
-  if (const auto turbine = unit_possibly_on(host, array_, monitoring_.schedule(), call.now)) {
-    throw HttpError(
-        HttpStatus::service_unavailable,
-        fmt::format("host {} may hold a replica of turbine {}, whose unit does not "
-                    "answer; try again when it does",
-                    monitoring_.names().host(host), monitoring_.names().turbine(*turbine)));
-  }
+  require_known_replicas(host, call.now);
   // Engineers share the site token, and one may run two upgrades, so the place counts too.
   const std::string place = call.text("place").value_or("");
   const LockId id = lock_id_of(credentials_.holder_of(call.caller) + '\n' + place);
@@ -148,6 +152,9 @@ void MaintenanceRoutes::move_replicas(const Call& call) {
   const auto host =
       fields.integer<HostId>("host", 0, static_cast<HostId>(schedule.config.hosts.size() - 1));
   fields.expect_no_more();
+  if (host && schedule.config.hosts[*host].role == HostRole::spare) {
+    require_known_replicas(*host, call.now);
+  }
   const std::vector<Goal> goals = goals_of_plan(host, array_, schedule, call.now);
 
   std::map<std::string, int> before;

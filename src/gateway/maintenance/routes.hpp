@@ -23,6 +23,7 @@ class MaintenanceRoutes {
 
  private:
   void get_hosts(const Call& call);
+  void require_known_replicas(HostId host, LocalTime now) const;
   void set_drained(bool draining, const Call& call);
   void begin_drain(HostId host, bool draining, DrainCaller caller, const Respond& respond,
                    const AuditLog::Conclude& conclude);

@@ -176,7 +176,14 @@ void OrderRoutes::post_forced_cold_start(const Call& call) {
   }
   if (prepare_cold_start_) prepare_cold_start_(call, turbine);
 
-  const auto force = [=, this, respond = call.respond](const AuditLog::Conclude& conclude) {
+  const auto force = [=, this, arrived = call.request.arrived.value_or(call.now),
+                      respond = call.respond](const AuditLog::Conclude& conclude) {
+    // Its sender may since have chosen to wait for the missing disk.
+    if (dispatcher_.has_waited_too_long(arrived)) {
+      const char* late = "nothing was forced, as the order waited too long; give it again";
+      respond(problem_response(HttpStatus::conflict, late));
+      return conclude({AuditOutcome::refused, late});
+    }
     if (!gateway_.force_cold_start(turbine, seen, loop_.now())) {
       respond(problem_response(HttpStatus::conflict, why));
       return conclude({AuditOutcome::refused, why});
