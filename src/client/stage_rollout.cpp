@@ -201,6 +201,8 @@ class StageRollout {
     distribute(plan.schedule, "its final keys");
     const ArrayConfig& config = plan.schedule.config;
     await("starting", [&] { return new_turbines_not_served(config); });
+    require_one_format_from(gateway::body_of(client_.get(gateway::status_path)),
+                            config.earlier_stages.back().turbines);
     print_step("done", fmt::format("{} turbines on {} hosts", config.turbines_in_service().size(),
                                    config.hosts_that_are(HostRole::active).size()));
   }
@@ -415,6 +417,19 @@ std::optional<Stage> stage_for(const StageRequest& request, const ArrayConfig& c
   const bool changes_worst_pair = request.worst_pair != config.worst_pair;
   if (changes_worst_pair || !stage.is_empty()) stage.worst_pair = request.worst_pair;
   return stage.is_empty() ? std::nullopt : std::optional{stage};
+}
+
+void require_one_format_from(std::string_view status, TurbineId first_new) {
+  const Json rows = Json::parse(status).at("turbines");
+  int of_array = 0;
+  for (const Json& row : rows) of_array = std::max(of_array, row.value("format", 0));
+  for (std::size_t turbine = first_new; turbine < rows.size(); ++turbine) {
+    if (rows[turbine].value("format", of_array) == of_array) continue;
+    throw std::runtime_error(
+        fmt::format("turbine {} is not in the array's format, {}; upgrade its hosts, and run "
+                    "`tidal raise-format`",
+                    turbine, of_array));
+  }
 }
 
 // A new unit takes the array's time from other units' replicas, so all of those must have their

@@ -38,6 +38,9 @@ std::optional<Stage> stage_for(const StageRequest& request, const ArrayConfig& c
 // The machines that the config's last stage concerns, in groups that reload one after another.
 std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config);
 
+// Throws std::runtime_error if the status shows a new turbine in an older format than another.
+void require_one_format_from(std::string_view status, TurbineId first_new);
+
 struct StageOptions {
   std::filesystem::path folder;  // of `tidal init` or `tidal up`
   bool only_check = false;

@@ -510,6 +510,19 @@ TEST_F(MaintenanceLocks, AreConfirmedWithoutAStopAtAnAddedTurbineThatHasRunBefor
   for (const int gateway : {0, 1}) EXPECT_THAT(requests(gateway, 2), IsEmpty());
 }
 
+TEST_F(MaintenanceLocks, CannotHoldAnAddedTurbineWithTheOlderBuildWhichIsThereforeStopped) {
+  add_turbine([](Report& it) {
+    it.configuration.format = 10;
+    it.newest.generation_id = {};
+  });
+  pass(500ms);
+  EXPECT_THAT(requests(0, 2), IsEmpty()) << "it only awaits its raise";
+  report(2, [](Report& it) { it.build.formats.newest = 10; });
+  ASSERT_TRUE(until([&] { return !requests(0, 2).empty(); }));
+  EXPECT_EQ(requests(0, 2).front().change.run, false);
+  EXPECT_THAT(audited("setpoints")["detail"].get<std::string>(), HasSubstr("older build"));
+}
+
 TEST_F(MaintenanceLocks, KeepAKeyedStartFromWaitingAtAUnitThatIsAboutToColdStart) {
   lock(olga, "divers");
   block_cold_start(true);

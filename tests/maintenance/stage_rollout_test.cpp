@@ -152,5 +152,11 @@ TEST_F(SiteStage, TakesARetiredHostOutOfTheInventoryOnceItsReplicasHaveMoved) {
   EXPECT_THAT(inventory_of(with_stage_finished(begun)), testing::Not(HasSubstr("10.0.3.2")));
 }
 
+TEST(AGrowth, IsNotDoneWhileANewTurbineIsInAnOlderFormat) {
+  const char* status = R"({"turbines": [{"format": 11}, {"format": 10}, {"format": 11}, {}]})";
+  EXPECT_THROW(require_one_format_from(status, 1), std::runtime_error);
+  EXPECT_NO_THROW(require_one_format_from(status, 2));
+}
+
 }  // namespace
 }  // namespace tidal

@@ -80,6 +80,7 @@ void LockRestorer::advance() {
   next_turn_ = loop_.now() + array_.cycle_length() * turn_cycles;
   table_.reconcile(array_);
   note_waits();
+  stop_new_units_of_older_builds();
   record_first_starts();
   for (const TurbineId turbine : table_.turbines_with_open_locks()) {
     if (turbine < array_.turbines()) restore(turbine);
@@ -102,13 +103,51 @@ void LockRestorer::note_waits() {
   }
 }
 
+// It has had no change, and no replica that reports speaks the format that the array has reached.
+bool LockRestorer::is_new_and_too_old(TurbineId turbine) const {
+  if (!is_of_later_stage(turbine)) return false;
+  Format spoken = 0;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& received = array_.replica(turbine, index);
+    if (!received || !array_.is_fresh(received, loop_.now())) continue;
+    if (received->report.newest.version.revision != Revision{}) return false;
+    spoken = std::max(spoken, received->report.build.formats.newest);
+  }
+  return spoken != 0 && spoken < highest_format_;
+}
+
+// Such a unit waits neither for its locks nor for a share of the export limit. The stop is sent
+// before its cold start too, so that it is decided in the first cycles.
+void LockRestorer::stop_new_units_of_older_builds() {
+  if (config_.earlier_stages.empty()) return;
+  highest_format_ = 0;
+  for (const TurbineId turbine : array_.numbers().in_service()) {
+    highest_format_ = std::max(highest_format_, view_of(turbine).configuration.format);
+  }
+  for (const TurbineId turbine : array_.numbers().in_service()) {
+    if (!is_new_and_too_old(turbine) || !restoring_.insert(turbine).second) continue;
+    if (too_old_.insert(turbine).second) audit_stop(turbine, "its hosts have an older build");
+    dispatcher_.submit({{turbine}, {.run = false}},
+                       [this, turbine](const Result& /*result*/) { restoring_.erase(turbine); });
+  }
+}
+
+void LockRestorer::audit_stop(TurbineId turbine, std::string_view why) {
+  trail_.record({.action = "setpoints",
+                 .turbines = {turbine},
+                 .after = {{"run", false}},
+                 .who = "the gateway"},
+                {AuditOutcome::done, fmt::format("sent to a new turbine, as {}", why)});
+}
+
 void LockRestorer::record_first_starts() {
   if (!ledger_.status().is_ready()) return;
   std::vector<TurbineId> turbines;
   for (const TurbineId turbine : array_.numbers().in_service()) {
     if (!is_of_later_stage(turbine) || started_.contains(turbine)) continue;
     const TurbineView view = view_of(turbine);
-    if (view.reintegrated_replicas > 0 && !view.awaits_locks && view.newest.setpoints.run) {
+    if (view.reintegrated_replicas > 0 && !view.awaits_locks && view.newest.setpoints.run &&
+        !is_new_and_too_old(turbine)) {
       turbines.push_back(turbine);
     }
   }
@@ -202,11 +241,7 @@ bool LockRestorer::follow_farm(TurbineId turbine) {
   if (!is_one_stopped) return true;
   if (restoring_.contains(turbine) || (may_have_run && ledger_.status().is_catching_up()))
     return false;
-  trail_.record({.action = "setpoints",
-                 .turbines = {turbine},
-                 .after = {{"run", false}},
-                 .who = "the gateway"},
-                {AuditOutcome::done, "sent to a new turbine, as no other is ordered to run"});
+  audit_stop(turbine, "no other is ordered to run");
   stop_unless_ordered(turbine);
   return false;
 }

@@ -58,6 +58,8 @@ class LockRestorer {
 
   void note_waits();
   void record_first_starts();
+  void stop_new_units_of_older_builds();
+  [[nodiscard]] bool is_new_and_too_old(TurbineId turbine) const;
   void confirm(TurbineId turbine, const Wait& wait);
   void restore(TurbineId turbine);
   bool follow_farm(TurbineId turbine);
@@ -69,6 +71,7 @@ class LockRestorer {
   void confirm_blocked_units();
   void send_ahead(const AuditEvent& event, std::string_view when);
   void audit(AuditEvent event, std::string_view when, const std::set<LockId>& ids);
+  void audit_stop(TurbineId turbine, std::string_view why);
   bool try_to_finish(Order& order) const;
   [[nodiscard]] bool is_ordered(const Wait& wait) const { return loop_.now() < wait.ordered_until; }
   [[nodiscard]] bool has_every_entry(const Wait& wait) const;
@@ -90,8 +93,10 @@ class LockRestorer {
   std::map<TurbineId, Wait> blocked_;  // units in format 10, before their cold start
   std::vector<Order> orders_;
   std::set<TurbineId> started_;    // of later stages, and seen to have been let start
+  std::set<TurbineId> too_old_;    // whose stops have been audited
   std::set<TurbineId> restoring_;  // a request is on its way
   std::map<TurbineId, std::set<LockId>> audited_;  // until they are back
+  Format highest_format_ = 0;                      // of any unit, in this turn
   LocalTime next_turn_ = LocalTime::min();
 };
 
