@@ -1,5 +1,6 @@
 #include "os/law_guard.hpp"
 
+#include <sched.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -7,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "core/control/shipped_laws.hpp"
 #include "core/schedule/tdma.hpp"
 #include "os/clocks.hpp"
 #include "os/realtime.hpp"
@@ -71,8 +73,17 @@ void check_call(int /*signal*/) {
     guarded.calls_to_time = calls_timed_after_overrun;
     abandon_call(LawFault::overran);
   }
+  if (guarded.checks > 1) ::sched_yield();  // the other replicas on this core go first
   guarded.running = true;
   set_timer(guarded.timer, guarded.budget / checks_per_budget);
+}
+
+bool is_timed_from_start(Law law) {
+  if (guarded.budget == 0ns) return false;  // this thread has no guard
+  if (law != pitch_and_brake_law && law != storm_control_law) return true;
+  if (guarded.calls_to_time == 0) return false;
+  --guarded.calls_to_time;
+  return true;
 }
 
 // A crash outside a law ends the process as usual.
@@ -106,6 +117,7 @@ LawGuard::LawGuard(Duration budget) : cpu_timer_(make_timer(CLOCK_THREAD_CPUTIME
 }
 
 LawGuard::~LawGuard() {
+  guarded.budget = {};
   ::timer_delete(cpu_timer_);
   ::timer_delete(guarded.timer);
   for (std::size_t each = 0; each < crash_signals.size(); ++each) {
@@ -119,10 +131,7 @@ LawFault LawGuard::call(Law law, LawMemory& memory, const LawInput& input, Actua
   guarded.fault = LawFault::none;
   if (sigsetjmp(guarded.exit, 0) == 0) {
     guarded.running.store(true, std::memory_order_relaxed);
-    if (guarded.calls_to_time > 0) {
-      --guarded.calls_to_time;
-      check_call(0);
-    }
+    if (is_timed_from_start(law)) check_call(0);
     std::atomic_signal_fence(std::memory_order_seq_cst);
     try {
       result = law(memory, input);

@@ -9,6 +9,10 @@
 // The call has overrun once it has outlasted all the checks and has also used its budget of CPU
 // time. The calls that follow an overrun are timed from their start.
 //
+// So is every call of a site's own law. If that hangs at many turbines at once, their waits for a
+// tick would add up, and stop the other turbines on those cores. The shipped laws have no loop that
+// could hang.
+//
 // The guard cannot contain a law that writes outside its memory, ends the process or blocks
 // signals.
 #pragma once

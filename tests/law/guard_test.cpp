@@ -48,6 +48,21 @@ TEST(ALawGuard, ReturnsFromAnEndlessLoop) {
   }
 }
 
+// It uses no CPU time, so only a timer that was set as the call began can end its sleep.
+void sleep_until_signalled(Actuation& actuation) {
+  const timespec long_time{.tv_sec = 10};
+  actuation.pitch_mdeg = ::nanosleep(&long_time, nullptr);
+}
+
+TEST(ALawGuard, TimesASitesOwnLawFromItsFirstCall) {
+  const LawGuard guard{1s};
+  LawMemory memory{};
+  Actuation result;
+  LawGuard::call(faulty::law<sleep_until_signalled>, memory, {.setpoints = {faulty::fatal_limit_w}},
+                 result);
+  EXPECT_EQ(result.pitch_mdeg, -1);
+}
+
 void be_signalled_and_paused(Actuation& /*actuation*/) {
   (void)std::raise(wake_signal);
   (void)std::raise(SIGSTOP);
