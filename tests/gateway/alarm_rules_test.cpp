@@ -278,6 +278,21 @@ TEST_F(Alarms, AZoneWhoseHostsAreAllRetiredIsNotLost) {
   EXPECT_EQ(south(), Evaluation::normal);
 }
 
+TEST_F(Alarms, AZoneWhoseHostsAreAllDrainedMayBeDown) {
+  Snapshot seen = snapshot();
+  const GatewayStates gateways{0, {true, true}};
+  const auto south = [&] {
+    return AlarmRules{schedule, seen, gateways, false}.evaluate({AlarmKind::zone_lost, 2});
+  };
+  for (HostId host = 2; host < 40; host += 3) {
+    seen.hosts[host].state = HostHealth::lost;
+    seen.hosts[host].drained_replicas = static_cast<int>(seen.hosts[host].replicas.size());
+  }
+  EXPECT_EQ(south(), Evaluation::unknown);
+  seen.hosts[5].drained_replicas = 0;
+  EXPECT_EQ(south(), Evaluation::abnormal);
+}
+
 TEST_F(Alarms, EachStopIsAnAlarmButAllAtOnceAreOne) {
   dead_replicas = {{12, 0}};
   latches[1] = {cycle(), StopCause::overspeed};

@@ -41,6 +41,10 @@ bool is_released(const AlarmPoint& point, const Snapshot& snapshot) {
          (since > 0 || since < -longest_lag_cycles);
 }
 
+bool is_drained(const HostSnapshot& host) {
+  return !host.replicas.empty() && host.drained_replicas == std::ssize(host.replicas);
+}
+
 }  // namespace
 
 std::vector<Zone> zones_of(const ArrayConfig& config) {
@@ -124,8 +128,8 @@ Evaluation AlarmRules::on_turbine(AlarmKind kind, TurbineId id) const {
 Evaluation AlarmRules::on_replicas_of(TurbineId id) const {
   Evaluation evaluation = Evaluation::normal;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const bool is_drained = snapshot_.turbines[id].drain.replica == index;
-    if (snapshot_.health[id][index] != ReplicaHealth::down || is_drained) continue;
+    const bool is_excused = snapshot_.turbines[id].drain.replica == index;
+    if (snapshot_.health[id][index] != ReplicaHealth::down || is_excused) continue;
     const HostSnapshot& host = snapshot_.hosts[snapshot_.replica_hosts[id][index]];
     if (host.state != HostHealth::lost) return Evaluation::abnormal;
     evaluation = Evaluation::unknown;
@@ -139,8 +143,7 @@ Evaluation AlarmRules::on_host(AlarmKind kind, HostId id) const {
   if (host.state == HostHealth::unknown) return Evaluation::unknown;
   if (kind == AlarmKind::host_replaced) return abnormal_if(host.replaced_replicas > 0);
   const bool is_lost = host.state == HostHealth::lost;
-  const bool is_drained = host.drained_replicas == std::ssize(host.replicas);
-  if (is_lost && is_drained && !host.replicas.empty()) return Evaluation::unknown;
+  if (is_lost && is_drained(host)) return Evaluation::unknown;
   if (kind == AlarmKind::host_lost || kind == AlarmKind::spare_lost) {
     const auto zone = std::ranges::find(zones_, schedule_.config.hosts[id].zone, &Zone::name);
     const bool is_explained = zone != zones_.end() && on_zone(*zone) == Evaluation::abnormal;
@@ -158,9 +161,10 @@ Evaluation AlarmRules::on_zone(const Zone& zone) const {
   for (const HostId id : zone.hosts) {
     const HostSnapshot& host = snapshot_.hosts[id];
     if (is_gone(host)) continue;
-    if (host.state == HostHealth::lost) {
+    const bool is_lost = host.state == HostHealth::lost;
+    if (is_lost && !is_drained(host)) {
       evaluation = Evaluation::abnormal;
-    } else if (host.state != HostHealth::unknown) {
+    } else if (!is_lost && host.state != HostHealth::unknown) {
       return Evaluation::normal;
     } else if (evaluation == Evaluation::normal) {
       evaluation = Evaluation::unknown;
