@@ -67,6 +67,11 @@ bool TcpArrival::note_waiting_bytes(int socket) {
   return true;
 }
 
+void TcpArrival::note_if_quiet(int socket) {
+  const TrueTime now = true_now();
+  if (!has_unread_bytes(socket)) earliest_ = std::max(earliest_, now);
+}
+
 void TcpArrival::note_handshake() {
   const TrueTime now = true_now();
   if (now - earliest_ <= longest_tick + slow_handshake) return;

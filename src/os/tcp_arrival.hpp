@@ -21,6 +21,10 @@ class TcpArrival {
   // again.
   bool note_waiting_bytes(int socket);
 
+  // Call now and then between requests, while all that has been read is dated. If nothing is
+  // waiting, the next request is younger than this, even if others follow it closely.
+  void note_if_quiet(int socket);
+
   // Call when a TLS handshake has finished. A client cannot send its request before that. So if the
   // handshake was delayed, a request that follows at once counts as being as old as the connection.
   void note_handshake();

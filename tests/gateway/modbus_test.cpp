@@ -5,10 +5,12 @@
 #include <deque>
 #include <thread>
 
+#include "gateway/http/event_loop.hpp"
 #include "gateway/modbus/server.hpp"
 #include "gateway/orders/json.hpp"
 #include "gateway/scripted_array.hpp"
 #include "gateway/test_address.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::gateway::modbus {
 namespace {
@@ -203,7 +205,8 @@ class ModbusServer : public testing::Test {
   asio::io_context clients;
   asio::io_context io;
   Server server{io, test_address, 0,
-                [](const Frame& frame, auto&&, auto&&, auto&& reply) { reply(frame); }};
+                [](const Frame& frame, auto&&, auto&&, auto&& reply) { reply(frame); },
+                [](const Frame&) { return Scope{}; }};
   std::jthread thread{[this] { io.run(); }};
 };
 
@@ -231,6 +234,83 @@ TEST_F(ModbusServer, HangsUpOnAnotherProtocol) {
   auto browser = connect();
   asio::write(browser, asio::buffer("POST / HTTP/1.1\r\n\r\n"));
   EXPECT_FALSE(receives_feedback(browser));
+}
+
+// The test turns the server's loop, and answers its requests when it likes.
+class ModbusConnection : public ModbusDevice {
+ protected:
+  struct Begun {
+    Frame frame;
+    LocalTime arrived;
+    Device::Reply reply;
+  };
+
+  ModbusConnection() { client.connect({test_ip, server.port()}); }
+
+  void send(std::initializer_list<Frame> frames) {
+    Frame all;
+    for (const Frame& frame : frames) all.insert(all.end(), frame.begin(), frame.end());
+    asio::write(client, asio::buffer(all));
+  }
+
+  bool comes_to(const std::function<bool()>& is_so) {
+    for (int turns = 0; turns < 1000 && !is_so(); ++turns) io.run_for(5ms);
+    return is_so();
+  }
+  bool begins(std::size_t count) {
+    return comes_to([&] { return begun.size() >= count; });
+  }
+
+  const Frame limit = frame_of(write_one, {115, 1000});
+  const Frame stop = frame_of(write_one, {117, 0});
+  const Frame poll = frame_of(read_input, {0, 1});
+  asio::io_context io;
+  std::vector<Begun> begun;
+  Server server{io, test_address, 0,
+                [this](const Frame& frame, auto&&, LocalTime arrived, const Device::Reply& later) {
+                  begun.push_back({frame, arrived, later});
+                },
+                std::bind_front(&Device::scope_of, &device)};
+  asio::ip::tcp::socket client{io};
+};
+
+TEST_F(ModbusConnection, LetsAStopAndAnotherTurbinesWritePassTheWritesThatWait) {
+  const Frame next_limit = frame_of(write_one, {115, 2000});
+  const Frame others_limit = frame_of(write_one, {140, 1000});
+  send({limit, next_limit, poll, others_limit, stop});
+  ASSERT_TRUE(begins(3));
+  EXPECT_EQ(begun[0].frame, limit);
+  EXPECT_EQ(begun[1].frame, others_limit);
+  EXPECT_EQ(begun[2].frame, stop);
+}
+
+TEST_F(ModbusConnection, DatesARequestAfterTheLastAnswerThoughAnotherFollowsItClosely) {
+  send({stop});
+  ASSERT_TRUE(begins(1));
+  const LocalTime saved = local(os::true_now());
+  begun[0].reply(stop);
+  ASSERT_TRUE(comes_to([&] { return client.available() > 0; }));
+  send({frame_of(write_one, {117, 1}), poll});
+  const LocalTime sent = local(os::true_now());
+  ASSERT_TRUE(begins(2));
+  EXPECT_GE(begun[1].arrived, saved);
+  EXPECT_LE(begun[1].arrived, sent);
+}
+
+TEST(ModbusRequestOrder, GivesUpAWriteThatHasWaitedTooLongButNoStop) {
+  using enum Scope::Kind;
+  RequestOrder order;
+  const RequestOrder::Time start{};
+  for (const Scope::Kind kind : {write, write, stop_with_values, read}) {
+    order.add({.scope = {kind, TurbineId{0}}, .read = start});
+  }
+  std::vector<bool> overdue;
+  for (auto due = order.take_due(start); due; due = order.take_due(start + 1100ms)) {
+    EXPECT_FALSE(order.take_due(start));
+    overdue.push_back(due->is_overdue);
+    order.finish(due->number);
+  }
+  EXPECT_THAT(overdue, ElementsAre(false, true, false, false));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/unit/setpoint_state.hpp"
 #include "gateway/orders/json.hpp"
 
 namespace tidal::gateway::modbus {
@@ -35,6 +36,18 @@ void Device::handle(const Frame& request, const std::string& from, LocalTime arr
   const auto& query = std::get<Query>(decoded);
   if (query.written.empty()) return reply(read(request, query, now));
   write(request, query, from, arrived, reply);
+}
+
+Scope Device::scope_of(const Frame& request) {
+  const auto decoded = codec_.decode(request);
+  const auto* query = std::get_if<Query>(&decoded);
+  if (query == nullptr || query->written.empty()) return {};
+  const auto ref = place_of(query->unit, query->address, array_.turbines());
+  if (!ref || !is_writable(*ref, query->count)) return {};
+  const std::optional<Change> change = change_of(*ref, query->written, array_.ratings());
+  if (!change) return {};
+  if (is_bare_stop(*change)) return {Scope::Kind::bare_stop, ref->owner};
+  return {is_stop(*change) ? Scope::Kind::stop_with_values : Scope::Kind::write, ref->owner};
 }
 
 Frame Device::read(const Frame& request, const Query& query, LocalTime now) {

@@ -13,6 +13,14 @@
 
 namespace tidal::gateway::modbus {
 
+// What decides which of a connection's earlier requests one must wait for.
+struct Scope {
+  enum class Kind : std::uint8_t { read, write, stop_with_values, bare_stop };
+
+  Kind kind = Kind::read;  // also of a request that will be refused as it is
+  Owner owner;
+};
+
 class Device {
  public:
   using Api = std::function<void(const HttpRequest&, const Respond&)>;
@@ -26,6 +34,8 @@ class Device {
   // `request` is as long as its prefix says. It reached the socket no earlier than `arrived`.
   void handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
               const Reply& reply);
+
+  Scope scope_of(const Frame& request);
 
  private:
   Frame read(const Frame& request, const Query& query, LocalTime now);

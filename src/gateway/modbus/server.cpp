@@ -8,6 +8,7 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
+#include <deque>
 
 #include "gateway/http/event_loop.hpp"
 #include "os/tcp_arrival.hpp"
@@ -21,6 +22,9 @@ using boost::system::error_code;
 
 // 4,000 requests or connections a second, which read the largest array twice.
 constexpr Duration turn_length = 250us;
+
+constexpr std::size_t most_unanswered = 128;  // of one connection, which is then read no further
+constexpr Duration quiet_check_period = 20ms;
 
 auto noting(error_code& error) { return asio::redirect_error(asio::use_awaitable, error); }
 
@@ -40,9 +44,39 @@ asio::awaitable<Frame> read_frame(tcp::socket& socket, os::TcpArrival& arrival) 
 
 }  // namespace
 
+struct Server::Connection {
+  explicit Connection(Socket accepted) : socket(std::move(accepted)) {}
+
+  // Until `changed` is cancelled.
+  asio::awaitable<void> change() {
+    error_code cancelled;
+    co_await changed.async_wait(noting(cancelled));
+  }
+
+  void note_if_quiet() {
+    if (is_between_requests && socket.is_open()) arrival.note_if_quiet(socket.native_handle());
+  }
+
+  void close() {
+    error_code ignored;
+    socket.close(ignored);
+    changed.cancel();
+  }
+
+  Socket socket;
+  std::string from;
+  os::TcpArrival arrival{socket.native_handle()};
+  asio::steady_timer changed{socket.get_executor(), Clock::time_point::max()};
+  RequestOrder requests;
+  std::deque<Frame> replies;
+  std::size_t unanswered = 0;
+  bool is_between_requests = false;
+  bool has_read_all = false;
+};
+
 Server::Server(asio::io_context& io, const std::string& address, std::uint16_t port,
-               Handler handler)
-    : acceptor_(io), handler_(std::move(handler)) {
+               Handler handler, ScopeOf scope_of)
+    : acceptor_(io), handler_(std::move(handler)), scope_of_(std::move(scope_of)) {
   try {
     acceptor_ = tcp::acceptor{io, {asio::ip::make_address(address), port}};
   } catch (const boost::system::system_error& error) {
@@ -51,57 +85,97 @@ Server::Server(asio::io_context& io, const std::string& address, std::uint16_t p
                     address, port, error.code().message()));
   }
   co_spawn(io, accept(), asio::detached);
+  co_spawn(io, note_quiet_connections(), asio::detached);
 }
 
 asio::awaitable<void> Server::accept() {
   while (acceptor_.is_open()) {
     co_await take_turn();
     error_code error;
-    const auto socket = std::make_shared<Socket>(co_await acceptor_.async_accept(noting(error)));
+    Socket socket = co_await acceptor_.async_accept(noting(error));
     if (error) continue;
     if (connections_.size() >= most_connections) {
       const auto lowest =
           std::ranges::min_element(connections_, {}, [](const auto& one) { return one.second; });
-      connections_.extract(lowest).key()->close(error);
+      connections_.extract(lowest).key()->close();
     }
-    socket->set_option(tcp::no_delay{true}, error);
-    connections_[socket] = {false, Clock::now()};
-    co_spawn(acceptor_.get_executor(), serve_connection(socket), asio::detached);
+    socket.set_option(tcp::no_delay{true}, error);
+    const auto link = std::make_shared<Connection>(std::move(socket));
+    link->from = link->socket.remote_endpoint(error).address().to_string();
+    connections_[link] = {false, Clock::now()};
+    co_spawn(acceptor_.get_executor(), read_requests(link), asio::detached);
+    co_spawn(acceptor_.get_executor(), serve_requests(link), asio::detached);
   }
 }
 
-// A slow client holds one connection, and only until another client needs it.
-asio::awaitable<void> Server::serve_connection(std::shared_ptr<Socket> socket) {
-  error_code error;
-  const std::string from = socket->remote_endpoint(error).address().to_string();
-  os::TcpArrival arrival{socket->native_handle()};
-  while (!error) {
-    const Frame request = co_await read_frame(*socket, arrival);
-    if (request.empty() || !socket->is_open()) break;
-    const LocalTime arrived = local(arrival.of_request(socket->native_handle(), false));
-    connections_[socket] = {true, Clock::now()};
+// It reads on while requests wait, or a stop would be stuck behind them. A slow client holds one
+// connection, and only until another client needs it.
+asio::awaitable<void> Server::read_requests(Link link) {
+  Socket& socket = link->socket;
+  do {
+    while (socket.is_open() && link->unanswered >= most_unanswered) co_await link->change();
+    error_code error;
+    link->is_between_requests = true;
+    std::array<std::uint8_t, 1> first{};
+    co_await socket.async_receive(asio::buffer(first), Socket::message_peek, noting(error));
+    link->is_between_requests = false;
+    Frame request = co_await read_frame(socket, link->arrival);
+    if (request.empty() || !socket.is_open()) break;
+    const LocalTime arrived = local(link->arrival.of_request(socket.native_handle(), false));
+    connections_[link] = {true, Clock::now()};
     ++unanswered_;
+    ++link->unanswered;
     co_await take_turn();
-    if (socket->is_open()) {
-      const Frame reply = co_await answer(request, from, arrived);
-      co_await async_write(*socket, asio::buffer(reply), noting(error));
-    }
-    --unanswered_;
-    if (!acceptor_.is_open()) break;
-  }
-  connections_.erase(socket);
+    const Scope scope = scope_of_(request);
+    link->requests.add({std::move(request), scope, arrived, Clock::now()});
+    link->changed.cancel();
+  } while (acceptor_.is_open());
+  link->has_read_all = true;
+  link->changed.cancel();
 }
 
-asio::awaitable<Frame> Server::answer(Frame request, std::string from, LocalTime arrived) {
-  Frame reply;
-  asio::steady_timer answered{acceptor_.get_executor(), Clock::time_point::max()};
-  handler_(request, from, arrived, [&](Frame given) {
-    reply = std::move(given);
-    answered.expires_at({});
-  });
-  error_code cancelled;
-  co_await answered.async_wait(noting(cancelled));
-  co_return reply;
+asio::awaitable<void> Server::serve_requests(Link link) {
+  while (link->unanswered > 0 || !link->has_read_all) {
+    start_due_requests(link);
+    if (link->replies.empty()) {
+      co_await link->change();
+      continue;
+    }
+    const Frame reply = std::move(link->replies.front());
+    link->replies.pop_front();
+    link->note_if_quiet();
+    error_code error;
+    co_await async_write(link->socket, asio::buffer(reply), noting(error));
+    --unanswered_;
+    --link->unanswered;
+    link->changed.cancel();
+    if (error || (!acceptor_.is_open() && link->unanswered == 0)) link->close();
+  }
+  connections_.erase(link);
+}
+
+void Server::start_due_requests(const Link& link) {
+  while (const auto due = link->requests.take_due(Clock::now())) {
+    const auto reply = [link, number = due->number](Frame given) {
+      link->requests.finish(number);
+      link->replies.push_back(std::move(given));
+      link->changed.cancel();
+    };
+    if (due->is_overdue || !link->socket.is_open()) {
+      reply(codec_.refuse(due->frame, ExceptionCode::busy));
+    } else {
+      handler_(due->frame, link->from, due->arrived, reply);
+    }
+  }
+}
+
+asio::awaitable<void> Server::note_quiet_connections() {
+  asio::steady_timer timer{acceptor_.get_executor()};
+  while (acceptor_.is_open()) {
+    for (const auto& [link, rank] : connections_) link->note_if_quiet();
+    timer.expires_after(quiet_check_period);
+    co_await timer.async_wait(asio::use_awaitable);
+  }
 }
 
 asio::awaitable<void> Server::take_turn() {

@@ -9,7 +9,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <map>
 
-#include "gateway/modbus/device.hpp"
+#include "gateway/modbus/request_order.hpp"
 
 namespace tidal::gateway::modbus {
 
@@ -17,22 +17,25 @@ class Server {
  public:
   using Handler = std::function<void(const Frame&, const std::string& from, LocalTime arrived,
                                      const Device::Reply&)>;
+  using ScopeOf = std::function<Scope(const Frame&)>;
 
   static constexpr std::size_t most_connections = 32;
 
   // Port 0 takes any free one. Throws InputError if the address cannot be had.
   Server(boost::asio::io_context& io, const std::string& address, std::uint16_t port,
-         Handler handler);
+         Handler handler, ScopeOf scope_of);
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
 
-  // Takes no more connections, and ends each that it has after its next reply.
+  // Takes no more connections, and ends each that it has once its next requests are answered.
   void close() { acceptor_.close(); }
 
   // Whether every request that it has read has had its reply written.
   [[nodiscard]] bool is_idle() const { return unanswered_ == 0; }
 
  private:
+  struct Connection;
+  using Link = std::shared_ptr<Connection>;
   using Socket = boost::asio::ip::tcp::socket;
   using Clock = std::chrono::steady_clock;
   // Whether it has ever sent a frame, and when it last did so or connected. The lowest is evicted
@@ -40,13 +43,17 @@ class Server {
   using EvictionRank = std::pair<bool, Clock::time_point>;
 
   boost::asio::awaitable<void> accept();
-  boost::asio::awaitable<void> serve_connection(std::shared_ptr<Socket> socket);
-  boost::asio::awaitable<Frame> answer(Frame request, std::string from, LocalTime arrived);
+  boost::asio::awaitable<void> read_requests(Link link);
+  boost::asio::awaitable<void> serve_requests(Link link);
+  boost::asio::awaitable<void> note_quiet_connections();
+  void start_due_requests(const Link& link);
   boost::asio::awaitable<void> take_turn();
 
   boost::asio::ip::tcp::acceptor acceptor_;
   Handler handler_;
-  std::map<std::shared_ptr<Socket>, EvictionRank> connections_;
+  ScopeOf scope_of_;
+  Codec codec_;
+  std::map<Link, EvictionRank> connections_;
   Clock::time_point next_turn_;
   std::size_t unanswered_ = 0;
 };

@@ -95,7 +95,8 @@ class GatewayServer : public EventLoop {
         io_, config.address, config.port,
         [this](const auto& request, const auto& from, LocalTime arrived, const auto& reply) {
           device_->handle(request, from, arrived, now(), reply);
-        });
+        },
+        std::bind_front(&modbus::Device::scope_of, &*device_));
   }
 
   // An order may follow a stop at once, so read the report of that stop now and not at the next
