@@ -29,6 +29,25 @@ export class Gateways {
     this.#urls = [...this.#urls.filter((other) => other !== url), url];
   }
 
+  /**
+   * A gateway that is cut off from units still answers. So this puts first the one that hears the
+   * most, which is `url` unless another hears more, and returns it.
+   */
+  async preferBestInformed(url, token) {
+    const unheardAt = async (one) => {
+      const { body } = await this.callAt(one, "/cycles", { token });
+      return body.cycles?.some(Boolean) ? (body.unheard?.length ?? 0) : Infinity;
+    };
+    const own = await unheardAt(url);
+    const others = own === 0 ? [] : this.#urls.filter((other) => other !== url);
+    const counts = await Promise.all(others.map(unheardAt));
+    const fewest = Math.min(own, ...counts);
+    if (fewest === Infinity) return url;
+    const best = fewest === own ? url : others[counts.indexOf(fewest)];
+    this.#urls = [best, ...this.#urls.filter((other) => other !== best)];
+    return best;
+  }
+
   /** The response, with its body unread. */
   open(url, path, { method = "GET", token, body, signal }) {
     const isSecure = url.startsWith("https:");

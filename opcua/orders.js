@@ -3,8 +3,9 @@
 // An order is sent once, with an expiry, so that a gateway which hangs cannot apply it when it
 // wakes. A stop is the exception: it does no harm twice, so every gateway is tried.
 //
-// An order may wait here, and a stop may be saved meanwhile, by any route. So its id, its deadline
-// and the stops that it may lift are fixed when it is received, and not when it is sent.
+// An order may wait here, and a stop may be saved meanwhile, by any route. So its id, its deadline,
+// the stops that it may lift and the export limit that it may replace are fixed when it is
+// received, and not when it is sent.
 import { randomBytes } from "node:crypto";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { StatusCodes } from "node-opcua";
@@ -50,9 +51,13 @@ export function statusOf({ status, body }) {
   return byReason[body.results[0].reason] ?? StatusCodes.BadInvalidState;
 }
 
-/** Each turbine's newest stops, as a gateway last gave them. They are passed on unread. */
-class KnownStops {
-  byTurbine = [];
+/**
+ * Each turbine's newest stops and the newest export order, as a gateway last gave them. They are
+ * passed on unread.
+ */
+class KnownOrders {
+  stops = [];
+  exportLabel;
   #gateways;
   #token;
   #url;
@@ -74,9 +79,11 @@ class KnownStops {
   }
 
   async #fetch() {
-    const { body } = await this.#gateways.callAt(this.#url, "/cycles", { token: this.#token });
+    const get = (path) => this.#gateways.callAt(this.#url, path, { token: this.#token });
+    const [cycles, limit] = await Promise.all([get("/cycles"), get("/export-limit")]);
     await nextTurn(); // an order that is already in a socket came before this answer
-    this.byTurbine = body.known_stops ?? this.byTurbine;
+    this.stops = cycles.body.known_stops ?? this.stops;
+    if (limit.status === 200) this.exportLabel = { if_order: limit.body.order };
   }
 }
 
@@ -128,7 +135,8 @@ class SessionStops {
 
 export class Orders {
   #gateways;
-  #stops;
+  #known;
+  #openExports = new Map(); // the user of each, by its receipt
   #turns = new Turns(most_under_way);
   #viewersTurns = new Turns(most_viewers_stops);
   #stopsByUser = new WeakMap();
@@ -137,7 +145,7 @@ export class Orders {
   /** `token` is the bridge's own, which only reads. */
   constructor(gateways, token) {
     this.#gateways = gateways;
-    this.#stops = new KnownStops(gateways, token);
+    this.#known = new KnownOrders(gateways, token);
     // If the bridge was paused, an order may have lain in its socket since the last of these.
     const noteRead = () => (this.#socketsRead_ms = performance.now());
     setInterval(() => setImmediate(noteRead), tick_ms).unref();
@@ -145,7 +153,7 @@ export class Orders {
 
   /** Until this has been called after a stop, no order lifts that stop. */
   learnStops(url) {
-    return this.#stops.refresh(url);
+    return this.#known.refresh(url);
   }
 
   /**
@@ -160,8 +168,10 @@ export class Orders {
     const receipt = {
       id: randomBytes(8).toString("hex"),
       deadline_ms: this.#socketsRead_ms + longest_wait_ms,
-      stops: this.#stops.byTurbine,
+      stops: this.#known.stops,
+      exportLabel: this.#known.exportLabel,
     };
+    if (order.namesPrevious) this.#openExports.set(receipt, user);
     const queue = String(order.body.turbines);
     const previous = user.queues.get(queue) ?? Promise.resolve();
     const answered = order.isStop
@@ -171,7 +181,7 @@ export class Orders {
       queue,
       Promise.allSettled([previous, answered]).then(() => {}),
     );
-    return answered;
+    return answered.finally(() => this.#openExports.delete(receipt));
   }
 
   #stopsOf(user) {
@@ -188,7 +198,7 @@ export class Orders {
   async #sendStop(user, order) {
     let status;
     for (const url of this.#gateways.urls) {
-      const attempt = await this.#post(url, user, order);
+      const attempt = statusOf(await this.#post(url, user, order));
       if (attempt.isGood()) {
         await this.learnStops(url); // so that an order which follows the answer can lift it
         return attempt;
@@ -213,20 +223,29 @@ export class Orders {
       if (reply.status === 401) return statusOf(reply);
       if (!reply.body.cycles?.some(Boolean)) continue;
       const label = order.namesPrevious
-        ? await this.#previousAt(url, user, order)
+        ? receipt.exportLabel
         : labelFor(order, receipt, reply.body.cycles);
-      if (!label) continue;
+      if (!label) break;
       if (isOverdue(receipt)) return StatusCodes.BadServerTooBusy;
-      status = await this.#post(url, user, { ...order, body: { ...order.body, ...label } });
+      const answer = await this.#post(url, user, { ...order, body: { ...order.body, ...label } });
+      if (order.namesPrevious) await this.#followOwnExport(user, label, answer);
+      status = statusOf(answer);
       if (status !== StatusCodes.BadNotSupported) break; // else this one is of an earlier build
     }
     return status;
   }
 
-  /** An export limit has no expiry. It names the one before, so it cannot replace a newer one. */
-  async #previousAt(url, user, { path }) {
-    const { status, body } = await this.#gateways.callAt(url, path, { token: user.token });
-    return status === 200 ? { if_order: body.order } : undefined;
+  /**
+   * An export limit has no expiry. It names the one before, so it cannot replace a newer one. But a
+   * session's next limit is meant to replace its last, even if it came before that was answered.
+   */
+  async #followOwnExport(user, replaced, { url, status, body }) {
+    if (status !== 0) await this.#known.refresh(url);
+    if (status !== 200) return;
+    for (const [receipt, its] of this.#openExports) {
+      const isNext = its === user && receipt.exportLabel?.if_order === replaced.if_order;
+      if (isNext) receipt.exportLabel = { if_order: body.order };
+    }
   }
 
   async #post(url, user, { path, body }) {
@@ -235,7 +254,7 @@ export class Orders {
     const status = statusOf(reply);
     // A status code has no room for the gateway's sentence.
     if (!status.isGood()) log(`${path} by ${user.name}: ${status.name}: ${reply.body.detail}`);
-    return status;
+    return reply;
   }
 }
 

@@ -9,6 +9,7 @@ import { log } from "./messages.js";
 const next_gateway_after_ms = 500;
 const stale_after_ms = 1000; // leaves time to fail over first
 const tick_ms = 100;
+const comparison_period_ms = 1000;
 
 /** Of the events that arrive together, only the last: each frame is complete in itself. */
 async function* newestEvents(response) {
@@ -53,6 +54,15 @@ export class LiveStream extends EventEmitter {
     }
   }
 
+  async #leaveIfAnotherHearsMore(url, connection) {
+    for (;;) {
+      await sleep(comparison_period_ms);
+      if (connection.signal.aborted) return;
+      const best = await this.#gateways.preferBestInformed(url, this.#token);
+      if (best !== url) return connection.abort("another hears more turbines");
+    }
+  }
+
   /** Returns why this gateway will no longer do. */
   async #follow(url) {
     const connection = new AbortController();
@@ -66,6 +76,7 @@ export class LiveStream extends EventEmitter {
       if (now_ms - lastFrame_ms > next_gateway_after_ms) connection.abort("it is silent or late");
       if (now_ms - lastReport_ms > stale_after_ms) connection.abort("it hears no turbine");
     });
+    this.#leaveIfAnotherHearsMore(url, connection);
     try {
       const response = await this.#gateways.open(url, "/stream", { token: this.#token, signal });
       if (response.statusCode === 401) return "it refuses the bridge's token";

@@ -33,6 +33,13 @@ const ifHeard = (read) => (frame, turbine) =>
 const ifMeasured = (read) => (frame, turbine) =>
   frame.turbines.condition[turbine] === "silent" ? null : ifHeard(read)(frame, turbine);
 
+/** One replica that is cut off may miss a lock, and so may a unit that has just cold-started. */
+function isLocked(frame, turbine) {
+  if (frame.turbines.run[turbine] === null) return null;
+  if (frame.locked?.includes(turbine)) return true;
+  return !frame.locked || frame.awaiting_locks?.includes(turbine) ? null : false;
+}
+
 const stopOf = (frame, turbine) => frame.stops.find((stop) => stop.turbine === turbine);
 
 const setpoint = (name) => ({
@@ -88,7 +95,7 @@ export const turbineTags = {
   Locked: {
     type: Boolean,
     about: "It has a maintenance lock",
-    read: ifHeard((frame, turbine) => frame.locked?.includes(turbine)),
+    read: ifHeard(isLocked),
   },
   Replicas: {
     type: Int32,

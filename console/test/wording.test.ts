@@ -2,12 +2,8 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import type { Progress } from "../src/orders/orders";
+import "./page";
 
-// The console's modules read the page's address and token as they load.
-Object.assign(globalThis, {
-  location: { origin: "http://localhost" },
-  sessionStorage: { getItem: () => null, removeItem: () => {} },
-});
 const { verdictOn } = await import("../src/orders/wording");
 
 it("gives a conflict's present value in a sentence of its own after the gateway's advice", () => {

@@ -2,19 +2,21 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
+import { Gateways } from "../gateways.js";
 import { Orders } from "../orders.js";
 import { farmMethods, turbineMethods, turbineTags } from "../tags.js";
 
 class HeldGateways {
   urls = ["first"];
   stop = "1:0";
+  exportOrder = "7-1";
   posts = [];
 
   async callAt(_, path, { body }) {
     if (path === "/cycles") return { status: 200, body: { cycles: [9], known_stops: [this.stop] } };
-    if (!body) return { status: 200, body: { order: "7-1" } };
-    await new Promise((answer) => this.posts.push({ body, answer }));
-    return { status: 200, body: {} };
+    if (!body) return { status: 200, body: { order: this.exportOrder } };
+    const given = await new Promise((answer) => this.posts.push({ body, answer }));
+    return { status: 200, body: given ?? {} };
   }
 
   /** No timer is involved, so whatever can be sent has been sent after a few turns. */
@@ -103,6 +105,46 @@ it("names the export limit that an order is to replace", async (test) => {
   const { gateways, give } = await bridge(test);
   give(farmMethods.LiftExportLimit.call());
   assert.deepEqual((await gateways.next()).body, { limit_w: null, if_order: "7-1" });
+});
+
+it("lets an export order replace only the one known when it was received", async (test) => {
+  const { gateways, orders, give } = await bridge(test);
+  give(farmMethods.LiftExportLimit.call());
+  gateways.exportOrder = "8-2";
+  await orders.learnStops("first");
+  assert.equal((await gateways.next()).body.if_order, "7-1");
+});
+
+it("lets a session's export order replace its last, and nobody's since", async (test) => {
+  const { gateways, give } = await bridge(test);
+  give(farmMethods.SetExportLimit.call([], 1, 1));
+  give(farmMethods.LiftExportLimit.call());
+  const first = await gateways.next();
+  gateways.exportOrder = "9-2";
+  first.answer({ order: "8-1" });
+  assert.equal((await gateways.next()).body.if_order, "8-1");
+});
+
+it("gives orders first to the gateway that hears the most turbines", async () => {
+  const unheard = { first: [0, 1], second: [1] };
+  const gateways = new Gateways({ gateways: ["first", "hung", "second"] });
+  gateways.callAt = async (url) => ({
+    body: unheard[url] ? { cycles: [9, 9], unheard: unheard[url] } : {},
+  });
+  assert.equal(await gateways.preferBestInformed("first"), "second");
+  assert.equal(gateways.urls[0], "second");
+  unheard.first = [0];
+  assert.equal(await gateways.preferBestInformed("second"), "second");
+});
+
+it("says that a turbine is not locked only if its gateway can know", () => {
+  const frame = {
+    turbines: { condition: Array(4).fill("commanded"), run: [true, false, null, false] },
+    locked: [1],
+    awaiting_locks: [3],
+  };
+  const read = [0, 1, 2, 3].map((turbine) => turbineTags.Locked.read(frame, turbine));
+  assert.deepEqual(read, [false, true, null, null]);
 });
 
 it("drops an order whose time ran out while a gateway was sought", async (test) => {

@@ -94,6 +94,11 @@ TEST_F(EveryScreen, GivesATurbineTheSameState) {
   EXPECT_EQ(status()["summary"]["states"].size(), states.size()) << "put a turbine in the new one";
 }
 
+TEST_F(EveryScreen, TellsWhichTurbinesAwaitTheirLocks) {
+  EXPECT_EQ(status()["turbines"][12]["awaits_locks"], true);
+  EXPECT_EQ(frame()["awaiting_locks"], Json::array({12}));
+}
+
 TEST_F(EveryScreen, GivesAModeOnlyToATurbineThatObeysItsUnit) {
   for (TurbineId id = 0; id < states.size(); ++id) {
     SCOPED_TRACE(states[id]);

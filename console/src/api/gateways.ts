@@ -45,6 +45,20 @@ export function moveTo(gateway: string) {
   gateways.value = [gateway, ...gateways.value.filter((other) => other !== gateway)];
 }
 
+/** A gateway that is cut off from units still answers. Gives one that hears more, if any does. */
+export async function betterInformedThan(gateway: string): Promise<string | undefined> {
+  const unheardAt = async (one: string) => {
+    const response = await callAt(one, "/cycles").catch(() => undefined);
+    const body: Partial<Schema<"Cycles">> = (await response?.json().catch(() => ({}))) ?? {};
+    return body.cycles?.some(Boolean) ? (body.unheard?.length ?? 0) : Infinity;
+  };
+  const own = await unheardAt(gateway);
+  const others = own === 0 ? [] : gateways.value.filter((other) => other !== gateway);
+  const counts = await Promise.all(others.map(unheardAt));
+  const fewest = Math.min(...counts);
+  return fewest < own ? others[counts.indexOf(fewest)] : undefined;
+}
+
 export async function fetchGateways() {
   const answer = await get<GetBody<"/api/v1/gateways">>("/gateways");
   const [first] = gateways.value;

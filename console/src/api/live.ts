@@ -6,6 +6,7 @@
 import { batch, computed, signal } from "@preact/signals";
 import { before, between, Freshness, instant, type Instant } from "./freshness";
 import {
+  betterInformedThan,
   callAt,
   failOver,
   fetchGateways,
@@ -25,6 +26,7 @@ const give_up_after_ms = 1200;
 const late_after_ms = 500; // a frame that arrives older than this is stale before the next is due
 const cut_off_for_ms = 3000;
 const tick_ms = 100;
+const comparison_period_ms = 2000;
 const cycle_offsets_period_ms = 3000;
 
 export const now = signal(instant());
@@ -141,6 +143,19 @@ class Tabs {
 
 const isRecent = (then?: Instant) => !!then && between(then, instant()) <= late_after_ms;
 
+async function leaveIfAnotherHearsMore(gateway: string, connection: AbortController) {
+  for (await sleep(comparison_period_ms); !connection.signal.aborted;) {
+    const better = await betterInformedThan(gateway);
+    if (better && !connection.signal.aborted) {
+      // It comes first once this one has been put last.
+      moveTo(better);
+      moveTo(gateway);
+      return connection.abort();
+    }
+    await sleep(comparison_period_ms);
+  }
+}
+
 /**
  * Ends when the gateway dies, hangs, falls behind, or is cut off from the array, or when another tab
  * takes over.
@@ -158,6 +173,7 @@ async function watchThrough(gateway: string, tabs: Tabs, ended: AbortSignal) {
   const watchdog = setInterval(check, tick_ms);
   // A browser may freeze a hidden tab, which would keep its connection for as long.
   document.addEventListener("freeze", () => connection.abort(), { signal: connection.signal });
+  void leaveIfAnotherHearsMore(gateway, connection);
 
   try {
     const response = await callAt(gateway, "/stream", { signal: connection.signal });

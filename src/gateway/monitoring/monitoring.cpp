@@ -17,6 +17,7 @@ Monitoring::Monitoring(Gateway& gateway, EventLoop& loop, Ledger& ledger,
       index_(setup.index),
       schedule_(setup.schedule),
       names_(setup.names),
+      locks_(setup.locks),
       cluster_(schedule_),
       alarms_(ledger, schedule_.config, names_),
       debouncer_(schedule_, alarms_.table()),
@@ -37,7 +38,7 @@ void Monitoring::advance() {
   historian_.record(std::move(batch));
   if (stream_.readers() == 0) return;
   const std::string counts = alarms_.counts(seen.clocks).dump();
-  stream_.publish(event_frame("frame", frame_json(seen, counts)));
+  stream_.publish(event_frame("frame", frame_json(seen, counts, locks_)));
 }
 
 void Monitoring::on_report(NodeId replica, const Report& report, ArrayTime sent,

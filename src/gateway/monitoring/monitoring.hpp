@@ -10,6 +10,8 @@
 
 namespace tidal::gateway {
 
+class LockTable;
+
 class Monitoring {
  public:
   struct MonitoringSetup {
@@ -17,6 +19,7 @@ class Monitoring {
     const Schedule& schedule;
     const std::filesystem::path& folder;  // for history; if empty, that is kept in memory
     const SiteNames& names;
+    const LockTable* locks = nullptr;
   };
 
   // The ledger holds the alarms, and tells which gateways are connected.
@@ -50,6 +53,7 @@ class Monitoring {
   std::uint16_t index_;
   const Schedule& schedule_;
   const SiteNames& names_;
+  const LockTable* locks_;
   bool is_webhook_failing_ = false;
   LocalTime snapshot_due_;
   Broadcast stream_;

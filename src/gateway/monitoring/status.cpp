@@ -312,11 +312,13 @@ std::optional<Version> blocked_version_from(std::string_view turbine_json) try {
   return std::nullopt;
 }
 
-std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_json) {
+std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_json,
+                       const LockTable* locks) {
   std::vector<std::string> stops;
   std::vector<std::size_t> held;
   std::vector<std::size_t> stops_often;
   std::vector<std::size_t> locked;
+  std::vector<std::size_t> awaiting_locks;
   for (std::size_t id = 0; id < snapshot.turbines.size(); ++id) {
     View turbine = snapshot.turbines[id];
     const Latch& latch = turbine.sample.feedback.latch;
@@ -326,18 +328,22 @@ std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_j
     }
     if (turbine.blocked_by != ColdStartBlock::none) held.push_back(id);
     if (turbine.stops_often) stops_often.push_back(id);
-    if (!reported_locks(turbine).empty()) locked.push_back(id);
+    const std::set<LockId> its_locks = locks != nullptr
+                                           ? locks->locks_at(static_cast<TurbineId>(id), turbine)
+                                           : reported_locks(turbine);
+    if (!its_locks.empty()) locked.push_back(id);
+    if (turbine.awaits_locks) awaiting_locks.push_back(id);
   }
   return fmt::format(R"({{"utc_ms":{},"export_limit":{},)"
                      R"("summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
                      R"("stops":[{}],"held":[{}],"stops_often":[{}],"locked":[{}],)"
-                     R"("turbines":{{{}}}}})",
+                     R"("awaiting_locks":[{}],"turbines":{{{}}}}})",
                      milliseconds_of(snapshot.clocks.utc), export_json(snapshot.export_limit),
                      to_json(snapshot.summary), snapshot.summary.power_limit_w,
                      snapshot.flow_mm_s ? std::to_string(*snapshot.flow_mm_s) : "null",
                      alarm_counts_json, fmt::join(stops, ","), fmt::join(held, ","),
                      fmt::join(stops_often, ","), fmt::join(locked, ","),
-                     fmt::join(columns_of(snapshot), ","));
+                     fmt::join(awaiting_locks, ","), fmt::join(columns_of(snapshot), ","));
 }
 
 }  // namespace tidal::gateway

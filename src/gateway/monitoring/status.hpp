@@ -42,6 +42,7 @@ std::optional<Version> blocked_version_from(std::string_view turbine_json);
 
 // One frame of the live stream: the whole array in columns, which take a fifth of the bytes of
 // /api/v1/status. A value that is not current is null.
-std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_json);
+std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_json,
+                       const LockTable* locks = nullptr);
 
 }  // namespace tidal::gateway

@@ -45,7 +45,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       passwords_(loop, setup_.hash_cost),
       locks_(loop, ledgers_.accounts(), credentials_),
       monitoring_(gateway, loop, ledgers_.accounts(),
-                  {setup_.index, setup_.schedule, setup_.folder, setup_.names}),
+                  {setup_.index, setup_.schedule, setup_.folder, setup_.names, &locks_}),
       calls_(loop),
       energy_(gateway.view(), loop, setup_.folder),
       backfill_(energy_, loop, setup_.transport, setup_.index, setup_.schedule.gateways.size()),
