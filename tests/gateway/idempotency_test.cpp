@@ -125,9 +125,9 @@ TEST_F(ABusyTurbine, LeavesAKeyGoodForALaterAttempt) {
 // A call that waited in the socket of a gateway that hung.
 class AHeldCall : public IdempotencyKeys {
  protected:
-  Pending hold(const Json& body, bool is_keyed = false) {
+  Pending hold(const Json& body, bool is_keyed = false, const std::string& action = "setpoints") {
     HttpRequest request{
-        "POST", "/api/v1/setpoints", {{"Authorization", "Bearer secret"}}, body.dump()};
+        "POST", "/api/v1/" + action, {{"Authorization", "Bearer secret"}}, body.dump()};
     if (is_keyed) request.headers.emplace_back("Idempotency-Key", "once");
     request.arrived = machines[0].array.now;
     machines[0].is_paused = hangs;
@@ -153,11 +153,32 @@ TEST_F(AHeldCall, StillStopsTheTurbineButSetsNothingElse) {
   EXPECT_THAT(sent(0, 0), testing::Each(testing::Field(&Request::change, Change{.run = false})));
 }
 
+TEST_F(AHeldCall, ThatKeepsNoExpiryIsRefusedBeforeItsRouteSeesIt) {
+  for (const char* action : {"alarms/any/shelve", "webhook", "accounts", "logbook"}) {
+    const Answered answered = await(hold({{"for_s", 60}}, /*is_keyed=*/false, action));
+    EXPECT_EQ(answered.status, 503) << action;
+    EXPECT_THAT(answered.body.value("detail", ""), testing::HasSubstr("waited too long"));
+  }
+}
+
 // Calls that come in a row are dated by the one before them, which may be long ago.
 TEST_F(AHeldCall, ThatOnlySeemsOldIsSent) {
   hangs = false;
   hold(first);
   EXPECT_TRUE(comes_to_send(0, 0));
+}
+
+TEST_F(IdempotencyKeys, AreRefusedByAChangeThatWouldApplyAgain) {
+  const std::map<std::string, Json> changes{
+      {"lock", {{"turbines", {0}}, {"reason", "divers"}}},
+      {"logbook", {{"text", "once"}}},
+      {"accounts", {{"name", "sam"}, {"role", "viewer"}, {"password", "slack water at noon"}}}};
+  for (const auto& [action, body] : changes) {
+    const Answered answered = await(post(0, body, action));
+    EXPECT_EQ(answered.status, 400) << action;
+    EXPECT_THAT(answered.body.value("detail", ""), testing::HasSubstr("Idempotency-Key"));
+  }
+  EXPECT_THAT(sent(0, 0), testing::IsEmpty());
 }
 
 TEST_F(IdempotencyKeys, AnOrderToRunThatNamesNoStopIsToldWhatToSend) {

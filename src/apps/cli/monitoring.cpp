@@ -132,9 +132,10 @@ CLI::App* add_alarm_action(CLI::App& alarms, AlarmsFlags& flags, const char* nam
   return command;
 }
 
+// It is sent once, as a second shelving would outlast an unshelving that came in between.
 void post_alarm_action(const AlarmsFlags& flags, std::string_view action, const Json& body) {
   const std::string path = fmt::format("/api/v1/alarms/{}/{}", percent_encoded(flags.id), action);
-  flags.gateway.print(flags.gateway.connect().post(path, body.dump()), alarm_page);
+  flags.gateway.print(flags.gateway.connect().send("POST", path, body.dump()), alarm_page);
 }
 
 void add_alarms_command(CLI::App& app) {

@@ -192,9 +192,11 @@ void AccountRoutes::add(Router& router, std::string_view method, std::string pat
 
 AccountRoutes::AccountRoutes(Router& router, Credentials& credentials, PasswordHasher& passwords)
     : credentials_(credentials), passwords_(passwords) {
-  router.add("POST", "/api/v1/session", AccessRole::none, &AccountRoutes::log_in, this);
+  router.add("POST", "/api/v1/session", AccessRole::none, &AccountRoutes::log_in, this)
+      .takes_repeats = true;
   router.add("GET", "/api/v1/session", AccessRole::view, &AccountRoutes::get_identity, this);
-  router.add("DELETE", "/api/v1/session", AccessRole::view, &AccountRoutes::log_out, this);
+  router.add("DELETE", "/api/v1/session", AccessRole::view, &AccountRoutes::log_out, this)
+      .takes_repeats = true;
   router.add("POST", "/api/v1/session/password", AccessRole::view, &AccountRoutes::change_password,
              this);
   add(router, "GET", "/api/v1/accounts", AccessRole::engineer, &AccountRoutes::get_accounts);

@@ -156,7 +156,8 @@ ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& lo
   ledger.subscribe(order_kind, std::bind_front(&ExportRoutes::apply_order, this));
   router.add({"GET", export_limit_path, AccessRole::view,
               [this](const Call& call) { call.respond(json_response(status_json().dump())); }});
-  router.add("POST", export_limit_path, AccessRole::operate, &ExportRoutes::post_order, this);
+  router.add("POST", export_limit_path, AccessRole::operate, &ExportRoutes::post_order, this)
+      .takes_repeats = true;
 }
 
 void ExportRoutes::post_order(const Call& call) {

@@ -112,6 +112,13 @@ void require_current(const Authenticator& authenticator) {
       1s);
 }
 
+void refuse_idempotency_key(const Call& call) {
+  if (call.header("Idempotency-Key").empty()) return;
+  throw InputError(
+      "nothing was changed, as this call keeps no Idempotency-Key, so a repeat would apply again; "
+      "send it without that header");
+}
+
 Router::Router(EventLoop& loop, const Authenticator& authenticator, AuditLog& trail,
                Origins origins)
     : loop_(loop), authenticator_(authenticator), trail_(trail), origins_(std::move(origins)) {}
@@ -191,7 +198,17 @@ void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
   origins_.admit(request);
   authorize(call, exchange);
   call.query = query_of(request.target);
+  if (route.method != "GET" && !route.takes_repeats) refuse_repeats(call);
   route.serve(call);
+}
+
+// The sender of a call that waited may since have gone to another gateway, and have ordered the
+// opposite there.
+void Router::refuse_repeats(const Call& call) const {
+  refuse_idempotency_key(call);
+  if (!is_overdue_ || !is_overdue_(call.request.arrived)) return;
+  throw HttpError(HttpStatus::service_unavailable,
+                  "nothing was changed, as the order waited too long; give it again");
 }
 
 void Router::authorize(const Call& call, const Exchange& exchange) const {

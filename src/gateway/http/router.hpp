@@ -40,6 +40,9 @@ struct Route {
   std::string path;  // as in spec/openapi.json: a segment like {name} stands for any one segment
   AccessRole required_role;
   std::function<void(const Call&)> serve;
+  // A repeat or a late copy of a call does no harm, or the route guards against it. Otherwise the
+  // router refuses a change that has an Idempotency-Key, or has waited in a gateway that hung.
+  bool takes_repeats = false;
 };
 
 // Says who is calling. accounts/credentials.hpp implements it.
@@ -67,18 +70,21 @@ class Authenticator {
 // Throws a 503 while the accounts may be out of date.
 void require_current(const Authenticator& authenticator);
 
+// For a change that cannot tell its repeat. Throws InputError if the call has that header.
+void refuse_idempotency_key(const Call& call);
+
 class Router {
  public:
   Router(EventLoop& loop, const Authenticator& authenticator, AuditLog& trail, Origins origins);
 
   // Where two routes fit a request, the one added first gets it.
-  void add(Route route) { routes_.push_back(std::move(route)); }
+  Route& add(Route route) { return routes_.emplace_back(std::move(route)); }
 
   // Like: router.add("GET", "/api/v1/summary", AccessRole::view, &Routes::get_summary, this)
   template <typename Member, typename Group>
-  void add(std::string_view method, std::string path, AccessRole required_role, Member serve,
-           Group* group) {
-    add({method, std::move(path), required_role, std::bind_front(serve, group)});
+  Route& add(std::string_view method, std::string path, AccessRole required_role, Member serve,
+             Group* group) {
+    return add({method, std::move(path), required_role, std::bind_front(serve, group)});
   }
 
   // A GET whose answer never changes.
@@ -88,6 +94,10 @@ class Router {
   }
 
   [[nodiscard]] std::span<const Route> routes() const { return routes_; }
+
+  // Says of a call's arrival whether its sender may have given up since.
+  using IsOverdue = std::function<bool(std::optional<LocalTime>)>;
+  void set_overdue_check(IsOverdue is_overdue) { is_overdue_ = std::move(is_overdue); }
 
   void handle(const HttpRequest& request, const Respond& respond);
 
@@ -117,6 +127,7 @@ class Router {
   void dispatch(Call& call, Exchange& exchange);
   void serve_route(const Route& route, Call& call, Exchange& exchange);
   void authorize(const Call& call, const Exchange& exchange) const;
+  void refuse_repeats(const Call& call) const;
   void answer(Exchange& exchange, HttpResponse response);
   void record(const AuditEvent& event, const HttpResponse& response);
 
@@ -125,6 +136,7 @@ class Router {
   AuditLog& trail_;
   Origins origins_;
   std::vector<Route> routes_;
+  IsOverdue is_overdue_;
 
   std::vector<StreamReader> readers_;
   LocalTime readers_checked_;

@@ -59,10 +59,14 @@ LockRoutes::LockRoutes(Router& router, const ArrayView& array, const EventLoop& 
       table_(table),
       restorer_(restorer) {
   router.add("GET", "/api/v1/locks", AccessRole::view, &LockRoutes::get_locks, this);
-  router.add("POST", "/api/v1/lock", AccessRole::operate, &LockRoutes::post_lock, this);
-  router.add("POST", "/api/v1/unlock", AccessRole::operate, &LockRoutes::post_unlock, this);
-  router.add("POST", "/api/v1/confirm-locks", AccessRole::engineer, &LockRoutes::post_confirmation,
-             this);
+  router.add("POST", "/api/v1/lock", AccessRole::operate, &LockRoutes::post_lock, this)
+      .takes_repeats = true;
+  router.add("POST", "/api/v1/unlock", AccessRole::operate, &LockRoutes::post_unlock, this)
+      .takes_repeats = true;
+  router
+      .add("POST", "/api/v1/confirm-locks", AccessRole::engineer, &LockRoutes::post_confirmation,
+           this)
+      .takes_repeats = true;
   dispatcher_.set_annotator(std::bind_front(&LockRoutes::name_holders, this));
 }
 
@@ -103,7 +107,9 @@ void LockRoutes::get_locks(const Call& call) const {
   call.respond(json_response(Json{{"locks", list}, {"unknown", unknown}}.dump()));
 }
 
+// Like any stop, a lock applies however long it has waited.
 void LockRoutes::post_lock(const Call& call) {
+  refuse_idempotency_key(call);
   Fields fields{call.request.body};
   Submission submission{take_turbines(fields, array_.numbers()), {.run = false}};
   const std::string own = credentials_.holder_of(call.caller);

@@ -61,8 +61,10 @@ MonitoringRoutes::MonitoringRoutes(Router& router, const ArrayView& array, Monit
   describe_schedule();
 
   router.add("GET", "/api/v1/alarms", AccessRole::view, &MonitoringRoutes::get_alarms, this);
-  router.add("POST", "/api/v1/alarms/{alarm}/acknowledge", AccessRole::operate,
-             &MonitoringRoutes::post_acknowledge, this);
+  router
+      .add("POST", "/api/v1/alarms/{alarm}/acknowledge", AccessRole::operate,
+           &MonitoringRoutes::post_acknowledge, this)
+      .takes_repeats = true;
   router.add("POST", "/api/v1/alarms/{alarm}/shelve", AccessRole::operate,
              &MonitoringRoutes::post_shelve, this);
 

@@ -73,10 +73,12 @@ OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledg
       loop_(loop),
       dispatcher_(gateway, loop),
       idempotency_(loop, ledger, std::move(keys), dispatcher_) {
+  router.set_overdue_check(std::bind_front(&Dispatcher::has_waited_too_long, &dispatcher_));
   const auto add_order = [&](const std::string& action, AccessRole least, const Parse& parse) {
-    router.add({"POST", "/api/v1/" + action, least, [=, this](const Call& call) {
-                  post_order(action, submission_in(call, parse), call);
-                }});
+    const auto serve = [=, this](const Call& call) {
+      post_order(action, submission_in(call, parse), call);
+    };
+    router.add({"POST", "/api/v1/" + action, least, serve}).takes_repeats = true;
   };
   const auto rated = [this](auto parse) {
     return [=, this](std::string_view body, const TurbineNumbers& turbines) {

@@ -130,8 +130,10 @@ LedgerRoutes::LedgerRoutes(Router& router, Ledgers& ledgers,
   router.add("GET", "/api/v1/audit", AccessRole::view, &LedgerRoutes::get_audit, this);
   router.add("GET", "/api/v1/ledgers/{ledger}", AccessRole::engineer, &LedgerRoutes::get_segment,
              this);
-  router.add("POST", "/api/v1/ledgers/{ledger}", AccessRole::engineer, &LedgerRoutes::post_segment,
-             this);
+  router
+      .add("POST", "/api/v1/ledgers/{ledger}", AccessRole::engineer, &LedgerRoutes::post_segment,
+           this)
+      .takes_repeats = true;
 }
 
 void LedgerRoutes::get_gateways(const Call& call) {
