@@ -44,6 +44,9 @@ asio::awaitable<Frame> read_frame(tcp::socket& socket, os::TcpArrival& arrival) 
 
 }  // namespace
 
+// The analyzer does not know coroutines, and so finds a null pointer inside Asio.
+// NOLINTBEGIN(clang-analyzer-core.NullDereference)
+
 struct Server::Connection {
   explicit Connection(Socket accepted) : socket(std::move(accepted)) {}
 
@@ -184,5 +187,7 @@ asio::awaitable<void> Server::take_turn() {
   asio::steady_timer timer{acceptor_.get_executor(), turn};
   co_await timer.async_wait(asio::use_awaitable);
 }
+
+// NOLINTEND(clang-analyzer-core.NullDereference)
 
 }  // namespace tidal::gateway::modbus
