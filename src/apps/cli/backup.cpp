@@ -240,6 +240,7 @@ class ValueRestore {
     restore_laws();
     for (const auto& [values, turbines] : differing("parameters")) submit(values, turbines);
     restore_setpoints(/*running=*/true);
+    confirm_the_rest();
     counts_.turbines = wanted_.size() - counts_.left_out.size();
   }
 
@@ -277,6 +278,22 @@ class ValueRestore {
         if (running && counts_.left_out.contains(turbine)) own.erase("run");
         groups[own].push_back(turbine);
       }
+    }
+    for (const auto& [values, turbines] : groups) submit(values, turbines);
+  }
+
+  // The status shows what was decided, perhaps by an earlier restore that could not save it. A unit
+  // saves its values and its law together, so one more saved change proves them all. It is a limit,
+  // which undoes no stop.
+  void confirm_the_rest() {
+    Groups groups;
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      const Json& wanted = wanted_[turbine];
+      if (!wanted.contains("setpoints") || counts_.left_out.contains(turbine)) continue;
+      if (present_[turbine].is_null() ||
+          present_[turbine].value("setpoints", Json{}) != wanted["setpoints"])
+        continue;
+      groups[Json{{"power_limit_w", wanted["setpoints"].at("power_limit_w")}}].push_back(turbine);
     }
     for (const auto& [values, turbines] : groups) submit(values, turbines);
   }

@@ -134,6 +134,8 @@ TEST_F(Accounts, ABackupIsRestoredIntoAnEmptySite) {
     return turbine["power_limit_w"] == 7'000 && turbine["run"] == false &&
            get("/api/v1/parameters")["turbines"][0]["parameters"][name] == parameter["minimum"];
   }));
+  // Its setpoints were already as in the backup. That they are saved takes an order to prove.
+  EXPECT_TRUE(eventually([&] { return get("/api/v1/turbines/0")["revision"] == 2; }));
   EXPECT_TRUE(has_audited({{"action", "account.add"}, {"subject", "ada"}}));
   tidal({"login", "ada", "--password-file", password_file});
 }
