@@ -179,6 +179,17 @@ TEST_F(Stops, ThatExpiredAreIssuedAgainUnderANewId) {
   EXPECT_THAT(results(), Ended(saved, Reason::none));
 }
 
+TEST_F(Stops, AreAllThatIsSentOfTheOrdersWhoseTurnCameWhileTheGatewayHung) {
+  gateway.submit({{0}, less_power}, now);
+  gateway.submit({{1}, {.power_limit_w = 5, .run = false}}, now);
+  now += 3s;
+  run(1ms);
+  EXPECT_THAT(results(), Ended(refused, Reason::expired));
+  EXPECT_THAT(replica(0, 0).requests, IsEmpty());
+  ASSERT_THAT(replica(1, 0).requests, SizeIs(1));
+  EXPECT_EQ(replica(1, 0).requests[0].change, stop);
+}
+
 TEST_F(Stops, AreNotIssuedAgainForever) {
   submit(stop);
   for (int issue = 0; issue < 3; ++issue) {

@@ -46,9 +46,9 @@ bool is_latched(const TurbineView& view) {
 }
 
 // A stop that is sent alone never waits for a condition. So values that have one follow it.
-bool is_sent_in_two(const Submission& submission) {
+bool is_sent_in_two(const Submission& submission, bool is_overdue) {
   return is_stop(submission.change) && !is_bare_stop(submission.change) &&
-         (!submission.seen.empty() || submission.is_overdue);
+         (!submission.seen.empty() || is_overdue);
 }
 
 bool is_keyed(const Submission& submission) {
@@ -180,6 +180,7 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
     const auto batch = static_cast<std::int64_t>(position / subrequests_per_batch);
     const LocalTime due = now + cycles(batch) / batches_per_cycle;
     Subrequest subrequest{position, due, label ? label->expiries[position] : Cycle{}};
+    subrequest.is_overdue = submission.is_overdue;
     subrequest.is_asking = label && label->asks_first;
     const bool is_new = subrequests_.emplace(key, subrequest).second;
     ensure(is_new && key.first < view_.turbines(), "a submission names a turbine wrongly");
@@ -304,7 +305,8 @@ void Gateway::conclude(Subrequests::iterator entry, const TurbineResult& result,
   if (std::exchange(subrequest.is_asking, false)) {
     if (is_remembered(result)) return finish(entry, result);
     if (is_unclaimed(pending.submission, subrequest.expiry)) leave_label(subrequest, pending);
-  } else if (result.outcome == RequestOutcome::saved && is_sent_in_two(pending.submission)) {
+  } else if (result.outcome == RequestOutcome::saved &&
+             is_sent_in_two(pending.submission, subrequest.is_overdue)) {
     subrequest.saved_stop = result;
   } else if (!is_stop(pending.submission.change) || !reissue(subrequest, pending, result, now)) {
     return finish(entry, result);
@@ -384,6 +386,10 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   if (pending.submission.label && subrequest.expiry == skip_turbine) {
     return finish(entry, {.outcome = RequestOutcome::refused, .reason = Reason::not_stopped});
   }
+  // Without a label its expiry is chosen only now, and would not count a hang since its turn came.
+  if (!pending.submission.label && now - subrequest.due > cycles(lifetime_cycles)) {
+    subrequest.is_overdue = true;
+  }
   const TurbineView view = view_.turbine(turbine, now);
   // A gateway that has just started cannot choose a start cycle until it has had a report.
   if (!pending.has_start && view.cycle != Cycle{}) choose_start(pending, now);
@@ -462,7 +468,7 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
   if (subrequest.saved_stop) {
     request.id = id_after(request.id, Successor::values);
     request.change.run.reset();
-  } else if (is_sent_in_two(pending.submission)) {
+  } else if (is_sent_in_two(pending.submission, subrequest.is_overdue)) {
     request.change = {.run = false};
   }
   if (request.change.release_stop) request.change.release_stop = view.sample.feedback.latch.since;
@@ -530,7 +536,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   const Change& change = submission.change;
   if (!is_valid(change, view_.ratings(), laws_)) return Reason::out_of_range;
   if (view_.numbers().is_retired(turbine)) return Reason::retired;
-  if (submission.is_overdue && (!is_stop(change) || subrequest.saved_stop)) return Reason::expired;
+  if (subrequest.is_overdue && (!is_stop(change) || subrequest.saved_stop)) return Reason::expired;
   const TurbineView view = view_.turbine(turbine, now);
   // A retry is sent even without a majority, since the remaining replicas may know its outcome. So
   // is a stop, while the turbine may still resume by itself.

@@ -132,8 +132,9 @@ class Gateway {
     RequestId reissued_as{};  // zero while it has the submission's id
     bool has_room = false;    // it counts against this gateway's share of the unit's queue
     int reissues = 0;
-    bool is_asking = false;                   // whether the unit remembers this keyed stop
-    bool has_left_label = false;              // it is a stop whose key could not be checked
+    bool is_overdue = false;      // see Submission; the hang may also have come before its turn
+    bool is_asking = false;       // whether the unit remembers this keyed stop
+    bool has_left_label = false;  // it is a stop whose key could not be checked
     std::optional<TurbineResult> saved_stop;  // while the values that came with it follow
   };
 
