@@ -24,7 +24,7 @@ describe("when controllers fail", () => {
         .last();
     // A late leader is replaced at any moment, so only the answer says which one was killed.
     const [answer] = await Promise.all([
-      page.waitForResponse((it) => it.url().endsWith("/demo/faults") && it.status() === 202),
+      page.waitForResponse((it) => it.url().includes("/demo/faults?") && it.status() === 202),
       button(page, "Kill the leader").click(),
     ]);
     const first = `${(await answer.json()).seats[0]}`;

@@ -99,7 +99,7 @@ describe("when gateways fail", () => {
     await page.getByLabel("New power limit").fill("110");
     array.signal("CONT", "tidal-gateway");
     await button(page, "Set power limit").click();
-    const sent = page.waitForRequest("**/setpoints");
+    const sent = page.waitForRequest("**/setpoints?*");
     await page.getByRole("dialog").getByText("410 kW").waitFor();
     await button(page, "Confirm").click();
     assert.deepEqual((await sent).postDataJSON().if_revision, [revision]);
@@ -108,7 +108,7 @@ describe("when gateways fail", () => {
   it("applies a change once, though its first answer was lost", async () => {
     const page = await loggedInPage("olga", "turbine/1");
     const first = new Promise<number>((resolve) =>
-      page.route(`${array.gateways[0]}/api/v1/setpoints`, async (route) => {
+      page.route(`${array.gateways[0]}/api/v1/setpoints?*`, async (route) => {
         resolve((await (await route.fetch()).json()).results[0].revision);
         await route.abort();
       }),
@@ -120,7 +120,7 @@ describe("when gateways fail", () => {
 
   it("calls a change unknown if no gateway answers, even though it was applied", async () => {
     const page = await loggedInPage("olga", "turbine/2");
-    await page.route("**/setpoints", (route) => route.fetch().then(() => route.abort()));
+    await page.route("**/setpoints?*", (route) => route.fetch().then(() => route.abort()));
     await setPowerLimit(page, 140);
     await panel(page, "Setpoints").getByText("140 kW").waitFor();
     await page.getByText("Unknown: no gateway answered. It may have been applied").waitFor();
@@ -128,7 +128,7 @@ describe("when gateways fail", () => {
 
   it("gets a stop through a link so slow that other changes expire on it", async () => {
     const page = await loggedInPage("olga", "turbine/3");
-    await page.route("**/setpoints", (route) => sleep(600).then(() => route.continue()));
+    await page.route("**/setpoints?*", (route) => sleep(600).then(() => route.continue()));
     await button(page, "Stop").click();
     await page.getByText(/^Applied/).waitFor();
     assert.equal((await statusOf(3)).run, false);
@@ -145,7 +145,7 @@ describe("when gateways fail", () => {
       answered++;
     });
     await eventually("the page has read the cycles", () => answered > 1);
-    const sent = page.waitForRequest("**/setpoints");
+    const sent = page.waitForRequest("**/setpoints?*");
     await setPowerLimit(page, 150);
     assert.ok((await sent).postDataJSON().expires_cycle[0] > ahead);
     await page.unrouteAll({ behavior: "wait" });

@@ -86,7 +86,7 @@ describe("at a healthy array", () => {
   it("stops without confirmation, despite an open dialog and a pending change", async () => {
     const page = await loggedInPage("olga", "turbine/2");
     await page.route(
-      "**/setpoints",
+      "**/setpoints?*",
       (route) => route.request().postData()?.includes("power") || route.continue(),
     );
     await setPowerLimit(page, 100);
@@ -122,7 +122,7 @@ describe("at a healthy array", () => {
     await drag(cell(page, 1), cell(page, 2));
     await panel(page, "Selection").getByText("Turbines 1–2").waitFor();
     await drag(page.getByLabel("New power limit"), cell(page, 5));
-    const sent = page.waitForRequest("**/setpoints");
+    const sent = page.waitForRequest("**/setpoints?*");
     await button(page, "Stop 2").click();
     assert.deepEqual((await sent).postDataJSON().turbines, [1, 2]);
   });

@@ -168,6 +168,24 @@ TEST_F(AHeldCall, ThatOnlySeemsOldIsSent) {
   EXPECT_TRUE(comes_to_send(0, 0));
 }
 
+using AResentCall = IdempotencyKeys;
+
+TEST_F(AResentCall, GetsTheFirstOnesAnswerAndIsNotServed) {
+  const auto send = [&](const std::string& name) {
+    return ask(0, {"POST",
+                   "/api/v1/setpoints?call=" + name,
+                   {{"Authorization", "Bearer secret"}},
+                   first.dump()});
+  };
+  const Pending original = send("one");
+  const Pending early_copy = send("one");
+  answer(0, 0, Outcome::on_disk);
+  ASSERT_EQ(await(original).status, 200);
+  EXPECT_EQ(await(early_copy).body, original->body);
+  EXPECT_EQ(await(send("one")).body, original->body);
+  EXPECT_NE(await(send("two")).body["id"], original->body["id"]);
+}
+
 TEST_F(IdempotencyKeys, AreRefusedByAChangeThatWouldApplyAgain) {
   const std::map<std::string, Json> changes{
       {"lock", {{"turbines", {0}}, {"reason", "divers"}}},

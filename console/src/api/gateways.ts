@@ -74,9 +74,19 @@ export interface Call {
   signal?: AbortSignal;
 }
 
-/** Rejects if the gateway does not answer, which leaves open whether it acted. */
+export const randomId = () =>
+  Array.from(crypto.getRandomValues(new Uint8Array(8)), (byte) =>
+    byte.toString(16).padStart(2, "0"),
+  ).join("");
+
+/**
+ * Rejects if the gateway does not answer, which leaves open whether it acted. The browser may send
+ * a change twice by itself, so each has a name by which the gateway knows the copy.
+ */
 export function callAt(gateway: string, path: string, call: Call = {}): Promise<Response> {
-  return fetch(`${gateway}/api/v1${path}`, {
+  const isChange = (call.method ?? "GET") !== "GET";
+  const name = isChange ? `${path.includes("?") ? "&" : "?"}call=${randomId()}` : "";
+  return fetch(`${gateway}/api/v1${path}${name}`, {
     method: call.method,
     body: call.body && JSON.stringify(call.body),
     headers: {

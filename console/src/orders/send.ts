@@ -1,7 +1,7 @@
 // Sends one change to the array, hedged over the gateways as in src/client. With an id and an
 // expiry, the change applies at most once however many gateways receive it, and a gateway that
 // hangs cannot apply it much later.
-import { callAt, gateways, sleep, type Schema } from "../api/gateways";
+import { callAt, gateways, randomId, sleep, type Schema } from "../api/gateways";
 import { cycle_ms, cycleNow, cycleOffsetOf } from "../api/live";
 import { isSettled, moreCertain, type Outcome } from "./certainty";
 
@@ -14,11 +14,6 @@ const start_lead_cycles = 18;
 // start cycle is answered only just before that cycle, so it gets longer.
 const hedge_delay_cycles = 15;
 const timed_hedge_delay_cycles = start_lead_cycles + 8;
-
-const randomId = () =>
-  Array.from(crypto.getRandomValues(new Uint8Array(8)), (byte) =>
-    byte.toString(16).padStart(2, "0"),
-  ).join("");
 
 async function ask(gateway: string, path: string, body: { turbines: readonly number[] }) {
   const forAll = (outcome: Omit<Outcome, "turbine">): Outcome[] =>

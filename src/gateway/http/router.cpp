@@ -198,8 +198,21 @@ void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
   origins_.admit(request);
   authorize(call, exchange);
   call.query = query_of(request.target);
+  if (route.method != "GET" && is_resent(call, exchange)) return;
   if (route.method != "GET" && !route.takes_repeats) refuse_repeats(call);
   route.serve(call);
+}
+
+bool Router::is_resent(Call& call, Exchange& exchange) {
+  if (exchange.caller.role == AccessRole::none || !call.query.contains("call")) return false;
+  const std::string name =
+      fmt::format("{} {} {}", exchange.secret, call.request.method, call.request.target);
+  std::optional<AuditEvent> unaudited = std::exchange(exchange.unaudited, {});
+  const std::optional<Respond> respond = resent_calls_.admit(name, call.respond);
+  if (!respond) return true;
+  exchange.unaudited = std::move(unaudited);
+  call.respond = *respond;
+  return false;
 }
 
 // The sender of a call that waited may since have gone to another gateway, and have ordered the

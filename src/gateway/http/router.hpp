@@ -11,6 +11,7 @@
 #include "gateway/http/event_loop.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/http/rate_limiter.hpp"
+#include "gateway/http/resent_calls.hpp"
 
 namespace tidal::gateway {
 
@@ -127,6 +128,7 @@ class Router {
   void dispatch(Call& call, Exchange& exchange);
   void serve_route(const Route& route, Call& call, Exchange& exchange);
   void authorize(const Call& call, const Exchange& exchange) const;
+  [[nodiscard]] bool is_resent(Call& call, Exchange& exchange);
   void refuse_repeats(const Call& call) const;
   void answer(Exchange& exchange, HttpResponse response);
   void record(const AuditEvent& event, const HttpResponse& response);
@@ -137,6 +139,7 @@ class Router {
   Origins origins_;
   std::vector<Route> routes_;
   IsOverdue is_overdue_;
+  ResentCalls resent_calls_;
 
   std::vector<StreamReader> readers_;
   LocalTime readers_checked_;
