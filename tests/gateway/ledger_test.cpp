@@ -577,6 +577,7 @@ TEST_F(ThreeGateways, DoNotDenyWhatTheOtherTwoMayHaveSaved) {
   EXPECT_EQ(call(2, "POST", "session", {{"name", "bob"}, {"password", password}}, "").status, 503);
   EXPECT_EQ(call(2, "DELETE", "tokens/" + made["id"].get<std::string>()).status, 503);
   EXPECT_EQ(call(2, "DELETE", "accounts/bob").status, 503);
+  EXPECT_EQ(call(2, "DELETE", "accounts/bob?call=1").status, 503) << "as the console names it";
   EXPECT_EQ(status_with(2, token["token"]), 401) << "it knows of the revocation";
   EXPECT_EQ(status_with(2, log_in(2, "ada")), 200);
   EXPECT_EQ(status_with(0, "a guess"), 401);

@@ -31,4 +31,8 @@ std::optional<Respond> ResentCalls::admit(const std::string& name, const Respond
   };
 }
 
+void ResentCalls::forget(const std::string& name) {
+  std::erase_if(calls_, [&](const auto& call) { return call->name == name; });
+}
+
 }  // namespace tidal::gateway

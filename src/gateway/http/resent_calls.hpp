@@ -15,6 +15,7 @@ class ResentCalls {
  public:
   // For a new `name`, what to answer that call with. None for a copy, which gets the same answer.
   std::optional<Respond> admit(const std::string& name, const Respond& respond);
+  void forget(const std::string& name);
 
  private:
   struct KnownCall {

@@ -198,28 +198,35 @@ void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
   origins_.admit(request);
   authorize(call, exchange);
   call.query = query_of(request.target);
-  if (route.method != "GET" && is_resent(call, exchange)) return;
-  if (route.method != "GET" && !route.takes_repeats) refuse_repeats(call);
-  route.serve(call);
+  if (route.method == "GET") return route.serve(call);
+  if (call.caller.role != AccessRole::none && call.query.contains("call")) {
+    return serve_unless_resent(route, call, exchange);
+  }
+  serve_change(route, call);
 }
 
-bool Router::is_resent(Call& call, Exchange& exchange) {
-  if (exchange.caller.role == AccessRole::none || !call.query.contains("call")) return false;
+void Router::serve_unless_resent(const Route& route, Call& call, Exchange& exchange) {
   const std::string name =
       fmt::format("{} {} {}", exchange.secret, call.request.method, call.request.target);
   std::optional<AuditEvent> unaudited = std::exchange(exchange.unaudited, {});
   const std::optional<Respond> respond = resent_calls_.admit(name, call.respond);
-  if (!respond) return true;
+  if (!respond) return;
   exchange.unaudited = std::move(unaudited);
   call.respond = *respond;
-  return false;
+  try {
+    serve_change(route, call);
+  } catch (const SavedEntriesNeeded&) {
+    resent_calls_.forget(name);  // or it would be taken for its own copy when it is served anew
+    throw;
+  }
 }
 
 // The sender of a call that waited may since have gone to another gateway, and have ordered the
 // opposite there.
-void Router::refuse_repeats(const Call& call) const {
+void Router::serve_change(const Route& route, const Call& call) const {
+  if (route.takes_repeats) return route.serve(call);
   refuse_idempotency_key(call);
-  if (!is_overdue_ || !is_overdue_(call.request.arrived)) return;
+  if (!is_overdue_ || !is_overdue_(call.request.arrived)) return route.serve(call);
   throw HttpError(HttpStatus::service_unavailable,
                   "nothing was changed, as the order waited too long; give it again");
 }

@@ -128,8 +128,8 @@ class Router {
   void dispatch(Call& call, Exchange& exchange);
   void serve_route(const Route& route, Call& call, Exchange& exchange);
   void authorize(const Call& call, const Exchange& exchange) const;
-  [[nodiscard]] bool is_resent(Call& call, Exchange& exchange);
-  void refuse_repeats(const Call& call) const;
+  void serve_unless_resent(const Route& route, Call& call, Exchange& exchange);
+  void serve_change(const Route& route, const Call& call) const;
   void answer(Exchange& exchange, HttpResponse response);
   void record(const AuditEvent& event, const HttpResponse& response);
 
