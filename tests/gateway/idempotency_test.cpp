@@ -38,6 +38,19 @@ class IdempotencyKeys : public Site {
     return false;
   }
 
+  // The trail is read from a real disk.
+  bool eventually_audits(int gateway, const std::string& detail, Json& entry) {
+    for (int tries = 0; tries < 500; ++tries) {
+      const Json entries = call(gateway, "GET", "audit?action=setpoints").body["entries"];
+      for (const Json& each : entries) {
+        entry = each;
+        if (each.value("detail", "").starts_with(detail)) return true;
+      }
+      std::this_thread::sleep_for(10ms);
+    }
+    return false;
+  }
+
   const std::vector<Request>& sent(int gateway, TurbineId turbine) {
     return machines[gateway].array.replica(turbine, 0).requests;
   }
@@ -184,6 +197,16 @@ TEST_F(AResentCall, GetsTheFirstOnesAnswerAndIsNotServed) {
   EXPECT_EQ(await(early_copy).body, original->body);
   EXPECT_EQ(await(send("one")).body, original->body);
   EXPECT_NE(await(send("two")).body["id"], original->body["id"]);
+}
+
+TEST_F(IdempotencyKeys, TheRepeatOfARefusedOrderIsAuditedAsRefused) {
+  const Pending order = post(0, first);
+  answer(0, 0, Outcome::conflict);
+  ASSERT_EQ(await(order).status, 409);
+  ASSERT_EQ(await(post(0, first)).status, 409);
+  Json newest;
+  ASSERT_TRUE(eventually_audits(0, "a repeat", newest));
+  EXPECT_EQ(newest["outcome"], "refused");
 }
 
 TEST_F(IdempotencyKeys, AreRefusedByAChangeThatWouldApplyAgain) {

@@ -15,6 +15,15 @@ AuditOutcome outcome_of(const Result& result) {
   return result.count(RequestOutcome::saved) > 0 ? AuditOutcome::partial : AuditOutcome::refused;
 }
 
+// A repeat saves nothing, so one of a saved order is only `done`.
+AuditResult audit_result_of_repeat(const KeyedCall& call, const HttpResponse& earlier) {
+  const Result result = result_from(*earlier.body).value_or(Result{});
+  const AuditOutcome first = outcome_of(result);
+  return {first == AuditOutcome::saved ? AuditOutcome::done : first,
+          "a repeat of request " + to_text(id_for(call.key, call.body)) +
+              ": answered as before, and not applied again: " + describe(result)};
+}
+
 Json versioned_json(const VersionedSetpoints& versioned) {
   const Version version = versioned.version;
   Json values{{"formation", version.generation.value}, {"revision", version.revision.value}};
@@ -144,9 +153,7 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
     conclude({AuditOutcome::refused, why});
   } else if (const std::optional<HttpResponse> earlier = idempotency_.earlier_answer(*keyed)) {
     respond(*earlier);
-    conclude({AuditOutcome::done, "a repeat of request " +
-                                      to_text(id_for(keyed->key, keyed->body)) +
-                                      ": answered as before, and not applied again"});
+    conclude(audit_result_of_repeat(*keyed, *earlier));
   } else {
     idempotency_.submit(*keyed, submission, done);
   }
