@@ -95,6 +95,22 @@ TEST(Spares, OneTakesOverAHostThatDoesNotReturnWithItsZone) {
   EXPECT_EQ(moves_to(6, run), 3);
 }
 
+// Some of these leaders are on the first spare.
+TEST(Spares, TheSecondIsNotUsedForOneProcessOnTheFirst) {
+  for (const int turbine : {0, 1, 2, 3, 4, 5}) {
+    const auto run = play(parse_scenario(fmt::format(R"(
+        name = "test"
+        duration_s = 9
+        array = {{ turbines = 6, hosts = 3, spares = 2, spare_after_s = 1 }}
+        event = [{{at_s = 0.5, do = "kill", target = "host:0"}},
+                 {{at_s = 5, do = "pause", target = "leader:{}", for_ms = 3000}}])",
+                                                     turbine),
+                                         "test"));
+    EXPECT_EQ(moves_to(3, run), 6) << turbine;
+    EXPECT_EQ(moves_to(4, run), 0) << turbine;
+  }
+}
+
 // Hosts 6, 7 and 8 are the spares of zones 0, 1 and 2. With slow disks, all three have candidates
 // by the time that the units can move.
 TEST(Spares, OneIsTakenFromAZoneThatTheUnitDoesNotUse) {

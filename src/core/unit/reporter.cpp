@@ -16,6 +16,14 @@ bool is_on_spare(const ReplicaContext& replica) {
   return replica.topology.is_spare(replica.topology.host);
 }
 
+// A monitor judges a host by the share of its replicas that are silent, so it must know of every
+// move. It learns those only from a unit's frames.
+bool is_move_to_be_told(const ReplicaContext& replica) {
+  constexpr std::uint64_t period_cycles = 10 * limits::report_period_cycles;
+  return replica.persister.assignment().since != Cycle{} &&
+         staggered_cycle(replica) % period_cycles == 0;
+}
+
 // A replica on a spare always reports, so that its monitor knows to keep it running.
 void report_missing_replicas(ReplicaContext& replica, const Drain& drain) {
   MissingReplicas missing{.drained = drain.replica};
@@ -24,7 +32,9 @@ void report_missing_replicas(ReplicaContext& replica, const Drain& drain) {
         std::min<std::int64_t>(replica.detector.silent_cycles(peer), UINT32_MAX));
   }
   const bool misses_one = std::ranges::max(missing.silent_cycles) >= limits::missing_after_cycles;
-  if (misses_one || is_on_spare(replica)) replica.outbox.post(replica.topology.monitors, missing);
+  if (misses_one || is_on_spare(replica) || is_move_to_be_told(replica)) {
+    replica.outbox.post(replica.topology.monitors, missing);
+  }
 }
 
 }  // namespace
