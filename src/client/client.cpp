@@ -27,6 +27,16 @@ constexpr std::int64_t drain_timeout_cycles = 400;  // the longest that a gatewa
 constexpr std::int64_t reconfiguration_timeout_cycles = 12'000;
 constexpr Duration send_timeout = 15s;  // enough to wait for a password's hash, and for two disks
 
+// How long a gateway has to say which units it hears.
+constexpr Duration survey_timeout = 500ms;
+// A gateway that is cut off may well answer sooner than the chosen one, which was just seen alive.
+constexpr Duration hedge_delay_after_choice = 2s;
+
+std::optional<std::size_t> unheard_in(const Reply& reply) {
+  const std::optional<Cycles> cycles = cycles_from(reply.body);
+  return cycles ? std::optional{cycles->unheard.size()} : std::nullopt;
+}
+
 std::string move_body(std::optional<HostId> host) {
   return host ? fmt::format(R"({{"host":{}}})", *host) : "{}";
 }
@@ -103,8 +113,15 @@ class Client::Impl {
   }
 
   awaitable<Reply> ask(std::string method, std::string path, std::string body) {
-    co_return co_await gateways_.ask(std::move(method), std::move(path), std::move(body),
-                                     hedged(cycles_.cycle_length()));
+    CallTimeouts timeouts = hedged(cycles_.cycle_length());
+    if (has_chosen_) timeouts.hedge_delay = hedge_delay_after_choice;
+    co_return co_await gateways_.ask(std::move(method), std::move(path), std::move(body), timeouts);
+  }
+
+  awaitable<void> prefer_best_informed() {
+    if (gateways_.size() == 1) co_return;
+    const CallTimeouts timeouts{hedged(cycles_.cycle_length()).hedge_delay, survey_timeout};
+    has_chosen_ = co_await gateways_.prefer_cheapest("/api/v1/cycles", timeouts, unheard_in);
   }
 
   // This call must not go to two gateways at once, so a harmless one first finds a live gateway.
@@ -116,8 +133,6 @@ class Client::Impl {
     co_return co_await gateways_.send_once(std::move(method), std::move(path), std::move(body),
                                            send_timeout);
   }
-
-  awaitable<Cycles> cycles() { return cycles_.current(); }
 
   awaitable<Result> submit(Submission submission) {
     return submit_through(gateways_, cycles_, std::move(submission));
@@ -152,10 +167,15 @@ class Client::Impl {
   GatewayPool gateways_;
   std::string place_;
   CycleEstimate cycles_{gateways_};
+  bool has_chosen_ = false;
 };
 
 Client::Client(const Access& access, std::size_t preferred)
     : impl_(std::make_unique<Impl>(access, preferred)) {}
+
+Client::Client(const Access& access, BestInformed /*tag*/) : Client(access) {
+  prefer_best_informed();
+}
 
 Client::~Client() = default;
 
@@ -179,7 +199,7 @@ Reply Client::send(std::string method, std::string path, std::string json) {
   return impl_->wait_for(impl_->send(std::move(method), std::move(path), std::move(json)));
 }
 
-void Client::prefer_best_informed() { impl_->wait_for(impl_->cycles()); }
+void Client::prefer_best_informed() { impl_->wait_for(impl_->prefer_best_informed()); }
 
 Reply Client::set_drained(HostId host, bool drained, bool force) {
   return impl_->wait_for(impl_->set_drained(host, drained, force));

@@ -59,7 +59,9 @@ class Client {
  public:
   // Prefers gateway number `preferred`, modulo how many there are. Throws InputError for a bad URL.
   explicit Client(const Access& access, std::size_t preferred = 0);
-  ~Client();  // waits until every call has been answered
+  struct BestInformed {};
+  Client(const Access& access, BestInformed tag);  // begins with `prefer_best_informed`
+  ~Client();                                       // waits until every call has been answered
 
   // Hedged calls, so `post` is only for what is safe to repeat.
   Reply get(std::string path);
@@ -74,7 +76,8 @@ class Client {
   // repeat would be a new order.
   Reply send(std::string method, std::string path, std::string json = {});
 
-  // Makes the gateway that hears the most units the first choice, for a change that needs them.
+  // Makes the gateway that hears the most units the first choice. One that is cut off from
+  // them still answers, with what it knew before.
   void prefer_best_informed();
 
   // These ask the next gateway only after the previous one has failed or timed out.

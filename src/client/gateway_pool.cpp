@@ -185,6 +185,7 @@ struct GatewayPool::CallState {
   std::deque<asio::cancellation_signal> attempts;
   std::size_t in_flight = 0;
   bool accepted = false;
+  PooledGateway* replier = nullptr;  // of the reply that `call.accept` is given
 
   asio::awaitable<void> wait_for_reply(
       steady_clock::time_point deadline = steady_clock::time_point::max()) {
@@ -208,6 +209,10 @@ GatewayPool::~GatewayPool() = default;
 
 asio::awaitable<void> GatewayPool::make(HedgedCall call) {
   CallState state{std::move(call), asio::steady_timer{executor_}};
+  co_await make_attempts(state);
+}
+
+asio::awaitable<void> GatewayPool::make_attempts(CallState& state) {
   while (!state.accepted && state.attempts.size() < gateways_.size()) {
     PooledGateway& gateway = best();
     start_attempt(gateway, state);
@@ -267,6 +272,27 @@ asio::awaitable<Reply> GatewayPool::send_once(std::string method, std::string pa
   co_return last;
 }
 
+asio::awaitable<bool> GatewayPool::prefer_cheapest(std::string path, CallTimeouts timeouts,
+                                                   CostOfReply cost_of) {
+  HedgedCall call{"GET", std::move(path), {}, {}, timeouts};
+  CallState state{std::move(call), asio::steady_timer{executor_}};
+  std::size_t lowest = SIZE_MAX;
+  PooledGateway* cheapest = nullptr;
+  state.call.accept = [&](const Reply& reply, bool /*only_attempt*/) {
+    if (const std::optional<std::size_t> cost = cost_of(reply); cost && *cost < lowest) {
+      lowest = *cost;
+      cheapest = state.replier;
+    }
+    return lowest == 0 || HttpStatus{reply.status} == HttpStatus::unauthorized;
+  };
+  co_await make_attempts(state);
+  if (cheapest == nullptr) co_return false;
+  cheapest->demoted_until = {};
+  const auto is_cheapest = [&](const PooledGateway& one) { return &one == cheapest; };
+  gateways_.splice(gateways_.begin(), gateways_, std::ranges::find_if(gateways_, is_cheapest));
+  co_return true;
+}
+
 std::size_t GatewayPool::size() const { return gateways_.size(); }
 
 void GatewayPool::demote_best() { best().demote(); }
@@ -283,6 +309,7 @@ void GatewayPool::start_attempt(PooledGateway& gateway, CallState& state) {
     --state.in_flight;
     state.timer.cancel();
     if (state.accepted) return;
+    state.replier = &gateway;
     state.accepted = state.call.accept(std::move(reply), state.attempts.size() == 1);
     gateway.demoted_until = {};
     if (!state.accepted) gateway.demote();

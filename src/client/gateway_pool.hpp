@@ -59,6 +59,12 @@ class GatewayPool {
   boost::asio::awaitable<Reply> send_once(std::string method, std::string path, std::string body,
                                           Duration timeout);
 
+  // Asks one gateway after another for `path`, until a reply costs nothing or all have been asked.
+  // The first with the cheapest reply is preferred from then on. False if no reply had a cost.
+  using CostOfReply = std::function<std::optional<std::size_t>(const Reply&)>;
+  boost::asio::awaitable<bool> prefer_cheapest(std::string path, CallTimeouts timeouts,
+                                               CostOfReply cost_of);
+
   [[nodiscard]] std::size_t size() const;
 
   // For a while, the gateway that would be asked first is asked last.
@@ -70,6 +76,7 @@ class GatewayPool {
   struct PooledGateway;
   struct CallState;
 
+  boost::asio::awaitable<void> make_attempts(CallState& state);
   PooledGateway& best();
   void start_attempt(PooledGateway& gateway, CallState& state);
 

@@ -300,6 +300,52 @@ class ForcedColdStart(InAFolder):
         self.assertIn("has not started", self.force({"state": "unheard"}, status=1).stderr)
 
 
+class ChoiceOfGateway(InAFolder):
+    def gateway(self, name, unheard, read_takes_s=0):
+        """The option for a gateway that hears all but these turbines, and knows an order `name`."""
+        self.environment["TIDAL_TOKEN"] = "secret"
+        shown = {"cycle_us": 10_000, "cycles": [7, 7], "unheard": unheard}
+        shown |= {"order": name, "rated_w": 10**6}
+
+        class Gateway(BaseHTTPRequestHandler):
+            def do_GET(self):
+                if self.path == "/api/v1/export-limit":
+                    time.sleep(read_takes_s)
+                self.answer(shown)
+
+            def do_POST(self):
+                order = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                self.answer({"taken_by": name, "if_order": order["if_order"]})
+
+            def answer(self, body):
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(json.dumps(body).encode())
+
+            def log_message(self, *_):
+                pass
+
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Gateway))
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        self.addCleanup(server.shutdown)
+        return f" --gateway http://127.0.0.1:{server.server_port}"
+
+    def answer_to(self, line):
+        return json.loads(self.tidal(line + " --json").stdout)
+
+    def test_reads_and_orders_go_to_the_one_that_hears_most(self):
+        gateways = self.gateway("cut off", [0, 1]) + self.gateway("informed", [1])
+        self.assertEqual(self.answer_to("status" + gateways)["order"], "informed")
+        self.assertEqual(
+            self.answer_to("export-limit 100kW" + gateways),
+            {"taken_by": "informed", "if_order": "informed"},
+        )
+
+    def test_one_that_is_cut_off_does_not_win_by_answering_sooner(self):
+        gateways = self.gateway("cut off", [0, 1]) + self.gateway("informed", [], read_takes_s=0.1)
+        self.assertEqual(self.answer_to("export-limit" + gateways)["order"], "informed")
+
+
 class Terminal(InAFolder):
     def test_progress_is_drawn_on_a_terminal_and_erased_and_a_pipe_gets_none(self):
         (self.folder / "calm.toml").write_text(CALM)

@@ -34,7 +34,9 @@ class GatewayFlags {
   [[nodiscard]] std::optional<std::filesystem::path> access_file() const;  // if one is used
   [[nodiscard]] gateway::Access addresses() const;                         // which may lack a token
   [[nodiscard]] gateway::Access access() const;
-  [[nodiscard]] gateway::Client connect() const { return gateway::Client{access()}; }
+  [[nodiscard]] gateway::Client connect() const {
+    return {access(), gateway::Client::BestInformed{}};
+  }
   [[nodiscard]] bool json() const { return json_; }
 
   // The page, which asks the gateways for the names when it is first made.

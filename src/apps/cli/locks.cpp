@@ -70,7 +70,6 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   if (flags.reason) body["reason"] = *flags.reason;
   if (flags.holder) body["holder"] = *flags.holder;
   const std::string order = body.dump(-1, ' ', false, Json::error_handler_t::replace);
-  client.prefer_best_informed();
   const gateway::Reply reply =
       is_locking ? send_lock(client, order) : client.send("POST", "/api/v1/unlock", order);
   const std::optional<gateway::Result> result = gateway::result_from(reply.body);
@@ -174,7 +173,6 @@ Json generations_of(gateway::Client& client, const std::vector<TurbineId>& turbi
 void confirm_locks(const LockFlags& flags) {
   gateway::Client client = flags.order.connect();
   const std::vector<TurbineId> chosen = flags.order.turbines(client);
-  client.prefer_best_informed();
   const Json request{{"turbines", chosen},
                      {"reason", *flags.reason},
                      {"if_generation", generations_of(client, chosen)}};

@@ -18,11 +18,12 @@ using Json = nlohmann::json;
 [[noreturn]] void print_forever(const GatewayFlags& flags, const std::string& path,
                                 const TextPage& render) {
   constexpr Duration period = 500ms;
-  gateway::Client client = flags.connect();
+  gateway::Client client{flags.access()};
   const bool redraws = !flags.json() && ::isatty(STDOUT_FILENO) == 1;
   for (;; std::this_thread::sleep_for(period)) {
     std::string text;
     try {
+      client.prefer_best_informed();
       text = render(body_of(client.get(path)));
     } catch (const InputError&) {
       throw;

@@ -93,7 +93,8 @@ struct SeenFlags {
 
 // Exits with 1 unless the change is saved.
 void submit_order(const OrderFlags& flags, const Change& change, const SeenFlags& seen = {}) {
-  gateway::Client client = flags.connect();
+  // A submission finds the best gateway itself, and a stop must not wait for one that hangs.
+  gateway::Client client{flags.access()};
   const std::vector<TurbineId> turbines = flags.turbines(client);
   gateway::Submission submission{turbines, change};
   if (seen.revision) submission.seen.assign(turbines.size(), Revision{*seen.revision});
