@@ -3,6 +3,10 @@
 // A restore sends them a segment at a time, and the gateways act on each as it comes. A lock or an
 // export limit from long ago would then reach the turbines, and stay there, if its ending came late
 // or the restore broke off before it. So those are not sent at all.
+//
+// Of two accounts with one name, or two settings of the webhook, the higher stamp wins. Ticks that
+// a wrong clock has put ahead go back when the gateways lose their disks, so a backup could outrank
+// what was saved since. Such entries are first repeated with a stamp above the backup's.
 #pragma once
 
 #include "gateway/export_limit/routes.hpp"
@@ -10,19 +14,28 @@
 
 namespace tidal::gateway {
 
+// Of each account's name and of the webhook, the entry with the highest stamp.
+struct LatestEntries {
+  struct Entry {
+    LamportStamp stamp;
+    LedgerRow row;
+  };
+
+  void add(const LogSegment& segment);
+
+  std::map<std::string, Entry> by_subject;
+};
+
 class BackupHistory {
  public:
   // Give it every segment, in the backup's order, before asking it anything.
-  void add(const LogSegment& segment) {
-    orders_.add(segment);
-    ledger_.take(segment);
-  }
+  void add(const LogSegment& segment);
 
   // Takes out the locks that have ended, and the export orders that have been replaced.
-  void drop_past(LogSegment& segment) const {
-    orders_.drop_replaced(segment);
-    locks_.drop_ended(segment);
-  }
+  void drop_past(LogSegment& segment) const;
+
+  // A new log that repeats those of the gateways' entries which the backup would wrongly outrank.
+  [[nodiscard]] LogSegment repeats_of(const LatestEntries& at_gateways, UtcTime now) const;
 
   [[nodiscard]] const KnownExportOrders& orders() const { return orders_; }
 
@@ -41,6 +54,8 @@ class BackupHistory {
   Credentials credentials_{loop_, ledger_, "never presented"};
   LockTable locks_{loop_, ledger_, credentials_};
   KnownExportOrders orders_;
+  LatestEntries latest_;
+  VersionVector versions_;
 };
 
 }  // namespace tidal::gateway

@@ -437,10 +437,23 @@ void check_rights(gateway::Client& client, const BackupFlags& flags) {
   }
 }
 
+void keep_later_entries(gateway::Client& client, const gateway::BackupHistory& history) {
+  gateway::LatestEntries at_gateways;
+  BackupCounts unused;
+  copy_ledger(
+      client, "accounts", [&](const Json& line) { at_gateways.add(line.at("stretch")); }, unused);
+  const auto now = std::chrono::floor<UtcTime::duration>(std::chrono::system_clock::now());
+  const gateway::LogSegment repeats = history.repeats_of(at_gateways, now);
+  if (repeats.rows.empty()) return;
+  restore_segment(client, "accounts", repeats);
+  wait_until_on_disk(client, "accounts", {{{repeats.log, repeats.through}}});
+}
+
 // Export orders rank by the cycle in which they were given, and a total loss may take the cycles
 // back. So the backup's orders could displace any other, and are left out if there is one.
 void restore_ledgers(gateway::Client& client, const std::string& file,
                      const gateway::BackupHistory& history, BackupCounts& counts) {
+  keep_later_entries(client, history);
   std::map<std::string, gateway::VersionVector> restored;
   read_backup(file, "restoring", [&](const Json& line) {
     if (!line.contains("ledger")) return;

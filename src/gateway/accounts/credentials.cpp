@@ -251,7 +251,7 @@ void Credentials::apply_account(const LedgerEntry& entry) {
     account.name = body["name"];
     account.made = entry.at;
     account.adds_id = body.value("apart", false);
-    account.made_stamp = entry.stamp;
+    account.made_stamp = std::max(account.made_stamp, entry.stamp);  // a restore may repeat it
   }
   if (body.contains("role")) apply_role(account, entry);
   const Json after = body.value("after_reset", Json{entry.stamp.tick, entry.stamp.log});

@@ -10,7 +10,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr const char* settings_kind = "webhook";
 constexpr const char* message_kind = "webhook_message";
 constexpr const char* attempt_kind = "webhook_attempt";
 constexpr const char* handled_kind = "webhook_handled";
@@ -80,7 +79,7 @@ Webhook::Webhook(EventLoop& loop, Ledger& ledger, Monitoring& monitoring, std::u
       monitoring_(monitoring),
       gateway_(gateway),
       transport_(std::move(transport)) {
-  ledger.subscribe(settings_kind, std::bind_front(&Webhook::apply_settings, this));
+  ledger.subscribe(webhook_settings_kind, std::bind_front(&Webhook::apply_settings, this));
   ledger.subscribe(message_kind, std::bind_front(&Webhook::apply_message, this));
   ledger.subscribe(attempt_kind, std::bind_front(&Webhook::apply_attempt, this));
   ledger.subscribe(handled_kind, std::bind_front(&Webhook::apply_handled, this));
@@ -281,7 +280,7 @@ void Webhook::configure(const WebhookSettings& settings, const Ledger::Settled& 
                   {"priority", settings.priority},
                   {"since_utc_ms", milliseconds_of(since)},
                   {"gateway", gateway_}};
-  ledger_.append(settings_kind, body, forever, settled);
+  ledger_.append(webhook_settings_kind, body, forever, settled);
 }
 
 // A test that gets through ends the back-off, so that whatever waits is sent at once.

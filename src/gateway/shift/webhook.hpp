@@ -19,6 +19,8 @@
 
 namespace tidal::gateway {
 
+inline constexpr const char* webhook_settings_kind = "webhook";  // of their entries in the ledger
+
 struct WebhookSettings {
   // Empty while it is off. Gain: alarms reach people who are not at a console; in one trial, 24
   // stops and two lost hosts made one message, 7 s after the fault. Off, because only the site can

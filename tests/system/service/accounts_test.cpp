@@ -259,6 +259,45 @@ TEST_F(Accounts, ARestoreSendsNoLockThatHasEndedAndNoExportOrderThatWasReplaced)
   EXPECT_EQ(restored, (Json{row(2, "lock", lock), rows[2], ending}));
 }
 
+// The backup's entries have ticks as after a wall clock that was once decades ahead.
+TEST_F(Accounts, ARestoreKeepsAnAccountAndAWebhookThatWereMadeSinceWhateverItsTicks) {
+  const auto row = [](int number, const char* kind, const Json& body) {
+    return Json{{"number", number},    {"tick", (1LL << 52U) + number},
+                {"utc_ms", 1},         {"kind", kind},
+                {"body", body.dump()}, {"expires_utc_ms", 1LL << 42U}};
+  };
+  const Json account{{"id", "old"}, {"name", "ada"}, {"role", "engineer"}};
+  const Json webhook{{"url", "http://127.0.0.1:9/old"},
+                     {"secret", ""},
+                     {"priority", 0},
+                     {"since_utc_ms", 1},
+                     {"gateway", 0}};
+  const Json rows{row(1, "account", account), row(2, "webhook", webhook)};
+  const Json segment{{"life", 7}, {"after", 0}, {"through", 2}, {"rows", rows}};
+  const auto both_have_them = [&] {
+    return std::ranges::all_of(std::array{0, 1}, [&](int gateway) {
+      const gateway::Reply reply = ask(gateway, access_.token, "/api/v1/ledgers/accounts?life=7");
+      return reply.body.find("webhook") != std::string::npos;
+    });
+  };
+  start(folder_ / "old");
+  gateway::Client{access_}.send("POST", "/api/v1/ledgers/accounts", segment.dump());
+  ASSERT_TRUE(eventually(both_have_them));
+  ASSERT_THAT(get("/api/v1/webhook").dump(), HasSubstr("/old"));
+  tidal({"backup", folder_ / "backup"});
+  array_.reset();
+
+  start(folder_ / "new");
+  tidal({"account", "add", "ada", "--role", "viewer", "--password-file", password_file});
+  tidal({"webhook", "set", "http://127.0.0.1:9/new"});
+  tidal({"restore", folder_ / "backup", "--ledgers"});
+  ASSERT_TRUE(eventually(both_have_them));
+  EXPECT_TRUE(eventually([&] {
+    return get("/api/v1/accounts")["accounts"][0]["role"] == "viewer" &&
+           get("/api/v1/webhook").dump().find("/new") != std::string::npos;
+  }));
+}
+
 TEST_F(Accounts, ARestoreThatItsCallerMayNotFinishChangesNothing) {
   start(folder_ / "run");
   tidal({"account", "add", "ada", "--role", "engineer", "--password-file", password_file});

@@ -1,0 +1,58 @@
+#include "client/backup_history.hpp"
+
+#include "gateway/http/fields.hpp"
+#include "gateway/shift/webhook.hpp"
+
+namespace tidal::gateway {
+
+using Json = nlohmann::json;
+
+// Of an account, only the entry that gives it its name counts here.
+void LatestEntries::add(const LogSegment& segment) {
+  for (LedgerRow row : segment.rows) {
+    std::string subject = row.kind;
+    if (row.kind == "account") {
+      const Json body = Json::parse(row.body);
+      if (!body.contains("name")) continue;
+      subject += ' ' + body["name"].get<std::string>();
+      row.body =
+          Json{{"id", body.at("id")}, {"name", body["name"]}, {"apart", body.value("apart", false)}}
+              .dump();
+    } else if (row.kind != webhook_settings_kind) {
+      continue;
+    }
+    const LamportStamp stamp{row.tick, segment.log};
+    Entry& latest = by_subject[subject];
+    if (stamp > latest.stamp) latest = {stamp, std::move(row)};
+  }
+}
+
+void BackupHistory::add(const LogSegment& segment) {
+  versions_.extend(segment);
+  latest_.add(segment);
+  orders_.add(segment);
+  ledger_.take(segment);
+}
+
+void BackupHistory::drop_past(LogSegment& segment) const {
+  orders_.drop_replaced(segment);
+  locks_.drop_ended(segment);
+}
+
+// What the gateways have may also be from an earlier backup, which its date then shows.
+LogSegment BackupHistory::repeats_of(const LatestEntries& at_gateways, UtcTime now) const {
+  LogSegment repeats{LocalLog{}.id()};
+  for (const auto& [subject, theirs] : at_gateways.by_subject) {
+    const auto found = latest_.by_subject.find(subject);
+    if (found == latest_.by_subject.end()) continue;
+    const auto& [stamp, row] = found->second;
+    if (stamp <= theirs.stamp || versions_.includes(theirs.stamp.log, theirs.row.number)) continue;
+    if (theirs.row.utc_ms < row.utc_ms && row.utc_ms <= milliseconds_of(now)) continue;
+    LedgerRow& repeat = repeats.rows.emplace_back(theirs.row);
+    repeat.number = ++repeats.through;
+    repeat.tick = stamp.tick + 1;
+  }
+  return repeats;
+}
+
+}  // namespace tidal::gateway
