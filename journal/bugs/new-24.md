@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a tester of a fix.
+
 **Showed:** The last gateway died within two seconds of a growth, and the farm stayed up to 245% over its limit.
 And when the farm grew while no gateway had the order, it stayed 44 to 49% over. Both showed in the simulator
 and on real processes.
@@ -21,7 +23,7 @@ waits until a unit of the first stage has shown whether there is a limit.
 the order, it waits until the limit is set again. An older turbine that the gateways cannot reach keeps new ones
 waiting until it is back or retired. With or without a limit, added turbines wait after a black start until one
 unit of the first stage reports, or for `tidal confirm-locks`. Their state is `awaiting_locks` in each case. The
-status and the alarm point to the export limit as a possible reason, but do not say which reason holds. A unit
+status names that reason, and a turbine of the first stage needs no order ([NEW-53](new-53.md)). A unit
 in format 10 is not held.
 
 **Attacked:** The first fix looked only at a turbine's own share. So a new turbine started though an older one

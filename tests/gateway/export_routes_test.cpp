@@ -1,4 +1,5 @@
 // The export limit through the HTTP interface, with real ledgers and scripted units.
+#include "apps/cli/status_pages.hpp"
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/site.hpp"
 
@@ -372,6 +373,37 @@ TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineStoppedWhileOnlyUnheardUnitsKn
   pass(3s);
   EXPECT_FALSE(is_let_start());
   EXPECT_EQ(status(0)["state"], "unknown");
+}
+
+// Every order has counted a turbine of the first stage, so the others' share is its own.
+TEST_F(ExportLimitOfAGrowingFarm, GivesAnOldTurbineTheOthersShareThoughNoGatewayHasTheOrder) {
+  restart_around([&] {
+    report_share(0, 248'750, ExportOrder{77});
+    for (Machine& machine : machines) {
+      machine.array.for_unit(1, [](auto& it) { it.report.awaits_locks = {true}; });
+    }
+  });
+  ASSERT_TRUE(until([&] { return !requests(1).empty(); }));
+  EXPECT_EQ(requests(1).back().change.export_share_w.value, 248'750);
+  EXPECT_THAT(machines[0].array.replica(1, 0).confirmations, testing::IsEmpty());
+  report_share(1, 248'750, ExportOrder{77});
+  EXPECT_TRUE(until([&] { return !machines[0].array.replica(1, 0).confirmations.empty(); }));
+}
+
+TEST_F(ExportLimitOfAGrowingFarm, IsNamedAsTheReasonWhyANewTurbineWaits) {
+  restart_around([&] {
+    for (const TurbineId id : every_turbine(2)) report_share(id, 248'750, ExportOrder{77});
+    grow();
+  });
+  pass(3s);
+  EXPECT_THAT(requests(2), testing::IsEmpty());
+  const Json turbine = call(0, "GET", "turbines/2").body;
+  EXPECT_EQ(turbine.value("awaits_export_limit", false), true);
+  EXPECT_THAT(turbine_page(turbine.dump(), {}), testing::HasSubstr("set the limit again"));
+  report_share(2, 165'833, ExportOrder{78});
+  for (const TurbineId id : every_turbine(2)) report_share(id, 165'833, ExportOrder{78});
+  EXPECT_TRUE(until([&] { return is_let_start(); }));
+  EXPECT_FALSE(call(0, "GET", "turbines/2").body.contains("awaits_export_limit"));
 }
 
 TEST_F(ExportLimitOfAGrowingFarm, HoldsNoTurbineBackWhereThereIsNone) {

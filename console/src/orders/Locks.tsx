@@ -87,7 +87,13 @@ export function Locks({ id, unit }: { id: number; unit: Resource<Schema<"Turbine
   );
   return (
     <Panel title="Maintenance locks" class="locks" source={unit} tools={tools}>
-      {unit.value?.awaits_locks && (
+      {unit.value?.awaits_export_limit && (
+        <p>
+          It stays stopped until it has its share of the export limit, and the older turbines have
+          theirs. If the limit is unknown, set it again.
+        </p>
+      )}
+      {unit.value?.awaits_locks && !unit.value.awaits_export_limit && (
         <p>
           It stays stopped after its cold start until every gateway has told of its locks. Bring
           back the one that is away, or have an engineer use <code>tidal confirm-locks</code>.

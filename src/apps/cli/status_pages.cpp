@@ -29,6 +29,7 @@ std::string state_remark(const Json& turbine) {
                ? fmt::format("last heard {} s ago", scaled(turbine, "age_ms", 1e3, 1))
                : "never heard";
   }
+  if (turbine.contains("awaits_export_limit")) return "kept stopped for the export limit";
   if (turbine.contains("awaits_locks")) return "kept stopped until its locks are confirmed";
   if (!turbine.value("run", true)) return "ordered to stop";
   if (turbine.value("released_stops", 0U) == 0) return "";
@@ -176,8 +177,14 @@ std::string advice_on_awaited_locks() {
   return pasteable(
       "After a cold start a turbine stays stopped until every gateway has told of its locks.\n"
       "Bring back the gateway that is away, or see `tidal confirm-locks --help`.\n"
-      "It also waits for its share of an export limit, until `tidal export-limit` is in force.\n"
       "A turbine that lists more than six locks waits until enough of them are removed.\n");
+}
+
+std::string advice_on_awaited_share() {
+  return pasteable(
+      "A turbine stays stopped until it has its share of the export limit, and the older ones\n"
+      "have theirs. See `tidal export-limit`: if that is unknown, set the limit again. If it is\n"
+      "not in force, bring back or retire the turbines that lack their shares.\n");
 }
 
 std::string event_text(const Json& event, const SiteNames& names) {
@@ -265,6 +272,12 @@ std::string array_page(std::string_view json, const SiteNames& names) {
   if (const int awaiting = states.value("awaiting_locks", 0); awaiting > 0) {
     text += fmt::format("{} awaiting locks. {}", awaiting, advice_on_awaited_locks());
   }
+  const auto unshared = std::count_if(turbines.begin(), turbines.end(), [](const Json& turbine) {
+    return turbine.contains("awaits_export_limit");
+  });
+  if (unshared > 0) {
+    text += fmt::format("{} awaiting the export limit. {}", unshared, advice_on_awaited_share());
+  }
   const auto unsaved = std::count_if(turbines.begin(), turbines.end(), [](const Json& turbine) {
     return turbine.contains("disk_failing");
   });
@@ -313,7 +326,11 @@ std::string turbine_page(std::string_view json, const SiteNames& names) {
       "replica  {:>{}}  role            epoch   decided  hash              clock us  build\n",
       "host", column_width("host", names.hosts));
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica, names);
-  if (turbine.contains("awaits_locks")) text += '\n' + advice_on_awaited_locks();
+  if (turbine.contains("awaits_export_limit")) {
+    text += '\n' + advice_on_awaited_share();
+  } else if (turbine.contains("awaits_locks")) {
+    text += '\n' + advice_on_awaited_locks();
+  }
   return turbine.contains("hold") ? text + '\n' + advice_on_blocked_start(turbine) : text;
 }
 

@@ -47,6 +47,7 @@ struct ClockReadings {
 struct TurbineNumbers {
   TurbineId count = 0;             // including the retired ones
   std::vector<TurbineId> retired;  // sorted
+  TurbineId first_stage = 0;       // so many were there before the farm grew; zero if not known
 
   [[nodiscard]] bool is_retired(TurbineId turbine) const {
     return std::ranges::binary_search(retired, turbine);
@@ -142,8 +143,9 @@ struct TurbineView {
   std::uint8_t reintegrated_replicas = 0;
   // Whether `newest` is current. If not, replicas that this gateway cannot hear may know better.
   bool has_setpoints = false;
-  bool awaits_locks = false;  // see gateway/locks/restorer.hpp
-  bool stops_often = false;   // as far as this gateway has observed
+  bool awaits_locks = false;         // see gateway/locks/restorer.hpp
+  bool awaits_export_limit = false;  // it awaits its locks, and the limit has no room for it yet
+  bool stops_often = false;          // as far as this gateway has observed
   ColdStartBlock blocked_by = ColdStartBlock::none;
   // The newest setpoints among the replicas that a forced cold start would use now.
   VersionedSetpoints best_available;
@@ -227,6 +229,10 @@ class ArrayView {
     units_[replica.unit].stops.observe(replica.index, saved.stop, arrived);
   }
 
+  void set_awaits_export_limit(TurbineId turbine, bool awaits) {
+    units_[turbine].awaits_export_limit = awaits;
+  }
+
   // Grows whenever any turbine's newest setpoints change.
   [[nodiscard]] std::uint64_t setpoint_updates() const { return setpoint_updates_; }
 
@@ -292,6 +298,7 @@ class ArrayView {
     VersionedSetpoints newest;
     std::optional<LocalTime> newest_reported;  // when a deciding replica last reported as much
     bool awaits_locks = false;
+    bool awaits_export_limit = false;
     Sample sample;
     LocalTime sample_taken;
     std::optional<std::uint32_t> released_stops;  // in the last sample that was current

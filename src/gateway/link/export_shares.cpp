@@ -30,15 +30,17 @@ Submission writing(std::int32_t share_w, ExportOrder ordinal) {
 }
 
 // An order that this gateway lacks may have reached only some units before its own gateway failed.
-// Its share goes to those that have a higher one. But a unit that has just begun with none may be
-// new to the farm, and then only the order tells how far all the shares must be lowered.
-Submission lower_share_of_newest(std::span<const TurbineView> turbines) {
+// Its share goes to those that have a higher one. Every order has counted the turbines of the first
+// stage. But a later unit that has just begun with no share may be newer than the order, and then
+// only the order tells how far all the shares must be lowered.
+Submission lower_share_of_newest(std::span<const TurbineView> turbines, TurbineId first_stage) {
   const VersionedSetpoints* newest = newest_share(turbines);
   if (newest == nullptr) return {};
   Submission submission = writing(share_w_of(*newest), newest->export_order.value);
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
-    if (turbine.awaits_locks && turbine.newest.export_order.value == ExportOrder{}) continue;
+    const bool has_had_none = turbine.newest.export_order.value == ExportOrder{};
+    if (id >= first_stage && turbine.awaits_locks && has_had_none) continue;
     if (can_be_written(turbine) && share_w_of(turbine.newest) > share_w_of(*newest) &&
         ordinal_at(turbine, newest->export_order.value) != ExportOrder{}) {
       submission.turbines.push_back(static_cast<TurbineId>(id));
@@ -159,7 +161,7 @@ void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> tu
 Submission ShareWriter::numbered_writes(std::span<const TurbineView> turbines,
                                         LocalTime now) const {
   if (is_outranked_) {
-    return now < repair_due_ ? Submission{} : lower_share_of_newest(turbines);
+    return now < repair_due_ ? Submission{} : lower_share_of_newest(turbines, numbers_.first_stage);
   }
   Submission submission = writing(share_w(), order_.ordinal);
   for (std::size_t id = 0; id < turbines.size(); ++id) {

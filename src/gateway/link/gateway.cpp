@@ -105,6 +105,7 @@ TurbineResult with_values(TurbineResult stop, const TurbineResult& values) {
 
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
                                          std::vector<Peer> peers, Laws laws) {
+  const std::vector<EarlierStage>& stages = schedule.config.earlier_stages;
   return {.self = NodeId::gateway(index),
           .schedule = schedule.timing_fingerprint,
           .cycle_length = schedule.config.timing.cycle,
@@ -113,7 +114,8 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
           .gateways = schedule.gateways.size(),
           .retired_turbines = schedule.config.retired_turbines,
           .ratings = schedule.config.ratings,
-          .laws = laws};
+          .laws = laws,
+          .first_stage = stages.empty() ? schedule.config.turbines : stages.front().turbines};
 }
 
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
@@ -131,12 +133,12 @@ Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, 
       id_key_(node_config.peers.at(0).key),
       id_count_{static_cast<std::uint64_t>(incarnation), 0},
       laws_(node_config.laws) {
-  view_.follow({node_config.turbines, node_config.retired_turbines});
+  view_.follow({node_config.turbines, node_config.retired_turbines, node_config.first_stage});
 }
 
 void Gateway::relink(const GatewayNodeConfig& node_config) {
   endpoint_.relink(node_config.peers);
-  view_.follow({node_config.turbines, node_config.retired_turbines});
+  view_.follow({node_config.turbines, node_config.retired_turbines, node_config.first_stage});
 }
 
 void Gateway::receive(Bytes bytes, LocalTime arrived) {

@@ -37,6 +37,7 @@ struct GatewayNodeConfig {
   std::vector<TurbineId> retired_turbines;
   Ratings ratings;
   Laws laws;
+  TurbineId first_stage = 0;
 };
 
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
@@ -75,6 +76,11 @@ class Gateway {
   // Tells a unit that holds its turbine after a cold start that it lacks no lock. Sent once, and
   // not while it lacks its share of the export limit, since no gateway may live to give it that.
   void confirm_locks(TurbineId turbine, GenerationId generation, LocalTime now);
+
+  // So that the status can name this reason for such a hold.
+  void set_awaits_export_limit(TurbineId turbine, bool awaits) {
+    view_.set_awaits_export_limit(turbine, awaits);
+  }
 
   // Answers each report of such a hold at once. That is right only where no ledger of locks exists.
   void set_confirms_at_once(bool at_once) { confirms_at_once_ = at_once; }

@@ -85,7 +85,10 @@ void LockRestorer::advance() {
   for (const TurbineId turbine : table_.turbines_with_open_locks()) {
     if (turbine < array_.turbines()) restore(turbine);
   }
-  for (const auto& [turbine, wait] : waits_) confirm(turbine, wait);
+  for (const auto& [turbine, wait] : waits_) {
+    gateway_.set_awaits_export_limit(turbine, awaits_export_limit(turbine, wait));
+    confirm(turbine, wait);
+  }
   confirm_blocked_units();
   std::erase_if(orders_, [&](Order& order) { return try_to_finish(order); });
 }
@@ -163,11 +166,14 @@ void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
   if (is_added(turbine) && !follow_farm(turbine)) return;
   if (!has_every_entry(wait) && !is_ordered(wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
-  if (is_of_later_stage(turbine) &&
-      (may_lack_share(turbine, wait) || awaits_lower_shares(turbine, wait))) {
-    return;
-  }
+  if (awaits_export_limit(turbine, wait)) return;
   gateway_.confirm_locks(turbine, wait.generation.id, loop_.now());
+}
+
+bool LockRestorer::awaits_export_limit(TurbineId turbine, const Wait& wait) const {
+  return gateway_.export_controller().shares().lacks_share(view_of(turbine)) ||
+         (is_of_later_stage(turbine) &&
+          (may_lack_share(turbine, wait) || awaits_lower_shares(turbine, wait)));
 }
 
 bool LockRestorer::is_of_later_stage(TurbineId turbine) const {

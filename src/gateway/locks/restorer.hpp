@@ -66,6 +66,7 @@ class LockRestorer {
   void stop_unless_ordered(TurbineId turbine);
   [[nodiscard]] bool is_added(TurbineId turbine) const;
   [[nodiscard]] bool is_of_later_stage(TurbineId turbine) const;
+  [[nodiscard]] bool awaits_export_limit(TurbineId turbine, const Wait& wait) const;
   [[nodiscard]] bool awaits_lower_shares(TurbineId turbine, const Wait& wait) const;
   [[nodiscard]] bool may_lack_share(TurbineId turbine, const Wait& wait) const;
   void confirm_blocked_units();
