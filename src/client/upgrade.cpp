@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/terminal.hpp"
+#include "config/toml_table.hpp"
 #include "gateway/http/messages.hpp"
 #include "os/clocks.hpp"
 #include "os/store.hpp"
@@ -91,13 +92,32 @@ class RollingUpgrade {
 
  private:
   void upgrade_all() {
+    restart_gateways_left_down();
     const std::map<std::uint16_t, std::string> gateways = gateways_to_upgrade();
     const std::vector<HostId> hosts = hosts_to_upgrade();
     forget_ended_drains();
-    steps_ = hosts.size() + gateways.size();
+    steps_ += hosts.size() + gateways.size();
     for (const HostId host : hosts) upgrade_host(host);
     for (const auto& [gateway, url] : gateways) upgrade_gateway(gateway, url);
     print_summary();
+  }
+
+  // It holds the gateway's URL, from its restart until it serves.
+  [[nodiscard]] std::filesystem::path note_of_restart(std::size_t gateway) const {
+    return notes_ / fmt::format("restarted-gateway-{}", gateway);
+  }
+
+  void restart_gateways_left_down() {
+    for (std::size_t gateway = 0; gateway < target_.schedule.config.gateways.size(); ++gateway) {
+      if (!exists(note_of_restart(gateway))) continue;
+      const std::string url = read_text_file(note_of_restart(gateway));
+      const bool is_named = std::ranges::count(access_.gateways, url) > 0;
+      if (is_named && !fleet_from(Client{access_.only(url)}.get(hosts_path).body)) {
+        ++steps_;
+        upgrade_gateway(static_cast<std::uint16_t>(gateway), url);
+      }
+      remove(note_of_restart(gateway));
+    }
   }
 
   // Their URLs, by number. Every gateway must have answered before anything is stopped.
@@ -232,6 +252,7 @@ class RollingUpgrade {
 
   void upgrade_gateway(std::uint16_t gateway, const std::string& url) {
     ++step_;
+    write_private_file(note_of_restart(gateway), url);
     restart("gateway", gateway, target_.schedule.config.gateways.at(gateway).ports.address);
     show_step(fmt::format("waiting for gateway {}", gateway));
     Client client{access_.only(url)};
@@ -245,6 +266,7 @@ class RollingUpgrade {
       throw UpgradeFailure(fmt::format("gateway {} does not show the entire array from {}", gateway,
                                        target_.gateway.name));
     }
+    remove(note_of_restart(gateway));
     print("upgraded", fmt::format("[{}/{}] gateway {}: serving ({})", step_, steps_, gateway,
                                   target_.gateway.name));
   }

@@ -110,20 +110,32 @@ bool is_possible(const RunInfo& info) {
          is_a_time(info.judged_from) && is_a_time(info.judged_until) && is_possible(info.ratings);
 }
 
-constexpr std::array files_of_a_run = {"records",          "data",         "report.json",
-                                       "report.html",      "commands.csv", "hashes.csv",
-                                       "setpoints.csv",    "events.csv",   "faults.csv",
-                                       "plant_faults.csv", "gaps.csv",     "late_samples.csv"};
+constexpr std::array files_of_a_run = {
+    "records",          "report.json", "report.html", "commands.csv",     "hashes.csv",
+    "setpoints.csv",    "events.csv",  "faults.csv",  "plant_faults.csv", "gaps.csv",
+    "late_samples.csv", "clocks.csv",  "moves.csv",   "restarts.csv"};
 
-void clear_earlier_run(const std::filesystem::path& run) {
-  const bool holds_an_experiment = exists(run / "run.json") && read_run_info(run).is_experiment();
+void refuse_if_present(const std::filesystem::path& path) {
+  if (!exists(path)) return;
+  throw InputError(fmt::format(
+      "{}: no simulation or drill left this; move it, or choose another --out", path.string()));
+}
+
+// Only a drill makes the folder `data`, and only a drill needs it.
+void clear_earlier_run(const std::filesystem::path& run, RunKind next) {
+  const std::optional<RunInfo> earlier =
+      exists(run / "run.json") ? std::optional{read_run_info(run)} : std::nullopt;
+  const bool holds_an_experiment = earlier && earlier->is_experiment();
+  if (holds_an_experiment && earlier->kind == RunKind::drill) {
+    remove_all(run / "data");
+  } else if (!holds_an_experiment || next == RunKind::drill) {
+    refuse_if_present(run / "data");
+  }
   for (const char* name : files_of_a_run) {
     if (holds_an_experiment) {
       remove_all(run / name);
-    } else if (exists(run / name)) {
-      throw InputError(
-          fmt::format("{}: no simulation or drill left this; move it, or choose another --out",
-                      (run / name).string()));
+    } else {
+      refuse_if_present(run / name);
     }
   }
 }
@@ -193,7 +205,7 @@ InputError unwritable(const std::filesystem::path& path) {
 void claim_run_folder(const std::filesystem::path& run, const RunInfo& info) {
   try {
     create_directories(run);
-    clear_earlier_run(run);
+    clear_earlier_run(run, info.kind);
   } catch (const std::filesystem::filesystem_error& error) {
     throw InputError(fmt::format("{}: {}; choose another --out", error.path1().string(),
                                  error.code().message()));

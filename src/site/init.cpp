@@ -62,13 +62,19 @@ std::string section_for(const std::string& machine, std::string section) {
   return section;
 }
 
+// A spare has no replica to move, but it must be reached for the stage that retires it.
+bool is_being_retired(HostId host, const ArrayConfig& config) {
+  return config.stage_in_progress && std::ranges::count(last_stage(config).retired_hosts, host) > 0;
+}
+
 std::string inventory_of(const Schedule& schedule) {
   std::string text =
       "# Written by `tidal init`, and written over by the next.\n---\ntidal:\n  hosts:\n";
   for (const std::string& address : machine_addresses(schedule.config)) {
     std::vector<std::string> parts;
     for (const ArrayPart& part : parts_of(schedule, Share::at(schedule.config, address))) {
-      const bool is_idle_host = part.kind == "host" && part.nodes.empty();
+      const bool is_idle_host = part.kind == "host" && part.nodes.empty() &&
+                                !is_being_retired(part.number, schedule.config);
       if (is_idle_host && schedule.config.hosts[part.number].role == HostRole::retired) continue;
       parts.push_back(fmt::format("{{kind: {}, number: {}}}", part.kind, part.number));
     }

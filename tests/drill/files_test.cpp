@@ -60,6 +60,16 @@ TEST_F(Folders, AnEarlierRunIsClearedAndOtherFilesStay) {
   EXPECT_TRUE(exists(out_ / "notes.txt"));
 }
 
+TEST_F(Folders, ASimulationLeavesNoDataSoThatIsNotDeletedAfterOne) {
+  rank(RunKind::simulation);
+  create_directory(out_ / "data");
+  write_text(out_ / "clocks.csv", "");
+  rank(RunKind::simulation);
+  EXPECT_FALSE(exists(out_ / "clocks.csv"));
+  EXPECT_THROW(rank(RunKind::drill), InputError);
+  EXPECT_TRUE(exists(out_ / "data"));
+}
+
 TEST_F(Folders, DataThatNoExperimentLeftIsNeverDeleted) {
   rank(RunKind::service);
   create_directory(out_ / "data");

@@ -150,6 +150,11 @@ TEST_F(SiteStage, TakesARetiredHostOutOfTheInventoryOnceItsReplicasHaveMoved) {
   const std::string begun = text_ + last_stage_toml(after({.retired_hosts = {1}}));
   EXPECT_THAT(inventory_of(begun), HasSubstr("10.0.3.2"));
   EXPECT_THAT(inventory_of(with_stage_finished(begun)), testing::Not(HasSubstr("10.0.3.2")));
+
+  // A spare has none, but must still be reached, to reload first.
+  const std::string of_spare = text_ + last_stage_toml(after({.retired_hosts = {4}}));
+  EXPECT_THAT(inventory_of(of_spare), HasSubstr("10.0.4.1"));
+  EXPECT_THAT(inventory_of(with_stage_finished(of_spare)), testing::Not(HasSubstr("10.0.4.1")));
 }
 
 TEST(AGrowth, IsNotDoneWhileANewTurbineIsInAnOlderFormat) {

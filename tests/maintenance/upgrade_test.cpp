@@ -184,6 +184,43 @@ class AnUpgrade : public testing::Test {
   std::jthread thread_;
 };
 
+// Two scripted gateways. Gateway 0 is on the old build, and its first restart leaves it down.
+TEST(AnUpgradeOfGateways, GoesOnWithOneThatAnEarlierRunLeftDown) {
+  const ScratchFolder folder;
+  TargetBuild target{{"new"}, {"new"}, plan(loopback_config(1, 3))};
+  target.schedule.config.gateways.resize(2);
+  const auto as_gateway = [&](std::uint16_t number) {
+    return [&, number](const HttpRequest&, const Respond& respond) {
+      const bool is_new = number == 1 || exists(folder / "up");
+      if (!is_new && exists(folder / "down"))
+        return respond(json_response("{}", HttpStatus::service_unavailable));
+      Fleet fleet{.gateway_build = {is_new ? "new" : "old"},
+                  .schedule = text_of(target.schedule.fingerprint),
+                  .cycle_us = 1000,
+                  .builds = {{"new"}}};
+      fleet.gateway = number;
+      respond(json_response(to_json(fleet)));
+    };
+  };
+  boost::asio::io_context io;
+  const HttpServer first{io, test_address, 0, as_gateway(0)};
+  const HttpServer second{io, test_address, 0, as_gateway(1)};
+  const std::jthread serving{[&](const std::stop_token& stop) {
+    const std::stop_callback end{stop, [&] { io.stop(); }};
+    io.run();
+  }};
+  const auto upgrade = [&](const std::string& restart) {
+    return upgrade_array(target,
+                         {.restart = fmt::format("cd {} && {}", folder.path().string(), restart),
+                          .folder = folder.path(),
+                          .json = true},
+                         {{fmt::format("http://{}:{}", test_address, second.port()),
+                           fmt::format("http://{}:{}", test_address, first.port())}});
+  };
+  EXPECT_FALSE(upgrade("touch down && false"));
+  EXPECT_TRUE(upgrade("test $TIDAL_ROLE$TIDAL_INDEX = gateway0 && touch up"));
+}
+
 TEST_F(AnUpgrade, IsRefusedWhileAnotherEngineerChangesTheSite) {
   const os::Descriptor lock = lock_site();
   EXPECT_THROW(upgrade_while({}, 0), InputError);

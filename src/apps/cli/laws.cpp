@@ -31,6 +31,15 @@ gateway::LawFacts find_law(const gateway::LawsInService& service, const std::str
   throw InputError(fmt::format("the array has no control law \"{}\"; see `tidal law list`", law));
 }
 
+std::optional<std::string> fault_of(gateway::Client& client, const gateway::LawFacts& law) {
+  if (law.faulty.empty()) return std::nullopt;
+  const std::string numbered = selection_text(law.faulty, {});
+  const std::string named = selection_text(law.faulty, fetch_names(client).turbines);
+  return pasteable(fmt::format(
+      "{} is faulty, and has stopped turbine {}{}; switch back, then `tidal restart --turbine {}`",
+      law.name, numbered, named == numbered ? "" : " (" + named + ')', named));
+}
+
 // Returns what went wrong, if anything.
 std::optional<std::string> switch_batch(gateway::Client& client, const gateway::LawSwitch& batch,
                                         Duration cycle, const std::function<void()>& show_wait) {
@@ -42,14 +51,8 @@ std::optional<std::string> switch_batch(gateway::Client& client, const gateway::
   fmt::print(stderr, "{}\n", gateway::detail_of(body_of(std::move(reply))));
   show_wait();
   std::this_thread::sleep_for(cycle * watch_cycles);
-  std::vector<TurbineId> faulty =
-      find_law(gateway::laws_from(body_of(client.get(gateway::laws_path))), batch.law).faulty;
-  if (faulty.empty()) return std::nullopt;
-  const std::string numbered = selection_text(faulty, {});
-  const std::string named = selection_text(faulty, fetch_names(client).turbines);
-  return pasteable(fmt::format(
-      "{} is faulty, and has stopped turbine {}{}; switch back, then `tidal restart --turbine {}`",
-      batch.law, numbered, named == numbered ? "" : " (" + named + ')', named));
+  return fault_of(client,
+                  find_law(gateway::laws_from(body_of(client.get(gateway::laws_path))), batch.law));
 }
 
 std::string laws_page(std::string_view laws_json, const SiteNames& names) {
@@ -70,7 +73,8 @@ std::string laws_page(std::string_view laws_json, const SiteNames& names) {
 
 // Switches one turbine, then ever larger batches, and watches each batch for a moment. It stops at
 // the first batch in which a unit does not switch or finds the law faulty. Turbines that run the
-// law already are skipped, so an interrupted rollout is simply run again.
+// law already are skipped, so an interrupted rollout is simply run again. It switches
+// none while the law is faulty anywhere.
 bool roll_out_law(gateway::Client& client, const std::string& law, std::vector<TurbineId> left,
                   const GatewayFlags& flags) {
   const gateway::LawsInService service =
@@ -83,7 +87,7 @@ bool roll_out_law(gateway::Client& client, const std::string& law, std::vector<T
   const auto show_wait = [&left, total = static_cast<double>(left.size())] {
     show_progress("switching", 1 - static_cast<double>(left.size()) / total);
   };
-  std::optional<std::string> failure;
+  std::optional<std::string> failure = fault_of(client, before);
   for (std::size_t size = 1; !left.empty() && !failure;
        size = std::min(size * batch_growth, largest_batch)) {
     const auto end = left.begin() + static_cast<std::ptrdiff_t>(std::min(size, left.size()));

@@ -109,8 +109,9 @@ Events lose_the_disks_of_a_lock(ScenarioRng& rng, Duration at) {
                 repeated(verb::OrderColdStart{}, lost + dark + 200ms),
                 repeated(verb::RestartTurbine{}, lost + dark + 300ms)};
   if (rng.chance(0.5)) {
-    events.push_back({lost + rng.one_of({0, 0, 1}) * rng.between(0ms, 1s), verb::Kill{},
-                      selectors({"plant"}), rng.log_uniform(10ms, 300ms)});
+    const Duration later = rng.between(0ms, 1s);  // two draws in one product have no fixed order
+    events.push_back({lost + rng.one_of({0, 0, 1}) * later, verb::Kill{}, selectors({"plant"}),
+                      rng.log_uniform(10ms, 300ms)});
   }
   if (rng.chance(0.3)) {  // the first steps after the cold start do not reach the turbine
     events.push_back({lost + dark, verb::Cut{selectors({"plant"}), true}, selectors({"host:all"}),

@@ -74,6 +74,8 @@ TEST_P(AFaultyLaw, StopsItsTurbineAndNothingMore) {
   EXPECT_TRUE(turbine_shows(0, "/stop/cause", "faulty_law"));
   EXPECT_TRUE(turbine_shows(0, "/law_fault", GetParam().shown));
   EXPECT_TRUE(turbine_shows(0, "/whole_replicas", 3));
+  EXPECT_THAT(tidal({"law", "rollout", law, "--all", "--untested"}, 1),
+              HasSubstr("has stopped turbine 0"));
   EXPECT_TRUE(turbine_shows(1, "/condition", "commanded"));
   EXPECT_THAT(tidal({"set", "--all", "--speed-rad-s", "1"}), HasSubstr("saved"));
 

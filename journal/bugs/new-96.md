@@ -1,0 +1,17 @@
+# NEW-96: Each repeat of a rollout that had stopped on a faulty law stopped one more turbine
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools
+
+**Showed:** A repeat skipped the turbine that the law had tripped, and switched the next. The last exited with 0, with every
+turbine stopped.
+
+**Cause:** The rollout looked for faults only after it had switched a batch.
+
+**Fix:** It looks first too, and then switches nothing and exits with 1.
+
+**Test:** `AFaultyLaw.StopsItsTurbineAndNothingMore`, and `tests/bugs/site/repro/repeated_rollout_spreads_faulty_law.py`.
+
+**Cost:** A law that is faulty at one turbine cannot be rolled out to any until that fault is cleared. The console and the API can
+still switch to it.

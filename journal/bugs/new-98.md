@@ -1,0 +1,16 @@
+# NEW-98: With the manual's reload command, a live spare could not be retired
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools
+
+**Showed:** Ansible found no such machine, and `tidal retire --host` exited with 1 at every repeat, with its stage begun.
+
+**Cause:** The inventory left out a retired host that had no replica, even before that host had reloaded.
+
+**Fix:** It keeps such a host while the stage that retires it is in progress.
+
+**Test:** `SiteStage.TakesARetiredHostOutOfTheInventoryOnceItsReplicasHaveMoved`, and
+`tests/bugs/site/repro/retire_spare_by_playbook_never_finishes.py`.
+
+**Cost:** none
