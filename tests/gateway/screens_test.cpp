@@ -99,6 +99,21 @@ TEST_F(EveryScreen, TellsWhichTurbinesAwaitTheirLocks) {
   EXPECT_EQ(frame()["awaiting_locks"], Json::array({12}));
 }
 
+TEST_F(EveryScreen, CountsAHostAsDownIfItsUnitsGoOnWithoutItThoughItReports) {
+  Snapshot seen = snapshot();
+  HostSnapshot& host = seen.hosts[0];
+  host.state = HostHealth::degraded;
+  const auto is_up_with = [&](ReplicaHealth one, ReplicaHealth other) {
+    host.replicas = {one, other};
+    Exposition out;
+    add_snapshot_metrics(out, seen);
+    return std::move(out).text().find("\ntidal_host_up{host=\"0\"} 1") != std::string::npos;
+  };
+  EXPECT_FALSE(is_up_with(ReplicaHealth::unsynchronized, ReplicaHealth::unsynchronized));
+  EXPECT_TRUE(is_up_with(ReplicaHealth::unsynchronized, ReplicaHealth::serving));
+  EXPECT_TRUE(is_up_with(ReplicaHealth::waiting, ReplicaHealth::waiting));
+}
+
 TEST_F(EveryScreen, GivesAModeOnlyToATurbineThatObeysItsUnit) {
   for (TurbineId id = 0; id < states.size(); ++id) {
     SCOPED_TRACE(states[id]);

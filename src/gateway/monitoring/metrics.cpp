@@ -88,6 +88,14 @@ void add_export_limit(Exposition& out, const ExportStatus& status) {
       .value(status.lacking.size());
 }
 
+// A host that is cut from its units still reports, and blames its clocks. They lack it all the
+// same.
+bool is_up(const HostSnapshot& host) {
+  const auto has = [&](ReplicaHealth one) { return std::ranges::count(host.replicas, one) > 0; };
+  return host.state != HostHealth::lost &&
+         (has(ReplicaHealth::serving) || !has(ReplicaHealth::unsynchronized));
+}
+
 void add_hosts(Exposition& out, std::span<const HostSnapshot> hosts) {
   const auto each = [&](std::string_view name, std::string_view help, auto figure) {
     out.metric(name, help);
@@ -98,7 +106,7 @@ void add_hosts(Exposition& out, std::span<const HostSnapshot> hosts) {
     }
   };
   each("host_up", "Whether any of its replicas is at work or, if it has none, it is reachable.",
-       [](const HostSnapshot& it) { return it.state != HostHealth::lost; });
+       is_up);
   each("host_replicas", "Replicas that it should run.",
        [](const HostSnapshot& it) { return it.replicas.size(); });
   each("host_whole_replicas", "Those that are reintegrated.", &HostSnapshot::reintegrated_replicas);
