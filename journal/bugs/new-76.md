@@ -1,4 +1,4 @@
-# NEW-76: A lost zone uses up a spare as it comes back
+# NEW-76, NEW-110: A lost zone uses up a spare as it comes back
 
 **State:** fixed
 
@@ -15,3 +15,6 @@ the spare's zone. The later loss of that zone stopped its turbine. A zone of two
 `tests/bugs/promises/repro/lost_zone_uses_up_a_spare.py`.
 
 **Cost:** A host that stays dead after such an outage gets its spare `spare_after_s` later. The two hosts of one zone get none while both are dead.
+
+**Attacked:** A tester of the fix found NEW-110: a spare that booted with its zone had not seen the outage, and took over at once. It now also waits
+from its own start (`Spares.NoneIsUsedForTheZoneThatItBootsWith`, `spare_that_boots_with_its_zone_is_used_up.py`).

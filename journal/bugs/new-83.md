@@ -1,4 +1,4 @@
-# NEW-83: A plant that was paused for 12 s or more stops every turbine
+# NEW-83, NEW-111: A plant that was paused for 12 s or more stops every turbine
 
 **State:** fixed
 
@@ -10,6 +10,9 @@
 
 **Fix:** A node that has slept for over half a second drops what is left of that backlog, if it is older than 100 ms.
 
-**Test:** `APort.DropsWhatPiledUpDuringALongSleep`, and `tests/bugs/promises/repro/paused_plant_stops_every_turbine.py`.
+**Test:** `APort.DropsWhatPiledUpDuringALongPauseWhereverThatFell`, and `tests/bugs/promises/repro/paused_plant_stops_every_turbine.py`.
 
 **Cost:** That one wake is longer, by the time that it takes to empty the socket.
+
+**Attacked:** A tester of the fix found NEW-111: a pause that began while a turbine was reading its socket was in neither wake's sleep, and that
+turbine still stopped. The sleep now counts from the start of the previous read (`plant_paused_while_it_reads_stops_a_turbine.py`).

@@ -5,6 +5,7 @@
 #include <sched.h>
 
 #include <memory>
+#include <utility>
 
 #include "os/clocks.hpp"
 #include "os/fault_injection.hpp"
@@ -40,7 +41,8 @@ class Port {
   // Hands over one wake's share of the waiting datagrams, oldest first. Returns when the first had
   // arrived, or the end of time. After a long sleep it drops the old ones beyond that share, or
   // timely frames would wait behind them for many wakes.
-  TrueTime read(Inbox& inbox, Duration slept, const auto& take) {
+  TrueTime read(Inbox& inbox, const auto& take) {
+    const TrueTime previous = std::exchange(last_read_, true_now());
     TrueTime first = TrueTime::max();
     for (int batch = 0; batch < batches_per_wake; ++batch) {
       const auto arrivals = receive(inbox);
@@ -49,7 +51,8 @@ class Port {
       if (arrivals.size() < Inbox::capacity) return first;
       ::sched_yield();  // a flood at one node must not starve the others on its core
     }
-    if (slept > long_sleep) drop_older(inbox, true_now() - longest_useful_wait, take);
+    const TrueTime now = true_now();
+    if (now - previous > long_sleep) drop_older(inbox, now - longest_useful_wait, take);
     return first;
   }
 
@@ -75,6 +78,7 @@ class Port {
   }
 
   UdpSocket socket_;
+  TrueTime last_read_;  // when it began, since a pause may fall anywhere in a wake
   Instance self_;
   const LabMemory* lab_;
   std::unique_ptr<DelayQueue> delayed_;

@@ -40,22 +40,33 @@ TEST(UdpSocket, AnOversizedDatagramIsNotMistakenForItsFirstPart) {
   EXPECT_GT(socket.receive(inbox).front().bytes.size(), limits::datagram_bytes);
 }
 
-TEST(APort, DropsWhatPiledUpDuringALongSleep) {
-  Port port{{}, any_port, nullptr};
-  const Address address = port.address();
-  const UdpSocket sender{any_port};
-  sleep_until(true_now() + 100ms);  // the kernel turns stamping on in the background
-  for (int sent = 0; sent < 1000; ++sent) sender.send(address, std::span{payload}.first(1));
-  sleep_until(true_now() + 200ms);
+TEST(APort, DropsWhatPiledUpDuringALongPauseWhereverThatFell) {
+  for (const bool is_in_read : {false, true}) {
+    Port port{{}, any_port, nullptr};
+    const UdpSocket sender{any_port};
+    const auto send = [&](std::size_t bytes) {
+      sender.send(port.address(), std::span{payload}.first(bytes));
+    };
+    const auto pause = [&] {
+      for (int sent = 0; sent < 1000; ++sent) send(1);
+      sleep_until(true_now() + 600ms);
+    };
+    Inbox inbox;
+    sleep_until(true_now() + 100ms);  // the kernel turns stamping on in the background
+    send(1);
+    port.await(true_now() + 10s);
+    port.read(inbox, [&](const ReceivedDatagram&) {
+      if (is_in_read) pause();
+    });
+    if (!is_in_read) pause();
 
-  Inbox inbox;
-  bool has_read_it = false;
-  const auto take = [&](const ReceivedDatagram& each) { has_read_it = each.bytes.size() > 1; };
-  port.read(inbox, 20s, take);
-  sender.send(address, payload);
-  port.await(true_now() + 10s);
-  port.read(inbox, 10ms, take);
-  EXPECT_TRUE(has_read_it);
+    port.read(inbox, [](const ReceivedDatagram&) {});
+    send(2);
+    port.await(true_now() + 10s);
+    std::size_t last_size = 0;
+    port.read(inbox, [&](const ReceivedDatagram& each) { last_size = each.bytes.size(); });
+    EXPECT_EQ(last_size, 2U) << is_in_read;
+  }
 }
 
 // Puts the calling thread on a network of its own, whose loopback takes packets up to this size.

@@ -84,6 +84,19 @@ TEST(Spares, NoneIsUsedForALostZoneHoweverSmallOrWhileItReturns) {
   }
 }
 
+// Host 9 is the spare, in the zone of hosts 0, 3 and 6.
+TEST(Spares, NoneIsUsedForTheZoneThatItBootsWith) {
+  const auto run = play(parse_scenario(R"(
+      name = "test"
+      duration_s = 7
+      array = { turbines = 9, hosts = 9, zones = 3, spares = 1, spare_after_s = 2 }
+      event = [{at_s = 0.5, do = "kill", target = "host:0", for_ms = 3000},
+               {at_s = 0.5, do = "kill", target = "host:9", for_ms = 3300},
+               {at_s = 0.5, do = "kill", target = ["host:3", "host:6"], for_ms = 4800}])",
+                                       "test"));
+  EXPECT_EQ(run.report.figures.moves, 0);
+}
+
 TEST(Spares, OneTakesOverAHostThatDoesNotReturnWithItsZone) {
   const auto run = play(parse_scenario(R"(
       name = "test"

@@ -471,6 +471,15 @@ TEST(ColdStartTally, DoubtsTwoSuchDisksOrOneInFormat10IfTheTurbineHasRunInAnothe
   EXPECT_FALSE(disagree({copy_in_format_10, disk_of(0, {500}), disk_of(0, {500})}, {500}));
 }
 
+TEST(ColdStartTally, BelievesAReplicaThatHasRunOnOnlyIfTheTurbineIsInItsGeneration) {
+  const ColdStartPromise other = disk_of(2, {500});
+  ColdStartPromise survivor = disk_of(3, {900}, 1);
+  survivor.has_decided = {true};
+  EXPECT_TRUE(disagree({survivor, other, other}, {500}));
+  EXPECT_TRUE(disagree({survivor, other, other}, {}));
+  EXPECT_FALSE(disagree({survivor, other, other}, {900}));
+}
+
 TEST(ColdStartTally, TakesTheNewestDiskIfTheOthersAreOnlyBehind) {
   const ColdStartPromise first = disk_of(1, {100});
   const ColdStartPromise newest = disk_of(3, {900}, 1);

@@ -112,7 +112,8 @@ bool ColdStartTally::is_best_disk_unrelated(Version durable) const {
     return disk.id == best && disk.generation == generation;
   };
   const auto vouches = [&](const Disk& disk) { return disk.has_decided && is_of_best(disk); };
-  if (std::ranges::any_of(disks_, vouches)) return false;
+  // A replica that has run on may itself have been cut off from a later history.
+  if (durable.generation == generation && std::ranges::any_of(disks_, vouches)) return false;
   const auto came_before = [&](const Disk& disk) {
     const bool is_before_raise = disk.id == GenerationId{} && disk.generation == generation;
     return is_before_raise || std::ranges::any_of(disks_, [&](const Disk& other) {

@@ -36,7 +36,8 @@ MonitorNodeConfig monitor_node_config_of(HostId spare, const Schedule& schedule,
 SpareMonitor::SpareMonitor(const MonitorNodeConfig& config, Incarnation incarnation,
                            std::span<const NodeId> on_disk, LocalTime now, Formats formats)
     : endpoint_(NodeId::monitor(config.host), incarnation, config.schedule, {}, {}, formats),
-      unheard_(on_disk.begin(), on_disk.end()) {
+      unheard_(on_disk.begin(), on_disk.end()),
+      wide_outage_seen_(now) {
   relink(config);
   for (const NodeId replica : on_disk) candidates_[replica] = now + candidacy;
 }
@@ -189,7 +190,7 @@ bool SpareMonitor::is_wide_outage(const std::map<HostId, HostEvidence>& hosts) c
 std::optional<HostId> SpareMonitor::choose(const std::map<HostId, HostEvidence>& hosts,
                                            LocalTime now) const {
   for (const auto& [host, state] : hosts) {
-    if (wide_outage_seen_ && abs(now - *wide_outage_seen_) < state.delay) continue;
+    if (abs(now - wide_outage_seen_) < state.delay) continue;
     const bool is_dead = 2 * state.silent_replicas >= state.replicas && !state.overdue.empty();
     if (is_dead && !state.drained && replacing_.value_or(host) == host) return host;
   }

@@ -75,11 +75,11 @@ class SpareMonitor {
   Endpoint endpoint_;
   std::vector<Instance> initial_instances_;  // each replica on the host that first had it
   std::vector<NodeId> gateways_;
-  std::vector<NodeId> heartbeats_;             // the gateways that are due one
-  std::map<NodeId, Received> reports_;         // by sender, and only fresh ones
-  std::map<NodeId, LocalTime> candidates_;     // until when
-  std::set<NodeId> unheard_;                   // of those on disk
-  std::optional<LocalTime> wide_outage_seen_;  // last
+  std::vector<NodeId> heartbeats_;          // the gateways that are due one
+  std::map<NodeId, Received> reports_;      // by sender, and only fresh ones
+  std::map<NodeId, LocalTime> candidates_;  // until when
+  std::set<NodeId> unheard_;                // of those on disk
+  LocalTime wide_outage_seen_;  // last, or its own start, which may have been the end of one
   std::optional<HostId> replacing_;
   std::set<NodeId> replicas_;
 };

@@ -38,7 +38,7 @@ class NodeShell {
     node.set_losing_records(records_.is_losing());
     if (controls_ != nullptr) follow_lab_clock();
     node_configs_.update(node);  // safe here, because the outbox is empty
-    first_arrival_ = port_.read(inbox, woke - advanced_at_, [&](const ReceivedDatagram& each) {
+    first_arrival_ = port_.read(inbox, [&](const ReceivedDatagram& each) {
       node.receive(each.bytes, oscillator_.read(each.at));
     });
   }
