@@ -266,6 +266,17 @@ TEST_F(ExportRoutesTest, ShowsNoLimitAndNoOutputOnceItHearsNoTurbine) {
   EXPECT_THAT(*metrics->response.body, testing::Not(HasSubstr("\ntidal_export_exceeded")));
 }
 
+TEST_F(ExportRoutesTest, ShowsNoLimitWhileItHearsOnlyReplicasThatAreCutFromTheirUnits) {
+  limit_to_half();
+  pass(2s);
+  ASSERT_EQ(status(0)["in_force"], true);
+  for_replicas(0, [](auto& it) { it.reports = it.decides = false; });
+  for (const TurbineId id : every_turbine(2)) machines[0].array.replica(id, 0).reports = true;
+  pass(2s);
+  EXPECT_EQ(status(0)["state"], "unknown");
+  EXPECT_EQ(status(0)["in_force"], false);
+}
+
 class ExportLimitOfAGrowingFarm : public ExportRoutesTest {
  protected:
   // Turbine 2 awaits its locks, in its first cold start unless it is told otherwise.
