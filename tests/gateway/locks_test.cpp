@@ -560,6 +560,42 @@ TEST_F(MaintenanceLocks, AreRestoredWhateverTheCyclesOfTheOldDisksAndOnlyThenCon
   }
 }
 
+TEST_F(MaintenanceLocks, LeaveTheirStopBehindIfTheyAreRemovedBeforeTheyAreRestored) {
+  lock(olga, "divers");
+  kill(1);
+  cold_start({1000});
+  pass(1s);
+  ASSERT_TRUE(unit().newest.setpoints.run);
+  EXPECT_EQ(post(olga, "unlock", {{"turbines", {1}}}).status, 200);
+  EXPECT_FALSE(unit().newest.setpoints.run);
+  start(1);
+  EXPECT_TRUE(decide_until([&] { return is_confirmed(); }));
+  EXPECT_FALSE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, ThatAreLostStayOnRecordUntilTheirStopIsSavedAgain) {
+  lock(olga, "divers");
+  kill(1);
+  cold_start({1000});
+  pass(1s);
+  const auto answered = begin(olga, "unlock", {{"turbines", {1}}});
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+  decide(0, 1);
+  for (int seconds = 0; seconds < 30 && answered->status == 0; ++seconds) pass(1s);
+  EXPECT_EQ(answered->body["results"][0]["outcome"], "unknown");
+  EXPECT_EQ(locks(0).size(), 1);
+}
+
+TEST_F(MaintenanceLocks, AreNotRestoredBetweenAnUnlockAndTheStopThatFollowsIt) {
+  lock(olga, "divers");
+  pass(2s);
+  cold_start({1000}, {.changed = machines[0].array.cycle()});
+  pass(500ms);
+  for (const int gateway : {0, 1}) EXPECT_THAT(requests(gateway, 1), IsEmpty());
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+}
+
 TEST_F(MaintenanceLocks, AreRestoredThoughAnotherHasLockedAndUnlockedSince) {
   lock(olga, "divers");
   pass(200ms);

@@ -37,8 +37,9 @@ std::set<LockId> added_by(const Change& change, const LockSet& locks) {
 // Whether the lock may have been restored and removed just now, and there is time to hear of that.
 bool may_await_an_unlock(const TurbineView& view) {
   const Cycle changed = view.newest.locks.value.changed;
-  return !view.newest.setpoints.run && view.newest.version.generation < changed &&
-         changed <= view.cycle && view.cycle - changed < unlock_news_cycles;
+  const bool is_kept_stopped = view.awaits_locks || !view.newest.setpoints.run;
+  return is_kept_stopped && view.newest.version.generation < changed && changed <= view.cycle &&
+         view.cycle - changed < unlock_news_cycles;
 }
 
 // It must not apply after an unlock that this gateway has not seen.

@@ -228,9 +228,36 @@ void LockRoutes::unlock(LockCall call) {
     for (const TurbineResult& one : sent.turbines) {
       *std::ranges::find(call.result.turbines, one.turbine, &TurbineResult::turbine) = one;
     }
+    stop_where_lock_was_lost(std::move(call));
+  });
+}
+
+// Disks from before a lock lack its stop too, and once its entry has ended nothing would bring that
+// back. The stop follows the unlock, which would otherwise be refused for not knowing of it.
+void LockRoutes::stop_where_lock_was_lost(LockCall call) {
+  Submission stop{.change = {.run = false}};
+  for (const TurbineResult& one : call.result.turbines) {
+    if (one.outcome != RequestOutcome::saved) continue;
+    const TurbineView view = view_of(one.turbine);
+    const bool may_be_lost =
+        view.awaits_locks ||
+        table_.lost_locks(one.turbine, view).contains(call.submission.change.unlock.value);
+    if (may_be_lost && view.newest.setpoints.run) stop.turbines.push_back(one.turbine);
+  }
+  auto finish = [this, call = std::move(call)](const Result& stopped) mutable {
+    for (const TurbineResult& each : stopped.turbines) {
+      if (each.outcome == RequestOutcome::saved) continue;
+      TurbineResult& one =
+          *std::ranges::find(call.result.turbines, each.turbine, &TurbineResult::turbine);
+      one.outcome = RequestOutcome::unknown;
+      one.reason = each.reason;
+      one.detail = "it had lost the lock and its stop, and is not known to be stopped again";
+    }
     record_unlock(call);
     conclude(std::move(call));
-  });
+  };
+  if (stop.turbines.empty()) return finish({});
+  dispatcher_.submit(std::move(stop), std::move(finish));
 }
 
 // An entry that stays open would be restored. So a lock counts as refused only once its entry has

@@ -43,6 +43,7 @@ class LockRoutes {
   void note_beginning(LockCall& call) const;
   void lock(LockCall call);
   void unlock(LockCall call);
+  void stop_where_lock_was_lost(LockCall call);
   void conclude(LockCall call);
   void on_lock_result(const std::shared_ptr<LockCall>& call);
   void record_lock(const LockCall& call);

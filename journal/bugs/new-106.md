@@ -1,0 +1,20 @@
+# NEW-106: After old disks, an unlock that comes before the lock's restoration lets the turbine start
+
+**State:** fixed
+
+**Found by:** a tester of a fix.
+
+**Showed:** A running turbine was locked. Its unit and the turbine came back from disks from before the lock, and one
+gateway was late. The holder unlocked. When that gateway returned, the turbine started with no order to run. 2 runs of 2.
+
+**Cause:** A lock's stop came back only with its restoration. The unlock ended the entry first, so the old disks' order
+to run stood.
+
+**Fix:** If an unlock is saved at a unit that has lost the lock or awaits its locks, and the unit is still ordered to
+run, the gateway stops it. Only once that stop is saved does the entry end, and the answer say `saved`.
+
+**Test:** `MaintenanceLocks.LeaveTheirStopBehindIfTheyAreRemovedBeforeTheyAreRestored`, the two after it, and
+`tests/bugs/promises/repro/unlock_before_restoration_starts_the_turbine.py`.
+
+**Cost:** Such an unlock takes a second request, which has no audit entry of its own. An unlock that is sent to a unit
+during its cold start leaves the turbine stopped even if it was never locked.
