@@ -5,6 +5,7 @@
 #   flock -n SITE/stage.lock ansible-playbook -i SITE/inventory.yml upgrade.yml -e package=$PWD/tidal.deb
 ---
 # No host that shares a unit with a drained or degraded one can be drained, so those go first.
+# So does a gateway that does not serve, or the only one that does might be restarted before it.
 - name: Find the hosts at which an earlier run stopped
   hosts: tidal
   any_errors_fatal: true
@@ -17,9 +18,28 @@
       run_once: true
       changed_when: false
 
+    - name: Note how to ask the machine's gateways
+      ansible.builtin.set_fact:
+        gateway_urls: "{{ numbers | map('extract', access.gateways) }}"
+        ask_gateway: >-
+          tidal hosts --token-file {{ (inventory_dir ~ '/gateway.token') | quote }}
+          {{ '--ca ' ~ (inventory_dir ~ '/' ~ access.authority) | quote if 'authority' in access else '' }}
+          --gateway
+      vars:
+        numbers: "{{ tidal_parts | selectattr('kind', 'eq', 'gateway') | map(attribute='number') }}"
+        access: "{{ lookup('ansible.builtin.file', inventory_dir ~ '/access.json') | from_json }}"
+
+    - name: Ask them
+      ansible.builtin.command: "{{ ask_gateway }} {{ item }}"
+      loop: "{{ gateway_urls }}"
+      register: asked
+      delegate_to: localhost
+      changed_when: false
+      failed_when: false
+
     - name: Sort the machines
       ansible.builtin.group_by:
-        key: "{{ 'unfinished' if drained or degraded else 'untouched' }}"
+        key: "{{ 'unfinished' if drained or degraded or asked.results | selectattr('rc') else 'untouched' }}"
       vars:
         numbers: "{{ tidal_parts | selectattr('kind', 'eq', 'host') | map(attribute='number') }}"
         own: "{{ (fleet.stdout | from_json).hosts | selectattr('host', 'in', numbers) }}"
@@ -93,3 +113,13 @@
       loop: "{{ ['wait', 'undrain'] | product(host_numbers) }}"
       delegate_to: localhost
       changed_when: true
+
+    - name: Wait until the machine's gateways serve
+      ansible.builtin.command: "{{ ask_gateway }} {{ item }}"
+      loop: "{{ gateway_urls }}"
+      register: served
+      until: served.rc == 0
+      retries: 30
+      delay: 2
+      delegate_to: localhost
+      changed_when: false
