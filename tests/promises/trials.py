@@ -15,11 +15,13 @@ import access_trials
 import backup_trials
 import export_trials
 import lab
+import law_trials
 import network_trials
 import opcua_trials
 import order_trials
 import outage_trials
 import site_trials
+import tool_trials
 import watch_trials
 from trial import Broken, Trial, TRIALS
 
@@ -28,7 +30,10 @@ async def play(function, site, folder, seed):
     folder.mkdir()
     site = {"turbines": 8, "hosts": 4} | site
     environment = site.pop("environment", {})
-    trial = Trial(lab.Site(folder, **site), random.Random(f"{seed} {function.__name__}"))
+    try:
+        trial = Trial(lab.Site(folder, **site), random.Random(f"{seed} {function.__name__}"))
+    except lab.CannotSetUp as error:
+        return "not set up", str(error)
     load = None
     try:
         await trial.site.up(**environment)
