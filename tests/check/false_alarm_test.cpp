@@ -76,7 +76,7 @@ TEST_F(NoFalseAlarm, ForACommandFromAReplicaThatBecameSynchronizedInADrawnOutCyc
 TEST_F(NoFalseAlarm, ForACommandThatTheTurbineDatesBeforeItsOwnCycle) {
   event(0, EventKind::unsynchronized);
   entries.back().at -= 1ms;
-  add(0, 1ms, Event{cycle, EventKind::synchronized});
+  add(0, 2ms, Event{cycle, EventKind::synchronized});  // so that the step's time excuses nothing
   fault(turbine_node_index, FaultKind::clock, 1ms);
   serve(10);
   auto& command = record<CommandRecord>(110, turbine_node_index);
