@@ -523,6 +523,24 @@ TEST_F(MaintenanceLocks, CannotHoldAnAddedTurbineWithTheOlderBuildWhichIsTherefo
   EXPECT_THAT(audited("setpoints")["detail"].get<std::string>(), HasSubstr("older build"));
 }
 
+TEST_F(MaintenanceLocks, StopNoAddedTurbineOfWhichOnlyARefusedOlderReplicaIsHeard) {
+  add_turbine([](Report&) {});
+  const auto make_old_and_empty = [&](ReplicaIndex index) {
+    ScriptedArray::Replica& replica = machines[0].array.replica(2, index);
+    replica.report = {.synchronized = true};
+    replica.report.build.formats.newest = 10;
+    replica.reports = true;
+    replica.decides = false;
+  };
+  machines[0].array.for_unit(2, [](ScriptedArray::Replica& it) { it.reports = false; });
+  make_old_and_empty(0);
+  pass(2s);
+  EXPECT_THAT(requests(0, 2), IsEmpty());
+  EXPECT_THAT(trail(0, "action=setpoints"), IsEmpty());
+  make_old_and_empty(1);
+  EXPECT_TRUE(until([&] { return !requests(0, 2).empty(); }));
+}
+
 TEST_F(MaintenanceLocks, KeepAKeyedStartFromWaitingAtAUnitThatIsAboutToColdStart) {
   lock(olga, "divers");
   block_cold_start(true);

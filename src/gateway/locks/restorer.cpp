@@ -108,16 +108,20 @@ void LockRestorer::note_waits() {
 }
 
 // It has had no change, and no replica that reports speaks the format that the array has reached.
+// One report alone shows that only if it is a member's: the unit may run well on the other two.
 bool LockRestorer::is_new_and_too_old(TurbineId turbine) const {
   if (!is_of_later_stage(turbine)) return false;
   Format spoken = 0;
+  int heard = 0;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<ReceivedReport>& received = array_.replica(turbine, index);
     if (!received || !array_.is_fresh(received, loop_.now())) continue;
     if (received->report.newest.version.revision != Revision{}) return false;
     spoken = std::max(spoken, received->report.build.formats.newest);
+    ++heard;
   }
-  return spoken != 0 && spoken < highest_format_;
+  return spoken != 0 && spoken < highest_format_ &&
+         (heard >= 2 || view_of(turbine).reintegrated_replicas > 0);
 }
 
 // Such a unit waits neither for its locks nor for a share of the export limit. The stop is sent
