@@ -62,6 +62,32 @@ TEST_F(ADrain, IsNotRolledBackByAGatewayThatHasHungSinceItOrderedIt) {
   EXPECT_TRUE(replica(0, other(0)).drain_orders.empty());
 }
 
+TEST_F(ADrain, IsNotRolledBackWhereItWasDecidedOutOfTheGatewaysSight) {
+  begin();
+  run(50ms);
+  for (const TurbineId turbine : {TurbineId{0}, TurbineId{1}}) {
+    for_unit(turbine, [](Replica& each) { each.reports = false; });
+  }
+  run(1s);
+  decide(0, own(0), other(0));
+  run(1'200ms);
+  for_unit(0, [](Replica& each) { each.reports = true; });
+  EXPECT_EQ(result_after(2s).value().outcome, DrainOutcome::unknown);
+  for (const DrainOrder& order : replica(0, 0).drain_orders) {
+    EXPECT_NE(order.seen, view(0).drain.since);
+  }
+}
+
+TEST_F(ADrain, IsNotRolledBackWhereItHasBeenRepeatedSince) {
+  begin();
+  run(50ms);
+  decide(0, own(0), other(0));
+  run(500ms);
+  decide(0, own(0), other(0));
+  EXPECT_EQ(result_after(3s).value().outcome, DrainOutcome::unknown);
+  for (const DrainOrder& order : replica(0, 0).drain_orders) EXPECT_TRUE(order.replica);
+}
+
 // A gateway's view may be out of date, and a unit that is drained already is not asked.
 class ARepeatedDrain : public ADrain {
  protected:
@@ -141,6 +167,19 @@ TEST_F(ARepeatedDrain, IsNotEndedByAnUndrainThatHasOutlivedItsTime) {
   gateway.drainer().begin(schedule.replicas_on(0), false, now - 5s);
   EXPECT_EQ(result_after(100ms).value().outcome, DrainOutcome::unknown);
   EXPECT_TRUE(replica(0, own(0)).drain_orders.empty());
+}
+
+TEST_F(ARepeatedDrain, IsNotEndedByAnUndrainThatBeganBeforeIt) {
+  gateway.drainer().begin(schedule.replicas_on(0), false, now);
+  run(200ms);
+  decide(0, own(0), other(0));
+  decide(1, {}, other(1));
+  const DrainResult result = result_after(2s).value();
+  EXPECT_EQ(result.outcome, DrainOutcome::refused);
+  EXPECT_EQ(result.obstacles.at(0).kind, ObstacleKind::superseded);
+  for (const DrainOrder& order : replica(0, 0).drain_orders) {
+    EXPECT_NE(order.seen, view(0).drain.since);
+  }
 }
 
 TEST(ADrainsAnswer, CallsHostsByTheirNames) {

@@ -107,6 +107,28 @@ TEST_F(AReconfiguration, OrdersNothingMoreOnceItsGatewayHasHung) {
   EXPECT_EQ(result.value().failures.at(0).kind, FailureKind::interrupted);
 }
 
+TEST_F(AReconfiguration, OrdersNoLawAgainAfterAChangeThatItsGatewayDidNotSee) {
+  begin({{.law = Hash{7}}});
+  run(20ms);
+  Configuration replaced = asked(0);
+  replaced.law = Hash{8};
+  for_unit(0, [](Replica& each) { each.reports = false; });
+  run(1s);
+  configure(0, replaced);
+  replica(0, 2).wanted.clear();
+  for_unit(0, [](Replica& each) { each.reports = true; });
+  const auto result = result_after(500ms);
+  EXPECT_THAT(replica(0, 2).wanted, IsEmpty());
+  EXPECT_EQ(result.value().failures.at(0).kind, FailureKind::interrupted);
+}
+
+TEST_F(AReconfiguration, GivesUpALawThatWasSwitchedBackBetweenTwoReports) {
+  begin({{.law = Hash{7}}});
+  run(100ms);
+  configure(0, view(0).configuration);
+  EXPECT_EQ(result_after(200ms).value().failures.at(0).kind, FailureKind::superseded);
+}
+
 TEST_F(AReconfiguration, IsReachedOnlyOnceTwoDisksHaveIt) {
   begin({{.law = Hash{7}}});
   run(100ms);

@@ -83,7 +83,7 @@ bool refuse(DrainJob& job, std::vector<DrainObstacle> obstacles, LocalTime now) 
 bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& orders) {
   std::vector<DrainObstacle> obstacles;
   bool looks_possible = true;
-  for (auto& [replica, ordered_against, found] : job.tasks) {
+  for (auto& [replica, ordered_against, found, made, has_lost_sight] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
     if (!found && is_deciding(view)) found = view.drain.since;
     const auto obstacle = find_obstacle(replica, found, view, job.caller);
@@ -105,7 +105,7 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
     return refuse(job, std::move(obstacles), now);
   }
 
-  for (auto& [replica, ordered_against, found] : job.tasks) {
+  for (auto& [replica, ordered_against, found, made, has_lost_sight] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
     const bool is_decided = view.drain.replica && !awaits_repeat(found, view, job.caller);
     if (!looks_possible || is_decided) continue;
@@ -116,18 +116,56 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
   return false;
 }
 
+void note_decisions(DrainJob& job, const ArrayView& array, LocalTime now) {
+  for (DrainJob::ReplicaTask& task : job.tasks) {
+    if (!task.found || task.made) continue;
+    const TurbineView view = array.turbine(task.replica.unit, now);
+    task.has_lost_sight |= !is_deciding(view);
+    if (!task.has_lost_sight && view.drain.since != task.found) task.made = view.drain.since;
+  }
+}
+
+// A rollback ends only a drain that its job found or made.
+bool may_end(const DrainJob& job, const DrainJob::ReplicaTask& task, const Drain& drain) {
+  return job.result.outcome != DrainOutcome::refused || task.found == drain.since ||
+         task.made == drain.since;
+}
+
+// A date in the future is from before the cycles went back.
+bool was_drained_within(std::int64_t cycles, NodeId replica, const TurbineView& view) {
+  const std::int64_t age_cycles = view.cycle - view.drain.since;
+  return view.drain.replica == replica.index && age_cycles >= 0 && age_cycles < cycles;
+}
+
+// `kept` are the units whose drains were not this job's to end.
+bool finish_undrain(DrainJob& job, std::vector<DrainObstacle> waiting,
+                    std::vector<DrainObstacle> kept, bool overdue) {
+  if (waiting.empty() && !kept.empty() && job.result.outcome != DrainOutcome::refused) {
+    job.result = {job.result.ticket, DrainOutcome::refused, std::move(kept)};
+  }
+  if (waiting.empty()) return true;
+  if (!overdue) return false;
+  job.result = {job.result.ticket, DrainOutcome::unknown, std::move(waiting)};
+  return true;
+}
+
 bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& orders) {
   std::vector<DrainObstacle> waiting;
   std::vector<DrainObstacle> kept;
   const bool is_rollback = job.result.outcome == DrainOutcome::refused;
+  const std::int64_t job_cycles = (now - job.since) / array.cycle_length();
   // After a hang of the gateway, an order could end a drain that was made since.
-  const bool overdue = (is_rollback && job.pace.has_hung) ||
-                       now - job.since >= array.cycle_length() * undrain_timeout_cycles;
-  for (auto& [replica, ordered_against, found] : job.tasks) {
+  const bool overdue = (is_rollback && job.pace.has_hung) || job_cycles >= undrain_timeout_cycles;
+  for (DrainJob::ReplicaTask& task : job.tasks) {
+    auto& [replica, ordered_against, found, made, has_lost_sight] = task;
     const TurbineView view = array.turbine(replica.unit, now);
     if (!job.caller.forces && is_anothers(replica, view.drain, job.caller)) {
       kept.push_back({replica.unit, ObstacleKind::other_owner, replica.index});
       if (!is_deciding(view)) waiting.push_back({replica.unit, ObstacleKind::no_answer});
+      continue;
+    }
+    if (!is_rollback && !overdue && was_drained_within(job_cycles, replica, view)) {
+      kept.push_back({replica.unit, ObstacleKind::superseded});
       continue;
     }
     // A drain may be waiting at any gateway, and only a decision tells it that it is superseded.
@@ -138,21 +176,18 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
     // An order that is still in flight is voided by any other that is decided first.
     const bool in_force =
         view.drain.replica == replica.index || ordered_against == view.drain.since;
-    if (in_force && !overdue) orders.push_back({replica.unit, {std::nullopt, view.drain.since}});
+    if (in_force && may_end(job, task, view.drain) && !overdue) {
+      orders.push_back({replica.unit, {std::nullopt, view.drain.since}});
+    }
     if (in_force || !is_deciding(view)) waiting.push_back({replica.unit, ObstacleKind::no_answer});
   }
-  if (waiting.empty() && !kept.empty() && !is_rollback) {
-    job.result = {job.result.ticket, DrainOutcome::refused, std::move(kept)};
-  }
-  if (waiting.empty()) return true;
-  if (!overdue) return false;
-  job.result = {job.result.ticket, DrainOutcome::unknown, std::move(waiting)};
-  return true;
+  return finish_undrain(job, std::move(waiting), std::move(kept), overdue);
 }
 
 }  // namespace
 
 bool DrainJob::poll(const ArrayView& array, LocalTime now, Orders& orders) {
+  note_decisions(*this, array, now);
   return draining ? poll_drain(*this, array, now, orders) : poll_undrain(*this, array, now, orders);
 }
 

@@ -2,7 +2,8 @@
 //
 // Each unit decides for itself whether it can spare a replica, so no race between gateways can
 // drain two of its three. A gateway only asks, and reads the decisions from the reports. If any
-// unit refuses, the drain is rolled back in the others, unless this gateway has hung meanwhile.
+// unit refuses, the drain is rolled back in the others. No job ends a drain that may be later than
+// itself, since that one's host may be switched off.
 //
 // A unit keeps the owner of its drain. Nobody else is told that the host may be stopped, and nobody
 // else ends the drain without force. A unit in format 10 has no room for an owner.
@@ -60,6 +61,8 @@ struct DrainJob {
     NodeId replica;
     std::optional<Cycle> ordered_against;  // the Drain::since that this job's order named
     std::optional<Cycle> found;            // the first that it saw; any later order supersedes it
+    std::optional<Cycle> made;  // the next that it saw, unless it had lost sight of the unit
+    bool has_lost_sight = false;
   };
 
   std::vector<ReplicaTask> tasks;

@@ -65,6 +65,17 @@ GoalFailure failure_of(const Goal& goal, const TurbineView& view) {
   return {goal.turbine, not_ready};
 }
 
+// The unit may have taken the law and another engineer have replaced it, with no report between.
+std::optional<FailureKind> unseen_switch(const ReconfigurationJob::UnitTask& task,
+                                         const Configuration& current) {
+  if (!task.law_ordered_against || task.goal.law == current.law) return std::nullopt;
+  Configuration before = *task.law_ordered_against;
+  if (std::exchange(before.since, current.since) == current.since) return std::nullopt;
+  if (task.has_lost_sight) return FailureKind::interrupted;
+  if (before == current) return FailureKind::superseded;
+  return std::nullopt;
+}
+
 // Returns whether the task is finished.
 bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result,
                const ArrayView& array, LocalTime now, Orders& orders) {
@@ -81,13 +92,20 @@ bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result
     result.failures.push_back({turbine, FailureKind::superseded});
     return true;
   }
+  if (task.law_ordered_against && view.reintegrated_replicas == 0) task.has_lost_sight = true;
+  if (const std::optional<FailureKind> kind = unseen_switch(task, current)) {
+    result.failures.push_back({turbine, *kind});
+    return true;
+  }
   if (std::exchange(task.seen, current.since) < current.since) task.progress = now;
   if (now - task.progress >= array.cycle_length() * timeout_cycles) {
     result.failures.push_back(failure_of(task.goal, view));
     return true;
   }
   const Configuration next = next_towards(task.goal, view);
-  if (view.reintegrated_replicas > 0 && next != current) orders.push_back({turbine, {next}});
+  if (view.reintegrated_replicas == 0 || next == current) return false;
+  if (next.law != current.law) task.law_ordered_against = current;
+  orders.push_back({turbine, {next}});
   return false;
 }
 

@@ -42,7 +42,7 @@ enum class FailureKind : std::uint8_t {
   unreachable,  // the replicas receive nothing from a candidate on `host`
   not_ready,    // a replica lacks the law or the format
   superseded,   // the unit had the law, and another engineer's order has replaced it
-  interrupted,  // this gateway has hung, and orders nothing more
+  interrupted,  // this gateway has hung or lost sight of the unit, and orders nothing more
   last = interrupted,
 };
 
@@ -68,6 +68,8 @@ struct ReconfigurationJob {
     Cycle seen;          // the unit's Configuration::since at the last poll
     LocalTime progress;  // when that last changed
     bool had_law = false;
+    std::optional<Configuration> law_ordered_against;
+    bool has_lost_sight = false;  // of the unit, since that order
   };
 
   std::vector<Goal> waiting;  // the last is next

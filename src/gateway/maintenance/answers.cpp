@@ -66,7 +66,8 @@ std::string explain(const GoalFailure& failure, const GoalWording& words, const 
     case unreachable:
       return fmt::format("its unit cannot reach host {}; start that host, or fix its link", host);
     case superseded: return "another engineer has switched its law meanwhile; look again";
-    case interrupted: return "this gateway hung before it knew the outcome; look again";
+    case interrupted:
+      return "this gateway hung or lost its link before it knew the outcome; look again";
     case not_ready: break;
   }
   return words.not_ready;
