@@ -11,9 +11,8 @@ lost power. Afterwards the new turbine was confirmed with its default order to r
 **Cause:** A gateway knows a new unit only by its first generation. It sends the stop at once if it hears that
 the farm is stopped, so the window is a few cycles, or as long as it hears no older unit.
 
-**Fix:** An added turbine counts as new after any cold start, as long as it has had no change but for its first share
-of the export limit. It is then stopped once all the other turbines are known to be. A second change before that
-stop, such as a limit from an operator, is taken to show that somebody has seen to it.
+**Fix:** An added turbine counts as new after any cold start. It is then stopped once all the other turbines are known to be.
+To go by its revision was wrong: [NEW-117](new-117.md).
 
 That first fix had two faults. Its stop had no condition, so a delayed one could undo a start. The unit now takes it only if nobody has ever
 ordered the turbine to run or to stop. And it stopped an added turbine that had long run without an order. Each gateway now

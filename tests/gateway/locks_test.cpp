@@ -476,6 +476,19 @@ TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineOfAStoppedFarmAfterItsSe
   EXPECT_THAT(machines[0].array.replica(2, 0).confirmations, IsEmpty());
 }
 
+// Each gateway may have written its share of the export limit.
+TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineOfAStoppedFarmWhateverItsRevision) {
+  post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});
+  add_turbine([](Report& it) {
+    it.newest.version.revision = {2};
+    it.newest.unique_through = {Revision{2}};
+    it.awaits_locks = {true};
+  });
+  ASSERT_TRUE(until([&] { return !requests(0, 2).empty(); }));
+  EXPECT_EQ(requests(0, 2).front().change.run, false);
+  EXPECT_THAT(machines[0].array.replica(2, 0).confirmations, IsEmpty());
+}
+
 TEST_F(MaintenanceLocks, AreConfirmedAtAnAddedTurbineThatRefusesItsStopForALaterOrder) {
   post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});
   add_turbine([](Report& it) { it.awaits_locks = {true}; });

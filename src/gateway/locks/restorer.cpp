@@ -167,7 +167,7 @@ bool LockRestorer::has_every_entry(const Wait& wait) const {
 }
 
 void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
-  // First, since after another cold start and a change it would no longer count as added.
+  // First, since after another cold start it could not be told from one that has run.
   if (is_added(turbine) && !follow_farm(turbine)) return;
   if (!has_every_entry(wait) && !is_ordered(wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
@@ -222,17 +222,16 @@ bool LockRestorer::awaits_lower_shares(TurbineId turbine, const Wait& wait) cons
   });
 }
 
-// It still has the default order to run: it has never been let start, or is not known to have been
-// and has had no change but for its first share of the export limit.
+// It may still have the default order to run: it has never been let start, or is not known to have
+// been. Its revision shows nothing, as the gateways write shares of the export limit by themselves.
 bool LockRestorer::is_added(TurbineId turbine) const {
   const auto wait = waits_.find(turbine);
   if (!is_of_later_stage(turbine) || wait == waits_.end() || wait->second.has_had_an_order)
     return false;
   const TurbineView view = view_of(turbine);
   const VersionedSetpoints& own = view.newest;
-  const Revision untouched{own.setpoints.export_share_w.value ? 1U : 0U};
-  const bool may_be_new = !started_.contains(turbine) && own.version.revision <= untouched;
-  return view.awaits_locks && (!own.unique_through.value || may_be_new) && own.setpoints.run;
+  const bool may_be_new = !own.unique_through.value || !started_.contains(turbine);
+  return view.awaits_locks && may_be_new && own.setpoints.run;
 }
 
 // True if an added turbine may run: if another is known to be ordered to, or there is no other.
