@@ -152,6 +152,19 @@ TEST_F(RequestConditions, AnUncheckedStopIsRememberedByItsKeyAndIsNoIsolatedUse)
   EXPECT_NE(answer_to(for_another_key).value().outcome, Outcome::on_disk);
 }
 
+TEST_F(RequestConditions, TheLastUseOfAKeyIsKnownThoughItsGatewayWasNotAlone) {
+  setpoint_state.configuration.format = 11;
+  Request keyed = request(power);
+  keyed.key = KeyCheck{.gateway = 1};
+  step({keyed});
+  const IsolatedUse use{.gateway = 1, .latest = cycle};
+  Request unchecked = request(stop);
+  unchecked.key = waived_check;
+  step({unchecked, request(speed)});
+  EXPECT_EQ(persister.log().last_key_use(setpoint_state), use);
+  EXPECT_EQ(setpoint_state.isolated_use, IsolatedUse{});
+}
+
 TEST_F(RequestConditions, AStopThatExpiredInTheLongestOutageIsKnownNotToHaveApplied) {
   step({request(power)});
   const Request late = request(stop);

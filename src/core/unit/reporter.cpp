@@ -96,7 +96,7 @@ void Reporter::send_reports(ReplicaContext& replica, const Learner& learner,
       .restarts = {persister.state().counted_restarts()},
       .allowance = {decided.allowance},
       .awaits_locks = {decided.awaits_locks},
-      .isolated_use = {persister.state().isolated_use},
+      .isolated_use = {persister.log().last_key_use(persister.state())},
       .recorded = black_box_entries_};
   replica.outbox.post(replica.topology.gateways, report);
   black_box_entries_.clear();

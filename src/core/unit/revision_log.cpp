@@ -59,11 +59,20 @@ void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
     if (entries_.size() == most_entries) drop_oldest(1);
     entries_.push_back(entry);
     version_.revision = version_.revision + 1;
-    if (request != nullptr && request->key && is_stop(request->change)) {
-      if (keyed_stops_.full()) keyed_stops_.pop_front();
-      keyed_stops_.push_back({receipt_of_key(*request), {version_.revision, entry.start}});
-    }
+    if (request != nullptr) note_key(*request, {version_.revision, entry.start});
   }
+}
+
+// A bare stop may be made without a claim, so it counts as no use of a key.
+void RevisionLog::note_key(const Request& request, AssignedRevision assigned) {
+  if (!request.key) return;
+  const Change& change = request.change;
+  if (is_stop(change)) {
+    if (keyed_stops_.full()) keyed_stops_.pop_front();
+    keyed_stops_.push_back({receipt_of_key(request), assigned});
+    if (!change.power_limit_w && !change.speed_limit_urad_s) return;
+  }
+  key_use_ = {request.key->gateway, assigned.start - limits::lead_time_cycles};
 }
 
 void RevisionLog::forget_old(Cycle now) {
@@ -118,11 +127,15 @@ void RevisionLog::add_regions(Regions& regions) {
   add_region(regions, version_, dropped_setpoints_);
   if (!entries_.empty()) add_region(regions, entries_.front(), entries_.back());
   if (!keyed_stops_.empty()) add_region(regions, keyed_stops_);
+  if (key_use_.latest != Cycle{}) add_region(regions, key_use_);
 }
 
 void RevisionLog::start_over(const SetpointState& state) {
   entries_.clear();
-  if (state.version.generation != version_.generation) keyed_stops_.clear();
+  if (state.version.generation != version_.generation) {
+    keyed_stops_.clear();
+    key_use_ = {};
+  }
   version_ = {state.version.generation, state.last_without_receipt()};
   dropped_start_ = state.dropped_start;
   dropped_setpoints_ = setpoints_in(state, version_.revision);

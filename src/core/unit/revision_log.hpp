@@ -25,12 +25,19 @@ class RevisionLog {
 
   // `requests` are the inputs of the step that made this decided state, if they are at hand.
   void extend(const SetpointState& state, const Requests& requests);
+  void note_key(const Request& request, AssignedRevision assigned);
   void start_over(const SetpointState& state);
   void forget_old(Cycle now);
   void forget_keyed_stops(Cycle now, Duration cycle_length);
 
   [[nodiscard]] std::optional<AssignedRevision> revision_of(const Request& request) const;
   [[nodiscard]] std::optional<AssignedRevision> keyed_stop_of(const Request& request) const;
+
+  // The last use of a key that this replica has seen in this generation, or else the last isolated
+  // one. A gateway that has no claim for it knows that it has lost some keys.
+  [[nodiscard]] IsolatedUse last_key_use(const SetpointState& state) const {
+    return key_use_.latest > state.isolated_use.latest ? key_use_ : state.isolated_use;
+  }
 
   // Whether it has every revision that the request can have become, so far as they are decided.
   [[nodiscard]] bool covers(const Request& request) const {
@@ -69,6 +76,7 @@ class RevisionLog {
   std::vector<LoggedRevision>
       entries_;  // reserved, so that a quiet turbine touches none of the memory
   Bounded<KeyedStop, limits::keyed_stops> keyed_stops_;  // oldest first
+  IsolatedUse key_use_;                                  // though it need not have been isolated
 };
 
 }  // namespace tidal

@@ -180,8 +180,11 @@ bool KeyTable::has_lost_claim(TurbineId turbine, Cycle now) const {
     const Cycle cold_start = received->report.newest.version.generation;
     const bool is_recent = is_within(std::max(use.latest, cold_start), key_lifetime) &&
                            is_within(use.latest, longest_apparent_age);
-    const bool is_due = use.gateway == self_ || (shared_ && turbine < shared_->decided.size() &&
-                                                 use.latest <= shared_->decided[turbine]);
+    // If the unit was not heard before this gateway caught up, any use may be from before then.
+    const bool is_known = shared_ && turbine < shared_->decided.size();
+    const Cycle shared_until = is_known ? shared_->decided[turbine] : Cycle{};
+    const bool is_due =
+        use.gateway == self_ || shared_until == Cycle{} || use.latest <= shared_until;
     if (use.latest == Cycle{} || !is_recent || !is_due) continue;
     const auto reach = reach_.find({turbine, use.gateway});
     if (reach == reach_.end() || reach->second < use.latest) return true;

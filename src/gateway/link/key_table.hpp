@@ -18,7 +18,8 @@
 //
 // A claim that was made alone is on one disk, and may be lost with it. The unit's record then shows
 // a use that no claim explains, and no key is claimed for that turbine until the lost one's hour is
-// over. Nor is one sent to a unit whose record this gateway has never seen.
+// over. Nor is one sent to a unit whose record this gateway has never seen. Every gateway may lose
+// its disk at once, so a replica reports any later use of a key in that record's place.
 //
 // A key does not show when it was first sent, and its first attempt may be lost or still unread. So
 // no attempt is dated by its arrival: a keyed order undoes only the stops that its body names.
