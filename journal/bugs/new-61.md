@@ -16,5 +16,8 @@ offering what they saw, and that turbine takes a later stop in place of an earli
 **Test:** `APlantsDisk.ThatIsDestroyedWhileAMajoritySleepsIsNotStartedByAReleasedStop`, with a planted bug,
 `APlantsDisk.ThatHasAReleasedStopInPlaceOfALaterOne…`, and `tests/bugs/sim/repro/released_stop_hides_a_lost_one.py`.
 
-**Cost:** One more rule for a *Lost stop* in the turbine's interface, in format 11. A plant that crashes with a released stop on its
+**Attacked:** In 4 of 200 random cases a sleeper still voted, as it heard its peers a cycle before it had a sample of the new plant.
+That needed no released stop. It now waits for a sample (`APlantsDisk.ThatIsDestroyedIsNotStartedBySleepersThatHaveNoSampleYet`).
+
+**Cost:** A replica that has slept for over 16 cycles takes no part until it hears its turbine, unless a peer is joining. One more rule for a *Lost stop* in the turbine's interface, in format 11. A plant that crashes with a released stop on its
 disk while two replicas sleep needs a restart, like one with no stop.

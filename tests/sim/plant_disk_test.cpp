@@ -156,6 +156,17 @@ TEST(APlantsDisk, ThatIsDestroyedWhileAMajoritySleepsIsNotStartedByAReleasedStop
   EXPECT_NE(run.evidence.units.front().samples.back().latched_stop, Cycle{});
 }
 
+// Host 0 is cut off, and sees what looks like a crash. The sleepers hear it before their turbine.
+TEST(APlantsDisk, ThatIsDestroyedIsNotStartedBySleepersThatHaveNoSampleYet) {
+  const auto events = fmt::format(R"({{at_s = 0.9, do = "cut", target = "host:0", for_ms = 1650}},
+      {{at_s = 1, do = "pause", target = ["host:1", "host:2"], for_ms = 2000}},
+      {{at_s = 1, do = "cut", target = "plant", from = ["host:1", "host:2"], one_way = true, for_ms = 2500}}, {})",
+                                  loses_its_disk);
+  const sim::Run run = play(events, {.duration_s = 6, .setpoints_per_s = 0});
+  EXPECT_FALSE(is_commanded_after(run, 0.2));
+  EXPECT_NE(run.evidence.units.front().samples.back().latched_stop, Cycle{});
+}
+
 // The plant's disk keeps a stop that is then released, and misses the next. One replica sees that
 // one, or none does.
 TEST(APlantsDisk, ThatHasAReleasedStopInPlaceOfALaterOneLeavesTheTurbineStopped) {

@@ -57,8 +57,14 @@ bool LatchMonitor::is_new_and_unlatched(const ReplicaContext& replica) const {
   return is_new(turbine) && (!turbine.latch.is_set() || is_released);
 }
 
+// A sleeper may hear its peers before its turbine, which may have restarted meanwhile, so it waits
+// for a sample. But not while a peer is joining: a cold start then needs it, deaf or not, and the
+// only other member must have a sample to lead.
 bool LatchMonitor::abstains(const ReplicaContext& replica) const {
-  if (!is_new_and_unlatched(replica)) return false;
+  const bool has_old_sample = replica.cycle() - replica.sample.cycle > limits::late_watchdog_cycles;
+  const bool awaits_sample =
+      has_old_sample && may_have_missed_a_stop_ && replica.detector.joining(replica.cycle()) == 0;
+  if (!is_new_and_unlatched(replica) && !awaits_sample) return false;
   const bool unit_has_a_copy = replica.persister.state().latched.value.is_set();
   return (may_have_missed_a_stop_ || replica.persister.uncopied_stop().is_set()) &&
          !unit_has_a_copy;
