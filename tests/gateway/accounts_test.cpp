@@ -195,6 +195,28 @@ TEST_F(Accounts, ACallThatWaitedDoesNotRaiseARoleThatWasLoweredMeanwhile) {
   EXPECT_EQ(call(0, "GET", "accounts").body["accounts"][0]["role"], "viewer");
 }
 
+// Its sender has given up, and may have ordered the opposite since. A site's only gateway is
+// current as soon as it wakes, so nothing else refuses these.
+class AChangeUnderWay : public Site {
+ protected:
+  AChangeUnderWay() : Site(1) {}
+
+  unsigned status_after_a_hang(const std::string& path, const Json& body) {
+    const auto held =
+        ask(0, {"POST", "/api/v1/" + path, {{"Authorization", "Bearer secret"}}, body.dump()});
+    leap(5s);
+    until([&] { return held->status != 0; });
+    return held->status;
+  }
+};
+
+TEST_F(AChangeUnderWay, IsRefusedIfItsGatewayHasHungSince) {
+  const Json account{{"name", "sam"}, {"role", "engineer"}, {"password", password}};
+  EXPECT_EQ(status_after_a_hang("accounts", account), 503);
+  EXPECT_EQ(status_after_a_hang("webhook", {{"url", "http://127.0.0.1:9/"}}), 503);
+  EXPECT_EQ(call(0, "POST", "accounts", account).status, 201);
+}
+
 TEST_F(Accounts, NobodyUndoesHerDemotionOrResetAtAGatewayThatHasYetToHearOfIt) {
   const std::string eve = engineers_session();
   cut(0, 1);

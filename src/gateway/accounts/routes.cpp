@@ -113,7 +113,7 @@ class AccountChange {
                     std::function<void(const AccountChange&)> act);
 
   // Call this just before the change is made, since it has waited. If the caller has lost her role
-  // meanwhile, it refuses the change and returns false.
+  // meanwhile, or the call is overdue, it refuses the change and returns false.
   [[nodiscard]] bool is_still_allowed(const Credentials& credentials) const;
 
   void refuse(HttpStatus status, const std::string& detail) const;
@@ -126,19 +126,22 @@ class AccountChange {
  private:
   Caller caller_;
   Respond respond_;
+  std::function<bool()> is_overdue_;
   AuditLog::Conclude conclude_;
 };
 
 void AccountChange::begin(const Call& call, AuditEvent event,
                           std::function<void(const AccountChange&)> act) {
-  call.audit(std::move(event), [caller = call.caller, respond = call.respond,
-                                act = std::move(act)](const AuditLog::Conclude& conclude) {
-    AccountChange change;
-    change.caller_ = caller;
-    change.respond_ = respond;
-    change.conclude_ = conclude;
-    act(change);
-  });
+  call.audit(std::move(event),
+             [caller = call.caller, respond = call.respond, is_overdue = call.is_overdue,
+              act = std::move(act)](const AuditLog::Conclude& conclude) {
+               AccountChange change;
+               change.caller_ = caller;
+               change.respond_ = respond;
+               change.is_overdue_ = is_overdue;
+               change.conclude_ = conclude;
+               act(change);
+             });
 }
 
 bool AccountChange::is_still_allowed(const Credentials& credentials) const {
@@ -147,6 +150,8 @@ bool AccountChange::is_still_allowed(const Credentials& credentials) const {
     refuse(HttpStatus::unauthorized, "the session or token has ended");
   } else if (role < caller_.role) {
     refuse(HttpStatus::forbidden, fmt::format("your role is now {}", name_of(role)));
+  } else if (is_overdue_()) {
+    refuse(HttpStatus::service_unavailable, waited_too_long);
   } else if (!credentials.is_current()) {
     refuse(HttpStatus::service_unavailable, "this gateway must catch up first; try again");
   } else {

@@ -50,6 +50,15 @@ HttpResponse HttpError::response() const {
   return response;
 }
 
+void Call::audit_unless_overdue(AuditEvent event, const AuditLog::Act& act) const {
+  audit(std::move(event),
+        [act, overdue = is_overdue, answer = respond](const AuditLog::Conclude& conclude) {
+          if (!overdue()) return act(conclude);
+          conclude({AuditOutcome::refused, waited_too_long});
+          answer(problem_response(HttpStatus::service_unavailable, waited_too_long));
+        });
+}
+
 bool Call::holds_all_saved() const {
   if (!holds_saved) throw SavedEntriesNeeded{};
   return *holds_saved;

@@ -88,6 +88,13 @@ struct Call {
   // router audits the call by its path and its answer alone.
   std::function<void(AuditEvent, const AuditLog::Act&)> audit;
 
+  // Whether the gateway has hung since it took the call, for so long that the sender may have given
+  // up and ordered the opposite. A change that has waited for anything asks just before it acts.
+  std::function<bool()> is_overdue;
+
+  // Like `audit`, but answers 503 in place of an act that is overdue.
+  void audit_unless_overdue(AuditEvent event, const AuditLog::Act& act) const;
+
   std::optional<bool> holds_saved;  // none until the other gateways have been asked
 
   // Whether this gateway holds all that was saved with the accounts before the call came. Among
@@ -109,6 +116,9 @@ struct Call {
   [[nodiscard]] std::optional<std::int64_t> number(std::string_view name, std::int64_t least = 0,
                                                    std::int64_t most = INT64_MAX) const;
 };
+
+inline constexpr const char* waited_too_long =
+    "nothing was changed, as the order waited too long; give it again";
 
 inline constexpr const char* may_lack_saved_entries =
     "this gateway cannot reach the others, which may have saved what it lacks; try another, or if "

@@ -12,6 +12,8 @@ namespace tidal::gateway {
 namespace {
 
 constexpr Duration readers_check_period = 100ms;
+// A password's hash or a disk may take this long with no hang at all.
+constexpr Duration usual_serving_time = 1s;
 constexpr std::size_t longest_recorded_path = 100;
 
 std::string secret_in(std::string_view authorization) {
@@ -154,6 +156,9 @@ void Router::attempt(const HttpRequest& request, const Respond& respond,
     event.from = exchange->from;
     trail_.perform(event, act);
   };
+  call.is_overdue = [this, since = call.now + usual_serving_time] {
+    return is_overdue_ && is_overdue_(since);
+  };
   try {
     dispatch(call, *exchange);
   } catch (const HttpError& error) {
@@ -227,8 +232,7 @@ void Router::serve_change(const Route& route, const Call& call) const {
   if (route.takes_repeats) return route.serve(call);
   refuse_idempotency_key(call);
   if (!is_overdue_ || !is_overdue_(call.request.arrived)) return route.serve(call);
-  throw HttpError(HttpStatus::service_unavailable,
-                  "nothing was changed, as the order waited too long; give it again");
+  throw HttpError(HttpStatus::service_unavailable, waited_too_long);
 }
 
 void Router::authorize(const Call& call, const Exchange& exchange) const {

@@ -88,8 +88,8 @@ void WebhookRoutes::change(const Call& call, std::string action, const WebhookSe
                    .subject = "webhook",
                    .before = public_part(webhook_.settings()),
                    .after = public_part(settings)};
-  call.audit(std::move(event), [this, settings,
-                                respond = call.respond](const AuditLog::Conclude& conclude) {
+  call.audit_unless_overdue(std::move(event), [this, settings, respond = call.respond](
+                                                  const AuditLog::Conclude& conclude) {
     webhook_.configure(settings, [this, respond, conclude](LedgerReceipt receipt) {
       conclude({receipt.saved ? AuditOutcome::saved : AuditOutcome::done});
       respond(json_response(with_receipt(describe(AccessRole::engineer), receipt).dump()));
