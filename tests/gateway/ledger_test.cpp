@@ -583,6 +583,16 @@ TEST_F(ThreeGateways, DoNotDenyWhatTheOtherTwoMayHaveSaved) {
   EXPECT_EQ(status_with(0, "a guess"), 401);
 }
 
+TEST_F(ThreeGateways, GiveNoBackupAndNoTrailThatLacksWhatTheOtherTwoHaveSaved) {
+  for (const int other : {0, 1}) cut(other, 2);
+  pass(1500ms);
+  add_account(0, "bob", "operator");
+  for (const char* path : {"ledgers/accounts", "ledgers/audit", "audit"}) {
+    EXPECT_EQ(call(2, "GET", path).status, 503) << path;
+    EXPECT_EQ(call(0, "GET", path).status, 200) << path;
+  }
+}
+
 TEST_F(ThreeGateways, FetchWhatWasSavedWithoutThemBeforeTheyAnswer) {
   cut(0, 2);
   pass(1500ms);

@@ -71,18 +71,28 @@ std::optional<HttpError> doubt_about_file(Ledger& ledger) {
 // `job` reads the JSON to answer with. The file is checked twice, because a write may fail, or the
 // file be found damaged and replaced, while the job waits for its turn.
 template <typename Job>
-void answer_from_file(Ledger& ledger, const Call& call, Job job) {
-  if (const auto doubt = doubt_about_file(ledger)) throw HttpError{*doubt};
-  if (ledger.persister().backlog() >= longest_queue) throw disk_is_busy();
+void read_file(Ledger& ledger, const Respond& respond, Job job) {
+  if (ledger.persister().backlog() >= longest_queue) return respond(disk_is_busy().response());
   ledger.persister().read(
       [job](LedgerFile& file) { return json_response(job(file).dump()); },
-      [&ledger, respond = call.respond](const HttpResponse& response) {
+      [&ledger, respond](const HttpResponse& response) {
         const std::optional<HttpError> doubt = doubt_about_file(ledger);
         respond(doubt ? doubt->response() : response);
       },
-      [respond = call.respond](const std::string& why) {
+      [respond](const std::string& why) {
         respond(problem_response(HttpStatus::service_unavailable, why + "; try another gateway"));
       });
+}
+
+// Among three gateways or more, the others may have saved entries without this one.
+template <typename Job>
+void answer_from_file(Ledger& ledger, const Call& call, Job job) {
+  if (const auto doubt = doubt_about_file(ledger)) throw HttpError{*doubt};
+  if (!ledger.may_be_left_out()) return read_file(ledger, call.respond, job);
+  ledger.fetch_saved([&ledger, job, respond = call.respond](bool holds_all) {
+    if (holds_all) return read_file(ledger, respond, job);
+    respond(HttpError{HttpStatus::service_unavailable, may_lack_saved_entries, 1s}.response());
+  });
 }
 
 AuditQuery query_in(const Call& call) {
