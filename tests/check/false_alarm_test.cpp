@@ -192,6 +192,10 @@ TEST_F(NoFalseAlarm, ForACommandThatAFaultyOscillatorDatesBeforeItsStep) {
   synchronized.at += 1us;
   EXPECT_EQ(broken(), "P5");
   synchronized.at -= 1us;
+  Epoch& epoch = record<CommandRecord>(110, turbine_node_index).epoch;
+  epoch.value += 1;  // a deputy's command does not come from a step of its own
+  EXPECT_THAT(summarize(report()), testing::HasSubstr("commanded while unsynchronized"));
+  epoch.value -= 1;
   of_clock.kind = FaultKind::garbage;
   EXPECT_EQ(broken(), "P5");
 }

@@ -72,21 +72,48 @@ TEST_F(P6WithTwoDead, BreaksWhenANewPlantForgetsTheStop) {
   EXPECT_EQ(broken(), "P6");
 }
 
+// The stop of cycle 112 is lost with the plant's disk, and that of cycle 178 to an old disk, which
+// has the first.
 TEST_F(P6WithTwoDead, LetsOnlyANewPlantTakeALaterStopInPlaceOfItsOwn) {
+  const auto shown_in = [&](std::uint64_t about) -> Cycle& {
+    return record<SampleRecord>(about, turbine_node_index).latched_stop;
+  };
   idle(2);
   stop(CommandKind::safe_stop);
   idle(60);
+  fault(turbine_node_index, FaultKind::kill, 45ms).disk = DiskFate::empty;
+  sleep(5);
+  stop(CommandKind::safe_stop);
+  shown_in(178) = {};
+  idle(3);
   Fault& crash = fault(turbine_node_index, FaultKind::kill, 45ms);
+  crash.disk = DiskFate::stale;
   sleep(5);
   idle(3);
-  Cycle& shown = record<SampleRecord>(180, turbine_node_index).latched_stop;
-  shown = Cycle{150};
+  shown_in(187) = shown_in(188) = Cycle{112};
   EXPECT_EQ(broken(), "");
-  shown = Cycle{105};
+  shown_in(189) = Cycle{105};
   EXPECT_EQ(broken(), "P6");
-  shown = Cycle{150};
+  shown_in(189) = Cycle{178};
   crash.kind = FaultKind::pause;
+  EXPECT_THAT(summarize(report()), testing::HasSubstr("the stop of cycle 178 came loose"));
+}
+
+// A restart that named the new stop would end the real one.
+TEST_F(P6WithTwoDead, BreaksWhenANewPlantTakesAStopThatNeverWasForOneThatStands) {
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(60);
+  fault(turbine_node_index, FaultKind::kill, 45ms);
+  sleep(5);
+  idle(3);
+  EXPECT_EQ(broken(), "");
+  record<SampleRecord>(180, turbine_node_index).latched_stop = Cycle{150};
   EXPECT_EQ(broken(), "P6");
+  Requested restart{RequestId{1}, {.release_stop = Cycle{112}}, false, RequestOutcome::unknown};
+  restart.due = restart.sent = now() - 100ms;
+  add(turbine_node_index, 0ms, restart);
+  EXPECT_EQ(broken(), "");
 }
 
 // The stop of cycle 112 is released, and an old disk later brings it back.

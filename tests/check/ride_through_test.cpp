@@ -193,6 +193,24 @@ TEST_F(RideThrough, IsTimedByAnOscillatorThatRunsFast) {
   EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));
 }
 
+// A sample that follows a late one comes soon after it, but no cycle was cut short.
+TEST_F(RideThrough, IsNotShortenedByLateSamplesWhileTheOscillatorHasAFault) {
+  fault(turbine_node_index, FaultKind::clock, 1s);
+  fault(1, FaultKind::pause);
+  fault(2, FaultKind::pause);
+  idle(2);
+  stop(CommandKind::safe_stop);
+  for (int pairs = 0; pairs < 20; ++pairs) {
+    const std::size_t sample = entries.size();
+    idle(2);
+    entries[sample].at += 8ms;
+    std::get<SampleRecord>(entries[sample].record).late = 8ms;
+  }
+  cease_to_be_recoverable();
+  idle(5);
+  EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));
+}
+
 TEST_F(RideThrough, IsOwedIfADetectedStallWasShort) {
   info.kind = RunKind::drill;
   for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})

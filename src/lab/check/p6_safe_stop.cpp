@@ -132,14 +132,31 @@ class CyclesWithout {
   int opened_ = 0;
 };
 
+// A plant that has obeyed no command yet may swap its stop for a later one that the turbine has
+// really had. It may take a new one only if somebody has ordered the release of its own.
+bool may_swap_stops(const UnitRun& run, const SampleRecord& last, const SampleRecord& next) {
+  const auto showed_it = [&](const SampleRecord& sample) {
+    return sample.cycle < last.cycle && sample.latched_stop == next.latched_stop &&
+           sample.stop_cause == next.stop_cause;
+  };
+  const auto releases = [&](const Recorded<Requested>& request) {
+    const std::optional<Cycle> named = request.change.release_stop;
+    return (named == last.latched_stop || named == Cycle{}) &&
+           run.timeline.cycle_at(request.sent) <= next.cycle &&
+           run.timeline.cycle_at(request.at) >= last.latched_stop;
+  };
+  return !run.info.is_experiment() || std::ranges::any_of(run.evidence.samples, showed_it) ||
+         std::ranges::any_of(run.evidence.requests, releases);
+}
+
 // Only a trip takes the place of a stop that is in force. But an old disk may bring back a stop
 // that has been released, and the unit then replaces that with the later one that the disk lacks.
-// A plant that has obeyed no command yet takes any later stop.
 bool is_still_stopped(const AnalyzedRun& run, const SampleRecord& last, const SampleRecord& next,
                       bool is_new_plant) {
   if (next.latched_stop == last.latched_stop) return next.stop_cause == last.stop_cause;
   if (last.latched_stop < next.latched_stop && next.latched_stop < last.cycle) {
-    return is_new_plant || is_restarted(run.generations, last.latched_stop, last.cycle);
+    return is_restarted(run.generations, last.latched_stop, last.cycle) ||
+           (is_new_plant && may_swap_stops(run, last, next));
   }
   return next.latched_stop >= last.cycle && is_trip(next.stop_cause) && !is_trip(last.stop_cause);
 }
@@ -275,8 +292,8 @@ void check_stops_outlive_plant(const AnalyzedRun& run, Findings& findings) {
         });
     if (last.latched_stop == Cycle{} || released) continue;
     check_stop_comes_back(run, last, findings);
-    const auto first = std::ranges::lower_bound(samples, last_without_stop(run, last), {},
-                                                &Recorded<SampleRecord>::at);
+    const auto first = std::ranges::lower_bound(samples.begin(), next, last_without_stop(run, last),
+                                                {}, &Recorded<SampleRecord>::at);
     const auto held = std::count_if(first, next, [&](const SampleRecord& sample) {
       return sample.latched_stop == last.latched_stop && !holds(unsaveable, sample.cycle);
     });

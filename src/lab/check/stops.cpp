@@ -55,11 +55,12 @@ class StopTracker {
   }
 
   void take(const Recorded<SampleRecord>& sample) {
+    const TrueTime opened = run_.timeline.start_of(sample.cycle);
     if (holds(clock_faults_, sample.cycle - 1) && holds(clock_faults_, sample.cycle) &&
-        sampled_ >= began_) {
-      gained_ += std::max(run_.info.timing.cycle - (sample.at - sampled_), 0ns);
+        opened_ >= began_) {
+      gained_ += std::max(run_.info.timing.cycle - (opened - opened_), 0ns);
     }
-    sampled_ = sample.at;
+    opened_ = opened;
     now_ = sample.at;
     open_ = std::max(open_, sample.cycle);
     if (sample.latched_stop != (in_force_ ? current().latch.since : Cycle{})) {
@@ -198,7 +199,7 @@ class StopTracker {
   bool in_force_ = false;  // whether the last of `stops_` is
   TrueTime began_;         // when that stop was recorded
   Duration gained_{};      // since then, by cycles that a faulty oscillator cut short
-  TrueTime sampled_;       // the newest sample
+  TrueTime opened_;        // when the cycle of the newest sample began
   TrueTime now_;           // of the newest record taken
   Cycle open_;
   int majority_streak_ = 0;             // before the open cycle

@@ -284,7 +284,8 @@ void SimulatedOperators::record(const PendingRequest& call, const gateway::Resul
       record.request = gateway::id_for(key_of(call.id), {});
     }
     const TurbineId turbine = result.turbines[place++].turbine;
-    if (call.request.keyed && record.outcome == RequestOutcome::saved) {
+    const bool is_stop = record.change.run == false;
+    if (call.request.keyed && is_stop && record.outcome == RequestOutcome::saved) {
       record.request = env_.taken_requests.id_of(turbine, record);
     }
     record.retried = call.attempts > 1;
