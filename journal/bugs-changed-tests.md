@@ -199,5 +199,31 @@ arrival, and X1 no longer counts an excused window as checked. Neither passes an
 `print_history` failed its own guard, as its turbine never generated in the storm. The unit starts in the same second as at e275f5e0.
 But since [SIM-1](bugs/sim-1.md) the sea moves before the first cycle too, and by reading it is then above the cut-out. A second reader
 found the first replacement weaker, since it waited up to 400 s in either sea. Now the flood keeps its 40 s and the storm has 130. Each
-must take a setpoint within five seconds and generate for 20, where one moment was enough. That last form was not read again. The two
+must take a setpoint within five seconds and generate for 20, where one moment was enough. That last form is judged below. The two
 tests of `Spares` that now also play format 10, and the copy of the latch, were read and are stricter.
+
+## From 8d53ff1d
+
+Someone who wrote none of these changes read every changed line of the tests, the checker and the judge, and compared the
+new scripts with the testers' own. **Three of the checker's six new excuses were too wide.** For each, a forged record that the old rule
+caught passed the new one. They are narrowed, and the forgeries are now tests. The seeds of NEW-57 and NEW-62 still fail the old rules and pass these,
+and 4,000 more seeds passed. Nobody else has read the narrowing.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Checker, P6, [NEW-61](bugs/new-61.md) | A new plant may swap its stop for a later one | The old rule was wrong, in 3 of 300 directed runs. **Was too wide:** an invented stop could replace one that stood, and a restart of that would then end both. Now the turbine must have had the later stop, or a release of the earlier must have been ordered. All 300 pass |
+| Checker, P4, [NEW-62](bugs/new-62.md) | Short cycles count in full while the oscillator has a fault | **Was too wide:** it measured between samples, so late ones excused a stop that latched after 0.4 s. It now measures between the cycles' starts. A step of the clock during such a fault still counts |
+| Checker, P5, [NEW-57](bugs/new-57.md) | A command may be dated by its sender's step | Sound for a leader. **Was too wide:** it dated a deputy's command so too. Narrowed |
+| Checker, P6, [NEW-55](bugs/new-55.md) | The time to save a stop counts from its last release | Sound. A stop that never left is judged as before. Records out of order could have made it search past the end; mended |
+| Checker, P4, [NEW-56](bugs/new-56.md) | The cycles of a lost stop do not lead to the next | Sound. The first stop is still judged, and its loss by P6. But the checker no longer notices a new stop in place of the old, which now only a test and the script do |
+| Checker, P4, [NEW-33](bugs/new-33.md) | A turbine's ten cycles count from its links' recovery | Sound. P4 assumes that the plant is on time, and a probe must show that it is not. P5's excuse for two faults at once grows by the same cycles. The stop itself remains |
+| Checker: conflicts, unlocks, blades, reissues | New demands | Stricter. The rule on a locked turbine's blades moved unchanged |
+| The simulator's operators | Record a keyed request under the id that its unit took | Right for a stop, which O2 lets apply again. **Was wider than that:** it did so for any keyed order. Narrowed to stops, with no test |
+| `ForACommandThatTheTurbineDatesBeforeItsOwnCycle` | Synchronizes 1 ms later | Sound. Otherwise its planted bug escapes |
+| `Stops.WhoseKeyTheUnitCannotCheck…` | Demands a waived check and the key's bits, not that there is no key | As strict. The old form was the cause of KNOWN-5's second case |
+| Promise check, A7, C2 and C3 | Only C3 excuses a third gateway, and only one whose link is blocked | Stricter. But the fix of [NEW-50](bugs/new-50.md) answers 503, which the judge has never counted against A7 or C2. C3's excuse still covers a gateway that restarts meanwhile |
+| The console's and the bridge's tests, and three fixtures | Match `?call=`, or pass a new argument | The same demands. No intercepted change is left with a pattern that cannot match |
+| Planted bugs | Quotations follow the code | The same bugs. Thirteen were planted again, and caught |
+| Scripts of NEW-55 and NEW-56 | Directed runs in place of seeds | Sound. The first shows the open bug, and the second also demands the very same stop |
+| Script of NEW-84 | Takes the playbook's new steps | They match the playbook. But the script copies them, so only `deploy/check-rotation` tests the fix. The other scripts are the testers', but for three comments |
+| `print_history`, in its last form | 130 s of storm, a setpoint within five seconds, and 20 s of generating | Stricter, but for the storm's length. In a run the unit obeys from its fourth second in the storm too, and stays parked for 100 s. That the flow is the reason is still by reading |

@@ -11,7 +11,8 @@ got the first stop back, from its own disk or from a replica that had been dead 
 and a replica that had seen the later stop overwrote it with the older. And the turbine kept whichever stop it was given first.
 
 **Fix:** At a turbine that has accepted no command yet, a stop that the unit has released counts as none. Replicas go on abstaining, or
-offering what they saw, and that turbine takes a later stop in place of an earlier one. The checker allows that at a new plant only.
+offering what they saw, and that turbine takes a later stop in place of an earlier one. The checker allows that at a new plant only,
+and only for a stop that the turbine has had, or in place of one whose release was ordered.
 
 **Test:** `APlantsDisk.ThatIsDestroyedWhileAMajoritySleepsIsNotStartedByAReleasedStop`, with a planted bug,
 `APlantsDisk.ThatHasAReleasedStopInPlaceOfALaterOne…`, and `tests/bugs/sim/repro/released_stop_hides_a_lost_one.py`.
