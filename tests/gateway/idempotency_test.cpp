@@ -181,6 +181,21 @@ TEST_F(AHeldCall, ThatOnlySeemsOldIsSent) {
   EXPECT_TRUE(comes_to_send(0, 0));
 }
 
+using AUnitThatOnlyReports = IdempotencyKeys;
+
+TEST_F(AUnitThatOnlyReports, IsListedAsUnheardFromItsFirstSilenceUntilItAnswers) {
+  const auto unheard = [&] {
+    return call(0, "GET", "cycles").body.value("unheard", Json::array());
+  };
+  EXPECT_EQ(unheard(), Json::array());
+  ASSERT_EQ(await(post(0, first)).status, 504);
+  machines[0].array.replica(0, 0).requests.clear();
+  EXPECT_EQ(unheard(), Json::array({0}));
+  answer(0, 0, Outcome::forgotten);
+  EXPECT_EQ(sent(0, 0).at(0).expiry, only_ask);
+  EXPECT_EQ(unheard(), Json::array());
+}
+
 using AResentCall = IdempotencyKeys;
 
 TEST_F(AResentCall, GetsTheFirstOnesAnswerAndIsNotServed) {

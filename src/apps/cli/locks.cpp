@@ -52,12 +52,17 @@ void warn_about_lock(const Json& answer, const SiteNames& names) {
   }
 }
 
-// To lock again does no harm, so a lock is repeated if its answer is lost. But then only "saved" is
-// the whole truth.
-gateway::Reply send_lock(gateway::Client& client, const std::string& order) {
+// To lock again does no harm, so a lock is repeated if its answer is lost, or if its gateway got
+// none from a unit. But then only "saved" is the whole truth.
+gateway::Reply send_lock(gateway::Client& client, const GatewayFlags& flags,
+                         const std::string& order) {
   gateway::Reply first = client.send("POST", "/api/v1/lock", order);
-  if (!first.may_have_been_read) return first;
-  gateway::Reply second = client.send("POST", "/api/v1/lock", order);
+  const gateway::Result told = gateway::result_from(first.body).value_or(gateway::Result{});
+  const bool lacks_a_unit = told.count(gateway::Reason::no_answer) > 0;
+  if (!first.may_have_been_read && !lacks_a_unit) return first;
+  // That gateway now lists the unit as unheard, so a new choice falls on another.
+  gateway::Reply second = lacks_a_unit ? flags.connect().send("POST", "/api/v1/lock", order)
+                                       : client.send("POST", "/api/v1/lock", order);
   const std::optional<gateway::Result> result = gateway::result_from(second.body);
   return result && result->count(RequestOutcome::refused) == 0 ? second : first;
 }
@@ -70,8 +75,8 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   if (flags.reason) body["reason"] = *flags.reason;
   if (flags.holder) body["holder"] = *flags.holder;
   const std::string order = body.dump(-1, ' ', false, Json::error_handler_t::replace);
-  const gateway::Reply reply =
-      is_locking ? send_lock(client, order) : client.send("POST", "/api/v1/unlock", order);
+  const gateway::Reply reply = is_locking ? send_lock(client, flags.order, order)
+                                          : client.send("POST", "/api/v1/unlock", order);
   const std::optional<gateway::Result> result = gateway::result_from(reply.body);
   if (!result) throw InputError(body_of(reply));
 

@@ -160,6 +160,7 @@ void Gateway::receive(Bytes bytes, LocalTime arrived) {
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
     view_.observe(delivery->from.unit, answer->newest, arrived,
                   answer->outcome == Outcome::on_disk);
+    not_answering_.erase(delivery->from);
     count(delivery->from, *answer, arrived);
   }
 }
@@ -281,6 +282,16 @@ std::optional<Datagram> Gateway::transmit(LocalTime now) {
 bool Gateway::is_reachable(Instance instance, LocalTime now) const {
   const std::optional<LocalTime> received = endpoint_.last_heard(instance);
   return received && now - *received < view_.stale_after();
+}
+
+bool Gateway::check_that_it_answers(NodeId replica, LocalTime now) {
+  const auto found = not_answering_.find(replica);
+  if (found == not_answering_.end()) return true;
+  if (now - found->second >= cycles(limits::report_period_cycles)) {
+    found->second = now;
+    outbox_.push_back({replica, Request{new_id(), only_ask}});
+  }
+  return false;
 }
 
 std::vector<Finished> Gateway::take_finished() { return std::exchange(finished_, {}); }
@@ -479,8 +490,13 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
 
 void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
   const Subrequest& subrequest = entry->second;
-  if (now >= subrequest.deadline || !subrequest.request)
+  if (now >= subrequest.deadline || !subrequest.request) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (subrequest.is_asking || subrequest.tally.has_answered(index)) continue;
+      not_answering_.try_emplace(NodeId::replica(entry->first.first, index));
+    }
     return conclude(entry, subrequest.tally.result(), now);
+  }
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (subrequest.tally.awaits(index)) {
       outbox_.push_back({NodeId::replica(entry->first.first, index), *subrequest.request});

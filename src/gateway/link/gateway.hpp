@@ -108,6 +108,10 @@ class Gateway {
   // Whether a datagram has come from it lately. Candidates and spares' monitors send no reports, so
   // this is all that a gateway knows of them.
   [[nodiscard]] bool is_reachable(Instance instance, LocalTime now) const;
+
+  // A replica's reports do not show that it hears this gateway. This is false if it has left a
+  // request unanswered, and has answered none since. It is then asked something harmless.
+  bool check_that_it_answers(NodeId replica, LocalTime now);
   [[nodiscard]] bool speaks(Instance instance, Format format) const {
     return endpoint_.speaks(instance, format);
   }
@@ -203,6 +207,7 @@ class Gateway {
   Subrequests subrequests_;
   std::set<std::pair<LocalTime, SubrequestKey>> timers_;  // one entry for each subrequest
   std::deque<Outgoing> outbox_;
+  std::map<NodeId, LocalTime> not_answering_;  // with when each was last asked
   std::vector<Finished> finished_;
 };
 

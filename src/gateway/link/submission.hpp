@@ -191,6 +191,8 @@ class AnswerTally {
  public:
   void count(ReplicaIndex index, const Answer& answer) { answers_[index] = answer; }
 
+  [[nodiscard]] bool has_answered(ReplicaIndex index) const { return answers_[index].has_value(); }
+
   // Whether asking this replica again could still help.
   [[nodiscard]] bool awaits(ReplicaIndex index) const;
 

@@ -37,6 +37,10 @@ class Monitoring {
   [[nodiscard]] Snapshot snapshot() const;
   [[nodiscard]] std::string cluster_json() const;
 
+  bool check_that_it_answers(NodeId replica) {
+    return gateway_.check_that_it_answers(replica, loop_.now());
+  }
+
   [[nodiscard]] const Schedule& schedule() const { return schedule_; }
   [[nodiscard]] const SiteNames& names() const { return names_; }
   [[nodiscard]] SharedAlarms& alarms() { return alarms_; }
@@ -47,7 +51,7 @@ class Monitoring {
   void on_report(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived);
   [[nodiscard]] GatewayStates gateway_states() const;
 
-  const Gateway& gateway_;
+  Gateway& gateway_;
   EventLoop& loop_;
   const Ledger& ledger_;
   std::uint16_t index_;

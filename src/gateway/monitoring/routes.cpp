@@ -85,7 +85,8 @@ void MonitoringRoutes::get_cycles(const Call& call) const {
                 array_.known_stops(every_turbine(array_.turbines()), call.now)};
   for (const TurbineId turbine : array_.numbers().in_service()) {
     const auto is_heard = [&](ReplicaIndex index) {
-      return array_.is_fresh(array_.replica(turbine, index), call.now);
+      return array_.is_fresh(array_.replica(turbine, index), call.now) &&
+             monitoring_.check_that_it_answers(NodeId::replica(turbine, index));
     };
     // It takes two replicas' answers to know that an order is saved.
     const std::array heard{is_heard(0), is_heard(1), is_heard(2)};
