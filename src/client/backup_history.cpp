@@ -1,6 +1,7 @@
 #include "client/backup_history.hpp"
 
 #include "gateway/http/fields.hpp"
+#include "gateway/link/lock_holder.hpp"
 #include "gateway/shift/webhook.hpp"
 
 namespace tidal::gateway {
@@ -53,6 +54,24 @@ LogSegment BackupHistory::repeats_of(const LatestEntries& at_gateways, UtcTime n
     repeat.tick = stamp.tick + 1;
   }
   return repeats;
+}
+
+Json request_to_restore(const Json& lock) {
+  std::string holder = lock.at("holder");
+  if (has_control_characters(holder)) holder = unknown_holder(lock_id_of(holder));
+  std::string reason;
+  for (const char byte : lock.value("reason", "restored from a backup")) {
+    // U+0080 to U+009F take two bytes, of which the first is this one.
+    if (reason.ends_with('\xC2') && static_cast<unsigned char>(byte) < 0xA0) {
+      reason.back() = '?';
+    } else {
+      reason.push_back(byte);
+    }
+  }
+  Json body{
+      {"turbines", Json::array({lock.at("turbine")})}, {"holder", holder}, {"reason", reason}};
+  if (lock.contains("since_utc_ms")) body["since_utc_ms"] = lock["since_utc_ms"];
+  return body;
 }
 
 }  // namespace tidal::gateway

@@ -58,4 +58,8 @@ class BackupHistory {
   VersionVector versions_;
 };
 
+// The body of POST /lock for a lock that GET /locks listed. An older build took texts that this one
+// refuses. The request has none, and names such a holder by its hash, so the lock is the same.
+nlohmann::json request_to_restore(const nlohmann::json& lock);
+
 }  // namespace tidal::gateway

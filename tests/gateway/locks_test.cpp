@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "apps/cli/status_pages.hpp"
+#include "client/backup_history.hpp"
 #include "core/unit/interlock.hpp"
 #include "gateway/link/lock_holder.hpp"
 #include "gateway/modbus/device.hpp"
@@ -344,6 +345,15 @@ TEST_F(MaintenanceLocks, ChangeNothingWithBadInputOrTooLowARole) {
   EXPECT_EQ(post(olga, "lock", {{"turbines", {1}}, {"reason", "x"}, {"holder", "otto"}}).status,
             403);
   EXPECT_EQ(call(0, "GET", "turbines/1").body["revision"], 1);
+}
+
+TEST_F(MaintenanceLocks, OfABackupAreRestoredThoughOnlyAnOlderBuildTookTheirText) {
+  const std::string dash = "\xC2\x96";
+  const Json old{
+      {"turbine", 1}, {"holder", "a" + dash + "b"}, {"reason", "permit " + dash + " 17"}};
+  ASSERT_EQ(post(erin, "lock", request_to_restore(old)).status, 200);
+  EXPECT_TRUE(holds(old["holder"]));
+  EXPECT_EQ(locks(0)[0]["reason"], "permit ? 17");
 }
 
 TEST_F(MaintenanceLocks, AreRefusedByAUnitInAnOlderFormatOrWithNoRoom) {

@@ -169,20 +169,19 @@ std::optional<Json> locks_in_force(gateway::Client& client) {
 void restore_locks(gateway::Client& client, const Json& wanted, BackupCounts& counts) {
   const Json present = locks_in_force(client).value_or(Json::array());
   for (const Json& lock : wanted) {
+    const Json body = gateway::request_to_restore(lock);
     const auto is_same = [&](const Json& other) {
-      return other.at("turbine") == lock.at("turbine") && other.at("holder") == lock.at("holder") &&
+      return other.at("turbine") == lock.at("turbine") &&
+             (other.at("holder") == lock.at("holder") || other.at("holder") == body.at("holder")) &&
              other.at("confirmed") == true;
     };
     if (std::any_of(present.begin(), present.end(), is_same)) continue;
-    Json body{{"turbines", Json::array({lock.at("turbine")})},
-              {"holder", lock.at("holder")},
-              {"reason", lock.value("reason", "restored from a backup")}};
-    if (lock.contains("since_utc_ms")) body["since_utc_ms"] = lock["since_utc_ms"];
     const gateway::Reply reply = client.send("POST", "/api/v1/lock", body.dump());
     const std::optional<gateway::Result> result = gateway::result_from(reply.body);
     if (result && result->succeeded()) {
       ++counts.locks;
     } else if (!result || result->count(gateway::Reason::retired) == 0) {
+      fmt::print(stderr, "A lock is not restored: {}\n", gateway::detail_of(reply.body));
       counts.left_out.insert(lock.at("turbine").get<TurbineId>());
     }
   }
