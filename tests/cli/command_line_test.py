@@ -263,6 +263,17 @@ class Files(InAFolder):
 
         self.assertNotEqual(version_of("one"), version_of("other"))
 
+    def test_the_manuals_steps_after_a_theft_leave_nothing_that_trusts_the_stolen_gateway(self):
+        self.make_site()
+        gateway = self.folder / "site/machines/10.0.8.1"
+        files = [gateway / "gateway.pem", gateway / "gateway.token", gateway / "authority.crt"]
+        stolen = [file.read_bytes() for file in files]
+        manual = (SOURCE / "docs/security.md").read_text()
+        self.run_here(["sh", "-c", re.search(r"^    (rm .*)\n    tidal init site$", manual, re.M)[1]])
+        self.tidal("init site")
+        for file in [*files, self.folder / "site/authority.crt"]:
+            self.assertNotIn(file.read_bytes(), stolen, file)
+
     def test_up_refuses_the_folder_of_a_site(self):
         self.make_site()
         self.assertIn("tidal init", self.tidal("up --dir site --turbines 1 --hosts 3", 2).stderr)
@@ -270,9 +281,10 @@ class Files(InAFolder):
 
 
 class ForcedColdStart(InAFolder):
-    def force(self, afterwards, status):
+    def force(self, afterwards, status, flag=""):
         """Through a gateway that shows the unit blocked, and once it is forced, as `afterwards`."""
-        shown = [{"hold": {"formation": 9, "revision": 1}}]
+        shown = [{"hold": {"formation": 9, "revision": 1, "reason": "locks_unconfirmed"}}]
+        orders = self.orders = []
 
         class Gateway(BaseHTTPRequestHandler):
             def do_GET(self):
@@ -281,7 +293,7 @@ class ForcedColdStart(InAFolder):
                 self.wfile.write(json.dumps(shown[-1]).encode())
 
             def do_POST(self):
-                self.rfile.read(int(self.headers["Content-Length"]))
+                orders.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
                 shown.append(afterwards)
                 self.do_GET()
 
@@ -292,12 +304,43 @@ class ForcedColdStart(InAFolder):
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.shutdown)
         self.environment["TIDAL_TOKEN"] = "secret"
-        words = "force-cold-start --turbine 0 --generation 9 --revision 1 --json"
+        words = f"force-cold-start --turbine 0 --generation 9 --revision 1 --json {flag}"
         return self.tidal(f"{words} --gateway http://127.0.0.1:{server.server_port}", status)
 
     def test_succeeds_only_if_the_unit_then_decides(self):
         self.force({"whole_replicas": 2}, status=0)
         self.assertIn("has not started", self.force({"state": "unheard"}, status=1).stderr)
+
+    def test_ends_a_wait_for_the_locks_only_if_it_is_told_to(self):
+        self.force({"whole_replicas": 2}, status=0)
+        self.assertNotIn("confirm_locks", self.orders[0])
+        self.force({"whole_replicas": 2}, status=0, flag="--confirm-locks")
+        self.assertTrue(self.orders[0]["confirm_locks"])
+
+
+class Backups(InAFolder):
+    def test_of_another_site_are_refused(self):
+        class EmptyArray(BaseHTTPRequestHandler):
+            def do_GET(self):
+                status = {"turbines": [{"state": "retired"}], "locks": [], "role": "engineer", "by_life": []}
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(json.dumps(status).encode())
+
+            def log_message(self, *_):
+                pass
+
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), EmptyArray))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        for site in "own", "other":
+            self.tidal(NEW_SITE.replace("site", site) + " --gateways 10.0.8.1")
+            access = {"token": "secret", "gateways": [f"http://127.0.0.1:{server.server_port}"]}
+            (self.folder / site / "access.json").write_text(json.dumps(access))
+        self.tidal("backup copy --dir own")
+        self.tidal("restore copy --ledgers --dir own")
+        self.assertIn("--other-site", self.tidal("restore copy --ledgers --dir other", 2).stderr)
+        self.tidal("restore copy --ledgers --dir other --other-site")
 
 
 class ChoiceOfGateway(InAFolder):

@@ -436,6 +436,18 @@ TEST_F(IdempotencyKeys, AForcedColdStartIsInItsTurbinesTrailWithTheValuesThatWer
   EXPECT_EQ(entries[0]["after"]["revision"], 3);
 }
 
+TEST_F(IdempotencyKeys, OfOneTokenThatTheSiteTokenMadeAreNotThoseOfAnother) {
+  for (const TurbineId turbine : {TurbineId{0}, TurbineId{1}}) {
+    const Json made{{"name", "program" + std::to_string(turbine)}, {"role", "operator"}};
+    const std::string token = call(0, "POST", "tokens", made).body["token"];
+    ask(0, {"POST",
+            "/api/v1/setpoints",
+            {{"Authorization", "Bearer " + token}, {"Idempotency-Key", "1"}},
+            (turbine == 0 ? first : second).dump()});
+    EXPECT_TRUE(comes_to_send(0, turbine));
+  }
+}
+
 TEST_F(IdempotencyKeys, TwoBodiesAtOnceAreNotBothSent) {
   const Pending one = post(0, first);
   const Pending other = post(1, second);

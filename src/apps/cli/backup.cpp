@@ -20,6 +20,7 @@
 #include "apps/cli/gateway_flags.hpp"
 #include "client/backup_history.hpp"
 #include "client/terminal.hpp"
+#include "config/config.hpp"
 #include "core/base/hash.hpp"
 #include "gateway/export_limit/routes.hpp"
 #include "gateway/maintenance/fleet.hpp"
@@ -389,7 +390,28 @@ struct BackupFlags {
   std::string file;
   bool setpoints = false;  // the parts to restore
   bool ledgers = false;
+  // Gain: a site whose folder was made anew takes its old backups; there is nothing to measure.
+  // Off, because another site's would replace its accounts and start its turbines. Use it only in
+  // that first case. See journal/bugs/new-123.md.
+  bool is_of_other_site = false;
 };
+
+// Zero if the array was not named by a folder of `tidal init`, or that has no id.
+std::uint32_t site_id_of(const GatewayFlags& flags) {
+  const std::filesystem::path config = flags.folder() / site_config_name;
+  return flags.access_file() && exists(config) ? read_config(config).files.site_id : 0;
+}
+
+void require_own_backup(const BackupFlags& flags, const Json& line) {
+  const std::uint32_t theirs = line.value("site_id", 0U);
+  if (theirs == 0 || flags.is_of_other_site) return;
+  const std::uint32_t own = site_id_of(flags.gateway);
+  if (own == 0 || own == theirs) return;
+  throw InputError(
+      fmt::format("{} is of site {}, and this is site {}; nothing was restored. If this site's "
+                  "folder was made anew, add --other-site",
+                  flags.file, theirs, own));
+}
 
 // Both return false if a turbine was left out.
 bool back_up(const BackupFlags& flags) {
@@ -420,7 +442,10 @@ bool back_up(const BackupFlags& flags) {
     file += ".partial";
   }
   write_backup(file, [&](const LineSink& put) {
-    put({{"turbines", values}, {"laws", laws}, {"locks", locks}});
+    put({{"turbines", values},
+         {"laws", laws},
+         {"locks", locks},
+         {"site_id", site_id_of(flags.gateway)}});
     for (const char* ledger : {"accounts", "audit"}) {
       copy_ledger(client, ledger, put, counts);
     }
@@ -476,6 +501,7 @@ bool restore(const BackupFlags& flags) {
   std::optional<ValueRestore> values;
   gateway::BackupHistory history;
   read_backup(flags.file, "checking", [&](const Json& line) {
+    require_own_backup(flags, line);
     if (flags.setpoints && line.contains("turbines")) values.emplace(client, line, counts);
     if (!flags.ledgers || !line.contains("ledger")) return;
     const gateway::LogSegment segment = line.at("stretch");
@@ -524,6 +550,7 @@ void add_restore_command(CLI::App& app) {
                   "this may start or stop turbines, but lifts no lock");
   parts->add_flag("--ledgers", flags->ledgers,
                   "Add the accounts, tokens and audit entries that the gateways lack");
+  command->add_flag("--other-site", flags->is_of_other_site, "Take a backup with another site_id");
   flags->gateway.add_to(*command);
   command->footer(
       "Example: tidal restore tidal.backup --setpoints\n\n"

@@ -272,7 +272,8 @@ void add_parameters_command(CLI::App& app) {
 
 // A unit honours the order for only a second, and the order may be lost on its way. So it is
 // repeated until the unit has started. A unit that falls silent is not blocked either.
-bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen) {
+bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen,
+                      bool confirms_locks) {
   constexpr Duration retry_period = 200ms;
   constexpr int attempts = 15;
   gateway::Client client = flags.connect();
@@ -288,11 +289,8 @@ bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen
     const Json status = Json::parse(body_of(client.get(path)));
     return !status.contains("hold") && status.value("whole_replicas", 0) > 0;
   };
-  // Only a wait for the locks that was shown beforehand is overridden.
-  const Json reason =
-      Json::parse(body_of(client.get(path))).value("/hold/reason"_json_pointer, Json{});
   Json order = Json::parse(gateway::to_json(seen));
-  if (reason == name_of(ColdStartBlock::locks_unconfirmed)) order["confirm_locks"] = true;
+  if (confirms_locks) order["confirm_locks"] = true;
   bool has_started = false;
   for (int attempt = 0; !has_started && attempt < attempts; ++attempt) {
     if (blocked_at() == seen) client.post(path + "/reform", order.dump());
@@ -313,6 +311,10 @@ void add_force_cold_start_command(CLI::App& app) {
     GatewayFlags gateway;
     IdSelection turbine;
     Version seen;
+    // Gain: a unit in format 10 starts though a gateway is away; there is nothing to measure. Off,
+    // because that gateway may know of a lock. Use it once the permits show that nobody is at work.
+    // See journal/bugs/new-126.md.
+    bool confirms_locks = false;
   };
   const auto flags = std::make_shared<ColdStartFlags>();
   CLI::App* command = app.add_subcommand(
@@ -323,13 +325,15 @@ void add_force_cold_start_command(CLI::App& app) {
   command->add_option("--generation,--formation", flags->seen.generation.value, "Of the setpoints")
       ->required();
   command->add_option("--revision", flags->seen.revision.value, "Of the setpoints")->required();
+  command->add_flag("--confirm-locks", flags->confirms_locks,
+                    "Also end a wait for a gateway's locks; check your permits first");
   flags->gateway.add_to(*command);
   command->footer(
       "Example: tidal force-cold-start --turbine A07 --generation 120345 --revision 18\n\n"
       "`tidal status --turbine N` shows the setpoints, and this command with their numbers.");
   command->callback([flags] {
     const TurbineId turbine = only_one(flags->gateway.turbines_in(flags->turbine), "turbine");
-    fail_unless(force_cold_start(flags->gateway, turbine, flags->seen));
+    fail_unless(force_cold_start(flags->gateway, turbine, flags->seen, flags->confirms_locks));
   });
 }
 

@@ -167,10 +167,12 @@ std::string advice_on_blocked_start(const Json& turbine) {
   text += fmt::format(
       "The newest available: {} kW, {} rad/s, {}.\n", scaled(block, "power_limit_w", 1e3, 0),
       scaled(block, "speed_limit_urad_s", 1e6, 3), block.at("run") == true ? "run" : "stop");
-  return text + pasteable(fmt::format("To start from these:\n  `tidal force-cold-start --turbine "
-                                      "{} --generation {} --revision {}`\n",
-                                      plain(turbine, "turbine"), plain(block, "formation"),
-                                      plain(block, "revision")));
+  const bool awaits_locks = block.at("reason") == name_of(ColdStartBlock::locks_unconfirmed);
+  return text +
+         pasteable(fmt::format("To start from these:\n  `tidal force-cold-start --turbine "
+                               "{} --generation {} --revision {}{}`\n",
+                               plain(turbine, "turbine"), plain(block, "formation"),
+                               plain(block, "revision"), awaits_locks ? " --confirm-locks" : ""));
 }
 
 std::string advice_on_awaited_locks() {

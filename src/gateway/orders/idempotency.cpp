@@ -96,7 +96,10 @@ std::optional<Hash> key_of(const Call& call) {
   const std::string key{call.header("Idempotency-Key")};
   if (key.empty()) return std::nullopt;
   if (key.size() > longest_key) throw InputError("an Idempotency-Key may have 255 characters");
-  return hash_of_text(call.caller.name + '\n' + key);
+  // Tokens that were made with the site token go to programs which have no account in common.
+  const Caller& caller = call.caller;
+  const bool is_own_owner = caller.name == site_token_name && !caller.token_name.empty();
+  return hash_of_text((is_own_owner ? "token " + caller.token_name : caller.name) + '\n' + key);
 }
 
 std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission) {

@@ -1,0 +1,16 @@
+# NEW-123: A restore takes another site's backup without a word
+
+**State:** fixed
+
+**Found by:** a tester of a fix.
+
+**Showed:** It replaced an account and the webhook, and started the turbines.
+
+**Cause:** A backup did not name its site.
+
+**Fix:** It has the `site_id`, and a restore refuses another without `--other-site`. The command line knows that id only from the site's
+folder, so a backup or restore through `--gateway` alone is not checked, nor is an older backup.
+
+**Test:** `Backups.test_of_another_site_are_refused`, and `tests/bugs/site/repro/restore_takes_another_sites_backup.py`.
+
+**Cost:** One flag.

@@ -1,0 +1,17 @@
+# NEW-128: Tokens that were made with the site token share their idempotency keys
+
+**State:** fixed
+
+**Found by:** a tester of a fix.
+
+**Showed:** Two programs chose the same key. The second's stop was answered `saved` from the first's record, while the turbine ran.
+
+**Cause:** A key belonged to its account, and all those tokens had one name.
+
+**Fix:** Such a token's keys belong to its own name.
+
+**Test:** `IdempotencyKeys.OfOneTokenThatTheSiteTokenMadeAreNotThoseOfAnother`, and
+`tests/bugs/promises/repro/tokens_of_the_site_token_share_their_keys.py`.
+
+**Cost:** A key that such a token used at a gateway of the older build is not known to one of this build. So during an upgrade of
+the gateways its repeat can apply again.
