@@ -8,23 +8,31 @@ namespace tidal::gateway {
 
 using Json = nlohmann::json;
 
-// Of an account, only the entry that gives it its name counts here.
+// Each row is cut down to its subject, since a repeat must change nothing else.
 void LatestEntries::add(const LogSegment& segment) {
-  for (LedgerRow row : segment.rows) {
-    std::string subject = row.kind;
-    if (row.kind == "account") {
-      const Json body = Json::parse(row.body);
-      if (!body.contains("name")) continue;
-      subject += ' ' + body["name"].get<std::string>();
-      row.body =
-          Json{{"id", body.at("id")}, {"name", body["name"]}, {"apart", body.value("apart", false)}}
-              .dump();
-    } else if (row.kind != webhook_settings_kind) {
-      continue;
-    }
+  for (const LedgerRow& row : segment.rows) {
     const LamportStamp stamp{row.tick, segment.log};
-    Entry& latest = by_subject[subject];
-    if (stamp > latest.stamp) latest = {stamp, std::move(row)};
+    const auto note = [&](const std::string& subject, LamportStamp rank, const Json& body) {
+      Entry& latest = by_subject[subject];
+      if (std::tie(rank, stamp) <= std::tie(latest.rank, latest.stamp)) return;
+      latest = {rank, stamp, row};
+      latest.row.body = body.dump();
+    };
+    if (row.kind == webhook_settings_kind) note(row.kind, stamp, Json::parse(row.body));
+    if (row.kind != "account") continue;
+    const Json body = Json::parse(row.body);
+    const std::string id = body.at("id");
+    if (body.contains("name")) {
+      note("name " + body["name"].get<std::string>(), stamp,
+           {{"id", id}, {"name", body["name"]}, {"apart", body.value("apart", false)}});
+    }
+    if (body.contains("password_hash")) {
+      const Json reset = body.value("after_reset", Json{stamp.tick, stamp.log});
+      note("password " + id, {reset.at(0), reset.at(1)},
+           {{"id", id},
+            {"password_hash", body["password_hash"]},
+            {"spared_session", body.value("spared_session", "")}});
+    }
   }
 }
 
@@ -46,7 +54,7 @@ LogSegment BackupHistory::repeats_of(const LatestEntries& at_gateways, UtcTime n
   for (const auto& [subject, theirs] : at_gateways.by_subject) {
     const auto found = latest_.by_subject.find(subject);
     if (found == latest_.by_subject.end()) continue;
-    const auto& [stamp, row] = found->second;
+    const auto& [rank, stamp, row] = found->second;
     if (stamp <= theirs.stamp || versions_.includes(theirs.stamp.log, theirs.row.number)) continue;
     if (theirs.row.utc_ms < row.utc_ms && row.utc_ms <= milliseconds_of(now)) continue;
     LedgerRow& repeat = repeats.rows.emplace_back(theirs.row);

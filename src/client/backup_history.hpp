@@ -4,9 +4,10 @@
 // export limit from long ago would then reach the turbines, and stay there, if its ending came late
 // or the restore broke off before it. So those are not sent at all.
 //
-// Of two accounts with one name, or two settings of the webhook, the higher stamp wins. Ticks that
-// a wrong clock has put ahead go back when the gateways lose their disks, so a backup could outrank
-// what was saved since. Such entries are first repeated with a stamp above the backup's.
+// Of two accounts with one name, two passwords or two settings of the webhook, the higher stamp
+// wins. Ticks that a wrong clock has put ahead go back when the gateways lose their disks, so a
+// backup could outrank what was saved since. Such entries are first repeated with a stamp above the
+// backup's.
 #pragma once
 
 #include "gateway/export_limit/routes.hpp"
@@ -14,9 +15,10 @@
 
 namespace tidal::gateway {
 
-// Of each account's name and of the webhook, the entry with the highest stamp.
+// Of each account's name and password, and of the webhook, the entry that counts.
 struct LatestEntries {
   struct Entry {
+    LamportStamp rank;  // the stamp, or for an own change of password that of the reset before it
     LamportStamp stamp;
     LedgerRow row;
   };

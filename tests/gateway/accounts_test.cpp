@@ -2,6 +2,7 @@
 #include <fstream>
 #include <regex>
 
+#include "client/backup_history.hpp"
 #include "core/schedule/array_config.hpp"
 #include "gateway/openapi_check.hpp"
 #include "gateway/site.hpp"
@@ -197,6 +198,29 @@ TEST_F(Accounts, ACallThatWaitedDoesNotRaiseARoleThatWasLoweredMeanwhile) {
 
 // Its sender has given up, and may have ordered the opposite since. A site's only gateway is
 // current as soon as it wakes, so nothing else refuses these.
+// The backup has a reset that the gateways have lost, with a tick from a clock that was ahead.
+TEST_F(Accounts, APasswordThatWasSetSinceABackupOutlastsItsRestore) {
+  ASSERT_TRUE(until([&] { return call(0, "GET", "ledgers/accounts").status == 200; }));
+  LatestEntries at_gateways;
+  std::string id;
+  const Json logs = call(0, "GET", "ledgers/accounts").body["by_life"];
+  for (const Json& log : logs) {
+    const LogSegment segment = call(0, "GET", "ledgers/accounts?life=" + log[0].dump()).body;
+    at_gateways.add(segment);
+    for (const LedgerRow& row : segment.rows) {
+      if (row.kind == "account") id = Json::parse(row.body)["id"];
+    }
+  }
+  const Json reset{{"id", id}, {"password_hash", "leaked"}};
+  const LogSegment backup{7, 0, 1, {{1, 1LL << 52U, 1, 1LL << 42U, "account", reset.dump()}}};
+  BackupHistory history;
+  history.add(backup);
+  for (const LogSegment& segment : {history.repeats_of(at_gateways, {}), backup}) {
+    ASSERT_EQ(call(0, "POST", "ledgers/accounts", segment).status, 200);
+  }
+  EXPECT_EQ(call(0, "POST", "session", {{"name", "ada"}, {"password", password}}).status, 201);
+}
+
 class AChangeUnderWay : public Site {
  protected:
   AChangeUnderWay() : Site(1) {}

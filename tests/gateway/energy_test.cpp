@@ -111,6 +111,9 @@ TEST_F(OneReading, AColdStartThatWasOverBeforeTheFirstReadingIsAFault) {
   reader = {};
   view.sample.cycle = Cycle{100'000};
   EXPECT_THAT(with_power(0), is(TimeCategory::technical_standby)) << "it was long ago";
+  reader = {};
+  view.sample.cycle = Cycle{2'500};
+  EXPECT_THAT(with_power(0), is(TimeCategory::technical_standby)) << "it may have run since";
 }
 
 TEST_F(OneReading, ASpeedLimitsLossIsChargedNeitherToTheExportLimitNorToAnEarlierStop) {

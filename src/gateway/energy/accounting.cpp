@@ -130,7 +130,7 @@ bool EnergyReader::has_restarted(const TurbineView& turbine) const {
 bool EnergyReader::was_interrupted(const TurbineView& turbine, const ClockReadings& now) const {
   const Cycle began = turbine.newest.version.generation;
   const double age_s = in_s(now.cycle_length) * static_cast<double>(turbine.sample.cycle - began);
-  if (began != last_generation_ && age_s < in_s(longest_recovery)) return true;
+  if (began != last_generation_ && age_s < in_s(shortest_stop)) return true;
   if (now.local > read_at_ + shortest_stop) return false;
   return has_restarted(turbine) ||
          turbine.sample.feedback.released_stops != last_feedback_.released_stops;
