@@ -201,8 +201,27 @@ class RollingUpgrade {
         host));
   }
 
+  // Only spares and replaced hosts are watched while they hold no replica. Nothing shows whether
+  // any other is alive, and no turbine depends on it.
+  static bool is_unwatched(const HostFacts& host) {
+    return host.replicas == 0 && host.role == HostRole::active && host.replaced_by.empty();
+  }
+
+  void restart_unwatched(HostId host, const std::string& name) {
+    has_unwatched_ = true;
+    try {
+      restart("host", host, target_.schedule.config.hosts[host].ports.address);
+      print("upgraded",
+            name + ": restarted; it holds no replica, so nothing shows that it is back");
+    } catch (const UpgradeFailure& failure) {
+      print("skipped", fmt::format("{}, which holds no replica; give it {} before it starts again",
+                                   failure.what(), target_.controller.name));
+    }
+  }
+
   void upgrade_host(HostId host) {
     const std::string name = fmt::format("[{}/{}] host {}", ++step_, steps_, host);
+    if (is_unwatched(fetch_fleet(client_).hosts.at(host))) return restart_unwatched(host, name);
     const TrueTime began = os::true_now();
     const std::size_t stopped = stopped_turbines();
     show_step(fmt::format("draining host {}", host));
@@ -282,11 +301,12 @@ class RollingUpgrade {
       }
       return as_planned == planned;
     });
-    print(
-        "done",
-        fmt::format("every {}host runs {}, and {} of {} leaders are where the schedule wants them",
-                    has_skipped_ ? "living " : "", target_.controller.name, as_planned, planned) +
-            rollback_advice());
+    print("done",
+          fmt::format(
+              "every {}host{} runs {}, and {} of {} leaders are where the schedule wants them",
+              has_skipped_ ? "living " : "", has_unwatched_ ? " that holds a replica" : "",
+              target_.controller.name, as_planned, planned) +
+              rollback_advice());
   }
 
   std::string rollback_advice() {
@@ -341,6 +361,7 @@ class RollingUpgrade {
   std::size_t step_ = 0;
   std::size_t steps_ = 0;
   bool has_skipped_ = false;
+  bool has_unwatched_ = false;
 };
 
 }  // namespace

@@ -105,6 +105,14 @@ TEST_F(FalsePasses, RecordsThatEndInALatchedStopLongBeforeTheRun) {
   EXPECT_FALSE(report().passed());
 }
 
+TEST_F(FalsePasses, RecordsThatEndLongBeforeABriefPauseOfThePlant) {
+  latch_rightfully();
+  sleep(100);
+  fault(turbine_node_index, FaultKind::pause, 20ms);
+  sleep(2);
+  EXPECT_THAT(complaints(), HasSubstr("its records end 1.0 s before the run does"));
+}
+
 TEST_F(FalsePasses, AMinuteInWhichTheTurbineOpensNoCycle) {
   fault(turbine_node_index, FaultKind::clock, 0ms);
   turbine_ahead = -60s;

@@ -109,8 +109,9 @@ class AnUpgrade : public testing::Test {
     after_drain_ = then;
     polls_after_drain_ = polls;
     if (!thread_.joinable()) thread_ = std::jthread{[this] { io_.run(); }};
-    const std::string restart = fmt::format("cd {} && touch host-$TIDAL_INDEX && cp now restarted",
-                                            folder_.path().string());
+    const std::string restart = fmt::format(
+        "test $TIDAL_INDEX != {} && cd {} && touch host-$TIDAL_INDEX && cp now restarted",
+        unreachable, folder_.path().string());
     return upgrade_array(
         target_, {.restart = restart, .folder = folder_.path(), .timeout = timeout, .json = true},
         {{fmt::format("http://{}:{}", test_address, server_.port())}});
@@ -131,6 +132,7 @@ class AnUpgrade : public testing::Test {
   void drain_by_hand() { ++drains_; }
 
   std::vector<HostFacts> idle_hosts;
+  HostId unreachable = no_host;
   bool refuses_drains = false;
 
   // For a few polls after the host's restart a turbine rides through a stop. Then it is in this
@@ -266,6 +268,19 @@ TEST_F(AnUpgrade, RestartsAnActiveHostThatHasNoReplica) {
   EXPECT_TRUE(upgrade_while({}, 0));
   EXPECT_TRUE(has_restarted(1));
   EXPECT_FALSE(has_restarted(2));
+}
+
+TEST_F(AnUpgrade, StopsAtASpareThatCannotBeRestarted) {
+  unreachable = 1;
+  idle_hosts = {{.host = 1, .role = HostRole::spare}};
+  EXPECT_FALSE(upgrade_while({}, 0));
+}
+
+TEST_F(AnUpgrade, GoesOnPastAnActiveHostWithNoReplicaThatCannotBeRestarted) {
+  unreachable = 1;
+  idle_hosts = {{.host = 1}, {.host = 2}};
+  EXPECT_TRUE(upgrade_while({}, 0));
+  EXPECT_TRUE(has_restarted(2));
 }
 
 TEST_F(AnUpgrade, HaltsForAStopThatLatchesOnlyAfterTheFirstPoll) {

@@ -27,14 +27,19 @@ void look_for_early_end(const UnitRun& run, Findings& findings) {
     if (probe.index == turbine_node_index) last = std::max(last, probe.at);
   }
   if (!run.evidence.samples.empty()) last = std::max(last, run.evidence.samples.back().at);
+  // A fault explains only the silence in its own time.
+  const auto ns_of = [](TrueTime time) { return time.time_since_epoch().count(); };
+  using Span = boost::icl::right_open_interval<std::int64_t>;
+  const TrueTime end = *run.info.judged_until;
+  boost::icl::interval_set<std::int64_t, std::less, Span> silent{Span{ns_of(last), ns_of(end)}};
   for (const auto& fault : run.faults) {
     const bool halts = fault.kind == FaultKind::kill || fault.kind == FaultKind::pause ||
                        fault.kind == FaultKind::machine_stall;
     if (fault.index != turbine_node_index || !halts) continue;
-    if (!fault.until) return;
-    last = std::max(last, *fault.until + (fault.kind == FaultKind::kill ? recovery_allowance : 0s));
+    const Duration to_start = fault.kind == FaultKind::kill ? recovery_allowance : 0s;
+    silent -= Span{ns_of(fault.at), ns_of(fault.until.value_or(end) + to_start)};
   }
-  if (const Duration silence = *run.info.judged_until - last; silence > longest_silence) {
+  if (const Duration silence{boost::icl::length(silent)}; silence > longest_silence) {
     findings.add_missing_evidence(
         fmt::format("its records end {:.1f} s before the run does", in_s(silence)));
   }
