@@ -178,6 +178,33 @@ TEST_F(ModbusDevice, CallsAWriteRefusedOnlyIfNoTurbineCanHaveTakenIt) {
   EXPECT_EQ(calls.at(0).body, to_json(Submission{{0, 1}, curtailment(60, reference_model)}));
 }
 
+TEST_F(ModbusDevice, MakesOneStopOfTheManyThatAClientHasOpen) {
+  const Frame stop_all = frame_of(write_one, {17, 0});
+  const Result saved{RequestId{1}, {{0, RequestOutcome::saved}, {1, RequestOutcome::saved}}};
+  std::vector<Frame> replies;
+  const auto note = [&](Frame given) { replies.push_back(std::move(given)); };
+  for (int count = 0; count < 100; ++count) device.handle(stop_all, "10.0.0.9", now, now, note);
+  ASSERT_EQ(calls.size(), 2);
+
+  // A stop that began before they came does not answer those that wait.
+  const auto conclude_newest = [&] {
+    std::exchange(respond, {})(json_response(to_json(saved), status_of(saved)));
+  };
+  conclude_newest();
+  EXPECT_EQ(replies.size(), 1);
+  ASSERT_EQ(calls.size(), 3);
+  conclude_newest();
+  EXPECT_EQ(replies, std::vector(99, stop_all));
+  EXPECT_EQ(calls.size(), 3);
+}
+
+TEST_F(ModbusDevice, HoldsNoStopForThoseOfAnotherAddressOrBlock) {
+  for (int count = 0; count < 2; ++count) ask(frame_of(write_one, {17, 0}), device);
+  ask(frame_of(write_one, {117, 0}), device);
+  device.handle(frame_of(write_one, {17, 0}), "10.0.0.8", now, now, [](const Frame&) {});
+  EXPECT_EQ(calls.size(), 4);
+}
+
 // Echoes every frame.
 class ModbusServer : public testing::Test {
  protected:

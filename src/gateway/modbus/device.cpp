@@ -1,6 +1,7 @@
 #include "gateway/modbus/device.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/orders/json.hpp"
@@ -10,6 +11,9 @@ namespace {
 
 // Totals visit every turbine, so readers share them for half a report period.
 constexpr Duration totals_lifetime = 50ms;
+
+// More than one, so that a repeat passes a stop that waits for a turbine's outage to end.
+constexpr std::size_t most_like_stops = 2;
 
 // A write to the array that only some turbines took is neither done nor refused.
 WriteOutcome outcome_of(const HttpResponse& response, const Result& result) {
@@ -82,7 +86,7 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
                          .from = from,
                          .caller = Caller{writer_ + " (Modbus)", AccessRole::operate},
                          .arrived = arrived};
-  api_(call, [=, this, &last, number = last.number](const HttpResponse& response) {
+  const auto done = [=, this, &last, number = last.number](const HttpResponse& response) {
     const Result result = result_from(*response.body).value_or(Result{});
     const WriteOutcome outcome = outcome_of(response, result);
     if (last.number == number) last = {number, outcome, last_start(result)};
@@ -92,6 +96,31 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
     }
     reply(codec_.refuse(request, outcome == WriteOutcome::refused ? ExceptionCode::not_done
                                                                   : ExceptionCode::no_answer));
+  };
+  if (is_bare_stop(*change)) return stop_in_turn(ref->owner, call, done);
+  api_(call, done);
+}
+
+// A stop passes every queue, so thousands of them would hold up everybody else's. Those that have
+// to wait are made as one, which begins after they all came, and so stands for each of them.
+void Device::stop_in_turn(Owner owner, const HttpRequest& call, Done done) {
+  const StopSource source{owner, call.from};
+  LikeStops& stops = stops_[source];
+  stops.newest = call;
+  stops.unsent.push_back(std::move(done));
+  if (stops.under_way < most_like_stops) send_stops(source);
+}
+
+void Device::send_stops(const StopSource& source) {
+  LikeStops& stops = stops_.at(source);
+  ++stops.under_way;
+  const HttpRequest call = stops.newest;
+  api_(call, [this, source, sent = std::exchange(stops.unsent, {})](const HttpResponse& response) {
+    for (const Done& done : sent) done(response);
+    LikeStops& left = stops_.at(source);
+    --left.under_way;
+    if (!left.unsent.empty()) return send_stops(source);
+    if (left.under_way == 0) stops_.erase(source);
   });
 }
 

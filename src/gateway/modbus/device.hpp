@@ -38,9 +38,21 @@ class Device {
   Scope scope_of(const Frame& request);
 
  private:
+  using Done = std::function<void(const HttpResponse&)>;
+  using StopSource = std::pair<Owner, std::string>;
+
+  // The bare stops from one address to one block.
+  struct LikeStops {
+    std::size_t under_way = 0;
+    std::vector<Done> unsent;
+    HttpRequest newest;
+  };
+
   Frame read(const Frame& request, const Query& query, LocalTime now);
   void write(const Frame& request, const Query& query, const std::string& from, LocalTime arrived,
              const Reply& reply);
+  void stop_in_turn(Owner owner, const HttpRequest& call, Done done);
+  void send_stops(const StopSource& source);
   Block block_of(Owner owner, LocalTime now);
 
   const ArrayView& array_;
@@ -48,6 +60,7 @@ class Device {
   std::string writer_;
   Codec codec_;
   std::map<Owner, LastWrite> last_writes_;
+  std::map<StopSource, LikeStops> stops_;
   Block totals_{};
   std::optional<LocalTime> totalled_;
 };
