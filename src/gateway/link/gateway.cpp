@@ -45,12 +45,6 @@ bool is_latched(const TurbineView& view) {
   return view.is_measured() && view.sample.feedback.latch.needs_restart();
 }
 
-// A stop that is sent alone never waits for a condition. So values that have one follow it.
-bool is_sent_in_two(const Submission& submission, bool is_overdue) {
-  return is_stop(submission.change) && !is_bare_stop(submission.change) &&
-         (!submission.seen.empty() || is_overdue);
-}
-
 bool is_keyed(const Submission& submission) {
   return submission.label && !submission.label->checks.empty();
 }
@@ -258,6 +252,7 @@ LocalTime Gateway::advance(LocalTime now) {
     const auto [due, key] = *timers_.begin();
     if (due > now || done == subrequests_per_batch) return std::max(std::min(due, latest), now);
     const auto entry = subrequests_.find(key);
+    note_hang(entry, now);
     if (entry->second.request) {
       send_request(entry, now);
     } else {
@@ -314,12 +309,12 @@ void Gateway::count(NodeId replica, const Answer& answer, LocalTime now) {
 void Gateway::conclude(Subrequests::iterator entry, const TurbineResult& result, LocalTime now) {
   Subrequest& subrequest = entry->second;
   const PendingSubmission& pending = submissions_.at(entry->first.second);
+  note_hang(entry, now);
   if (subrequest.saved_stop) return finish(entry, with_values(*subrequest.saved_stop, result));
   if (std::exchange(subrequest.is_asking, false)) {
     if (is_remembered(result)) return finish(entry, result);
     if (is_unclaimed(pending.submission, subrequest.expiry)) leave_label(subrequest, pending);
-  } else if (result.outcome == RequestOutcome::saved &&
-             is_sent_in_two(pending.submission, subrequest.is_overdue)) {
+  } else if (result.outcome == RequestOutcome::saved && subrequest.is_in_two) {
     subrequest.saved_stop = result;
   } else if (!is_stop(pending.submission.change) || !reissue(subrequest, pending, result, now)) {
     return finish(entry, result);
@@ -392,16 +387,33 @@ void Gateway::choose_start(PendingSubmission& pending, LocalTime now) const {
       pending.result.start > common_cycle(submission, cycles) + (furthest_start_cycles + 2);
 }
 
+// An expiry that is chosen after a hang does not count it. A label's is chosen before, unless it is
+// a stop's that is issued again.
+void Gateway::note_hang(Subrequests::iterator entry, LocalTime now) {
+  Subrequest& subrequest = entry->second;
+  if (now - subrequest.due <= cycles(lifetime_cycles)) return;
+  if (may_get_new_expiry(submissions_.at(entry->first.second).submission)) {
+    subrequest.is_overdue = true;
+  }
+}
+
+// A stop that is sent alone never waits for a condition. So values that have one follow it, as do
+// those that a hang may make too old. All gateways must send the same successors of a labelled
+// stop, whichever of them hung. In format 10 one may be of a build that sends them whole.
+bool Gateway::is_sent_in_two(const Submission& submission, const Subrequest& subrequest,
+                             Format format) {
+  if (!is_stop(submission.change) || is_bare_stop(submission.change)) return false;
+  if (!submission.seen.empty()) return true;
+  if (!submission.label || subrequest.has_left_label) return subrequest.is_overdue;
+  return subrequest.reissues > 0 && format >= 11;
+}
+
 void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   const auto [turbine, ticket] = entry->first;
   Subrequest& subrequest = entry->second;
   PendingSubmission& pending = submissions_.at(ticket);
   if (pending.submission.label && subrequest.expiry == skip_turbine) {
     return finish(entry, {.outcome = RequestOutcome::refused, .reason = Reason::not_stopped});
-  }
-  // Without a label its expiry is chosen only now, and would not count a hang since its turn came.
-  if (!pending.submission.label && now - subrequest.due > cycles(lifetime_cycles)) {
-    subrequest.is_overdue = true;
   }
   const TurbineView view = view_.turbine(turbine, now);
   // A gateway that has just started cannot choose a start cycle until it has had a report.
@@ -415,8 +427,10 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
     reason = Reason::busy;
   }
   if (reason != Reason::none) {
-    // This gateway has sent nothing, but on a retry another may have.
-    const bool certain = is_first_attempt(pending.submission) || reason == Reason::out_of_range;
+    // This gateway has sent nothing, but on a retry, or while this one hung, another may have.
+    const bool is_only_attempt =
+        subrequest.is_overdue ? !pending.submission.label : is_first_attempt(pending.submission);
+    const bool certain = is_only_attempt || reason == Reason::out_of_range;
     const RequestOutcome outcome = certain ? RequestOutcome::refused : RequestOutcome::unknown;
     const TurbineResult result{
         .outcome = outcome, .reason = reason, .is_unsent = certain && reason == Reason::locked};
@@ -428,6 +442,7 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   if ((!pending.submission.label || subrequest.has_left_label) && !subrequest.saved_stop) {
     subrequest.expiry = view.cycle + lifetime_cycles;
   }
+  subrequest.is_in_two = is_sent_in_two(pending.submission, subrequest, view.configuration.format);
   subrequest.request = request_for(pending, subrequest, view);
   subrequest.request->known_stop = undoable_stops(pending, subrequest.position).saved;
   // A replica with a slow disk can still answer for as long as it keeps the receipt.
@@ -481,7 +496,7 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
   if (subrequest.saved_stop) {
     request.id = id_after(request.id, Successor::values);
     request.change.run.reset();
-  } else if (is_sent_in_two(pending.submission, subrequest.is_overdue)) {
+  } else if (subrequest.is_in_two) {
     request.change = {.run = false};
   }
   if (request.change.release_stop) request.change.release_stop = view.sample.feedback.latch.since;

@@ -142,7 +142,8 @@ class Gateway {
     RequestId reissued_as{};  // zero while it has the submission's id
     bool has_room = false;    // it counts against this gateway's share of the unit's queue
     int reissues = 0;
-    bool is_overdue = false;      // see Submission; the hang may also have come before its turn
+    bool is_overdue = false;      // see Submission; the hang may also have come since
+    bool is_in_two = false;       // its stop is sent alone, and its other values after that
     bool is_asking = false;       // whether the unit remembers this keyed stop
     bool has_left_label = false;  // it is a stop whose key could not be checked
     std::optional<TurbineResult> saved_stop;  // while the values that came with it follow
@@ -172,6 +173,9 @@ class Gateway {
   [[nodiscard]] LocalTime end_of_ride_through(const PendingSubmission& pending) const;
   RequestId new_id();
   void choose_start(PendingSubmission& pending, LocalTime now) const;
+  void note_hang(Subrequests::iterator entry, LocalTime now);
+  static bool is_sent_in_two(const Submission& submission, const Subrequest& subrequest,
+                             Format format);
   void begin(Subrequests::iterator entry, LocalTime now);
   [[nodiscard]] KnownStops undoable_stops(const PendingSubmission& pending,
                                           std::size_t position) const;

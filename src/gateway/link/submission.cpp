@@ -78,6 +78,10 @@ bool Result::succeeded() const {
   return done + (done > 0 ? left_out : 0) == std::ssize(turbines);
 }
 
+bool may_get_new_expiry(const Submission& submission) {
+  return !submission.label || is_stop(submission.change);
+}
+
 bool is_bare_stop(const Change& change) {
   return is_stop(change) && !change.power_limit_w && !change.speed_limit_urad_s;
 }

@@ -157,6 +157,9 @@ inline bool is_first_attempt(const Submission& submission) {
   return !submission.label || submission.label->first_attempt;
 }
 
+// Whether a gateway chooses an expiry for it, at first or when it issues a stop again.
+bool may_get_new_expiry(const Submission& submission);
+
 // Whether it stops the turbine, and sets no value besides.
 bool is_bare_stop(const Change& change);
 

@@ -25,7 +25,8 @@ class Dispatcher {
 
   // `done` is called once, from a later `advance`.
   void submit(Submission submission, Done done) {
-    if (!submission.label) submission.is_overdue = has_waited_too_long(submission.arrived);
+    submission.is_overdue =
+        may_get_new_expiry(submission) && has_waited_too_long(submission.arrived);
     waiting_.emplace(gateway_.submit(std::move(submission), loop_.now()), std::move(done));
   }
 
