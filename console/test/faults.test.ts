@@ -90,6 +90,33 @@ describe("when controllers fail", () => {
     assert.equal((await statusOf(3)).stop, undefined);
   });
 
+  it("names an operator's earlier stop in the copy of a restart", async () => {
+    await array.call("/setpoints", { turbines: [3], run: false });
+    await eventually("the start", async () => {
+      await array.call("/setpoints", { turbines: [3], run: true });
+      return (await statusOf(3)).run;
+    });
+    const page = await loggedInPage("olga", "turbine/3");
+    await demoIsOver();
+    await button(page, "Lose two replicas").click();
+    await page.getByTestId("state").getByText("Safe stop").waitFor();
+    await page.route("**/restart?*", () => {});
+    const copy = page.waitForRequest(
+      (request) => request.url().includes("/restart?") && !request.postDataJSON().first_attempt,
+    );
+    await button(page, "Restart").click();
+    await button(page, "Confirm").click();
+    const { known_stops } = (await copy).postDataJSON();
+    const operatorsStop = (known: string) => known.split(":")[0];
+    const expected = operatorsStop((await array.call("/cycles")).known_stops[3]);
+    assert.deepEqual(known_stops?.map(operatorsStop), [expected]);
+    await demoIsOver();
+    await eventually("the restart", async () => {
+      await array.call("/restart", { turbines: [3] });
+      return (await statusOf(3)).stop === undefined;
+    });
+  });
+
   it("shows a stalled host, and lets its alarm be shelved", async () => {
     const page = await loggedInPage("olga", "cluster/2");
     await demoIsOver();

@@ -71,8 +71,15 @@ let cycleOffsets: readonly number[] = [];
 /** How far this turbine's cycle is ahead of the array's. That is large only after a clock jump. */
 export const cycleOffsetOf = (turbine: number) => cycleOffsets[turbine] ?? 0;
 
-async function fetchCycleOffsets() {
-  const { cycles } = await get<GetBody<"/api/v1/cycles">>("/cycles");
+let knownStops: readonly string[] | undefined;
+
+/** Each turbine's newest stops as of a few seconds ago, if a gateway has given them. */
+export const knownStopsOf = (turbines: readonly number[]) =>
+  knownStops && turbines.map((turbine) => knownStops![turbine] ?? "0:0");
+
+async function fetchCycles() {
+  const { cycles, known_stops } = await get<GetBody<"/api/v1/cycles">>("/cycles");
+  knownStops = known_stops;
   const median = [...cycles].sort((one, other) => one - other)[cycles.length >> 1]!;
   cycleOffsets = cycles.map((cycle) => cycle - median);
 }
@@ -201,8 +208,7 @@ export async function watchUntil(ended: AbortSignal) {
   const ignore = () => {}; // whatever went wrong, the remedy is the next gateway
   const tabs = new Tabs(ended);
   void (async () => {
-    for (; !ended.aborted; await sleep(cycle_offsets_period_ms))
-      await fetchCycleOffsets().catch(ignore);
+    for (; !ended.aborted; await sleep(cycle_offsets_period_ms)) await fetchCycles().catch(ignore);
   })();
   if (gateways.value.length === 1) await fetchGateways().catch(ignore);
   for (; !ended.aborted; await sleep(tick_ms)) {
