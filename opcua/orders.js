@@ -1,7 +1,8 @@
 // Takes an order to a gateway, and turns its outcome into a status code. Only `saved` is Good.
 //
 // An order is sent once, with an expiry, so that a gateway which hangs cannot apply it when it
-// wakes. A stop is the exception: it does no harm twice, so every gateway is tried.
+// wakes. A stop or a lock has none, and every gateway is tried. One that hung drops its copy, or
+// it could undo what followed the answer.
 //
 // An order may wait here, and a stop may be saved meanwhile, by any route. So its id, its deadline,
 // the stops that it may lift and the export limit that it may replace are fixed when it is
@@ -197,8 +198,11 @@ export class Orders {
 
   async #sendStop(user, order) {
     let status;
+    const mayHaveHung = [];
     for (const url of this.#gateways.urls) {
-      const attempt = statusOf(await this.#post(url, user, order));
+      const reply = await this.#post(url, user, { ...order, path: `${order.path}?unless_hung=1` });
+      const attempt = statusOf(reply);
+      if (mayBeDropped(reply)) mayHaveHung.push(url);
       if (attempt.isGood()) {
         await this.learnStops(url); // so that an order which follows the answer can lift it
         return attempt;
@@ -206,7 +210,9 @@ export class Orders {
       if (status !== unknown) status = attempt;
       if (attempt === StatusCodes.BadUserAccessDenied) break;
     }
-    return status;
+    // No gateway has saved it, and a late stop is better than none.
+    for (const url of mayHaveHung) void this.#post(url, user, order);
+    return mayHaveHung.length > 0 ? unknown : status;
   }
 
   #sendInTurn(user, order, receipt) {
@@ -257,6 +263,9 @@ export class Orders {
     return reply;
   }
 }
+
+const mayBeDropped = ({ status, body }) =>
+  status === 0 || body.results?.some(({ reason }) => reason === "expired");
 
 const isOverdue = ({ deadline_ms }) => performance.now() > deadline_ms;
 

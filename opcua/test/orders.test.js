@@ -156,3 +156,21 @@ it("drops an order whose time ran out while a gateway was sought", async (test) 
   };
   assert.equal((await give(limit)).name, "BadServerTooBusy");
 });
+
+/** Gives a lock to gateways of which only `alive` answers. Returns its status and who got what. */
+async function lockWith(alive) {
+  const posts = [];
+  const callAt = async (url, path, { body }) => {
+    if (body) posts.push(`${url} ${path}`);
+    return { status: url === alive ? 200 : 0, body: {} };
+  };
+  const orders = new Orders({ urls: ["first", "second"], callAt });
+  const lock = { path: "/lock", body: { turbines: [0], reason: "divers" }, isStop: true };
+  return [(await orders.give({ queues: new Map() }, lock)).name, ...posts];
+}
+
+it("leaves a lock with a gateway that hangs only if it is not answered Good", async () => {
+  const tried = ["first /lock?unless_hung=1", "second /lock?unless_hung=1"];
+  assert.deepEqual(await lockWith("second"), ["Good", ...tried]);
+  assert.deepEqual(await lockWith(), ["BadTimeout", ...tried, "first /lock", "second /lock"]);
+});

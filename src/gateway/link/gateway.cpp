@@ -569,7 +569,8 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   const Change& change = submission.change;
   if (!is_valid(change, view_.ratings(), laws_)) return Reason::out_of_range;
   if (view_.numbers().is_retired(turbine)) return Reason::retired;
-  if (subrequest.is_overdue && (!is_stop(change) || subrequest.saved_stop)) return Reason::expired;
+  const bool outlasts_hang = is_stop(change) && !subrequest.saved_stop && !submission.is_sent_on;
+  if (subrequest.is_overdue && !outlasts_hang) return Reason::expired;
   const TurbineView view = view_.turbine(turbine, now);
   // A retry is sent even without a majority, since the remaining replicas may know its outcome. So
   // is a stop, while the turbine may still resume by itself.

@@ -65,6 +65,8 @@ struct Submission {
   bool is_for_all = false;  // `turbines` is what "all" meant when it was first received
   // It waited in a gateway that hung, so its sender may have given up. Only a stop still applies.
   bool is_overdue = false;
+  // Its sender turns to another gateway if this one hangs, so not even a stop applies if overdue.
+  bool is_sent_on = false;
 };
 
 enum class Reason : std::uint8_t {

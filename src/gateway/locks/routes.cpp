@@ -107,7 +107,7 @@ void LockRoutes::get_locks(const Call& call) const {
   call.respond(json_response(Json{{"locks", list}, {"unknown", unknown}}.dump()));
 }
 
-// Like any stop, a lock applies however long it has waited.
+// Like any stop, a lock applies however long it has waited, unless its sender says otherwise.
 void LockRoutes::post_lock(const Call& call) {
   refuse_idempotency_key(call);
   Fields fields{call.request.body};
@@ -126,6 +126,8 @@ void LockRoutes::post_lock(const Call& call) {
   require_distinct(details.holder, submission.turbines);
   if (!details.since_utc_ms) details.since_utc_ms = milliseconds_of(loop_.utc());
   submission.change.lock.value.push_back(lock_id_of(details.holder));
+  submission.arrived = call.request.arrived.value_or(call.now);
+  submission.is_sent_on = call.text("unless_hung").has_value();
 
   call.audit({.action = "lock",
               .turbines = submission.turbines,
