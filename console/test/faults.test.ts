@@ -98,8 +98,10 @@ describe("when controllers fail", () => {
     });
     const page = await loggedInPage("olga", "turbine/3");
     await demoIsOver();
+    const polled = page.waitForResponse((it) => it.url().includes("/cycles") && it.ok());
     await button(page, "Lose two replicas").click();
     await page.getByTestId("state").getByText("Safe stop").waitFor();
+    await polled;
     await page.route("**/restart?*", () => {});
     const copy = page.waitForRequest(
       (request) => request.url().includes("/restart?") && !request.postDataJSON().first_attempt,
