@@ -227,3 +227,14 @@ and 4,000 more seeds passed. Nobody else has read the narrowing.
 | Scripts of NEW-55 and NEW-56 | Directed runs in place of seeds | Sound. The first shows the open bug, and the second also demands the very same stop |
 | Script of NEW-84 | Takes the playbook's new steps | They match the playbook. But the script copies them, so only `deploy/check-rotation` tests the fix. The other scripts are the testers', but for three comments |
 | `print_history`, in its last form | 130 s of storm, a setpoint within five seconds, and 20 s of generating | Stricter, but for the storm's length. In a run the unit obeys from its fourth second in the storm too, and stays parked for 100 s. That the flow is the reason is still by reading |
+
+The same reader judged these later ones, up to 37cf1cdb, by reading only.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Checker, records that end early | A fault explains only the silence in its own time | Stricter |
+| The simulator's operators, [NEW-134](bugs/new-134.md) | A conflict that went through an older gateway is recorded as naming no generation | True to what the unit was told, and overwrites are judged as before. But the client did name one, so **O3 is weaker while such a gateway runs**: a change to another value can be a conflict. Nothing forges this excuse |
+| `APort.DropsWhatPiledUp…` | Really pauses, between reads and within one | Stricter |
+| Script of NEW-122 | Plays the case that is still open by default | The same demands. The fixed case needs `--dead`, which no list runs, but it has a test |
+| Script of NEW-124 | Removes the files that the manual now names | They match. A test runs the manual's own line |
+| Format 11's pins, and the fixtures of `ForcedColdStart` and `AnUpgrade` | Follow the fixes | Sound. The pins of formats 8 to 10 and the old assertions are the same |
