@@ -486,6 +486,35 @@ TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineOfAStoppedFarmAfterItsSe
   EXPECT_THAT(machines[0].array.replica(2, 0).confirmations, IsEmpty());
 }
 
+TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineForAnothersDefaultOrderToRun) {
+  using Replica = ScriptedArray::Replica;
+  post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});
+  for (const int gateway : {0, 1}) kill(gateway);
+  const auto for_units = [&](std::initializer_list<TurbineId> turbines, const auto& change) {
+    for (Machine& machine : machines) {
+      for (const TurbineId turbine : turbines) machine.array.for_unit(turbine, change);
+    }
+  };
+  for (Machine& machine : machines) machine.array.take_stage({.new_turbines = 2});
+  for_units({0, 1}, [](Replica& it) { it.reports = false; });
+  for_units({2, 3}, [](Replica& it) {
+    it.report.configuration.format = 11;
+    it.report.newest = {.version = {Cycle{900}, {}}, .generation_id = {GenerationId{9}}};
+    it.report.newest.setpoints.run = true;
+    it.report.awaits_locks = {true};
+  });
+  pass(1s);
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  pass(1s);
+  for_units({3}, [](Replica& it) { it.decides = false; });
+  pass(2s);
+  for_units({0, 1}, [](Replica& it) { it.reports = true; });
+  pass(500ms);
+  EXPECT_THAT(machines[0].array.replica(2, 0).confirmations, IsEmpty());
+  ASSERT_TRUE(until([&] { return !requests(0, 2).empty(); }));
+  EXPECT_EQ(requests(0, 2).front().change.run, false);
+}
+
 // Each gateway may have written its share of the export limit.
 TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineOfAStoppedFarmWhateverItsRevision) {
   post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});

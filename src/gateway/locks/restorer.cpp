@@ -243,8 +243,13 @@ bool LockRestorer::follow_farm(TurbineId turbine) {
   for (const TurbineId other : array_.numbers().in_service()) {
     if (is_added(other)) continue;
     const TurbineView view = view_of(other);
-    if (view.has_setpoints && view.newest.setpoints.run) return true;
-    (view.has_setpoints ? is_one_stopped : is_one_unknown) = true;
+    // A unit that does not decide does not show whether it still has the default order to run.
+    const bool has_run = view.newest.unique_through.value && started_.contains(other);
+    const bool may_be_default = is_of_later_stage(other) && view.reintegrated_replicas == 0 &&
+                                !has_run && view.newest.setpoints.run;
+    const bool is_known = view.has_setpoints && !may_be_default;
+    if (is_known && view.newest.setpoints.run) return true;
+    (is_known ? is_one_stopped : is_one_unknown) = true;
   }
   const bool may_have_run = view_of(turbine).newest.unique_through.value.has_value();
   if (is_one_unknown && (may_have_run || !is_one_stopped)) return is_ordered(waits_.at(turbine));
