@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A chunked request whose last bytes came apart, or whose trailer was long, aborted the
 process. A chunk's first line could fill the memory.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A list of 87,000 empty objects held up another operator's stop.
 
 **Cause:** With a callback, the JSON parser searches the whole parent at the end of each object.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** StopCause of a latched turbine read Good `none` while its samples were missing.
 
 **Cause:** A frame lists stops only of measured turbines, and the bridge allowed only for stale
@@ -13,3 +15,5 @@ ones.
 `bridge.test.js`.
 
 **Cost:** none
+
+**Attacked:** Only its own script was run again on the real bridge, and passed; the tag's code was read. No new attack was made.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Behind 200 writes of a limit, Run = false took 3 s.
 
 **Cause:** A stop was queued behind its session's orders, so that no start could overtake it.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Its entry named no turbine, version or values.
 
 **Cause:** The route left the auditing to the router.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A program's token removed a lock placed with the site token. A new account removed the
 lock of a removed engineer whose name it had.
 

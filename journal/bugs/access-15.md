@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A password of four Chinese characters was taken, and a lock's reason could hold U+009B.
 
 **Cause:** Both rules looked at single bytes.

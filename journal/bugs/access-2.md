@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** One Write set two limits and Run, and a Stop followed 8 ms later. The Stop was Good, and
 the turbines then ran, in 20 of 20 tries.
 

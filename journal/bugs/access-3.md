@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A Hello and a bad chunk header in one TCP segment ended the process.
 
 **Cause:** The stack throws from a socket's listener, and nothing confined an error to its

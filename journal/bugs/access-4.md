@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After a pause of 11 s or more, a removed account's orders were saved, though the other
 gateway was reachable.
 

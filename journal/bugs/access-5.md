@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After 600 locks of 12 turbines and one unlock, `tidal restore --ledgers` failed halfway
 with "a body may have 262144 bytes", and a removed engineer could log in.
 
@@ -17,3 +19,6 @@ pass between gateways; none has been seen.
 `Accounts.ABackupIsRestoredWithItsLawItsLongEntriesAndLowerRatings`.
 
 **Cost:** `POST /ledgers/{ledger}` takes `total` and `offset`.
+
+**Attacked:** With real processes, a lock was repeated 800 times with unknown outcome while its unit was down, and then removed.
+The backup's longest line had 57 kB, and its restore after a total loss gave exactly the one remaining lock.

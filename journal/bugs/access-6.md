@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Calls that waited for the password hasher succeeded for 4 s after the change that shut
 their caller out was `saved`.
 

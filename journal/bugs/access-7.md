@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A Call of 8 MB on the unencrypted channel held up a stop for 7 s, and took 1.3 GiB.
 
 **Cause:** The stack decodes a whole message before it asks who sent it. A limit on bytes alone is

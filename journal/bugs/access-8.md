@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A session was closed while its login was being checked. When the account got a new
 password, the bridge exited.
 

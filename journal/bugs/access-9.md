@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Guesses from 40 addresses kept the hasher's queue full, and right passwords got 429.
 
 **Cause:** One queue served all in order of arrival.

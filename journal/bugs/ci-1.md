@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** CI on a busy machine, in the audit.
+
 **Showed:** Once, on a busy machine: "the safe stop of cycle 748 was undone by a restart that was sent before it". The restart was answered after 460 ms.
 
 **Cause:** A false alarm, by reading; that run's records are gone. A gateway lets a restart name only a stop that it knew of before its kernel received the order, so this order arrived after the stop. But the drill dated it before calling its client, which may first have to ask a gateway for the cycle, and to connect.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** CI on a busy machine, in the audit.
+
 **Showed:** Once, on a busy machine, "shows a lost leader, and who took over" waited in vain for
 replica 0 to be "Not heard".
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After a power cut that cost the plant its disk, a turbine that was saved as stopped made
 500 kW, and a second stop was `saved` and did nothing. With a later generation on its disks, the
 unit decided nothing for an hour.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Old disks brought back six holders who had long unlocked. A newer lock did not fit
 beside them, and when they unlocked again the turbine ran.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With old disks at every replica and the turbine, a locked turbine began to start. With
 the gateways 15 s late it reached full power, and an order to run was saved.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A replica moved to a spare, and then the other two hosts and the plant lost the move.
 The unit went back to its planned hosts, while the gateways listened to the spare. No block was
 shown, or forcing did nothing, until the gateways were restarted.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Two hosts and the plant lost their disks, and the cold start was forced. The third host
 came back, and was still joining 30 s later.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The hosts and the plant came back with old disks. Both gateways had the lock on record,
 sent nothing, and the turbine made 500 kW.
 

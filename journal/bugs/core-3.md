@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After two starts from the same disks, the status showed a lock and a stop on a turbine
 at 499 kW. The gateway did not restore the lock, as it believed that it was held.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The unit came up in the older format, which dropped its lock and refused new ones. So
 did a new site that first started with a host down.
 

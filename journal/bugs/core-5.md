@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With one replica cut from the plant, or unable to save a move, or with a fast clock, the
 unit never started. It showed no block, and could not be forced.
 

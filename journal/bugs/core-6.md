@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** (1) A disk that had broken unnoticed made a move stick after it had evicted a sound
 replica. (2) One of the two replicas that stay died for good between the move's decision and its
 save, and the forced cold start then repeated for ever.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A replica that was 20 s into one save, or whose disk had broken while nothing was
 written, counted as healthy. A drain or a move then took away a sound replica, and no order could be
 saved.

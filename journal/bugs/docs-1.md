@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Six tabs said "Live", and a lock or a stop got no answer.
 
 **Cause:** Each tab held a connection for its stream, and a browser allows six to one host.

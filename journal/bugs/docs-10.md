@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Names count from 1 and numbers from 0, so the answer seemed to be about another host.
 
 **Cause:** The gateway worded it with numbers.

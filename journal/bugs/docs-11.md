@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A viewer's stop was saved, and audited as `site token`.
 
 **Cause:** Each run has new ports, and a session was used only for the URLs at which it was opened.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** On a full disk, `tidal token add ... > token` wrote nothing, and succeeded.
 
 **Cause:** Standard output was never flushed or checked.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** `tidal up --dir site` removed the `access.json` that `tidal init` had written.
 
 **Cause:** It took any folder for its own.

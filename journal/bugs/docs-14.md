@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** `garbage` with `per_s = 1e-12` never ended.
 
 **Cause:** The gap between two datagrams overflowed. The operators' rates had the same flaw.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** `1.4rad/s` and `13rpm` exited with 2.
 
 **Cause:** They were above the default rating.
@@ -12,3 +14,5 @@
 `tests/cli/command_line_test.py`.
 
 **Cost:** none.
+
+**Attacked:** Both of the command line page's examples of a speed were given to a real array, and saved.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** It printed the table.
 
 **Cause:** That branch ignored the flag.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** In the Lock and Go-to dialogs `Shift+S` typed an S, and the Stop button behind them was
 inert.
 
@@ -14,3 +16,7 @@ inert.
 `console/test/operating.test.ts`.
 
 **Cost:** none
+
+**Attacked:** In a real browser Alt+Shift+S stopped the turbine from the Lock and Go-to dialogs, as did the Lock dialog's own
+button. A key event made to look like a Mac's, where that combination types another letter, stopped nothing; no real Mac was
+tried.

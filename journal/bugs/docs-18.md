@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** It named P4 as broken only at 800 turbines, though a newer run at 400 broke it five
 times.
 

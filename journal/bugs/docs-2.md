@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The README and the demo's page promised a ride-through, and the stop always latched.
 
 **Cause:** The documents were wrong. Replicas that die come back by a cold start, without the law's

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Someone set a slow ramp while the dialog was open. The operator confirmed 3 MW/min, got
 0.01, and overwrote the other order without a word.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** There was no `access.json`, so no command worked, not even a stop or the one that frees
 the unit.
 
@@ -13,3 +15,6 @@ many turbines are not under control.
 **Test:** `Up.LetsClientsInThoughOneUnitIsBlocked`.
 
 **Cost:** None.
+
+**Attacked:** The real tidal up was started with a locked and a latched turbine, with one unit blocked, and with every replica's
+disk lost. Clients were let in within 12 s each time, and the printed command freed a unit.

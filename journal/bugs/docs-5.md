@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A run without `--modbus-writes-as` took a Modbus write, and one with a lower rating in
 `--config` ran at the old one.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With two laws in service it printed only an exception.
 
 **Cause:** It wanted every parameter at every turbine.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With the ratings halved, the farm's limit was shown as twice its rating, `WAPC_SetPct` read 20000, and the check said that P3 was broken.
 
 **Cause:** A unit keeps the old rating as the limit of revision 0. The checker took that revision to be the new rating, and the gateway added the limits up as they were.
@@ -11,3 +13,6 @@
 **Test:** `NoFalseAlarm.ForLimitsThatAnEarlierRunSavedUnderOtherRatings`, `ModbusDevice.ShowsNoMoreThanTheRatingForLimitsThatWereSavedUnderAHigherOne`.
 
 **Cost:** none
+
+**Attacked:** A real array with saved limits and an export limit was restarted with half the rated power. The turbines and the
+farm's limit kept to the new rating, a backup and restore worked, and the check passed.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Marking a number and overshooting into the grid chose more turbines, and Stop took them
 all.
 
@@ -13,3 +15,6 @@ all.
 `console/test/operating.test.ts`.
 
 **Cost:** none
+
+**Attacked:** In a real browser a drag began in a field and ended in the grid, and another followed a press on a cell that was
+released outside it. Stop took only the chosen turbine both times.

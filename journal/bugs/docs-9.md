@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** An edit that began while the page changed gateway ended in a conflict.
 
 **Cause:** The revision was unknown at the first keystroke, and was sent as 0.
@@ -13,3 +15,6 @@ after it began.
 `console/test/gateways.test.ts`.
 
 **Cost:** none
+
+**Attacked:** In a real browser an edit was begun a second after the page's gateway had been paused, and sent five seconds later.
+It was saved, with no conflict.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The granting gateway lost 3 of 8 units, the limit was raised through the other, and the farm
 stayed 29% over it.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With one gateway 30 days behind, a safe stop was never sent, and the webhook said that
 nothing waited.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After the restart, the alarm was dated 3,599 s before the stop, and so before the
 webhook was set.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A plant came back with a disk from the time of an earlier stop. The turbine was latched
 again, and no alarm named it.
 

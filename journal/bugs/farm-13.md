@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway raised an alarm while cut off, and was switched off. When it returned, two
 later occurrences became one acknowledged alarm.
 

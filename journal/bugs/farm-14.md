@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After the plant lost its disk, a new safe stop was shelved, and not sent.
 
 **Cause:** Whether a shelving had run out was worked out afresh from the cycle each time.

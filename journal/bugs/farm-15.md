@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The gateway that had been right ended 31% over the meters, for good. With a new disk it was 39%.
 
 **Cause:** Gateways copied each other's rows, and those held the energy of gaps, spread evenly as a guess.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** It ended 12% over the meters when it returned in the middle of a period.
 
 **Cause:** The correction for a copied period was dropped once that period no longer adjoined the rest of the

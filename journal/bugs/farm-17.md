@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After a step of 40 days and back, today's report had 21.8 kWh of 36.9.
 
 **Cause:** Periods were deleted by the wall clock alone.

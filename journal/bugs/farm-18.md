@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The gateway whose clock was right ended 36 to 40% under the meters.
 
 **Cause:** A step of the clock was booked as metered time, and that longer row counted as the better one.

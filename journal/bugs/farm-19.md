@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** It was 31% over the meters 45 s after the cut had healed.
 
 **Cause:** What it had copied was set against its own next reading only at the next exchange.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway that had missed most units' last order took one for 1 MW. The farm went on at 2.24 MW,
 with no high alarm. A turbine that came back kept a share of 0.
 

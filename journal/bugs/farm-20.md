@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** 4 s of 2,400 were unmetered, and the new disk got none of the period's energy.
 
 **Cause:** A row counted as final only if all its time was metered.

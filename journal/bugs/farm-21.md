@@ -30,3 +30,7 @@ any other stop does not know its cause, and charges nothing.
 
 **Attacked:** With real processes, the plant crashed under an export limit that held the turbines to a fifth.
 Three gateways charged 0.89 to 0.90 kWh to `fault`, and nothing more once the turbine was back at its cap.
+
+With real processes, three gateways charged the same to `fault` after one crash of the plant, two crashes 3 s apart, and a cold
+start. But a gateway that starts within a minute of a cold start charges the way back from an operator's stop to `fault`
+(NEW-125).

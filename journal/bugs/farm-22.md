@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** All of a speed-limited turbine's loss went to an export limit that held nothing back, and after a
 ride-through to `fault` for a minute.
 

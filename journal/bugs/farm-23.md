@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Yesterday's coverage went from 0.000125 to 1.
 
 **Cause:** Nothing at all was expected of a retired turbine.

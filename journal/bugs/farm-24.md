@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A turbine of 500 kW was reported to have made 900 kWh in a few seconds.
 
 **Cause:** The cycles' leap of an hour was taken for time in which it could have.

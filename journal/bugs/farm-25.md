@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway that was cut off said `limited`, `in_force: true` and `mean_w: 0`. One with a new disk
 said `off`.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway started a day ahead, and its clock was then corrected. An earlier stop stayed
 a day early.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The alarm was still active 30 s after every unit was whole again.
 
 **Cause:** Retired hosts are unknown, so the zone was never normal.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The first stop was sent again and again, and the second never: "it answered 103".
 
 **Cause:** Only the first header of the answer was read.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway was paused with 1.8 MW, and 0.4 MW was saved through the other. The first woke and wrote
 its shares.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The farm went to 3.9 MW after 1 MW had been saved through the other gateway.
 
 **Cause:** An order had no expiry, and was ranked by when it was carried out.

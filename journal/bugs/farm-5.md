@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway that had missed the faster order took the farm to 3 MW under a limit of 1 MW.
 
 **Cause:** An order was recognized by the value of its share.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The mean was 64 to 67% over the later order's limit, and both gateways then showed `unknown`.
 
 **Cause:** Orders were ranked by their ledger stamps, which follow wall clocks.

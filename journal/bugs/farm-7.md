@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After lost or old disks the farm rose to over twice its limit, with no order and no alarm.
 
 **Cause:** The target was a function of the cycle alone.

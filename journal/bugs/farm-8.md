@@ -2,6 +2,8 @@
 
 **State:** open, tried
 
+**Found by:** the audit.
+
 **Showed:** With no fault, the 10 s mean was up to 2.3% over the limit and 2.5% under it.
 
 **Cause:** The allocator moved all turbines to one level at once, and trusted that they shed as fast as others

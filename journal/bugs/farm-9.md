@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The 10 s mean was up to 9.2% over.
 
 **Cause:** When leases lapsed, every cap stepped to the share, and the low turbines rose while the high ones

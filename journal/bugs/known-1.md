@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** An order to run reached one gateway, a stop was saved through the other, and the repeat
 under the same key was saved too. It needed no fault.
 

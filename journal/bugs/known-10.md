@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A bit flipped in the leader's copy of a sample, after its frame was authenticated. The turbine obeyed the wrong command, with a majority behind it.
 
 **Cause:** Followers stepped on the leader's copy, though each had its own.

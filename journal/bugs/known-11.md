@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After 61 minutes of failing saves and a power cut, the turbine resumed 5,690 cycles
 before the last that it had obeyed.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A drain waited for another host. It went ahead after its engineer had undrained.
 
 **Cause:** An undrain ordered nothing unless a drain was in force, and a drain named what it had

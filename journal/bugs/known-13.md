@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After a safe stop the command ended in 0.2 s, at 0.9 rad/s and about 200 kW.
 
 **Cause:** It took the state `safe_stop` for rest.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After a saved stop for all turbines, `tidal grow` added one, which made 497 kW.
 
 **Cause:** A new unit begins with an order to run.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A stop with the id of a limit that had just been saved got that limit's answer.
 
 **Cause:** A receipt held only the id.

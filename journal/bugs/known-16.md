@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A stale stop with 450 kW overwrote a newer 50 kW.
 
 **Cause:** A stop is exempt from conditions, and so was all that came with it.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The repeat was refused and audited so, though its first attempt was saved.
 
 **Cause:** "All" was expanded anew for each attempt.

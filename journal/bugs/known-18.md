@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Each zone has an idle spare. A host of zone 1 gets zone 0's. Zone 0 then fails, and 6 of 12 turbines latch a stop.
 
 **Cause:** The spares' monitors and the units both went by the order of the config.

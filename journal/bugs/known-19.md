@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The plant pauses for 4 s. One replica restarts, and 3.5 s later another dies. The turbine latches a stop, and a
 restart does not help.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** An operator saw a revision that a power cut or older disks then lost. A stop was saved
 under the same number or a lower one, and the operator's order to run overwrote it.
 

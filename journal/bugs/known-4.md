@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway hung for ten seconds with two orders unread. It then applied both, over newer
 values.
 

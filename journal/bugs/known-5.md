@@ -45,3 +45,7 @@ A stop without a key does not wait. The first fix let a bare stop wait the
 
 An unchecked stop whose outcome was unknown left no trace, so its repeat was made anew with no warning
 even after the gateways had met. Now the unit is asked, and the answer warns.
+
+An unchecked stop was repeated at the other real gateway after a start: also after a short outage, a host's restart, 15 later
+keyed stops, and with two hosts of the previous release. No repeat undid the start, though with those older hosts some said
+`unknown`. Two attempts at the same instant were both applied, as two revisions.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** In an outage of 0.88 s a stop ended `forgotten`. In one of 0.47 s a keyed stop expired.
 Both times the turbine ran on.
 

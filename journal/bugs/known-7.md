@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With the store's sync taken out, a power cut left units blocked for good, and P3 was "held". So was a run whose actuator ignored a saved restart.
 
 **Cause:** A loss was looked for only in a later generation, and a blocked unit has none. One rightful stop excused every cycle after it.
@@ -11,3 +13,6 @@
 **Test:** `FalsePasses.AUnitThatNeverColdStartsThoughItsDisksAreSound`, `FalsePasses.ASavedRestartThatTheActuatorIgnores`.
 
 **Cost:** none
+
+**Attacked:** Only read, apart from sound and cut records: a simulated power cut passed, and a drill whose nodes' records were cut
+short failed P3. By reading, two disks destroyed at any two times of a run excuse a unit that never decides again.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Under a law that ignores `run`, a turbine made 499 kW 25 s after its stop was saved.
 
 **Cause:** Only the law carried out an operator's stop.

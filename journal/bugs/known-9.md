@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Four healthy hosts, and a hand-back. Of 25 deaths 10 ms apart, 6 latch a stop. A restart helps in none of them, though
 three hosts are alive.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the promise check.
+
 **Showed:** The promise check, with seed 9034. Both gateways had a lock that the unit's and the turbine's old disks lacked. A keyed
 order to run was sent while the cold start was still blocked, and was answered `saved`. The turbine did not move, for it was held until
 the lock was back. But P8 also says that the unit takes no start.

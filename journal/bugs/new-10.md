@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** Both gateways lost their disks, and went on showing a lock from the unit's reports. Later
 the hosts and the plant came back with old disks. The gateways confirmed, and the turbine generated.
 

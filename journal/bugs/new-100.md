@@ -16,3 +16,5 @@
 `tests/bugs/sim/repro/newest_disk_missed_what_its_twin_knows.sh`.
 
 **Cost:** none
+
+**Attacked:** The change was read, and its simulated seed passes. It was not tried on real processes.

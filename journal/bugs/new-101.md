@@ -14,3 +14,6 @@ That holds for moves and for a raise of the format too.
 **Test:** `AReconfiguration.OrdersNothingMoreOnceItsGatewayHasHung`, and `tests/bugs/promises/repro/woken_gateway_switches_the_law_again.py`.
 
 **Cost:** After a stall of half a second at the gateway, such an order must be given again.
+
+**Attacked:** After hangs of 1.2 and 4 s, and a lost link of 5 s, the switch back stayed, and the audit trail said `unknown`. But
+a gateway that lost its link for 2.5 s switched the law a second time (NEW-109). Moves and the raise of the format were only read.

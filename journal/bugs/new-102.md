@@ -16,3 +16,7 @@ gateway, if it does not answer. One that is down for another reason still stops 
 
 **Cost:** The command of e275f5e0 knows no such note. To roll back with it, first start the gateway by hand. So too if no other
 gateway answers.
+
+**Attacked:** With real processes, in an upgrade from the previous release, a gateway stayed down twice and its restart command
+then failed; each repeat tried it again. With a host dead too, one repeat started the gateway and exited with 1, and the next
+finished and left no note.

@@ -13,3 +13,6 @@
 **Test:** `IdempotencyKeys.TheRepeatOfARefusedOrderIsAuditedAsRefused`.
 
 **Cost:** none
+
+**Attacked:** A keyed order to run that was saved at one turbine and refused at a locked one was repeated through both gateways,
+and all three entries said partial. An order of unknown outcome and its repeat were both audited as unknown.

@@ -14,3 +14,6 @@ replace the next host that died.
 **Test:** `Spares.TheSecondIsNotUsedForOneProcessOnTheFirst`, and `tests/bugs/promises/repro/second_spare_is_used_up_by_one_hung_controller.py`.
 
 **Cost:** That frame.
+
+**Attacked:** Its script passes. With two spares, one was restarted before a takeover and the other after it, and two dead hosts
+were still each replaced by one spare.

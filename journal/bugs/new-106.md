@@ -18,3 +18,7 @@ run, the gateway stops it. Only once that stop is saved does the entry end, and 
 
 **Cost:** Such an unlock takes a second request, which has no audit entry of its own. An unlock that is sent to a unit
 during its cold start leaves the turbine stopped even if it was never locked.
+
+**Attacked:** Six locked turbines came back from old disks, and were unlocked over and over during the cold start, in both
+formats; in another run the gateway was killed just after it had answered. None started. In format 10 some locks came back after a
+saved unlock, as NEW-34 admits.

@@ -15,3 +15,6 @@ the old setpoints of the host that had been cut off, and the turbine generated.
 `tests/bugs/promises/repro/cut_off_host_vouches_for_a_history_that_was_given_up.py`.
 
 **Cost:** A sound replica needs an engineer if the other two disks are older than it remembers, and the turbine's is old or lost as well.
+
+**Attacked:** Its script passes. Two hosts were killed nine times while the third ran on, mostly with the plant, and three times
+with an emptied disk of the plant or a host. No cold start was blocked, and each kept the last saved limit.

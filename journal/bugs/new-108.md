@@ -17,3 +17,6 @@ job found, or the next one if it had the unit in sight all along. Otherwise it a
 
 **Cost:** An undrain that loses a race with a drain must be given again. A refused drain may stay in a unit that was out of sight.
 Two drains of one owner that both reach a unit within one report still look like one.
+
+**Attacked:** Both scripts pass. Twelve undrains straight after a drain all got 200. In 28 races of two drains, or of a drain and
+an undrain, at two gateways, the drained replicas always matched the answers.

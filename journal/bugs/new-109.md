@@ -16,3 +16,6 @@ decided anew and is as it was before.
 `tests/bugs/promises/repro/cut_off_gateway_switches_the_law_again.py`.
 
 **Cost:** A switch must be given again if, say, a spare took over while its unit was out of sight.
+
+**Attacked:** Its script passes. Twelve times both gateways were told to switch to the same law within 0.1 s, and neither gave up
+wrongly.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** A lock was taken while one gateway was down. After a power cut only that gateway came
 back, and the holder unlocked through it. When the other returned, it locked the running turbine.
 

@@ -15,3 +15,6 @@ alarm is still `clock_unsure`, as a gateway cannot tell that cut from a bad cloc
 **Test:** `EveryScreen.CountsAHostAsDownIfItsUnitsGoOnWithoutItThoughItReports`.
 
 **Cost:** A host whose clocks keep it out of every unit for 30 s now pages.
+
+**Attacked:** Its script passes. Idle spares, a drained host and hosts whose plant was dead all counted as up, and killed hosts as
+down.

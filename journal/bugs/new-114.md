@@ -17,3 +17,5 @@ replica was heard first, the unit looked new and too old.
 
 **Cost:** A gateway that hears only one replica of a new unit with the older build sends its stop after the cold start,
 not ahead of it.
+
+**Attacked:** The change was read, and its script was run again and passed. Nothing new was tried.

@@ -23,3 +23,6 @@ and a bare stop leaves only that of [KNOWN-5](known-5.md). So the promise check 
 `Requests.WithAKeyAreNotClaimedForAnHourAfterAUseWhoseClaimIsLost`.
 
 **Cost:** After such a loss, keyed changes to a turbine that had one in the last hour are `key_unchecked` for up to an hour.
+
+**Attacked:** A tester looked for keys that are wrongly refused: after a named start cycle, a stop with values, 100 keyed changes
+at once, restarts of the gateways, the loss of each one's disk in turn, and a cold start. Every later keyed change was saved.

@@ -16,3 +16,6 @@ because somebody has ordered it to run.
 
 **Cost:** Only if the gateways have lost that record: after a cold start, an added turbine waits until another is known to be ordered to run, or all to stop,
 or for an engineer. In the second case it is stopped, unless it was ever ordered to run.
+
+**Attacked:** Its script passes. With up to six added turbines waiting, a power cut, a paused plant and two dead hosts started
+none. But one starts if another added turbine has no samples when the old unit is heard again: NEW-136.

@@ -15,3 +15,6 @@ another. The first woke, made it again, and that engineer logged in. This was le
 `tests/bugs/promises/repro/call_that_hung_midway_makes_a_removed_account_again.py`.
 
 **Cost:** A call that was read before the hang still applies if it is under 1.45 s old, since hashes may take a second anyway.
+
+**Attacked:** Its script passes. The routes for drains, laws and the export limit were only read for the same gap, and none was
+seen.

@@ -15,3 +15,6 @@ gateway tries it with a request that cannot apply. `tidal lock` chooses again an
 
 **Cost:** A gateway learns of such a cut only from an order, so the first one is still `unknown`, unless it is a lock or
 is hedged. A drain teaches it nothing. A lock at a unit that does not answer takes twice as long to fail.
+
+**Attacked:** Its script passes. After orders were sent while every host was down, both gateways listed every unit as unheard in
+their first answer after the return, and none 0.1 s later.

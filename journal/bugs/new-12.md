@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** The only gateway hung for eight seconds with the order unread, and its sender gave up.
 The gateway then woke, confirmed, and the turbine started.
 

@@ -19,3 +19,6 @@ command line then turns to another.
 until `tidal account trust`.
 
 **Attacked:** With two gateways that are apart, a backup still lacks what only the other has. None of that was called `saved`.
+
+Its script passes. With one of three gateways dead a backup was made, and later restored. With two dead it was refused until
+`tidal account trust`.

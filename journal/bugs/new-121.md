@@ -16,3 +16,6 @@ why any lock was not restored.
 `tests/bugs/site/repro/old_lock_cannot_be_restored.py`, which needs the previous release.
 
 **Cost:** none
+
+**Attacked:** Locks of the previous release with such characters in the reason and in the holder were upgraded, backed up and
+restored after a total loss, and a repeat added none. But the lock of such a holder cannot be removed by its listed name: NEW-137.

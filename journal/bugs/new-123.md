@@ -14,3 +14,8 @@ folder, so a backup or restore through `--gateway` alone is not checked, nor is 
 **Test:** `Backups.test_of_another_site_are_refused`, and `tests/bugs/site/repro/restore_takes_another_sites_backup.py`.
 
 **Cost:** One flag.
+
+**Attacked:** The first fix made a backup fail while the folder's config was invalid. That now counts as no id.
+
+Its script passes. A backup of a site with no id was made and restored. A backup now exits with 2 if the folder's array.toml is
+not valid TOML, though `tidal status` still works.

@@ -14,3 +14,5 @@
 to them.
 
 **Cost:** Every browser and client needs the new authority.
+
+**Attacked:** Its ported script was run again and passed. Nothing new was tried.

@@ -15,3 +15,5 @@ for a gateway too. A locked turbine made 308 kW.
 `tests/bugs/promises/repro/command_line_confirms_locks_that_were_never_shown.py`.
 
 **Cost:** One flag.
+
+**Attacked:** The change was read, and its script was run again and passed. Nothing new was tried.

@@ -1,4 +1,4 @@
-# NEW-128: Tokens that were made with the site token share their idempotency keys
+# NEW-128, NEW-138: Tokens that were made with the site token share their idempotency keys
 
 **State:** fixed
 
@@ -8,10 +8,13 @@
 
 **Cause:** A key belonged to its account, and all those tokens had one name.
 
-**Fix:** Such a token's keys belong to its own name.
+**Fix:** Such a token's keys belong to that token alone. The first fix went by its name, which a tester of it gave to two tokens (NEW-138).
 
 **Test:** `IdempotencyKeys.OfOneTokenThatTheSiteTokenMadeAreNotThoseOfAnother`, and
 `tests/bugs/promises/repro/tokens_of_the_site_token_share_their_keys.py`.
 
 **Cost:** A key that such a token used at a gateway of the older build is not known to one of this build. So during an upgrade of
-the gateways its repeat can apply again.
+the gateways its repeat can apply again. So can one that is sent with a token which has replaced the first.
+
+**Attacked:** Two tokens that the site token made under the same name still share their keys: NEW-138. With different names they
+do not.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** After an upgrade, a site came back with its disks from before it. The gateways showed the
 lock at once, while the turbine ran up to 497 kW.
 

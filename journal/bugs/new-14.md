@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** A site was upgraded and raised, and a turbine was locked. The hosts and the plant came
 back with disks from before the upgrade, and the gateways were late. The turbine made 307 kW. This was
 what was left of [CORE-12](core-12.md).

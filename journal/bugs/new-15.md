@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** An operator saw revision 3. All three replicas and the plant lost their disks, and a stop
 was saved as revision 1. An order to run with `if_revision` 3 undid it. With `if_generation` it is
 refused. This is what is left of [KNOWN-2](known-2.md).

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** Both wall clocks were three days ahead past the end of a period, and were then corrected. A
 gateway that was down after that did not catch up.
 

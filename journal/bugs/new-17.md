@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** One gateway was away, and an engineer confirmed a cold start's locks under an
 `Idempotency-Key`. The unit cold-started again. The repeat under the same key ended the new wait too,
 though nobody had checked the locks since.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a campaign of seeds.
+
 **Showed:** Seed 3582843349381208 broke P4, alone of 20,000 in this way. The turbine's clock had a
 fault, and 120 ms later one replica's had. The other two were each unsynchronized for a cycle or
 two, and the turbine made a stop that was ridden through.

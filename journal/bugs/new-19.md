@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** The steps of [NEW-15](new-15.md), with a power limit in place of the stop. A change with
 `if_revision` 3 overwrote the limit that had since been saved as revision 1.
 
@@ -15,3 +17,6 @@ takes its sender to have seen nothing.
 
 **Cost:** Interface. A bare `if_revision` is a conflict for any value that has ever been set, and the
 answer says to send `if_generation`. The console does so already.
+
+**Attacked:** With real processes and every disk emptied, changes with a bare, a huge, a null-generation or an old-generation
+revision were sent with and without a key, and alone or beside a stop. None overwrote the newer limit.

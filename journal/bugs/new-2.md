@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the promise check.
+
 **Showed:** The promise check, with seed 9043, as a breach of L2. An unlock was saved while the gateways were apart. The power was cut,
 and that gateway lost its disk. The replicas and the turbine kept theirs, with the unlock. The other gateway locked the turbine again,
 and it stayed stopped until a second unlock. This came with the fix of [CORE-2](core-2.md): at e275f5e0 the lock stays removed.

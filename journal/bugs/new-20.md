@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a test that failed on a busy machine.
+
 **Showed:** On a busy machine, `system.PromisesHoldThroughMaintenance` found "a drain was granted, with replicas [1]
 unavailable". That replica had been in service throughout, and even led.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a test that failed on a busy machine.
+
 **Showed:** Once, on a busy machine, `console.shift` found the Stop button one pixel higher than a moment before.
 
 **Cause:** Probably the test's own swipe, whose momentum scrolls the page on in that direction. That is not proved: it did not

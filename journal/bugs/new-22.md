@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the power-cut test.
+
 **Showed:** On disks that keep only what was synced, a new site lost every acknowledged setpoint in its
 first power cut, and started from revision 0. See [power cuts](../power-cuts.md).
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the power-cut test.
+
 **Showed:** A gateway was killed between a commit and its sync. It started again and said `current`. The
 other gateway's disk was given up in a power cut, and the token of that commit was gone. A revocation
 or a lock's record would go the same way.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the promise check.
+
 **Showed:** The gateways of a site that was 20 s old lost power, and what they had not synced. Their
 reports then lacked the 11 kWh that they had shown before, though the turbines' meters still had it.
 
@@ -14,3 +16,6 @@ gateway's run. A sync that fails is repeated with the next write.
 **Test:** `EnergyLogFile.IsSyncedAfterATurbinesFirstReadingUntilThatSucceeds`.
 
 **Cost:** A few syncs at a gateway's start, on the energy log's own thread.
+
+**Attacked:** The gateways of a real site 22 s old lost their unsynced writes twice, 14 s apart. Both reports still agreed with
+the turbines' meters.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** A stop with a power limit and `if_revision` expired. The client sent it again under a
 new id, with the limit and without the condition, so it could overwrite somebody's newer value.
 
@@ -12,3 +14,6 @@ new id, with the limit and without the condition, so it could overwrite somebody
 **Test:** `AClient.KeepsTheConditionOnTheValuesOfAStopThatItIssuesAgain`.
 
 **Cost:** none
+
+**Attacked:** With real processes, the command line sent a stop with a limit and an outdated revision while the gateways were cut
+from the hosts for 0.3 to 1.2 s. Each time only the stop was saved, and the newer limit stayed.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the promise check.
+
 **Showed:** Every disk was lost, and an operator set a limit. After `tidal restore --ledgers` the gateways
 showed the limit as `unknown`, and granted no allowances. The shares stayed, so the farm kept under the limit.
 But a restore is to undo nothing that the gateways know.
@@ -17,3 +19,7 @@ order that the backup lacks.
 **Cost:** If two backups from either side of a total loss are restored, the limit of the first stays, even if
 it is the older. The command asks just before it sends the orders, so it misses one that is given in that
 instant, or that neither its gateway nor any unit has seen yet.
+
+**Attacked:** On a real site that had lost every disk, a backup was restored twice, with and without a limit set since, and the
+gateways were restarted; the right limit held each time. A gateway that came back afterwards with its ledger from before the loss
+showed unknown until the limit was set again, as the manual says.

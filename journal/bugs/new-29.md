@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** Gateways 1 and 2 reached each other only through gateway 0. In 30 s that made over 100 alarms, and
 the webhook sent none of them meanwhile.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the promise check.
+
 **Showed:** In the promise check at 400 turbines, seed 20130. After a cold start both gateways restored a
 lock. The holder unlocked as soon as the first had, and was told `saved` and `confirmed`. The second
 request arrived 0.2 s later, and the lock was back for good.
@@ -20,3 +22,6 @@ other gateway's record of an unlock can arrive. If that record cannot come: [NEW
 
 **Cost:** Format 11; a unit in format 10 behaves as before. Any unlock now conflicts with a conditional
 order to run. A stopped turbine's lost lock waits until its locks have been left alone for a second.
+
+**Attacked:** With real processes, a lock was removed as soon as it had been restored, six times, and stayed removed. Stops or
+orders to run at up to 50 a second through the other gateway did not keep the conditional restoration from getting through.

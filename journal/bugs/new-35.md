@@ -32,3 +32,7 @@ disk was from the same copy; one replica had been away since the generation that
 gone back to format 10. A copy in format 10, and two copies against a disk in whose generation the turbine has run, are now blocked
 too (`ColdStartTally.DoubtsTwoSuchDisks…`). The copy still prevails if both other disks are empty, or if the turbine's disk is lost and only one
 disk is left of the newer history. Those disks look just as they do when the copy is the sound one, and P3 assumes that they are not lost. A forced start takes the copy, as the status warns.
+
+With real processes, one disk from a history that was given up was blocked as `disks_disagree` when its replica had restarted. But
+if that replica ran on, cut off, until the new cycles had passed its own, it prevailed at the next cold start and undid a saved
+stop (NEW-107). The rules for copies in format 10 and for two copies were only read.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** In a hand-back, one replica that stays dies just as the move is proposed. The one that leaves, or the leader, pauses for
 25 ms. The unit never decides again, though two members and the new host are alive. That was 8 of 600 runs with both faults aimed at
 the move. Outside a move, the turbine rides through them. `tidal force-cold-start` and a restart bring it back.

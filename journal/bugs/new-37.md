@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** In a unit test. The steps of [NEW-15](new-15.md), and then a power cut. An order that named
 revision 3 of the lost generation met no conflict with what had been saved as revision 1.
 
@@ -14,3 +16,6 @@ twice. A unit that has lost every disk works that number out from its new histor
 
 **Cost:** A conditional change from before a cold start conflicts for any value that has ever been set.
 Its sender looks again.
+
+**Attacked:** The same sixteen conditional changes as for NEW-19 were sent to real processes after every disk was emptied and the
+whole site then restarted. None overwrote the newer limit.

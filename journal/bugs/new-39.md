@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** In the gateway's rig. A holder locked, unlocked and locked again, and the gateway died before
 it recorded the outcome. The unit cold-started from disks with the first lock, and then from disks with
 the unlock. The other gateway ended the second lock's entry. This came with the fix of [NEW-2](new-2.md).
@@ -13,3 +15,6 @@ the unlock. The other gateway ended the second lock's entry. This came with the 
 **Test:** `MaintenanceLocks.WithoutAnOutcomeAreNotTakenForAnEarlierLockThatOldDisksShow`.
 
 **Cost:** After a cold start the lineage cannot end such an entry, so in doubt it is restored.
+
+**Attacked:** With real processes, both gateways were killed before they had the outcome of a holder's second lock, and the unit
+then started from disks with the first lock, and from disks with the unlock. The lock was in force after both.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a review of the tests that had been eased.
+
 **Showed:** The phone test had been eased to let the Stop button move by 1 px after a tap. A tap on
 a cell that was 20 px out of sight moved it by 20.
 

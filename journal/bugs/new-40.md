@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** In a unit test. With one particular id, requests that differed in their expiry had one receipt,
 so the second would be answered "saved" and not applied. The id of a keyed stop follows from its account,
 key and body, so an operator who guesses the key could aim at that stop's receipt. That was not carried out.
@@ -15,3 +17,6 @@ no way is known to hit a given 64 bits of it that is faster than trying.
 
 **Cost:** A slower hash for each look-up of a waiting request; not measured. In format 10 a receipt is the
 id itself, so keys must be hard to guess there.
+
+**Attacked:** No forgery of a receipt was tried; that code was only read. With real processes, one id with two expiries and two
+bodies gave two revisions, each truly applied.

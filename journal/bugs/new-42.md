@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** A lock was recorded at one gateway alone. The site came back with older disks, and without that
 gateway and one host. The status gave only `replica_missing`, an engineer forced the cold start, and the
 turbine made 357 kW. This is what is left of [NEW-14](new-14.md).
@@ -17,3 +19,6 @@ this reason beforehand.
 `MaintenanceLocks.AreConfirmedInFormat10ByNoForceThatDoesNotSaySo`.
 
 **Cost:** With a host and a gateway away, an engineer forces twice.
+
+**Attacked:** Broken with real processes: if the missing host boots between the status and the printed command, the command line
+itself adds confirm_locks, and the locked turbine starts (NEW-126). With the host left away, the force was held back as intended.

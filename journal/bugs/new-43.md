@@ -2,6 +2,8 @@
 
 **State:** open, tried
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** In a hand-back, both followers miss the proposal of the exchange. The one that stays sends a Prepare, and dies in the
 0.6 ms before it can use the promise of the one that leaves. The unit never decides again, though two members and the new host are
 alive. That was 1 of 4,000 runs with both faults aimed at the move.

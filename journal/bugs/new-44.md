@@ -26,3 +26,7 @@ records in the ledger that it has seen the turbine let start, after which it no 
 **Cost:** In format 11, a request with a generation and no revision is conditional. An added turbine that has run without any order is still
 stopped after a cold start in a stopped farm, and that is audited, if no gateway within reach has the record of its start.
 While the only others that may run are unheard, it waits for them or for `tidal confirm-locks`.
+
+**Attacked:** Broke on a real site with an export limit: the new unit is at revision 2 without any operator's change, so after the
+power cut it no longer counts as new, and starts (NEW-117). Without a limit it was stopped even after two power cuts of
+everything, and an added turbine that had run was not stopped.

@@ -23,3 +23,6 @@ two gateways at once, holds its locks as `name#3fa2c1`.
 
 **Attacked:** By reading. A name with an id still has 32 bits, so it meets another by a chance of one in four billion, which nobody can choose.
 Names that engineers give make no claim: [NEW-64](new-64.md).
+
+On a real site with three gateways, the two colliding names were made at once at one gateway and at two, across one-way cuts, and
+at a gateway that had just lost its disk. At most one held under its bare name, and all gateways agreed on each holder.

@@ -30,3 +30,7 @@ while one is away, and a proposal has no room for a fourth.
 and `ThatHadBeenRestoredAreRestoredAgainToDisksFromBeforeThat`.
 
 **Cost:** One more ledger row from each gateway for each such generation.
+
+**Attacked:** Four real sites went through 69 power cuts in all, with random locks and unlocks, often with old disks at the units
+and the plant, and often with one gateway emptied. No lock that its holder still held was lost, and none came back with a unit's
+own disks. Beside that, an unlock before a lock's restoration was found to start the turbine (NEW-106).

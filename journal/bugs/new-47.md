@@ -21,3 +21,7 @@ it. The two after those hold what must not be moved.
 where the log cannot tell which clock was right: if the wrong one was kept for over a day, or for over ten minutes
 and longer than the log was old, or if restarts of the site explain the error as well. Downtime that a clock made
 longer than a year is not saved, so only the process that read it can bring it back.
+
+**Attacked:** With real processes, the downtime kept its energy after a start with the clock two days behind, two hours off either
+way, twenty years behind, and twice two days ahead. It was lost after a start 400 days ahead, as the cost says, and after two
+starts with different wrong clocks (two days ahead, then five ahead or two behind), which the cost does not say; one run each.

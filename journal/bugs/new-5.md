@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a campaign of seeds.
+
 **Showed:** Seed 474 on overloaded machines broke P7: a replica moved to a spare though its host was
 drained.
 

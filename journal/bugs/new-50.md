@@ -24,3 +24,6 @@ or A7, and excuses C3 only at a gateway that could not be called, which is that 
 
 **Attacked:** By reading. A gateway that is cut off still lists the accounts, tokens and alarms that it has, and goes by the roles
 that it knows, so that a token can be revoked there.
+
+Three real gateways were cut, paused, killed and emptied for a minute, while 121 tokens and 211 logbook entries were saved and at
+once asked for at all three. No gateway answered 401 or showed a logbook without the entry; 71 calls got 503.

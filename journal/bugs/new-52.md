@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a campaign of seeds.
+
 **Showed:** Seed 2943797189149132 breaks P7: "replica 1 joined before the other two had admitted it". Its trace shows that both had
 endorsed it, three and four cycles earlier.
 
@@ -12,3 +14,6 @@ endorsed it, three and four cycles earlier.
 **Test:** That seed, in `tests/sim/regression_test.cpp`.
 
 **Cost:** none
+
+**Attacked:** Its seed, 300 other seeds, and a scenario in which two clocks jump 2 s ahead as the third replica rejoins all passed
+in the simulator. No endorsement was forged, so a false pass was not looked for.

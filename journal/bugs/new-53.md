@@ -22,3 +22,7 @@ and its alarm would end. The checker's demand for recovery is unchanged.
 
 **Cost:** A turbine that a later stage added, and that has no share while no gateway has the order, still waits until
 the limit is set again. Nothing shows whether the order counted it.
+
+**Attacked:** With real processes, a unit that was down when the limit was set, and came back after both gateways had lost their
+ledgers, got the others' share and kept to it, also when it held an older, higher one. With all other units down too it ran
+unlimited until they were back, as nothing alive knew of the limit. The status of an added turbine was only read.

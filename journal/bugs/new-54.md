@@ -16,3 +16,7 @@ one to have the next on its disk after a power cut. The unit was blocked as `dis
 `tests/bugs/sim/repro/sound_disk_is_taken_for_a_copy.sh`, which now passes.
 
 **Cost:** Eight bytes in each heartbeat of format 11.
+
+**Attacked:** With real processes and sound disks, a replica missed one to five forced cold starts, and then stayed away or
+rejoined before a power cut. In 47 such rounds no unit was blocked, and no saved setpoint was lost. The seed's own case, in which
+that replica alone holds the newest generation, was only read.

@@ -20,3 +20,7 @@ old one was lost.
 
 **Cost:** A member that was cut off while two stops were released brings the first back, if it returns just as the plant restarts
 ([NEW-55](new-55.md)).
+
+**Attacked:** On a real site the plant restarted with an empty or an old disk, and one replica with an empty one, after the unit
+had copied a stop. The turbine stayed stopped, and one restart released it. The case with an abstaining replica was run only in
+the simulator, by its own script, and held.

@@ -16,3 +16,7 @@ it. The command line then turns to another gateway.
 `tests/bugs/site/repro/backup_from_full_disk_is_stale.py`.
 
 **Cost:** While every gateway's disk is failing there is no backup: it exits with 1, and keeps the earlier file.
+
+**Attacked:** With real processes, a backup held the newest entry while one gateway's writes failed, exited with 1 while both
+failed, and held it right after they were mended. But through a gateway that is cut from the others it exits with 0, and lacks
+everything saved since the cut (NEW-120).

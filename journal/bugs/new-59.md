@@ -13,3 +13,6 @@
 **Test:** `console/test/wording.test.ts`.
 
 **Cost:** none
+
+**Attacked:** Only read: the wording gives the present value a sentence of its own whenever the gateway sends a detail, and no
+flaw was seen. It was not tried in a browser.

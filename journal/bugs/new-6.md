@@ -2,6 +2,8 @@
 
 **State:** open, tried
 
+**Found by:** a campaign of seeds.
+
 **Showed:** After a step of the turbine's clock, a stop latched up to a cycle early, or was held for two cycles more. Ten seeds broke P4
 so, among them 238765395149631 and 3582843349371107. A forced case was wrong in the other direction: a turbine that was paused for 600 ms
 while it waited released a stop after about 770 ms, with a ride-through of 500 ms.

@@ -22,3 +22,7 @@ That needed no released stop. It now waits for a sample (`APlantsDisk.ThatIsDest
 
 **Cost:** A replica that has slept for over 16 cycles takes no part until it hears its turbine, unless a peer is joining. One more rule for a *Lost stop* in the turbine's interface, in format 11. A plant that crashes with a released stop on its
 disk while two replicas sleep needs a restart, like one with no stop.
+
+On a real site the plant was given a disk with a released stop, or an empty one, after a later stop had latched: with two or three
+hosts asleep, one dead since the first stop, and across power cuts. The turbine stayed stopped in all 11 cases, and one restart
+released it. With no later stop it ran.

@@ -20,3 +20,7 @@ and `tests/bugs/promises/repro/refused_lock_takes_effect_after_a_power_cut.py`.
 
 **Attacked:** By reading. A unit that cold-starts while the request is still on its way may be given the lock from its entry, if an
 engineer confirms the locks just then, or if the unit is in format 10. That was not run.
+
+On real sites the gateways lost power and their unsynced writes just after the answer, with the other gateway down or cut off, a
+slow disk at either, a failing disk, and three gateways. No lock came back; with the cut or the failing disk the answer was
+`unknown`. A third gateway that has the entry but not its ending, and returns alone, was not run.

@@ -18,3 +18,8 @@ It answers only in a cycle in which it has itself learnt a decision. And a gatew
 `host_that_outlived_a_power_cut_*.py`.
 
 **Cost:** None.
+
+**Attacked:** It held with a survivor that was paused or drained, with two survivors, with a gateway that survived too, and with
+two returns of the cycles: all rejoined, every order was answered truly, and a lock and a stop stayed. A survivor that returns
+only after the new cycles have passed its own does not start over; if the other disks were emptied too, it can then undo a saved
+stop (NEW-107).

@@ -15,3 +15,7 @@ locks. The frame lists those, and also the locks that only the ledger has, as th
 **Test:** `opcua/test/orders.test.js`, `EveryScreen.TellsWhichTurbinesAwaitTheirLocks`.
 
 **Cost:** none
+
+**Attacked:** With the bridge's gateway and one host split from the rest, for each of three hosts, and the bridge kept from the
+other gateway, Locked was Bad at every turbine. With the other gateway in reach, a lock that was saved there read true and Good; a
+turbine that awaits its locks was not tried.

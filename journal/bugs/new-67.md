@@ -16,3 +16,7 @@ same session's own last order takes its place.
 
 **Cost:** Ten more small calls a second. A limit that is written within about 0.1 s of somebody else's is
 refused.
+
+**Attacked:** The bridge was paused six times, for 0.05 to 0.65 s beyond the saving of a lower limit, with a lift in its socket;
+each lift was refused and the newer limit stayed. It held with a paused gateway too, and with TLS a lift 0.4 s after another's
+limit was taken.

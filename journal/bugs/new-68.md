@@ -17,3 +17,7 @@ a real cut.
 
 **Cost:** One more call a second from the bridge, and one in two seconds from the console. Writes in the first
 second or two of a cut are still unknown.
+
+**Attacked:** On a site with TLS, each gateway in turn was cut from two of three hosts, and the bridge's writes were all Good 3 s
+later. With a one-way cut, in which its gateway hears the hosts but cannot send to them, the bridge stayed and all twelve writes
+timed out (NEW-119); the console's move was only read.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** A viewer wrote Run = false 6,000 times in one request. An operator's stop then took 7 s.
 
 **Cause:** Since [ACCESS-12](access-12.md) each stop was sent at once, on a connection of its own.

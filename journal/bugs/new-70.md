@@ -15,3 +15,6 @@ dated before that.
 
 **Cost:** none. HTTP requests that are sent without waiting for an answer are still dated in the old way,
 which `api.md` now says.
+
+**Attacked:** Fifteen orders to run, each sent 0.15 s after a stop's answer with a read right behind it, were all taken. None of
+30 orders to run that were sent just ahead of a stop undid it.

@@ -15,3 +15,7 @@ repeats or that they do no harm.
 
 **Cost:** Interface. A client that sends the header with every call must leave it out of these, a lock among
 them.
+
+**Attacked:** A drain, a move, a format, a law switch, a token, a forced cold start, a lock, and an unlock and an export limit
+without their conditions each answered the header with a 400. Beside the fix, tokens that were made with the site token turned out
+to share their keys (NEW-128), and the OPC UA bridge's own repeat of a lock can apply twice (NEW-132).

@@ -17,3 +17,7 @@ answers 503. The command sends once.
 
 **Cost:** If a gateway dies while it has a shelving or an acknowledgement, the command says that the outcome
 is unknown.
+
+**Attacked:** The bug's own script passed, and on a site with TLS a change that waited in a paused gateway got a 503, on a new and
+on a kept connection. The router checks only as it reads a call, so a hang just after that gets past it; this was shown for
+accounts (NEW-118), and for a shelving only read.

@@ -19,3 +19,7 @@ or how slowly the second gateway catches up.
 
 **Cost:** Until an interrupted restore is repeated, an old password, role or webhook may still be valid. The repeat
 ends that. A restored ledger lacks the ended locks and orders; the audit trail has them.
+
+**Attacked:** With real processes, a restore of a backup with six ended locks and limits was killed at three moments. No ended
+lock or limit was in force 4 s later, and the repeat left only the one open lock. The backup was small, so only one kill is known
+to have fallen after the first entries were sent.

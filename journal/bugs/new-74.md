@@ -14,3 +14,6 @@
 `tests/bugs/promises/repro/drain_of_one_host_keeps_a_spare_from_another.py`.
 
 **Cost:** None.
+
+**Attacked:** With two spares, one took over a dead host beside a drained one. The drain outlived that move: the drained host was
+switched off with no stop and got no spare, and a hand-back was refused until the undrain.

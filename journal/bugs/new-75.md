@@ -13,3 +13,6 @@
 **Test:** `Alarms.AZoneWhoseHostsAreAllDrainedMayBeDown`.
 
 **Cost:** none
+
+**Attacked:** A zone's only host was drained and shut down, and then both gateways were killed and restarted; no alarm for a host
+or a zone was raised in the next 22 s. Zones with several hosts were only read.

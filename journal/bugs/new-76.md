@@ -18,3 +18,9 @@ the spare's zone. The later loss of that zone stopped its turbine. A zone of two
 
 **Attacked:** A tester of the fix found NEW-110: a spare that booted with its zone had not seen the outage, and took over at once. It now also waits
 from its own start (`Spares.NoneIsUsedForTheZoneThatItBootsWith`, `spare_that_boots_with_its_zone_is_used_up.py`).
+
+Its script passes. A spare was restarted while it waited to replace a dead host. The other spare took that host over, and the
+restarted one later replaced a second.
+
+It held for a zone of two hosts, and for a zone of three that booted a second apart while the spare kept its power. A spare that
+lost its power with the zone, and booted before the last hosts, was still used up (NEW-110).

@@ -17,3 +17,7 @@ The unit starts by itself once that host is upgraded. If all three hosts are old
 `tests/bugs/site/repro/grow_onto_older_host_starts_stopped_farm.py`.
 
 **Cost:** None.
+
+**Attacked:** With the real earlier build on one and on two new hosts, the added units stayed blocked, also after a power cut with
+late gateways (one host) and after an order to force them (two hosts). Once the hosts were upgraded they started in format 11,
+switched off, and the growth finished.

@@ -14,3 +14,7 @@
 needs an older build.
 
 **Cost:** none
+
+**Attacked:** With real processes, an upgrade from the previous release restarted the host without a replica. But if that host is
+dead, every upgrade now stops there, before the gateways; and if it does not come back from its restart, it is called back in
+service (NEW-122).

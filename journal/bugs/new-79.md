@@ -15,3 +15,7 @@ the plant had been restarted too.
 
 **Cost:** A plant that still runs e275f5e0 refuses a config with that key, which no change of this build can mend. So the manual now
 has the id chosen only once the plant runs this build. Until then the site's stores are unmarked, as they were before.
+
+**Attacked:** With real processes, every machine took a first id by reload. After restarts of one host and one gateway, a growth,
+killed controllers and a power cut, all setpoints and the account were there, and no store was taken for foreign. A machine that
+has not restarted also accepts a second, different id by reload, which did no harm here.

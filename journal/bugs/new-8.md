@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** A viewer monitored a value with a deadband of NaN, or a string with a range of two
 dimensions. Later subscribers missed its changes and kept the old value as Good. Each change also
 made the bridge drop the rest of its frame, and leave its gateway.

@@ -16,3 +16,6 @@ One of the same name is hidden by it, and can unlock nothing.
 `tests/bugs/site/repro/restore_takes_lock_from_its_holder.py`.
 
 **Cost:** An account that is made again after a total loss, or that the older build made again, holds the locks that were left under its name.
+
+**Attacked:** On real sites the restore was repeated with a backup in which the account had been removed and made again, and an
+account that the previous release had made twice unlocked at an upgraded gateway. The holder removed its own lock each time.

@@ -14,3 +14,6 @@ to 8,000.
 **Test:** `scripts/compare-builds`, and `tests/bugs/sim/repro/seed_differs_between_compilers.sh`. Both need a second build.
 
 **Cost:** none
+
+**Attacked:** Builds by g++ and clang++ ran the campaign of seeds 30101 to 30200, which has the four that differed. Both ended
+with the same totals of unserved cycles and latched stops, and no failure.

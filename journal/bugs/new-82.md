@@ -16,3 +16,6 @@ tables. A file that a user puts among a run's own, or under the name of one, sti
 `tests/bugs/sim/repro/run_deletes_files_that_no_run_made.sh`.
 
 **Cost:** none
+
+**Attacked:** With the real program, a user's `data`, as a folder or a link, survived four sequences of simulations, drills and an
+export into one `--out`. Each drill that met it refused the folder with status 2.

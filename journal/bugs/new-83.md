@@ -16,3 +16,8 @@
 
 **Attacked:** A tester of the fix found NEW-111: a pause that began while a turbine was reading its socket was in neither wake's sleep, and that
 turbine still stopped. The sleep now counts from the start of the previous read (`plant_paused_while_it_reads_stops_a_turbine.py`).
+
+The change was read, and its script was run again and passed. Nothing new was tried.
+
+Without ride-through, nothing stopped after a pause of 40 s of the plant, or of 20 s of a host, a gateway, or the plant and a host
+together. But a pause that began while a turbine was reading its socket still stopped that one turbine (NEW-111).

@@ -15,3 +15,7 @@ said. The stolen machine could then stop every turbine.
 plays its steps on a running site, and was ported to the new ones.
 
 **Cost:** A run after a failure takes up to two steps more.
+
+**Attacked:** The real playbook, with only its copy and reload replaced by local ones, ran on a live site after one and after two
+steps of an earlier rotation. Both times the stolen gateway could stop nothing, and a paused host that had been left out of all
+five steps rejoined after one reload.

@@ -19,3 +19,7 @@ outrank, is repeated with a stamp above the backup's. The backup's entries are t
 **Cost:** The backup's entry still wins if its date is later than the gateways' and not in the future, since theirs may
 be from an earlier backup. So one that was itself written under the wrong clock wins once its date has come. A change
 in the instant between the reading and the repeat can be undone. An older build may still prefer the backup's account.
+
+**Attacked:** With real processes, an account that was made and demoted since, one that was made and removed, and a webhook that
+was switched off all survived repeated restores, a restart and a second backup. But if the gateways come back with old disks, a
+password that was reset since still loses to the backup's (NEW-129).

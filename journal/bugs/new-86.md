@@ -17,3 +17,6 @@ was shown.
 **Test:** `Accounts.ABackupIsRestoredIntoAnEmptySite` demands that revision.
 
 **Cost:** A restore makes a revision at every turbine, and fails for one whose unit cannot save.
+
+**Attacked:** With real processes and two of three hosts' disks failing, a restore that put a lock back exited with 1 both times.
+Once the disks worked it exited with 0, and the turbine was still switched off after a power cut and the loss of the third disk.

@@ -15,3 +15,7 @@ a copy the first one's answer. That covers unlocks, tokens, accounts and first a
 **Test:** `AResentCall.GetsTheFirstOnesAnswerAndIsNotServed`.
 
 **Cost:** none. A gateway that restarts between the two copies does not know the second.
+
+**Attacked:** Over HTTP, four simultaneous copies of a named call made one token, another caller did not get its answer, and the
+copy of an unlock left a later lock in place. The bug's own script passed in Chromium; a gateway's restart between two copies was
+not tried.

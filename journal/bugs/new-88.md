@@ -18,3 +18,7 @@ sends the stop from the first report on, ahead of the cold start. `tidal grow` f
 **Cost:** Such a turbine is stopped in a running farm too, as it cannot take a share of the export limit. The older build cannot be
 held, so the turbine is ordered to run until the stop is decided: some cycles, or as long as no gateway hears both it and a raised unit.
 Format 10 has no conditional stop, so a second gateway's can undo a start in the next seconds.
+
+**Attacked:** With the previous release on three new hosts the turbines were stopped, and the growth and its repeat both failed,
+as they should. But one empty replica of that release is enough for a gateway that restarts to stop added turbines that have long
+run on their other two (NEW-114).

@@ -16,3 +16,7 @@ sent.
 **Test:** `Stops.AreAllThatIsSentOfTheOrdersWhoseTurnCameWhileTheGatewayHung`.
 
 **Cost:** none
+
+**Attacked:** A gateway was paused at a drawn moment in 24 farm orders: curtailments, keyed limits, and stops with a limit, with
+and without a key. Only the keyed stop with a limit put its limit over a newer one, after hangs of about 1.5 s but not of 5 s
+(NEW-131).

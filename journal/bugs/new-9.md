@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** a developer who fixed or attacked another bug.
+
 **Showed:** An unlock under an `Idempotency-Key` was saved, the holder locked again, and the repeat
 under the same key removed that lock. A keyed order likewise lifted an export limit.
 

@@ -14,3 +14,7 @@ Once the first woke, that engineer could log in again.
 **Test:** `AHeldCall.ThatKeepsNoExpiryIsRefusedBeforeItsRouteSeesIt`.
 
 **Cost:** none
+
+**Attacked:** A call that lay unread in a paused gateway got a 503, with TLS too. But if the pause came while the call waited
+behind four other passwords' hashes, the removed engineer's account was made again in 3 of 3 runs, and an old password replaced a
+newer one (NEW-118).

@@ -18,3 +18,7 @@ its file is open, and its pushes say so (`is_starting`), so that no other gatewa
 
 **Cost:** A gateway of the older build ignores `is_starting`. For one round trip after each such push it counts the
 starting gateway as connected, and may answer a read of the trail with 503.
+
+**Attacked:** A real gateway took orders as it started with syncs of 0.4 to 7 s, also with an empty disk or with the other gateway
+coming up meanwhile, and was then killed or left running. Each of the 105 orders that was saved was in both trails exactly once,
+and both ledgers became current.

@@ -15,3 +15,6 @@ lost, and the turbine started.
 `tests/bugs/promises/repro/abandoned_force_loses_a_saved_stop.py`.
 
 **Cost:** None.
+
+**Attacked:** The order was refused, and the unit stayed blocked, after hangs of 0.7 to 4 s: on an open and on a new connection,
+with an idempotency key, with `confirm_locks`, and with only its body sent during the hang. A prompt order still forced the start.

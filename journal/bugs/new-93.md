@@ -14,3 +14,6 @@ and a spare took over.
 **Test:** `ADrain.IsNotRolledBackByAGatewayThatHasHungSinceItOrderedIt`, and `tests/bugs/promises/repro/woken_gateway_ends_a_later_drain.py`.
 
 **Cost:** Such a host may stay partly drained until the engineer repeats the drain or undrains it.
+
+**Attacked:** A gateway that lost its link for 2.3 s in a drain, instead of hanging, still rolled back a later drain, and a spare
+took over. One that hung for 0.6 to 0.9 s in an undrain also ended a later drain; hangs of 1.2 to 3 s did not (both NEW-108).

@@ -17,3 +17,7 @@ again for each page. Setpoints and stops choose as they did.
 
 **Cost:** One more call for each connection of a command. If one gateway hangs while the other lacks a unit, the
 choice takes 0.5 s, for a lock too. A gateway that hangs just after it was chosen holds a read up for 2 s.
+
+**Attacked:** Locks, unlocks, limits and drains from the command line all worked while the first gateway heard one host or was cut
+from the other gateway, and locks and limits did while it hung on a site with TLS. While it heard the hosts but could not send to
+them, every one of them failed although the other gateway was sound (NEW-119).

@@ -14,3 +14,7 @@ of nine machines after one was out of reach.
 **Test:** `deploy/check-upgrade`, and `tests/bugs/site/repro/upgrade_playbook_cannot_be_run_again.py`.
 
 **Cost:** None.
+
+**Attacked:** The real playbook, against live sites of this build and of the earlier one, went first to a host that was drained,
+dead or both, and stopped at the first machine that it could not reach. No machine had SSH, so no run got past copying the
+package.

@@ -15,3 +15,6 @@ turbine stopped.
 
 **Cost:** A law that is faulty at one turbine cannot be rolled out to any until that fault is cleared. The console and the API can
 still switch to it.
+
+**Attacked:** With real processes, a repeat switched nothing and exited with 1, also after a restart of the tripped turbine, an
+order to stop it, and a power cut of the site. The rollout back to the sound law was not held up.

@@ -13,3 +13,6 @@
 **Test:** `AReconfiguration.TrustsNoHostsThatOnlyACutOffReplicaNames`, and `tests/bugs/promises/repro/cut_off_gateway_says_that_a_spare_is_free.py`.
 
 **Cost:** While any unit is not deciding, a spare cannot be drained, and a hand-back must name the host that gets the replicas, or none.
+
+**Attacked:** A gateway was cut off alone, with a replaced host, and with a spare that held replicas. None of 36 hand-backs,
+drains, undrains and law switches through it was answered 200, and a hand-back worked once the network was whole.

@@ -14,3 +14,7 @@
 `tests/bugs/site/repro/retire_spare_by_playbook_never_finishes.py`.
 
 **Cost:** none
+
+**Attacked:** With real processes, and Ansible choosing the machine from the inventory, a live spare and a dead one were retired,
+and a live one that could not be reached at first was retired by the repeat. Each such run still prints Ansible's error "no hosts
+to target" at the last reload, though it exits with 0.

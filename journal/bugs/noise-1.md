@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** One replica is up to 12 ms late, and the other two 1.9 ms, which a drill calls on time. A search in virtual time finds three missed cycles in a row, and stops.
 
 **Cause:** A slow replica could win a promise in every cycle, which silences the working leader, and not use it. And a Prepare was answered from 2.75 ms into the cycle, though a leader's wake is rounded up to a tick, so that one that is under two slots late may propose at 3.5 ms.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** In all 11 traced breaches on a busy machine, a replica was 3 ms or more late with no stall on record. The verdict said that at most one was lost, or that nothing else was at fault.
 
 **Cause:** The only witness was the stall detector. It runs above the replicas, so it sees no queue of them, and it ignored delays under two slots.

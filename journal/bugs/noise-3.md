@@ -2,6 +2,8 @@
 
 **State:** open, tried
 
+**Found by:** the audit.
+
 **Showed:** With 13 to 35% of steal time, drills of 400 turbines miss three cycles in a row and stop turbines, with no fault injected. Overload can then last for seconds.
 
 **Cause:** Two replicas of a unit are late at once, each by less than a stall. By reading, trouble also costs more CPU, and nothing sheds it. That part is not confirmed. With four fifths of each core taken in pieces under 2 ms, 45 turbines broke P4 and P7 201 times, and the records put each down to the machine. The same load at the replicas' own level showed as time on the run queue. A returning replica runs below the others, and on such a core waited up to 1.4 s.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** `tidal unlock` said "refused", and `tidal account add` exited with 2, for changes that
 had been made.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** From two answers, one operator computed the next ids and used them first. Another's stop
 and lock were then "saved" and not applied.
 

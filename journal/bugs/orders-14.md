@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Twenty repeats were all `unknown`, and the turbine ran.
 
 **Cause:** A stop's claim was never marked as shared, so every refusal was weakened.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A site's only gateway honoured a revoked token, and said `current` and `ok`.
 
 **Cause:** SQLite takes a damaged frame for the end of its log, and forgets the commits after it.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After 64 MiB of entries were dropped in front of a full disk, the trail had no entry
 that said so.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With one direction cut, a gateway said both while it lacked 20 saved orders.
 
 **Cause:** Entries are only pushed, and the gateway ignored that every reply showed entries which it

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After a peer died with an entry unsent, a pause of 0.7 s left the other gateway refusing
 every session.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Lock and unlock went through different gateways while those were apart. A later forced
 cold start locked the turbine again.
 
@@ -16,3 +18,6 @@ neither, nobody can order the two, and the lock is restored.
 `StayRemovedThoughTheUnlockWasNeverAnswered`.
 
 **Cost:** One more ledger row for each unlock.
+
+**Attacked:** With real processes, a lock and its unlock went through different gateways that were apart, followed by a forced
+cold start and later by older disks. The lock did not come back.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway whose clock was ahead deleted the other's claims at once, and applied a repeat
 after its restart.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** An account that was promoted at one gateway, and 3 s later demoted at the other, ended
 as an engineer.
 

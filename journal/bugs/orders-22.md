@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** `finn.gray22` and `luke.watson98` both locked a turbine. Luke unlocked, and an order to
 run was saved.
 

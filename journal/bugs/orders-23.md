@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A lock waited for the ledger, and an unlock under the same name ended its entry. The
 lock was then saved with no reason or date, and no gateway would have restored it.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After a bit flipped in a column's name, the gateway stayed `catching_up` and `failing`.
 
 **Cause:** Only two of SQLite's errors counted as damage.

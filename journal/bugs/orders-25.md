@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** At 80 years ahead a gateway dropped its whole trail, and never fetched it again. After a
 week the accounts would have gone too.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After 15 s without an answer the command asked the next gateway, and removed a lock or a
 limit that had been saved meanwhile.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway that had just woken answered 503, and the repeat at the other gateway lifted a
 stop that was saved in between.
 

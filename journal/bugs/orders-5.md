@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** While one gateway's disk was slow to open, both honoured a revoked token, and a key was
 applied twice.
 

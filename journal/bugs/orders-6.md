@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The gateway with the sound disk stayed `catching_up`, and every keyed order was
 `key_unchecked`.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway without the control network answered `GET /locks` with 200 and no locks, and
 `tidal locks` exited with 0.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Locks, restarts and even stops failed, with a sound gateway at hand.
 
 **Cause:** The client took cycles and known stops from whichever gateway answered first.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** One gateway refused a turbine as busy, and the retry at the other applied the change
 there.
 

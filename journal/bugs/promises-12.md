@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Calls that were under way when a damaged `audit.db` was replaced never got their
 outcome.
 
@@ -13,3 +15,6 @@ still `begun`.
 **Test:** `TwoGateways.KeepTheOutcomeOfACallDuringWhichTheTrailWasReplaced`.
 
 **Cost:** An older build still shows such an entry as `begun`.
+
+**Attacked:** With real processes, one or both gateways started with a damaged trail while 1,200 orders, locks and logbook entries
+went through both. No entry stayed begun at either gateway.

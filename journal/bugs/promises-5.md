@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A keyed change was saved through an isolated gateway, which then got a new disk. The
 repeat was saved again.
 

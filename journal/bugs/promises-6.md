@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A gateway that heard one cut-off replica, or one with an empty disk, showed `run: true`
 and 500 kW for a turbine that was stopped and derated.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With one host down, a turbine's oscillator stepped back by 60 s. The turbine opened no cycle for 60 s, and held its last command. A step to before cycle 0 did the same with all three replicas up.
 
 **Cause:** Array time jumped back with the oscillator, and a cycle is never opened twice. The watchdog, the overspeed trip and the drives ran only in opened cycles.

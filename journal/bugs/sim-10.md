@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With the clock bound that the planner named as enough, and one host dead, turbines stopped or never started. It took a long cycle or a poor oscillator.
 
 **Cause:** The least bound left out the 500 ppm by which clocks steer, and the standing offset of drift beyond that rate.

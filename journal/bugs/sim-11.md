@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A record file was cut to an eighth during a latched stop. All eight promises "held" over the full window.
 
 **Cause:** The end of the records was never compared with the end of the run.
@@ -11,3 +13,6 @@
 **Test:** `FalsePasses.RecordsThatEndInALatchedStopLongBeforeTheRun`.
 
 **Cost:** none
+
+**Attacked:** Each record file of two drills, a simulation and a site was deleted, cut short, or had chunks taken out. A drill
+whose plant was paused for 20 ms near its end still passed with three quarters of its records gone (NEW-133).

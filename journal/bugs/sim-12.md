@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With one client's record taken out, a latched stop was lifted, or a turbine curtailed, and every promise "held".
 
 **Cause:** A revision without a client's record passed for a restart, and its values were taken on trust.
@@ -11,3 +13,6 @@
 **Test:** `FalsePasses.ARestartThatNobodyOrdered`, `FalsePasses.ALimitThatNobodyAskedForUnlessAnAnswerWasLost`.
 
 **Cost:** none
+
+**Attacked:** From a simulation with two restarts and two changes of a limit, only the later restart or the later change was taken
+out of the clients' records. P3 was broken both times.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A stop with no cause broke P4, but passed once the hosts' links had 1 µs more delay. With 20 ms,
 599 of 600 cycles were unserved, and P4 was `held`.
 
@@ -16,3 +18,6 @@ plan's network delay. P4 counts only the cycles in which a gap would have broken
 `P4sVerdict.IsNotHeldWhereFaultsExcuseAnEntireRun`, `P4.CountsNoCheckInCyclesThatAreExcused`.
 
 **Cost:** none
+
+**Attacked:** With 50 us more delay on every host, a stop whose cause was taken out of the records broke P4. With 20 ms, P4 was
+not judged.

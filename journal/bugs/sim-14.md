@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A retry was told a start cycle from before two cold starts, of which the first had
 dropped the revision.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The plant's saves failed, and it was paused once for 60 to 100 ms. No turbine opened a cycle until the disk worked again. None stopped, and no stop could be ordered.
 
 **Cause:** A gap of over four cycles beyond the lease had to be saved first, and that wait had no limit. The watchdog and the overspeed trip ran only in opened cycles.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** One oscillator ran 5% fast, and the site lost its power. No clock ever left the cold state, and no turbine was commanded again.
 
 **Cause:** Cold clocks step to the latest that they can read. Both ways out of that phase needed consecutive cycles with no clock ahead, so the fast clock reset the timeout in every cycle.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A turbine opened no cycle for 60 s. Every promise "held", and the farm "kept running".
 
 **Cause:** Service and the limits of P6 were counted in cycles, and that minute was one cycle.
@@ -11,3 +13,6 @@
 **Test:** `FalsePasses.AMinuteInWhichTheTurbineOpensNoCycle`.
 
 **Cost:** none
+
+**Attacked:** A plant's clock stepped back by 8 s and a plant paused for 5 s were simulated, and neither raised a false alarm. No
+record with a long lapse was forged, so the rule's power to catch one was not tested.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With 600 ms on one host's link, a quarter to a half of all requests expired.
 
 **Cause:** The unit's cycle was taken from whichever report came last, however old.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** One host is cut from the gateways and from one other host. At the turbine that it leads, 80 of 80 setpoints end
 `unknown`. With a host cut from the gateways alone, the farm's mean in a storm is 11.5% under its export limit. Nor could
 that host be drained, or its replicas moved by an order.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A test rig's disk outvoted a unit's own two in a cold start, so a stopped and a locked
 turbine ran. In a running site its assignment put a sound replica out. A disk from before a site was
 rebuilt was never admitted.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A turbine that was added between an upgrade and its raise started in the new format. The
 rollback was then refused.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** An interrupted rotation failed on every later run. Two machines that were left out never
 rejoined. A stolen gateway could still give orders.
 

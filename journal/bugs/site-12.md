@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The remaining gateway started empty, and said `current`.
 
 **Cause:** Its folder is named by its position in the config.

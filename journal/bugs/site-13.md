@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The manual restarted every host by an upgrade, which the moved gateway refused, as it
 heard no replica.
 
@@ -13,3 +15,6 @@ machine. No host restarts.
 **Test:** `Link.GoesToTheNewAddressOfAGatewayAtOnce`.
 
 **Cost:** none.
+
+**Attacked:** On a real site both gateways were moved in turn as the manual says, the second to the first one's old address. Both
+saw the array, an export limit and orders were saved, and a spare then took over a dead host.

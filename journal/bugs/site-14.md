@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After `modbus_writes_as` was removed and the reload had succeeded, a Modbus write
 stopped a turbine.
 

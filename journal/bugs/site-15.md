@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** "replica 0 proposed before it was admitted", in any run of an older build with a cold start.
 
 **Cause:** Those builds record the admission of a cold start's leader after its first proposal.
@@ -11,3 +13,6 @@
 **Test:** `NoFalseAlarm.ForAnOlderBuildThatRecordedAColdStartsAdmissionAfterItsProposal`.
 
 **Cost:** none
+
+**Attacked:** Thirteen scenarios were simulated by the previous release, among them cold starts, bad disks, moves and a new
+format. This build's check passed them all.

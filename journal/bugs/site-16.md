@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** With its log on a pipe that nobody read, one controller's crash ended the supervisor and
 all its controllers.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Logged in as an engineer, `tidal restore --setpoints --ledgers` started a stopped
 turbine, and then exited with 2, which promises no change.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A refused second `tidal host` left an empty record file. The running service then never
 began another file, and dropped none.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The first run failed at its reloads. The second dropped a spare that had taken replicas
 meanwhile, which left units on two replicas for good. Or it took the controllers from a turbine that
 had been started again.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** The service did not start, so it relayed no stop.
 
 **Cause:** The writer of records forgave only a full disk.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Two builds from source archives had one package version, so apt skipped the second.
 
 **Cause:** The version held only the count of commits, and the playbook compared no builds.
@@ -14,3 +16,6 @@ machines.
 `tests/cli/command_line_test.py`.
 
 **Cost:** none.
+
+**Attacked:** Only the playbook was read; no package was built or installed. Its check compares the controller alone, so a change
+to the gateway alone rests on the package's version.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A host or a spare was replaced at a new address. When another host died, units stayed on
 two replicas.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** A host's data folder was emptied while it ran. It went on acknowledging, so a stop was
 on one disk only.
 

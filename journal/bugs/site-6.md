@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** After the ratings were lowered, a restore refused everything, locks and stops included.
 Under another control law no parameter came back. One long audit entry ended the restore of the
 ledgers.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** Two `tidal upgrade` began together, restarted two hosts at once, and stopped every
 turbine. An upgrade also undrained a host that somebody else had drained.
 

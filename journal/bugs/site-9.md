@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by:** the audit.
+
 **Showed:** It never finished for some dead hosts, for a host that ran but could not reload, or when
 a range was given again.
 

@@ -341,6 +341,8 @@ class Backups(InAFolder):
         self.tidal("restore copy --ledgers --dir own")
         self.assertIn("--other-site", self.tidal("restore copy --ledgers --dir other", 2).stderr)
         self.tidal("restore copy --ledgers --dir other --other-site")
+        (self.folder / "own/array.toml").write_text("being edited")
+        self.tidal("backup copy --dir own")
 
 
 class ChoiceOfGateway(InAFolder):

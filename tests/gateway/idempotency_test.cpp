@@ -438,7 +438,7 @@ TEST_F(IdempotencyKeys, AForcedColdStartIsInItsTurbinesTrailWithTheValuesThatWer
 
 TEST_F(IdempotencyKeys, OfOneTokenThatTheSiteTokenMadeAreNotThoseOfAnother) {
   for (const TurbineId turbine : {TurbineId{0}, TurbineId{1}}) {
-    const Json made{{"name", "program" + std::to_string(turbine)}, {"role", "operator"}};
+    const Json made{{"name", "program"}, {"role", "operator"}};
     const std::string token = call(0, "POST", "tokens", made).body["token"];
     ask(0, {"POST",
             "/api/v1/setpoints",

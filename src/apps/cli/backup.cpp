@@ -396,10 +396,13 @@ struct BackupFlags {
   bool is_of_other_site = false;
 };
 
-// Zero if the array was not named by a folder of `tidal init`, or that has no id.
-std::uint32_t site_id_of(const GatewayFlags& flags) {
+// Zero if the array was not named by a folder of `tidal init`, or that has no id. A config that is
+// being edited must not prevent a backup.
+std::uint32_t site_id_of(const GatewayFlags& flags) try {
   const std::filesystem::path config = flags.folder() / site_config_name;
   return flags.access_file() && exists(config) ? read_config(config).files.site_id : 0;
+} catch (const InputError&) {
+  return 0;
 }
 
 void require_own_backup(const BackupFlags& flags, const Json& line) {

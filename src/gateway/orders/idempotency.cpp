@@ -98,8 +98,8 @@ std::optional<Hash> key_of(const Call& call) {
   if (key.size() > longest_key) throw InputError("an Idempotency-Key may have 255 characters");
   // Tokens that were made with the site token go to programs which have no account in common.
   const Caller& caller = call.caller;
-  const bool is_own_owner = caller.name == site_token_name && !caller.token_name.empty();
-  return hash_of_text((is_own_owner ? "token " + caller.token_name : caller.name) + '\n' + key);
+  const bool is_own_owner = caller.name == site_token_name && !caller.credential.empty();
+  return hash_of_text((is_own_owner ? "token " + caller.credential : caller.name) + '\n' + key);
 }
 
 std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission) {
