@@ -91,6 +91,9 @@ Of 20,000 more on 8b97e7c8, with lasting faults drawn too, 8 failed. Three are [
 Of 20,000 more on 9d83c80e, 2 failed. One is [NEW-57](bugs/new-57.md). The other, 1126713247416970, is
 [NEW-62](bugs/new-62.md). Both were the checker's.
 
+Of 20,000 more on 0a40c7a6, 2 failed. One is [NEW-145](bugs/new-145.md). In the other, 4361411653291464, the turbine's clock is stepped
+forward during a stop, which then latches early, as in [NEW-6](bugs/new-6.md).
+
 ## Wrong guesses
 
 - A turbine took its unit's copy of a stop in place of a newer stop of its own. An old restart could

@@ -300,6 +300,21 @@ TEST_F(Stops, WhoseKeyTheUnitCannotCheckGoAsTheGatewaysOwnUnlessTheyCarryValues)
   EXPECT_EQ(key_part_of(last_sent().id), key_part_of(label.id));
 }
 
+TEST_F(Stops, ThatAreMadeAnewCannotDrawTheIdOfTheirFirstAttempt) {
+  for (std::uint64_t key = 1; key < 64; key += 2) {
+    RequestLabel label = retry();
+    label.id = RequestId{key};
+    label.checks = {{.alone = true}};
+    submit(stop, label);
+    for (const Outcome outcome : {Outcome::unchecked, Outcome::on_disk}) {
+      answer({0, 0}, outcome);
+      answer({0, 1}, outcome);
+      run(1ms);
+    }
+    EXPECT_EQ(static_cast<std::uint64_t>(last_sent().id) >> 63U, 1U);
+  }
+}
+
 TEST_F(Stops, KeepTheirKeyWhenTheyAreIssuedAgain) {
   RequestLabel label = retry();
   label.checks = {{}};

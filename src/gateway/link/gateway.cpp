@@ -355,8 +355,13 @@ void Gateway::leave_label(Subrequest& subrequest, const PendingSubmission& pendi
   subrequest.reissued_as = reissued_id(pending, new_id());
 }
 
+// A keyed stop's ids differ in so few bits that chance alone would not keep them from the first.
 RequestId Gateway::reissued_id(const PendingSubmission& pending, RequestId fresh) {
-  return is_keyed(pending.submission) ? id_with_key_of(pending.result.id, fresh) : fresh;
+  if (!is_keyed(pending.submission)) return fresh;
+  constexpr std::uint64_t top_bit = std::uint64_t{1} << 63U;
+  const std::uint64_t flipped = ~static_cast<std::uint64_t>(pending.result.id) & top_bit;
+  return id_with_key_of(pending.result.id,
+                        RequestId{(static_cast<std::uint64_t>(fresh) & ~top_bit) | flipped});
 }
 
 // A unit that has cold-started since the gateways last shared their keys cannot rule out an earlier
