@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (8)
+## Open: tried, and not fixed in full (13)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
@@ -19,26 +19,19 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
 
 **Found since the audit**
-- A replica's clock fault stops a turbine whose own clock is still twice the bound away, and the checker counts one failure ([NEW-33](new-33.md))
+- A keyed repeat counts as new if every gateway has lost its disk and the unit has cold-started ([NEW-116](new-116.md))
+- `tidal upgrade` cannot tell whether an active host without a replica has come back, and exits with 0 ([NEW-122](new-122.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
-- A turbine whose time is stepped during a stop can misjudge that stop's age ([NEW-6, NEW-32](new-6.md))
-
-## Open: not reached (10)
-
-**Found since the audit**
-- Two accounts whose names have the same hash share their locks, if both are made just as the gateways are cut apart ([NEW-45](new-45.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
-- A gateway's downtime loses its energy, if the gateway starts with a wrong clock and restarts before that is corrected ([NEW-47](new-47.md))
-- A third gateway that is cut from the other two refuses a token that they have saved, and lacks their logbook entries ([NEW-50](new-50.md))
-- A gateway that starts with an empty disk can list a removed lock for a moment ([NEW-51](new-51.md))
-- A turbine without a share stays stopped while no gateway has the export order, and the status does not name that reason ([NEW-53](new-53.md))
-- A sound disk can be taken for an old copy, so that a cold start needs an engineer ([NEW-54](new-54.md))
-- A released stop comes back from a replica's old disk, and the checker then expects a plant with a full disk to have saved it ([NEW-55](new-55.md))
-- A restarted turbine latches a new stop if one replica cannot tell whether it had one, and another has lost its disk ([NEW-56](new-56.md))
-- The checker can blame a replica for commanding while unsynchronized, just after it has become synchronized ([NEW-57](new-57.md))
+- A released stop can come back from a replica's old disk after a power cut, and the turbine then needs another restart ([NEW-55](new-55.md))
+- A turbine whose time is stepped during a stop can misjudge that stop's age ([NEW-6, NEW-32](new-6.md))
+- A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
+- A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Fixed (190)
+## Open: not reached (0)
+
+## Fixed (272)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -205,10 +198,43 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 **Found since the audit**
 - After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-1](new-1.md))
 - Gateways that lost their disks confirm a cold start without a lock that they have just shown ([NEW-10](new-10.md))
+- Three sound disks needed an engineer, if the newest had missed a generation that only its peer remembered ([NEW-100](new-100.md))
+- A gateway that hung in the middle of a law switch applies it again, over a saved switch back ([NEW-101](new-101.md))
+- When a gateway did not come back in `tidal upgrade`, the repeat that it advised would not run ([NEW-102](new-102.md))
+- A law that hangs at many turbines at once stops the turbines that run a sound law ([NEW-103](new-103.md))
+- The audit trail says `done` for the keyed repeat of an order that was refused ([NEW-104](new-104.md))
+- One hung controller on a spare uses up the other spare ([NEW-105](new-105.md))
+- After old disks, an unlock that comes before the lock's restoration lets the turbine start ([NEW-106](new-106.md))
+- A cut-off host that ran on through a return to empty disks undoes a saved stop at the next cold start ([NEW-107](new-107.md))
+- A drain that was answered 200 is ended by an older job, after a lost link or a short hang ([NEW-108](new-108.md))
+- A gateway that loses its link in a law switch applies it again, over a saved switch back ([NEW-109](new-109.md))
 - A removed lock returns with a gateway that was away ([NEW-11](new-11.md))
+- A gateway that hears only cut-off replicas shows an old export limit as in force ([NEW-112](new-112.md))
+- A host that is cut from its units, but heard by the gateways, counts as up in the metrics ([NEW-113](new-113.md))
+- With one host on the older build, a gateway's restart stops running turbines that a growth once added ([NEW-114](new-114.md))
+- The upgrade playbook can restart the only gateway that serves ([NEW-115](new-115.md))
+- Under an export limit, a turbine that is added to a stopped farm starts after a second cold start ([NEW-117](new-117.md))
+- A call whose gateway hangs while it waits for a hash makes a removed account again ([NEW-118](new-118.md))
+- Clients stay with a gateway that hears the hosts but cannot send to them ([NEW-119](new-119.md))
 - An abandoned `confirm-locks` starts turbines when its gateway wakes ([NEW-12](new-12.md))
+- A backup through a third gateway that is cut from the others exits with 0, and lacks what they have saved ([NEW-120](new-120.md))
+- A restore can never put back a lock whose text only the previous release took ([NEW-121](new-121.md))
+- A restore takes another site's backup without a word ([NEW-123](new-123.md))
+- A stolen gateway's certificate stays trusted after all the manual's steps ([NEW-124](new-124.md))
+- A gateway that starts within a minute of a cold start charges the way back from a stop to `fault` ([NEW-125](new-125.md))
+- In format 10, `tidal force-cold-start` overrides a wait for the locks that the engineer was never shown ([NEW-126](new-126.md))
+- The console's restart is refused at the second gateway if the turbine was ever stopped ([NEW-127](new-127.md))
+- Tokens that were made with the site token share their idempotency keys ([NEW-128, NEW-138](new-128.md))
+- If a gateway's clock was ever ahead, a restore onto old disks undoes a password that was saved since ([NEW-129](new-129.md))
 - A lock that the older build took is restored five seconds late ([NEW-13](new-13.md))
+- Modbus clients with many stops open hold up an operator's stop and lock ([NEW-130](new-130.md))
+- The limit beside a keyed stop is applied over a newer one after a short hang ([NEW-131](new-131.md))
+- An OPC UA lock that was removed comes back when a hung gateway wakes ([NEW-132](new-132.md))
+- `tidal check` passed a drill that had lost most of its records, if the plant was paused near its end ([NEW-133](new-133.md))
+- The simulator recorded a generation that a gateway of the older build could not pass on ([NEW-134](new-134.md))
+- A turbine that is added to a stopped farm starts if another added turbine has no samples ([NEW-136](new-136.md))
 - A locked turbine starts from disks that are older than the raise to format 11 ([NEW-14](new-14.md))
+- A keyed stop that is made anew can draw the id of its first attempt ([NEW-145](new-145.md))
 - `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-15](new-15.md))
 - Gateways stop filling each other's energy gaps after both clocks were ahead ([NEW-16](new-16.md))
 - A repeat of `confirm-locks` also confirms a later cold start ([NEW-17](new-17.md))
@@ -226,6 +252,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - With three gateways and one link cut, alarms are raised and cleared without end ([NEW-29](new-29.md))
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
 - A gateway that starts with a wrong clock loses the energy of its downtime ([NEW-31](new-31.md))
+- The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))
 - A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
@@ -236,10 +263,58 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A client can choose an id whose receipt is that of another request ([NEW-40](new-40.md))
 - In format 10, a forced cold start can start a turbine whose lock is only at a gateway that is away ([NEW-42](new-42.md))
 - A turbine that is added to a stopped farm is let start, if it cold-starts again before its stop is saved ([NEW-44](new-44.md))
+- Two accounts whose names have the same hash share their locks, if both are made just as the gateways are cut apart ([NEW-45](new-45.md))
+- A gateway's downtime loses its energy, if the gateway starts with a wrong clock and restarts before that is corrected ([NEW-47](new-47.md))
 - A forced cold start brings a removed lock back, though the disks have the unlock ([NEW-48](new-48.md))
 - A new turbine that cold-starts a second time no longer waits for the others to lower their shares ([NEW-49](new-49.md))
 - A spare is given a replica whose host has just been drained ([NEW-5](new-5.md))
+- A third gateway that is cut from the other two refuses a token that they have saved, and lacks their logbook entries ([NEW-50](new-50.md))
+- A gateway that starts with an empty disk can list a removed lock for a moment ([NEW-51](new-51.md))
 - The checker misses an endorsement by a replica whose clock has jumped ahead ([NEW-52](new-52.md))
+- A turbine without a share stays stopped while no gateway has the export order, and the status does not name that reason ([NEW-53](new-53.md))
+- A sound disk can be taken for an old copy, so that a cold start needs an engineer ([NEW-54](new-54.md))
+- A restarted turbine latched a new stop if one replica could not tell whether it had one, and another had lost its disk ([NEW-56](new-56.md))
+- The checker blamed a replica for commanding while unsynchronized, just after it had become synchronized ([NEW-57](new-57.md))
+- A backup through a gateway with a full disk exits with 0, and lacks everything since the disk filled ([NEW-58](new-58.md))
+- The console garbles a conflict that the gateway explains ([NEW-59](new-59.md))
+- The checker let a later cold start or change excuse a false conflict ([NEW-60](new-60.md))
+- A turbine that has lost a latched stop runs without a restart, if it gets an older, released stop back ([NEW-61](new-61.md))
+- The checker timed a stop by true time, where the turbine's oscillator ran 5% fast ([NEW-62](new-62.md))
+- A lock that was answered `refused` locks its turbine after a power cut ([NEW-63](new-63.md))
+- A replica that outlives a return of the cycles has orders refused, though they are applied ([NEW-65](new-65.md))
+- OPC UA gives `Locked` as false and Good at a gateway that cannot know ([NEW-66](new-66.md))
+- An OPC UA export order that waited in the bridge lifts a newer limit ([NEW-67](new-67.md))
+- The OPC UA bridge stays with a gateway that reaches one host ([NEW-68](new-68.md))
+- A Modbus stop waits behind its connection's writes to a dead turbine ([NEW-69](new-69.md))
 - One OPC UA Write of many stops holds up everybody's ([NEW-7](new-7.md))
+- A Modbus order to run long after a stop is refused if a read follows it closely ([NEW-70](new-70.md))
+- A repeat under the same idempotency key locks a turbine again, or promotes an account again ([NEW-71](new-71.md))
+- A shelving applies a second time when a hung gateway wakes ([NEW-72](new-72.md))
+- An interrupted restore puts a long-removed lock and a lifted export limit in force ([NEW-73](new-73.md))
+- While one host is drained, no spare takes over another host that dies ([NEW-74](new-74.md))
+- Shutting down a drained host raises `zone_lost` if its zone has no other host up ([NEW-75](new-75.md))
+- A lost zone uses up a spare as it comes back ([NEW-76, NEW-110](new-76.md))
+- A growth onto a host with the older build starts new turbines in a stopped farm ([NEW-77](new-77.md))
+- `tidal upgrade` skipped an active host that had no replica, and said that every host ran the new build ([NEW-78](new-78.md))
+- After a `site_id` was added as the manual said, gateways and plants refused every reload ([NEW-79](new-79.md))
 - One OPC UA client's subscription keeps changes from the others ([NEW-8](new-8.md))
+- Restoring the ledgers changes an account's holder, so an operator cannot remove her own lock ([NEW-80](new-80.md))
+- One seed in 25 drew other faults with clang++ than with g++ ([NEW-81](new-81.md))
+- A drill or simulation deleted a user's own `data` folder, if a simulation had once used that `--out` ([NEW-82](new-82.md))
+- A plant that was paused for 12 s or more stops every turbine ([NEW-83, NEW-111](new-83.md))
+- A machine that is stolen during a rotation is not shut out by the next run of the playbook ([NEW-84](new-84.md))
+- If a gateway's clock was ever ahead, a restore replaces an account and the webhook that were saved since ([NEW-85](new-85.md))
+- A repeated restore exits with 0 for setpoints that its first run could not save ([NEW-86](new-86.md))
+- The console denies its own change after the browser has sent it twice ([NEW-87](new-87.md))
+- A growth onto three hosts with the older build starts new turbines in a stopped farm ([NEW-88](new-88.md))
+- The rest of a farm order is applied when its hung gateway wakes ([NEW-89](new-89.md))
 - A keyed repeat of an unlock or an export limit undoes a later order ([NEW-9](new-9.md))
+- An abandoned call makes a removed account again when its gateway wakes ([NEW-90](new-90.md))
+- Orders saved through a gateway that is still opening its ledger are in no audit trail if it dies ([NEW-91](new-91.md))
+- An abandoned order to force a cold start applies when its gateway wakes ([NEW-92](new-92.md))
+- A gateway that hung in the middle of a drain ends that host's later drain ([NEW-93](new-93.md))
+- The command line reads from a gateway that is cut off, and so can set no export limit ([NEW-94](new-94.md))
+- The upgrade playbook cannot be run again after a failure, and goes on past a machine that it cannot reach ([NEW-95](new-95.md))
+- Each repeat of a rollout that had stopped on a faulty law stopped one more turbine ([NEW-96](new-96.md))
+- A cut-off gateway answers 200 to a hand-back and to a spare's drain, while the spare holds the replicas ([NEW-97](new-97.md))
+- With the manual's reload command, a live spare could not be retired ([NEW-98](new-98.md))
