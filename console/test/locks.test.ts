@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import type { Page } from "playwright-core";
 import { button, cell, panel } from "./browser";
-import { loggedInPage, statusOf, useLiveArray } from "./fixture";
+import { array, loggedInPage, statusOf, useLiveArray } from "./fixture";
 
 const locks = (page: Page) => panel(page, "Maintenance locks");
 
@@ -38,8 +38,14 @@ describe("maintenance locks", () => {
     await button(olga, "Confirm").click();
     await olga.getByText("Refused: locked by erin (divers at the rotor)").waitFor();
 
+    const { known_stops } = await array.call("/cycles");
+    const unlock = erin.waitForRequest((request) => request.url().includes("/unlock?"));
     await button(erin, "Remove the lock of erin").click();
     await button(erin.getByRole("dialog"), "Unlock").click();
+    const operatorsStop = (known: string) => known.split(":")[0];
+    assert.deepEqual((await unlock).postDataJSON().known_stops?.map(operatorsStop), [
+      operatorsStop(known_stops[2]),
+    ]);
     await cell(vic, 2).locator(".padlock").waitFor({ state: "detached" });
     assert.equal((await statusOf(2)).run, false);
   });

@@ -11,8 +11,7 @@ and one lost disk then undid the restored stop.
 decided, saved or not.
 
 **Fix:** At those turbines it sets the power limit again, to the same value. A unit saves everything together,
-so that answer proves the rest. `tidal law rollout` still skips turbines that show the law; no failure of that
-was shown.
+so that answer proves the rest. `tidal law rollout` had the same flaw: [NEW-141](new-141.md).
 
 **Test:** `Accounts.ABackupIsRestoredIntoAnEmptySite` demands that revision.
 

@@ -318,6 +318,50 @@ class ForcedColdStart(InAFolder):
         self.assertTrue(self.orders[0]["confirm_locks"])
 
 
+class ScriptedOrders(InAFolder):
+    def orders_of(self, line, shown, answer, code, status):
+        """What is posted to a gateway that has two turbines, and answers other reads with `shown`."""
+        orders, running = [], {"turbines": [{"state": "generating"}] * 2}
+
+        class Gateway(BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.reply(200, running if self.path == "/api/v1/status" else shown)
+
+            def do_POST(self):
+                orders.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+                self.reply(code, answer)
+
+            def reply(self, code, body):
+                self.send_response(code)
+                self.end_headers()
+                self.wfile.write(json.dumps(body).encode())
+
+            def log_message(self, *_):
+                pass
+
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Gateway))
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        self.addCleanup(server.shutdown)
+        self.environment["TIDAL_TOKEN"] = "secret"
+        self.tidal(f"{line} --gateway http://127.0.0.1:{server.server_port}", status)
+        return orders
+
+    def test_an_unlock_names_the_stops_that_were_known_before_it_was_sent(self):
+        shown = {"cycle_us": 10_000, "cycles": [7, 7]}
+        for stops, named in ({"known_stops": ["3:0", "5:0"]}, {"known_stops": ["5:0"]}), ({}, {}):
+            orders = self.orders_of("unlock --turbine 1", shown | stops, {"detail": "no"}, 403, 2)
+            self.assertEqual(orders, [{"turbines": [1]} | named])
+
+    def test_a_rollout_fails_if_a_turbine_that_shows_the_law_has_not_saved_it(self):
+        law = {"name": "storm_control", "fingerprint": "1", "held_by": 3, "running": [0], "faulty": []}
+        ratings = "power_w speed_urad_s lowest_speed_urad_s torque_nm pitch_rate_deg_s gear_ratio"
+        ratings = dict.fromkeys([*ratings.split(), "radius_m", "inertia_kg_m2"], 1)
+        shown = {"laws": [law], "turbines": 2, "cycle_us": 10_000, "slot_us": 100, "ratings": ratings}
+        line = "law rollout storm_control --turbine 0 --untested --json"
+        orders = self.orders_of(line, shown, {"detail": "a disk is failing"}, 409, 1)
+        self.assertEqual(orders, [{"turbines": [0], "law": "storm_control"}])
+
+
 class Backups(InAFolder):
     def test_of_another_site_are_refused(self):
         class EmptyArray(BaseHTTPRequestHandler):

@@ -1,5 +1,5 @@
 // One turbine's maintenance locks: who holds them, why and since when.
-import { callOnce, type Schema } from "../api/gateways";
+import { callOnce, get, type GetBody, type Schema } from "../api/gateways";
 import type { Resource } from "../api/resource";
 import { identity, may } from "../api/session";
 import { dateAndTime, turbinesInBrief } from "../format";
@@ -59,6 +59,13 @@ function confirmLock(id: number) {
 
 const isMine = (lock: Lock) => lock.holder === (identity.value?.holder ?? identity.value?.name);
 
+/** It names the known stops, so that it removes no later lock if it is held up on its way. */
+async function removeLock(id: number, holder: string, reason: unknown) {
+  const { known_stops } = await get<GetBody<"/api/v1/cycles">>("/cycles");
+  const body = { turbines: [id], holder, reason, known_stops: known_stops?.slice(id, id + 1) };
+  return callOnce("/unlock", { method: "POST", body, timeout_ms });
+}
+
 function confirmUnlock(id: number, lock: Lock) {
   const { holder, reason = "Not known" } = lock;
   const fields = (
@@ -71,10 +78,9 @@ function confirmUnlock(id: number, lock: Lock) {
     </>
   );
   ask(`Unlock ${turbinesInBrief([id])}?`, fields, "Unlock", (form) => {
-    const body = { turbines: [id], holder, reason: form.get("reason") ?? undefined };
     void attempt(
       `The lock of ${holder} is removed`,
-      callOnce("/unlock", { method: "POST", body, timeout_ms }),
+      removeLock(id, holder, form.get("reason") ?? undefined),
     );
   });
 }

@@ -40,15 +40,31 @@ std::optional<std::string> fault_of(gateway::Client& client, const gateway::LawF
       law.name, numbered, named == numbered ? "" : " (" + named + ')', named));
 }
 
-// Returns what went wrong, if anything.
-std::optional<std::string> switch_batch(gateway::Client& client, const gateway::LawSwitch& batch,
-                                        Duration cycle, const std::function<void()>& show_wait) {
-  show_wait();
+// Returns what went wrong, if anything, like the two below.
+std::optional<std::string> order_switch(gateway::Client& client, const gateway::LawSwitch& batch) {
   gateway::Reply reply = client.reconfigure(gateway::law_switch_path, to_json(batch));
   clear_progress();
   if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::conflict)
     return gateway::detail_of(reply.body);
   fmt::print(stderr, "{}\n", gateway::detail_of(body_of(std::move(reply))));
+  return std::nullopt;
+}
+
+// A turbine shows a law once that is decided. Only the answer to an order says that it is saved.
+std::optional<std::string> confirm_saved(gateway::Client& client, const std::string& law,
+                                         std::span<const TurbineId> turbines) {
+  while (!turbines.empty()) {
+    const auto batch = turbines.first(std::min(turbines.size(), largest_batch));
+    if (auto failure = order_switch(client, {{batch.begin(), batch.end()}, law})) return failure;
+    turbines = turbines.subspan(batch.size());
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> switch_batch(gateway::Client& client, const gateway::LawSwitch& batch,
+                                        Duration cycle, const std::function<void()>& show_wait) {
+  show_wait();
+  if (auto failure = order_switch(client, batch)) return failure;
   show_wait();
   std::this_thread::sleep_for(cycle * watch_cycles);
   return fault_of(client,
@@ -73,16 +89,20 @@ std::string laws_page(std::string_view laws_json, const SiteNames& names) {
 
 // Switches one turbine, then ever larger batches, and watches each batch for a moment. It stops at
 // the first batch in which a unit does not switch or finds the law faulty. Turbines that run the
-// law already are skipped, so an interrupted rollout is simply run again. It switches
-// none while the law is faulty anywhere.
+// law already are only asked, at the end, whether they have saved it. So an interrupted rollout
+// is simply run again. It switches none while the law is faulty anywhere.
 bool roll_out_law(gateway::Client& client, const std::string& law, std::vector<TurbineId> left,
                   const GatewayFlags& flags) {
   const gateway::LawsInService service =
       gateway::laws_from(body_of(client.get(gateway::laws_path)));
   const gateway::LawFacts before = find_law(service, law);
 
-  std::erase_if(
-      left, [&](TurbineId turbine) { return std::ranges::binary_search(before.running, turbine); });
+  const auto runs_it = [&](TurbineId one) {
+    return std::ranges::binary_search(before.running, one);
+  };
+  std::vector<TurbineId> running;
+  std::ranges::copy_if(left, std::back_inserter(running), runs_it);
+  std::erase_if(left, runs_it);
 
   const auto show_wait = [&left, total = static_cast<double>(left.size())] {
     show_progress("switching", 1 - static_cast<double>(left.size()) / total);
@@ -94,6 +114,7 @@ bool roll_out_law(gateway::Client& client, const std::string& law, std::vector<T
     failure = switch_batch(client, {{left.begin(), end}, law}, service.timing.cycle, show_wait);
     left.erase(left.begin(), end);
   }
+  if (!failure) failure = confirm_saved(client, law, running);
   clear_progress();
   flags.print(client.get(gateway::laws_path), flags.with_names(laws_page));
   if (failure) fmt::print(stderr, "the rollout has stopped: {}\n", *failure);

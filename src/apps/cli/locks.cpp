@@ -67,6 +67,17 @@ gateway::Reply send_lock(gateway::Client& client, const GatewayFlags& flags,
   return result && result->count(RequestOutcome::refused) == 0 ? second : first;
 }
 
+// An unlock that is held up on its way must not remove a later lock, and its arrival would not show
+// that. A gateway of the previous release neither gives these nor takes them.
+void add_known_stops(Json& body, gateway::Client& client, std::span<const TurbineId> turbines) {
+  const Json cycles = Json::parse(body_of(client.get("/api/v1/cycles")), nullptr, false);
+  if (!cycles.contains("known_stops")) return;
+  const Json& known = cycles["known_stops"];
+  for (const TurbineId turbine : turbines) {
+    body["known_stops"].push_back(turbine < known.size() ? known[turbine] : Json("0:0"));
+  }
+}
+
 // Exits with 1 unless it is saved.
 void send_lock_order(const LockFlags& flags, bool is_locking) {
   gateway::Client client = flags.order.connect();
@@ -74,6 +85,7 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   Json body{{"turbines", turbines}};
   if (flags.reason) body["reason"] = *flags.reason;
   if (flags.holder) body["holder"] = *flags.holder;
+  if (!is_locking) add_known_stops(body, client, turbines);
   const std::string order = body.dump(-1, ' ', false, Json::error_handler_t::replace);
   const gateway::Reply reply = is_locking ? send_lock(client, flags.order, order)
                                           : client.send("POST", "/api/v1/unlock", order);
