@@ -17,7 +17,7 @@ using testing::IsEmpty;
 
 class MaintenanceLocks : public Site {
  protected:
-  MaintenanceLocks() {
+  explicit MaintenanceLocks(std::uint16_t gateways = 2) : Site(gateways) {
     for (const TurbineId turbine : every_turbine(2)) {
       report(turbine, [](Report& it) {
         it.configuration.format = 11;
@@ -392,6 +392,19 @@ TEST_F(MaintenanceLocks, AreNotSaidToBeRefusedWhileAnotherGatewayMayYetRestoreTh
   EXPECT_EQ(lock(olga, "divers").body["results"][0]["outcome"], "unknown");
   kill(1);
   EXPECT_EQ(lock(olga, "divers").body["results"][0]["outcome"], "refused") << "it was never sent";
+}
+
+class LocksAtThreeGateways : public MaintenanceLocks {
+ protected:
+  LocksAtThreeGateways() : MaintenanceLocks(3) {}
+};
+
+TEST_F(LocksAtThreeGateways, AreSaidToBeRefusedOnlyOnceEveryGatewayHasSavedThat) {
+  report(1, [](Report& it) { it.configuration.format = 9; });
+  pass(200ms);
+  EXPECT_EQ(lock(olga, "divers").body["results"][0]["outcome"], "refused");
+  machines[2].is_paused = true;
+  EXPECT_EQ(lock(olga, "divers").body["results"][0]["outcome"], "unknown");
 }
 
 TEST_F(MaintenanceLocks, WhoseEntriesAreLostShowTheirHoldersAndCanBeRemoved) {

@@ -47,14 +47,15 @@ void append_rows(Ledger& ledger, const char* kind, LockId id, std::span<const Lo
   }
 }
 
-void append_refs(Ledger& ledger, const char* kind, std::span<const LockEntryRef> all,
-                 const Ledger::Settled& settled = {}) {
+// Returns the last row.
+Ledger::EntryRef append_refs(Ledger& ledger, const char* kind, std::span<const LockEntryRef> all) {
+  Ledger::EntryRef last;
   for (const std::span<const LockEntryRef> row : rows_of(all)) {
     Json list;
     for (const auto& [turbine, stamp] : row) list.push_back({turbine, stamp.tick, stamp.log});
-    const bool is_last = &row.back() == &all.back();
-    ledger.append(kind, {{"entries", list}}, forever, is_last ? settled : nullptr, peer_timeout);
+    last = ledger.append(kind, {{"entries", list}}, forever);
   }
+  return last;
 }
 
 std::vector<LockEntryRef> refs_in(const Json& body) {
@@ -178,13 +179,16 @@ void LockTable::end(std::span<const LockEntryRef> entries) {
   append_refs(ledger_, "lock_ended", entries);
 }
 
+// Gateways pass entries on, so any may have one that has left this gateway, and may return alone.
 void LockTable::withdraw(std::span<const LockEntryRef> entries, LocalTime opened,
                          std::function<void(bool)> done) {
-  append_refs(
-      ledger_, "lock_ended", entries,
+  ledger_.await_every_disk(
+      append_refs(ledger_, "lock_ended", entries),
       [this, opened, done = std::move(done)](LedgerReceipt receipt) {
-        done(receipt.saved || (receipt.copies > 0 && !ledger_.has_sent_entries_since(opened)));
-      });
+        done(receipt.copies == ledger_.gateways() ||
+             (receipt.copies > 0 && !ledger_.has_sent_entries_since(opened)));
+      },
+      peer_timeout);
 }
 
 void LockTable::record_unlocks(LockId id, std::span<const LockPosition> unlocks) {

@@ -76,7 +76,7 @@ class LockTable {
                const LockDetails& details);
   void end(std::span<const LockEntryRef> entries);
   // Ends the entries of a lock that was refused. `done` is told within a second whether that is as
-  // safe as they were: on two disks, or on this one if they never left this gateway.
+  // safe as they were: on every disk, or on this one if they never left this gateway.
   void withdraw(std::span<const LockEntryRef> entries, LocalTime opened,
                 std::function<void(bool)> done);
   // Ends the holder's entries from before these unlocks, even those that have yet to arrive here.

@@ -47,6 +47,10 @@ Ledger::EntryRef Ledger::append(std::string kind, const nlohmann::json& body, Du
   return ref;
 }
 
+void Ledger::await_every_disk(EntryRef ref, Settled settled, Duration timeout) {
+  waiters_.push_back({ref, loop_.now() + timeout, std::move(settled), true});
+}
+
 void Ledger::append_linked(EntryRef earlier, std::string kind, const nlohmann::json& body,
                            Duration keep, Settled settled) {
   const EntryRef ref = write(earlier, std::move(kind), body, keep);
@@ -183,7 +187,7 @@ void Ledger::finish_fetches() {
 void Ledger::settle() {
   for (Waiter& waiter : std::exchange(waiters_, {})) {
     const LedgerReceipt receipt = receipt_for(waiter.ref);
-    if (loop_.now() < waiter.deadline && is_worth_waiting(waiter.ref, receipt)) {
+    if (loop_.now() < waiter.deadline && is_worth_waiting(waiter, receipt)) {
       waiters_.push_back(std::move(waiter));
     } else {
       waiter.settled(receipt);
@@ -202,7 +206,9 @@ LedgerReceipt Ledger::receipt_for(EntryRef ref) const {
 }
 
 // Whether a connected gateway has yet to get the entry, or a disk that is needed may still sync it.
-bool Ledger::is_worth_waiting(EntryRef ref, LedgerReceipt receipt) const {
+bool Ledger::is_worth_waiting(const Waiter& waiter, LedgerReceipt receipt) const {
+  const EntryRef ref = waiter.ref;
+  const bool needs_disks = !receipt.saved || waiter.awaits_every_disk;
   const auto is_lacking_from = [&](VersionVector LedgerProgress::*versions) {
     return std::ranges::any_of(peers_, [&](const LedgerPeer& peer) {
       return peer.is_connected() && !has(peer.progress().*versions, ref);
@@ -210,7 +216,7 @@ bool Ledger::is_worth_waiting(EntryRef ref, LedgerReceipt receipt) const {
   };
   const bool own_disk_may_sync = !has(persister_.synced(), ref) && !persister_.is_failing();
   return is_lacking_from(&LedgerProgress::held) ||
-         (!receipt.saved && (own_disk_may_sync || is_lacking_from(&LedgerProgress::synced)));
+         (needs_disks && (own_disk_may_sync || is_lacking_from(&LedgerProgress::synced)));
 }
 
 bool Ledger::survives_crash(EntryRef ref) const {

@@ -76,6 +76,9 @@ class Ledger {
   void append_linked(EntryRef earlier, std::string kind, const nlohmann::json& body, Duration keep,
                      Settled settled);
 
+  // As `settled` above, but it also waits for the disk of every connected gateway.
+  void await_every_disk(EntryRef ref, Settled settled, Duration timeout);
+
   // Entries from another gateway or a backup. False if earlier ones are missing.
   bool take(LogSegment segment);
 
@@ -121,6 +124,7 @@ class Ledger {
     EntryRef ref;
     LocalTime deadline;
     Settled settled;
+    bool awaits_every_disk = false;
   };
 
   struct Fetch {
@@ -137,7 +141,7 @@ class Ledger {
   void settle();
   void finish_fetches();
   [[nodiscard]] LedgerReceipt receipt_for(EntryRef ref) const;
-  [[nodiscard]] bool is_worth_waiting(EntryRef ref, LedgerReceipt receipt) const;
+  [[nodiscard]] bool is_worth_waiting(const Waiter& waiter, LedgerReceipt receipt) const;
 
   EventLoop& loop_;
   LedgerSetup setup_;
