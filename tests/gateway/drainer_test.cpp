@@ -29,7 +29,7 @@ class ADrain : public testing::Test, protected ScriptedArray {
     return static_cast<ReplicaIndex>((own(turbine) + 1) % replicas_per_unit);
   }
 
-  void begin() { gateway.drainer().begin(schedule.replicas_on(0), true, now); }
+  void begin() { gateway.drainer().begin(schedule.replicas_on(0), true, now, {}, HostId{0}); }
   std::optional<DrainResult> result_after(Duration span) {
     run(span);
     const auto finished = gateway.drainer().take_finished();
@@ -46,6 +46,26 @@ TEST_F(ADrain, IsDoneOnlyWhenNoUnitIsLedFromTheHost) {
   EXPECT_FALSE(result_after(500ms));
   decide(1, own(1), other(1));
   EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::done);
+}
+
+TEST_F(ADrain, IsRolledBackIfItLandsOnAReplicaThatHasLeftTheHost) {
+  begin();
+  run(50ms);
+  for_unit(0, [&](Replica& each) {
+    Configuration& configuration = each.report.configuration;
+    configuration.since = configuration.assignment.since = cycle();
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      configuration.assignment.hosts[index] = schedule.initial_instance({0, index}).host;
+    }
+    std::swap(configuration.assignment.hosts[own(0)], configuration.assignment.hosts[other(0)]);
+  });
+  decide(0, own(0), other(0));
+  decide(1, own(1), other(1));
+  ASSERT_FALSE(result_after(300ms));
+  EXPECT_FALSE(replica(0, other(0)).drain_orders.back().replica);
+  decide(0, {}, 0);
+  decide(1, {}, 0);
+  EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::refused);
 }
 
 // Meanwhile the engineer has repeated it at another gateway, and switched the host off.

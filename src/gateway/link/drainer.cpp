@@ -53,6 +53,12 @@ std::optional<DrainObstacle> find_obstacle(NodeId replica, std::optional<Cycle> 
   return std::nullopt;
 }
 
+bool has_left(std::optional<HostId> host, NodeId replica, const TurbineView& view) {
+  const Assignment& assignment = view.configuration.assignment;
+  return host && is_deciding(view) && assignment.since != Cycle{} &&
+         assignment.hosts[replica.index] != *host;
+}
+
 // The replica's own host may be dead, so only the other two need to have reported.
 bool have_others_reported(NodeId replica, const ArrayView& array, LocalTime since) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
@@ -86,7 +92,9 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
   for (auto& [replica, ordered_against, found, made, has_lost_sight] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
     if (!found && is_deciding(view)) found = view.drain.since;
-    const auto obstacle = find_obstacle(replica, found, view, job.caller);
+    const auto obstacle = has_left(job.host, replica, view)
+                              ? DrainObstacle{replica.unit, ObstacleKind::superseded}
+                              : find_obstacle(replica, found, view, job.caller);
     if (!obstacle) continue;
     obstacles.push_back(*obstacle);
     looks_possible =
@@ -192,8 +200,8 @@ bool DrainJob::poll(const ArrayView& array, LocalTime now, Orders& orders) {
 }
 
 Ticket Drainer::begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now,
-                      DrainCaller caller) {
-  DrainJob job{.caller = caller, .draining = draining, .since = now};
+                      DrainCaller caller, std::optional<HostId> host) {
+  DrainJob job{.host = host, .caller = caller, .draining = draining, .since = now};
   for (const NodeId replica : replicas) job.tasks.push_back({replica});
   return add(std::move(job), now);
 }

@@ -30,7 +30,7 @@ enum class ObstacleKind : std::uint8_t {
   other_owner,      // somebody else has drained this very replica
   other_drained,    // the obstacle's replica is drained
   other_unhealthy,  // the obstacle's replica is not reintegrated, or its disk is failing
-  superseded,       // another engineer's order came first
+  superseded,       // another engineer's order came first, or the replica has moved
   still_leading,    // no other replica has taken over the lead
   no_answer,
   last = no_answer,
@@ -66,6 +66,7 @@ struct DrainJob {
   };
 
   std::vector<ReplicaTask> tasks;
+  std::optional<HostId> host;  // where its replicas were when it began
   DrainCaller caller;
   bool draining = false;  // or else undraining, as asked or after a refusal
   LocalTime since;
@@ -78,9 +79,10 @@ struct DrainJob {
 
 class Drainer : public JobList<DrainJob, DrainOrder> {
  public:
-  // Drains one host's replicas, or else undrains them, within about three hundred cycles.
+  // Drains one host's replicas, or else undrains them, within about three hundred cycles. An order
+  // names only a replica's index, so a drain is refused if one of them leaves `host` meanwhile.
   Ticket begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now,
-               DrainCaller caller = {});
+               DrainCaller caller = {}, std::optional<HostId> host = {});
 };
 
 // A unit whose hosts are not known for sure, and which might have a replica on this host.

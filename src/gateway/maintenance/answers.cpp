@@ -35,7 +35,9 @@ std::string explain(const DrainObstacle& obstacle, HostId other_host, const Site
           "{}, as the one on host {} is not reintegrated or has a failing disk; fix that first",
           alone, other);
     case superseded:
-      return fmt::format("another engineer's order reached turbine {} first; look again", turbine);
+      return fmt::format(
+          "another engineer's order reached turbine {} first, or its replica has moved; look again",
+          turbine);
     case still_leading:
       return fmt::format("no other replica of turbine {} is steady enough to lead", turbine);
     case no_answer: break;

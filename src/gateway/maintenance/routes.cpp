@@ -137,7 +137,7 @@ void MaintenanceRoutes::begin_drain(HostId host, bool draining, DrainCaller call
                                     const Respond& respond, const AuditLog::Conclude& conclude) {
   const LocalTime now = loop_.now();
   const Ticket ticket = gateway_.drainer().begin(
-      replicas_running_on(host, array_, monitoring_.schedule(), now), draining, now, caller);
+      replicas_running_on(host, array_, monitoring_.schedule(), now), draining, now, caller, host);
   drains_[ticket] = [this, host, draining, respond, conclude](const DrainResult& result) {
     const MaintenanceAnswer answer = answer_for(
         result, host, draining, monitoring_.snapshot().replica_hosts, monitoring_.names());
