@@ -68,6 +68,21 @@ TEST(Spares, OneTakesOverADeadHostWhileAnotherIsDrained) {
   EXPECT_TRUE(run.report.kept_running());
 }
 
+// Hosts 1 and 4 are a zone.
+TEST(Spares, OneTakesOverADeadHostWhoseZoneHasOnlyADrainedOneThatIsOff) {
+  const auto run = play(parse_scenario(R"(
+      name = "test"
+      duration_s = 5
+      array = { turbines = 4, hosts = 6, zones = 3, spares = 1, spare_after_s = 0.5 }
+      event = [{at_s = 0.5, do = "drain", target = "host:1", for_ms = 5000},
+               {at_s = 2, do = "kill", target = "host:1"},
+               {at_s = 3, do = "kill", target = "host:4"}])",
+                                       "test"));
+  EXPECT_EQ(count(run, EventKind::drained), 2);
+  EXPECT_EQ(moves_to(6, run), 2);
+  EXPECT_TRUE(run.report.kept_running());
+}
+
 // Zone 1 has hosts 1, 4 and, if there are nine, 7. The first returns 0.8 s before the rest.
 TEST(Spares, NoneIsUsedForALostZoneHoweverSmallOrWhileItReturns) {
   for (const int hosts : {6, 9}) {

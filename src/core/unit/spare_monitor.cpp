@@ -169,14 +169,15 @@ void SpareMonitor::assess(NodeId replica, HostEvidence& state) const {
 
 // Whether many hosts look dead, or all of a zone that has several. A quarter of a host's replicas
 // silent is enough for that: the more hosts fail, the fewer survivors there are to report them.
+// A drained host may have been switched off, so its silence shows nothing.
 bool SpareMonitor::is_wide_outage(const std::map<HostId, HostEvidence>& hosts) const {
   std::multiset<HostId> dead_by_zone;
   std::set<HostId> live_zones;
   for (const auto& [host, state] : hosts) {
-    if (4 * state.silent_replicas >= state.replicas) {
-      dead_by_zone.insert(zone_of(host));
-    } else {
+    if (4 * state.silent_replicas < state.replicas) {
       live_zones.insert(zone_of(host));
+    } else if (!state.drained) {
+      dead_by_zone.insert(zone_of(host));
     }
   }
   return std::ssize(dead_by_zone) > most_dead_hosts ||
