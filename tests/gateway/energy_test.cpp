@@ -384,6 +384,24 @@ TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyThoughTheGatewayRestartsBeforeItsCloc
   }
 }
 
+TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyThoughTheClockIsWrongInSeveralWaysInTurn) {
+  const std::vector<std::vector<std::chrono::hours>> errors{
+      {48h, 120h}, {120h, 48h}, {-48h, 72h}, {48h, -72h}, {2h, 5h}, {48h, 120h, -24h}};
+  for (int count = 0; const auto& in_turn : errors) {
+    const auto file = folder / fmt::format("{}.db", ++count);
+    EnergyLog first{file, rules};
+    observe(first, 3h, 4h);
+    for (Duration at = 7h; const auto ahead : in_turn) {
+      EnergyLog restarted{file, rules};
+      observe(restarted, at, at, ahead);
+      at += 10min;
+    }
+    EnergyLog last{file, rules};
+    observe(last, 7h + 30min, 8h);
+    EXPECT_NEAR(kwh(last), 2'000, 0.001) << file;
+  }
+}
+
 TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyIfTheClockWentWrongJustBeforeIt) {
   observe(own, 3h, 4h);
   observe(own, 4h + 30s, 4h + 30s, -48h);

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "gateway/energy/wrong_clock.hpp"
 #include "os/store.hpp"
 
 namespace tidal::gateway {
@@ -261,26 +260,40 @@ void EnergyLog::record_gap(EnergySpan gap, std::optional<EnergySpan>& outage,
 // wrong clock dated. Returns the cycle of the first of those.
 std::optional<Cycle> EnergyLog::redate_earlier_gaps(EnergySpan& gap) {
   if (!disagrees_with_cycles(gap, rules_)) return std::nullopt;
+  const auto [first_read] = open().query<std::uint64_t>(
+      "SELECT coalesce(min(cycle), 0) FROM first_readings WHERE turbine = ?", gap.turbine)[0];
+  const auto select_by_cycles = [&] {
+    const auto last = static_cast<std::int64_t>(gap.from.cycle.value);
+    return select_spans(open(), SpanTable::gaps,
+                        "turbine = ? AND to_cycle BETWEEN ? AND ? ORDER BY to_cycle DESC",
+                        gap.turbine, last - longest_wrong_clock / rules_.cycle_length, last);
+  };
+  while (const auto part =
+             partial_correction_in(gap, select_by_cycles(), Cycle{first_read}, rules_)) {
+    correct(gap, *part);
+  }
   const std::vector<EnergySpan> earlier =
       select_spans(open(), SpanTable::gaps,
                    "turbine = ? AND to_ms BETWEEN ? AND ? AND to_cycle <= ? ORDER BY to_cycle DESC",
                    gap.turbine, milliseconds_of(gap.from.at - longest_wrong_clock),
                    milliseconds_of(gap.from.at), gap.from.cycle.value);
-  const auto [first_read] = open().query<std::uint64_t>(
-      "SELECT coalesce(min(cycle), 0) FROM first_readings WHERE turbine = ?", gap.turbine)[0];
-  std::optional<ClockCorrection> found = correction_in(gap, earlier, Cycle{first_read}, rules_);
+  const std::optional<ClockCorrection> found =
+      correction_in(gap, earlier, Cycle{first_read}, rules_);
   if (!found) return std::nullopt;
+  correct(gap, *found);
+  return found->first.to.cycle;
+}
 
-  forget_spans(gap.turbine, found->first.to, gap.from);
-  move_end(found->first, found->step);
-  for (EnergySpan& each : found->between) {
+void EnergyLog::correct(EnergySpan& gap, ClockCorrection correction) {
+  forget_spans(gap.turbine, correction.first.to, gap.from);
+  move_end(correction.first, correction.step);
+  for (EnergySpan& each : correction.between) {
     remove(each);
-    each.from.at += found->step;
-    each.to.at += found->step;
+    each.from.at += correction.step;
+    each.to.at += correction.step;
     save(each);
   }
-  gap.from.at += found->step;
-  return found->first.to.cycle;
+  gap.from.at += correction.step;
 }
 
 // What was read by a wrong clock stays where it was booked, but is not passed on.

@@ -15,6 +15,7 @@
 #include <span>
 
 #include "gateway/energy/spans.hpp"
+#include "gateway/energy/wrong_clock.hpp"
 #include "gateway/store/database.hpp"
 
 namespace tidal::gateway {
@@ -93,6 +94,7 @@ class EnergyLog {
   void sync_first_readings();
   void record_gap(EnergySpan gap, std::optional<EnergySpan>& outage, UtcTime::duration& stepped);
   std::optional<Cycle> redate_earlier_gaps(EnergySpan& gap);
+  void correct(EnergySpan& gap, ClockCorrection correction);
   void forget_spans(TurbineId turbine, const EnergyReading& from, const EnergyReading& to);
   void move_end(EnergySpan& outage, UtcTime::duration by);
   void remove(const EnergySpan& gap);

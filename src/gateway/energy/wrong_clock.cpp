@@ -39,6 +39,13 @@ bool cancel_out(const EnergySpan& first, const EnergySpan& last, const Accountin
          length_of(first) + length_of(last) >= 0s;
 }
 
+// A clock that is wrong in the same way at every start gives a pair of gaps too, with the right
+// time between them. So the clock that was kept for longer is believed.
+bool is_believed_for(UtcTime::duration kept, const EnergySpan& first, Cycle first_read,
+                     const AccountingRules& rules) {
+  return kept > std::max(time_between(first_read, first.from.cycle, rules), short_time);
+}
+
 }  // namespace
 
 UtcTime::duration clock_gain(const EnergySpan& gap, const AccountingRules& rules) {
@@ -56,16 +63,32 @@ std::optional<ClockCorrection> correction_in(const EnergySpan& gap,
     return is_misdated(each, rules) || cancel_out(each, gap, rules);
   });
   if (first == earlier.end() || !cancel_out(*first, gap, rules)) return std::nullopt;
-
-  // A clock that is wrong in the same way at every start gives such a pair too, with the right time
-  // between them. So the clock that was kept for longer is believed.
-  const UtcTime::duration kept_before = time_between(first_read, first->from.cycle, rules);
-  if (gap.from.at - first->to.at > std::max(kept_before, short_time)) return std::nullopt;
+  if (is_believed_for(gap.from.at - first->to.at, *first, first_read, rules)) return std::nullopt;
 
   const UtcTime::duration step =
       is_timed(*first, rules) ? -clock_gain(*first, rules) : clock_gain(gap, rules);
   return ClockCorrection{
       *first, {earlier.begin(), first}, std::clamp(step, -length_of(*first), length_of(gap))};
+}
+
+std::optional<ClockCorrection> partial_correction_in(const EnergySpan& gap,
+                                                     std::span<const EnergySpan> earlier,
+                                                     Cycle first_read,
+                                                     const AccountingRules& rules) {
+  auto last = earlier.end();
+  EnergySpan rest = gap;  // as it would be without the changes that have been passed
+  for (auto each = earlier.begin(); each != earlier.end(); ++each) {
+    if (last != earlier.end() && cancel_out(*each, rest, rules)) {
+      const UtcTime::duration kept = time_between(each->to.cycle, gap.from.cycle, rules);
+      if (is_believed_for(kept, *each, first_read, rules)) break;
+      return ClockCorrection{*last, {earlier.begin(), last}, -clock_gain(*last, rules)};
+    }
+    if (!is_misdated(*each, rules)) continue;
+    rest.from.at -= clock_gain(*each, rules);
+    if (!is_timed(*each, rules) || !disagrees_with_cycles(rest, rules)) break;
+    last = std::min(last, each);
+  }
+  return std::nullopt;
 }
 
 }  // namespace tidal::gateway

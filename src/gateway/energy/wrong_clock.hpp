@@ -32,4 +32,11 @@ std::optional<ClockCorrection> correction_in(const EnergySpan& gap,
                                              std::span<const EnergySpan> earlier, Cycle first_read,
                                              const AccountingRules& rules);
 
+// Likewise, if the clock was wrong in several ways in turn. This undoes only the last change of its
+// error, which leaves one wrong clock fewer. The cycles must give the length of that change's gap.
+std::optional<ClockCorrection> partial_correction_in(const EnergySpan& gap,
+                                                     std::span<const EnergySpan> earlier,
+                                                     Cycle first_read,
+                                                     const AccountingRules& rules);
+
 }  // namespace tidal::gateway
