@@ -22,3 +22,5 @@ during its cold start leaves the turbine stopped even if it was never locked.
 **Attacked:** Six locked turbines came back from old disks, and were unlocked over and over during the cold start, in both
 formats; in another run the gateway was killed just after it had answered. None started. In format 10 some locks came back after a
 saved unlock, as NEW-34 admits.
+In format 10, with unlocks throughout the late gateway's return, the turbine stayed stopped. With the gateway dead between
+the unlock and its stop, the lock was restored, as it may be after an unlock without an answer. Both scripts are in `tests/bugs`.
