@@ -82,6 +82,18 @@ TEST_F(ADrain, IsNotRolledBackByAGatewayThatHasHungSinceItOrderedIt) {
   EXPECT_TRUE(replica(0, other(0)).drain_orders.empty());
 }
 
+// In format 10 a repeat at another gateway leaves no trace in a unit that is drained already.
+TEST_F(ADrain, IsNotRolledBackAfterAHangEvenWhereTheGatewayHadSeenItDecided) {
+  begin();
+  run(50ms);
+  decide(0, own(0), other(0));
+  run(200ms);
+  now += 10s;
+  gateway.advance(now);
+  EXPECT_EQ(result_after(2s).value().outcome, DrainOutcome::unknown);
+  for (const DrainOrder& order : replica(0, 0).drain_orders) EXPECT_TRUE(order.replica);
+}
+
 TEST_F(ADrain, IsNotRolledBackWhereItWasDecidedOutOfTheGatewaysSight) {
   begin();
   run(50ms);
