@@ -80,6 +80,10 @@ and the 175 were not traced. For the time to start, see [CORE-12](bugs/core-12.m
 Format 9 is no longer spoken, so a site must have raised its format to 10 before it upgrades. Most
 fixes in the unit take effect only once the format has been raised to 11.
 
+Format 11 was mended once more after 8d53ff1d, before any release: heartbeats have a new field ([NEW-54](bugs/new-54.md)), and the step
+knows one more condition ([NEW-44](bugs/new-44.md)). So that commit cannot run beside a later one in format 11, though stores are as
+they were. Format 10 is unchanged.
+
 ## Seeds
 
 Of 20,000 fresh seeds on 82d56edd, 11 failed, all on P4. Ten were [NEW-6](bugs/new-6.md), and pass

@@ -36,6 +36,9 @@ These states come from reading the checker.
 | A lock that the turbine and the unit's disks have all lost | Remains: simulated gateways keep no locks, and no record shows a gateway's copy. The checker demands only that the blades stay feathered until the locks are confirmed |
 | A conflict that only a later cold start or change explained | Closed: [NEW-60](bugs/new-60.md) |
 | A stop that the plant lost before its unit had a copy | Remains: only directed tests hold it, which is how [NEW-61](bugs/new-61.md) was missed |
+| A clock that is far out while one host is dead and another drifts at all | Remains: P5 is then called held, though it was judged in part |
+| A unit that never decides again, once two of its disks were destroyed at any two times | Remains, by reading |
+| A drill's own file of faults, cut short | Remains, if what was lost explained nothing |
 | A deputy's epoch; an added turbine's first command, however late | Remain |
 
 ## Tests that had been loosened
