@@ -191,50 +191,30 @@ TEST_F(Stops, AreAllThatIsSentOfTheOrdersWhoseTurnCameWhileTheGatewayHung) {
 }
 
 TEST_F(Stops, LeaveOutTheirValuesIfTheyExpiredWhileTheGatewayHung) {
-  configure(0, {.format = 11});
-  for (const bool is_labelled : {false, true}) {
-    run(warm_up);
-    const RequestLabel label{RequestId{42}, {cycle() + lifetime_cycles}, true};
-    submit({.power_limit_w = 5, .run = false}, is_labelled ? std::optional{label} : std::nullopt);
-    now += 500ms;
-    run(100ms);
-    answer({0, 1}, Outcome::expired);
-    run(1ms);
-    ASSERT_EQ(last_sent().change, stop);
-    answer({0, 0}, Outcome::on_disk);
-    answer({0, 1}, Outcome::on_disk);
-    run(1ms);
-    EXPECT_EQ(last_sent().change, stop);
-    // Another gateway may have been given the label meanwhile, and have sent the values.
-    EXPECT_THAT(results(), Ended(is_labelled ? unknown : saved, Reason::expired));
-  }
+  submit({.power_limit_w = 5, .run = false});
+  now += 500ms;
+  run(100ms);
+  answer({0, 1}, Outcome::expired);
+  run(1ms);
+  ASSERT_EQ(last_sent().change, stop);
+  answer({0, 0}, Outcome::on_disk);
+  answer({0, 1}, Outcome::on_disk);
+  run(1ms);
+  EXPECT_EQ(last_sent().change, stop);
+  EXPECT_THAT(results(), Ended(saved, Reason::expired));
 }
 
-// Or a gateway that hung would send another request than the others, and stop the turbine twice.
-TEST_F(Stops, WithALabelAreIssuedAgainAheadOfTheirValuesThoughTheGatewayDidNotHang) {
+TEST_F(Stops, WithALabelAreIssuedAgainWholeSoThatTheyMakeOneRevision) {
   configure(0, {.format = 11});
   run(warm_up);
-  submit({.power_limit_w = 200'000, .run = false}, retry());
+  const Change change{.power_limit_w = 200'000, .run = false};
+  submit(change, retry());
   answer({0, 1}, Outcome::expired);
-  for (const Change& change : {stop, less_power}) {
-    run(1ms);
-    ASSERT_EQ(last_sent().change, change);
-    answer({0, 0}, Outcome::on_disk);
-    answer({0, 1}, Outcome::on_disk);
-  }
+  run(1ms);
+  ASSERT_EQ(last_sent().change, change);
+  answer({0, 0}, Outcome::on_disk);
+  answer({0, 1}, Outcome::on_disk);
   EXPECT_THAT(results(), Ended(saved, Reason::none));
-}
-
-TEST_F(Stops, ThatTheirSenderTakesToAnotherGatewayAreNotSentAfterAHang) {
-  gateway.submit({.turbines = {0}, .change = stop, .is_sent_on = true}, now);
-  now += 3s;
-  run(1ms);
-  EXPECT_THAT(results(), Ended(refused, Reason::expired));
-  EXPECT_THAT(replica(0, 0).requests, IsEmpty());
-
-  gateway.submit({.turbines = {0}, .change = stop, .is_sent_on = true}, now);
-  run(1ms);
-  EXPECT_THAT(replica(0, 0).requests, SizeIs(1));
 }
 
 TEST_F(Stops, AreNotIssuedAgainForever) {

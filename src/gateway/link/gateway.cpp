@@ -403,14 +403,12 @@ void Gateway::note_hang(Subrequests::iterator entry, LocalTime now) {
 }
 
 // A stop that is sent alone never waits for a condition. So values that have one follow it, as do
-// those that a hang may make too old. All gateways must send the same successors of a labelled
-// stop, whichever of them hung. In format 10 one may be of a build that sends them whole.
-bool Gateway::is_sent_in_two(const Submission& submission, const Subrequest& subrequest,
-                             Format format) {
+// those that a hang has made too old. But all gateways must send the same successors of a labelled
+// stop, whichever of them hung, so those stay whole.
+bool Gateway::is_sent_in_two(const Submission& submission, const Subrequest& subrequest) {
   if (!is_stop(submission.change) || is_bare_stop(submission.change)) return false;
   if (!submission.seen.empty()) return true;
-  if (!submission.label || subrequest.has_left_label) return subrequest.is_overdue;
-  return subrequest.reissues > 0 && format >= 11;
+  return subrequest.is_overdue && (!submission.label || subrequest.has_left_label);
 }
 
 void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
@@ -447,7 +445,7 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   if ((!pending.submission.label || subrequest.has_left_label) && !subrequest.saved_stop) {
     subrequest.expiry = view.cycle + lifetime_cycles;
   }
-  subrequest.is_in_two = is_sent_in_two(pending.submission, subrequest, view.configuration.format);
+  subrequest.is_in_two = is_sent_in_two(pending.submission, subrequest);
   subrequest.request = request_for(pending, subrequest, view);
   subrequest.request->known_stop = undoable_stops(pending, subrequest.position).saved;
   // A replica with a slow disk can still answer for as long as it keeps the receipt.

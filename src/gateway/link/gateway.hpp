@@ -174,8 +174,7 @@ class Gateway {
   RequestId new_id();
   void choose_start(PendingSubmission& pending, LocalTime now) const;
   void note_hang(Subrequests::iterator entry, LocalTime now);
-  static bool is_sent_in_two(const Submission& submission, const Subrequest& subrequest,
-                             Format format);
+  static bool is_sent_in_two(const Submission& submission, const Subrequest& subrequest);
   void begin(Subrequests::iterator entry, LocalTime now);
   [[nodiscard]] KnownStops undoable_stops(const PendingSubmission& pending,
                                           std::size_t position) const;
