@@ -41,12 +41,15 @@ void require_ready(const ArrayView& array, LocalTime now) {
   }
 }
 
-// An older build reads the same entry, and ignores the ordinal and the witnesses.
+// An older build reads the same entry, and ignores the ordinals and the witnesses.
 Json entry_of(const LimitOrder& order, const std::string& by) {
   Json witnesses = Json::array();
   for (const auto& [turbine, generation] : order.witnesses)
     witnesses.push_back({turbine, generation});
+  Json replaces = Json::array();
+  for (const ExportOrder ordinal : order.replaces) replaces.push_back(ordinal.value);
   return {{"ordinal", order.ordinal.value},
+          {"replaces", replaces},
           {"limit_w", or_null(order.limit_w)},
           {"ramp_w_s", order.ramp_w_s},
           {"from_w", order.from_w},
@@ -92,6 +95,9 @@ LimitOrder order_of(const LedgerEntry& entry) {
   if (!body.at("limit_w").is_null()) order.limit_w = body["limit_w"].get<std::int64_t>();
   for (const Json& witness : body.value("witnesses", Json::array())) {
     order.witnesses.push_back({witness.at(0), witness.at(1)});
+  }
+  for (const Json& ordinal : body.value("replaces", Json::array())) {
+    order.replaces.push_back({ordinal.get<std::uint64_t>()});
   }
   return order;
 }
@@ -217,6 +223,7 @@ void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, con
 
 void ExportRoutes::apply_order(const LedgerEntry& entry) {
   orders_.add(entry);
+  controller_.note_replaced(order_of(entry));
   const std::optional<LedgerEntry>& newest = orders_.entry();
   if (!newest || (newest_ && newest_->stamp == newest->stamp)) return;
   newest_ = newest;
