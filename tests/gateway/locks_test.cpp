@@ -356,6 +356,25 @@ TEST_F(MaintenanceLocks, OfABackupAreRestoredThoughOnlyAnOlderBuildTookTheirText
   EXPECT_EQ(locks(0)[0]["reason"], "permit ? 17");
 }
 
+TEST_F(MaintenanceLocks, AreRemovedByTheListedNameThoughOnlyAnOlderBuildTookIt) {
+  const std::string holder = "O\xC2\x92Neil";
+  const std::string by_hash = unknown_holder(lock_id_of(holder));
+  Json body{{"turbines", {1}}, {"holder", holder}, {"reason", "divers"}};
+  EXPECT_EQ(post(erin, "lock", body).status, 400);
+  EXPECT_EQ(post(erin, "unlock", body).status, 400);
+  const Json old{{"holder", holder}, {"reason", "divers"}, {"turbines", {1}}, {"cycle", 950}};
+  const LedgerRow row{1, 1, 1, INT64_C(1) << 45U, "lock", old.dump()};
+  ASSERT_EQ(call(0, "POST", "ledgers/accounts", LogSegment{7, 0, 1, {row}}).status, 200);
+  ASSERT_EQ(post(erin, "lock", request_to_restore({{"turbine", 1}, {"holder", holder}})).status,
+            200);
+  ASSERT_TRUE(holds(holder));
+  ASSERT_EQ(locks(0)[0]["holder"], holder);
+  EXPECT_THAT(lock_text(locks(0)[0]), HasSubstr("--holder " + by_hash));
+  EXPECT_EQ(post(olga, "unlock", body).status, 403);
+  EXPECT_EQ(post(erin, "unlock", body).status, 200);
+  EXPECT_FALSE(holds(holder));
+}
+
 TEST_F(MaintenanceLocks, AreRefusedByAUnitInAnOlderFormatOrWithNoRoom) {
   report(0, [](Report& it) { it.configuration.format = 9; });
   pass(200ms);

@@ -4,6 +4,7 @@
 
 #include "client/terminal.hpp"
 #include "gateway/http/fields.hpp"
+#include "gateway/link/lock_holder.hpp"
 #include "gateway/maintenance/fleet.hpp"
 
 namespace tidal {
@@ -239,9 +240,15 @@ std::string history_cells(const Json& history, std::size_t point) {
 }  // namespace
 
 std::string lock_text(const Json& lock) {
-  std::string text = "locked by " + lock.value("holder", "");
+  const std::string holder = lock.value("holder", "");
+  std::string text = "locked by " + holder;
   if (lock.contains("since_utc_ms")) text += " since " + utc_text(lock.at("since_utc_ms")) + " UTC";
   text += ": " + lock.value("reason", "this gateway has no record of why");
+  // An older build took names that cannot be typed.
+  if (gateway::has_control_characters(holder)) {
+    text += fmt::format(" (to remove it, give --holder {})",
+                        gateway::unknown_holder(gateway::lock_id_of(holder)));
+  }
   return lock.at("confirmed") == true ? text : text + " (NOT CONFIRMED by the turbine)";
 }
 

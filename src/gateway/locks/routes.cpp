@@ -17,11 +17,14 @@ constexpr std::int64_t latest_utc_ms = 10'000'000'000'000;
 // Feedback normally comes with the next report.
 constexpr std::int64_t feedback_wait_cycles = 5 * limits::report_period_cycles;
 
-// The text is shown on terminals, so it may hold no control characters.
-std::optional<std::string> take_line(Fields& fields, std::string_view name, std::size_t longest) {
+// The text is shown on terminals, so it may hold no control characters. An older build let some
+// through, so a text that is `on_record` already is taken as it is.
+std::optional<std::string> take_line(Fields& fields, std::string_view name, std::size_t longest,
+                                     const std::set<std::string>& on_record = {}) {
   const std::optional<Json> given = fields.take(name);
   if (!given) return std::nullopt;
   const std::string text = given->is_string() ? given->get<std::string>() : "";
+  if (on_record.contains(text)) return text;
   if (text.find_first_not_of(' ') == std::string::npos || text.size() > longest ||
       has_control_characters(text) || text.find_first_of("\n\t") != std::string::npos) {
     reject(name, fmt::format("must be one line of text, of {} bytes at most", longest));
@@ -179,7 +182,13 @@ void LockRoutes::post_unlock(const Call& call) {
   Fields fields{call.request.body};
   Submission submission{take_turbines(fields, array_.numbers())};
   const std::string own = credentials_.holder_of(call.caller);
-  const std::string holder = take_line(fields, "holder", longest_holder).value_or(own);
+  std::set<std::string> listed;
+  for (const TurbineId turbine : submission.turbines) {
+    for (const Json& lock : table_.json(turbine, view_of(turbine))) {
+      listed.insert(lock.at("holder").get<std::string>());
+    }
+  }
+  const std::string holder = take_line(fields, "holder", longest_holder, listed).value_or(own);
   const std::optional<std::string> reason = take_line(fields, "reason", longest_reason);
   submission.known_stops = take_known_stops(fields, submission.turbines.size());
   fields.expect_no_more();
