@@ -234,6 +234,15 @@ bool LockRestorer::is_added(TurbineId turbine) const {
   return view.awaits_locks && may_be_new && own.setpoints.run;
 }
 
+// For the added turbines that are not seen to wait. A unit with the older build never waits, and
+// one that does not decide does not show whether it does. So their order to run may be nobody's.
+bool LockRestorer::may_run_by_default(TurbineId turbine) const {
+  const TurbineView view = view_of(turbine);
+  if (!is_of_later_stage(turbine) || !view.newest.setpoints.run) return false;
+  const bool has_run = view.newest.unique_through.value && started_.contains(turbine);
+  return is_new_and_too_old(turbine) || (view.reintegrated_replicas == 0 && !has_run);
+}
+
 // True if an added turbine may run: if another is known to be ordered to, or there is no other.
 // While none is known at all, it waits for that or for an engineer. One that may have run before
 // is stopped only once all the others are known to be.
@@ -243,11 +252,7 @@ bool LockRestorer::follow_farm(TurbineId turbine) {
   for (const TurbineId other : array_.numbers().in_service()) {
     if (is_added(other)) continue;
     const TurbineView view = view_of(other);
-    // A unit that does not decide does not show whether it still has the default order to run.
-    const bool has_run = view.newest.unique_through.value && started_.contains(other);
-    const bool may_be_default = is_of_later_stage(other) && view.reintegrated_replicas == 0 &&
-                                !has_run && view.newest.setpoints.run;
-    const bool is_known = view.has_setpoints && !may_be_default;
+    const bool is_known = view.has_setpoints && !may_run_by_default(other);
     if (is_known && view.newest.setpoints.run) return true;
     (is_known ? is_one_stopped : is_one_unknown) = true;
   }

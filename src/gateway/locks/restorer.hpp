@@ -65,6 +65,7 @@ class LockRestorer {
   bool follow_farm(TurbineId turbine);
   void stop_unless_ordered(TurbineId turbine);
   [[nodiscard]] bool is_added(TurbineId turbine) const;
+  [[nodiscard]] bool may_run_by_default(TurbineId turbine) const;
   [[nodiscard]] bool is_of_later_stage(TurbineId turbine) const;
   [[nodiscard]] bool awaits_export_limit(TurbineId turbine, const Wait& wait) const;
   [[nodiscard]] bool awaits_lower_shares(TurbineId turbine, const Wait& wait) const;
