@@ -16,4 +16,4 @@ successors of a labelled stop ahead of their values, so they are alike at all, a
 **Test:** `Stops.LeaveOutTheirValuesIfTheyExpiredWhileTheGatewayHung`, `Stops.WithALabelAreIssuedAgainAheadOf…`.
 
 **Cost:** Those values are a revision of their own, and can expire after the stop is saved. The answer says so. In
-format 10 a labelled stop is still issued again whole, as the previous release does, so the case remains there.
+format 10 a labelled stop is still issued again whole, as the previous release does, so the case remains there: [NEW-147](new-147.md).

@@ -16,4 +16,4 @@ saves it are plain copies left with the gateways, and the answer is then `BadTim
 hangs…" in opcua/test/orders.test.js.
 
 **Cost:** A stop that expired at every gateway is `BadTimeout`, not refused. A gateway of the previous release
-ignores the parameter. `tidal lock` does not send it, so its repeat after 15 s can still apply twice.
+ignores the parameter. For `tidal lock`, see [NEW-146](new-146.md).

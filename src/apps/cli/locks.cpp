@@ -4,6 +4,7 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
+#include "client/lock_order.hpp"
 #include "client/terminal.hpp"
 #include "gateway/accounts/credentials.hpp"
 #include "gateway/orders/json.hpp"
@@ -52,21 +53,6 @@ void warn_about_lock(const Json& answer, const SiteNames& names) {
   }
 }
 
-// To lock again does no harm, so a lock is repeated if its answer is lost, or if its gateway got
-// none from a unit. But then only "saved" is the whole truth.
-gateway::Reply send_lock(gateway::Client& client, const GatewayFlags& flags,
-                         const std::string& order) {
-  gateway::Reply first = client.send("POST", "/api/v1/lock", order);
-  const gateway::Result told = gateway::result_from(first.body).value_or(gateway::Result{});
-  const bool lacks_a_unit = told.count(gateway::Reason::no_answer) > 0;
-  if (!first.may_have_been_read && !lacks_a_unit) return first;
-  // That gateway now lists the unit as unheard, so a new choice falls on another.
-  gateway::Reply second = lacks_a_unit ? flags.connect().send("POST", "/api/v1/lock", order)
-                                       : client.send("POST", "/api/v1/lock", order);
-  const std::optional<gateway::Result> result = gateway::result_from(second.body);
-  return result && result->count(RequestOutcome::refused) == 0 ? second : first;
-}
-
 // An unlock that is held up on its way must not remove a later lock, and its arrival would not show
 // that. A gateway of the previous release neither gives these nor takes them.
 void add_known_stops(Json& body, gateway::Client& client, std::span<const TurbineId> turbines) {
@@ -87,8 +73,12 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   if (flags.holder) body["holder"] = *flags.holder;
   if (!is_locking) add_known_stops(body, client, turbines);
   const std::string order = body.dump(-1, ' ', false, Json::error_handler_t::replace);
-  const gateway::Reply reply = is_locking ? send_lock(client, flags.order, order)
-                                          : client.send("POST", "/api/v1/unlock", order);
+  const auto post_lock = [&](const std::string& path, bool chooses_anew) {
+    return chooses_anew ? flags.order.connect().send("POST", path, order)
+                        : client.send("POST", path, order);
+  };
+  const gateway::Reply reply =
+      is_locking ? gateway::send_lock(post_lock) : client.send("POST", "/api/v1/unlock", order);
   const std::optional<gateway::Result> result = gateway::result_from(reply.body);
   if (!result) throw InputError(body_of(reply));
 

@@ -1,0 +1,14 @@
+// Takes a lock to the gateways. A lock has no label, so each copy that a gateway reads applies.
+#pragma once
+
+#include "client/client.hpp"
+
+namespace tidal::gateway {
+
+// Posts the lock to `path`. With `chooses_anew`, through the gateway that now hears the most units.
+using PostLock = std::function<Reply(const std::string& path, bool chooses_anew)>;
+
+// Repeats it once if its answer is lost, or if its gateway hung or got no answer from a unit.
+Reply send_lock(const PostLock& post);
+
+}  // namespace tidal::gateway

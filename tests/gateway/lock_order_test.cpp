@@ -1,0 +1,66 @@
+// How a client repeats a lock, with the gateways' replies scripted.
+#include "client/lock_order.hpp"
+
+#include <gmock/gmock.h>
+
+#include "gateway/orders/json.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr const char* dropped_if_hung = "/api/v1/lock?unless_hung=1";
+constexpr const char* however_late = "/api/v1/lock";
+
+class ALockOrder : public testing::Test {
+ protected:
+  // One reason for each turbine that refuses, and none for one that saves.
+  static Reply answer(const std::vector<Reason>& reasons) {
+    Result result;
+    for (const Reason reason : reasons) {
+      TurbineResult& one = result.turbines.emplace_back();
+      one.turbine = static_cast<TurbineId>(result.turbines.size() - 1);
+      one.outcome = reason == Reason::none ? RequestOutcome::saved : RequestOutcome::refused;
+      one.reason = reason;
+    }
+    return {.status = static_cast<unsigned>(status_of(result)), .body = to_json(result)};
+  }
+
+  Reply send(const std::vector<Reply>& replies) {
+    return send_lock([&](const std::string& path, bool /*chooses_anew*/) {
+      paths.push_back(path);
+      return replies.at(paths.size() - 1);
+    });
+  }
+
+  static bool is_saved(const Reply& reply) {
+    return result_from(reply.body).value_or(Result{}).count(RequestOutcome::saved) == 2;
+  }
+
+  const Reply saved = answer({Reason::none, Reason::none});
+  const Reply lost{.may_have_been_read = true};
+  std::vector<std::string> paths;
+};
+
+TEST_F(ALockOrder, LeavesNoCopyThatAHungGatewayWouldApplyAfterTheRepeatIsSaved) {
+  EXPECT_TRUE(is_saved(send({lost, saved})));
+  EXPECT_THAT(paths, ElementsAre(dropped_if_hung, however_late));
+}
+
+TEST_F(ALockOrder, IsRepeatedIfAGatewayWokeAndDroppedIt) {
+  EXPECT_TRUE(is_saved(send({answer({Reason::expired, Reason::expired}), saved})));
+  EXPECT_THAT(paths, ElementsAre(dropped_if_hung, however_late));
+}
+
+TEST_F(ALockOrder, IsUnknownIfItWasDroppedAndTheRepeatGetsNoAnswer) {
+  EXPECT_TRUE(send({answer({Reason::expired, Reason::expired}), lost}).may_have_been_read);
+}
+
+TEST_F(ALockOrder, IsSavedAtEachTurbineThatSavedEitherCopy) {
+  EXPECT_TRUE(is_saved(send(
+      {answer({Reason::none, Reason::expired}), answer({Reason::no_majority, Reason::none})})));
+}
+
+}  // namespace
+}  // namespace tidal::gateway
