@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (13)
+## Open: tried, and not fixed in full (14)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
@@ -21,6 +21,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 **Found since the audit**
 - A keyed repeat counts as new if every gateway has lost its disk and the unit has cold-started ([NEW-116](new-116.md))
 - `tidal upgrade` cannot tell whether an active host without a replica has come back, and exits with 0 ([NEW-122](new-122.md))
+- The limit beside a stop with a key or an id can overwrite a newer one after a gateway's short hang ([NEW-131, NEW-147](new-131.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
@@ -31,7 +32,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 ## Open: not reached (0)
 
-## Fixed (272)
+## Fixed (281)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -228,13 +229,22 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - If a gateway's clock was ever ahead, a restore onto old disks undoes a password that was saved since ([NEW-129](new-129.md))
 - A lock that the older build took is restored five seconds late ([NEW-13](new-13.md))
 - Modbus clients with many stops open hold up an operator's stop and lock ([NEW-130](new-130.md))
-- The limit beside a keyed stop is applied over a newer one after a short hang ([NEW-131](new-131.md))
 - An OPC UA lock that was removed comes back when a hung gateway wakes ([NEW-132](new-132.md))
 - `tidal check` passed a drill that had lost most of its records, if the plant was paused near its end ([NEW-133](new-133.md))
 - The simulator recorded a generation that a gateway of the older build could not pass on ([NEW-134](new-134.md))
+- The newest export order is given up when the units come back with older disks ([NEW-135](new-135.md))
 - A turbine that is added to a stopped farm starts if another added turbine has no samples ([NEW-136](new-136.md))
+- An engineer cannot remove a lock whose holder's name only the previous release took ([NEW-137](new-137.md))
+- An unlock that is held up in the network removes its holder's later lock ([NEW-139](new-139.md))
 - A locked turbine starts from disks that are older than the raise to format 11 ([NEW-14](new-14.md))
+- With three gateways, a lock that was answered `refused` can still take effect ([NEW-140](new-140.md))
+- A repeated rollout exits with 0 for a law that its first run could not save ([NEW-141](new-141.md))
+- A drain that races a move drains the replica's new host ([NEW-142](new-142.md))
+- A drained host that is switched off keeps a spare from the other host of its zone ([NEW-143](new-143.md))
+- A gateway's downtime loses its energy if the gateway starts with two different wrong clocks ([NEW-144](new-144.md))
 - A keyed stop that is made anew can draw the id of its first attempt ([NEW-145](new-145.md))
+- A lock that `tidal lock` repeated comes back after its unlock, when a hung gateway wakes ([NEW-146](new-146.md))
+- A turbine that is added to a stopped farm starts if another added turbine has the older build ([NEW-148](new-148.md))
 - `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-15](new-15.md))
 - Gateways stop filling each other's energy gaps after both clocks were ahead ([NEW-16](new-16.md))
 - A repeat of `confirm-locks` also confirms a later cold start ([NEW-17](new-17.md))

@@ -1,19 +1,23 @@
-# NEW-131: The limit beside a keyed stop is applied over a newer one after a short hang
+# NEW-131, NEW-147: The limit beside a stop with a key or an id can overwrite a newer one after a gateway's short hang
 
-**State:** fixed
+**State:** open, tried
 
-**Found by:** a tester of a fix
+**Found by:** a tester of a fix.
 
-**Showed:** A gateway was paused for 1.4 s with a keyed stop and limit. When it woke, it put 32 turbines back over a
-newer limit.
+**Showed:** A gateway was paused for 1.4 s with a keyed stop and limit. When it woke, it stopped 32 turbines and put them back over a
+newer limit. NEW-147 is the same in format 10.
 
-**Cause:** An expired stop is issued again, and took its values along. A hang was noted only for an order without a
-label, and only before it was first sent.
+**Cause:** An expired stop is issued again, for up to 1.4 s, and takes its values along. Every gateway must send the same successors,
+whichever of them hung.
 
-**Fix:** A hang is noted at every step of a stop, and its values are then left out. Every gateway sends the
-successors of a labelled stop ahead of their values, so they are alike at all, and it still applies once.
+**Fix:** Only for a stop with neither key nor id, whose values are left out after a hang at any step. For the others, every gateway
+was made to send a successor ahead of its values. That was undone: after any outage, with no hang, one order then made two revisions
+and gave a wrong `previous`, which `system.PromisesHoldUnderLoadAndFaults` found. If only the gateway that hung left the values out,
+its successor would be `saved` for a gateway that sent it whole, and under a new id the stop could apply twice and undo a start.
+Sending a stop and its values as two orders avoids the case.
 
-**Test:** `Stops.LeaveOutTheirValuesIfTheyExpiredWhileTheGatewayHung`, `Stops.WithALabelAreIssuedAgainAheadOf…`.
+**Test:** `Stops.LeaveOutTheirValuesIfTheyExpiredWhileTheGatewayHung`, `Stops.WithALabelAreIssuedAgainWholeSoThatTheyMakeOneRevision`.
+As expected failures, `values_of_a_keyed_stop_apply_when_its_gateway_wakes.py` and `values_of_a_keyed_stop_apply_late_in_format_10.py`
+in `tests/bugs/promises/repro`.
 
-**Cost:** Those values are a revision of their own, and can expire after the stop is saved. The answer says so. In
-format 10 a labelled stop is still issued again whole, as the previous release does, so the case remains there: [NEW-147](new-147.md).
+**Cost:** None.

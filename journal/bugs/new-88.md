@@ -22,3 +22,6 @@ Format 10 has no conditional stop, so a second gateway's can undo a start in the
 **Attacked:** With the previous release on three new hosts the turbines were stopped, and the growth and its repeat both failed,
 as they should. But one empty replica of that release is enough for a gateway that restarts to stop added turbines that have long
 run on their other two (NEW-114).
+
+One lead was read and not tried: if a share of the export limit were decided at such a unit before any gateway's stop, it would no longer
+count as new. The stop is sent first, and goes ahead of other requests.
