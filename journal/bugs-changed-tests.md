@@ -5,7 +5,8 @@ replaced by one as strict. Someone who wrote none of the fixes read the changes 
 scripts since commit e275f5e0. No file in `scenarios/` changed.
 
 Three changes excused more than they had to, and are now stricter. One of them had hidden a bug, [NEW-6](bugs/new-6.md).
-One weakening remains, on purpose: on a starved machine, a drill that loses service is an expected failure.
+One weakening remains, on purpose: on a starved machine, a drill that loses service is an expected failure. Later
+readings found more, which are in bold in their tables.
 
 ## Drills on a starved machine
 
@@ -207,7 +208,7 @@ tests of `Spares` that now also play format 10, and the copy of the latch, were 
 Someone who wrote none of these changes read every changed line of the tests, the checker and the judge, and compared the
 new scripts with the testers' own. **Three of the checker's six new excuses were too wide.** For each, a forged record that the old rule
 caught passed the new one. They are narrowed, and the forgeries are now tests. The seeds of NEW-57 and NEW-62 still fail the old rules and pass these,
-and 4,000 more seeds passed. Nobody else has read the narrowing.
+and 4,000 more seeds passed. The narrowing is judged in the last section.
 
 | Test | What changed | Verdict |
 |---|---|---|
@@ -238,3 +239,18 @@ The same reader judged these later ones, up to 37cf1cdb, by reading only.
 | Script of NEW-122 | Plays the case that is still open by default | The same demands. The fixed case needs `--dead`, which no list runs, but it has a test |
 | Script of NEW-124 | Removes the files that the manual now names | They match. A test runs the manual's own line |
 | Format 11's pins, and the fixtures of `ForcedColdStart` and `AnUpgrade` | Follow the fixes | Sound. The pins of formats 8 to 10 and the old assertions are the same |
+
+## From 37cf1cdb to 548322bd
+
+Another reader, who wrote none of these changes, judged them by reading only.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Checker, the narrowing in 76eaf389 | The excuses of NEW-57, NEW-61 and NEW-62, and the operators' ids | Each is narrower, and the three excuses have forgeries. But NEW-61's is as wide as before in a run that is no experiment, and a release that was refused also earns it |
+| Two tests of `Stops`, [NEW-131](bugs/new-131.md) | One lost its labelled half. The other now demands that a labelled stop is issued again whole | **Weaker, as the fix was undone.** The bug is open again, has its scripts, and `api.md` admits it. The fault test that failed was not changed. The half without a label demands the same |
+| `Stops.ThatTheirSenderTakesToAnotherGateway…`, [NEW-132](bugs/new-132.md) | Deleted in the same commit, with no reason given | **Weaker.** Its fix stands, and only scripts now show that a gateway that hung drops such an order |
+| Planted bug `a-woken-gateway-rolls-a-drain-back` | Names a new test, as a later guard hid it from the old one | Sound. The same edit, and the old test stays |
+| Script of [NEW-144](bugs/new-144.md) | The downtime is 20 s, where the tester's was 8 s | It still shows the whole loss. But it lets as much energy be missing as the downtime had, so **it passes a larger partial loss**. The test in `EnergyOnDisk` is exact |
+| The promise check's engineer | Ends a `disks_disagree` block by emptying the disks that were put back, after seed 30115 had failed G2 | It is the manual's step, and a block with no old disk still fails. But **G2 is weaker**: nothing judges whether the block was needed, as P9 does for a forced start. No listed run used the step |
+| `IdempotencyKeys.OfOneTokenThatTheSiteTokenMade…` | Both tokens have one name. Its planted bug follows the code | Stricter |
+| Fixtures of `ADrain` and `MaintenanceLocks`, the console's unlock, `Backups` | A new argument, or one more demand | No old expectation changed |
