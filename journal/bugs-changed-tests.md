@@ -248,7 +248,7 @@ Another reader, who wrote none of these changes, judged them by reading only.
 |---|---|---|
 | Checker, the narrowing in 76eaf389 | The excuses of NEW-57, NEW-61 and NEW-62, and the operators' ids | Each is narrower, and the three excuses have forgeries. But NEW-61's is as wide as before in a run that is no experiment, and a release that was refused also earns it |
 | Two tests of `Stops`, [NEW-131](bugs/new-131.md) | One lost its labelled half. The other now demands that a labelled stop is issued again whole | **Weaker, as the fix was undone.** The bug is open again, has its scripts, and `api.md` admits it. The fault test that failed was not changed. The half without a label demands the same |
-| `Stops.ThatTheirSenderTakesToAnotherGateway…`, [NEW-132](bugs/new-132.md) | Deleted in the same commit, with no reason given | **Weaker.** Its fix stands, and only scripts now show that a gateway that hung drops such an order |
+| `Stops.ThatTheirSenderTakesToAnotherGateway…`, [NEW-132](bugs/new-132.md) | Deleted in the same commit, with no reason given | **Was weaker:** its fix stands, and no other test covers the gateway's part. Put back unchanged |
 | Planted bug `a-woken-gateway-rolls-a-drain-back` | Names a new test, as a later guard hid it from the old one | Sound. The same edit, and the old test stays |
 | Script of [NEW-144](bugs/new-144.md) | The downtime is 20 s, where the tester's was 8 s | It still shows the whole loss. But it lets as much energy be missing as the downtime had, so **it passes a larger partial loss**. The test in `EnergyOnDisk` is exact |
 | The promise check's engineer | Ends a `disks_disagree` block by emptying the disks that were put back, after seed 30115 had failed G2 | It is the manual's step, and a block with no old disk still fails. But **G2 is weaker**: nothing judges whether the block was needed, as P9 does for a forced start. No listed run used the step |

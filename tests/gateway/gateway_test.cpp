@@ -217,6 +217,18 @@ TEST_F(Stops, WithALabelAreIssuedAgainWholeSoThatTheyMakeOneRevision) {
   EXPECT_THAT(results(), Ended(saved, Reason::none));
 }
 
+TEST_F(Stops, ThatTheirSenderTakesToAnotherGatewayAreNotSentAfterAHang) {
+  gateway.submit({.turbines = {0}, .change = stop, .is_sent_on = true}, now);
+  now += 3s;
+  run(1ms);
+  EXPECT_THAT(results(), Ended(refused, Reason::expired));
+  EXPECT_THAT(replica(0, 0).requests, IsEmpty());
+
+  gateway.submit({.turbines = {0}, .change = stop, .is_sent_on = true}, now);
+  run(1ms);
+  EXPECT_THAT(replica(0, 0).requests, SizeIs(1));
+}
+
 TEST_F(Stops, AreNotIssuedAgainForever) {
   submit(stop);
   for (int issue = 0; issue < 3; ++issue) {
