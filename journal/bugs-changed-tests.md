@@ -254,3 +254,6 @@ Another reader, who wrote none of these changes, judged them by reading only.
 | The promise check's engineer | Ends a `disks_disagree` block by emptying the disks that were put back, after seed 30115 had failed G2 | It is the manual's step, and a block with no old disk still fails. But **G2 is weaker**: nothing judges whether the block was needed, as P9 does for a forced start. No listed run used the step |
 | `IdempotencyKeys.OfOneTokenThatTheSiteTokenMade…` | Both tokens have one name. Its planted bug follows the code | Stricter |
 | Fixtures of `ADrain` and `MaintenanceLocks`, the console's unlock, `Backups` | A new argument, or one more demand | No old expectation changed |
+
+After that reading, the engineer in `tests/promises/faults.py` was narrowed: it acts only if the episode harmed two of the unit's disks, for which P9
+demands a block. Nobody else has read those two lines.
