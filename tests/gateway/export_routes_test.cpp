@@ -266,6 +266,13 @@ TEST_F(ExportLimitAfterOlderDisks, IsStillTheNewestOrder) {
   for (const int gateway : {0, 1}) EXPECT_EQ(status(gateway)["limit_w"], 800'000);
 }
 
+TEST_F(ExportLimitAfterOlderDisks, IsUnknownWhileAGatewayThatMayHaveANewerOrderIsAway) {
+  kill(1);
+  pass(4s);
+  EXPECT_THAT(requests(0), testing::IsEmpty());
+  EXPECT_EQ(status(0)["state"], "unknown");
+}
+
 TEST_F(ExportLimitAfterOlderDisks, IsUnknownIfOneUnitHasAnOrderThatTheNewestDidNotReplace) {
   for (const int gateway : {0, 1}) {
     machines[gateway].array.for_unit(1,

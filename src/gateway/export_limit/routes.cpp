@@ -235,6 +235,11 @@ bool ExportRoutes::is_newest(ExportOrder ordinal) const {
 }
 
 void ExportRoutes::advance() {
+  for (std::uint16_t gateway = 0; gateway < ledger_.gateways(); ++gateway) {
+    if (!ledger_.is_in_touch(gateway)) last_apart_ = loop_.now();
+  }
+  controller_.set_knows_every_order(ledger_.status().is_current() &&
+                                    ledger_.status().caught_up_at() >= last_apart_);
   if (open_.empty()) return;
   for (OpenOrder& order : std::exchange(open_, {})) {
     if (is_newest(order.ordinal) && controller_.shares().is_insisting(loop_.now())) {

@@ -233,7 +233,8 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   const std::vector<TurbineView> turbines = turbines_at(array, now);
   note_ordinal(highest_ordinal(turbines), now);
   const std::optional<bool> unbroken = is_unbroken(order_, array, now);
-  const bool may_be_old = !unbroken.value_or(true) && !has_only_earlier_orders(array, turbines);
+  const bool may_be_old =
+      !unbroken.value_or(true) && !(knows_every_order_ && has_only_earlier_orders(array, turbines));
   shares_.review(array, turbines, may_be_old, now);
   const bool is_known = has_order_ && !shares_.is_superseded();
   const std::optional<std::int64_t> target = is_known ? target_w(array, now) : std::nullopt;

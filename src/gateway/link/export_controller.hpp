@@ -74,6 +74,9 @@ class ExportController {
   // For every order in the ledger, in any sequence.
   void note_replaced(const LimitOrder& order) { replaced_by_[order.ordinal] = order.replaces; }
 
+  // Whether no other gateway can have an order that this one lacks.
+  void set_knows_every_order(bool knows) { knows_every_order_ = knows; }
+
   // Takes the newest order in the ledger. Until there is one, this raises no turbine's cap.
   void follow(const ArrayView& array, LimitOrder order, LocalTime now);
 
@@ -141,6 +144,7 @@ class ExportController {
   ExportOrder highest_;  // of any order that this gateway has seen or made
   LocalTime highest_since_ = LocalTime::min();
   bool has_order_ = false;
+  bool knows_every_order_ = false;
   LimitOrder order_;
   std::map<ExportOrder, std::vector<ExportOrder>> replaced_by_;  // the orders that each replaced
   bool has_ramp_ended_ = false;
