@@ -257,3 +257,6 @@ Another reader, who wrote none of these changes, judged them by reading only.
 
 After that reading, the engineer in `tests/promises/faults.py` was narrowed: it acts only if the episode harmed two of the unit's disks, for which P9
 demands a block. Nobody else has read those two lines.
+
+Three planted bugs escaped once later fixes had given each a second guard: `colliding-accounts-share-a-lock`, `a-woken-gateway-forces-a-cold-start` and
+`a-woken-gateway-switches-the-law-again`. Each now takes both guards out, with its test unchanged. The last also has a twin for moves, with only the old edit.

@@ -30,9 +30,12 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Open: not reached (0)
+## Open: not reached (1)
 
-## Fixed (281)
+**Found since the audit**
+- The rollback of a spare's drain can end the same engineer's later drain of the host that got its replica back ([NEW-150](new-150.md))
+
+## Fixed (282)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -245,6 +248,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A keyed stop that is made anew can draw the id of its first attempt ([NEW-145](new-145.md))
 - A lock that `tidal lock` repeated comes back after its unlock, when a hung gateway wakes ([NEW-146](new-146.md))
 - A turbine that is added to a stopped farm starts if another added turbine has the older build ([NEW-148](new-148.md))
+- After older unit disks, a gateway that missed the newest export order raises the farm to a replaced limit ([NEW-149](new-149.md))
 - `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-15](new-15.md))
 - Gateways stop filling each other's energy gaps after both clocks were ahead ([NEW-16](new-16.md))
 - A repeat of `confirm-locks` also confirms a later cold start ([NEW-17](new-17.md))

@@ -14,3 +14,6 @@ showed the limit as `off` and in force, while the units had saved a new one. Thi
 **Test:** `ExportRoutesTest.ShowsNoLimitWhileItHearsOnlyReplicasThatAreCutFromTheirUnits`.
 
 **Cost:** The limit is also `unknown` while most units have lost their majority to dead hosts, or wait for a cold start.
+
+**Attacked:** One of three gateways was cut off with each of three hosts in turn, and then from the other gateways alone, while a
+new limit was saved elsewhere. It showed `unknown` from the order's answer on, and never the old limit.

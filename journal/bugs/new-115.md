@@ -13,3 +13,5 @@
 **Test:** `deploy/check-upgrade`, for the order. The wait comes after the package's installation, which only the rehearsal reaches.
 
 **Cost:** A gateway that is to stay down needs `--limit`, as a dead host does.
+
+**Attacked:** The change to the playbook was only read, and nothing was found.

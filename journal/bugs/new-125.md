@@ -15,3 +15,5 @@
 `tests/bugs/promises/repro/restart_after_cold_start_charges_a_stop_to_fault.py`.
 
 **Cost:** A gateway that starts later in the way back charges nothing for it.
+
+**Attacked:** Only the bug's own script was run, once, and passed. No new attack was tried.

@@ -13,3 +13,5 @@
 **Test:** "names an operator's earlier stop in the copy of a restart" in console/test/faults.test.ts.
 
 **Cost:** They are up to 3 s old, so a copy is still refused for that long after an operator's stop.
+
+**Attacked:** Only the bug's own script was run, once, and passed. No new attack was tried.

@@ -15,3 +15,6 @@ in 20 s.
 
 **Cost:** A third stop waits for one of the two, for up to two seconds if a turbine has an outage. Stops that are
 made as one have one entry in the audit trail.
+
+**Attacked:** 24 Modbus clients, each from an address of its own, kept 128 stops open to the array, and in another run to all 24
+turbines' blocks. An operator's limit, stop and lock were saved within 0.3 s.

@@ -17,3 +17,7 @@ hangs…" in opcua/test/orders.test.js.
 
 **Cost:** A stop that expired at every gateway is `BadTimeout`, not refused. A gateway of the previous release
 ignores the parameter. For `tidal lock`, see [NEW-146](new-146.md).
+
+**Attacked:** Over HTTP, a gateway was paused at nine moments from 0 to 25 ms after a lock with `unless_hung`, while the other
+locked, unlocked and started the turbine: the lock never came back. The bridge's side was only read, as the bug's script could not
+be set up (its OPC UA client ended).

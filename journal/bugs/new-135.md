@@ -17,3 +17,6 @@ The rule is lifted while most units are heard, and those names lead from the new
 
 **Cost:** One more field in an order's ledger entry, which an older build ignores. Where the chain of names is broken, as by an order that
 an older build took or a restore left out, the lower limit still holds and the status is `unknown`.
+
+**Attacked:** The units came back with older disks while the only gateway that was up had missed the newest order. It raised the
+farm to the replaced 3 MW and showed that as in force, though 0.5 MW was the newest (NEW-149, 2 runs of 2).

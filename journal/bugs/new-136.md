@@ -14,3 +14,6 @@ taken for an operator's, and the other new turbine followed it.
 **Test:** `MaintenanceLocks.AreNotConfirmedAtAnAddedTurbineForAnothersDefaultOrderToRun`.
 
 **Cost:** If the only turbines that are ordered to run are such ones, a new turbine is stopped or waits.
+
+**Attacked:** A stopped farm grew by four turbines while one new unit's samples, reports, orders or peer traffic were cut on and
+off, one run of each. No turbine was let start, and the bug's own script passed.

@@ -16,3 +16,5 @@ that `--holder` takes.
 `tests/bugs/site/repro/old_lock_cannot_be_removed.py`, which needs the previous release.
 
 **Cost:** none
+
+**Attacked:** The change was only read, and nothing was found. It was not run against the previous release.

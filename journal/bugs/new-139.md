@@ -15,3 +15,7 @@ request arrived, it removed that lock.
 `tests/bugs/promises/repro/delayed_unlock_removes_a_later_lock.py`.
 
 **Cost:** One more read for each unlock. A gateway of the previous release gives no `known_stops`, and is sent none.
+
+**Attacked:** Unlocks with old known stops were sent after a second lock, after a cold start, and after a cold start from older
+disks: each was refused, and the lock stayed. Thirty unlocks by the command, each just after a lock at one of three gateways, all
+succeeded. The console was not tried.

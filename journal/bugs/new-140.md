@@ -15,3 +15,6 @@ engineer confirmed the locks. The turbine was then locked, against O1. This was 
 `tests/bugs/promises/repro/third_gateway_restores_a_refused_lock.py`.
 
 **Cost:** While one of three or more gateways is away, a lock that fails is answered `unknown`, with its reason.
+
+**Attacked:** With three gateways and two hosts dead, a lock was `refused` with all gateways up, and `unknown` with the third
+one's disk failing or its process paused. After a power cut there was no lock, and the bug's own script passed.

@@ -15,3 +15,6 @@ disk then brought the old law back.
 `tests/bugs/site/repro/repeated_rollout_calls_an_unsaved_law_done.py`.
 
 **Cost:** One more audit entry. A rollout fails for a turbine that shows the law, but whose unit is not deciding.
+
+**Attacked:** A rollout was repeated with a turbine locked, a host dead, a disk failing as well, and a host drained. The law had
+been saved before, and each repeat exited with 0 and changed no revision. A law that was not saved was not tried again.

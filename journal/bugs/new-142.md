@@ -15,3 +15,6 @@ host drained. An undrain of the spare did not end that.
 `tests/bugs/promises/repro/drain_follows_its_replica_to_another_host.py`.
 
 **Cost:** Such a drain must be given again. The new host may be drained for a moment, and stays so if the gateway dies just then.
+
+**Attacked:** The replica's new host was drained just after the hand-back, while the spare's drain was still open. With one owner
+for both, the rollback ended the new drain (NEW-150, 4 runs of 4); with another owner it stayed, in one run.

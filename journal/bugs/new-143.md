@@ -14,3 +14,6 @@
 `tests/bugs/promises/repro/drained_host_keeps_a_spare_from_its_zone.py`.
 
 **Cost:** If a zone of two hosts is lost while one is drained, that cannot be told from one dead host, and uses a spare.
+
+**Attacked:** A zone of three hosts lost two while the third was drained and off: the spare stayed idle, and took over the dead
+one once the other was back. The bug's own script passed too.

@@ -16,3 +16,5 @@ meter's 1.40 kWh. This was left of [NEW-47](new-47.md).
 
 **Cost:** NEW-47's limits hold here too. The log also cannot tell how long a gap between two wrong clocks was if it
 has 55 minutes of cycles or more, as the site may have restarted in it. Then the downtime stays where the clocks put it.
+
+**Attacked:** Only the bug's own script was run, once, and passed. No new attack was tried.

@@ -14,3 +14,5 @@
 **Test:** `Stops.ThatAreMadeAnewCannotDrawTheIdOfTheirFirstAttempt`, and that seed.
 
 **Cost:** None.
+
+**Attacked:** The change was only read, and nothing was found.

@@ -15,3 +15,6 @@ started. Then the first gateway woke, and locked it again. This was left of [NEW
 
 **Cost:** If the repeat fails too, the hung gateway no longer locks the turbine when it wakes. The command has then exited with 1.
 A gateway of the previous release ignores the parameter.
+
+**Attacked:** The bug's own script passed, with the command repeating its lock in both rounds. Over HTTP, a first copy with
+`unless_hung` whose gateway was paused at nine moments from 0 to 25 ms never locked the turbine again.

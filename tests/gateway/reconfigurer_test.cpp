@@ -107,6 +107,15 @@ TEST_F(AReconfiguration, OrdersNothingMoreOnceItsGatewayHasHung) {
   EXPECT_EQ(result.value().failures.at(0).kind, FailureKind::interrupted);
 }
 
+TEST_F(AReconfiguration, AsksForNoMoveOnceItsGatewayHasHung) {
+  begin({move_of_seat_0});
+  run(20ms);
+  now += 2s;
+  replica(0, 2).wanted.clear();
+  run(500ms);
+  EXPECT_THAT(replica(0, 2).wanted, IsEmpty());
+}
+
 TEST_F(AReconfiguration, OrdersNoLawAgainAfterAChangeThatItsGatewayDidNotSee) {
   begin({{.law = Hash{7}}});
   run(20ms);
