@@ -13,7 +13,7 @@ void LatestEntries::add(const LogSegment& segment) {
   for (const LedgerRow& row : segment.rows) {
     const LamportStamp stamp{row.tick, segment.log};
     const auto note = [&](const std::string& subject, LamportStamp rank, const Json& body) {
-      Entry& latest = by_subject[subject];
+      Latest& latest = by_subject[subject];
       if (std::tie(rank, stamp) <= std::tie(latest.rank, latest.stamp)) return;
       latest = {rank, stamp, row};
       latest.row.body = body.dump();

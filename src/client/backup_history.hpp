@@ -17,7 +17,7 @@ namespace tidal::gateway {
 
 // Of each account's name and password, and of the webhook, the entry that counts.
 struct LatestEntries {
-  struct Entry {
+  struct Latest {
     LamportStamp rank;  // the stamp, or for an own change of password that of the reset before it
     LamportStamp stamp;
     LedgerRow row;
@@ -25,7 +25,7 @@ struct LatestEntries {
 
   void add(const LogSegment& segment);
 
-  std::map<std::string, Entry> by_subject;
+  std::map<std::string, Latest> by_subject;
 };
 
 class BackupHistory {
