@@ -98,6 +98,8 @@ Of 20,000 more on 9d83c80e, 2 failed. One is [NEW-57](bugs/new-57.md). The other
 Of 20,000 more on 0a40c7a6, 2 failed. One is [NEW-145](bugs/new-145.md). In the other, 4361411653291464, the turbine's clock is stepped
 forward during a stop, which then latches early, as in [NEW-6](bugs/new-6.md).
 
+Of 20,000 more on 987d69b5, none failed.
+
 ## Wrong guesses
 
 - A turbine took its unit's copy of a stop in place of a newer stop of its own. An old restart could

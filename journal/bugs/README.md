@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (14)
+## Open: tried, and not fixed in full (16)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
@@ -19,9 +19,11 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
 
 **Found since the audit**
+- A law that hangs at many turbines at once can stop the turbines that run a sound law ([NEW-103](new-103.md))
 - A keyed repeat counts as new if every gateway has lost its disk and the unit has cold-started ([NEW-116](new-116.md))
 - `tidal upgrade` cannot tell whether an active host without a replica has come back, and exits with 0 ([NEW-122](new-122.md))
 - The limit beside a stop with a key or an id can overwrite a newer one after a gateway's short hang ([NEW-131, NEW-147](new-131.md))
+- When the units come back with older disks, their lower export limit holds until the limit is set again ([NEW-135](new-135.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
@@ -30,12 +32,13 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Open: not reached (1)
+## Open: not reached (2)
 
 **Found since the audit**
 - The rollback of a spare's drain can end the same engineer's later drain of the host that got its replica back ([NEW-150](new-150.md))
+- A removed lock is still listed while its turbine sends samples and hears no command ([NEW-152](new-152.md))
 
-## Fixed (282)
+## Fixed (280)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -205,7 +208,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - Three sound disks needed an engineer, if the newest had missed a generation that only its peer remembered ([NEW-100](new-100.md))
 - A gateway that hung in the middle of a law switch applies it again, over a saved switch back ([NEW-101](new-101.md))
 - When a gateway did not come back in `tidal upgrade`, the repeat that it advised would not run ([NEW-102](new-102.md))
-- A law that hangs at many turbines at once stops the turbines that run a sound law ([NEW-103](new-103.md))
 - The audit trail says `done` for the keyed repeat of an order that was refused ([NEW-104](new-104.md))
 - One hung controller on a spare uses up the other spare ([NEW-105](new-105.md))
 - After old disks, an unlock that comes before the lock's restoration lets the turbine start ([NEW-106](new-106.md))
@@ -235,7 +237,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - An OPC UA lock that was removed comes back when a hung gateway wakes ([NEW-132](new-132.md))
 - `tidal check` passed a drill that had lost most of its records, if the plant was paused near its end ([NEW-133](new-133.md))
 - The simulator recorded a generation that a gateway of the older build could not pass on ([NEW-134](new-134.md))
-- The newest export order is given up when the units come back with older disks ([NEW-135](new-135.md))
 - A turbine that is added to a stopped farm starts if another added turbine has no samples ([NEW-136](new-136.md))
 - An engineer cannot remove a lock whose holder's name only the previous release took ([NEW-137](new-137.md))
 - An unlock that is held up in the network removes its holder's later lock ([NEW-139](new-139.md))
@@ -248,7 +249,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A keyed stop that is made anew can draw the id of its first attempt ([NEW-145](new-145.md))
 - A lock that `tidal lock` repeated comes back after its unlock, when a hung gateway wakes ([NEW-146](new-146.md))
 - A turbine that is added to a stopped farm starts if another added turbine has the older build ([NEW-148](new-148.md))
-- After older unit disks, a gateway that missed the newest export order raises the farm to a replaced limit ([NEW-149](new-149.md))
+- After older unit disks, a gateway that missed the newest export order raises the farm to a replaced limit ([NEW-149, NEW-151](new-149.md))
 - `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-15](new-15.md))
 - Gateways stop filling each other's energy gaps after both clocks were ahead ([NEW-16](new-16.md))
 - A repeat of `confirm-locks` also confirms a later cold start ([NEW-17](new-17.md))

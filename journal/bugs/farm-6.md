@@ -10,7 +10,7 @@
 
 **Fix:** The ordinals of [FARM-2](farm-2.md). They follow the cycle, and the ledger's orders are ranked by
 them. Cycles go back if every disk is lost, so an order from before a cold start raises no share while
-most units have a lower one from another order, unless that is known to be older ([NEW-135](new-135.md)).
+most units have a lower one from another order.
 
 **Test:** `ExportRoutesTest.KeepsTheLaterOrderWhenGatewaysReconnectWhateverTheirClocksSay`,
 `ExportRoutesTest.LiftsNoNewerLimitForAnOrderFromBeforeTheCyclesWentBack`.

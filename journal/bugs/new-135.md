@@ -1,22 +1,17 @@
-# NEW-135: The newest export order is given up when the units come back with older disks
+# NEW-135: When the units come back with older disks, their lower export limit holds until the limit is set again
 
-**State:** fixed
+**State:** open, tried
 
-**Found by:** the promise check
+**Found by:** the promise check.
 
 **Showed:** 1 MW was ordered, and then 3 MW. After a power cut the units' disks went back to a copy from between the two.
 Both gateways had both orders, but showed `unknown`, and the farm stayed at 1 MW. 2 runs of 2.
 
-**Cause:** After a restart, the rule of [FARM-6](farm-6.md) took any other order with a lower share for one that might be newer.
+**Cause:** After a restart, the rule of [FARM-6](farm-6.md) takes any other order with a lower share for one that may be newer.
 
-**Fix:** An order names those that it replaces: the one that its gateway followed, and those that the units showed.
-The rule is lifted while most units are heard, and those names lead from the newest order to that of every unit.
+**Fix:** None. Each order was made to name those that it replaced, and the newest was written again. That raised the farm to a replaced
+limit, also once it waited for every gateway ([NEW-149](new-149.md)). That is worse, so it was undone.
 
-**Test:** `ExportLimitAfterOlderDisks.IsStillTheNewestOrder`, `IsUnknownIfOneUnitHasAnOrderThatTheNewestDidNotReplace`, and
-`tests/bugs/promises/repro/newest_export_order_given_up_after_old_unit_disks.py`.
+**Test:** `tests/bugs/promises/repro/newest_export_order_given_up_after_old_unit_disks.py`, as an expected failure.
 
-**Cost:** One more field in an order's ledger entry, which an older build ignores. Where the chain of names is broken, as by an order that
-an older build took or a restore left out, the lower limit still holds and the status is `unknown`.
-
-**Attacked:** The units came back with older disks while the only gateway that was up had missed the newest order. It raised the
-farm to the replaced 3 MW and showed that as in force, though 0.5 MW was the newest (NEW-149, 2 runs of 2).
+**Cost:** None.

@@ -14,3 +14,8 @@
 **Test:** `MaintenanceLocks.AreNotConfirmedAtAnAddedTurbineForTheDefaultOrderOfOneWithTheOlderBuild`.
 
 **Cost:** none
+
+**Attacked:** A stopped farm grew by four turbines, one of them on three hosts with the previous release, whose stop was dropped
+on the network for 14 s. A build from before the fix then let another new turbine generate; with the fix only the older build's
+own turbine ran, in four runs, of which one had an export limit, one a gateway's restart and one the loss of two of the older
+hosts.

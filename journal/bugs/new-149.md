@@ -1,16 +1,18 @@
-# NEW-149: After older unit disks, a gateway that missed the newest export order raises the farm to a replaced limit
+# NEW-149, NEW-151: After older unit disks, a gateway that missed the newest export order raises the farm to a replaced limit
 
 **State:** fixed
 
-**Found by:** a tester of a fix.
+**Found by:** testers of a fix.
 
 **Showed:** The farm made 2.99 MW, shown as in force, while the gateway that was away had an order of 0.5 MW.
 
-**Cause:** The fix of [NEW-135](new-135.md) wrote a gateway's newest order again without asking whether it had every order.
+**Cause:** A fix of [NEW-135](new-135.md) wrote a gateway's newest order again, as if no later one could exist.
 
-**Fix:** It does so only while it is in touch with every other gateway, and has caught up with them since it was last apart.
+**Fix:** That fix was undone. The lower limit holds, and the status is `unknown`.
 
-**Test:** `ExportLimitAfterOlderDisks.IsUnknownWhileAGatewayThatMayHaveANewerOrderIsAway`, and
-`tests/bugs/promises/repro/old_ledger_raises_the_export_limit_after_old_unit_disks.py`.
+**Test:** `ExportRoutesTest.RaisesNoShareThatOlderDisksHaveBroughtBack`, and the two scripts of these ids in `tests/bugs/cases.tsv`.
 
-**Cost:** While a gateway is away, the lower limit holds and the status is `unknown`, as before NEW-135.
+**Cost:** NEW-135 is open again.
+
+**Attacked:** The first fix only waited for every gateway. It held when that gateway was restarted, paused or cut off, but not when the
+other came back with an empty disk (NEW-151).

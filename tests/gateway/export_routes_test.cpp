@@ -232,55 +232,28 @@ TEST_F(ExportRoutesTest, LiftsNoNewerLimitForAnOrderFromBeforeTheCyclesWentBack)
   }
 }
 
-// The disks are from before the last two orders, and so is the share on them.
-class ExportLimitAfterOlderDisks : public ExportRoutesTest {
- protected:
-  void SetUp() override {
-    limit_to_half();
-    VersionedSetpoints on_disk = machines[0].array.replica(0, 0).report.newest;
-    for (const int limit_w : {600'000, 800'000}) {
-      pass(1s);
-      forget_requests();
-      const auto answer = order({{"limit_w", limit_w}});
-      save_share(0);
-      save_share(1);
-      ASSERT_TRUE(until([&] { return answer->status == 200; }));
-    }
-    pass(1s);
-    on_disk.version.generation = {900};
-    for (const int gateway : {0, 1}) {
-      for_replicas(gateway, [&](auto& it) { it.report.newest = on_disk; });
-    }
-    forget_requests();
-  }
-
-  void forget_requests() {
+// A gateway cannot know that no later order was given, and lost with another's disk.
+TEST_F(ExportRoutesTest, RaisesNoShareThatOlderDisksHaveBroughtBack) {
+  limit_to_half();
+  VersionedSetpoints on_disk = machines[0].array.replica(0, 0).report.newest;
+  const auto forget_requests = [&] {
     for (const int gateway : {0, 1}) for_replicas(gateway, [](auto& it) { it.requests.clear(); });
+  };
+  pass(1s);
+  forget_requests();
+  const auto answer = order({{"limit_w", 800'000}});
+  save_share(0);
+  save_share(1);
+  ASSERT_TRUE(until([&] { return answer->status == 200; }));
+  pass(1s);
+  on_disk.version.generation = {900};
+  for (const int gateway : {0, 1}) {
+    for_replicas(gateway, [&](auto& it) { it.report.newest = on_disk; });
   }
-};
-
-TEST_F(ExportLimitAfterOlderDisks, IsStillTheNewestOrder) {
-  pass(4s);
-  ASSERT_FALSE(requests(0).empty());
-  EXPECT_EQ(requests(0).back().change.export_share_w.value, 398'000);
-  for (const int gateway : {0, 1}) EXPECT_EQ(status(gateway)["limit_w"], 800'000);
-}
-
-TEST_F(ExportLimitAfterOlderDisks, IsUnknownWhileAGatewayThatMayHaveANewerOrderIsAway) {
-  kill(1);
+  forget_requests();
   pass(4s);
   EXPECT_THAT(requests(0), testing::IsEmpty());
   EXPECT_EQ(status(0)["state"], "unknown");
-}
-
-TEST_F(ExportLimitAfterOlderDisks, IsUnknownIfOneUnitHasAnOrderThatTheNewestDidNotReplace) {
-  for (const int gateway : {0, 1}) {
-    machines[gateway].array.for_unit(1,
-                                     [](auto& it) { --it.report.newest.export_order.value.value; });
-  }
-  pass(4s);
-  EXPECT_THAT(requests(0), testing::IsEmpty());
-  for (const int gateway : {0, 1}) EXPECT_EQ(status(gateway)["state"], "unknown");
 }
 
 TEST_F(ExportRoutesTest, DoesNotPlayARampAgainWhenItsCyclesComeRound) {

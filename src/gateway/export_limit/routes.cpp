@@ -41,15 +41,12 @@ void require_ready(const ArrayView& array, LocalTime now) {
   }
 }
 
-// An older build reads the same entry, and ignores the ordinals and the witnesses.
+// An older build reads the same entry, and ignores the ordinal and the witnesses.
 Json entry_of(const LimitOrder& order, const std::string& by) {
   Json witnesses = Json::array();
   for (const auto& [turbine, generation] : order.witnesses)
     witnesses.push_back({turbine, generation});
-  Json replaces = Json::array();
-  for (const ExportOrder ordinal : order.replaces) replaces.push_back(ordinal.value);
   return {{"ordinal", order.ordinal.value},
-          {"replaces", replaces},
           {"limit_w", or_null(order.limit_w)},
           {"ramp_w_s", order.ramp_w_s},
           {"from_w", order.from_w},
@@ -95,9 +92,6 @@ LimitOrder order_of(const LedgerEntry& entry) {
   if (!body.at("limit_w").is_null()) order.limit_w = body["limit_w"].get<std::int64_t>();
   for (const Json& witness : body.value("witnesses", Json::array())) {
     order.witnesses.push_back({witness.at(0), witness.at(1)});
-  }
-  for (const Json& ordinal : body.value("replaces", Json::array())) {
-    order.replaces.push_back({ordinal.get<std::uint64_t>()});
   }
   return order;
 }
@@ -223,7 +217,6 @@ void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, con
 
 void ExportRoutes::apply_order(const LedgerEntry& entry) {
   orders_.add(entry);
-  controller_.note_replaced(order_of(entry));
   const std::optional<LedgerEntry>& newest = orders_.entry();
   if (!newest || (newest_ && newest_->stamp == newest->stamp)) return;
   newest_ = newest;
@@ -235,11 +228,6 @@ bool ExportRoutes::is_newest(ExportOrder ordinal) const {
 }
 
 void ExportRoutes::advance() {
-  for (std::uint16_t gateway = 0; gateway < ledger_.gateways(); ++gateway) {
-    if (!ledger_.is_in_touch(gateway)) last_apart_ = loop_.now();
-  }
-  controller_.set_knows_every_order(ledger_.status().is_current() &&
-                                    ledger_.status().caught_up_at() >= last_apart_);
   if (open_.empty()) return;
   for (OpenOrder& order : std::exchange(open_, {})) {
     if (is_newest(order.ordinal) && controller_.shares().is_insisting(loop_.now())) {

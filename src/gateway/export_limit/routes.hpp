@@ -79,7 +79,6 @@ class ExportRoutes {
   std::optional<LedgerEntry> newest_;  // the one that is followed
   int auditing_ = 0;                   // orders that were taken, and are not in the ledger yet
   std::vector<OpenOrder> open_;
-  LocalTime last_apart_ = LocalTime::min();  // from any other gateway
 };
 
 }  // namespace tidal::gateway

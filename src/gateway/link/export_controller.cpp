@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 #include <utility>
 
 #include "core/control/arithmetic.hpp"
@@ -119,13 +118,6 @@ std::optional<bool> is_unbroken(const LimitOrder& order, const ArrayView& array,
   return verdict;
 }
 
-std::set<ExportOrder> ordinals_among(std::span<const TurbineView> turbines) {
-  std::set<ExportOrder> ordinals;
-  for (const TurbineView& turbine : turbines) ordinals.insert(turbine.newest.export_order.value);
-  ordinals.erase(ExportOrder{});
-  return ordinals;
-}
-
 // A limit that is lifted with no ramp leaves these, until another allowance replaces them.
 bool has_hold(const TurbineView& turbine) {
   return turbine.is_measured() &&
@@ -173,8 +165,6 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
       static_cast<double>(end_w) / static_cast<double>(std::max<std::int64_t>(rated_w(array), 1));
   note_ordinal(ordinal_for(std::max(tick_of(highest_) + 1, arrived_in), part_of_rated, gateway_),
                arrived);
-  std::set<ExportOrder> replaced = ordinals_among(turbines);
-  if (order_.ordinal != ExportOrder{}) replaced.insert(order_.ordinal);
   return LimitOrder{.ordinal = highest_,
                     .limit_w = limit_w,
                     .ramp_w_s = ramp_w_s.value_or(order_.ramp_w_s),
@@ -182,8 +172,7 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
                     .from_cycle = cycle,
                     .witnesses = witnesses_among(turbines),
                     .in_service = array.numbers().in_service().size(),
-                    .numbered = array.turbines(),
-                    .replaces = {replaced.begin(), replaced.end()}};
+                    .numbered = array.turbines()};
 }
 
 void ExportController::note_ordinal(ExportOrder ordinal, LocalTime at) {
@@ -194,7 +183,6 @@ void ExportController::note_ordinal(ExportOrder ordinal, LocalTime at) {
 
 void ExportController::follow(const ArrayView& array, LimitOrder order, LocalTime now) {
   note_ordinal(order.ordinal, now);
-  note_replaced(order);
   order_ = std::move(order);
   shares_ = {order_, array, now};
   has_order_ = true;
@@ -233,9 +221,7 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   const std::vector<TurbineView> turbines = turbines_at(array, now);
   note_ordinal(highest_ordinal(turbines), now);
   const std::optional<bool> unbroken = is_unbroken(order_, array, now);
-  const bool may_be_old =
-      !unbroken.value_or(true) && !(knows_every_order_ && has_only_earlier_orders(array, turbines));
-  shares_.review(array, turbines, may_be_old, now);
+  shares_.review(array, turbines, !unbroken.value_or(true), now);
   const bool is_known = has_order_ && !shares_.is_superseded();
   const std::optional<std::int64_t> target = is_known ? target_w(array, now) : std::nullopt;
   if (is_known && target == order_.limit_w && unbroken.has_value()) {
@@ -258,25 +244,6 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   std::optional<Submission> submission = shares_.next(turbines, now);
   is_writing_ = awaits_shares_ = submission.has_value();
   return submission;
-}
-
-// Whether most units are heard, and each has this order, none, or one that is known to have come
-// before it. A lower ordinal does not show that, since cycles can go back.
-bool ExportController::has_only_earlier_orders(const ArrayView& array, Turbines turbines) const {
-  const auto heard = std::ranges::count_if(turbines, &TurbineView::has_setpoints);
-  if (2 * heard <= std::ssize(array.numbers().in_service())) return false;
-  std::set<ExportOrder> unexplained = ordinals_among(turbines);
-  std::set<ExportOrder> earlier{order_.ordinal};
-  while (!unexplained.empty() && !earlier.empty()) {
-    const ExportOrder ordinal = earlier.extract(std::prev(earlier.end())).value();
-    unexplained.erase(ordinal);
-    const auto entry = replaced_by_.find(ordinal);
-    if (entry == replaced_by_.end()) continue;
-    for (const ExportOrder replaced : entry->second) {
-      if (replaced < ordinal) earlier.insert(replaced);
-    }
-  }
-  return unexplained.empty();
 }
 
 void ExportController::note_output(const ArrayView& array, Turbines turbines,

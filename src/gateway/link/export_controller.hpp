@@ -13,7 +13,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -71,12 +70,6 @@ class ExportController {
                                       std::optional<std::int64_t> ramp_w_s, LocalTime arrived,
                                       LocalTime now);
 
-  // For every order in the ledger, in any sequence.
-  void note_replaced(const LimitOrder& order) { replaced_by_[order.ordinal] = order.replaces; }
-
-  // Whether no other gateway can have an order that this one lacks.
-  void set_knows_every_order(bool knows) { knows_every_order_ = knows; }
-
   // Takes the newest order in the ledger. Until there is one, this raises no turbine's cap.
   void follow(const ArrayView& array, LimitOrder order, LocalTime now);
 
@@ -128,7 +121,6 @@ class ExportController {
   void grant(const ArrayView& array, Turbines turbines, std::int64_t target_w, LocalTime now);
   void add_mean(ExportStatus& status) const;
 
-  [[nodiscard]] bool has_only_earlier_orders(const ArrayView& array, Turbines turbines) const;
   [[nodiscard]] static std::vector<TurbineView> turbines_at(const ArrayView& array, LocalTime now);
   [[nodiscard]] std::int64_t silent_w(const ArrayView& array, Turbines turbines,
                                       LocalTime now) const;
@@ -144,9 +136,7 @@ class ExportController {
   ExportOrder highest_;  // of any order that this gateway has seen or made
   LocalTime highest_since_ = LocalTime::min();
   bool has_order_ = false;
-  bool knows_every_order_ = false;
   LimitOrder order_;
-  std::map<ExportOrder, std::vector<ExportOrder>> replaced_by_;  // the orders that each replaced
   bool has_ramp_ended_ = false;
   ShareWriter shares_;
   bool awaits_shares_ = false;  // the present order's, and not an earlier one's

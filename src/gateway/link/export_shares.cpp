@@ -131,7 +131,7 @@ bool ShareWriter::awaits(std::size_t id, LocalTime now) const {
 // So is one from before the units restarted: if cycles went back, a later order has a lower
 // ordinal.
 void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> turbines,
-                         bool may_be_old, LocalTime now) {
+                         bool has_restarted, LocalTime now) {
   numbers_ = array.numbers();
   ratings_ = array.ratings();
   cycle_length_ = array.cycle_length();
@@ -151,7 +151,7 @@ void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> tu
     if (ordinal != ExportOrder{} && ordinal != order_.ordinal) ++lower_by_order;
   }
   is_outranked_ =
-      highest_ordinal(turbines) > order_.ordinal || (may_be_old && 2 * lower_by_order > heard);
+      highest_ordinal(turbines) > order_.ordinal || (has_restarted && 2 * lower_by_order > heard);
   const VersionedSetpoints* newest = newest_share(turbines);
   newest_share_w_ = newest != nullptr ? share_w_of(*newest) : no_export_share;
   is_confirmed_ = !is_outranked_ && 2 * lower <= heard;

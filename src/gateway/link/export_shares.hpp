@@ -33,8 +33,6 @@ struct LimitOrder {
   std::vector<RampWitness> witnesses;
   std::size_t in_service = 0;
   TurbineId numbered = 0;  // TurbineNumbers::count
-  std::vector<ExportOrder>
-      replaces;  // what its gateway followed, or saw at units, when it was given
 };
 
 // An ordinal begins with a tick, which is above that of any order that its gateway has seen. It
@@ -69,9 +67,9 @@ class ShareWriter {
   [[nodiscard]] bool is_insisting(LocalTime now) const;
   [[nodiscard]] std::vector<TurbineId> unsaved() const;
 
-  // Compares the shares with the order. `may_be_old` says that the units have restarted since it
-  // was given, and may have had a later one.
-  void review(const ArrayView& array, std::span<const TurbineView> turbines, bool may_be_old,
+  // Compares the shares with the order. `has_restarted` says that the units have, since it was
+  // given.
+  void review(const ArrayView& array, std::span<const TurbineView> turbines, bool has_restarted,
               LocalTime now);
 
   // What to submit after a review, if anything. Conclude it before asking for more.
