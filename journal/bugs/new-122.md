@@ -1,19 +1,20 @@
 # NEW-122: `tidal upgrade` cannot tell whether an active host without a replica has come back, and exits with 0
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a tester of a fix
 
 **Showed:** After the fix of [NEW-78](new-78.md), such a host that was dead stopped every upgrade before the gateways. One that did not
 come back from its restart was called "back in service".
 
-**Cause:** Only spares and replaced hosts are watched while they hold no replica.
+**Cause:** Only spares and replaced hosts were watched while they held no replica.
 
-**Fix:** The first is fixed: if its restart command fails, the upgrade says so and goes on. For the second, the upgrade now says that
-nothing shows whether the host is back, and its last line claims the new build only for hosts that hold a replica. To know, every
-idle host would have to send heartbeats.
+**Fix:** Such a host cannot send a heartbeat: it has no link, so its keyring is empty, and an upgrade brings no new one. But it answers
+a peer probe, in the previous release too. So the gateways probe it, and it is up or lost like any other host. The upgrade restarts it
+after the gateways, which by then do that, and waits for it. It skips one that is lost already.
 
-**Test:** `AnUpgrade.GoesOnPastAnActiveHostWithNoReplicaThatCannotBeRestarted`, and
-`tests/bugs/site/repro/upgrade_and_a_dead_idle_host.py`, as an expected failure.
+**Test:** `AnUpgrade.StopsAtAHostWithNoReplicaThatDoesNotComeBack`, `SiteWithAnIdleHost.TheGatewaySeesItStopAndComeBack`, and
+`tests/bugs/site/repro/upgrade_and_a_dead_idle_host.py`.
 
-**Cost:** none
+**Cost:** Twenty probes a second from each gateway to each such host, whose loss now raises `host_lost`. The answer is not signed, and
+does not name the host's build.

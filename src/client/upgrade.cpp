@@ -10,6 +10,8 @@
 #include "gateway/http/messages.hpp"
 #include "os/clocks.hpp"
 #include "os/store.hpp"
+#include "site/idle_hosts.hpp"
+#include "site/peer_probe.hpp"
 #include "site/secrets.hpp"
 
 namespace tidal::gateway {
@@ -97,8 +99,16 @@ class RollingUpgrade {
     const std::vector<HostId> hosts = hosts_to_upgrade();
     forget_ended_drains();
     steps_ += hosts.size() + gateways.size();
-    for (const HostId host : hosts) upgrade_host(host);
+    std::vector<HostId> idle;
+    for (const HostId host : hosts) {
+      if (is_idle(fetch_fleet(client_).hosts.at(host))) {
+        idle.push_back(host);
+      } else {
+        upgrade_host(host);
+      }
+    }
     for (const auto& [gateway, url] : gateways) upgrade_gateway(gateway, url);
+    upgrade_idle_hosts(idle);
     print_summary();
   }
 
@@ -166,11 +176,7 @@ class RollingUpgrade {
     for (const HostFacts& host : hosts) {
       if (host.replicas == 0 && host.role == HostRole::retired) continue;
       if (host.is_absent()) {
-        has_skipped_ = true;
-        print(
-            "skipped",
-            fmt::format("host {} is lost, and holds no replica; give it {} before it starts again",
-                        host.host, target_.controller.name));
+        skip(host.host);
       } else if (!host.is_reintegrated() || host.drained > 0) {
         degraded.push_back(host.host);
       } else if (options_.even_if_current || !is_current(host) || is_standing_by(host)) {
@@ -179,6 +185,13 @@ class RollingUpgrade {
     }
     degraded.insert(degraded.end(), healthy.begin(), healthy.end());
     return degraded;
+  }
+
+  void skip(HostId host) {
+    has_skipped_ = true;
+    print("skipped",
+          fmt::format("host {} is lost, and holds no replica; give it {} before it starts again",
+                      host, target_.controller.name));
   }
 
   [[nodiscard]] std::filesystem::path note_of_drain(HostId host) const {
@@ -201,27 +214,33 @@ class RollingUpgrade {
         host));
   }
 
-  // Only spares and replaced hosts are watched while they hold no replica. Nothing shows whether
-  // any other is alive, and no turbine depends on it.
-  static bool is_unwatched(const HostFacts& host) {
+  static bool is_idle(const HostFacts& host) {
     return host.replicas == 0 && host.role == HostRole::active && host.replaced_by.empty();
   }
 
-  void restart_unwatched(HostId host, const std::string& name) {
-    has_unwatched_ = true;
-    try {
-      restart("host", host, target_.schedule.config.hosts[host].ports.address);
-      print("upgraded",
-            name + ": restarted; it holds no replica, so nothing shows that it is back");
-    } catch (const UpgradeFailure& failure) {
-      print("skipped", fmt::format("{}, which holds no replica; give it {} before it starts again",
-                                   failure.what(), target_.controller.name));
+  // These follow the gateways, because a gateway of an earlier build does not probe them.
+  void upgrade_idle_hosts(const std::vector<HostId>& hosts) {
+    for (const HostId host : hosts) {
+      if (fetch_fleet(client_).hosts.at(host).is_absent()) {
+        ++step_;
+        skip(host);
+      } else {
+        has_idle_hosts_ = true;
+        upgrade_host(host);
+      }
+    }
+    for (const ArrayPart& part : parts_of(target_.schedule, idle_hosts_of(target_.schedule))) {
+      if (!lacks_probe_port(part, target_.schedule)) continue;
+      throw UpgradeFailure(
+          fmt::format("nothing shows whether {} is back, as it holds no replica, and the port "
+                      "below its first_port is "
+                      "another's; give it another first_port",
+                      part.name()));
     }
   }
 
   void upgrade_host(HostId host) {
     const std::string name = fmt::format("[{}/{}] host {}", ++step_, steps_, host);
-    if (is_unwatched(fetch_fleet(client_).hosts.at(host))) return restart_unwatched(host, name);
     const TrueTime began = os::true_now();
     const std::size_t stopped = stopped_turbines();
     show_step(fmt::format("draining host {}", host));
@@ -304,7 +323,7 @@ class RollingUpgrade {
     print("done",
           fmt::format(
               "every {}host{} runs {}, and {} of {} leaders are where the schedule wants them",
-              has_skipped_ ? "living " : "", has_unwatched_ ? " that holds a replica" : "",
+              has_skipped_ ? "living " : "", has_idle_hosts_ ? " that holds a replica" : "",
               target_.controller.name, as_planned, planned) +
               rollback_advice());
   }
@@ -361,7 +380,7 @@ class RollingUpgrade {
   std::size_t step_ = 0;
   std::size_t steps_ = 0;
   bool has_skipped_ = false;
-  bool has_unwatched_ = false;
+  bool has_idle_hosts_ = false;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 // A rolling upgrade moves a running array to another build, one machine at a time: drain a host,
-// restart it, wait until its replicas are reintegrated, undrain it. Gateways follow the hosts.
+// restart it, wait until its replicas are reintegrated, undrain it. Gateways follow the hosts,
+// and active hosts with no replica come last.
 //
 // The two builds serve side by side meanwhile, so the new one is checked for compatibility before
 // anything is stopped. core/wire/build.hpp has the rule.

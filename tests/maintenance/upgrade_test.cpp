@@ -110,7 +110,7 @@ class AnUpgrade : public testing::Test {
     polls_after_drain_ = polls;
     if (!thread_.joinable()) thread_ = std::jthread{[this] { io_.run(); }};
     const std::string restart = fmt::format(
-        "test $TIDAL_INDEX != {} && cd {} && touch host-$TIDAL_INDEX && cp now restarted",
+        "test $TIDAL_INDEX != {} && cd {} && touch $TIDAL_ROLE-$TIDAL_INDEX && cp now restarted",
         unreachable, folder_.path().string());
     return upgrade_array(
         target_, {.restart = restart, .folder = folder_.path(), .timeout = timeout, .json = true},
@@ -134,6 +134,10 @@ class AnUpgrade : public testing::Test {
   std::vector<HostFacts> idle_hosts;
   HostId unreachable = no_host;
   bool refuses_drains = false;
+
+  // Until it is restarted, such a gateway takes no idle host for lost.
+  bool has_old_gateway = false;
+  HostId dies_at_restart = no_host;
 
   // For a few polls after the host's restart a turbine rides through a stop. Then it is in this
   // state.
@@ -162,8 +166,13 @@ class AnUpgrade : public testing::Test {
     std::ofstream{folder_ / "now"}
         << fmt::format("drained {}, leading {}", host.drained, host.leading);
     std::vector<HostFacts> hosts = idle_hosts;
+    const bool is_old = has_old_gateway && !exists(folder_ / "gateway-0");
+    for (HostFacts& idle : hosts) {
+      idle.lost =
+          !is_old && (idle.lost || (idle.host == dies_at_restart && has_restarted(idle.host)));
+    }
     hosts.insert(hosts.begin(), host);
-    return to_json(Fleet{.gateway_build = target_.gateway,
+    return to_json(Fleet{.gateway_build = is_old ? BuildFacts{"old"} : target_.gateway,
                          .schedule = text_of(target_.schedule.fingerprint),
                          .cycle_us = 1000,
                          .builds = {{"old"}},
@@ -276,11 +285,26 @@ TEST_F(AnUpgrade, StopsAtASpareThatCannotBeRestarted) {
   EXPECT_FALSE(upgrade_while({}, 0));
 }
 
-TEST_F(AnUpgrade, GoesOnPastAnActiveHostWithNoReplicaThatCannotBeRestarted) {
+TEST_F(AnUpgrade, GoesOnPastAnActiveHostWithNoReplicaThatIsDead) {
+  has_old_gateway = true;
   unreachable = 1;
-  idle_hosts = {{.host = 1}, {.host = 2}};
+  idle_hosts = {{.host = 1, .lost = true}, {.host = 2}};
   EXPECT_TRUE(upgrade_while({}, 0));
   EXPECT_TRUE(has_restarted(2));
+}
+
+TEST_F(AnUpgrade, StopsAtALivingHostWithNoReplicaThatCannotBeRestarted) {
+  unreachable = 1;
+  idle_hosts = {{.host = 1}};
+  EXPECT_FALSE(upgrade_while({}, 0));
+}
+
+TEST_F(AnUpgrade, StopsAtAHostWithNoReplicaThatDoesNotComeBack) {
+  has_old_gateway = true;
+  dies_at_restart = 1;
+  idle_hosts = {{.host = 1}};
+  EXPECT_FALSE(upgrade_while({}, 0, 1s));
+  EXPECT_TRUE(has_restarted(1));
 }
 
 TEST_F(AnUpgrade, HaltsForAStopThatLatchesOnlyAfterTheFirstPoll) {

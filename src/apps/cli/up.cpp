@@ -18,8 +18,10 @@
 #include "os/system.hpp"
 #include "record/file_format.hpp"
 #include "record/run_info.hpp"
+#include "site/idle_hosts.hpp"
 #include "site/keys.hpp"
 #include "site/machines.hpp"
+#include "site/peer_probe.hpp"
 #include "site/secrets.hpp"
 #include "site/supervisor/supervisor.hpp"
 
@@ -253,6 +255,7 @@ class LiveConfig {
       : folder_(folder), schedule_(std::move(schedule)), names_(site.names) {
     write_private_file(folder / up_config_name, to_toml(site));
     record_retired(schedule_.config, os::true_now());
+    answer_for_idle_hosts();
   }
 
   [[nodiscard]] const Schedule& schedule() const { return schedule_; }
@@ -276,6 +279,7 @@ class LiveConfig {
       schedule_ = std::move(schedule);
       names_ = names;
       record_retired(next, began);
+      answer_for_idle_hosts();
       log_line(is_new_plan ? "The new plan is in force." : "The new names are in force.");
     } catch (const InputError& error) {
       log_line(fmt::format("Keeping the old plan: {}", error.what()));
@@ -287,11 +291,17 @@ class LiveConfig {
     for (const TurbineId turbine : config.retired_turbines) retired_.emplace(turbine, at);
   }
 
+  // Or the gateways would take them for lost.
+  void answer_for_idle_hosts() {
+    responder_.emplace(schedule_, idle_hosts_of(schedule_), Keyring{});
+  }
+
   fs::path folder_;
   fs::file_time_type written_;  // of the file as last read
   Schedule schedule_;
   SiteNames names_;
   std::map<TurbineId, TrueTime> retired_;
+  std::optional<ProbeResponder> responder_;
 };
 
 std::string status_counts(const gateway::Summary& summary) {

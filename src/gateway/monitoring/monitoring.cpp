@@ -18,6 +18,7 @@ Monitoring::Monitoring(Gateway& gateway, EventLoop& loop, Ledger& ledger,
       schedule_(setup.schedule),
       names_(setup.names),
       locks_(setup.locks),
+      is_running_(setup.is_running),
       cluster_(schedule_),
       alarms_(ledger, schedule_.config, names_),
       debouncer_(schedule_, alarms_.table()),
@@ -51,9 +52,9 @@ std::string Monitoring::cluster_json() const { return cluster_.json(snapshot(), 
 
 Snapshot Monitoring::snapshot() const {
   const LocalTime now = loop_.now();
-  Snapshot snapshot =
-      take_snapshot(gateway_.view(), schedule_, now, loop_.utc(),
-                    [&](Instance instance) { return gateway_.is_reachable(instance, now); });
+  Snapshot snapshot = take_snapshot(
+      gateway_.view(), schedule_, now, loop_.utc(),
+      [&](Instance instance) { return gateway_.is_reachable(instance, now); }, is_running_);
   snapshot.export_limit = gateway_.export_controller().status(gateway_.view(), now);
   return snapshot;
 }

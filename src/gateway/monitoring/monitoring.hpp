@@ -20,6 +20,7 @@ class Monitoring {
     const std::filesystem::path& folder;  // for history; if empty, that is kept in memory
     const SiteNames& names;
     const LockTable* locks = nullptr;
+    IsRunning is_running;
   };
 
   // The ledger holds the alarms, and tells which gateways are connected.
@@ -58,6 +59,7 @@ class Monitoring {
   const Schedule& schedule_;
   const SiteNames& names_;
   const LockTable* locks_;
+  IsRunning is_running_;
   bool is_webhook_failing_ = false;
   LocalTime snapshot_due_;
   Broadcast stream_;

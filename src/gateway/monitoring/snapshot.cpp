@@ -76,8 +76,12 @@ void count_spare(Snapshot& snapshot, HostId planned, HostId actual) {
 }
 
 // Of a host with no replicas. A spare runs its monitor, and any other host runs a candidate for
-// each of its planned replicas.
-HostHealth idle_state_of(HostId host, const Schedule& schedule, const IsReachable& is_reachable) {
+// each of its planned replicas. One that has none is probed.
+HostHealth idle_state_of(HostId host, const Schedule& schedule, const IsReachable& is_reachable,
+                         const IsRunning& is_running) {
+  if (const std::optional<bool> answers = is_running ? is_running(host) : std::nullopt) {
+    return *answers ? HostHealth::up : HostHealth::lost;
+  }
   const std::vector<NodeId> nodes =
       schedule.is_spare(host) ? std::vector{NodeId::monitor(host)} : schedule.replicas_on(host);
   if (nodes.empty()) return HostHealth::unknown;
@@ -87,8 +91,8 @@ HostHealth idle_state_of(HostId host, const Schedule& schedule, const IsReachabl
   return is_reporting ? HostHealth::up : HostHealth::lost;
 }
 
-void add_host_states(Snapshot& snapshot, const Schedule& schedule,
-                     const IsReachable& is_reachable) {
+void add_host_states(Snapshot& snapshot, const Schedule& schedule, const IsReachable& is_reachable,
+                     const IsRunning& is_running) {
   const bool is_cut_off =
       snapshot.summary.count(TurbineState::unheard) == snapshot.summary.turbines;
   for (std::size_t id = 0; id < snapshot.hosts.size(); ++id) {
@@ -96,7 +100,7 @@ void add_host_states(Snapshot& snapshot, const Schedule& schedule,
     if (!host.replicas.empty()) {
       host.state = state_of(host);
     } else if (!is_cut_off) {
-      host.state = idle_state_of(static_cast<HostId>(id), schedule, is_reachable);
+      host.state = idle_state_of(static_cast<HostId>(id), schedule, is_reachable, is_running);
     }
   }
 }
@@ -155,7 +159,7 @@ Json host_json(std::size_t index, const HostConfig& config, const HostSnapshot& 
 }  // namespace
 
 Snapshot take_snapshot(const ArrayView& array, const Schedule& schedule, LocalTime now, UtcTime utc,
-                       const IsReachable& is_reachable) {
+                       const IsReachable& is_reachable, const IsRunning& is_running) {
   Snapshot snapshot{array.clocks(now, utc), array.summary(now)};
   for (const HostConfig& host : schedule.config.hosts)
     snapshot.hosts.push_back({.role = host.role});
@@ -180,7 +184,7 @@ Snapshot take_snapshot(const ArrayView& array, const Schedule& schedule, LocalTi
       if (turbine.healthy[index]) snapshot.healthy_builds.insert(reports[index]->build);
     }
   }
-  add_host_states(snapshot, schedule, is_reachable);
+  add_host_states(snapshot, schedule, is_reachable, is_running);
   add_mean_flow(snapshot);
   return snapshot;
 }

@@ -68,9 +68,13 @@ struct Snapshot {
 // As Gateway::is_reachable.
 using IsReachable = std::function<bool(Instance)>;
 
+// As IdleHostProber::is_running. If it is empty, no host is probed.
+using IsRunning = std::function<std::optional<bool>(HostId)>;
+
 Snapshot take_snapshot(
     const ArrayView& array, const Schedule& schedule, LocalTime now, UtcTime utc,
-    const IsReachable& is_reachable = [](Instance) { return false; });
+    const IsReachable& is_reachable = [](Instance) { return false; },
+    const IsRunning& is_running = {});
 
 // The gateways, as one of them sees them.
 struct GatewayStates {

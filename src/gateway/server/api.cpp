@@ -44,8 +44,9 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
       locks_(loop, ledgers_.accounts(), credentials_),
-      monitoring_(gateway, loop, ledgers_.accounts(),
-                  {setup_.index, setup_.schedule, setup_.folder, setup_.names, &locks_}),
+      monitoring_(
+          gateway, loop, ledgers_.accounts(),
+          {setup_.index, setup_.schedule, setup_.folder, setup_.names, &locks_, setup_.is_running}),
       calls_(loop),
       energy_(gateway.view(), loop, setup_.folder),
       backfill_(energy_, loop, setup_.transport, setup_.index, setup_.schedule.gateways.size()),

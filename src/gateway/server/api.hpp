@@ -31,6 +31,7 @@ struct ApiSetup {
   HashCost hash_cost = HashCost::full;
   SiteNames names;
   WebhookTransport post;  // if empty, the webhook sends nothing
+  IsRunning is_running;
 };
 
 class Api {

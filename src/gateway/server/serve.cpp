@@ -17,6 +17,7 @@
 #include "os/system.hpp"
 #include "os/this_build.hpp"
 #include "record/records.hpp"
+#include "site/idle_hosts.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -45,10 +46,12 @@ class GatewayServer : public EventLoop {
             incarnation_,
             os::these_formats(context.lab() != nullptr ? &context.lab()->controls({self_})
                                                        : nullptr)),
+        prober_(args.schedule.gateways.at(args.index), gateway_.view().stale_after()),
         api_(gateway_, *this,
              {args.index, args.schedule, args.token, args.data_folder, context.demo(),
               std::bind_front(&GatewayServer::ask_gateway, this), HashCost::full, args.names,
-              std::bind_front(&GatewayServer::post_webhook, this)}),
+              std::bind_front(&GatewayServer::post_webhook, this),
+              [this](HostId host) { return prober_.is_running(host, os::true_now()); }}),
         transport_(io_, args.schedule.gateways, args.index, args.token,
                    std::bind_front(&Api::answer_gateway, &api_)),
         server_(
@@ -60,6 +63,7 @@ class GatewayServer : public EventLoop {
             },
             {}, args.certificate) {
     serve_modbus(args.schedule.config.gateways.at(args.index).modbus);
+    probe_idle_hosts(args.schedule);
   }
 
   // An exception that gets here comes from a library's handler for one connection, which ends with
@@ -116,7 +120,13 @@ class GatewayServer : public EventLoop {
     }
   }
 
+  // A drill's hosts answer no probes.
+  void probe_idle_hosts(const Schedule& schedule) {
+    if (context_.lab() == nullptr) prober_.follow(schedule, os::true_now());
+  }
+
   void follow(os::GatewayArgs args) {
+    probe_idle_hosts(args.schedule);
     gateway_.relink(gateway_node_config_of(args.index, args.schedule, std::move(args.peers),
                                            os::installed_laws()));
     api_.follow(std::move(args.schedule), std::move(args.names));
@@ -125,6 +135,7 @@ class GatewayServer : public EventLoop {
   void poll() noexcept {  // NOLINT(bugprone-exception-escape): see `run`
     if (context_.has_new_args()) follow(context_.args<os::GatewayArgs>());
     read_port();
+    prober_.poll(inbox_, os::true_now());
     if (os::true_now() >= totals_recorded_ + totals_period) record_totals();
     if (os::termination_requested()) shut_down();
     const LocalTime wake = advance();
@@ -183,6 +194,7 @@ class GatewayServer : public EventLoop {
   os::Port port_;
   os::Inbox inbox_;
   Gateway gateway_;
+  IdleHostProber prober_;
   Api api_;
   TlsTransport transport_;
   HttpServer server_;

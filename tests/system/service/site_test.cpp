@@ -19,6 +19,7 @@
 #include "core/schedule/stage.hpp"
 #include "os/clocks.hpp"
 #include "os/sockets.hpp"
+#include "site/idle_hosts.hpp"
 #include "site/init.hpp"
 #include "site/keys.hpp"
 #include "site/machines.hpp"
@@ -375,6 +376,32 @@ TEST(PeerProbe, TellsOtherKeysFromAnotherPlanAndTakesOneThatIsAStepAway) {
   for (const ArrayConfig& neighbour : {first, finished}) {
     EXPECT_EQ(statuses_between(begun, keys, neighbour, keys), std::set{agrees});
     EXPECT_EQ(statuses_between(neighbour, keys, begun, keys), std::set{agrees});
+  }
+}
+
+class SiteWithAnIdleHost : public Site {
+ protected:
+  SiteWithAnIdleHost() : Site(loopback_config(1, 4, 0, 1)) {}
+};
+
+TEST_F(SiteWithAnIdleHost, TheGatewaySeesItStopAndComeBack) {
+  const HostId idle = idle_hosts_of(plan(config_)).hosts.at(0);
+  for (HostId index = 0; index < 4; ++index) {
+    if (index != idle) machines_.emplace_back(host(index));
+  }
+  machines_.emplace_back(run(folder_of(config_.gateways[0].ports), "--gateway", 0));
+  machines_.emplace_back(run(folder_of(config_.plants[0].ports), "--plant", 0));
+  ASSERT_TRUE(becomes_healthy(access()));
+  const auto becomes = [&](const char* state) {
+    return eventually([&] {
+      const std::string cluster = gateway::Client{access()}.get("/api/v1/cluster").body;
+      return nlohmann::json::parse(cluster).at("hosts").at(idle).at("state") == state;
+    });
+  };
+  for (int start = 0; start < 2; ++start) {
+    ASSERT_TRUE(becomes("lost"));
+    const RunningTidal running{host(idle)};
+    ASSERT_TRUE(becomes("up"));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "record/record_reader.hpp"
@@ -113,6 +114,16 @@ TEST(Up, ASavedSetpointSurvivesTheKillingOfEverythingAndCyclesGoOn) {
   ASSERT_FALSE(steps.empty());
   EXPECT_GT(steps.front().cycle, result.turbines[0].start);
   for (const Stepped& step : steps) ASSERT_EQ(step.setpoints.power_limit_w, limit_w);
+}
+
+TEST(Up, AHostWithNoReplicaIsNotTakenForLost) {
+  const ScratchFolder folder;
+  const RunningTidal array{up_command(folder.path(), {"--turbines", "1", "--hosts", "4"})};
+  gateway::Client client{wait_for_access(folder.path())};
+  EXPECT_TRUE(eventually([&] {
+    const auto hosts = nlohmann::json::parse(client.get("/api/v1/cluster").body).at("hosts");
+    return std::ranges::all_of(hosts, [](const auto& host) { return host.at("state") == "up"; });
+  }));
 }
 
 TEST(Up, LetsClientsInThoughOneUnitIsBlocked) {

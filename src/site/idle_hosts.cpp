@@ -1,0 +1,63 @@
+#include "site/idle_hosts.hpp"
+
+#include "site/peer_probe.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr int probes_per_lifetime = 8;
+
+}  // namespace
+
+Share idle_hosts_of(const Schedule& schedule) {
+  Share idle{schedule.config.hosts_that_are(HostRole::active)};
+  std::erase_if(idle.hosts, [&](HostId host) { return !schedule.replicas_on(host).empty(); });
+  return idle;
+}
+
+void IdleHostProber::follow(const Schedule& schedule, TrueTime now) {
+  const std::map<HostId, ProbedHost> before = std::exchange(hosts_, {});
+  for (const ArrayPart& part : parts_of(schedule, idle_hosts_of(schedule))) {
+    if (lacks_probe_port(part, schedule)) continue;
+    const auto known = before.find(part.number);
+    hosts_[part.number] = known != before.end() && known->second.address == part.probe_address
+                              ? known->second
+                              : ProbedHost{part.probe_address, os::random_bits(), now};
+  }
+  if (hosts_.empty()) socket_.reset();
+}
+
+void IdleHostProber::poll(os::Inbox& inbox, TrueTime now) {
+  if (socket_) {
+    for (const os::ReceivedDatagram& arrival : socket_->receive(inbox)) receive(arrival);
+  }
+  if (hosts_.empty() || now < next_probes_) return;
+  next_probes_ = now + lifetime_ / probes_per_lifetime;
+  try {
+    if (!socket_) socket_.emplace(Address{own_ip_, 0});
+  } catch (const InputError&) {
+    return;  // as if the probes were lost
+  }
+  for (const auto& [number, host] : hosts_) {
+    const ProbeRequest request{.nonce = Nonce{host.nonce}, .reply_to = socket_->address()};
+    socket_->send(host.address, Encoded{Signed<ProbeRequest>{request}}.bytes());
+  }
+}
+
+void IdleHostProber::receive(const os::ReceivedDatagram& arrival) {
+  const auto reply = decode<Signed<ProbeReply>>(arrival.bytes);
+  if (!reply || reply->body.kind == ProbeKind::request) return;
+  for (auto& [number, host] : hosts_) {
+    if (reply->body.nonce == Nonce{host.nonce}) host.answered = arrival.at;
+  }
+}
+
+std::optional<bool> IdleHostProber::is_running(HostId host, TrueTime now) const {
+  const auto found = hosts_.find(host);
+  if (found == hosts_.end()) return std::nullopt;
+  const ProbedHost& probed = found->second;
+  if (now - probed.answered.value_or(probed.since) >= lifetime_) return false;
+  return probed.answered ? std::optional{true} : std::nullopt;
+}
+
+}  // namespace tidal
