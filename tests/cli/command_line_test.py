@@ -9,6 +9,7 @@ import pty
 import re
 import select
 import shlex
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -433,6 +434,43 @@ class ChoiceOfGateway(InAFolder):
     def test_one_that_is_cut_off_does_not_win_by_answering_sooner(self):
         gateways = self.gateway("cut off", [0, 1]) + self.gateway("informed", [], read_takes_s=0.1)
         self.assertEqual(self.answer_to("export-limit" + gateways)["order"], "informed")
+
+
+class BridgePackages(InAFolder):
+    def setUp(self):
+        """A copy of the program, whose `node` does nothing and whose `npm` counts its runs."""
+        super().setUp()
+        shutil.copy(TIDAL, self.folder)
+        (self.folder / "opcua/node_modules").mkdir(parents=True)
+        install = "echo >>../installs; sleep 0.3; cp package-lock.json node_modules/.package-lock.json"
+        for name, steps in ("node", ""), ("npm", install):
+            (self.folder / name).write_text(f"#!/bin/sh\n{steps}\n")
+            (self.folder / name).chmod(0o755)
+        self.environment |= {"PATH": f"{self.folder}:/usr/bin:/bin", "TIDAL_TOKEN": "secret"}
+        self.list_in("package-lock.json", "2.0", {"": {}, "node_modules/mac": {"optional": True}})
+
+    def list_in(self, file, version, others):
+        packages = {"node_modules/stack": {"version": version}} | others
+        (self.folder / "opcua" / file).write_text(json.dumps({"packages": packages}))
+
+    def installs_for(self, bridges):
+        (self.folder / "installs").write_text("")
+        starts = "./tidal opcua --gateway http://127.0.0.1:1 --state state || echo failed & " * bridges
+        done = self.run_here(["sh", "-c", starts + "wait"])
+        self.assertEqual(done.stdout, "", done.stderr)
+        return len((self.folder / "installs").read_text())
+
+    def test_are_kept_whatever_their_date(self):
+        self.list_in("node_modules/.package-lock.json", "2.0", {})
+        os.utime(self.folder / "opcua/node_modules/.package-lock.json", (0, 0))
+        self.assertEqual(self.installs_for(bridges=1), 0)
+
+    def test_of_another_version_are_replaced(self):
+        self.list_in("node_modules/.package-lock.json", "1.0", {})
+        self.assertEqual(self.installs_for(bridges=1), 1)
+
+    def test_are_installed_once_for_bridges_that_start_together(self):
+        self.assertEqual(self.installs_for(bridges=2), 1)
 
 
 class Terminal(InAFolder):

@@ -21,7 +21,7 @@ async def bridge(t):
         while line := await client.stdout.readline():
             if line.startswith(b"answer "):
                 return json.loads(line[7:])
-        raise CannotSetUp("the OPC UA client has ended")
+        raise CannotSetUp("the OPC UA client has ended: " + (folder / "client.txt").read_text()[-2000:])
 
     async def is_listening():
         with contextlib.suppress(OSError):
@@ -32,7 +32,8 @@ async def bridge(t):
     state = ["--state", folder / "bridge"]
     await t.user("oli", "operator")
     server = await asyncio.create_subprocess_exec(lab.TIDAL, "opcua", "--dir", t.site.site, *state, stdout=DEVNULL, stderr=DEVNULL, start_new_session=True)
-    client = await asyncio.create_subprocess_exec("node", Path(__file__).with_name("opcua_client.mjs"), folder, "opc.tcp://127.0.0.1:4840", stdin=PIPE, stdout=PIPE, stderr=DEVNULL)
+    client = await asyncio.create_subprocess_exec("node", Path(__file__).with_name("opcua_client.mjs"), folder, "opc.tcp://127.0.0.1:4840", stdin=PIPE, stdout=PIPE,
+                                                  stderr=open(folder / "client.txt", "w"))
     try:
         await lab.need(is_listening, "the bridge", 90)
         t.demand(await ask("login", "oli", PASSWORD) != "Good", "a client that is not trusted gets a session")

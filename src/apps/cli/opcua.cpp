@@ -1,10 +1,14 @@
 // `tidal opcua`: starts the OPC UA bridge, and keeps its list of trusted clients. The bridge is a
 // program for Node.js, in the folder `opcua` beside this one. This checks the flags, installs what
 // the bridge lacks, and becomes it.
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <fstream>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -26,14 +30,33 @@ struct BridgeFlags {
   std::string client;
 };
 
+// By their paths. A file that is missing or damaged lists none.
+nlohmann::json packages_in(const std::filesystem::path& lock_file) {
+  const auto all = nlohmann::json::parse(std::ifstream{lock_file}, nullptr, false);
+  return all.contains("packages") ? all["packages"] : nlohmann::json::object();
+}
+
+// Not by the files' dates, which any copy changes. npm begins by deleting all that is installed,
+// from under a bridge that runs, and may then find no registry.
+bool has_its_packages(const std::filesystem::path& bridge) {
+  const nlohmann::json wanted = packages_in(bridge / "package-lock.json");
+  const nlohmann::json installed = packages_in(bridge / "node_modules/.package-lock.json");
+  const auto items = wanted.items();
+  return std::all_of(items.begin(), items.end(), [&](const auto& item) {
+    const nlohmann::json& package = item.value();
+    if (item.key().empty() || package.contains("dev") || package.contains("optional")) return true;
+    return installed.contains(item.key()) &&
+           installed[item.key()].value("version", "") == package.value("version", "");
+  });
+}
+
 // NOLINTBEGIN(concurrency-mt-unsafe,cert-env33-c): no other thread runs, and the commands are fixed
 
 // The Debian package has the bridge as one file, with no packages to install.
 void install_bridge_packages(const std::filesystem::path& bridge) {
-  const std::filesystem::path wanted = bridge / "package-lock.json";
-  const std::filesystem::path installed = bridge / "node_modules/.package-lock.json";
-  if (!exists(wanted)) return;
-  if (exists(installed) && last_write_time(installed) >= last_write_time(wanted)) return;
+  const os::Descriptor folder{::open(bridge.c_str(), O_RDONLY | O_CLOEXEC)};
+  ::flock(folder.number(), LOCK_EX);  // another bridge may be installing them
+  if (has_its_packages(bridge)) return;
   os::warn("installing the OPC UA bridge's packages with npm, which is needed only once");
   ::setenv("TIDAL_BRIDGE", bridge.c_str(), 1);
   if (std::system(R"(cd "$TIDAL_BRIDGE" && npm ci --prefer-offline --loglevel=error >&2)") != 0) {
