@@ -29,17 +29,22 @@ export const selectAll = () => select(upTo(turbineCount.value));
 /** Caps Lock changes nothing: "Shift+S" needs the Shift key itself. */
 export const shortcutOf = (event: KeyboardEvent) => (event.altKey ? "Alt+" : "") + keysOf(event);
 
+const isLetter = (key: string) => /^[a-z]$/i.test(key);
+
+/** On a Mac, Alt makes another character of a letter, so only the key's place tells which it was. */
+const keyOf = ({ key, code, altKey }: KeyboardEvent) =>
+  altKey && !isLetter(key) && code.startsWith("Key") ? code.slice("Key".length) : key;
+
 function keysOf(event: KeyboardEvent): string {
-  const isLetter = /^[a-z]$/i.test(event.key);
-  if (event.ctrlKey || event.metaKey)
-    return `Ctrl+${isLetter ? event.key.toUpperCase() : event.key}`;
-  if (!isLetter) return event.key;
-  return event.shiftKey ? `Shift+${event.key.toUpperCase()}` : event.key.toLowerCase();
+  const key = keyOf(event);
+  if (event.ctrlKey || event.metaKey) return `Ctrl+${isLetter(key) ? key.toUpperCase() : key}`;
+  if (!isLetter(key)) return key;
+  return event.shiftKey ? `Shift+${key.toUpperCase()}` : key.toLowerCase();
 }
 
 /** Letters mean nothing in a field for numbers, so there they are still shortcuts. */
 function isTyping({ key, target }: KeyboardEvent): boolean {
-  const fields = /^[a-z]$/i.test(key)
+  const fields = isLetter(key)
     ? "input:not([type=number]), select, textarea"
     : "input, select, textarea";
   return key !== "Escape" && (target as Element).matches(fields);

@@ -111,6 +111,14 @@ describe("at a healthy array", () => {
     }
   });
 
+  it("stops by Alt+Shift+S on a Mac, where those keys would type another letter", async () => {
+    const page = await loggedInPage("olga", "turbine/3");
+    await button(page, "Lock").click();
+    const keys = { key: "Í", code: "KeyS", altKey: true, shiftKey: true };
+    await page.getByLabel("Reason").dispatchEvent("keydown", keys);
+    await eventually("the stop", async () => (await statusOf(3)).run === false);
+  });
+
   it("widens a selection only by a drag that began in the grid", async () => {
     const page = await loggedInPage("olga");
     async function drag(from: Locator, to: Locator) {
