@@ -99,6 +99,17 @@ describe("on a shift", () => {
     await page.getByRole("cell", { name: "Handed over" }).waitFor();
   });
 
+  it("says that the logbook and the trail may lack what a silent gateway has", async () => {
+    const page = await loggedInPage("olga", "logbook");
+    array.signal("STOP", "gateway 1");
+    for (const list of ["logbook", "audit"]) {
+      await page.goto(`${array.gateways[0]}/#/${list}`);
+      const shown = panel(page, list === "audit" ? "Audit trail" : "Logbook");
+      await shown.getByText("May lack entries made at gateway 1").waitFor();
+      assert.match((await array.tidal(list)).stdout, /may lack entries made at gateway 1/);
+    }
+  });
+
   it("sounds for each new alarm until it is silenced or acknowledged", async () => {
     const page = await loggedInPage("olga", "alarms", listen);
     await stopSafely(0);

@@ -55,6 +55,31 @@ TEST_F(TheLogbook, ShowsACallThatWentToBothGatewaysOnceAndPagesThroughTheRest) {
   EXPECT_THAT(texts(1, "before=" + page["entries"][1].value("id", "")), ElementsAre("Once"));
 }
 
+TEST_F(TheLogbook, AndTheTrailAreNeverShownAsCompleteWhileTheyLackAnothersEntry) {
+  cut(0, 1);
+  pass(2s);
+  call(1, "POST", "logbook", {{"text", "Divers are down"}});
+  const auto is_complete = [&](const char* path) {
+    const Answered list = call(0, "GET", path);
+    if (list.status != 200) return false;
+    if (!list.body.contains("may_lack_entries_of")) {
+      EXPECT_THAT(list.body["entries"], SizeIs(1)) << path;
+      return true;
+    }
+    EXPECT_EQ(list.body["may_lack_entries_of"], Json::array({1}));
+    return false;
+  };
+  const char* const in_trail = "audit?action=logbook.write";
+  for (const char* path : {"logbook", in_trail}) {
+    EXPECT_EQ(call(0, "GET", path).status, 200);
+    EXPECT_FALSE(is_complete(path));
+  }
+  heal();
+  for (const char* path : {"logbook", in_trail}) {
+    EXPECT_TRUE(until([&] { return is_complete(path); }));
+  }
+}
+
 TEST_F(TheLogbook, RefusesBadEntriesAndKeepsNone) {
   for (const Json& body : {Json{{"text", " \n"}}, Json{{"text", 7}}, Json{{"turbine", 0}},
                            Json{{"text", std::string(2'001, 'x')}}, Json{{"text", "a\x1b[2J"}},

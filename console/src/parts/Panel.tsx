@@ -32,10 +32,15 @@ interface Props {
   children: ComponentChildren;
 }
 
+function noteOnGaps({ may_lack_entries_of: gateways }: { may_lack_entries_of?: number[] }) {
+  return gateways && `May lack entries made at gateway ${gateways.join(", ")}`;
+}
+
 export function Panel({ title, class: kind = "", tools, source, children }: Props) {
-  const warning = source?.value ? source.stale && "Stale" : source?.failure;
+  const isStale = source?.value ? source.stale : source?.failure;
+  const warning = source?.value ? (isStale ? "Stale" : noteOnGaps(source.value)) : source?.failure;
   return (
-    <section class={`panel ${kind} ${warning ? "stale" : ""}`} aria-label={title}>
+    <section class={`panel ${kind} ${isStale ? "stale" : ""}`} aria-label={title}>
       <header>
         <h2>{title}</h2>
         {warning && (

@@ -330,7 +330,7 @@ std::string audit_page(std::string_view json) {
   if (answer.contains("next")) {
     page += fmt::format("For more, add --before {}\n", answer.value("next", ""));
   }
-  return page.empty() ? "Nothing in the trail fits.\n" : page;
+  return (page.empty() ? "Nothing in the trail fits.\n" : page) + note_on_gaps(answer);
 }
 
 void add_audit_command(CLI::App& app) {

@@ -41,7 +41,7 @@ std::string logbook_page(std::string_view json, const SiteNames& names) {
   std::string text;
   for (const Json& entry : list.at("entries")) text.insert(0, logbook_lines(entry, names));
   if (list.at("more") == true) text.insert(0, "There are older entries; raise --limit.\n");
-  return text.empty() ? "No entries.\n" : text;
+  return (text.empty() ? "No entries.\n" : text) + note_on_gaps(list);
 }
 
 std::string logbook_entry_page(std::string_view json, const SiteNames& names) {

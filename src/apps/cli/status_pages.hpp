@@ -49,6 +49,14 @@ inline std::string scaled(const nlohmann::json& object, const char* field, doubl
   return fmt::format("{:.{}f}", object.at(field).get<double>() / per_unit, decimals);
 }
 
+// For the end of the audit trail or the logbook. Empty if the gateway has every other's entries.
+inline std::string note_on_gaps(const nlohmann::json& list) {
+  const auto gateways = list.value("may_lack_entries_of", std::vector<int>{});
+  if (gateways.empty()) return {};
+  return fmt::format("This may lack entries made at gateway {}, which is out of touch.\n",
+                     fmt::join(gateways, ", "));
+}
+
 inline std::string utc_text(std::int64_t utc_ms) {
   return fmt::format("{:%F %T}", fmt::gmtime(std::time_t{utc_ms / 1000}));
 }

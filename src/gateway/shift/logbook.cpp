@@ -89,7 +89,8 @@ void LogbookRoutes::get_entries(const Call& call) const {
     has_more = found.size() == limit;
     if (!has_more) found.push_back(describe(stamp));
   }
-  call.respond(json_response(Json{{"entries", found}, {"more", has_more}}.dump()));
+  const Json list = ledger_.with_gaps_named({{"entries", found}, {"more", has_more}});
+  call.respond(json_response(list.dump()));
 }
 
 void LogbookRoutes::post_entry(const Call& call) {

@@ -235,6 +235,14 @@ bool Ledger::is_in_touch(std::uint16_t gateway) const {
   return peer == peers_.end() || (is_connected(gateway) && !peer->progress().is_unread);
 }
 
+nlohmann::json Ledger::with_gaps_named(nlohmann::json list) const {
+  for (const LedgerPeer& peer : peers_) {
+    if (is_in_touch(peer.gateway()) && !peer.may_bring_more()) continue;
+    list["may_lack_entries_of"].push_back(peer.gateway());
+  }
+  return list;
+}
+
 bool Ledger::is_connected(std::uint16_t gateway) const {
   return std::ranges::none_of(peers_, [&](const LedgerPeer& peer) {
     return peer.gateway() == gateway && !(peer.is_connected() && status_.is_ready());

@@ -104,6 +104,10 @@ class Ledger {
   // It is connected, and has read its file.
   [[nodiscard]] bool is_in_touch(std::uint16_t gateway) const;
 
+  // Either of two gateways must answer alone, so a list of entries says whose it may lack. Adds
+  // "may_lack_entries_of", if there is any gateway that this one is not keeping up with.
+  [[nodiscard]] nlohmann::json with_gaps_named(nlohmann::json list) const;
+
   // Whether another gateway may have an entry that this one has written since then.
   [[nodiscard]] bool has_sent_entries_since(LocalTime time) const;
 

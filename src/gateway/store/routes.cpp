@@ -180,9 +180,11 @@ void LedgerRoutes::trust_disk(const Call& call) {
 }
 
 void LedgerRoutes::get_audit(const Call& call) {
-  answer_from_file(ledgers_.audit(), call, [query = query_in(call)](LedgerFile& file) {
+  const Json gaps = ledgers_.audit().with_gaps_named(Json::object());
+  answer_from_file(ledgers_.audit(), call, [query = query_in(call), gaps](LedgerFile& file) {
     AuditPage page = search_trail(file, query);
-    Json answer{{"entries", std::move(page.entries)}};
+    Json answer = gaps;
+    answer["entries"] = std::move(page.entries);
     if (const auto& next = page.next) {
       answer["next"] = fmt::format("{}.{}", next->tick, next->log);
     }
