@@ -21,6 +21,7 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[2]
 TIDAL = Path(os.environ.get("TIDAL_BINARY_DIR", SOURCE / "build")) / "tidal"
+FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 CALM = "name = 'calm'\nduration_s = 1\narray = { turbines = 1, hosts = 3 }"
 NEW_SITE = "init site --turbines 4 --hosts 10.0.1.1 10.0.1.2 10.0.1.3 --plants 10.0.9.1"
 NAMES = '\n[names]\nturbines = ["east-1", "east-2", "west-1"]\nhosts = ["pier", "quay"]\n'
@@ -391,15 +392,34 @@ class Backups(InAFolder):
 
 
 class ChoiceOfGateway(InAFolder):
+    def setUp(self):
+        """The command's clock stands still, so that no stall of the machine ends its patience."""
+        super().setUp()
+        self.assertIsNotNone(FAKETIME, "this needs libfaketime")
+        self.set_clock(0)
+        self.environment |= {
+            "LD_PRELOAD": str(FAKETIME),
+            "FAKETIME_TIMESTAMP_FILE": str(self.folder / "clock"),
+            "FAKETIME_NO_CACHE": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "0",
+            "ASAN_OPTIONS": "verify_asan_link_order=0",
+        }
+
+    def set_clock(self, seconds):
+        (self.folder / "draft").write_text(f"2027-01-01 00:00:{seconds:06.3f}\n")
+        (self.folder / "draft").replace(self.folder / "clock")
+
     def gateway(self, name, unheard, read_takes_s=0):
         """The option for a gateway that hears all but these turbines, and knows an order `name`."""
         self.environment["TIDAL_TOKEN"] = "secret"
         shown = {"cycle_us": 10_000, "cycles": [7, 7], "unheard": unheard}
         shown |= {"order": name, "rated_w": 10**6}
+        set_clock = self.set_clock
 
         class Gateway(BaseHTTPRequestHandler):
             def do_GET(self):
-                if self.path == "/api/v1/export-limit":
+                if self.path == "/api/v1/export-limit" and read_takes_s:
+                    set_clock(read_takes_s)
                     time.sleep(read_takes_s)
                 self.answer(shown)
 
