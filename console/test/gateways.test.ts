@@ -36,6 +36,17 @@ describe("when gateways fail", () => {
     });
   }
 
+  it("moves from a gateway that hears fewer turbines than the other", async () => {
+    const page = await loggedInPage("olga", "turbine/0");
+    await liveFrom(page, array.gateways[0]!);
+    await page.route(`${array.gateways[0]}/api/v1/cycles`, async (route) => {
+      const json = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...json, unheard: [0, 1] } });
+    });
+    await liveFrom(page, array.gateways[1]!);
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
   it("sends a lock and a stop with eight tabs open, and keeps them all live", async () => {
     const page = await loggedInPage("olga", "turbine/4");
     const tabs = [page];

@@ -19,4 +19,4 @@ inert.
 
 **Attacked:** In a real browser Alt+Shift+S stopped the turbine from the Lock and Go-to dialogs, as did the Lock dialog's own
 button. A key event made to look like a Mac's, where that combination types another letter, stopped nothing; no real Mac was
-tried.
+tried ([NEW-155](new-155.md)).

@@ -11,6 +11,6 @@ has ever been set is then a conflict, as P3 says. But the simulated operator's r
 
 **Fix:** The record of a conflict names no generation if the request went through such a gateway.
 
-**Test:** `tests/bugs/sim/repro/older_gateway_names_no_generation.sh`. It has no other.
+**Test:** `AnOlderGateway.PassesOnNoGenerationAndNoneIsRecorded`, and `tests/bugs/sim/repro/older_gateway_names_no_generation.sh`.
 
 **Cost:** none

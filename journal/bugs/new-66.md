@@ -12,7 +12,8 @@
 **Fix:** `Locked` is Bad while the setpoints are left out, or while a turbine with no known lock awaits its
 locks. The frame lists those, and also the locks that only the ledger has, as the status does.
 
-**Test:** `opcua/test/orders.test.js`, `EveryScreen.TellsWhichTurbinesAwaitTheirLocks`.
+**Test:** `opcua/test/orders.test.js`, `EveryScreen.TellsWhichTurbinesAwaitTheirLocks` and
+`MaintenanceLocks.ThatOnlyTheLedgerHasAreInTheStream`.
 
 **Cost:** none
 

@@ -12,8 +12,8 @@
 **Fix:** Each asks its gateway now and then which units it does not hear. If there are any, it asks the
 others, and moves to one that hears more.
 
-**Test:** `opcua/test/orders.test.js`, `console/test/informed.test.ts`. The console's move was not tried with
-a real cut.
+**Test:** `opcua/test/orders.test.js`, `console/test/informed.test.ts`, and "moves from a gateway that hears fewer
+turbines…" in `console/test/gateways.test.ts`. The console's move was not tried with a real cut.
 
 **Cost:** One more call a second from the bridge, and one in two seconds from the console. Writes in the first
 second or two of a cut are still unknown.

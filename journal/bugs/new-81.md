@@ -11,7 +11,8 @@
 **Fix:** They are now in the order that g++ took, so its seeds are unchanged. Both compilers draw the same scenarios for seeds 1
 to 8,000.
 
-**Test:** `scripts/compare-builds`, and `tests/bugs/sim/repro/seed_differs_between_compilers.sh`. Both need a second build.
+**Test:** `Determinism.TheOrderOfDrawsDoesNotDependOnTheCompiler`. Also `scripts/compare-builds` and
+`tests/bugs/sim/repro/seed_differs_between_compilers.sh`, which need a second build.
 
 **Cost:** none
 

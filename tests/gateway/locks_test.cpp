@@ -1300,6 +1300,15 @@ TEST_F(MaintenanceLocks, ThatAreLostAreListedOnceAGatewayHasCaughtUp) {
   EXPECT_EQ(locks(0)[0]["reason"], "divers");
 }
 
+TEST_F(MaintenanceLocks, ThatOnlyTheLedgerHasAreInTheStream) {
+  lock(olga, "divers");
+  cold_start_from({1000}, {});
+  const auto stream = call(0, "GET", "stream").response.events;
+  ASSERT_TRUE(until([&] { return stream->unsent != nullptr; }));
+  const Json frame = Json::parse(stream->unsent->substr(stream->unsent->find('{')));
+  EXPECT_EQ(frame["locked"], Json({1}));
+}
+
 TEST_F(MaintenanceLocks, AreNotSaidToBeNoneWhereTheGatewayCannotTell) {
   const auto silence = [&](TurbineId turbine) {
     machines[0].array.for_unit(turbine, [](ScriptedArray::Replica& it) { it.reports = false; });

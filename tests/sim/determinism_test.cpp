@@ -33,6 +33,17 @@ TEST(Determinism, AnotherSeedGivesOtherRecords) {
   EXPECT_NE(hash_of_records(scenario), first);
 }
 
+// Each build is held to these numbers, and `make test` has one by each compiler. A compiler chooses
+// the order of two draws in one expression, which once decided when the plant was killed here.
+TEST(Determinism, TheOrderOfDrawsDoesNotDependOnTheCompiler) {
+  ScenarioRng rng{1};
+  Duration sum{};
+  for (const ScenarioEvent& event : with_disks_older_than_locks({}, rng, 100s).events) {
+    sum += event.at;
+  }
+  EXPECT_EQ(sum / 1us, 8'648'993'273);
+}
+
 using DrawnScenario = testing::TestWithParam<int>;
 
 TEST_P(DrawnScenario, ReplaysExactlyFromItsFile) {

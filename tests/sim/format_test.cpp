@@ -54,6 +54,28 @@ TEST(Restarts, AreCountedAcrossTheRaiseAndOutliveAColdStart) {
   EXPECT_EQ(count(run, EventKind::admitted), 6);
 }
 
+// Gateway 1 stays on the older build, whose requests name no generation. After the raise the unit
+// refuses those for any value that has been set, and the record must show that it was right to.
+TEST(AnOlderGateway, PassesOnNoGenerationAndNoneIsRecorded) {
+  Scenario scenario = scenario_with(R"(
+      {at_s = 0.5, do = "install", target = ["host:all", "gateway:0"]},
+      {at_s = 0.5, do = "kill", target = ["host:0", "gateway:0"], for_ms = 100},
+      {at_s = 1.5, do = "kill", target = "host:1", for_ms = 100},
+      {at_s = 2.5, do = "kill", target = "host:2", for_ms = 100},
+      {at_s = 4, do = "raise_format"})",
+                                    {.duration_s = 9});
+  scenario.array.older_build = true;
+  scenario.operators.variety = 1;
+  const auto run = play(scenario);
+  const UnitEvidence& unit = run.evidence.units.at(0);
+  ASSERT_EQ(formats_of(unit).back(), newest_format);
+  const auto names_none = [&](const Recorded<Requested>& it) {
+    return it.at > unit.configurations.back().at && it.conflict &&
+           it.seen_in.value == GenerationId{};
+  };
+  EXPECT_GT(count(run, &UnitEvidence::requests, names_none), 10);
+}
+
 // Requests have another length in the older format, and must still fit their proposal.
 TEST(TheOlderFormat, CostsABusyTurbineNoCycle) {
   Scenario scenario = scenario_with("", {.duration_s = 1, .setpoints_per_s = 1500});
