@@ -1,6 +1,6 @@
 # NEW-152: A removed lock is still listed while its turbine sends samples and hears no command
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** the promise check, with seed 50101 at 400 turbines, against L2.
 
@@ -9,8 +9,11 @@
 **Cause:** The list has the turbine's own copy of its locks too, and only a command tells the turbine of an unlock. So the turbine does
 still hold itself stopped. The lock does not return at the unit.
 
-**Fix:** None. The list could leave out a copy that is older than the unit's.
+**Fix:** The turbine's copy is left out if the unit has a later one from the same generation, in which it forgets nothing. After a cold start
+it takes the record of the unlock, which now has its cycle: that must lie between the two copies. Any other lock of the turbine's is listed.
 
-**Test:** `tests/bugs/promises/repro/removed_lock_is_listed_while_its_turbine_hears_no_command.py`, as an expected failure.
+**Test:** `MaintenanceLocks.ThatWereRemovedAreNotListedForATurbineThatHearsNoCommand`, the two tests after it, and
+`tests/bugs/promises/repro/removed_lock_is_listed_while_its_turbine_hears_no_command.py`.
 
-**Cost:** None.
+**Cost:** One more field in the ledger's record of an unlock, which an older build ignores. A gateway that lacks that record still lists the
+turbine's copy if that is from before the unit's last cold start.

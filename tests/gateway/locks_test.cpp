@@ -70,6 +70,7 @@ class MaintenanceLocks : public Site {
       array.say(it, Answer{.request = request.id,
                            .outcome = is_barred ? Outcome::expired : Outcome::on_disk,
                            .revision = newest.version.revision,
+                           .start = array.cycle() + limits::lead_time_cycles,
                            .newest = newest,
                            .locked = {is_barred}});
       it.requests.clear();
@@ -274,6 +275,41 @@ TEST_F(MaintenanceLocks, SayWhenTheTurbineHasNotConfirmedAndWhenOnlyOneGatewayKn
   EXPECT_EQ(answer.body["results"][0]["confirmed"], false);
   EXPECT_EQ(answer.body["record"]["outcome"], "one_copy");
   EXPECT_THAT(lock_text(locks(0)[0]), HasSubstr("NOT CONFIRMED"));
+}
+
+TEST_F(MaintenanceLocks, ThatWereRemovedAreNotListedForATurbineThatHearsNoCommand) {
+  lock(olga, "divers");
+  pass(200ms);
+  turbine_obeys = false;
+  cut(0, 1);
+  EXPECT_EQ(post(olga, "unlock", one).body["results"][0]["confirmed"], false);
+  for (const int gateway : {0, 1}) EXPECT_THAT(locks(gateway), IsEmpty());
+}
+
+TEST_F(MaintenanceLocks, ThatWereRemovedAreNotListedForSuchATurbineAfterAColdStartEither) {
+  lock(olga, "divers");
+  pass(200ms);
+  turbine_obeys = false;
+  post(olga, "unlock", one);
+  const auto at_turbine = unit().sample.feedback.locks;
+  cold_start_from(machines[0].array.cycle(), unit().newest);
+  report(1, [&](Report& it) { it.sample.feedback.locks = at_turbine; });
+  pass(200ms);
+  for (const int gateway : {0, 1}) EXPECT_THAT(locks(gateway), IsEmpty());
+}
+
+TEST_F(MaintenanceLocks, ThatOnlyTheTurbineHasAreListedWhateverTheCyclesOfTheUnitsOldDisks) {
+  lock(olga, "first");
+  post(olga, "unlock", one);
+  pass(200ms);
+  LockSet at_turbine{machines[0].array.cycle()};
+  at_turbine.held.push_back(lock_id_of("olga"));
+  for (const Cycle changed : {at_turbine.changed - 5, at_turbine.changed + 5}) {
+    cold_start(at_turbine.changed + 10, {changed});
+    report(1, [&](Report& it) { it.sample.feedback.locks = {at_turbine}; });
+    pass(600ms);
+    EXPECT_EQ(locks(0)[0]["holder"], "olga");
+  }
 }
 
 TEST_F(MaintenanceLocks, RefuseEveryStartByNameAndLetTheOtherTurbinesProceed) {

@@ -30,11 +30,12 @@ std::vector<std::span<const T>> rows_of(std::span<const T> all) {
 
 Json json_of(std::span<const LockPosition> positions) {
   Json body;
-  for (const auto& [turbine, generation, revision, last_lock] : positions) {
+  for (const auto& [turbine, generation, revision, last_lock, decided] : positions) {
     Json at{generation.began.value, generation.id, revision.value};
     if (last_lock) at.push_back({last_lock->generation, last_lock->number});
     body["turbines"].push_back(turbine);
     body["positions"].push_back(std::move(at));
+    if (decided != Cycle{}) body["decided"][std::to_string(turbine)] = decided.value;
   }
   return body;
 }
@@ -75,6 +76,9 @@ std::vector<LockPosition> positions_in(const Json& body) {
       position = {turbine, {{at.at(0)}, at.at(1)}, {at.at(2)}};
       if (at.size() > 3) position.last_lock = {at[3].at(0), at[3].at(1)};
     }
+    if (body.contains("decided")) {
+      position.decided = {body["decided"].value(std::to_string(turbine), std::uint64_t{0})};
+    }
     positions.push_back(position);
   }
   return positions;
@@ -83,10 +87,14 @@ std::vector<LockPosition> positions_in(const Json& body) {
 }  // namespace
 
 std::set<LockId> reported_locks(const TurbineView& view) {
-  const Locks& at_unit = view.newest.locks.value.held;
-  const Locks& at_turbine = view.sample.feedback.locks.value.held;
-  std::set<LockId> ids{at_unit.begin(), at_unit.end()};
-  if (view.is_measured()) ids.insert(at_turbine.begin(), at_turbine.end());
+  const LockSet& at_unit = view.newest.locks.value;
+  const LockSet& at_turbine = view.sample.feedback.locks.value;
+  std::set<LockId> ids{at_unit.held.begin(), at_unit.held.end()};
+  // Within one generation only an unlock removes a holder, unless a full set has displaced one.
+  const bool is_replaced = view.newest.version.generation < at_turbine.changed &&
+                           at_turbine.changed < at_unit.changed && !at_unit.held.full();
+  if (view.is_measured() && !is_replaced)
+    ids.insert(at_turbine.held.begin(), at_turbine.held.end());
   return ids;
 }
 
@@ -207,7 +215,7 @@ void LockTable::apply_lock(const LedgerEntry& entry) {
                             entry.body.value("may_be_old", false)};
   const LockId id = lock_id_of(details.holder);
   if (!details.holder.starts_with(unknown_holder_prefix)) holders_.emplace(id, details.holder);
-  for (const auto& [turbine, generation, revision, last_lock] : positions_in(entry.body)) {
+  for (const auto& [turbine, generation, revision, last_lock, decided] : positions_in(entry.body)) {
     const bool has_outcome = revision != Revision{} || !entry.body.contains("positions");
     const bool is_settled = has_outcome && !ledger_.status().is_current();
     OpenEntry opened{details,
@@ -286,9 +294,11 @@ void LockTable::record_later_holds(const ArrayView& array) {
 
 void LockTable::apply_unlocks(const LedgerEntry& entry) {
   const LockId id = entry.body.at("id");
-  for (const auto& [turbine, generation, revision, last_lock] : positions_in(entry.body)) {
+  for (const auto& [turbine, generation, revision, last_lock, decided] : positions_in(entry.body)) {
     Revision& last = last_unlocks_[{turbine, id, generation}];
     last = std::max(last, revision);
+    Cycle& highest = unlocked_in_[{turbine, id}];
+    highest = std::max(highest, decided);
     drop_unlocked(turbine, id);
   }
 }
@@ -448,8 +458,21 @@ std::set<TurbineId> LockTable::turbines_with_open_locks() const {
   return turbines;
 }
 
-std::set<LockId> LockTable::locks_at(TurbineId turbine, const TurbineView& view) const {
+// The unit's copy must be as late as the unlock, or the unit would take the lock again.
+std::set<LockId> LockTable::standing_locks(TurbineId turbine, const TurbineView& view) const {
+  const LockSet& at_unit = view.newest.locks.value;
   std::set<LockId> ids = reported_locks(view);
+  std::erase_if(ids, [&](LockId id) {
+    const auto unlock = unlocked_in_.find({turbine, id});
+    return !at_unit.holds(id) && unlock != unlocked_in_.end() &&
+           view.sample.feedback.locks.value.changed < unlock->second &&
+           unlock->second <= at_unit.changed;
+  });
+  return ids;
+}
+
+std::set<LockId> LockTable::locks_at(TurbineId turbine, const TurbineView& view) const {
+  std::set<LockId> ids = standing_locks(turbine, view);
   if (view.state == TurbineState::retired) return ids;
   ids.merge(view.reintegrated_replicas == 0 ? open_locks(turbine) : lost_locks(turbine, view));
   return ids;
@@ -457,7 +480,7 @@ std::set<LockId> LockTable::locks_at(TurbineId turbine, const TurbineView& view)
 
 std::set<LockId> LockTable::doubtful_locks(TurbineId turbine, const TurbineView& view) const {
   std::set<LockId> ids = locks_at(turbine, view);
-  for (const LockId id : reported_locks(view)) ids.erase(id);
+  for (const LockId id : standing_locks(turbine, view)) ids.erase(id);
   for (const auto& [ref, entry] : entries_at(turbine)) {
     if (!entry.is_in_backlog) ids.erase(entry.id);
   }

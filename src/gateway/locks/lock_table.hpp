@@ -56,9 +56,11 @@ struct LockPosition {
   Revision revision;      // zero if it is not known to have been decided
   // For a lock that was only seen: the last that the unit had taken. Otherwise it is the above.
   std::optional<LockRevision> last_lock;
+  Cycle decided;  // of an unlock; zero if an older build recorded it
 };
 
-// The locks that the unit or its turbine has reported.
+// The locks that the unit or its turbine has reported. Only a command tells a turbine of an unlock,
+// so its copy is left out if the unit has replaced that very copy.
 std::set<LockId> reported_locks(const TurbineView& view);
 
 // Where in its unit's history the locks of `newest` are known to have been held.
@@ -105,7 +107,8 @@ class LockTable {
   [[nodiscard]] std::set<LockId> lost_locks(TurbineId turbine, const TurbineView& view,
                                             LocalTime by = LocalTime::max()) const;
 
-  // Those reported or lost, and while the unit is not deciding all that are open.
+  // Those reported or lost, and while the unit is not deciding all that are open. One that only the
+  // turbine reports is left out if its holder is on record as having unlocked since.
   [[nodiscard]] std::set<LockId> locks_at(TurbineId turbine, const TurbineView& view) const;
 
   // Takes out of the segment's locks each turbine whose entry is not open here.
@@ -168,6 +171,7 @@ class LockTable {
   [[nodiscard]] std::optional<LockRevision> later_hold_of(LockEntryRef ref) const;
   void apply_unlocks(const LedgerEntry& entry);
   void apply_removals(const LedgerEntry& entry);
+  [[nodiscard]] std::set<LockId> standing_locks(TurbineId turbine, const TurbineView& view) const;
   void drop_unlocked(TurbineId turbine, LockId id);
   [[nodiscard]] bool was_unlocked(TurbineId turbine, const OpenEntry& entry) const;
   [[nodiscard]] bool was_unlocked_since(TurbineId turbine, const OpenEntry& entry,
@@ -185,6 +189,7 @@ class LockTable {
   std::map<LockEntryRef, LaterHold> later_holds_;
   std::map<std::pair<TurbineId, LockId>, AskedLock> asked_;
   std::map<std::tuple<TurbineId, LockId, Generation>, Revision> last_unlocks_;
+  std::map<std::pair<TurbineId, LockId>, Cycle> unlocked_in_;  // the highest
   std::map<std::tuple<TurbineId, LockId, GenerationId>, std::uint32_t> last_removed_;
   std::map<LockId, std::string> holders_;  // of every entry, open or not
 };

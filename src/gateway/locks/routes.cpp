@@ -338,7 +338,8 @@ void LockRoutes::record_unlock(const LockCall& call) {
     unlocked.insert(one.turbine);
     const Generation generation = generation_of(view_of(one.turbine).newest);
     if (generation == call.asked_in.at(one.turbine)) {
-      positions.push_back({one.turbine, generation, one.revision});
+      positions.push_back(
+          {one.turbine, generation, one.revision, {}, one.start - limits::lead_time_cycles});
     }
   }
   std::vector<LockEntryRef> ended = call.earlier;
