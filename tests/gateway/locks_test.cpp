@@ -605,6 +605,25 @@ TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineForTheDefaultOrderOfOneW
   EXPECT_EQ(requests(0, 2).front().change.run, false);
 }
 
+TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineBecauseAnEngineerConfirmedAnother) {
+  post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});
+  for (const int gateway : {0, 1}) kill(gateway);
+  for (Machine& machine : machines) machine.array.take_stage({.new_turbines = 2});
+  for (const TurbineId turbine : {TurbineId{2}, TurbineId{3}}) {
+    report(turbine, [&](Report& it) {
+      it.configuration.format = 11;
+      it.newest = {.version = {Cycle{900}, {}}, .generation_id = {GenerationId{9}}};
+      it.newest.setpoints.run = true;
+      it.awaits_locks = {turbine == 2};
+    });
+  }
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  pass(3s);
+  EXPECT_THAT(machines[0].array.replica(2, 0).confirmations, IsEmpty());
+  ASSERT_FALSE(requests(0, 2).empty());
+  EXPECT_EQ(requests(0, 2).front().change.run, false);
+}
+
 // Each gateway may have written its share of the export limit.
 TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineOfAStoppedFarmWhateverItsRevision) {
   post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});

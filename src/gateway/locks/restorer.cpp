@@ -185,6 +185,15 @@ bool LockRestorer::is_of_later_stage(TurbineId turbine) const {
   return !config_.earlier_stages.empty() && turbine >= config_.earlier_stages.front().turbines;
 }
 
+// The lowest number among the turbines that were added together with this one.
+TurbineId LockRestorer::first_of_stage(TurbineId turbine) const {
+  TurbineId first = 0;
+  for (const EarlierStage& stage : config_.earlier_stages) {
+    if (stage.turbines <= turbine) first = std::max(first, stage.turbines);
+  }
+  return first;
+}
+
 // The gateways may have lost the order of an export limit, which then only the older units know.
 // While none of those is heard, a turbine that has never had a share waits for one or an engineer.
 bool LockRestorer::may_lack_share(TurbineId turbine, const Wait& wait) const {
@@ -243,9 +252,10 @@ bool LockRestorer::may_run_by_default(TurbineId turbine) const {
   return is_new_and_too_old(turbine) || (view.reintegrated_replicas == 0 && !has_run);
 }
 
-// True if an added turbine may run: if another is known to be ordered to, or there is no other.
-// While none is known at all, it waits for that or for an engineer. One that may have run before
-// is stopped only once all the others are known to be.
+// True if an added turbine may run: if an older one is known to be ordered to, or there is no
+// other. One that is no older may run only because an engineer has confirmed it, which says nothing
+// of the farm. While none is known at all, it waits for that or for an engineer. One that may have
+// run before is stopped only once all the others are known to be.
 bool LockRestorer::follow_farm(TurbineId turbine) {
   bool is_one_stopped = false;
   bool is_one_unknown = false;
@@ -253,15 +263,18 @@ bool LockRestorer::follow_farm(TurbineId turbine) {
     if (is_added(other)) continue;
     const TurbineView view = view_of(other);
     const bool is_known = view.has_setpoints && !may_run_by_default(other);
-    if (is_known && view.newest.setpoints.run) return true;
-    (is_known ? is_one_stopped : is_one_unknown) = true;
+    if (!is_known || !view.newest.setpoints.run) {
+      (is_known ? is_one_stopped : is_one_unknown) = true;
+    } else if (other < first_of_stage(turbine)) {
+      return true;
+    }
   }
   const bool may_have_run = view_of(turbine).newest.unique_through.value.has_value();
   if (is_one_unknown && (may_have_run || !is_one_stopped)) return is_ordered(waits_.at(turbine));
   if (!is_one_stopped) return true;
   if (restoring_.contains(turbine) || (may_have_run && ledger_.status().is_catching_up()))
     return false;
-  audit_stop(turbine, "no other is ordered to run");
+  audit_stop(turbine, "no older one is ordered to run");
   stop_unless_ordered(turbine);
   return false;
 }

@@ -67,6 +67,7 @@ class LockRestorer {
   [[nodiscard]] bool is_added(TurbineId turbine) const;
   [[nodiscard]] bool may_run_by_default(TurbineId turbine) const;
   [[nodiscard]] bool is_of_later_stage(TurbineId turbine) const;
+  [[nodiscard]] TurbineId first_of_stage(TurbineId turbine) const;
   [[nodiscard]] bool awaits_export_limit(TurbineId turbine, const Wait& wait) const;
   [[nodiscard]] bool awaits_lower_shares(TurbineId turbine, const Wait& wait) const;
   [[nodiscard]] bool may_lack_share(TurbineId turbine, const Wait& wait) const;

@@ -1,0 +1,17 @@
+# NEW-157: In a stopped farm, added turbines start because an engineer has confirmed one of them
+
+**State:** fixed
+
+**Found by:** review
+
+**Showed:** A stopped farm grew by two turbines while its own unit was not heard. An engineer confirmed the locks of one, and both
+were let start.
+
+**Cause:** The confirmed turbine's default order to run was taken for a sign that the farm runs. This was left of [NEW-136](new-136.md).
+
+**Fix:** An added turbine follows only the order to run of one from an earlier stage.
+
+**Test:** `MaintenanceLocks.AreNotConfirmedAtAnAddedTurbineBecauseAnEngineerConfirmedAnother`, and
+`tests/bugs/promises/repro/added_turbine_follows_one_that_an_engineer_confirmed.py`.
+
+**Cost:** An added turbine that loses its disks is stopped if all the older ones are, though others of its stage run.
