@@ -23,5 +23,4 @@ Format 10 has no conditional stop, so a second gateway's can undo a start in the
 as they should. But one empty replica of that release is enough for a gateway that restarts to stop added turbines that have long
 run on their other two (NEW-114).
 
-One lead was read and not tried: if a share of the export limit were decided at such a unit before any gateway's stop, it would no longer
-count as new. The stop is sent first, and goes ahead of other requests.
+A share of the export limit that got there ahead of the stop kept the turbine running ([NEW-156](new-156.md)).

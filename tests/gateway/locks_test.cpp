@@ -684,6 +684,46 @@ TEST_F(MaintenanceLocks, CannotHoldAnAddedTurbineWithTheOlderBuildWhichIsTherefo
   EXPECT_THAT(audited("setpoints")["detail"].get<std::string>(), HasSubstr("older build"));
 }
 
+TEST_F(MaintenanceLocks, StopAnAddedTurbineWithTheOlderBuildOnceThoughItGotAShareFirst) {
+  const auto hear_the_farm = [&](bool is_heard) {
+    for (Machine& machine : machines) {
+      for (const TurbineId turbine : every_turbine(2)) {
+        machine.array.for_unit(turbine, [&](ScriptedArray::Replica& it) { it.reports = is_heard; });
+      }
+    }
+  };
+  for (const TurbineId turbine : every_turbine(2)) {
+    report(turbine, [](Report& it) { it.configuration.format = 0; });
+  }
+  pass(200ms);
+  hear_the_farm(false);
+  pass(1s);
+  add_turbine([](Report& it) {
+    it.configuration.format = it.build.formats.newest = 10;
+    it.newest.generation_id = {};
+    it.newest.version.revision = {1};
+    it.newest.setpoints.export_share_w = {100'000};
+  });
+  pass(1s);
+  for (const TurbineId turbine : every_turbine(2)) {
+    report(turbine, [](Report& it) { it.configuration.format = 11; });
+  }
+  hear_the_farm(true);
+  for (const int gateway : {0, 1}) {
+    ASSERT_TRUE(until([&] { return !requests(gateway, 2).empty(); }));
+    EXPECT_EQ(requests(gateway, 2).front().change.run, false);
+  }
+
+  for (const int gateway : {0, 1}) decide(gateway, 2);
+  pass(500ms);
+  report(2, [](Report& it) {
+    it.newest.version.revision = it.newest.version.revision + 1;
+    it.newest.setpoints.run = true;
+  });
+  pass(1s);
+  for (const int gateway : {0, 1}) EXPECT_THAT(requests(gateway, 2), IsEmpty());
+}
+
 TEST_F(MaintenanceLocks, StopNoAddedTurbineOfWhichOnlyARefusedOlderReplicaIsHeard) {
   add_turbine([](Report&) {});
   const auto make_old_and_empty = [&](ReplicaIndex index) {

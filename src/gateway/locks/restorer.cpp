@@ -107,21 +107,29 @@ void LockRestorer::note_waits() {
   }
 }
 
-// It has had no change, and no replica that reports speaks the format that the array has reached.
+// No replica that reports speaks the format that the array has reached.
 // One report alone shows that only if it is a member's: the unit may run well on the other two.
-bool LockRestorer::is_new_and_too_old(TurbineId turbine) const {
+bool LockRestorer::is_too_old(TurbineId turbine) const {
   if (!is_of_later_stage(turbine)) return false;
   Format spoken = 0;
   int heard = 0;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<ReceivedReport>& received = array_.replica(turbine, index);
     if (!received || !array_.is_fresh(received, loop_.now())) continue;
-    if (received->report.newest.version.revision != Revision{}) return false;
     spoken = std::max(spoken, received->report.build.formats.newest);
     ++heard;
   }
   return spoken != 0 && spoken < highest_format_ &&
          (heard >= 2 || view_of(turbine).reintegrated_replicas > 0);
+}
+
+// A share of the export limit, or a limit for all turbines, may get there ahead of the stop. So
+// once it has had a change, only the ledger can tell that its order to run is not the default.
+bool LockRestorer::is_new_and_too_old(TurbineId turbine) const {
+  if (!is_too_old(turbine)) return false;
+  const TurbineView view = view_of(turbine);
+  const bool has_had_no_change = view.newest.version.revision == Revision{};
+  return has_had_no_change || (view.newest.setpoints.run && !started_.contains(turbine));
 }
 
 // Such a unit waits neither for its locks nor for a share of the export limit. The stop is sent
@@ -133,7 +141,10 @@ void LockRestorer::stop_new_units_of_older_builds() {
     highest_format_ = std::max(highest_format_, view_of(turbine).configuration.format);
   }
   for (const TurbineId turbine : array_.numbers().in_service()) {
-    if (!is_new_and_too_old(turbine) || !restoring_.insert(turbine).second) continue;
+    if (!is_new_and_too_old(turbine)) continue;
+    const bool awaits_ledger =
+        view_of(turbine).newest.version.revision != Revision{} && ledger_.status().is_catching_up();
+    if (awaits_ledger || !restoring_.insert(turbine).second) continue;
     if (too_old_.insert(turbine).second) audit_stop(turbine, "its hosts have an older build");
     dispatcher_.submit({{turbine}, {.run = false}},
                        [this, turbine](const Result& /*result*/) { restoring_.erase(turbine); });
@@ -148,14 +159,28 @@ void LockRestorer::audit_stop(TurbineId turbine, std::string_view why) {
                 {AuditOutcome::done, fmt::format("sent to a new turbine, as {}", why)});
 }
 
+// Until a unit from before its stage has shown its format, any other may turn out to be too old.
+bool LockRestorer::knows_format_of_farm(TurbineId turbine) const {
+  bool is_one_unknown = false;
+  for (const TurbineId other : array_.numbers().in_service()) {
+    if (other >= first_of_stage(turbine)) break;
+    if (view_of(other).configuration.format != 0) return true;
+    is_one_unknown = true;
+  }
+  return !is_one_unknown;
+}
+
+// One that is too old counts once it has been stopped, as any order to run is then an operator's.
 void LockRestorer::record_first_starts() {
   if (!ledger_.status().is_ready()) return;
   std::vector<TurbineId> turbines;
   for (const TurbineId turbine : array_.numbers().in_service()) {
     if (!is_of_later_stage(turbine) || started_.contains(turbine)) continue;
     const TurbineView view = view_of(turbine);
-    if (view.reintegrated_replicas > 0 && !view.awaits_locks && view.newest.setpoints.run &&
-        !is_new_and_too_old(turbine)) {
+    if (view.reintegrated_replicas == 0 || view.awaits_locks) continue;
+    const bool runs = view.newest.setpoints.run;
+    const bool could_be_held = view.configuration.format >= 11;
+    if (is_too_old(turbine) ? !runs : runs && (could_be_held || knows_format_of_farm(turbine))) {
       turbines.push_back(turbine);
     }
   }

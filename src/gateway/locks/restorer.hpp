@@ -59,6 +59,8 @@ class LockRestorer {
   void note_waits();
   void record_first_starts();
   void stop_new_units_of_older_builds();
+  [[nodiscard]] bool is_too_old(TurbineId turbine) const;
+  [[nodiscard]] bool knows_format_of_farm(TurbineId turbine) const;
   [[nodiscard]] bool is_new_and_too_old(TurbineId turbine) const;
   void confirm(TurbineId turbine, const Wait& wait);
   void restore(TurbineId turbine);
