@@ -217,6 +217,27 @@ TEST_F(Stops, WithALabelAreIssuedAgainWholeSoThatTheyMakeOneRevision) {
   EXPECT_THAT(results(), Ended(saved, Reason::none));
 }
 
+TEST_F(Stops, WithALabelAndValuesAreNotIssuedAgainByAGatewayThatHung) {
+  submit({.power_limit_w = 5, .run = false}, retry());
+  const RequestId first = last_sent().id;
+  now += 500ms;
+  run(100ms);
+  answer({0, 1}, Outcome::expired);
+  run(1ms);
+  EXPECT_EQ(last_sent().id, first);
+  EXPECT_THAT(results(), Ended(unknown, Reason::expired));
+}
+
+TEST_F(Stops, WithALabelAndNoValuesOutlastAHang) {
+  submit(stop, retry());
+  const RequestId first = last_sent().id;
+  now += 500ms;
+  run(100ms);
+  answer({0, 1}, Outcome::expired);
+  run(1ms);
+  EXPECT_NE(last_sent().id, first);
+}
+
 TEST_F(Stops, ThatTheirSenderTakesToAnotherGatewayAreNotSentAfterAHang) {
   gateway.submit({.turbines = {0}, .change = stop, .is_sent_on = true}, now);
   now += 3s;

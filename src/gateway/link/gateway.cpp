@@ -404,7 +404,7 @@ void Gateway::note_hang(Subrequests::iterator entry, LocalTime now) {
 
 // A stop that is sent alone never waits for a condition. So values that have one follow it, as do
 // those that a hang has made too old. But all gateways must send the same successors of a labelled
-// stop, whichever of them hung, so those stay whole.
+// stop, whichever of them hung. So those stay whole, and a gateway that hung sends none.
 bool Gateway::is_sent_in_two(const Submission& submission, const Subrequest& subrequest) {
   if (!is_stop(submission.change) || is_bare_stop(submission.change)) return false;
   if (!submission.seen.empty()) return true;
@@ -572,7 +572,8 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   const Change& change = submission.change;
   if (!is_valid(change, view_.ratings(), laws_)) return Reason::out_of_range;
   if (view_.numbers().is_retired(turbine)) return Reason::retired;
-  const bool outlasts_hang = is_stop(change) && !subrequest.saved_stop && !submission.is_sent_on;
+  const bool goes_alone = is_bare_stop(change) || is_sent_in_two(submission, subrequest);
+  const bool outlasts_hang = goes_alone && !subrequest.saved_stop && !submission.is_sent_on;
   if (subrequest.is_overdue && !outlasts_hang) return Reason::expired;
   const TurbineView view = view_.turbine(turbine, now);
   // A retry is sent even without a majority, since the remaining replicas may know its outcome. So
