@@ -19,9 +19,12 @@ A stop that is made anew, or issued again, keeps 48 bits of its key's id, and th
 those. One that is made anew passes the unit's check and counts as no isolated use, so it bars no later key.
 A gateway that has a claim asks the unit too, if another is away or has recorded an unchecked attempt. No frame changed.
 
+Two attempts at the same instant were both told that the stop was new, and both applied. So a leader now takes no stop whose key it
+remembers, or has just proposed. The second attempt gets the first's revision when it expires.
+
 **Remains:** A repeat still undoes a start that was saved in between, if its key cannot be checked and the replicas
-have forgotten the stop, by a restart or for 16 later ones (`tests/bugs/known/repro/forgotten_keyed_stop_applies_twice.py`),
-or do not answer within 30 ms. That answer says that it may be the second. Only if the record of an unchecked attempt was lost
+have forgotten the stop, by a restart or for 16 later ones (`tests/bugs/known/repro/forgotten_keyed_stop_applies_twice.py`).
+If they do not answer within 30 ms, it is enough that the leader has forgotten it. That answer says that it may be the second. Only if the record of an unchecked attempt was lost
 with its gateway's disk, or in a crash before it was written, is the unit not asked and no warning given.
 
 That has no full fix. With the only gateway that knows the key away, and the unit's memory
@@ -32,7 +35,7 @@ some new stops do not, and a second stop does less harm than none.
 `AGatewayThatCannotCheckAKeySendsABareStopAndNoOther`, `AStopSaysThatItMayBeTheSecond…`,
 `AGatewayThatIsApartAsksTheUnit…`, `Stops.WhoseKeyTheUnitCannotCheck…`, `KeepTheirKey…`, `ThatAskFirst…`,
 `RequestConditions.AKeyedStopIsRememberedInItsGenerationForNearlyAsLongAsItsKey`, `AStopsKeyIsCheckedLikeAnyOther`,
-`AnUncheckedStopIsRememberedByItsKey…`.
+`AnUncheckedStopIsRememberedByItsKey…`, `UncheckedStopsOfOneKeyMakeOneRevision…`, `AKeyedStopIsNotTakenWhileAnother…`.
 
 **Cost:** A keyed stop waits for the ledger: a few milliseconds, and 30 ms at most, or 0.3 s
 if it sets other values too. One whose key cannot be checked, or that is sent while a gateway is away, waits up to 30 ms more for its unit.
@@ -48,4 +51,4 @@ even after the gateways had met. Now the unit is asked, and the answer warns.
 
 An unchecked stop was repeated at the other real gateway after a start: also after a short outage, a host's restart, 15 later
 keyed stops, and with two hosts of the previous release. No repeat undid the start, though with those older hosts some said
-`unknown`. Two attempts at the same instant were both applied, as two revisions.
+`unknown`. Two attempts at the same instant were both applied, which has since been mended.

@@ -152,6 +152,40 @@ TEST_F(RequestConditions, AnUncheckedStopIsRememberedByItsKeyAndIsNoIsolatedUse)
   EXPECT_NE(answer_to(for_another_key).value().outcome, Outcome::on_disk);
 }
 
+TEST_F(RequestConditions, UncheckedStopsOfOneKeyMakeOneRevisionHoweverCloseTheyCome) {
+  setpoint_state.configuration.format = 11;
+  const RequestId keyed = request(stop).id;
+  const auto made_anew = [&](std::uint64_t number) {
+    Request unchecked = request(stop);
+    unchecked.id = id_with_key_of(keyed, RequestId{number << 48U});
+    unchecked.key = waived_check;
+    return unchecked;
+  };
+  const Request in_the_same_cycle = made_anew(2);
+  step({made_anew(1), in_the_same_cycle});
+  EXPECT_EQ(setpoint_state.version.revision, Revision{1});
+
+  step({request({.run = true})});
+  step({made_anew(3)});
+  EXPECT_TRUE(setpoint_state.newest().setpoints.run);
+  save();
+  while (cycle <= in_the_same_cycle.expiry) step();
+  EXPECT_EQ(answer_to(in_the_same_cycle).value().revision, Revision{1});
+}
+
+TEST_F(RequestConditions, AKeyedStopIsNotTakenWhileAnotherOfItsKeyAwaitsItsDecision) {
+  setpoint_state.configuration.format = 11;
+  step();
+  Request first = request(stop);
+  first.key = waived_check;
+  Request second = first;
+  second.id = id_with_key_of(first.id, RequestId{UINT64_MAX});
+  for (const Request& each : {second, first}) queue.receive(each, NodeId::gateway(0), cycle);
+  assign_revision(setpoint_state, first, cycle);
+  EXPECT_TRUE(
+      queue.due(setpoint_state, persister.log(), cycle + 1, limits::datagram_bytes).empty());
+}
+
 TEST_F(RequestConditions, TheLastUseOfAKeyIsKnownThoughItsGatewayWasNotAlone) {
   setpoint_state.configuration.format = 11;
   Request keyed = request(power);

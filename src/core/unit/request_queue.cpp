@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/unit/interlock.hpp"
+#include "core/unit/keyed_stop.hpp"
 #include "core/unit/setpoint_state.hpp"
 
 namespace tidal {
@@ -69,9 +70,14 @@ bool has_all_receipts_after(const SetpointState& state, Cycle decided) {
 
 bool may_be_taken(const auto& waiting, const SetpointState& state, const RevisionLog& log,
                   Cycle cycle) {
-  return is_due(state, waiting.request, cycle) &&
+  return is_due(state, waiting.request, cycle) && !log.keyed_stop_of(waiting.request) &&
          (has_all_receipts_after(state, waiting.checked_through) ||
           log.rules_out(waiting.request, state));
+}
+
+bool are_stops_of_one_key(const Request& one, const Request& other) {
+  return one.key && other.key && key_part_of(one.id) == key_part_of(other.id) &&
+         is_stop(one.change) && one.change == other.change;
 }
 
 }  // namespace
@@ -93,6 +99,18 @@ void RequestQueue::receive(const Request& request, NodeId from, Cycle now, Cycle
   }
 }
 
+// Two gateways that cannot check a stop's key give it different ids. The log knows of the first
+// only once that is decided, and until then it is still waiting here.
+bool RequestQueue::has_taken_its_key(const Request& request, const SetpointState& state,
+                                     const Requests& chosen) const {
+  if (!request.key || !is_stop(request.change)) return false;
+  const auto is_its_twin = [&](const Request& each) { return are_stops_of_one_key(request, each); };
+  return std::ranges::any_of(chosen, is_its_twin) ||
+         std::ranges::any_of(waiting_, [&](const Waiting& each) {
+           return is_its_twin(each.request) && revision_of(state, each.request);
+         });
+}
+
 // Receipts must not leave the state before they are decided, or every replica's log would have a
 // gap. So a leader that hears no vote soon takes nothing but stops.
 Requests RequestQueue::due(const SetpointState& state, const RevisionLog& log, Cycle cycle,
@@ -106,6 +124,7 @@ Requests RequestQueue::due(const SetpointState& state, const RevisionLog& log, C
       const bool is_full = std::cmp_greater_equal(undecided + std::ssize(chosen), limits::receipts);
       if (chosen.full() || (is_full && urgency != Urgency::stop)) return chosen;
       if (urgency_of(each.request) != urgency || !may_be_taken(each, state, log, cycle)) continue;
+      if (has_taken_its_key(each.request, state, chosen)) continue;
       const std::size_t bytes = Encoded{each.request, state.configuration.format}.bytes().size();
       if (bytes > room_bytes) return chosen;
       room_bytes -= bytes;

@@ -54,6 +54,9 @@ class RequestQueue {
     Recipients gateways;
   };
 
+  [[nodiscard]] bool has_taken_its_key(const Request& request, const SetpointState& state,
+                                       const Requests& chosen) const;
+
   std::vector<Waiting> waiting_;
 };
 

@@ -8,7 +8,8 @@
 // repeat. As leader it takes such a request only from a follower that has ruled that out.
 //
 // A stop is made even if no gateway can check its idempotency key. So the log keeps the last keyed
-// stops of its generation for much longer, and a gateway asks about those first.
+// stops of its generation for much longer, and a gateway asks about those first. Nor does a
+// leader take one of them again.
 #pragma once
 
 #include <optional>
