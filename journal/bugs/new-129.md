@@ -16,4 +16,5 @@
 **Cost:** That of NEW-85. The repeat counts as a reset, so in this case a holder's own change outlasts an engineer's reset that
 only the backup has. Of two roles that did not know of each other the lower still holds, whatever the clocks.
 
-**Attacked:** The change was read, and the bug's own script passed once. No new attack was tried.
+**Attacked:** The change was read, and the bug's own script passed once. A clock that was only seconds ahead still undid the password
+([NEW-158](new-158.md)).

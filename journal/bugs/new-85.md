@@ -17,7 +17,7 @@ outrank, is repeated with a stamp above the backup's. The backup's entries are t
 `tests/bugs/site/repro/restore_undoes_later_changes_after_a_wrong_clock.py`.
 
 **Cost:** The backup's entry still wins if its date is later than the gateways' and not in the future, since theirs may
-be from an earlier backup. So one that was itself written under the wrong clock wins once its date has come. A change
+be from an earlier backup. So one that was itself written under the wrong clock won once its date had come ([NEW-158](new-158.md)). A change
 in the instant between the reading and the repeat can be undone. An older build may still prefer the backup's account.
 
 **Attacked:** With real processes, an account that was made and demoted since, one that was made and removed, and a webhook that

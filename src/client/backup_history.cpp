@@ -48,7 +48,8 @@ void BackupHistory::drop_past(LogSegment& segment) const {
   locks_.drop_ended(segment);
 }
 
-// What the gateways have may also be from an earlier backup, which its date then shows.
+// What the gateways have may also be from an earlier backup, which its date then shows. The
+// backup's entry is no later than the backup, whatever date a clock that was ahead has given it.
 LogSegment BackupHistory::repeats_of(const LatestEntries& at_gateways, UtcTime now) const {
   LogSegment repeats{LocalLog{}.id()};
   for (const auto& [subject, theirs] : at_gateways.by_subject) {
@@ -56,7 +57,8 @@ LogSegment BackupHistory::repeats_of(const LatestEntries& at_gateways, UtcTime n
     if (found == latest_.by_subject.end()) continue;
     const auto& [rank, stamp, row] = found->second;
     if (stamp <= theirs.stamp || versions_.includes(theirs.stamp.log, theirs.row.number)) continue;
-    if (theirs.row.utc_ms < row.utc_ms && row.utc_ms <= milliseconds_of(now)) continue;
+    const std::int64_t latest_ms = std::min(row.utc_ms, milliseconds_of(taken_at_.value_or(now)));
+    if (theirs.row.utc_ms < latest_ms && row.utc_ms <= milliseconds_of(now)) continue;
     LedgerRow& repeat = repeats.rows.emplace_back(theirs.row);
     repeat.number = ++repeats.through;
     repeat.tick = stamp.tick + 1;

@@ -33,6 +33,9 @@ class BackupHistory {
   // Give it every segment, in the backup's order, before asking it anything.
   void add(const LogSegment& segment);
 
+  // By the clock of whoever took it. An older build's backup does not say.
+  void set_taken_at(UtcTime time) { taken_at_ = time; }
+
   // Takes out the locks that have ended, and the export orders that have been replaced.
   void drop_past(LogSegment& segment) const;
 
@@ -58,6 +61,7 @@ class BackupHistory {
   KnownExportOrders orders_;
   LatestEntries latest_;
   VersionVector versions_;
+  std::optional<UtcTime> taken_at_;
 };
 
 // The body of POST /lock for a lock that GET /locks listed. An older build took texts that this one

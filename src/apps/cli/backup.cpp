@@ -42,6 +42,10 @@ constexpr int backup_retries = 100;
 // Quoting at most doubles this, which then still fits a request's body.
 constexpr std::size_t piece_bytes = 120 * 1024;
 
+UtcTime wall_clock() {
+  return std::chrono::floor<UtcTime::duration>(std::chrono::system_clock::now());
+}
+
 Hash chained_hash(Hash before, std::string_view line) {
   return hash_of(std::array{before, hash_bytes(std::as_bytes(std::span{line}))});
 }
@@ -448,6 +452,7 @@ bool back_up(const BackupFlags& flags) {
     put({{"turbines", values},
          {"laws", laws},
          {"locks", locks},
+         {"utc_ms", milliseconds_of(wall_clock())},
          {"site_id", site_id_of(flags.gateway)}});
     for (const char* ledger : {"accounts", "audit"}) {
       copy_ledger(client, ledger, put, counts);
@@ -469,8 +474,7 @@ void keep_later_entries(gateway::Client& client, const gateway::BackupHistory& h
   BackupCounts unused;
   copy_ledger(
       client, "accounts", [&](const Json& line) { at_gateways.add(line.at("stretch")); }, unused);
-  const auto now = std::chrono::floor<UtcTime::duration>(std::chrono::system_clock::now());
-  const gateway::LogSegment repeats = history.repeats_of(at_gateways, now);
+  const gateway::LogSegment repeats = history.repeats_of(at_gateways, wall_clock());
   if (repeats.rows.empty()) return;
   restore_segment(client, "accounts", repeats);
   wait_until_on_disk(client, "accounts", {{{repeats.log, repeats.through}}});
@@ -506,6 +510,8 @@ bool restore(const BackupFlags& flags) {
   read_backup(flags.file, "checking", [&](const Json& line) {
     require_own_backup(flags, line);
     if (flags.setpoints && line.contains("turbines")) values.emplace(client, line, counts);
+    if (line.contains("utc_ms"))
+      history.set_taken_at(UtcTime{1ms * line["utc_ms"].get<std::int64_t>()});
     if (!flags.ledgers || !line.contains("ledger")) return;
     const gateway::LogSegment segment = line.at("stretch");
     if (!gateway::is_plausible(segment)) {
