@@ -13,7 +13,7 @@ in 20 s.
 
 **Test:** `ModbusDevice.MakesOneStopOfTheManyThatAClientHasOpen`.
 
-**Cost:** A third stop waits for one of the two, for up to two seconds if a turbine has an outage. Stops that are
+**Cost:** A third stop waits for one of the two, which in an outage was up to two seconds ([NEW-159](new-159.md)). Stops that are
 made as one have one entry in the audit trail.
 
 **Attacked:** 24 Modbus clients, each from an address of its own, kept 128 stops open to the array, and in another run to all 24

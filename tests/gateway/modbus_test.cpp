@@ -198,6 +198,16 @@ TEST_F(ModbusDevice, MakesOneStopOfTheManyThatAClientHasOpen) {
   EXPECT_EQ(calls.size(), 3);
 }
 
+TEST_F(ModbusDevice, HoldsAStopOnlyBrieflyForThoseThatWaitForAnOutage) {
+  for (int count = 0; count < 100; ++count) ask(frame_of(write_one, {17, 0}), device);
+  device.advance(now + 100ms);
+  EXPECT_EQ(calls.size(), 2);
+  device.advance(now + 250ms);
+  EXPECT_EQ(calls.size(), 3);
+  device.advance(now + 1s);
+  EXPECT_EQ(calls.size(), 3);
+}
+
 TEST_F(ModbusDevice, HoldsNoStopForThoseOfAnotherAddressOrBlock) {
   for (int count = 0; count < 2; ++count) ask(frame_of(write_one, {17, 0}), device);
   ask(frame_of(write_one, {117, 0}), device);

@@ -14,6 +14,8 @@ constexpr Duration totals_lifetime = 50ms;
 
 // More than one, so that a repeat passes a stop that waits for a turbine's outage to end.
 constexpr std::size_t most_like_stops = 2;
+// An outage can keep both open for two seconds, and meanwhile another turbine may be started.
+constexpr Duration longest_stop_wait = 250ms;
 
 // A write to the array that only some turbines took is neither done nor refused.
 WriteOutcome outcome_of(const HttpResponse& response, const Result& result) {
@@ -39,7 +41,16 @@ void Device::handle(const Frame& request, const std::string& from, LocalTime arr
   }
   const auto& query = std::get<Query>(decoded);
   if (query.written.empty()) return reply(read(request, query, now));
-  write(request, query, from, arrived, reply);
+  write(request, query, from, arrived, now, reply);
+}
+
+void Device::advance(LocalTime now) {
+  std::vector<StopSource> due;
+  for (const auto& [source, stops] : stops_) {
+    if (!stops.unsent.empty() && now - stops.waiting_since >= longest_stop_wait)
+      due.push_back(source);
+  }
+  for (const StopSource& source : due) send_stops(source);
 }
 
 Scope Device::scope_of(const Frame& request) {
@@ -67,7 +78,7 @@ Frame Device::read(const Frame& request, const Query& query, LocalTime now) {
 }
 
 void Device::write(const Frame& request, const Query& query, const std::string& from,
-                   LocalTime arrived, const Reply& reply) {
+                   LocalTime arrived, LocalTime now, const Reply& reply) {
   if (writer_.empty()) return reply(codec_.refuse(request, ExceptionCode::illegal_function));
   const auto ref = place_of(query.unit, query.address, array_.turbines());
   if (!ref || !is_writable(*ref, query.count)) {
@@ -97,16 +108,17 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
     reply(codec_.refuse(request, outcome == WriteOutcome::refused ? ExceptionCode::not_done
                                                                   : ExceptionCode::no_answer));
   };
-  if (is_bare_stop(*change)) return stop_in_turn(ref->owner, call, done);
+  if (is_bare_stop(*change)) return stop_in_turn(ref->owner, call, now, done);
   api_(call, done);
 }
 
 // A stop passes every queue, so thousands of them would hold up everybody else's. Those that have
 // to wait are made as one, which begins after they all came, and so stands for each of them.
-void Device::stop_in_turn(Owner owner, const HttpRequest& call, Done done) {
+void Device::stop_in_turn(Owner owner, const HttpRequest& call, LocalTime now, Done done) {
   const StopSource source{owner, call.from};
   LikeStops& stops = stops_[source];
   stops.newest = call;
+  if (stops.unsent.empty()) stops.waiting_since = now;
   stops.unsent.push_back(std::move(done));
   if (stops.under_way < most_like_stops) send_stops(source);
 }
@@ -119,7 +131,7 @@ void Device::send_stops(const StopSource& source) {
     for (const Done& done : sent) done(response);
     LikeStops& left = stops_.at(source);
     --left.under_way;
-    if (!left.unsent.empty()) return send_stops(source);
+    if (!left.unsent.empty() && left.under_way < most_like_stops) return send_stops(source);
     if (left.under_way == 0) stops_.erase(source);
   });
 }

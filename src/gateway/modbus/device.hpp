@@ -35,6 +35,9 @@ class Device {
   void handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
               const Reply& reply);
 
+  // Call often. It sends the stops that have waited long enough.
+  void advance(LocalTime now);
+
   Scope scope_of(const Frame& request);
 
  private:
@@ -45,13 +48,14 @@ class Device {
   struct LikeStops {
     std::size_t under_way = 0;
     std::vector<Done> unsent;
+    LocalTime waiting_since;  // the first of those
     HttpRequest newest;
   };
 
   Frame read(const Frame& request, const Query& query, LocalTime now);
   void write(const Frame& request, const Query& query, const std::string& from, LocalTime arrived,
-             const Reply& reply);
-  void stop_in_turn(Owner owner, const HttpRequest& call, Done done);
+             LocalTime now, const Reply& reply);
+  void stop_in_turn(Owner owner, const HttpRequest& call, LocalTime now, Done done);
   void send_stops(const StopSource& source);
   Block block_of(Owner owner, LocalTime now);
 

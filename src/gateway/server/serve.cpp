@@ -170,6 +170,7 @@ class GatewayServer : public EventLoop {
   }
 
   LocalTime advance() {
+    if (device_) device_->advance(now());
     api_.advance();
     const LocalTime wake = gateway_.advance(now());
     while (const auto datagram = gateway_.transmit(now())) port_.send(*datagram);
