@@ -13,8 +13,8 @@
 **Test:** `IdempotencyKeys.OfOneTokenThatTheSiteTokenMadeAreNotThoseOfAnother`, and
 `tests/bugs/promises/repro/tokens_of_the_site_token_share_their_keys.py`.
 
-**Cost:** A key that such a token used at a gateway of the older build is not known to one of this build. So during an upgrade of
-the gateways its repeat can apply again. So can one that is sent with a token which has replaced the first.
+**Cost:** A key that such a token used at a gateway of the older build was not known to one of this build. That let a repeat apply
+again in an upgrade ([NEW-160](new-160.md)). One that is sent with a token which has replaced the first still can.
 
 **Attacked:** Two tokens that the site token made under the same name still share their keys: NEW-138. With different names they
 do not.

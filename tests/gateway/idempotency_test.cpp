@@ -5,6 +5,7 @@
 
 #include "core/unit/keyed_stop.hpp"
 #include "gateway/link/lock_holder.hpp"
+#include "gateway/orders/json.hpp"
 #include "gateway/site.hpp"
 
 namespace tidal::gateway {
@@ -446,6 +447,57 @@ TEST_F(IdempotencyKeys, OfOneTokenThatTheSiteTokenMadeAreNotThoseOfAnother) {
             (turbine == 0 ? first : second).dump()});
     EXPECT_TRUE(comes_to_send(0, turbine));
   }
+}
+
+// The older build takes the keys of a token that the site token made for the site token's own.
+class KeysInAnUpgrade : public IdempotencyKeys {
+ protected:
+  static Hash hash_of_text(std::string_view text) {
+    return std::bit_cast<std::array<Hash, 2>>(digest<16>(text))[0];
+  }
+
+  Pending post_with_token(const Json& body) {
+    return ask(0, {"POST",
+                   "/api/v1/setpoints",
+                   {{"Authorization", "Bearer " + token}, {"Idempotency-Key", "once"}},
+                   body.dump()});
+  }
+
+  const Hash older_key = hash_of_text("site token\nonce");
+  const std::string token =
+      call(0, "POST", "tokens", {{"name", "program"}, {"role", "operator"}}).body["token"];
+};
+
+TEST_F(KeysInAnUpgrade, AreNotAppliedIfAnOlderGatewayHasClaimedThem) {
+  const Hash body = hash_of_text(to_json(Submission{{0}, {.power_limit_w = 300'000}}));
+  const Json claim{{"key", older_key},
+                   {"body", body},
+                   {"gateway", 1},
+                   {"start", 0},
+                   {"turbines", Json::array({{1'045, 990}})}};
+  kill(0);
+  LedgerFile{folder(0) / "idempotency.db"}.write(
+      {{7, 0, 1, {{1, 1, 1, 1LL << 42U, "claim", claim.dump()}}}});
+  start(0);
+  pass(600ms);
+  EXPECT_EQ(await(post_with_token(first)).body["results"][0]["reason"], "key_unchecked");
+  EXPECT_TRUE(sent(0, 0).empty());
+}
+
+TEST_F(KeysInAnUpgrade, AreInConflictAtAnOlderGatewayAndNowhereElse) {
+  post_with_token(first);
+  ASSERT_TRUE(comes_to_send(0, 0));
+  std::set<Hash> bodies;
+  LedgerFile{folder(1) / "idempotency.db"}.read_all([&](const LogSegment& segment) {
+    for (const LedgerRow& row : segment.rows) {
+      const Json claim = Json::parse(row.body);
+      if (row.kind == "claim" && claim["key"] == older_key)
+        bodies.insert(claim["body"].get<Hash>());
+    }
+  });
+  EXPECT_EQ(bodies.size(), 2);
+  post(1, second);
+  EXPECT_TRUE(comes_to_send(1, 1));
 }
 
 TEST_F(IdempotencyKeys, TwoBodiesAtOnceAreNotBothSent) {

@@ -43,6 +43,17 @@ bool KeyTable::is_misused(Hash key, Hash body) const {
   return entry != nullptr && entry->claim.body != body && !entry->has_conflict;
 }
 
+bool KeyTable::has_older_claim(Hash key, Hash body) const {
+  const KeyEntry* entry = find(key);
+  return entry != nullptr && entry->claim.turbines.empty() && !is_misused(key, body);
+}
+
+bool KeyTable::may_meet_older_gateway(const Submission& submission, LocalTime now) const {
+  return std::ranges::any_of(submission.turbines, [&](TurbineId turbine) {
+    return array_.turbine(turbine, now).configuration.format < 11;
+  });
+}
+
 const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submission, LocalTime now) {
   if (const KeyEntry* entry = find(key)) return &entry->claim;
   const std::vector<Cycle> cycles = array_.cycles(now);

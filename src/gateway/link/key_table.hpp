@@ -69,6 +69,12 @@ class KeyTable {
   // Whether the key is claimed for a different request, and as far as is known for that one only.
   [[nodiscard]] bool is_misused(Hash key, Hash body) const;
 
+  // Whether a gateway of the older build has claimed the key, perhaps for this request.
+  [[nodiscard]] bool has_older_claim(Hash key, Hash body) const;
+
+  // Whether such a gateway may still be in service, as a turbine's format has yet to be raised.
+  [[nodiscard]] bool may_meet_older_gateway(const Submission& submission, LocalTime now) const;
+
   // The key's claim, which is made if there is none. Null if the table is full, or if this gateway
   // may be missing claims: it has not caught up since it started, or some have been lost.
   const KeyClaim* claim(Hash key, Hash body, const Submission& submission, LocalTime now);

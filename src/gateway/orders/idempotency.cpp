@@ -35,6 +35,13 @@ Hash hash_of_text(std::string_view text) {
   return std::bit_cast<std::array<Hash, 2>>(digest<16>(text))[0];
 }
 
+// No request has these. Claims for them are meant for older gateways alone.
+constexpr std::array barring_bodies{Hash{0}, Hash{1}};
+
+Hash key_of_account(const Call& call) {
+  return hash_of_text(call.caller.name + '\n' + std::string{call.header("Idempotency-Key")});
+}
+
 Json json_of(const KeyClaim& claim) {
   Json body{{"key", claim.key},           {"body", claim.body},        {"gateway", claim.gateway},
             {"start", claim.start.value}, {"numbers", claim.turbines}, {"all", claim.is_for_all},
@@ -99,7 +106,8 @@ std::optional<Hash> key_of(const Call& call) {
   // Tokens that were made with the site token go to programs which have no account in common.
   const Caller& caller = call.caller;
   const bool is_own_owner = caller.name == site_token_name && !caller.credential.empty();
-  return hash_of_text((is_own_owner ? "token " + caller.credential : caller.name) + '\n' + key);
+  return is_own_owner ? hash_of_text("token " + caller.credential + '\n' + key)
+                      : key_of_account(call);
 }
 
 std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission) {
@@ -111,13 +119,16 @@ std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submi
         "a restart with an Idempotency-Key must say which stops it lifts; copy each turbine's "
         "known_stops from /api/v1/cycles into it");
   }
-  return KeyedCall{*key, hash_of_text(to_json(submission))};
+  KeyedCall keyed{*key, hash_of_text(to_json(submission))};
+  if (const Hash older = key_of_account(call); older != *key) keyed.older_key = older;
+  return keyed;
 }
 
 Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatcher& dispatcher)
     : loop_(loop), ledger_(ledger), keys_(std::move(keys)), dispatcher_(dispatcher) {
   ledger.subscribe("claim", [this](const LedgerEntry& entry) {
-    keys_.observe(claim_from(entry.body), loop_.now());
+    const KeyClaim claim = claim_from(entry.body);
+    if (std::ranges::count(barring_bodies, claim.body) == 0) keys_.observe(claim, loop_.now());
   });
   ledger.subscribe("reach",
                    [this](const LedgerEntry& entry) { keys_.observe(reach_from(entry.body)); });
@@ -170,6 +181,9 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
   }
   const KeyClaim* claim = keys_.claim(call.key, call.body, submission, loop_.now());
   if (claim == nullptr) return send_unchecked(call, submission, done);
+  if (call.older_key && keys_.may_meet_older_gateway(submission, loop_.now())) {
+    bar_at_older_gateways(*call.older_key, submission.change);
+  }
 
   const bool is_urgent = is_bare_stop(submission.change);
   const Duration timeout = is_urgent ? stops_claim_timeout : claim_timeout;
@@ -183,9 +197,23 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
   ledger_.append("claim", json_of(*claim), key_lifetime, listen, timeout);
 }
 
+// An older gateway would take a repeat for new. If it has two claims of that key it answers
+// "unknown", but makes a stop all the same. With one it refuses the key, which suits a stop's
+// values.
+void Idempotency::bar_at_older_gateways(Hash older_key, const Change& change) {
+  const std::size_t count = is_stop(change) && !is_bare_stop(change) ? 1 : 2;
+  for (const Hash body : std::span{barring_bodies}.first(count)) {
+    const KeyClaim bar{
+        .key = older_key, .body = body, .expiries = {only_ask}, .shared_until = {Cycle{}}};
+    ledger_.append("claim", json_of(bar), key_lifetime);
+  }
+}
+
+// An older gateway's claim does not show which token made it, so this may or may not be its repeat.
 void Idempotency::send(const KeyedCall& call, const Submission& submission, const Done& done) {
   std::optional<Submission> labelled = keys_.labelled(submission, call.key, loop_.now());
-  if (!labelled) return send_unchecked(call, submission, done);
+  const bool is_in_doubt = call.older_key && keys_.has_older_claim(*call.older_key, call.body);
+  if (!labelled || is_in_doubt) return send_unchecked(call, submission, done);
   if (labelled->label && unchecked_stops_.contains(call.key)) {
     labelled->label->asks_first = is_bare_stop(submission.change);
   }

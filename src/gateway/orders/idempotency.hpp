@@ -52,6 +52,7 @@ class Dispatcher {
 struct KeyedCall {
   Hash key{};
   Hash body{};
+  std::optional<Hash> older_key;  // where a gateway of the older build has another digest for it
 };
 
 // Both give none if the call has no such header, and throw InputError for a bad one.
@@ -85,6 +86,7 @@ class Idempotency {
     std::function<void()> proceed;
   };
 
+  void bar_at_older_gateways(Hash older_key, const Change& change);
   void send(const KeyedCall& call, const Submission& submission, const Done& done);
   void send_unchecked(const KeyedCall& call, const Submission& submission, const Done& done);
   void warn_of_unchecked_attempt(const KeyedCall& call, Result& result) const;
