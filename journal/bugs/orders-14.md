@@ -17,3 +17,6 @@
 
 **Attacked:** Three gateways, of which the first died once it had sent the stop. Both others
 reissued it under the same ids and expiries.
+
+Its script could often not be set up. It paused two hosts by number, and a leader on the third proposed the stop before it
+expired, which rightly stood when the others woke. It now pauses the leader and one follower.
