@@ -2,12 +2,30 @@
 import { readFileSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
+import net from "node:net";
 import { json } from "node:stream/consumers";
 
 const usual_timeout_ms = 1000;
 
 // An idle connection is dropped before a gateway would drop it, which could lose a request.
 const idle_timeout_ms = 2000;
+
+/** Keeps the TCP socket under each connection, as only that can be reset. */
+class TlsAgent extends https.Agent {
+  createConnection(options) {
+    const tcp = net.connect(options.port, options.host).setNoDelay();
+    return Object.assign(super.createConnection({ ...options, socket: tcp }), { tcp });
+  }
+}
+
+/**
+ * After a plain close the kernel goes on sending a request, which may then arrive long after its
+ * repeat, once a link has healed. A reset discards it.
+ */
+function withdraw(request) {
+  const tcp = request.socket?.tcp ?? request.socket;
+  if (tcp && !tcp.pending && !request.destroyed) tcp.resetAndDestroy();
+}
 
 export class Gateways {
   #urls;
@@ -17,7 +35,7 @@ export class Gateways {
     this.#urls = gateways.map((url) => url.replace(/\/$/, ""));
     const options = { keepAlive: true, timeout: idle_timeout_ms };
     const ca = authority ? readFileSync(authority) : undefined;
-    this.#agents = { http: new http.Agent(options), https: new https.Agent({ ...options, ca }) };
+    this.#agents = { http: new http.Agent(options), https: new TlsAgent({ ...options, ca }) };
   }
 
   /** Those that have failed lately come last. */
@@ -48,14 +66,16 @@ export class Gateways {
     return best;
   }
 
-  /** The response, with its body unread. */
-  open(url, path, { method = "GET", token, body, signal }) {
+  /** The response, with its body unread. `signal` withdraws the call, unless it `mayArriveLate`. */
+  open(url, path, { method = "GET", token, body, signal, mayArriveLate = !body }) {
     const isSecure = url.startsWith("https:");
     const agent = isSecure ? this.#agents.https : this.#agents.http;
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     if (body) headers["Content-Type"] = "application/json";
     return new Promise((resolve, reject) => {
-      (isSecure ? https : http)
+      // This listener must come before the request's own, which closes the socket.
+      if (!mayArriveLate) signal?.addEventListener("abort", () => withdraw(request));
+      const request = (isSecure ? https : http)
         .request(`${url}/api/v1${path}`, { method, headers, agent, signal }, resolve)
         .on("error", reject)
         .end(body && JSON.stringify(body));

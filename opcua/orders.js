@@ -2,7 +2,7 @@
 //
 // An order is sent once, with an expiry, so that a gateway which hangs cannot apply it when it
 // wakes. A stop or a lock has none, and every gateway is tried. One that hung drops its copy, or
-// it could undo what followed the answer.
+// it could undo what followed the answer. So a copy that is still on its way is withdrawn too.
 //
 // An order may wait here, and a stop may be saved meanwhile, by any route. So its id, its deadline,
 // the stops that it may lift and the export limit that it may replace are fixed when it is
@@ -211,7 +211,7 @@ export class Orders {
       if (attempt === StatusCodes.BadUserAccessDenied) break;
     }
     // No gateway has saved it, and a late stop is better than none.
-    for (const url of mayHaveHung) void this.#post(url, user, order);
+    for (const url of mayHaveHung) void this.#post(url, user, { ...order, mayArriveLate: true });
     return mayHaveHung.length > 0 ? unknown : status;
   }
 
@@ -254,9 +254,9 @@ export class Orders {
     }
   }
 
-  async #post(url, user, { path, body }) {
+  async #post(url, user, { path, body, mayArriveLate }) {
     const request = { method: "POST", token: user.token, body, timeout_ms: order_timeout_ms };
-    const reply = await this.#gateways.callAt(url, path, request);
+    const reply = await this.#gateways.callAt(url, path, { ...request, mayArriveLate });
     const status = statusOf(reply);
     // A status code has no room for the gateway's sentence.
     if (!status.isGood()) log(`${path} by ${user.name}: ${status.name}: ${reply.body.detail}`);

@@ -1,5 +1,7 @@
 // The bridge's orders, against gateways that answer only when the test lets them.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:net";
 import { it } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { Gateways } from "../gateways.js";
@@ -174,3 +176,29 @@ it("leaves a lock with a gateway that hangs only if it is not answered Good", as
   assert.deepEqual(await lockWith("second"), ["Good", ...tried]);
   assert.deepEqual(await lockWith(), ["BadTimeout", ...tried, "first /lock", "second /lock"]);
 });
+
+/** How the connection of an order that is given up ends, at a gateway that never answers. */
+async function endOfOrder(scheme, options) {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const url = `${scheme}://127.0.0.1:${server.address().port}`;
+  const late = new AbortController();
+  const order = { method: "POST", body: {}, signal: late.signal, ...options };
+  new Gateways({ gateways: [url] }).open(url, "/lock", order).catch(() => {});
+  const [socket] = await once(server, "connection");
+  await once(socket, "data");
+  late.abort();
+  const end = await once(socket, "end").then(
+    () => "closed",
+    ({ code }) => code,
+  );
+  server.close();
+  return end;
+}
+
+for (const scheme of ["http", "https"]) {
+  it(`leaves no order that it has given up with the kernel, over ${scheme}`, async () => {
+    assert.equal(await endOfOrder(scheme), "ECONNRESET");
+    assert.equal(await endOfOrder(scheme, { mayArriveLate: true }), "closed");
+  });
+}
