@@ -137,6 +137,17 @@ describe("when gateways fail", () => {
     await page.getByText("Unknown: no gateway answered. It may have been applied").waitFor();
   });
 
+  it("does not repeat a change to the webhook, whose first copy may yet arrive", async () => {
+    await array.call("/webhook", { url: "http://127.0.0.1:9/" });
+    const page = await loggedInPage("erin", "alarms");
+    await page.route(`${array.gateways[0]}/api/v1/webhook?*`, (route) => route.abort());
+    await button(page, "Turn off").click();
+    await button(page, "Confirm").click();
+    await page.getByText("it is unknown whether this was done").waitFor();
+    assert.notEqual((await array.call("/webhook")).state, "off");
+    await array.tidal("webhook", "off");
+  });
+
   it("gets a stop through a link so slow that other changes expire on it", async () => {
     const page = await loggedInPage("olga", "turbine/3");
     await page.route("**/setpoints?*", (route) => sleep(600).then(() => route.continue()));

@@ -1,7 +1,7 @@
 // Alarms, to acknowledge, shelve and search; and the recordings of safe stops.
 import { useComputed } from "@preact/signals";
 import { useState } from "preact/hooks";
-import { callAny, query, type GetBody, type Schema } from "../api/gateways";
+import { callAny, callOnce, query, type GetBody, type Schema } from "../api/gateways";
 import { newest } from "../api/live";
 import { hostName, turbineName } from "../api/names";
 import { slow_poll_ms, useResource } from "../api/resource";
@@ -30,8 +30,11 @@ export function useAlarms(filter: { show?: string; search?: string }) {
   return useResource<GetBody<"/api/v1/alarms">>(`/alarms${query(filter)}`, slow_poll_ms, version);
 }
 
-const post = (alarm: Alarm, action: string, body?: object) =>
-  callAny(`/alarms/${encodeURIComponent(alarm.id)}/${action}`, { method: "POST", body });
+/** An acknowledgement names its occurrence. A late copy of any other could undo what followed. */
+function post(alarm: Alarm, action: string, body?: object) {
+  const call = action === "acknowledge" ? callAny : callOnce;
+  return call(`/alarms/${encodeURIComponent(alarm.id)}/${action}`, { method: "POST", body });
+}
 
 function acknowledge(alarms: readonly Alarm[]) {
   if (alarms.length === 0) return;

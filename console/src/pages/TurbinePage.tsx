@@ -1,6 +1,6 @@
 // One turbine: its trends lined up with its events, and the three replicas that control it.
 import { useState } from "preact/hooks";
-import { callAny, type GetBody, type Schema } from "../api/gateways";
+import { callOnce, type GetBody, type Schema } from "../api/gateways";
 import { turbineCount } from "../api/live";
 import { hostName, turbineName } from "../api/names";
 import { fast_poll_ms, poll_ms, useResource, type Resource } from "../api/resource";
@@ -183,7 +183,7 @@ function BlockedColdStart({ id, hold }: { id: number; hold: NonNullable<Unit["ho
   const force = () =>
     attempt(
       `A cold start of turbine ${turbineName(id)} is ordered`,
-      callAny(`/turbines/${id}/reform`, {
+      callOnce(`/turbines/${id}/reform`, {
         method: "POST",
         body: { formation, revision, ...(awaitsLocks && { confirm_locks: true }) },
       }),

@@ -1,5 +1,5 @@
 // Where new alarms are sent, and whether they get there.
-import { callAny, callOnce, type Schema } from "../api/gateways";
+import { callOnce, type Schema } from "../api/gateways";
 import { slow_poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
 import { count, dateAndTime, words } from "../format";
@@ -32,7 +32,7 @@ function configure({ url, priority = "medium", signed }: Webhook) {
   );
   ask("Webhook", fields, "Save", (form) => {
     const body = { ...Object.fromEntries(form), secret: form.get("secret") || undefined };
-    void attempt("The webhook is set", callAny("/webhook", { method: "POST", body }));
+    void attempt("The webhook is set", callOnce("/webhook", { method: "POST", body }));
   });
 }
 
@@ -45,7 +45,7 @@ async function sendTest() {
 
 const turnOff = () =>
   confirm("Turn the webhook off?", { Effect: "No alarm is sent, not even those that wait." }, () =>
-    attempt("The webhook is off", callAny("/webhook", { method: "DELETE" })),
+    attempt("The webhook is off", callOnce("/webhook", { method: "DELETE" })),
   );
 
 function factsOf({ state, origin, priority, signed, waiting, delivered_utc_ms, failure }: Webhook) {

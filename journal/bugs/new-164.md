@@ -1,0 +1,17 @@
+# NEW-164: The console applies a change to the webhook twice
+
+**State:** fixed
+
+**Found by:** a tester of the clients and connectors.
+
+**Showed:** "Turn off" timed out, and was done through the other gateway. The webhook was set anew. Then the link healed, and the
+first copy turned it off.
+
+**Cause:** The console repeated changes to the webhook, shelvings and forced cold starts at the next gateway. [NEW-72](new-72.md)
+had mended only the command line.
+
+**Fix:** It sends each of them once, and says that the outcome is unknown if no answer comes.
+
+**Test:** "does not repeat a change to the webhook…" in `console/test/gateways.test.ts`, and its script in `tests/bugs/cases.tsv`.
+
+**Cost:** If its gateway fails just then, the operator must look, and send the change again.
