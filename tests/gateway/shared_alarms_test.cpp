@@ -53,6 +53,28 @@ TEST_F(AlarmsOfFourGateways, OneThatIsCutOffFromTheArrayKeepsItsAlarmAboutAnothe
   EXPECT_THAT(states("gateway_lost"), ElementsAre("unacknowledged", "unacknowledged"));
 }
 
+TEST_F(AlarmsOfFourGateways, AnOldAcknowledgementCoversNoFaultWhileOneHasLostSightOfTheUnit) {
+  const auto set_sampled = [&](bool is_sampled) {
+    for (Machine& machine : machines) {
+      machine.array.for_unit(1, [=](auto& one) { one.receives_samples = is_sampled; });
+    }
+  };
+  set_sampled(false);
+  pass(4s);
+  const std::string id = alarms(0, "turbine_silent").at(0)["id"];
+  ASSERT_EQ(call(0, "POST", "alarms/" + id + "/acknowledge").status, 200);
+  set_heard(3, 1, false);
+  pass(1s);
+  set_sampled(true);
+  pass(6s);
+  set_sampled(false);
+  pass(4s);
+  EXPECT_THAT(states("turbine_silent"), UnorderedElementsAre("cleared", "unacknowledged"));
+  set_heard(3, 1, true);
+  pass(8s);
+  EXPECT_THAT(states("turbine_silent"), UnorderedElementsAre("cleared", "unacknowledged"));
+}
+
 TEST_F(AlarmsOfFourGateways, AnOldAcknowledgementCoversNoFaultThatRestartedGatewaysFind) {
   for (const int other : {0, 1, 2}) cut(3, other);
   set_heard(3, 1, false);

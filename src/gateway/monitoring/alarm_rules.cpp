@@ -278,9 +278,14 @@ void AlarmDebouncer::raise_points(const ClockReadings& now, const GatewayStates&
       if (!has_lasted(point, Evaluation::abnormal, now.local)) continue;
       const auto active = table_.active().find(point);
       if (active != table_.active().end() && active->second.raised_by.contains(self)) continue;
+      const TimedEvaluation& seen = evaluations[point.subject];
+      if (active != table_.active().end() && seen.normal_at > active->second.raised().cycle &&
+          seen.normal_at < now.cycle) {
+        raise_anew(active->second, now, self, events);
+        continue;
+      }
       // An earlier occurrence, of which only an absent gateway knows, had ended when all was last
       // well. It may also have ended while this one was not watching, and is then taken to have.
-      const TimedEvaluation& seen = evaluations[point.subject];
       const Cycle ended = active == table_.active().end()
                               ? std::max(seen.normal_at, seen.watched_from)
                               : seen.normal_at;
@@ -292,6 +297,18 @@ void AlarmDebouncer::raise_points(const ClockReadings& now, const GatewayStates&
           {point, table_.next_cycle(point, now.cycle), AlarmEvent::Action::raise, self, now.utc});
     }
   }
+}
+
+// This gateway has seen all well since the occurrence began, so what it sees now is another fault.
+// Those who have yet to clear the first may have lost sight of it. Any who see a fault raise again.
+void AlarmDebouncer::raise_anew(const Occurrence& earlier, const ClockReadings& now,
+                                std::uint16_t self, std::vector<AlarmEvent>& events) const {
+  const AlarmPoint& point = earlier.raised().point;
+  const Cycle cycle = table_.next_cycle(point, now.cycle);
+  for (const std::uint16_t raiser : earlier.raised_by) {
+    events.push_back({point, cycle, AlarmEvent::Action::clear, raiser, now.utc});
+  }
+  events.push_back({point, cycle + 1, AlarmEvent::Action::raise, self, now.utc});
 }
 
 void AlarmDebouncer::clear_points(const Snapshot& snapshot, const GatewayStates& gateways,

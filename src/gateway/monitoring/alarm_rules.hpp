@@ -85,6 +85,8 @@ class AlarmDebouncer {
   void raise_stops(const Snapshot& snapshot, std::vector<AlarmEvent>& events);
   void raise_points(const ClockReadings& now, const GatewayStates& gateways,
                     std::vector<AlarmEvent>& events) const;
+  void raise_anew(const Occurrence& earlier, const ClockReadings& now, std::uint16_t self,
+                  std::vector<AlarmEvent>& events) const;
   void clear_points(const Snapshot& snapshot, const GatewayStates& gateways,
                     std::vector<AlarmEvent>& events) const;
   void clear_for_absent(AlarmEvent clear, const GatewayStates& gateways,
