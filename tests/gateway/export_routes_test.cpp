@@ -113,6 +113,15 @@ TEST_F(ExportRoutesTest, TakesOnlyOneOfTwoOrdersThatNameTheSameOne) {
   EXPECT_EQ(status(0)["limit_w"], 300'000);
 }
 
+TEST_F(ExportRoutesTest, DoesNotCallAnOrderRefusedThatWasReplacedWhileItWasBeingSaved) {
+  const auto first = order({{"limit_w", 400'000}, {"ramp_w_s", 1'000}});
+  save_share(0);
+  order({{"limit_w", 900'000}});
+  ASSERT_TRUE(until([&] { return first->status != 0; }));
+  EXPECT_EQ(first->status, 504);
+  EXPECT_THAT(first->body.value("detail", ""), HasSubstr("replaced"));
+}
+
 TEST_F(ExportRoutesTest, TakesNoOrderUnderAKeyThatNamesNoOrder) {
   limit_to_half();
   const auto answer = ask(0, {"POST",

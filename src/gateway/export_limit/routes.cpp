@@ -240,9 +240,10 @@ void ExportRoutes::advance() {
 
 void ExportRoutes::answer(const OpenOrder& order) const {
   if (!is_newest(order.ordinal)) {
-    const char* why = "a newer order has replaced this one; see what is in force";
+    // Not a refusal: turbines may have followed it, and the newer one may have kept its ramp.
+    const char* why = "it was taken, but a newer order has replaced this one; see what is in force";
     order.conclude({AuditOutcome::done, why});
-    return order.respond(problem_response(HttpStatus::conflict, why));
+    return order.respond(problem_response(HttpStatus::gateway_timeout, why));
   }
   if (const std::vector<TurbineId> unsaved = controller_.shares().unsaved(); !unsaved.empty()) {
     const std::string why = fmt::format(
