@@ -134,5 +134,37 @@ TEST_F(ALongTrail, KeepsWhatAGatewayWroteAloneBeforeItFoundTheDamage) {
   EXPECT_TRUE(until([&] { return trail(0, "action=curtail").size() == 1; }));
 }
 
+using TheTrail = Site;
+
+TEST_F(TheTrail, ListsWhatAGatewayDidBeforeItHadReadItsDiskLastThoughItsClockIsBehind) {
+  const auto call_as = [&](const char* address) {
+    client_address = address;
+    return ask(0, {"POST", "/api/v1/trust", {{"Authorization", "Bearer secret"}}});
+  };
+  call_as("first");
+  pass(1s);
+  for (const int gateway : {0, 1}) {
+    kill(gateway);
+    machines[gateway].loop.step_wall_clock(-1h);
+    start(gateway, /*waits=*/false);
+  }
+  call_as("second");
+  call_as("third");
+  EXPECT_EQ(
+      ask(0, {"POST", "/api/v1/logbook", {{"Authorization", "Bearer secret"}}, R"({"text":"a"})"})
+          ->status,
+      503);
+  ASSERT_TRUE(until([&] { return is_current(0) && is_current(1); }));
+  call_as("fourth");
+  pass(1s);
+  for (const int gateway : {0, 1}) {
+    std::vector<std::string> callers;
+    for (const Json& entry : trail(gateway, "action=trust&outcome=done")) {
+      callers.push_back(entry["from"]);
+    }
+    EXPECT_THAT(callers, testing::ElementsAre("fourth", "third", "second", "first"));
+  }
+}
+
 }  // namespace
 }  // namespace tidal::gateway

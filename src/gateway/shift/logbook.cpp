@@ -102,6 +102,10 @@ void LogbookRoutes::post_entry(const Call& call) {
     event.turbines = {*turbine};
   }
   fields.expect_no_more();
+  if (!ledger_.status().is_ready()) {  // the entry might be listed before earlier ones
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway has yet to read the logbook; try another, or again shortly", 1s);
+  }
   if (!writes_by_author_.try_take(call.caller.name, call.now)) {
     throw HttpError(HttpStatus::too_many_requests,
                     "you have written too many entries at once; try again in ten seconds", 10s);

@@ -36,6 +36,11 @@ constexpr std::size_t bytes_per_search = std::size_t{4} << 20U;
 // A result has its event's tick. It names the event's log under this key if it is in a later one.
 constexpr const char* events_log = "events_log";
 
+// An event that was moved is marked with the first of these. The row at its new place has its tick
+// under the second. An older build lists the event where it was, and skips that row.
+constexpr const char* is_moved = "is_moved";
+constexpr const char* moved_from = "moved_from";
+
 // An event, overwritten with its result if it has one.
 Json entry_of(LedgerFile& file, const LedgerFile::RowGroup& group) {
   Json entry{{"id", fmt::format("{:x}-{}", group.position.log, group.rows.front().number)},
@@ -48,6 +53,17 @@ Json entry_of(LedgerFile& file, const LedgerFile::RowGroup& group) {
   }
   entry.erase(events_log);
   return entry;
+}
+
+// Empty where an event was moved from.
+Json entry_listed_at(LedgerFile& file, const LedgerFile::RowGroup& group) {
+  Json entry = entry_of(file, group);
+  if (!entry.contains(moved_from)) return entry.contains(is_moved) ? Json::object() : entry;
+  const LedgerFile::Position from{entry[moved_from], group.position.log};
+  const auto groups = file.read_before({from.tick, from.log + 1}, INT64_MAX);
+  if (groups.empty() || groups.front().position != from) return Json::object();  // it was pruned
+  entry = entry_of(file, groups.front());
+  return entry.erase(is_moved) > 0 ? entry : Json::object();  // or else the mark has yet to come
 }
 
 bool fits(const Json& entry, const AuditQuery& query) {
@@ -67,14 +83,36 @@ bool fits(const Json& entry, const AuditQuery& query) {
 AuditTrail::AuditTrail(EventLoop& loop, Ledger& ledger, std::uint16_t gateway,
                        std::function<Cycle()> cycle)
     : loop_(loop), ledger_(ledger), gateway_(gateway), cycle_(std::move(cycle)) {
+  ledger.on_each_opening(std::bind_front(&AuditTrail::move_early_entries, this));
   // This marks where the trail may have a gap.
   record({.action = "gateway.start", .who = "the gateway"}, {AuditOutcome::done});
 }
 
 // The kinds "deed" and "conclusion" are part of the ledger's stored format.
+Ledger::EntryRef AuditTrail::append(const Json& body, Ledger::Settled settled) {
+  const Ledger::EntryRef ref = ledger_.append("deed", body, forever, std::move(settled));
+  if (!ledger_.status().has_read_file()) early_.push_back(ref);
+  return ref;
+}
+
+// A stop cannot wait for the file, so an early entry has its tick from the wall clock, which may be
+// behind the file's. Those are moved to just after the file's last, up to one that leaves room.
+void AuditTrail::move_early_entries(std::int64_t last_tick) {
+  std::vector<Ledger::EntryRef> moved;
+  for (const Ledger::EntryRef& ref : std::exchange(early_, {})) {
+    if (ref.stamp.tick > last_tick + std::ssize(moved)) break;
+    last_tick = std::max(last_tick, ref.stamp.tick);
+    if (ref.stamp.log == ledger_.own_log()) moved.push_back(ref);
+  }
+  for (const Ledger::EntryRef& ref : moved) {
+    const Json pointer{{moved_from, ref.stamp.tick}};
+    ledger_.append_linked({{++last_tick}, ref.at}, "conclusion", pointer, forever, {});
+    ledger_.append_linked(ref, "conclusion", {{is_moved, true}}, forever, {});
+  }
+}
+
 void AuditTrail::perform(const AuditEvent& event, const Act& act) {
-  const Ledger::EntryRef ref =
-      ledger_.append("deed", body_of(event, {AuditOutcome::begun}), forever);
+  const Ledger::EntryRef ref = append(body_of(event, {AuditOutcome::begun}));
   pending_.push_back({ref, loop_.now() + longest_wait, act});
   if (!event.is_stop) return;
   ledger_.advance();  // so that the entry is sent to the other gateways before the stop is sent
@@ -82,7 +120,7 @@ void AuditTrail::perform(const AuditEvent& event, const Act& act) {
 }
 
 void AuditTrail::record(const AuditEvent& event, const AuditResult& result) {
-  ledger_.append("deed", body_of(event, result), forever, when_saved(result));
+  append(body_of(event, result), when_saved(result));
 }
 
 void AuditTrail::advance() {
@@ -92,6 +130,7 @@ void AuditTrail::advance() {
   }
   if (const std::size_t dropped = ledger_.take_dropped()) {
     dropped_ += dropped;
+    early_.clear();
     record({.action = "audit.overflow", .who = "the gateway"},
            {AuditOutcome::done,
             fmt::format("its disk took none of {} entries since it started; they are lost "
@@ -144,7 +183,7 @@ AuditPage search_trail(LedgerFile& file, const AuditQuery& query) {
       if (page.entries.size() == query.limit || bytes > bytes_per_search) return page;
       page.next = group.position;
       for (const LedgerRow& row : group.rows) bytes += bytes_of(row);
-      Json entry = entry_of(file, group);
+      Json entry = entry_listed_at(file, group);
       if (fits(entry, query)) page.entries.push_back(std::move(entry));
     }
   }

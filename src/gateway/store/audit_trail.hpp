@@ -37,6 +37,8 @@ class AuditTrail final : public AuditLog {
 
   [[nodiscard]] nlohmann::json body_of(const AuditEvent& event, const AuditResult& result) const;
   [[nodiscard]] nlohmann::json body_of(const AuditResult& result) const;
+  Ledger::EntryRef append(const nlohmann::json& body, Ledger::Settled settled = {});
+  void move_early_entries(std::int64_t last_tick);
   void act_on_first();
 
   EventLoop& loop_;
@@ -44,6 +46,7 @@ class AuditTrail final : public AuditLog {
   std::uint16_t gateway_;
   std::function<Cycle()> cycle_;
   std::deque<PendingAct> pending_;
+  std::vector<Ledger::EntryRef> early_;  // made before the file was read
   std::size_t dropped_ = 0;  // since the start, as an entry that gave a count may be dropped too
 };
 

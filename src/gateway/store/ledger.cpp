@@ -102,6 +102,7 @@ void Ledger::on_opened(const LedgerPersister::FileContents& contents) {
   for (const LogSegment& segment : contents.segments) {
     for (const LedgerRow& row : segment.rows) apply(segment.log, row);
   }
+  if (opened_) opened_(contents.last_tick);
 }
 
 // No more can follow entries of our log that the file will never have.

@@ -66,6 +66,9 @@ class Ledger {
   // Call this before the first `advance`.
   void subscribe(std::string kind, Apply apply);
 
+  // `opened` gets the highest tick in the file, each time that the file has been read.
+  void on_each_opening(std::function<void(std::int64_t)> opened) { opened_ = std::move(opened); }
+
   // Applies the entry at once, and keeps it for as long as `keep`. `settled` is called later: when
   // the entry is saved and every connected gateway has it, when that has become impossible, or
   // after `timeout`. The entry stays in the ledger in every case.
@@ -150,6 +153,7 @@ class Ledger {
   EventLoop& loop_;
   LedgerSetup setup_;
   std::map<std::string, Apply> subscribers_;
+  std::function<void(std::int64_t)> opened_;
   LocalLog own_log_;
   TickClock clock_{loop_};
   std::size_t dropped_ = 0;

@@ -1,0 +1,19 @@
+# NEW-168: The trail lists an order at a starting gateway before earlier ones
+
+**State:** fixed
+
+**Found by:** the promise check.
+
+**Showed:** Both gateways restarted with their wall clocks behind the trail's ticks. A stop that was given at once was listed
+before the earlier order to run, for good.
+
+**Cause:** Until its file has been read, a gateway has only its wall clock to stamp an entry with. A stop cannot wait for that.
+
+**Fix:** When the file has been read, such entries are moved to just after its last: each gets a mark, and a row at its new place
+that points to it. The logbook answers 503 to a writer until then.
+
+**Test:** `TheTrail.ListsWhatAGatewayDidBeforeItHadReadItsDiskLastThoughItsClockIsBehind`, and its script in
+`tests/bugs/cases.tsv`.
+
+**Cost:** Two rows for each entry that is moved. A gateway of the previous release lists the entry at its first place, and so does
+every gateway if its writer dies before it has read its disk.
