@@ -63,6 +63,11 @@ describe("when controllers fail", () => {
     await button(alarm, "Acknowledge").click();
     await alarm.getByText("Acknowledged by olga").waitFor();
 
+    // As if the page's own gateway had died before it had any of the cycles.
+    await page.route(`${array.gateways[0]}/api/v1/stops/*`, async (route) => {
+      const json = await array.call(`/stops/3-${since}`);
+      await route.fulfill({ json: { ...json, cycles: [] } });
+    });
     await alarm.getByRole("link", { name: "Recording" }).click();
     await page.getByRole("list", { name: "Missed" }).getByRole("listitem").first().waitFor();
     const [download] = await Promise.all([

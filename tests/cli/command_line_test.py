@@ -409,11 +409,12 @@ class ChoiceOfGateway(InAFolder):
         (self.folder / "draft").write_text(f"2027-01-01 00:00:{seconds:06.3f}\n")
         (self.folder / "draft").replace(self.folder / "clock")
 
-    def gateway(self, name, unheard, read_takes_s=0):
+    def gateway(self, name, unheard, read_takes_s=0, recorded=0):
         """The option for a gateway that hears all but these turbines, and knows an order `name`."""
         self.environment["TIDAL_TOKEN"] = "secret"
         shown = {"cycle_us": 10_000, "cycles": [7, 7], "unheard": unheard}
         shown |= {"order": name, "rated_w": 10**6}
+        recording = {"cycles": [{"cycle": cycle} for cycle in range(recorded)]}
         set_clock = self.set_clock
 
         class Gateway(BaseHTTPRequestHandler):
@@ -421,7 +422,7 @@ class ChoiceOfGateway(InAFolder):
                 if self.path == "/api/v1/export-limit" and read_takes_s:
                     set_clock(read_takes_s)
                     time.sleep(read_takes_s)
-                self.answer(shown)
+                self.answer(recording if "/stops/" in self.path else shown)
 
             def do_POST(self):
                 order = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
@@ -454,6 +455,12 @@ class ChoiceOfGateway(InAFolder):
     def test_one_that_is_cut_off_does_not_win_by_answering_sooner(self):
         gateways = self.gateway("cut off", [0, 1]) + self.gateway("informed", [], read_takes_s=0.1)
         self.assertEqual(self.answer_to("export-limit" + gateways)["order"], "informed")
+
+    def test_a_stop_is_exported_from_the_one_that_has_most_of_it(self):
+        short = self.gateway("short", [], recorded=15)
+        whole = self.tidal("stops --export 0-100" + short + self.gateway("whole", [], recorded=201))
+        self.assertEqual((len(whole.stdout.splitlines()), whole.stderr), (202, ""))
+        self.assertIn("15 of this stop's 201", self.tidal("stops --export 0-100" + short).stderr)
 
 
 class BridgePackages(InAFolder):

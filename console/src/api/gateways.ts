@@ -103,9 +103,9 @@ async function problemOf(response: Response): Promise<Problem> {
 }
 
 /** For calls that are safe to repeat. One gateway may be catching up, or lack what another has. */
-export async function callAny(path: string, call: Call = {}): Promise<Response> {
+export async function callAny(path: string, call: Call = {}, among = gateways.value) {
   let failure = new Error("No gateway answered");
-  for (const gateway of gateways.value) {
+  for (const gateway of among) {
     const response = await callAt(gateway, path, call).catch(() => undefined);
     if (!response) continue;
     if (response.ok) return response;
@@ -127,8 +127,8 @@ export async function callOnce(path: string, call: Call): Promise<Response> {
 export const get = async <Body>(path: string): Promise<Body> => (await callAny(path)).json();
 
 /** Has the browser save the answer as a file. */
-export async function download(path: string, name: string) {
-  const file = await (await callAny(path)).blob();
+export async function download(path: string, name: string, among = gateways.value) {
+  const file = await (await callAny(path, {}, among)).blob();
   const link = Object.assign(document.createElement("a"), {
     href: URL.createObjectURL(file),
     download: name,

@@ -19,7 +19,12 @@ export interface Resource<Body> {
   failure?: string;
 }
 
-export function useResource<Body>(path: string, period_ms: number, version = 0): Resource<Body> {
+export function useResource<Body>(
+  path: string,
+  period_ms: number,
+  version = 0,
+  read = get<Body>,
+): Resource<Body> {
   const last = useSignal<{ path: string; value: Body; asked: Instant } | undefined>(undefined);
   const failure = useSignal<string | undefined>(undefined);
 
@@ -29,7 +34,7 @@ export function useResource<Body>(path: string, period_ms: number, version = 0):
       while (wanted) {
         const asked = instant();
         try {
-          const value = await get<Body>(path);
+          const value = await read(path);
           if (!wanted) return;
           last.value = { path, value, asked };
           failure.value = undefined;

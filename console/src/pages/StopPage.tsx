@@ -1,5 +1,5 @@
 // The cycles around one safe stop, as its turbine saw them.
-import { download, type GetBody, type Schema } from "../api/gateways";
+import { callAt, download, gateways, get, type GetBody, type Schema } from "../api/gateways";
 import { poll_ms, useResource } from "../api/resource";
 import { turbineName } from "../api/names";
 import { stopCauses } from "../api/turbines";
@@ -14,14 +14,27 @@ type BlackBoxEntry = Schema<"Moment">;
 
 const cycles_each_side = 100;
 
-const exportAs = (id: string, format: "csv" | "json") =>
-  download(`/stops/${id}?format=${format}`, `stop-${id}.${format}`);
+/** A gateway has only the cycles that it received itself, so another may have more. */
+async function readFullest(path: string): Promise<Recording & { from?: string[] }> {
+  let fullest;
+  for (const gateway of gateways.value) {
+    const its: Recording | undefined = await callAt(gateway, path)
+      .then((response) => (response.ok ? response.json() : undefined))
+      .catch(() => undefined);
+    if (!its || (fullest && its.cycles.length <= fullest.cycles.length)) continue;
+    fullest = { ...its, from: [gateway] };
+    if (its.cycles.length > 2 * cycles_each_side) break;
+  }
+  return fullest ?? get(path);
+}
 
 export function StopPage({ id }: { id: string }) {
-  const source = useResource<Recording>(`/stops/${encodeURIComponent(id)}`, poll_ms);
+  const source = useResource(`/stops/${encodeURIComponent(id)}`, poll_ms, 0, readFullest);
   const recording = source.value;
+  const exportAs = (format: string) =>
+    download(`/stops/${id}?format=${format}`, `stop-${id}.${format}`, recording?.from);
   const tools = (["csv", "json"] as const).map((format) => (
-    <button onClick={() => exportAs(id, format).catch(warn)}>Export {format.toUpperCase()}</button>
+    <button onClick={() => exportAs(format).catch(warn)}>Export {format.toUpperCase()}</button>
   ));
   return (
     <div class="page stop">

@@ -9,6 +9,8 @@
 #include "apps/cli/status_pages.hpp"
 #include "client/terminal.hpp"
 #include "gateway/http/messages.hpp"
+#include "gateway/monitoring/events.hpp"
+#include "os/system.hpp"
 
 namespace tidal {
 namespace {
@@ -216,6 +218,29 @@ std::string stops_page(std::string_view json, const SiteNames& names) {
   return text;
 }
 
+// A gateway has only the cycles that it received itself, so another may have more.
+void export_stop(const GatewayFlags& flags, const std::string& path) {
+  constexpr std::size_t whole = 2 * limits::recorded_cycles + 1;
+  const auto cycles_in = [](std::string_view json) {
+    return nlohmann::ordered_json::parse(json).at("cycles");
+  };
+  const gateway::Access access = flags.access();
+  std::string fullest = gateway::body_of(flags.connect().get(path));
+  for (const std::string& url : access.gateways) {
+    const std::size_t had = cycles_in(fullest).size();
+    if (had >= whole) break;
+    gateway::Reply reply = gateway::Client{access.only(url)}.get(path);
+    if (gateway::HttpStatus{reply.status} != gateway::HttpStatus::ok) continue;
+    if (cycles_in(reply.body).size() > had) fullest = std::move(reply.body);
+  }
+  const auto as_csv = [&](auto json) { return gateway::recording_csv(cycles_in(json)); };
+  fmt::print("{}", flags.render(fullest, as_csv));
+  if (const std::size_t count = cycles_in(fullest).size(); count < whole) {
+    os::warn(fmt::format("no gateway that answers has more than {} of this stop's {} cycles", count,
+                         whole));
+  }
+}
+
 void add_stops_command(CLI::App& app) {
   struct StopsFlags {
     GatewayFlags gateway;
@@ -234,11 +259,7 @@ void add_stops_command(CLI::App& app) {
   command->footer("Example: tidal stops --export 7-51234 > stop.csv");
   command->callback([flags] {
     const std::string stops = "/api/v1/stops";
-    if (flags->id) {
-      return flags->gateway.get_and_print(
-          stops + '/' + percent_encoded(*flags->id) + (flags->gateway.json() ? "" : "?format=csv"),
-          [](std::string_view csv) { return std::string{csv}; });
-    }
+    if (flags->id) return export_stop(flags->gateway, stops + '/' + percent_encoded(*flags->id));
     const TextPage page = flags->gateway.with_names(stops_page);
     if (flags->turbines.empty()) return flags->gateway.get_and_print(stops, page);
     flags->gateway.print_for_each(
