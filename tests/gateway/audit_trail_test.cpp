@@ -137,29 +137,33 @@ TEST_F(ALongTrail, KeepsWhatAGatewayWroteAloneBeforeItFoundTheDamage) {
 using TheTrail = Site;
 
 TEST_F(TheTrail, ListsWhatAGatewayDidBeforeItHadReadItsDiskLastThoughItsClockIsBehind) {
-  const auto call_as = [&](const char* address) {
+  const auto stop_from = [&](const char* address) {
     client_address = address;
-    return ask(0, {"POST", "/api/v1/trust", {{"Authorization", "Bearer secret"}}});
+    ask(0, {"POST",
+            "/api/v1/setpoints",
+            {{"Authorization", "Bearer secret"}},
+            R"({"turbines": [0], "run": false})"});
   };
-  call_as("first");
-  pass(1s);
+  stop_from("first");
+  pass(5s);  // until it is given up, since no unit answers
   for (const int gateway : {0, 1}) {
     kill(gateway);
     machines[gateway].loop.step_wall_clock(-1h);
     start(gateway, /*waits=*/false);
   }
-  call_as("second");
-  call_as("third");
+  stop_from("second");
+  stop_from("third");
   EXPECT_EQ(
       ask(0, {"POST", "/api/v1/logbook", {{"Authorization", "Bearer secret"}}, R"({"text":"a"})"})
           ->status,
       503);
   ASSERT_TRUE(until([&] { return is_current(0) && is_current(1); }));
-  call_as("fourth");
-  pass(1s);
+  stop_from("fourth");
+  pass(5s);
   for (const int gateway : {0, 1}) {
     std::vector<std::string> callers;
-    for (const Json& entry : trail(gateway, "action=trust&outcome=done")) {
+    for (const Json& entry : trail(gateway, "action=setpoints")) {
+      EXPECT_NE(entry["outcome"], "begun");
       callers.push_back(entry["from"]);
     }
     EXPECT_THAT(callers, testing::ElementsAre("fourth", "third", "second", "first"));
