@@ -119,14 +119,25 @@ SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
   return has_machines ? SiteKeys::read(file) : SiteKeys::read_or_generate(file);
 }
 
-bool has_other_schedule(const fs::path& config, const Schedule& schedule) {
-  std::optional<ArrayConfig> deployed;
+// The config that the machines were last given. All their copies are alike.
+std::optional<ArrayConfig> deployed_config(const fs::path& site,
+                                           const std::vector<std::string>& machines) {
+  for (const std::string& address : machines) {
+    try {
+      return read_config(machine_folder(site, address) / site_config_name).array;
+    } catch (const InputError&) {
+      continue;  // missing or damaged
+    }
+  }
+  return std::nullopt;
+}
+
+bool takes_a_stop(const ArrayConfig& deployed, const ArrayConfig& config) {
   try {
-    deployed = plan(read_config(config).array).config;
-    require_successor(*deployed, schedule.config);
+    require_successor(deployed, config);
     return false;
   } catch (const InputError&) {
-    return deployed.has_value();  // a missing or damaged copy does not count as a change
+    return true;
   }
 }
 
@@ -180,17 +191,19 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
     fs::permissions(site, fs::perms::owner_all);
     write_private_file(file, text);
   }
-  write_keyrings(site, schedule, site_keys_of(site, schedule.config));
   WrittenSite written{machine_addresses(schedule.config)};
-  bool is_compared = false;
+  const std::optional<ArrayConfig> deployed = deployed_config(site, written.machines);
+  if (deployed && !keeps_placement(*deployed, schedule.config)) {
+    throw InputError(fmt::format(
+        "{} has other turbines, hosts, zones, plants or stages than its machines were given, so "
+        "units would lose their saved setpoints and stops; undo that and use `tidal grow` or "
+        "`tidal retire`, or, if the site has never run, remove {}",
+        file.string(), (machine_folder(site, "*") / site_config_name).string()));
+  }
+  write_keyrings(site, schedule, site_keys_of(site, schedule.config));
+  written.schedule_changed = deployed && takes_a_stop(*deployed, schedule.config);
   for (const std::string& address : written.machines) {
-    const fs::path copy = machine_folder(site, address) / site_config_name;
-    // Compare only one copy: all are alike, and planning is slow.
-    if (std::error_code absent; !is_compared && fs::exists(copy, absent)) {
-      written.schedule_changed = has_other_schedule(copy, schedule);
-      is_compared = true;
-    }
-    write_private_file(copy, text);
+    write_private_file(machine_folder(site, address) / site_config_name, text);
   }
   write_gateway_files(site, schedule.config);
   write_private_file(site / "inventory.yml", inventory_of(schedule));

@@ -72,6 +72,17 @@ TEST_F(EventExtraction, CountsASingleMissedCycleBetweenTwoReports) {
   EXPECT_EQ(missed, 7);
 }
 
+TEST_F(EventExtraction, HasNoTotalsWhileATurbineIsUnheard) {
+  Snapshot snapshot = take_snapshot(gateway.view(), Rig::schedule(), now(), utc());
+  const auto has_totals_with_one = [&](TurbineState state) {
+    snapshot.summary.turbines_by_state = {};
+    snapshot.summary.turbines_by_state[static_cast<std::size_t>(state)] = 1;
+    return !std::isnan(extractor.take(snapshot).readings[0][0]);
+  };
+  EXPECT_FALSE(has_totals_with_one(TurbineState::unheard));
+  EXPECT_TRUE(has_totals_with_one(TurbineState::no_samples));
+}
+
 TEST_F(EventExtraction, DatesATakeoverToItsCycle) {
   run(30ms);
   const CommandRecord before = rig.last_obeyed();

@@ -152,6 +152,7 @@ TEST_F(SiteStage, TakesARetiredHostOutOfTheInventoryOnceItsReplicasHaveMoved) {
   EXPECT_THAT(inventory_of(with_stage_finished(begun)), testing::Not(HasSubstr("10.0.3.2")));
 
   // A spare has none, but must still be reached, to reload first.
+  remove_all(scratch / "site/machines");  // no site can take the other stage back
   const std::string of_spare = text_ + last_stage_toml(after({.retired_hosts = {4}}));
   EXPECT_THAT(inventory_of(of_spare), HasSubstr("10.0.4.1"));
   EXPECT_THAT(inventory_of(with_stage_finished(of_spare)), testing::Not(HasSubstr("10.0.4.1")));

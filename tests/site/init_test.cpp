@@ -4,6 +4,7 @@
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
 #include "os/scratch_folder.hpp"
 #include "schedule/refusal.hpp"
 #include "site/init.hpp"
@@ -86,9 +87,36 @@ TEST_F(Init, RunAgainItSpreadsAnEditAndReplacesNoSecret) {
 
 TEST_F(Init, AnEditThatChangesTheScheduleIsPointedOut) {
   SiteConfig config = read_config(site_ / "array.toml");
-  ++config.array.turbines;
+  config.array.timing.ride_through += 100ms;
   write_private_file(site_ / "array.toml", to_toml(config));
   EXPECT_TRUE(init_site(site_, std::nullopt).schedule_changed);
+}
+
+TEST_F(Init, AnEditThatPlacesReplicasAnewIsRefusedUnlessTheMachinesHaveNoConfig) {
+  const std::string deployed = read_text_file(machine("10.1.0.9") / "array.toml");
+  const SiteConfig first = read_config(site_ / "array.toml");
+  std::vector<SiteConfig> edits(4, first);
+  ++edits[0].array.turbines;
+  edits[1].array.hosts.push_back({{"10.9.0.1", 20'000}, "a"});
+  edits[2].array.plants.push_back({{"10.9.0.2", 22'000}});
+  edits[3].array.hosts[3].zone = "a";
+  for (const SiteConfig& edit : edits) {
+    write_private_file(site_ / "array.toml", to_toml(edit));
+    EXPECT_THAT(refusal_of([&] { init_site(site_, std::nullopt); }), HasSubstr("`tidal grow`"));
+    EXPECT_EQ(read_text_file(machine("10.1.0.9") / "array.toml"), deployed);
+  }
+  for (const auto& folder : fs::directory_iterator{site_ / "machines"}) {
+    fs::remove(folder.path() / "array.toml");
+  }
+  EXPECT_FALSE(init_site(site_, std::nullopt).schedule_changed);
+}
+
+TEST_F(Init, AConfigFromBeforeAStageIsRefused) {
+  const SiteConfig first = read_config(site_ / "array.toml");
+  write_private_file(site_ / "array.toml", to_toml({with_stage(first.array, {.new_turbines = 1})}));
+  init_site(site_, std::nullopt);
+  write_private_file(site_ / "array.toml", to_toml(first));
+  EXPECT_THAT(refusal_of([&] { init_site(site_, std::nullopt); }), HasSubstr("or stages"));
 }
 
 TEST_F(Init, NeitherAnExistingSiteNorALostKeyIsRecreated) {

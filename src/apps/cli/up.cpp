@@ -115,6 +115,18 @@ SiteConfig config_to_run(const UpOptions& options) {
   return site;
 }
 
+void require_same_placement(const fs::path& folder, const ArrayConfig& config) {
+  const fs::path file = folder / up_config_name;
+  std::error_code absent;
+  if (!fs::exists(file, absent) || !fs::exists(folder / SiteFiles{}.data, absent)) return;
+  const ArrayConfig last = read_config(file).array;
+  if (keeps_placement(last, config)) return;
+  throw InputError(fmt::format(
+      "{} has the disks of {} turbines on {} hosts, whose setpoints and stops would be lost with "
+      "other turbines or machines; run it as before, or give another --dir",
+      folder.string(), last.turbines, last.hosts.size()));
+}
+
 // A run replaces access.json, and would start a second array under the site's keys and token.
 void refuse_site_folder(const fs::path& folder) {
   if (std::error_code absent; !fs::exists(machine_folder(folder, ""), absent)) return;
@@ -372,6 +384,7 @@ void run_array(const UpOptions& options) {
 
   const fs::path& folder = options.folder;
   const os::Descriptor lock = os::lock_folder(folder);
+  require_same_placement(folder, config);
   clear_last_run(folder);
   LaunchPlan launch = launch_in(folder, site);
   const os::DemoMailbox demo;

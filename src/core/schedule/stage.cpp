@@ -18,20 +18,17 @@ void require_in_service(bool in_service, std::string_view kind, std::size_t numb
   throw InputError{fmt::format("{} {} is not in service, so it cannot be retired", kind, number)};
 }
 
-// Everything that a schedule depends on, except addresses. Comparing this is much faster than
-// planning both configs.
-auto planned_from(const ArrayConfig& config) {
-  return std::tuple{config.timing,
-                    hash_of(config.ratings),
-                    config.turbines,
+// What decides where the replicas and turbines run. Comparing this is much faster than planning
+// both configs.
+auto placed_from(const ArrayConfig& config) {
+  return std::tuple{config.turbines,
                     config.retired_turbines,
                     config.worst_pair,
                     config.earlier_stages,
                     number_zones(config.hosts),
                     config.hosts_that_are(HostRole::active),
                     config.hosts_that_are(HostRole::spare),
-                    config.plants.size(),
-                    config.gateways.size()};
+                    config.plants.size()};
 }
 
 }  // namespace
@@ -110,12 +107,17 @@ std::size_t config_version(const ArrayConfig& config) {
   return 2 * config.earlier_stages.size() - (config.stage_in_progress ? 1 : 0);
 }
 
+bool keeps_placement(const ArrayConfig& now, const ArrayConfig& next) {
+  return placed_from(after_stages(next, now.earlier_stages.size())) == placed_from(now);
+}
+
 void require_successor(const ArrayConfig& now, const ArrayConfig& next) {
   if (config_version(next) < config_version(now)) {
     throw InputError{"the config is older than the one in force, and no stage can be taken back"};
   }
-  const std::size_t stages = now.earlier_stages.size();
-  if (planned_from(after_stages(next, stages)) != planned_from(now)) {
+  if (!keeps_placement(now, next) || next.timing != now.timing ||
+      hash_of(next.ratings) != hash_of(now.ratings) ||
+      next.gateways.size() != now.gateways.size()) {
     throw InputError{
         "the config changes the timing, the ratings, the gateways or an earlier stage, which takes "
         "a stop of the whole array"};

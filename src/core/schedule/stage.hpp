@@ -43,4 +43,8 @@ std::size_t config_version(const ArrayConfig& config);
 // may add or finish stages, and change addresses.
 void require_successor(const ArrayConfig& now, const ArrayConfig& next);
 
+// Whether `next` leaves every replica and turbine of `now` with its disk, or moves it by a stage.
+// Any other change of the turbines, hosts, zones or plants places them anew, on empty disks.
+bool keeps_placement(const ArrayConfig& now, const ArrayConfig& next);
+
 }  // namespace tidal

@@ -85,6 +85,12 @@ void Api::follow(Schedule schedule, SiteNames names) {
 
 // From the audit trail to the orders, these are in the order that a setpoint passes them, so that
 // it need not wait for a turn of the loop at each step.
+bool Api::has_synced_own_entries() {
+  return std::ranges::all_of(ledgers_.all(), [](const Ledgers::Named& each) {
+    return each.ledger.has_synced_own_entries();
+  });
+}
+
 void Api::advance() {
   ledgers_.accounts().advance();
   ledgers_.audit().advance();

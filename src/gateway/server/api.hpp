@@ -53,6 +53,9 @@ class Api {
   // Call this before and after the link advances, and about every millisecond.
   void advance();
 
+  // Whether all that this gateway has written to its ledgers is on its own disk.
+  [[nodiscard]] bool has_synced_own_entries();
+
   [[nodiscard]] std::span<const Route> routes() const { return router_.routes(); }
 
  private:

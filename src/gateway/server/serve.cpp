@@ -143,14 +143,16 @@ class GatewayServer : public EventLoop {
     timer_.async_wait([this](boost::system::error_code) { poll(); });
   }
 
-  // All that it has confirmed is on disk, so it need not wait for workers that a disk may hold up.
+  // An order is answered before its audit entry is synced, and the other gateways may be stopping
+  // too. So it waits for its own entries, but for nothing else that a disk may hold up.
   void shut_down() {
     if (!closed_at_) {
       closed_at_ = now();
       server_.close();
       if (modbus_) modbus_->close();
     }
-    const bool is_idle = server_.is_idle() && (!modbus_ || modbus_->is_idle());
+    const bool is_idle =
+        server_.is_idle() && (!modbus_ || modbus_->is_idle()) && api_.has_synced_own_entries();
     if (now() - *closed_at_ >= (is_idle ? shortest_shutdown : longest_shutdown)) {
       std::_Exit(EXIT_SUCCESS);
     }

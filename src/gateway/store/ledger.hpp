@@ -122,6 +122,10 @@ class Ledger {
   // Whether the entry is on this gateway's disk, or at another gateway.
   [[nodiscard]] bool survives_crash(EntryRef ref) const;
 
+  [[nodiscard]] bool has_synced_own_entries() const {
+    return persister_.synced().of(own_log_.id()) >= own_log_.last_number();
+  }
+
   [[nodiscard]] std::uint16_t gateways() const { return setup_.gateways; }
   [[nodiscard]] ReplicationStatus& status() { return status_; }
   [[nodiscard]] LedgerPersister& persister() { return persister_; }

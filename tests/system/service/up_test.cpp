@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "gateway/store/database.hpp"
 #include "record/record_reader.hpp"
 #include "system/harness/launcher.hpp"
 
@@ -124,6 +125,32 @@ TEST(Up, AHostWithNoReplicaIsNotTakenForLost) {
     const auto hosts = nlohmann::json::parse(client.get("/api/v1/cluster").body).at("hosts");
     return std::ranges::all_of(hosts, [](const auto& host) { return host.at("state") == "up"; });
   }));
+}
+
+TEST(Up, RefusesTheDisksOfAnArrayWithOtherHosts) {
+  const ScratchFolder folder;
+  RunningTidal before = up(folder.path());
+  wait_for_access(folder.path());
+  ASSERT_EQ(before.end_with(SIGTERM), 0);
+  RunningTidal after{up_command(folder.path(), {"--turbines", "2", "--hosts", "5"})};
+  ASSERT_TRUE(
+      eventually([&] { return after.output().find("would be lost") != std::string::npos; }));
+  EXPECT_EQ(after.end_with(0), 2);
+}
+
+TEST(Up, AGatewayThatIsToldToStopWaitsForItsAuditEntriesToBeSynced) {
+  const ScratchFolder folder;
+  const RunningTidal array = up(folder.path());
+  const gateway::Access access = wait_for_access(folder.path());
+  const pid_t process = array.children().at("gateway 0");
+  gateway::Database{folder / "data/gateway-0/audit.db", {}}.transaction([&] {
+    gateway::Client{access.only(access.gateways[0])}.submit({{1}, {.power_limit_w = 1}});
+    const auto told = std::chrono::steady_clock::now();
+    ::kill(process, SIGTERM);
+    std::this_thread::sleep_for(500ms);
+    EXPECT_TRUE(is_alive(process) || std::chrono::steady_clock::now() - told >= 2s);
+  });
+  EXPECT_TRUE(eventually([&] { return !is_alive(process); }));
 }
 
 TEST(Up, LetsClientsInThoughOneUnitIsBlocked) {
