@@ -10,7 +10,7 @@ before the earlier order to run, for good.
 **Cause:** Until its file has been read, a gateway has only its wall clock to stamp an entry with. A stop cannot wait for that.
 
 **Fix:** When the file has been read, such entries are moved to just after its last: each gets a mark, and a row at its new place
-that points to it. The logbook answers 503 to a writer until then.
+that points to it.
 
 **Test:** `TheTrail.ListsWhatAGatewayDidBeforeItHadReadItsDiskLastThoughItsClockIsBehind`, and its script in
 `tests/bugs/cases.tsv`.

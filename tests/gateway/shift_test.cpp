@@ -80,6 +80,25 @@ TEST_F(TheLogbook, AndTheTrailAreNeverShownAsCompleteWhileTheyLackAnothersEntry)
   }
 }
 
+TEST_F(TheLogbook, KeepsAnEntryAsItWasThoughAGatewayWhoseClockIsBehindGetsItsRepeatAtItsStart) {
+  const Json note{{"text", "Divers are out"}, {"key", "k"}};
+  call(0, "POST", "logbook", {{"text", "Divers go down"}});
+  call(0, "POST", "logbook", note);
+  const Json before = call(1, "GET", "logbook").body;
+  kill(0);
+  std::filesystem::remove_all(folder(0));
+  machines[0].loop.step_wall_clock(-1h);
+  machines[1].is_paused = true;
+  start(0, /*waits=*/false);
+  for (int attempt = 0; attempt < 20; ++attempt, pass(1ms)) {
+    ask(0, {"POST", "/api/v1/logbook", {{"Authorization", "Bearer secret"}}, note.dump()});
+  }
+  machines[1].is_paused = false;
+  pass(3s);
+  EXPECT_EQ(call(0, "POST", "logbook", note).status, 201);
+  EXPECT_EQ(call(1, "GET", "logbook").body, before);
+}
+
 TEST_F(TheLogbook, RefusesBadEntriesAndKeepsNone) {
   for (const Json& body : {Json{{"text", " \n"}}, Json{{"text", 7}}, Json{{"turbine", 0}},
                            Json{{"text", std::string(2'001, 'x')}}, Json{{"text", "a\x1b[2J"}},

@@ -64,16 +64,20 @@ void LogbookRoutes::apply(const LedgerEntry& entry) {
   entries_.emplace(entry.stamp, std::move(read));
 }
 
-void LogbookRoutes::get_entries(const Call& call) const {
-  const auto turbine = call.number("turbine", 0, config_.turbines - 1);
-  const std::string search = call.text("search").value_or("");
-  const auto limit = static_cast<std::size_t>(call.number("limit", 1, 1'000).value_or(100));
-  const auto newest = std::make_reverse_iterator(entries_.lower_bound(before_in(call)));
+void LogbookRoutes::require_caught_up() const {
   if (ledger_.status().is_catching_up()) {
     throw HttpError(HttpStatus::service_unavailable,
                     "this gateway is catching up on the logbook; try another, or again shortly",
                     1s);
   }
+}
+
+void LogbookRoutes::get_entries(const Call& call) const {
+  const auto turbine = call.number("turbine", 0, config_.turbines - 1);
+  const std::string search = call.text("search").value_or("");
+  const auto limit = static_cast<std::size_t>(call.number("limit", 1, 1'000).value_or(100));
+  const auto newest = std::make_reverse_iterator(entries_.lower_bound(before_in(call)));
+  require_caught_up();
   call.require_all_saved();
   const auto is_found_in = [wanted = boost::to_lower_copy(search)](std::string text) {
     for (char& byte : text)
@@ -102,9 +106,12 @@ void LogbookRoutes::post_entry(const Call& call) {
     event.turbines = {*turbine};
   }
   fields.expect_no_more();
-  if (!ledger_.status().is_ready()) {  // the entry might be listed before earlier ones
+  // Its stamp must follow those of all saved entries, or a repeat could take its first copy's
+  // place.
+  require_caught_up();
+  if (!ledger_.status().has_read_file() && !ledger_.status().is_current()) {
     throw HttpError(HttpStatus::service_unavailable,
-                    "this gateway has yet to read the logbook; try another, or again shortly", 1s);
+                    "this gateway cannot read the logbook from its disk; try another");
   }
   if (!writes_by_author_.try_take(call.caller.name, call.now)) {
     throw HttpError(HttpStatus::too_many_requests,
