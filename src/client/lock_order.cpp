@@ -7,16 +7,47 @@
 namespace tidal::gateway {
 namespace {
 
-// A refusal of the repeat does not undo what the first attempt did at that turbine.
-Reply combined(const Reply& first, Reply second) {
-  const auto earlier = nlohmann::ordered_json::parse(first.body).at("results");
-  auto body = nlohmann::ordered_json::parse(second.body);
-  for (std::size_t position = 0; auto& entry : body.at("results")) {
-    const auto& before = earlier.at(position++);
-    if (entry.at("outcome") == "refused" && before.at("outcome") != "refused") entry = before;
+using OrderedJson = nlohmann::ordered_json;
+
+// Either copy may have locked a turbine, so it is refused only if both were.
+int rank_of(const OrderedJson& entry) {
+  if (entry.at("outcome") == "refused") return 0;
+  if (entry.at("outcome") != "saved") return 1;
+  return entry.value("confirmed", false) ? 3 : 2;
+}
+
+// `answer` with other entries, and with the status and the wording that those call for.
+Reply with_results(Reply answer, const OrderedJson& results) {
+  OrderedJson body = OrderedJson::parse(answer.body);
+  body["results"] = results;
+  const Result result = result_from(body.dump()).value_or(Result{});
+  OrderedJson worded = OrderedJson::parse(to_json(result));
+  for (const char* key : {"results", "holder", "record"}) {
+    if (body.contains(key)) worded[key] = body[key];
   }
-  second.body = body.dump();
-  return second;
+  answer.status = static_cast<unsigned>(status_of(result));
+  answer.body = worded.dump();
+  return answer;
+}
+
+Reply combined(const Reply& first, const Reply& second) {
+  const auto earlier = OrderedJson::parse(first.body);
+  OrderedJson results = OrderedJson::parse(second.body).at("results");
+  for (std::size_t position = 0; OrderedJson & entry : results) {
+    const OrderedJson& before = earlier.at("results").at(position++);
+    if (rank_of(before) > rank_of(entry)) entry = before;
+  }
+  const bool is_on_record = earlier.value("/record/outcome"_json_pointer, "") == "saved";
+  return with_results(is_on_record ? first : second, results);
+}
+
+// The other copy got no answer, and may have locked the turbines that refused this one.
+Reply without_refusals(const Reply& answer) {
+  OrderedJson results = OrderedJson::parse(answer.body).at("results");
+  for (OrderedJson& entry : results) {
+    if (entry.at("outcome") == "refused") entry["outcome"] = "unknown";
+  }
+  return with_results(answer, results);
 }
 
 }  // namespace
@@ -31,10 +62,11 @@ Reply send_lock(const PostLock& post) {
   if (!first.may_have_been_read && !lacks_a_unit && !was_dropped) return first;
   // A gateway that got no answer now lists the unit as unheard, so a new choice falls on another.
   Reply second = post("/api/v1/lock", /*chooses_anew=*/lacks_a_unit);
-  const std::optional<Result> result = result_from(second.body);
-  if (!result) return was_dropped && second.may_have_been_read ? second : first;
-  if (result->count(RequestOutcome::refused) == 0) return second;
-  return was_dropped ? combined(first, std::move(second)) : first;
+  const bool has_first = !told.turbines.empty();
+  if (result_from(second.body))
+    return has_first ? combined(first, second) : without_refusals(second);
+  if (!has_first || !second.may_have_been_read) return first;
+  return told.count(Reason::expired) == told.turbines.size() ? second : without_refusals(first);
 }
 
 }  // namespace tidal::gateway

@@ -62,5 +62,27 @@ TEST_F(ALockOrder, IsSavedAtEachTurbineThatSavedEitherCopy) {
       {answer({Reason::none, Reason::expired}), answer({Reason::no_majority, Reason::none})})));
 }
 
+TEST_F(ALockOrder, IsNotCalledRefusedAtATurbineThatSavedTheRepeat) {
+  const Reply reply = send({answer({Reason::no_answer, Reason::no_majority}),
+                            answer({Reason::no_majority, Reason::none})});
+  EXPECT_EQ(result_from(reply.body).value().turbines.at(1).outcome, RequestOutcome::saved);
+}
+
+TEST_F(ALockOrder, IsNotCalledRefusedAnywhereIfEitherCopyGotNoAnswer) {
+  const Reply refused = answer({Reason::no_answer, Reason::no_majority});
+  for (const std::vector<Reply>& replies : {std::vector{refused, lost}, {lost, refused}}) {
+    paths.clear();
+    const Reply reply = send(replies);
+    EXPECT_EQ(result_from(reply.body).value_or(Result{}).count(RequestOutcome::unknown), 2);
+    EXPECT_EQ(HttpStatus{reply.status}, HttpStatus::gateway_timeout);
+  }
+}
+
+TEST_F(ALockOrder, HasTheStatusOfBothCopiesTogether) {
+  const Reply reply =
+      send({answer({Reason::none, Reason::expired}), answer({Reason::no_majority, Reason::none})});
+  EXPECT_EQ(HttpStatus{reply.status}, HttpStatus::ok);
+}
+
 }  // namespace
 }  // namespace tidal::gateway

@@ -1,0 +1,18 @@
+# NEW-162: `tidal lock` called a turbine refused that its own repeat had locked
+
+**State:** fixed
+
+**Found by:** a tester of the clients.
+
+**Showed:** The first attempt was refused at a turbine, and got no answer from another. The repeat locked the first, and was refused at
+a third. The command printed the first attempt's answer.
+
+**Cause:** The two answers were merged only if a gateway had dropped the first copy.
+
+**Fix:** They are always merged, turbine by turbine, with the status and the record. A turbine is refused only if both copies were. If
+either got no answer, it is unknown.
+
+**Test:** `ALockOrder.IsNotCalledRefusedAtATurbineThatSavedTheRepeat`, the two after it, and
+`tests/bugs/promises/repro/repeated_lock_is_called_refused_though_saved.py`.
+
+**Cost:** none
