@@ -434,7 +434,7 @@ void require_one_format_from(std::string_view status, TurbineId first_new) {
 
 // A new unit takes the array's time from other units' replicas, so all of those must have their
 // links before its turbine starts. A new host probes the old ones as it starts, so it follows them.
-// Gateways come before plants, so that no turbine runs which an order to stop "all" would miss.
+// Gateways come before plants, because a new turbine waits until every gateway's plan has it.
 // When turbines are retired, hosts come last.
 std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config) {
   enum ReloadGroup : std::uint8_t { old_hosts, new_hosts, gateways, plants, count };

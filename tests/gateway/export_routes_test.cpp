@@ -314,17 +314,19 @@ class ExportLimitOfAGrowingFarm : public ExportRoutesTest {
  protected:
   // Turbine 2 awaits its locks, in its first cold start unless it is told otherwise.
   void grow(std::optional<Revision> unique_through = {}) {
-    for (Machine& machine : machines) {
-      machine.array.take_stage({.new_turbines = 1});
-      machine.array.for_unit(2, [&](ScriptedArray::Replica& it) {
-        it.report.configuration.format = 11;
-        it.report.newest = {.version = {Cycle{900}, {}},
-                            .generation_id = {GenerationId{9}},
-                            .unique_through = {unique_through}};
-        it.report.newest.setpoints.run = true;
-        it.report.awaits_locks = {true};
-      });
-    }
+    for (Machine& machine : machines) grow_at(machine, unique_through);
+  }
+
+  static void grow_at(Machine& machine, std::optional<Revision> unique_through = {}) {
+    machine.array.take_stage({.new_turbines = 1});
+    machine.array.for_unit(2, [&](ScriptedArray::Replica& it) {
+      it.report.configuration.format = 11;
+      it.report.newest = {.version = {Cycle{900}, {}},
+                          .generation_id = {GenerationId{9}},
+                          .unique_through = {unique_through}};
+      it.report.newest.setpoints.run = true;
+      it.report.awaits_locks = {true};
+    });
   }
 
   void report_share(TurbineId id, std::int32_t share_w, ExportOrder order) {
@@ -354,6 +356,17 @@ class ExportLimitOfAGrowingFarm : public ExportRoutesTest {
     for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
   }
 };
+
+using AGrowingFarm = ExportLimitOfAGrowingFarm;
+
+TEST_F(AGrowingFarm, KeepsANewTurbineStoppedUntilEveryGatewaysPlanHasIt) {
+  const auto is_confirmed = [&] { return !machines[1].array.replica(2, 0).confirmations.empty(); };
+  restart_around([&] { grow_at(machines[1]); });
+  pass(3s);
+  EXPECT_FALSE(is_confirmed());
+  restart_around([&] { grow_at(machines[0]); });
+  EXPECT_TRUE(until(is_confirmed));
+}
 
 TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineStoppedUntilEveryOtherHasItsLowerShare) {
   limit_to_half();

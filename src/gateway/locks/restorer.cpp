@@ -71,6 +71,10 @@ LockRestorer::LockRestorer(Gateway& gateway, const EventLoop& loop, AuditLog& tr
   ledger.subscribe("turbines_started", [this](const LedgerEntry& entry) {
     started_.merge(entry.body.at("turbines").get<std::set<TurbineId>>());
   });
+  ledger.subscribe("gateway_plan", [this](const LedgerEntry& entry) {
+    KnownPlan& known = plans_[entry.body.at("gateway")];
+    if (entry.stamp > known.stamp) known = {entry.stamp, entry.body.at("turbines")};
+  });
   gateway.bar_starts(std::bind_front(&LockRestorer::may_be_locked, this));
 }
 
@@ -83,6 +87,7 @@ void LockRestorer::advance() {
   note_waits();
   stop_new_units_of_older_builds();
   record_first_starts();
+  record_plan();
   for (const TurbineId turbine : table_.turbines_with_open_locks()) {
     if (turbine < array_.turbines()) restore(turbine);
   }
@@ -187,6 +192,26 @@ void LockRestorer::record_first_starts() {
   if (!turbines.empty()) ledger_.append("turbines_started", {{"turbines", turbines}}, forever);
 }
 
+void LockRestorer::record_plan() {
+  const TurbineId turbines = config_.earlier_stages.empty() ? 0 : config_.turbines;
+  const std::uint16_t own = ledger_.own_gateway();
+  if (!ledger_.status().is_ready() || plans_[own].turbines == turbines) return;
+  ledger_.append("gateway_plan", {{"gateway", own}, {"turbines", turbines}}, forever);
+}
+
+// An order to stop "all" misses a turbine that its gateway's plan lacks. An engineer may vouch only
+// for a gateway that is away.
+bool LockRestorer::is_in_every_plan(TurbineId turbine, const Wait& wait) const {
+  if (!is_of_later_stage(turbine)) return true;
+  for (std::uint16_t other = 0; other < ledger_.gateways(); ++other) {
+    const auto plan = plans_.find(other);
+    const bool has_it =
+        other == ledger_.own_gateway() || (plan != plans_.end() && turbine < plan->second.turbines);
+    if (!has_it && (ledger_.is_connected(other) || !is_ordered(wait))) return false;
+  }
+  return true;
+}
+
 bool LockRestorer::has_every_entry(const Wait& wait) const {
   return ledger_.status().is_current() && ledger_.status().caught_up_at() >= wait.first_seen;
 }
@@ -195,6 +220,7 @@ void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
   // First, since after another cold start it could not be told from one that has run.
   if (is_added(turbine) && !follow_farm(turbine)) return;
   if (!has_every_entry(wait) && !is_ordered(wait)) return;
+  if (!is_in_every_plan(turbine, wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
   if (awaits_export_limit(turbine, wait)) return;
   gateway_.confirm_locks(turbine, wait.generation.id, loop_.now());

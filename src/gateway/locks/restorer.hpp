@@ -56,7 +56,15 @@ class LockRestorer {
     Done done;
   };
 
+  // How many turbines a gateway has said that its plan has. None before the farm has grown.
+  struct KnownPlan {
+    LamportStamp stamp;
+    TurbineId turbines = 0;
+  };
+
   void note_waits();
+  void record_plan();
+  [[nodiscard]] bool is_in_every_plan(TurbineId turbine, const Wait& wait) const;
   void record_first_starts();
   void stop_new_units_of_older_builds();
   [[nodiscard]] bool is_too_old(TurbineId turbine) const;
@@ -97,9 +105,10 @@ class LockRestorer {
   std::map<TurbineId, Wait> waits_;
   std::map<TurbineId, Wait> blocked_;  // units in format 10, before their cold start
   std::vector<Order> orders_;
-  std::set<TurbineId> started_;    // of later stages, and seen to have been let start
-  std::set<TurbineId> too_old_;    // whose stops have been audited
-  std::set<TurbineId> restoring_;  // a request is on its way
+  std::map<std::uint16_t, KnownPlan> plans_;  // by gateway
+  std::set<TurbineId> started_;               // of later stages, and seen to have been let start
+  std::set<TurbineId> too_old_;               // whose stops have been audited
+  std::set<TurbineId> restoring_;             // a request is on its way
   std::map<TurbineId, std::set<LockId>> audited_;  // until they are back
   Format highest_format_ = 0;                      // of any unit, in this turn
   LocalTime next_turn_ = LocalTime::min();

@@ -126,6 +126,7 @@ class Ledger {
     return persister_.synced().of(own_log_.id()) >= own_log_.last_number();
   }
 
+  [[nodiscard]] std::uint16_t own_gateway() const { return setup_.gateway; }
   [[nodiscard]] std::uint16_t gateways() const { return setup_.gateways; }
   [[nodiscard]] ReplicationStatus& status() { return status_; }
   [[nodiscard]] LedgerPersister& persister() { return persister_; }
