@@ -69,8 +69,9 @@
         unpacked=$(mktemp --directory)
         trap 'rm -r "$unpacked"' EXIT
         dpkg-deb --extract {{ package | quote }} "$unpacked"
-        "$unpacked/usr/bin/tidal" upgrade --check --config array.toml --dir .
-        "$unpacked/usr/libexec/tidal/tidal-controller" --version
+        "$unpacked/usr/bin/tidal" upgrade --check --config array.toml --dir . >&2
+        cd "$unpacked"
+        find . -type f '(' -path './usr/libexec/*' -o -path './lib/*' ')' -exec sha256sum {} +
       args:
         chdir: "{{ site }}"
       register: packaged
@@ -89,10 +90,11 @@
 
     # apt skips a package whose version is installed already, whatever is in it.
     - name: Make sure that the machine has the package's build
-      ansible.builtin.command: /usr/libexec/tidal/tidal-controller --version
-      register: installed
+      ansible.builtin.command:
+        cmd: sha256sum --check --quiet
+        chdir: /
+        stdin: "{{ packaged.stdout }}"
       changed_when: false
-      failed_when: installed.stdout != packaged.stdout_lines[-1]
 
     # Installing takes time, in which another host may have failed and left this one leading.
     - name: Make sure that the host may still be stopped
