@@ -21,6 +21,8 @@
     - name: Note how to ask the machine's gateways
       ansible.builtin.set_fact:
         gateway_urls: "{{ numbers | map('extract', access.gateways) }}"
+        all_gateway_urls: "{{ access.gateways }}"
+        authority: "{{ inventory_dir ~ '/' ~ access.authority if 'authority' in access else '' }}"
         ask_gateway: >-
           tidal hosts --token-file {{ (inventory_dir ~ '/gateway.token') | quote }}
           {{ '--ca ' ~ (inventory_dir ~ '/' ~ access.authority) | quote if 'authority' in access else '' }}
@@ -96,6 +98,10 @@
         stdin: "{{ packaged.stdout }}"
       changed_when: false
 
+    - name: Make sure that operators will still be let in
+      ansible.builtin.import_tasks: tasks/other-gateways.yml
+      when: gateway_urls | length > 0 and gateway_urls | length < all_gateway_urls | length
+
     # Installing takes time, in which another host may have failed and left this one leading.
     - name: Make sure that the host may still be stopped
       ansible.builtin.command: tidal drain {{ item }} --dir {{ site | quote }}
@@ -125,3 +131,16 @@
       delay: 2
       delegate_to: localhost
       changed_when: false
+
+    # Until then a gateway answers the site token, but may answer 503 to everybody else.
+    - name: Wait until they have caught up
+      ansible.builtin.uri:
+        url: "{{ item }}/api/v1/gateways"
+        ca_path: "{{ authority or omit }}"
+        use_proxy: false
+      loop: "{{ gateway_urls }}"
+      register: caught_up
+      until: caught_up.json.ledger | default('') == 'current'
+      retries: 30
+      delay: 2
+      delegate_to: localhost

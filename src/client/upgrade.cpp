@@ -63,6 +63,22 @@ std::optional<std::string> unsupported_format(const BuildFacts& build, const Fle
   return std::nullopt;
 }
 
+// A gateway that has not caught up answers the site token, but may answer 503 to everybody else.
+struct LedgerFacts {
+  bool answers = false;
+  bool is_current = false;
+  bool is_in_touch = false;  // with every other gateway
+};
+
+LedgerFacts ledger_facts_of(const Access& gateway) {
+  const auto body = nlohmann::json::parse(Client{gateway}.get("/api/v1/gateways").body, nullptr,
+                                          /*allow_exceptions=*/false);
+  if (!body.contains("ledger")) return {};
+  return {true, body.at("ledger") == "current",
+          std::ranges::all_of(body.at("gateways"),
+                              [](const auto& each) { return each.at("in_touch") == true; })};
+}
+
 struct UpgradeFailure : std::runtime_error {
   using runtime_error::runtime_error;
 };
@@ -122,7 +138,7 @@ class RollingUpgrade {
       if (!exists(note_of_restart(gateway))) continue;
       const std::string url = read_text_file(note_of_restart(gateway));
       const bool is_named = std::ranges::count(access_.gateways, url) > 0;
-      if (is_named && !fleet_from(Client{access_.only(url)}.get(hosts_path).body)) {
+      if (is_named && !ledger_facts_of(access_.only(url)).is_current) {
         ++steps_;
         upgrade_gateway(static_cast<std::uint16_t>(gateway), url);
       }
@@ -288,8 +304,32 @@ class RollingUpgrade {
         host));
   }
 
+  bool await_ledger(const std::string& url, bool needs_contact) const {
+    const TrueTime deadline = os::true_now() + options_.timeout;
+    for (;; os::sleep_until(os::true_now() + retry_period)) {
+      const LedgerFacts facts = ledger_facts_of(access_.only(url));
+      if (facts.is_current && (facts.is_in_touch || !needs_contact)) return true;
+      if (os::true_now() >= deadline) return false;
+    }
+  }
+
+  // The others let operators in meanwhile, and it must catch up from them before it does so again.
+  // One that has not caught up already loses nothing if it cannot.
+  void require_other_gateways(std::uint16_t gateway, const std::string& url) const {
+    const LedgerFacts own = ledger_facts_of(access_.only(url));
+    for (const std::string& other : access_.gateways) {
+      if (other == url || !own.answers || await_ledger(other, own.is_current)) continue;
+      throw UpgradeFailure(
+          fmt::format("gateway {} was not restarted, as the one at {} has not caught up, or is out "
+                      "of touch with another; see its /api/v1/gateways",
+                      gateway, other));
+    }
+  }
+
   void upgrade_gateway(std::uint16_t gateway, const std::string& url) {
     ++step_;
+    show_step("waiting for the other gateways");
+    require_other_gateways(gateway, url);
     write_private_file(note_of_restart(gateway), url);
     restart("gateway", gateway, target_.schedule.config.gateways.at(gateway).ports.address);
     show_step(fmt::format("waiting for gateway {}", gateway));
@@ -303,6 +343,12 @@ class RollingUpgrade {
     if (!serves) {
       throw UpgradeFailure(fmt::format("gateway {} does not show the entire array from {}", gateway,
                                        target_.gateway.name));
+    }
+    if (!await_ledger(url, /*needs_contact=*/true)) {
+      throw UpgradeFailure(
+          fmt::format("gateway {} has not caught up with the others, and may let no operator in; "
+                      "see its /api/v1/gateways",
+                      gateway));
     }
     remove(note_of_restart(gateway));
     print("upgraded", fmt::format("[{}/{}] gateway {}: serving ({})", step_, steps_, gateway,

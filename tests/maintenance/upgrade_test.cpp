@@ -98,6 +98,11 @@ TEST_F(ATargetBuild, KeepsNewTurbinesOutUntilItsFormatIsRaised) {
   EXPECT_EQ(unfinished_upgrade(fleet), std::nullopt);
 }
 
+std::string ledger_json(bool is_current = true, bool is_in_touch = true) {
+  return fmt::format(R"({{"gateways": [{{"in_touch": {}}}], "ledger": "{}"}})", is_in_touch,
+                     is_current ? "current" : "catching_up");
+}
+
 // Runs against a scripted gateway, which shows one host with one replica.
 class AnUpgrade : public testing::Test {
  protected:
@@ -155,6 +160,7 @@ class AnUpgrade : public testing::Test {
 
   std::string answer(const std::string& target) {
     if (target.ends_with("/cycles")) return to_json(Cycles{10ms, {Cycle{1000}}});
+    if (target.ends_with("/gateways")) return ledger_json();
     if (target.ends_with("/summary")) return to_json(summary());
     if (path_of(target).ends_with("/drain")) ++drains_;
     if (target.ends_with("/hosts") && drains_ > 0) --polls_after_drain_;
@@ -195,41 +201,71 @@ class AnUpgrade : public testing::Test {
   std::jthread thread_;
 };
 
-// Two scripted gateways. Gateway 0 is on the old build, and its first restart leaves it down.
-TEST(AnUpgradeOfGateways, GoesOnWithOneThatAnEarlierRunLeftDown) {
-  const ScratchFolder folder;
-  TargetBuild target{{"new"}, {"new"}, plan(loopback_config(1, 3))};
-  target.schedule.config.gateways.resize(2);
-  const auto as_gateway = [&](std::uint16_t number) {
-    return [&, number](const HttpRequest&, const Respond& respond) {
-      const bool is_new = number == 1 || exists(folder / "up");
-      if (!is_new && exists(folder / "down"))
-        return respond(json_response("{}", HttpStatus::service_unavailable));
-      Fleet fleet{.gateway_build = {is_new ? "new" : "old"},
-                  .schedule = text_of(target.schedule.fingerprint),
-                  .cycle_us = 1000,
-                  .builds = {{"new"}}};
-      fleet.gateway = number;
-      respond(json_response(to_json(fleet)));
-    };
-  };
-  boost::asio::io_context io;
-  const HttpServer first{io, test_address, 0, as_gateway(0)};
-  const HttpServer second{io, test_address, 0, as_gateway(1)};
-  const std::jthread serving{[&](const std::stop_token& stop) {
-    const std::stop_callback end{stop, [&] { io.stop(); }};
-    io.run();
-  }};
-  const auto upgrade = [&](const std::string& restart) {
-    return upgrade_array(target,
-                         {.restart = fmt::format("cd {} && {}", folder.path().string(), restart),
-                          .folder = folder.path(),
+// Two scripted gateways. Each is on the old build until there is a file "up-N", and answers nobody
+// before that if there is one "down-N". While there is one "behind-N" it has not caught up.
+class AnUpgradeOfGateways : public testing::Test {
+ protected:
+  AnUpgradeOfGateways() { target_.schedule.config.gateways.resize(2); }
+
+  bool upgrade(const std::string& restart) {
+    return upgrade_array(target_,
+                         {.restart = fmt::format("cd {} && {}", folder_.path().string(), restart),
+                          .folder = folder_.path(),
+                          .timeout = 1s,
                           .json = true},
-                         {{fmt::format("http://{}:{}", test_address, second.port()),
-                           fmt::format("http://{}:{}", test_address, first.port())}});
-  };
-  EXPECT_FALSE(upgrade("touch down && false"));
-  EXPECT_TRUE(upgrade("test $TIDAL_ROLE$TIDAL_INDEX = gateway0 && touch up"));
+                         {{fmt::format("http://{}:{}", test_address, second_.port()),
+                           fmt::format("http://{}:{}", test_address, first_.port())}});
+  }
+
+  void touch(const char* name) const { std::ofstream{folder_ / name}.flush(); }
+  [[nodiscard]] bool has(const char* name, int number) const {
+    return exists(folder_ / fmt::format("{}-{}", name, number));
+  }
+
+  const ScratchFolder folder_;
+
+ private:
+  void answer(std::uint16_t number, const HttpRequest& request, const Respond& respond) const {
+    if (!has("up", number) && has("down", number))
+      return respond(json_response("{}", HttpStatus::service_unavailable));
+    if (request.target.ends_with("/gateways"))
+      return respond(json_response(ledger_json(!has("behind", number), !exists(folder_ / "cut"))));
+    Fleet fleet{.gateway_build = {has("up", number) ? "new" : "old"},
+                .schedule = text_of(target_.schedule.fingerprint),
+                .cycle_us = 1000,
+                .builds = {{"new"}}};
+    fleet.gateway = number;
+    respond(json_response(to_json(fleet)));
+  }
+
+  TargetBuild target_{{"new"}, {"new"}, plan(loopback_config(1, 3))};
+  boost::asio::io_context io_;
+  HttpServer first_{io_, test_address, 0, std::bind_front(&AnUpgradeOfGateways::answer, this, 0)};
+  HttpServer second_{io_, test_address, 0, std::bind_front(&AnUpgradeOfGateways::answer, this, 1)};
+  std::jthread serving_{[this](const std::stop_token& stop) {
+    const std::stop_callback end{stop, [this] { io_.stop(); }};
+    io_.run();
+  }};
+};
+
+TEST_F(AnUpgradeOfGateways, GoesOnWithOneThatAnEarlierRunLeftDown) {
+  touch("up-1");
+  EXPECT_FALSE(upgrade("touch down-0 && false"));
+  EXPECT_TRUE(upgrade("test $TIDAL_ROLE$TIDAL_INDEX = gateway0 && touch up-0"));
+}
+
+TEST_F(AnUpgradeOfGateways, RestartsNoneWhileTheyAreOutOfTouch) {
+  touch("cut");
+  EXPECT_FALSE(upgrade("touch up-$TIDAL_INDEX"));
+  EXPECT_FALSE(has("up", 0) || has("up", 1));
+}
+
+TEST_F(AnUpgradeOfGateways, StopsAtOneThatDoesNotCatchUpAndBeginsWithItNextTime) {
+  for (int run = 0; run < 2; ++run) {
+    EXPECT_FALSE(upgrade("touch up-$TIDAL_INDEX behind-$TIDAL_INDEX"));
+    EXPECT_FALSE(has("up", 1));
+  }
+  EXPECT_TRUE(upgrade("touch up-$TIDAL_INDEX && rm -f behind-$TIDAL_INDEX"));
 }
 
 TEST_F(AnUpgrade, IsRefusedWhileAnotherEngineerChangesTheSite) {
