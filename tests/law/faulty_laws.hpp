@@ -29,9 +29,12 @@ inline void vary(Actuation& actuation) {
   actuation.torque_nm = ++calls % 1'000;
 }
 
+inline void trip(Actuation& actuation) { actuation.trip = Trip::overspeed; }
+
 inline constexpr ControlLaw out_of_range{"out_of_range", law<overpitch>};
 inline constexpr ControlLaw crashing{"crashing", law<crash>};
 inline constexpr ControlLaw endless{"endless", law<loop_for_ever>};
 inline constexpr ControlLaw erratic{"erratic", law<vary>};
+inline constexpr ControlLaw tripping{"tripping", law<trip>};
 
 }  // namespace tidal::faulty

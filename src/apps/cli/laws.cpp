@@ -31,13 +31,30 @@ gateway::LawFacts find_law(const gateway::LawsInService& service, const std::str
   throw InputError(fmt::format("the array has no control law \"{}\"; see `tidal law list`", law));
 }
 
-std::optional<std::string> fault_of(gateway::Client& client, const gateway::LawFacts& law) {
-  if (law.faulty.empty()) return std::nullopt;
-  const std::string numbered = selection_text(law.faulty, {});
-  const std::string named = selection_text(law.faulty, fetch_names(client).turbines);
-  return pasteable(fmt::format(
-      "{} is faulty, and has stopped turbine {}{}; switch back, then `tidal restart --turbine {}`",
-      law.name, numbered, named == numbered ? "" : " (" + named + ')', named));
+// `watched` are the turbines whose trips count against the law.
+std::optional<std::string> fault_of(gateway::Client& client, const gateway::LawFacts& law,
+                                    const std::set<TurbineId>& watched) {
+  std::vector<TurbineId> stopped = law.faulty;
+  if (stopped.empty())
+    std::ranges::set_intersection(law.tripped, watched, std::back_inserter(stopped));
+  if (stopped.empty()) return std::nullopt;
+  const std::string numbered = selection_text(stopped, {});
+  const std::string named = selection_text(stopped, fetch_names(client).turbines);
+  return pasteable(
+      fmt::format("{} {} turbine {}{}; switch back, then `tidal restart --turbine {}`", law.name,
+                  law.faulty.empty() ? "may have tripped" : "is faulty, and has stopped", numbered,
+                  named == numbered ? "" : " (" + named + ')', named));
+}
+
+// A trip may be no law's fault. One that is there already must not hold up the way back to a law
+// which most of the farm runs well.
+std::set<TurbineId> turbines_to_watch(const std::vector<TurbineId>& chosen,
+                                      const gateway::LawFacts& law, std::size_t in_service) {
+  std::set<TurbineId> watched{chosen.begin(), chosen.end()};
+  if (2 * (law.running.size() - law.tripped.size()) > in_service) {
+    for (const TurbineId turbine : law.running) watched.erase(turbine);
+  }
+  return watched;
 }
 
 // Returns what went wrong, if anything, like the two below.
@@ -62,13 +79,15 @@ std::optional<std::string> confirm_saved(gateway::Client& client, const std::str
 }
 
 std::optional<std::string> switch_batch(gateway::Client& client, const gateway::LawSwitch& batch,
-                                        Duration cycle, const std::function<void()>& show_wait) {
+                                        const std::set<TurbineId>& watched, Duration cycle,
+                                        const std::function<void()>& show_wait) {
   show_wait();
   if (auto failure = order_switch(client, batch)) return failure;
   show_wait();
   std::this_thread::sleep_for(cycle * watch_cycles);
   return fault_of(client,
-                  find_law(gateway::laws_from(body_of(client.get(gateway::laws_path))), batch.law));
+                  find_law(gateway::laws_from(body_of(client.get(gateway::laws_path))), batch.law),
+                  watched);
 }
 
 std::string laws_page(std::string_view laws_json, const SiteNames& names) {
@@ -88,14 +107,15 @@ std::string laws_page(std::string_view laws_json, const SiteNames& names) {
 }
 
 // Switches one turbine, then ever larger batches, and watches each batch for a moment. It stops at
-// the first batch in which a unit does not switch or finds the law faulty. Turbines that run the
-// law already are only asked, at the end, whether they have saved it. So an interrupted rollout
+// the first batch in which a unit does not switch, finds the law faulty or trips. Turbines that run
+// the law already are only asked, at the end, whether they have saved it. So an interrupted rollout
 // is simply run again. It switches none while the law is faulty anywhere.
 bool roll_out_law(gateway::Client& client, const std::string& law, std::vector<TurbineId> left,
                   const GatewayFlags& flags) {
   const gateway::LawsInService service =
       gateway::laws_from(body_of(client.get(gateway::laws_path)));
   const gateway::LawFacts before = find_law(service, law);
+  const std::set<TurbineId> watched = turbines_to_watch(left, before, service.turbines);
 
   const auto runs_it = [&](TurbineId one) {
     return std::ranges::binary_search(before.running, one);
@@ -107,11 +127,12 @@ bool roll_out_law(gateway::Client& client, const std::string& law, std::vector<T
   const auto show_wait = [&left, total = static_cast<double>(left.size())] {
     show_progress("switching", 1 - static_cast<double>(left.size()) / total);
   };
-  std::optional<std::string> failure = fault_of(client, before);
+  std::optional<std::string> failure = fault_of(client, before, watched);
   for (std::size_t size = 1; !left.empty() && !failure;
        size = std::min(size * batch_growth, largest_batch)) {
     const auto end = left.begin() + static_cast<std::ptrdiff_t>(std::min(size, left.size()));
-    failure = switch_batch(client, {{left.begin(), end}, law}, service.timing.cycle, show_wait);
+    failure =
+        switch_batch(client, {{left.begin(), end}, law}, watched, service.timing.cycle, show_wait);
     left.erase(left.begin(), end);
   }
   if (!failure) failure = confirm_saved(client, law, running);

@@ -94,7 +94,9 @@ Fleet fleet_of(const Snapshot& snapshot, const Schedule& schedule, std::uint16_t
   return fleet;
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LawFacts, name, fingerprint, running, faulty, held_by)
+// A gateway of the previous release leaves out `tripped`.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LawFacts, name, fingerprint, running, faulty,
+                                                held_by, tripped)
 
 const LawFacts& LawsInService::most_used() const {
   return *std::ranges::max_element(laws, {},
@@ -110,6 +112,10 @@ LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config,
     LawFacts& facts = facts_for(service.laws, view.law);
     facts.running.push_back(turbine);
     if (view.law_fault != LawFault::none) facts.faulty.push_back(turbine);
+    const Latch& latch = view.sample.feedback.latch;
+    if (is_trip(latch.cause) && latch.is_set() && latch.since >= view.configuration.since) {
+      facts.tripped.push_back(turbine);
+    }
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       const std::optional<ReceivedReport>& received = array.replica(turbine, index);
       if (!received || !array.is_fresh(received, now)) continue;

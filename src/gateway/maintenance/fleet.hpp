@@ -81,8 +81,9 @@ struct LawFacts {
   std::string name;
   std::string fingerprint;
   std::vector<TurbineId> running;
-  std::vector<TurbineId> faulty;  // those of them whose units have found the law faulty
-  std::size_t held_by = 0;        // how many reporting replicas have it installed
+  std::vector<TurbineId> faulty;   // those of them whose units have found the law faulty
+  std::size_t held_by = 0;         // how many reporting replicas have it installed
+  std::vector<TurbineId> tripped;  // running it, and stopped by a trip since they were switched
 };
 
 struct LawsInService {

@@ -85,6 +85,24 @@ TEST_P(AFaultyLaw, StopsItsTurbineAndNothingMore) {
   EXPECT_EQ(array_->children(), processes);
 }
 
+class ALawThatTrips : public LawRollout {
+ protected:
+  ALawThatTrips() { program_ = "faulty_laws/tidal"; }
+};
+
+TEST_F(ALawThatTrips, ReachesOneTurbineHoweverOftenItIsRolledOut) {
+  start(folder_.path());
+  tidal({"set", "--all", "--power-kw", "200"});
+  for (int run = 0; run < 2; ++run) {
+    EXPECT_THAT(tidal({"law", "rollout", "tripping", "--all", "--untested"}, 1),
+                HasSubstr("may have tripped turbine 0"));
+    EXPECT_EQ(get("/api/v1/turbines/1")["law"], "pitch_and_brake");
+  }
+  for (int run = 0; run < 2; ++run)
+    tidal({"law", "rollout", "pitch_and_brake", "--all", "--untested"});
+  EXPECT_TRUE(turbine_shows(0, "/stop/cause", "overspeed"));
+}
+
 class OwnLaw : public LocalArray {
  protected:
   OwnLaw() { program_ = "own_law/tidal"; }
