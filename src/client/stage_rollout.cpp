@@ -162,6 +162,13 @@ struct PlannedConfig {
       : text(std::move(config)), schedule(plan(parse_config(text, file).array)) {}
 };
 
+// One replica that is cut off has no samples either, while the other two run the turbine.
+bool is_silent_to_a_majority(const Json& turbine) {
+  const auto is_heard = [](const Json& replica) { return replica.at("stale") == false; };
+  return turbine.at("condition") == "silent" && turbine.at("whole_replicas") == 0 &&
+         std::ranges::count_if(turbine.at("replicas"), is_heard) >= 2;
+}
+
 // What a step still waits for.
 struct Remainder {
   std::size_t count = 0;
@@ -257,11 +264,36 @@ class StageRollout {
     }
   }
 
+  // Without samples a unit decides nothing, so no lock can be saved. But its turbine then gets no
+  // command, and stops by itself. That stop is latched once no ride-through can release it.
+  static void leave_out_silent(Client& client, const Json& rows, std::vector<TurbineId>& turbines) {
+    std::vector<TurbineId> silent = turbines;
+    std::erase_if(silent,
+                  [&](TurbineId id) { return rows.at(id).value("condition", "") != "silent"; });
+    const TrueTime end = os::true_now() + 2 * limits::longest_ride_through;
+    for (;; os::sleep_until(os::true_now() + poll_period)) {
+      std::erase_if(silent, [&](TurbineId id) {
+        return !is_silent_to_a_majority(
+            Json::parse(gateway::body_of(client.get(gateway::turbine_path(id)))));
+      });
+      if (silent.empty()) return;
+      if (os::true_now() >= end) break;
+    }
+    print_step(
+        "silent",
+        fmt::format(
+            "turbine {} gets no command, so it stops by itself; nothing shows that it is at rest",
+            fmt::join(silent, ", ")));
+    std::erase_if(turbines, [&](TurbineId id) { return std::ranges::count(silent, id) > 0; });
+  }
+
   // The lock keeps every order to run away from a turbine until it has lost its controllers.
   void stop_through(Client& client, std::vector<TurbineId> turbines) {
     const Json before = turbine_rows(client);
     std::erase_if(turbines, [&](TurbineId id) { return before.at(id).at("state") == "retired"; });
     if (turbines.empty() || std::exchange(stopped_, turbines) == turbines) return;
+    leave_out_silent(client, before, turbines);
+    if (turbines.empty()) return;
     const Json lock{{"turbines", turbines}, {"holder", "tidal retire"}, {"reason", "retirement"}};
     const gateway::Reply reply = client.send("POST", "/api/v1/lock", lock.dump());
     if (gateway::HttpStatus{reply.status} != gateway::HttpStatus::ok) {

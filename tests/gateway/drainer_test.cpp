@@ -48,6 +48,15 @@ TEST_F(ADrain, IsDoneOnlyWhenNoUnitIsLedFromTheHost) {
   EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::done);
 }
 
+TEST_F(ADrain, BlamesOnlyTheUnitThatDoesNotAnswer) {
+  for_unit(1, [](Replica& each) { each.reports = false; });
+  run(1s);
+  begin();
+  const std::vector<DrainObstacle> obstacles = result_after(3s).value().obstacles;
+  ASSERT_EQ(obstacles.size(), 1);
+  EXPECT_EQ(obstacles.front().turbine, 1);
+}
+
 TEST_F(ADrain, IsRolledBackIfItLandsOnAReplicaThatHasLeftTheHost) {
   begin();
   run(50ms);

@@ -110,6 +110,11 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
 
   const bool overdue = now - job.since >= array.cycle_length() * drain_timeout_cycles;
   if (overdue || std::ranges::any_of(obstacles, is_final)) {
+    // While a drain looks impossible, the units that decide are not asked, and so cannot answer.
+    std::erase_if(obstacles, [&](const DrainObstacle& each) {
+      return !looks_possible && each.kind == ObstacleKind::no_answer &&
+             is_deciding(array.turbine(each.turbine, now));
+    });
     return refuse(job, std::move(obstacles), now);
   }
 

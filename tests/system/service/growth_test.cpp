@@ -157,6 +157,27 @@ TEST_F(Growth, ATurbineInASafeStopIsRetiredOnlyOnceItsRotorRests) {
   EXPECT_EQ(retire.end_with(0), 0) << retire.output();
 }
 
+TEST_F(Growth, ATurbineThatSendsNoSamplesIsRetiredButNotOneWhoseUnitIsUnheard) {
+  start(folder_ / "run");
+  const auto signal = [&](const char* prefix, int number) {
+    for (const auto& [title, pid] : array_->children()) {
+      if (title.starts_with(prefix)) ::kill(pid, number);
+    }
+  };
+  const auto becomes = [&](const char* state) {
+    return eventually([&] { return get("/api/v1/turbines/1").at("state") == state; });
+  };
+  signal("turbine 1 ", SIGSTOP);
+  ASSERT_TRUE(becomes("unheard"));
+  EXPECT_THAT(tidal({"retire", "--turbine", "1"}, 1), HasSubstr("the stop is not saved"));
+  signal("plant", SIGSTOP);
+  signal("turbine 1 ", SIGCONT);
+  ASSERT_TRUE(becomes("no_samples"));
+  EXPECT_THAT(tidal({"retire", "--turbine", "1"}), HasSubstr("stops by itself"));
+  signal("plant", SIGCONT);
+  EXPECT_TRUE(becomes("retired"));
+}
+
 TEST_F(Growth, APlanThatDoesNotVerifyChangesNothing) {
   start(folder_ / "run");
   const std::string config = read_text_file(run_ / up_config_name);

@@ -1,0 +1,20 @@
+# NEW-172: A silent turbine could not be retired, and a drain that it blocked blamed a healthy one
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools.
+
+**Showed:** With one turbine's cable cut for good, `tidal retire` always failed, though the manual and the status advise it. `tidal
+drain` said that another turbine's unit did not answer.
+
+**Cause:** A retirement demanded a saved lock and a measured speed, and a unit without samples decides nothing. A drain that looks
+impossible asks no unit, and counted all as not answering.
+
+**Fix:** A turbine of which a majority of its replicas have had no sample for two seconds gets no command, and its own stop has
+latched. It is retired without a lock, and the command says that its rest was not seen. A drain blames only the units that do not
+decide.
+
+**Test:** `Growth.ATurbineThatSendsNoSamplesIsRetiredButNotOneWhoseUnitIsUnheard`, `ADrain.BlamesOnlyTheUnitThatDoesNotAnswer`, and
+`tests/bugs/site/repro/silent_turbine_cannot_be_retired.py`.
+
+**Cost:** none
