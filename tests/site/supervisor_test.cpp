@@ -72,6 +72,25 @@ TEST_F(AGatewaysFolder, IsSetAsideIfItIsAnotherSites) {
   EXPECT_TRUE(exists(data / "gateway-0.site-7" / "ledger"));
 }
 
+TEST(APlantsFolder, IsRefusedAndLeftInPlaceIfItIsAnotherSites) {
+  const ScratchFolder data;
+  const LoopbackLease lease{loopback_config(1, 3)};
+  const auto start = [&](std::uint32_t site_id) {
+    const LaunchPlan launch{.schedule = plan(lease.config()),
+                            .share = {.plants = {0}},
+                            .data = data.path(),
+                            .site_id = site_id};
+    ProcessSpec spec = planned_processes(launch).front();
+    spec.program = "/bin/sh";
+    prepare(spec, launch.schedule);
+  };
+  for (const std::uint32_t id : {0, 7, 0, 7}) start(id);
+  std::ofstream{data / "plant-0" / "store"} << "locks";
+  EXPECT_THROW(start(8), InputError);
+  start(7);
+  EXPECT_TRUE(exists(data / "plant-0" / "store"));
+}
+
 TEST_F(AGatewaysFolder, IsKeptWhenAnEarlierGatewayIsTakenOut) {
   fill("gateway-1");
   config.gateways.erase(config.gateways.begin());

@@ -44,25 +44,46 @@ void require_certificate(std::uint16_t gateway, const LaunchPlan& launch) {
 
 std::string gateway_folder_name(std::size_t gateway) { return fmt::format("gateway-{}", gateway); }
 
-// Another site's ledgers would spread to the other gateways, with their accounts and locks.
-void set_aside_if_foreign(const std::filesystem::path& folder, std::uint32_t site_id) {
-  constexpr const char* site_file = "site";
-  if (site_id == 0) return;
+constexpr const char* site_file = "site";
+
+// The id of the other site that has marked this folder, or zero.
+std::uint32_t other_site_of(const std::filesystem::path& folder, std::uint32_t site_id) {
   std::uint32_t found = 0;
   std::uint32_t again = 0;  // it is written twice, so that damage does not look like another site
   std::ifstream{folder / site_file} >> found >> again;
-  if (found != again) found = 0;
-  if (found == site_id) return;
-  if (found != 0) {
-    const std::string aside = fmt::format("{}.site-{}", folder.string(), found);
-    if (std::rename(folder.c_str(), aside.c_str()) != 0) {
-      os::fail_to("set aside " + folder.string() + ", which is another site's", "move it away");
-    }
-    os::warn(fmt::format("{} was another site's, and is now {}", folder.string(), aside));
+  return site_id != 0 && found == again && found != site_id ? found : 0;
+}
+
+// The file is not synced, so a power cut could empty one that had been written again.
+void mark_with_site(const std::filesystem::path& folder, std::uint32_t site_id) {
+  const std::string mark = fmt::format("{0} {0}", site_id);
+  std::string found;
+  std::getline(std::ifstream{folder / site_file}, found);
+  if (site_id != 0 && found != mark) std::ofstream{folder / site_file} << mark << '\n';
+}
+
+// Another site's ledgers would spread to the other gateways, with their accounts and locks.
+void set_aside_if_foreign(const std::filesystem::path& folder, std::uint32_t site_id) {
+  const std::uint32_t other = other_site_of(folder, site_id);
+  if (other == 0) return;
+  const std::string aside = fmt::format("{}.site-{}", folder.string(), other);
+  if (std::rename(folder.c_str(), aside.c_str()) != 0) {
+    os::fail_to("set aside " + folder.string() + ", which is another site's", "move it away");
   }
-  std::error_code broken;
-  create_directories(folder, broken);
-  std::ofstream{folder / site_file} << site_id << ' ' << site_id << '\n';
+  os::warn(fmt::format("{} was another site's, and is now {}", folder.string(), aside));
+}
+
+// The units would take over another site's locks and stops. But the folder is not set aside: if it
+// is the config's site_id that is wrong, every other disk counts as empty, and only this one keeps
+// the turbines stopped.
+void claim_plant_folder(const std::filesystem::path& folder, std::uint32_t site_id) {
+  if (const std::uint32_t other = other_site_of(folder, site_id)) {
+    throw InputError(
+        fmt::format("{} holds the turbines' locks and stops of site {}; if that is this site, set "
+                    "site_id in the config to it, or else move the folder away",
+                    folder.string(), other));
+  }
+  mark_with_site(folder, site_id);
 }
 
 constexpr const char* owner_file = "address";
@@ -87,6 +108,7 @@ void claim_gateway_folder(std::uint16_t gateway, const std::filesystem::path& fo
   }
   set_aside_if_foreign(folder, site_id);
   create_directories(folder, broken);
+  mark_with_site(folder, site_id);
   // The file is not synced, so a power cut could empty one that had been written again.
   if (owner_of(folder) != address) std::ofstream{folder / owner_file} << address << '\n';
 }
@@ -110,7 +132,8 @@ void add_plant_specs(std::uint16_t plant, const LaunchPlan& launch,
     ProcessSpec spec{.title = fmt::format("plant {}", plant),
                      .program = launch.programs / "tidal-plant",
                      .data_folder = launch.data / fmt::format("plant-{}", plant),
-                     .first_count = turbines.size()};
+                     .first_count = turbines.size(),
+                     .site_id = launch.site_id};
     if (stage > 0) {
       spec.title += fmt::format(" stage {}", stage);
       spec.data_folder += fmt::format("-stage-{}", stage);
@@ -211,6 +234,7 @@ void prepare(const ProcessSpec& spec, const Schedule& schedule) {
     return claim_gateway_folder(node.unit, spec.data_folder, spec.site_id, schedule);
   }
   os::lock_folder(spec.data_folder);
+  if (spec.first().is_turbine()) claim_plant_folder(spec.data_folder, spec.site_id);
   if (spec.first().is_replica()) {
     os::DiskFile file{spec.data_folder / os::store_file_name, os::StoreOf<DiskState>::file_bytes()};
     os::require_readable(spec.data_folder,

@@ -57,7 +57,7 @@ struct ProcessSpec {
   std::filesystem::path data_folder;
   std::uint8_t disk_turn = 0;
   std::size_t first_count = 0;  // of a plant: see PlantArgs
-  std::uint32_t site_id = 0;    // of a gateway
+  std::uint32_t site_id = 0;    // of a gateway or a plant
 
   [[nodiscard]] NodeId first() const { return nodes.front().node; }
 };
