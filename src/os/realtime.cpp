@@ -67,7 +67,9 @@ void load_in_huge_pages(const std::filesystem::path& program) {
   constexpr int collapse = 25;  // MADV_COLLAPSE, which the C library may not know yet
   const Descriptor file{::open(program.c_str(), O_RDONLY | O_CLOEXEC)};
   if (!file.is_open()) return;
-  ::fdatasync(file.number());  // pages that have yet to be written cannot be moved
+  // Pages that have yet to be written cannot be moved. Unlike a sync, this waits for the disk only
+  // if there are such pages, which there are not at a boot or after a package's installation.
+  ::sync_file_range(file.number(), 0, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
   const auto size = static_cast<std::size_t>(::lseek(file.number(), 0, SEEK_END));
   void* start = ::mmap(nullptr, size, PROT_READ | PROT_EXEC, MAP_PRIVATE, file.number(), 0);
   if (start == MAP_FAILED) return;
