@@ -76,7 +76,7 @@ LedgerFacts ledger_facts_of(const Access& gateway) {
   if (!body.contains("ledger")) return {};
   return {true, body.at("ledger") == "current",
           std::ranges::all_of(body.at("gateways"),
-                              [](const auto& each) { return each.at("in_touch") == true; })};
+                              [](const auto& each) { return each.value("in_touch", false); })};
 }
 
 struct UpgradeFailure : std::runtime_error {
