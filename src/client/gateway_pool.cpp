@@ -146,6 +146,9 @@ class ConnectionPool {
   asio::awaitable<void> connect(ClientConnection& connection) {
     co_await connection.plain.async_connect(addresses_, asio::use_awaitable);
     connection.plain.socket().set_option(tcp::no_delay{true});
+    // After an ordinary close the kernel would go on sending a request that was given up, and it
+    // could arrive after later orders.
+    connection.plain.socket().set_option(tcp::socket::linger{true, 0});
     if (!tls_) co_return;
     connection.secure.emplace(connection.plain, *tls_);
     co_await connection.secure->async_handshake(asio::ssl::stream_base::client,
