@@ -261,6 +261,21 @@ bool is_within_one_step(const Keyring& now, const Keyring& next) {
   });
 }
 
+std::optional<Keyring> step_between(const Keyring& now, const Keyring& next) {
+  if (is_within_one_step(now, next)) return std::nullopt;
+  Keyring between = now;
+  for (LinkKeys& link : between.links) {
+    const LinkKeys* wanted = next.find(link.self, link.peer);
+    if (wanted == nullptr) continue;
+    if (accepts(link, *wanted)) {
+      link.alternate_key = std::exchange(link.key, wanted->key);
+    } else if (accepts(*wanted, link)) {
+      link.alternate_key = wanted->key;
+    }
+  }
+  return is_within_one_step(between, next) ? std::optional{between} : std::nullopt;
+}
+
 void issue_certificate(const fs::path& site, const std::vector<std::string>& names,
                        const fs::path& machine) {
   std::vector<std::string> typed;

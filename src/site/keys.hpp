@@ -60,6 +60,9 @@ std::string turbine_config_json(TurbineId turbine, const Schedule& schedule, con
 // was skipped, or `next` is another site's.
 bool is_within_one_step(const Keyring& now, const Keyring& next);
 
+// If `next` is two steps of a rotation away, the keyring of the step between.
+std::optional<Keyring> step_between(const Keyring& now, const Keyring& next);
+
 inline constexpr const char* authority_file_name = "authority.crt";
 
 // Creates authority.key and authority.crt in `site` unless they exist. Writes into `machine` a copy

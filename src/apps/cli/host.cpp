@@ -128,6 +128,7 @@ class RunningShare {
       require_same_files(first_site_.files, site.files);
       Schedule schedule = plan(site.array);
       Keyring keyring = read_keyring(site.files.keyring, launch_.share, schedule);
+      take_missed_step(schedule, keyring);
       if (is_within_one_step(launch_.keyring, keyring)) {
         require_peers_to_understand(schedule, keyring);
       } else if (!has_missed_a_rotation(schedule, keyring)) {
@@ -148,6 +149,20 @@ class RunningShare {
       log_line(fmt::format("Keeping the old {}: {}",
                            text == config_text_ ? "keyring" : "config and keyring", error.what()));
     }
+  }
+
+  // A machine that is a step behind still serves, and keeps its peers from taking the next. By then
+  // the keyring that it missed has been replaced. Peers that know the new one show that it is no
+  // step back.
+  void take_missed_step(const Schedule& schedule, const Keyring& keyring) {
+    const std::optional<Keyring> missed = step_between(launch_.keyring, keyring);
+    if (!missed) return;
+    const auto results = probe_peers(schedule, launch_.share, keyring, key_probe_span);
+    if (judge_site_match(results) != SiteMatch::matches) return;
+    require_peers_to_understand(launch_.schedule, *missed);
+    supervisor_.reload(launch_.schedule, launch_.share, *missed, launch_.names);
+    launch_.keyring = *missed;
+    publish();
   }
 
   // Machines that were left out together understand each other, and nobody else.

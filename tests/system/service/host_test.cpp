@@ -213,6 +213,32 @@ TEST_F(Host, TwoMachinesThatMissedARotationCatchUpByAReload) {
   for (const RunningTidal& machine : left_out) EXPECT_THAT(reload(machine), HasSubstr("in force"));
 }
 
+TEST_F(Host, MachinesThatAreOneStepBehindInARotationCatchUpByAReload) {
+  std::deque<RunningTidal> late;
+  std::deque<RunningTidal> others;
+  late.emplace_back(share("--host", 1));
+  late.emplace_back(share("--gateway", 0));
+  for (const int index : {0, 2}) others.emplace_back(share("--host", index));
+  others.emplace_back(share("--plant", 0));
+  ASSERT_TRUE(becomes_healthy(access_)) << others[0].output();
+  for (const RunningTidal& machine : late) {
+    ASSERT_TRUE(eventually([&] { return machine.output().find("Running") != std::string::npos; }));
+  }
+
+  // Over two rotations, they miss each of the three steps once.
+  for (int round = 0; round < 3; ++round) {
+    keys_.rotate();
+    write_keyring();
+    for (const RunningTidal& machine : others) ASSERT_THAT(reload(machine), HasSubstr("in force"));
+    keys_.rotate();
+    write_keyring();
+    reload(late[0]);  // which may have to wait for the other
+    for (const int index : {1, 0}) ASSERT_THAT(reload(late[index]), HasSubstr("in force"));
+    for (const RunningTidal& machine : others) ASSERT_THAT(reload(machine), HasSubstr("in force"));
+  }
+  EXPECT_TRUE(becomes_healthy(access_));
+}
+
 TEST_F(Host, ABackupOfBlockedUnitsDoesNotReplaceACompleteOne) {
   const RunningTidal plant{share("--plant", 0)};
   const RunningTidal gateway_machine{share("--gateway", 0)};
