@@ -164,7 +164,7 @@ struct PlannedConfig {
 
 // One replica that is cut off has no samples either, while the other two run the turbine.
 bool is_silent_to_a_majority(const Json& turbine) {
-  const auto is_heard = [](const Json& replica) { return replica.at("stale") == false; };
+  const auto is_heard = [](const Json& replica) { return !replica.value("stale", true); };
   return turbine.at("condition") == "silent" && turbine.at("whole_replicas") == 0 &&
          std::ranges::count_if(turbine.at("replicas"), is_heard) >= 2;
 }
@@ -190,7 +190,7 @@ class StageRollout {
           "; to finish an earlier stage, run `tidal grow` with no size, and the same --reload");
     }
     if (next.schedule.config.turbines > present.schedule.config.turbines) require_one_format();
-    require_idle(retiring_spares(next.schedule.config));
+    require_idle_spares(next.schedule.config);
     stop(last_stage(next.schedule.config).retired_turbines);
     write_private_file(folder_.config_file(), next.text);
   }
@@ -231,28 +231,52 @@ class StageRollout {
     return hosts;
   }
 
+  // Of a unit that it does not hear deciding, a gateway shows the last known or the planned hosts.
+  [[nodiscard]] std::vector<gateway::Fleet> informed_fleets(const ArrayConfig& config) const {
+    std::vector<gateway::Fleet> fleets;
+    std::optional<TurbineId> unheard;
+    for (const std::string& url : access_.gateways) {
+      Client client{access_.only(url)};
+      const Json rows = turbine_rows(client);
+      std::vector<TurbineId> turbines = config.turbines_in_service();
+      std::erase_if(turbines, [&](TurbineId id) { return rows.at(id).at("whole_replicas") != 0; });
+      if (turbines.empty()) {
+        fleets.push_back(gateway::fetch_fleet(client));
+      } else {
+        unheard = turbines.front();
+      }
+    }
+    if (!fleets.empty()) return fleets;
+    throw std::runtime_error(
+        fmt::format("no gateway hears every unit, so the spare may hold a replica; see turbine {}",
+                    unheard.value_or(0)));
+  }
+
   // A retired spare loses its keys at once, so it must hold no replica.
-  void require_idle(const std::vector<HostId>& spares) {
+  void require_idle_spares(const ArrayConfig& config) const {
+    const std::vector<HostId> spares = retiring_spares(config);
     if (spares.empty()) return;
-    const gateway::Fleet fleet = gateway::fetch_fleet(client_);
-    for (const HostId host : spares) {
-      if (fleet.hosts.at(host).replicas == 0) continue;
-      throw std::runtime_error(fmt::format(
-          "spare {} holds replicas; hand them back, or retire their own host first", host));
+    for (const gateway::Fleet& fleet : informed_fleets(config)) {
+      for (const HostId host : spares) {
+        if (fleet.hosts.at(host).replicas == 0) continue;
+        throw std::runtime_error(fmt::format(
+            "spare {} holds replicas; hand them back, or retire their own host first", host));
+      }
     }
   }
 
   // A spare reloads before the others, or it could take a replica while they drop its keys.
   void withdraw_spares(const ArrayConfig& config) {
-    const std::vector<HostId> spares = retiring_spares(config);
-    require_idle(spares);
-    for (const HostId host : folder_.distribute_ahead(config, spares)) {
-      const gateway::HostFacts facts = gateway::fetch_fleet(client_).hosts.at(host);
-      if (facts.lost || facts.role == HostRole::retired) continue;
-      throw std::runtime_error(fmt::format(
-          "spare {} did not take the new config; see the log there, or switch it off", host));
+    require_idle_spares(config);
+    for (const HostId host : folder_.distribute_ahead(config, retiring_spares(config))) {
+      for (const gateway::Fleet& fleet : informed_fleets(config)) {
+        const gateway::HostFacts& facts = fleet.hosts.at(host);
+        if (facts.lost || facts.role == HostRole::retired) continue;
+        throw std::runtime_error(fmt::format(
+            "spare {} did not take the new config; see the log there, or switch it off", host));
+      }
     }
-    require_idle(spares);
+    require_idle_spares(config);
   }
 
   // An earlier run may have reloaded only some gateways, and the others can still start a turbine.

@@ -491,6 +491,17 @@ TEST_F(SiteWithASpare, ItKeepsItsReplicasThroughARestartAndGivesThemUpWhenTheyAr
   EXPECT_FALSE(findings.at("ports").contains("remedy"));
 }
 
+// A gateway that has heard nothing shows every replica on its planned host.
+TEST_F(SiteWithASpare, ItIsNotRetiredOnTheWordOfAGatewayThatDoesNotHearTheUnits) {
+  kill({1, 2, spare});
+  machines_.pop_front();
+  machines_.emplace_back(run(folder_of(config_.gateways[0].ports), "--gateway", 0));
+  ASSERT_TRUE(eventually([&] { return gateway::Client{access()}.summary().has_value(); }));
+  RunningTidal retire{{"retire", "--host", "3", "--reload", "false", "--dir", folder_ / "site"}};
+  EXPECT_EQ(retire.end_with(0), 1);
+  EXPECT_THAT(retire.output(), HasSubstr("The config is unchanged"));
+}
+
 TEST_F(SiteWithASpare, ItIsNotRetiredByASecondRunThoughTheFirstFoundItIdle) {
   const std::filesystem::path file = folder_ / "site" / site_config_name;
   const ArrayConfig begun = with_stage(config_, {.retired_hosts = {spare}});
