@@ -72,6 +72,14 @@ TEST_F(AGatewaysFolder, IsSetAsideIfItIsAnotherSites) {
   EXPECT_TRUE(exists(data / "gateway-0.site-7" / "ledger"));
 }
 
+TEST_F(AGatewaysFolder, IsTakenBackWhenAWrongSiteIdIsPutRight) {
+  fill("gateway-0");
+  for (const std::uint32_t id : {7, 8, 7, 8, 7}) {
+    site_id = id;
+    EXPECT_EQ(start(0), id == 7 ? "gateway-0" : "");
+  }
+}
+
 TEST(APlantsFolder, IsRefusedAndLeftInPlaceIfItIsAnotherSites) {
   const ScratchFolder data;
   const LoopbackLease lease{loopback_config(1, 3)};

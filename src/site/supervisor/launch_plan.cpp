@@ -62,15 +62,24 @@ void mark_with_site(const std::filesystem::path& folder, std::uint32_t site_id) 
   if (site_id != 0 && found != mark) std::ofstream{folder / site_file} << mark << '\n';
 }
 
-// Another site's ledgers would spread to the other gateways, with their accounts and locks.
+// Another site's ledgers would spread to the other gateways, with their accounts and locks. This
+// site's own may have been set aside in the same way, while the config had a wrong site_id.
 void set_aside_if_foreign(const std::filesystem::path& folder, std::uint32_t site_id) {
-  const std::uint32_t other = other_site_of(folder, site_id);
-  if (other == 0) return;
-  const std::string aside = fmt::format("{}.site-{}", folder.string(), other);
-  if (std::rename(folder.c_str(), aside.c_str()) != 0) {
-    os::fail_to("set aside " + folder.string() + ", which is another site's", "move it away");
+  const auto aside_for = [&](std::uint32_t site) {
+    return fmt::format("{}.site-{}", folder.string(), site);
+  };
+  if (const std::uint32_t other = other_site_of(folder, site_id)) {
+    if (std::rename(folder.c_str(), aside_for(other).c_str()) != 0) {
+      os::fail_to("set aside " + folder.string() + ", which is another site's", "move it away");
+    }
+    os::warn(
+        fmt::format("{} was another site's, and is now {}", folder.string(), aside_for(other)));
   }
-  os::warn(fmt::format("{} was another site's, and is now {}", folder.string(), aside));
+  // This fails unless the gateway's folder is missing or empty.
+  if (std::rename(aside_for(site_id).c_str(), folder.c_str()) == 0) {
+    os::warn(
+        fmt::format("{} is this site's, and is now {} again", aside_for(site_id), folder.string()));
+  }
 }
 
 // The units would take over another site's locks and stops. But the folder is not set aside: if it

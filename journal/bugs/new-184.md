@@ -1,0 +1,16 @@
+# NEW-184: After a wrong `site_id` was put right, the gateways started empty beside their own ledgers
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools.
+
+**Showed:** They said `current`, with no accounts, logbook or earlier trail.
+
+**Cause:** A folder that had been set aside was never taken back.
+
+**Fix:** A gateway that has no folder, or has just set aside another site's, takes back the one that is named for its site.
+
+**Test:** `AGatewaysFolder.IsTakenBackWhenAWrongSiteIdIsPutRight`, and
+`tests/bugs/site/repro/gateway_stays_empty_after_the_site_id_is_put_right.py`.
+
+**Cost:** What was written under the wrong id stays in the folder of that id.
