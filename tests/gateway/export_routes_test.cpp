@@ -463,6 +463,17 @@ TEST_F(ExportLimitOfAGrowingFarm, IsNamedAsTheReasonWhyANewTurbineWaits) {
   EXPECT_FALSE(call(0, "GET", "turbines/2").body.contains("awaits_export_limit"));
 }
 
+TEST_F(ExportLimitOfAGrowingFarm, GivesANewTurbineNoOthersShareWhileItsUnitDoesNotDecide) {
+  restart_around([&] {
+    for (const TurbineId id : every_turbine(2)) report_share(id, 248'750, ExportOrder{77});
+    grow();
+  });
+  pass(3s);
+  for (Machine& machine : machines) machine.array.for_unit(2, [](auto& it) { it.decides = false; });
+  pass(300ms);
+  EXPECT_THAT(requests(2), testing::IsEmpty());
+}
+
 TEST_F(ExportLimitOfAGrowingFarm, HoldsNoTurbineBackWhereThereIsNone) {
   restart_around([&] {
     for (Machine& machine : machines) {

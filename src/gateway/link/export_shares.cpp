@@ -40,7 +40,9 @@ Submission lower_share_of_newest(std::span<const TurbineView> turbines, TurbineI
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
     const bool has_had_none = turbine.newest.export_order.value == ExportOrder{};
-    if (id >= first_stage && turbine.awaits_locks && has_had_none) continue;
+    // A unit that does not decide does not show whether it waits.
+    const bool may_wait = turbine.awaits_locks || turbine.reintegrated_replicas == 0;
+    if (id >= first_stage && may_wait && has_had_none) continue;
     if (can_be_written(turbine) && share_w_of(turbine.newest) > share_w_of(*newest) &&
         ordinal_at(turbine, newest->export_order.value) != ExportOrder{}) {
       submission.turbines.push_back(static_cast<TurbineId>(id));
