@@ -7,6 +7,7 @@
 #include "core/unit/interlock.hpp"
 #include "gateway/link/lock_holder.hpp"
 #include "gateway/modbus/device.hpp"
+#include "gateway/orders/json.hpp"
 #include "gateway/site.hpp"
 
 namespace tidal::gateway {
@@ -329,6 +330,16 @@ TEST_F(MaintenanceLocks, RefuseEveryStartByNameAndLetTheOtherTurbinesProceed) {
   EXPECT_EQ(all.body["results"][1]["outcome"], "refused");
   EXPECT_EQ(audited("setpoints")["outcome"], "partial");
   EXPECT_THAT(audited("setpoints")["detail"].get<std::string>(), HasSubstr(why));
+}
+
+TEST_F(MaintenanceLocks, ThatAreOnlyAwaitedExcuseNoTurbineFromAnOrderToRun) {
+  kill(1);
+  cold_start({1000});
+  pass(1s);
+  const Answered all = post(erin, "setpoints", {{"turbines", "all"}, {"run", true}});
+  EXPECT_EQ(all.body["results"][0]["outcome"], "saved");
+  EXPECT_EQ(all.status, 409);
+  EXPECT_FALSE(result_from(*all.response.body).value().succeeded());
 }
 
 TEST_F(MaintenanceLocks, RefuseAModbusWriteToRunOrRestart) {

@@ -114,6 +114,8 @@ struct TurbineResult {
   std::string detail;         // says more than the reason can, such as who has locked the turbine
   // The gateway refused it for a lock without asking the unit, so another may still apply it.
   bool is_unsent = false;
+  // It was refused as locked, but the gateway knows of no holder, as when it awaits its locks.
+  bool has_no_holder = false;
 
   [[nodiscard]] bool has_expired() const {
     return outcome == RequestOutcome::refused && reason == Reason::expired;
@@ -128,10 +130,10 @@ struct TurbineResult {
     return outcome == RequestOutcome::refused && reason == Reason::not_stopped;
   }
 
-  // A start found the turbine locked, or an unlock found no lock to remove.
+  // A start found the turbine locked by somebody, or an unlock found no lock to remove.
   [[nodiscard]] bool is_left_out_for_locks() const {
     return outcome == RequestOutcome::refused &&
-           (reason == Reason::locked || reason == Reason::not_locked);
+           ((reason == Reason::locked && !has_no_holder) || reason == Reason::not_locked);
   }
 };
 

@@ -380,7 +380,9 @@ void LockRoutes::name_holders(Result& result) const {
     } else if (!held.empty()) {
       one.reason = Reason::locked;
       one.detail = table_.describe(one.turbine, held);
-    } else if (one.reason == Reason::locked && view.awaits_locks) {
+    } else if (one.reason == Reason::locked) {
+      one.has_no_holder = true;
+      if (!view.awaits_locks) continue;
       one.detail = "it may be locked, as no gateway has confirmed its locks since its cold start";
     }
   }
