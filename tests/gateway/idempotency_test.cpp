@@ -449,6 +449,18 @@ TEST_F(IdempotencyKeys, OfOneTokenThatTheSiteTokenMadeAreNotThoseOfAnother) {
   }
 }
 
+TEST_F(IdempotencyKeys, OfARemovedAccountAreNotThoseOfANewOneWithItsName) {
+  for (const TurbineId turbine : {TurbineId{0}, TurbineId{1}}) {
+    add_account(0, "scada", "operator");
+    ask(0, {"POST",
+            "/api/v1/setpoints",
+            {{"Authorization", "Bearer " + log_in(0, "scada")}, {"Idempotency-Key", "1"}},
+            (turbine == 0 ? first : second).dump()});
+    EXPECT_TRUE(comes_to_send(0, turbine));
+    ASSERT_EQ(call(0, "DELETE", "accounts/scada").status, 200);
+  }
+}
+
 // The older build takes the keys of a token that the site token made for the site token's own.
 class KeysInAnUpgrade : public IdempotencyKeys {
  protected:

@@ -64,7 +64,8 @@ Caller Credentials::identify(std::string_view secret) const {
   const Credential* found = credential(hash.substr(0, id_digits));
   if (!is_current() || found == nullptr || found->hash != hash) return {};
   const Account& owner = owner_of(*found);
-  return {owner.name, std::min(owner.role, found->max_role), found->id, found->name};
+  return {owner.name, std::min(owner.role, found->max_role), found->id, found->name,
+          owner.adds_id ? owner.id : ""};
 }
 
 bool Credentials::has_ended(std::string_view secret) const {

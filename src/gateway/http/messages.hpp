@@ -60,6 +60,7 @@ struct Caller {
   AccessRole role = AccessRole::none;
   std::string credential;  // the id of the session or token; empty for the site token
   std::string token_name;  // if the credential is an account's token
+  std::string account_id;  // only if another account may have had the same name
 };
 
 using EventFrame = std::shared_ptr<const std::string>;

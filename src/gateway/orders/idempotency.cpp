@@ -38,7 +38,7 @@ Hash hash_of_text(std::string_view text) {
 // No request has these. Claims for them are meant for older gateways alone.
 constexpr std::array barring_bodies{Hash{0}, Hash{1}};
 
-Hash key_of_account(const Call& call) {
+Hash key_of_name(const Call& call) {
   return hash_of_text(call.caller.name + '\n' + std::string{call.header("Idempotency-Key")});
 }
 
@@ -106,8 +106,8 @@ std::optional<Hash> key_of(const Call& call) {
   // Tokens that were made with the site token go to programs which have no account in common.
   const Caller& caller = call.caller;
   const bool is_own_owner = caller.name == site_token_name && !caller.credential.empty();
-  return is_own_owner ? hash_of_text("token " + caller.credential + '\n' + key)
-                      : key_of_account(call);
+  if (!caller.account_id.empty()) return hash_of_text("account " + caller.account_id + '\n' + key);
+  return is_own_owner ? hash_of_text("token " + caller.credential + '\n' + key) : key_of_name(call);
 }
 
 std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission) {
@@ -120,7 +120,7 @@ std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submi
         "known_stops from /api/v1/cycles into it");
   }
   KeyedCall keyed{*key, hash_of_text(to_json(submission))};
-  if (const Hash older = key_of_account(call); older != *key) keyed.older_key = older;
+  if (const Hash older = key_of_name(call); older != *key) keyed.older_key = older;
   return keyed;
 }
 
@@ -209,7 +209,8 @@ void Idempotency::bar_at_older_gateways(Hash older_key, const Change& change) {
   }
 }
 
-// An older gateway's claim does not show which token made it, so this may or may not be its repeat.
+// An older gateway's claim does not show which caller made it, so this may or may not be its
+// repeat.
 void Idempotency::send(const KeyedCall& call, const Submission& submission, const Done& done) {
   std::optional<Submission> labelled = keys_.labelled(submission, call.key, loop_.now());
   const bool is_in_doubt = call.older_key && keys_.has_older_claim(*call.older_key, call.body);
