@@ -490,6 +490,27 @@ TEST(ExportOrdinal, PutsTheLowerOfTwoSimultaneousLimitsFirstAndIsUnique) {
   EXPECT_NE(ordinal_for(Cycle{7}, 0.2, 0), ordinal_for(Cycle{7}, 0.2, 1));
 }
 
+// An older gateway's orders have no ordinal, so a unit that has been raised would refuse them.
+TEST_F(ExportRoutesTest, KeepsTheFormatFromBeingRaisedUntilEveryGatewayIsKnownToSpeakIt) {
+  for_replicas(0, [](auto& it) { it.report.configuration.format = oldest_format; });
+  const auto refusal = [&] {
+    pass(1500ms);
+    const auto answer = ask(0, {"POST",
+                                "/api/v1/format",
+                                {{"Authorization", "Bearer secret"}},
+                                Json{{"format", newest_format}}.dump()});
+    pass(10ms);
+    return answer->status == 409 ? answer->body["detail"].get<std::string>() : "";
+  };
+  machines[1].names_its_format = false;
+  EXPECT_THAT(refusal(), testing::HasSubstr("gateway 1 does not speak"));
+  machines[1].names_its_format = true;
+  machines[1].is_paused = true;
+  EXPECT_THAT(refusal(), testing::HasSubstr("gateway 1 is not in touch"));
+  machines[1].is_paused = false;
+  EXPECT_EQ(refusal(), "");
+}
+
 TEST_F(ExportRoutesTest, KeepsTheOrderOnEachGatewaysDisk) {
   limit_to_half();
   kill(0);

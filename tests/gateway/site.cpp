@@ -1,5 +1,7 @@
 #include "gateway/site.hpp"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "gateway/openapi_check.hpp"
 
 namespace tidal::gateway {
@@ -132,8 +134,10 @@ void Site::deliver(PeerMessage pending) {
   if (sender.is_paused || (is_silent && sender.array.now < pending.deadline)) {
     in_flight_.push_back(std::move(pending));
   } else {
-    pending.replied(is_silent || !receiver.api ? ""
-                                               : receiver.api->answer_gateway(pending.message));
+    std::string reply =
+        is_silent || !receiver.api ? "" : receiver.api->answer_gateway(pending.message);
+    if (!receiver.names_its_format) boost::replace_first(reply, R"("format":)", R"("ignored":)");
+    pending.replied(reply);
   }
 }
 

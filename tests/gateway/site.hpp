@@ -32,7 +32,8 @@ class Site : public testing::Test {
     std::optional<Api> api;
     int incarnations = 0;
     bool is_paused = false;
-    int hung_workers = 0;  // that the test holds up, so that time must pass without them
+    bool names_its_format = true;  // to other gateways, which the build of format 10 does not
+    int hung_workers = 0;          // that the test holds up, so that time must pass without them
   };
 
   explicit Site(std::uint16_t gateways = 2);

@@ -51,6 +51,20 @@ std::optional<std::string> reason_to_refuse(Format format, const Gateway& gatewa
       is_reporting ? fmt::format("does not speak format {}", format) : "is not reporting");
 }
 
+// Nothing keeps an older gateway from serving after the raise, and the units would then drop its
+// orders for the export limit. So one that is away must not be taken on trust, as a spare is.
+std::optional<std::string> obstacle_among_gateways(Format format, const Ledger& ledger) {
+  for (std::uint16_t gateway = 0; gateway < ledger.gateways(); ++gateway) {
+    if (!ledger.is_in_touch(gateway)) {
+      return fmt::format("gateway {} is not in touch; bring it back with the new build", gateway);
+    }
+    if (ledger.format_of(gateway) < format) {
+      return fmt::format("gateway {} does not speak format {}; upgrade it first", gateway, format);
+    }
+  }
+  return std::nullopt;
+}
+
 Format lowest_format(const ArrayView& array, LocalTime now) {
   Format lowest = newest_format;
   for (const TurbineId turbine : array.numbers().in_service()) {
@@ -63,12 +77,14 @@ Format lowest_format(const ArrayView& array, LocalTime now) {
 
 MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                                      const Monitoring& monitoring, const Credentials& credentials,
-                                     const Dispatcher& dispatcher, std::uint16_t own_index)
+                                     const Dispatcher& dispatcher, const Ledger& ledger,
+                                     std::uint16_t own_index)
     : gateway_(gateway),
       loop_(loop),
       monitoring_(monitoring),
       credentials_(credentials),
       dispatcher_(dispatcher),
+      ledger_(ledger),
       own_index_(own_index) {
   using Self = MaintenanceRoutes;
   router.add("GET", "/api/v1/hosts", AccessRole::view, &Self::get_hosts, this);
@@ -200,9 +216,10 @@ void MaintenanceRoutes::raise_format(const Call& call) {
   fields.expect_no_more();
   if (!format) reject("format", "is missing; give that of the new build");
   const LocalTime now = loop_.now();
-  if (const auto reason = reason_to_refuse(*format, gateway_, monitoring_.schedule(), now)) {
-    throw HttpError(HttpStatus::conflict, "nothing was changed, as " + *reason);
-  }
+  auto reason = reason_to_refuse(*format, gateway_, monitoring_.schedule(), now);
+  if (!reason && lowest_format(array_, now) < *format)
+    reason = obstacle_among_gateways(*format, ledger_);
+  if (reason) throw HttpError(HttpStatus::conflict, "nothing was changed, as " + *reason);
   reconfigure(call, goals_for(*format, array_),
               {.action = "format.raise",
                .subject = "array",

@@ -16,7 +16,7 @@ class MaintenanceRoutes {
  public:
   MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                     const Monitoring& monitoring, const Credentials& credentials,
-                    const Dispatcher& dispatcher, std::uint16_t own_index);
+                    const Dispatcher& dispatcher, const Ledger& ledger, std::uint16_t own_index);
 
   // Answers the calls whose jobs have ended.
   void advance();
@@ -46,6 +46,7 @@ class MaintenanceRoutes {
   const Monitoring& monitoring_;
   const Credentials& credentials_;
   const Dispatcher& dispatcher_;
+  const Ledger& ledger_;
   std::uint16_t own_index_;
   std::map<Ticket, std::function<void(const DrainResult&)>> drains_;
   std::map<Ticket, std::function<void(const ReconfigurationResult&)>> reconfigurations_;

@@ -14,11 +14,12 @@ constexpr char description[] =  // NOLINT(*-avoid-c-arrays): the length comes wi
 #include "openapi.json.inc"
     ;
 
-LedgerSetup ledger_setup(const ApiSetup& api) {
-  if (!api.transport) return {};
+LedgerSetup ledger_setup(const ApiSetup& api, Format format) {
+  if (!api.transport) return {.format = format};
   return {.gateway = api.index,
           .gateways = static_cast<std::uint16_t>(api.schedule.gateways.size()),
-          .transport = api.transport};
+          .transport = api.transport,
+          .format = format};
 }
 
 // The console is one page, built from console/, that holds its script, style and font. Its policy
@@ -38,7 +39,7 @@ HttpResponse console_response(const ArrayConfig& config) {
 
 Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
     : setup_(std::move(setup)),
-      ledgers_(loop, setup_.folder, ledger_setup(setup_)),
+      ledgers_(loop, setup_.folder, ledger_setup(setup_, gateway.formats().newest)),
       trail_(loop, ledgers_.audit(), setup_.index,
              [&] { return gateway.view().clocks(loop.now(), loop.utc()).cycle; }),
       credentials_(loop, ledgers_.accounts(), setup_.token),
@@ -63,7 +64,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       monitoring_routes_(router_, gateway.view(), monitoring_, locks_),
       export_routes_(router_, gateway, loop, ledgers_.accounts()),
       maintenance_routes_(router_, gateway, loop, monitoring_, credentials_,
-                          order_routes_.dispatcher(), setup_.index),
+                          order_routes_.dispatcher(), ledgers_.accounts(), setup_.index),
       logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config),
       webhook_(loop, ledgers_.accounts(), monitoring_, setup_.index, setup_.post),
       webhook_routes_(router_, webhook_),

@@ -147,7 +147,8 @@ std::string Ledger::answer(std::string_view message) {
                           .is_behind = persister_.is_behind(),
                           .is_unread = !status_.has_read_file(),
                           .tick = clock_.reading(),
-                          .is_partial = status_.is_partial()};
+                          .is_partial = status_.is_partial(),
+                          .format = setup_.format};
   for (LogSegment& segment : push->segments) {
     const LogId log = segment.log;
     take(std::move(segment));
@@ -242,6 +243,11 @@ nlohmann::json Ledger::with_gaps_named(nlohmann::json list) const {
     list["may_lack_entries_of"].push_back(peer.gateway());
   }
   return list;
+}
+
+Format Ledger::format_of(std::uint16_t gateway) const {
+  const auto peer = std::ranges::find(peers_, gateway, &LedgerPeer::gateway);
+  return peer == peers_.end() ? setup_.format : peer->progress().format;
 }
 
 bool Ledger::is_connected(std::uint16_t gateway) const {

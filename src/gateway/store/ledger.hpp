@@ -44,6 +44,7 @@ struct LedgerSetup {
   std::uint16_t gateway = 0;
   std::uint16_t gateways = 1;
   PeerTransport transport;
+  Format format = newest_format;  // of this gateway's build
 };
 
 class Ledger {
@@ -106,6 +107,8 @@ class Ledger {
 
   // It is connected, and has read its file.
   [[nodiscard]] bool is_in_touch(std::uint16_t gateway) const;
+  // The newest that that gateway's build speaks, as of its last reply.
+  [[nodiscard]] Format format_of(std::uint16_t gateway) const;
 
   // Either of two gateways must answer alone, so a list of entries says whose it may lack. Adds
   // "may_lack_entries_of", if there is any gateway that this one is not keeping up with.

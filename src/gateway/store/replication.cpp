@@ -24,7 +24,7 @@ void from_json(const nlohmann::json& json, LedgerPush& push) {
           json.value("is_starting", false)};
 }
 
-// Older builds ignore the last three keys, and do not send them.
+// Older builds ignore the last four keys, and do not send them.
 void to_json(nlohmann::json& json, const LedgerProgress& progress) {
   json = {{"held", progress.held},
           {"synced", progress.synced},
@@ -33,6 +33,7 @@ void to_json(nlohmann::json& json, const LedgerProgress& progress) {
   if (progress.is_unread) json["is_unread"] = true;
   if (progress.tick != 0) json["tick"] = progress.tick;
   if (progress.is_partial) json["is_partial"] = true;
+  if (progress.format != 0) json["format"] = progress.format;
 }
 
 void from_json(const nlohmann::json& json, LedgerProgress& progress) {
@@ -42,7 +43,8 @@ void from_json(const nlohmann::json& json, LedgerProgress& progress) {
               json.at("is_behind"),
               json.value("is_unread", false),
               json.value("tick", std::int64_t{}),
-              json.value("is_partial", false)};
+              json.value("is_partial", false),
+              json.value("format", Format{})};
 }
 
 void LedgerPeer::advance(bool awaits_sync, bool is_starting) {

@@ -12,6 +12,7 @@
 #include <optional>
 #include <string>
 
+#include "core/base/format.hpp"
 #include "core/base/time.hpp"
 #include "gateway/store/log.hpp"
 #include "gateway/store/persister.hpp"
@@ -41,6 +42,7 @@ struct LedgerProgress {
   bool is_unread = false;   // it has yet to read its file, which may have more than `held`
   std::int64_t tick = 0;    // the reading of its TickClock
   bool is_partial = false;  // it may have lost an entry that only an unheard gateway still has
+  Format format = 0;        // the newest that its build speaks; zero from a build that does not say
 };
 
 void to_json(nlohmann::json& json, const LedgerPush& push);

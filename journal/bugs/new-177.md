@@ -1,0 +1,17 @@
+# NEW-177: The format is raised with a gateway on the previous release, whose export orders then never come into force
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools.
+
+**Showed:** An upgrade had left one gateway out, and `tidal raise-format` succeeded. A limit of 0.4 MW through that gateway was said to
+stand, but the farm stayed at 1.2 MW.
+
+**Cause:** The raise checked no gateway but its own. An older gateway's order has no ordinal, so a raised unit refuses its shares.
+
+**Fix:** Gateways tell each other their format. The raise is refused unless every one is in touch and speaks the new one.
+
+**Test:** `ExportRoutesTest.KeepsTheFormatFromBeingRaisedUntilEveryGatewayIsKnownToSpeakIt`, and
+`tests/bugs/site/repro/older_gateway_after_the_raise_drops_an_export_order.py` with the previous release.
+
+**Cost:** The format cannot be raised while a gateway is down. One that is given the older build after the raise is still not refused.
