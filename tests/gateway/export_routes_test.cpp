@@ -474,6 +474,18 @@ TEST_F(ExportLimitOfAGrowingFarm, GivesANewTurbineNoOthersShareWhileItsUnitDoesN
   EXPECT_THAT(requests(2), testing::IsEmpty());
 }
 
+TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineStoppedThoughTheLostOrderWasAnOlderBuilds) {
+  restart_around([&] {
+    for (const TurbineId id : every_turbine(2)) report_share(id, 248'750, ExportOrder{});
+    grow();
+  });
+  pass(3s);
+  EXPECT_FALSE(is_let_start());
+  report_share(2, 165'833, ExportOrder{78});
+  for (const TurbineId id : every_turbine(2)) report_share(id, 165'833, ExportOrder{78});
+  EXPECT_TRUE(until([&] { return is_let_start(); }));
+}
+
 TEST_F(ExportLimitOfAGrowingFarm, HoldsNoTurbineBackWhereThereIsNone) {
   restart_around([&] {
     for (Machine& machine : machines) {

@@ -254,10 +254,7 @@ bool LockRestorer::may_lack_share(TurbineId turbine, const Wait& wait) const {
   for (const TurbineId other : array_.numbers().in_service()) {
     if (is_of_later_stage(other)) break;
     const TurbineView view = view_of(other);
-    if (view.has_setpoints) {
-      return view.newest.setpoints.export_share_w.value &&
-             view.newest.export_order.value != ExportOrder{};
-    }
+    if (view.has_setpoints) return view.newest.setpoints.export_share_w.value.has_value();
     is_one_unknown = true;
   }
   return is_one_unknown && !is_ordered(wait);
