@@ -22,6 +22,7 @@ needed new fields, and these were designed together. [bugs](bugs/README.md) has 
 | a store's owner, and a tested disk in votes | disks were not what they seemed | SITE-1, SITE-4 |
 | the generations that a disk held before, and a peer's in its heartbeat | cycles do not order two histories | NEW-35, NEW-54 |
 | a drain's owner | any undrain ended anybody's drain | SITE-8 |
+| the last release, at the turbine | an old disk gave a released stop back | NEW-55 |
 
 ## Choices
 

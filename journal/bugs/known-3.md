@@ -21,7 +21,7 @@ then crashes and loses that with its disk
 (`tests/bugs/core/repro/latched_stop_that_no_replica_saw_is_lost.py`). Nobody has been shown that stop.
 Every node then has exactly the state that a power cut, or a crash of the plant, leaves with the same
 disk. After those the turbine must run again by itself, so no rule can serve both.
-The fix can bring a released stop back ([NEW-55](new-55.md)). [NEW-56](new-56.md) and [NEW-61](new-61.md) mended two gaps in it.
+[NEW-55](new-55.md), [NEW-56](new-56.md) and [NEW-61](new-61.md) mended three gaps in the fix.
 
 **Test:** `APlantsDisk.*`, `APlant.ThatRestartsWhileOneReplicaSleepsRunsAgain`,
 `AUnit.GivesALatchedStopBackToATurbineThatHasLostIt`, `AUnit.KeepsItsCopyOfALatchedStopThroughAPowerCut`,
@@ -30,7 +30,7 @@ The fix can bring a released stop back ([NEW-55](new-55.md)). [NEW-56](new-56.md
 **Cost:** Each replica saves twice for each latched stop. A restart that was never acknowledged can
 be undone by a power cut, which leaves the turbine stopped. A plant that crashes while two replicas
 sleep needs a restart, even if it had no stop. A replica that was away with an old stop, while a later one was
-released, stops the turbine if it returns just as the plant restarts. Fields and one frame in format 11.
+released, stops the turbine if it returns just as the plant restarts with a disk that lacks the release. Fields and one frame in format 11.
 
 **Attacked:** A stop that latched while two replicas were down was not yet copied, and was lost with
 the plant's disk. So it was if they woke while the plant was down, or if all three slept. Those are fixed.

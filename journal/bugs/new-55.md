@@ -1,6 +1,6 @@
 # NEW-55: A released stop can come back from a replica's old disk after a power cut, and the turbine then needs another restart
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a campaign of fresh seeds
 
@@ -10,13 +10,14 @@ replica gives the first stop back, and the turbine stays stopped until it is res
 **Cause:** A replica offers a stop back without a majority ([KNOWN-3](known-3.md)), and only the turbine's memory knew that it had been
 released. A command names only the last release.
 
-**Fix:** None for that. The turbine would have to save the last release, which changes its store. To lift every stop that is older
-than the last release would break P6, by which only a restart that names a stop ends it.
+**Fix:** The turbine saves the last release with its latch, and shows it in its samples. It declines an offer that is no later, as it did
+before its restart, and the replica then forgets that stop. A stop that the turbine holds, or that a command carries, still ends only by a
+restart that names it. If the plant's disk has lost the release too, the stop comes back: nobody then knows better.
 
-The checker's part is fixed. In seed 3529561868340398 the plant's disk was full when such a stop came back, and the plant crashed again.
+In seed 3529561868340398 the plant's disk was full when such a stop came back, and the plant crashed again.
 P6 counted the time that it had had to save the stop from before the release. It now counts from the release.
 
-**Test:** `tests/bugs/sim/repro/released_stop_comes_back_from_an_old_disk.py`, as an expected failure. For the checker,
-`P6WithAStopThatReturns.*`.
+**Test:** `APlant.ThatRestartsTakesNoReleasedStopBackFromAnOldDisk`, `ActuatorTest.KeepsTheLastReleaseOnlyInFormat11AndNoneFromTheFuture`, and
+`tests/bugs/sim/repro/released_stop_comes_back_from_an_old_disk.py`. For the checker, `P6WithAStopThatReturns.*`.
 
-**Cost:** none
+**Cost:** In format 11, one byte in each sample and in the plant's store, or nine once the turbine has been restarted.

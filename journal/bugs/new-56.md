@@ -18,7 +18,7 @@ old one was lost.
 **Test:** `APlantsDisk.ThatIsDestroyedLosesAStopWhoseCopyOneMemberGivesBack`, `P4AfterALostStop.*`, and
 `tests/bugs/sim/repro/abstaining_replica_and_an_empty_disk_latch_a_new_stop.py`. Other fixes had led the seed away from its case.
 
-**Cost:** A member that was cut off while two stops were released brings the first back, if it returns just as the plant restarts
+**Cost:** A member that was cut off while two stops were released brings the first back, if it returns just as the plant restarts without its disk
 ([NEW-55](new-55.md)).
 
 **Attacked:** On a real site the plant restarted with an empty or an old disk, and one replica with an empty one, after the unit

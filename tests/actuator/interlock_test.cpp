@@ -55,6 +55,20 @@ TEST_F(ActuatorTest, CarriesOutAnOrderToStopThatTheLawIgnores) {
   EXPECT_EQ(actuator.demand(1.0).pitch_deg, 9.0);
 }
 
+TEST_F(ActuatorTest, KeepsTheLastReleaseOnlyInFormat11AndNoneFromTheFuture) {
+  const auto kept_after = [&](Cycle released, Format format) {
+    Command releasing = command();
+    releasing.released_stop = released;
+    releasing.unit_format = {format};
+    serve(releasing);
+    return actuator.feedback().last_release.value;
+  };
+  EXPECT_EQ(kept_after(Cycle{60}, 0), Cycle{});
+  EXPECT_EQ(kept_after(Cycle{60}, 11), Cycle{60});
+  EXPECT_EQ(kept_after(Cycle{50}, 11), Cycle{60});
+  EXPECT_EQ(kept_after(command().cycle + 10, 11), Cycle{60});
+}
+
 TEST_F(ActuatorTest, KeepsTheNameOfItsOwnStopWhenItIsGivenAnOlderOneBack) {
   serve();
   lose_majority();

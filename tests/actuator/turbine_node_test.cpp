@@ -432,6 +432,7 @@ TEST(TurbineDiskState, MustBeSavedAtOnceUnlessItHasOnlyAdvanced) {
   EXPECT_TRUE(is_urgent({.assignment = {.since = Cycle{1}}}));
   EXPECT_TRUE(is_urgent({.locks = {{.changed = Cycle{1}}}}));
   EXPECT_TRUE(is_urgent({.unit_format = {11}}));
+  EXPECT_TRUE(is_urgent({.last_release = {Cycle{1}}}));
 }
 
 TEST_F(TurbineNodeTest, GivesItsDiskAFewCyclesToSaveAGap) {

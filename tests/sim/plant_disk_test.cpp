@@ -187,6 +187,21 @@ TEST(APlantsDisk, ThatHasAReleasedStopInPlaceOfALaterOneLeavesTheTurbineStopped)
   }
 }
 
+// Host 0 dies with a stop on its disk. That one and the next are released, and the power is cut.
+TEST(APlant, ThatRestartsTakesNoReleasedStopBackFromAnOldDisk) {
+  const sim::Run run =
+      play(R"({at_s = 1, do = "pause", target = ["host:1", "host:2"], for_ms = 700},
+      {at_s = 1.65, do = "kill", target = "host:0", for_ms = 3450},
+      {at_s = 2.2, do = "restart_turbine", target = "turbine:0"},
+      {at_s = 3, do = "pause", target = "host:2", for_ms = 700},
+      {at_s = 4.2, do = "restart_turbine", target = "turbine:0"},
+      {at_s = 5, do = "kill", target = ["host:1", "host:2", "plant"], for_ms = 100})",
+           {.duration_s = 10, .setpoints_per_s = 0});
+  EXPECT_EQ(run.report.figures.safe_stops, 2);
+  EXPECT_EQ(run.evidence.units.front().samples.back().latched_stop, Cycle{});
+  EXPECT_TRUE(is_commanded_after(run, 8));
+}
+
 // The restart is decided before the turbine's first command, and must not be taken for an old one.
 TEST(APlant, ThatRestartsWithItsStopIsReleasedByOneRestart) {
   const auto events =

@@ -29,11 +29,11 @@ bool agree(const CommandRecord& one, const CommandRecord& other) {
 }  // namespace
 
 Actuator::Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable,
-                   const LockSet& locks, Format unit_format)
+                   const LockSet& locks, Format unit_format, Cycle last_release)
     : timing_(timing),
       ratings_(ratings),
       feedback_{.durable = durable, .locks = {locks}, .unit_format = {unit_format}},
-      stop_(timing, latch) {}
+      stop_(timing, latch, last_release) {}
 
 void Actuator::raise_fence(Epoch epoch) { feedback_.fence = std::max(feedback_.fence, epoch); }
 
@@ -171,6 +171,8 @@ ActuatorFeedback Actuator::feedback() const {
   ActuatorFeedback feedback = feedback_;
   feedback.latch = stop_.latch();
   feedback.released_stops = stop_.ride_throughs();
+  // Until then the older build must be able to read the turbine's disk.
+  if (feedback.unit_format.value >= 11) feedback.last_release = {stop_.last_release()};
   if (is_armed()) {
     feedback.empty_cycles = without_command_.on_time;
     feedback.cycles_without_majority = without_majority_.on_time;

@@ -47,9 +47,9 @@ struct CommandArrival {
 
 class Actuator {
  public:
-  // Starts parked, with the latch, the version and the locks that were saved before a restart.
+  // Starts parked, with what was saved before a restart.
   Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable,
-           const LockSet& locks = {}, Format unit_format = 0);
+           const LockSet& locks = {}, Format unit_format = 0, Cycle last_release = {});
 
   // Rejects every epoch below this one from now on.
   void raise_fence(Epoch epoch);

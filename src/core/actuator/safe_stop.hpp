@@ -13,7 +13,8 @@
 //
 // The turbine saves its latch, but its disk can fail. So the unit saves a copy, and each command
 // carries that until an operator has released it. Until the unit has that copy, any replica that
-// saw the stop offers it back (core/unit/latch_monitor.hpp).
+// saw the stop offers it back (core/unit/latch_monitor.hpp). That replica may have been away
+// since, so the turbine also saves the last release, and declines any offer that is no later.
 #pragma once
 
 #include "core/actuator/log_entries.hpp"
@@ -29,10 +30,11 @@ class SafeStopLatch {
   static constexpr Duration reversal_cost = 200ms;
   static constexpr Duration refill_time = 60s;
 
-  SafeStopLatch(const Timing& timing, Latch saved)
-      : timing_(timing), latch_{saved.since, saved.cause} {}
+  SafeStopLatch(const Timing& timing, Latch saved, Cycle last_release)
+      : timing_(timing), latch_{saved.since, saved.cause}, released_(last_release) {}
 
   [[nodiscard]] const Latch& latch() const { return latch_; }
+  [[nodiscard]] Cycle last_release() const { return released_; }
   [[nodiscard]] std::uint32_t ride_throughs() const { return ride_throughs_; }
 
   // Call this first at each wake, with the time since the last.

@@ -41,6 +41,7 @@ struct TurbineDiskState {
   Assignment assignment;
   Since<10, LockSet> locks;
   Since<11, Format> unit_format;
+  Since<11, Cycle> last_release;
 
   friend bool operator==(const TurbineDiskState&, const TurbineDiskState&) = default;
 
@@ -164,7 +165,7 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
              start.sync),
       object_(std::move(object)),
       actuator_(timetable_.timing, node_config.ratings, saved.latch, saved.durable,
-                saved.locks.value, saved.unit_format.value),
+                saved.locks.value, saved.unit_format.value, saved.last_release.value),
       black_box_(timetable_.timing),
       fence_lost_(start.disk_state.has_value()),
       lease_(timetable_.timing.cycle, timetable_.sanitized(saved.used),
@@ -262,7 +263,8 @@ TurbineDiskState TurbineNode<Object>::disk_state() const {
           actuator_.feedback().durable,
           endpoint_.assignment(id_),
           actuator_.feedback().locks,
-          actuator_.feedback().unit_format};
+          actuator_.feedback().unit_format,
+          actuator_.feedback().last_release};
 }
 
 template <ControlledObject Object>

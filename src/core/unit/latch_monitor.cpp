@@ -21,6 +21,9 @@ LatchedStop stop_to_offer(const ReplicaContext& replica) {
 void LatchMonitor::on_sample(ReplicaContext& replica, Format turbine_format) {
   const ActuatorFeedback& turbine = replica.sample.feedback;
   turbine_takes_stops_back_ = turbine_format >= LostStop::new_in;
+  if (replica.persister.uncopied_stop().since <= turbine.last_release.value) {
+    replica.persister.persist(LatchedStop{});
+  }
   if (replica.configuration().format < LostStop::new_in || is_new_and_unlatched(replica)) return;
   const bool shows_older_stop =
       is_new(turbine) && turbine.latch.since < replica.persister.uncopied_stop().since;
@@ -65,7 +68,8 @@ bool LatchMonitor::abstains(const ReplicaContext& replica) const {
   const bool awaits_sample =
       has_old_sample && may_have_missed_a_stop_ && replica.detector.joining(replica.cycle()) == 0;
   if (!is_new_and_unlatched(replica) && !awaits_sample) return false;
-  const bool unit_has_a_copy = replica.persister.state().latched.value.is_set();
+  const bool unit_has_a_copy =
+      replica.persister.state().latched.value.since > replica.sample.feedback.last_release.value;
   return (may_have_missed_a_stop_ || replica.persister.uncopied_stop().is_set()) &&
          !unit_has_a_copy;
 }

@@ -63,6 +63,7 @@ struct ActuatorFeedback {
   Since<11, bool> disk_failing;       // its saves fail or hang
   Since<11, Format> unit_format;      // the highest that a command has named
   Since<11, Cycle> saved_assignment;  // the date of the last that it knows to be on its disk
+  Since<11, Cycle> last_release;      // names the newest stop that an operator has released
 };
 
 struct Obeyed {
