@@ -258,6 +258,54 @@ TEST_F(AUnit, KeepsItsCopyOfALatchedStopThroughAPowerCut) {
   EXPECT_EQ(sample.sensors.pitch_mdeg, feathered_mdeg);
 }
 
+// Its disk also has the unit's copy of an earlier stop, whose release was pending at the last save.
+TEST_F(AUnit, CommandsNothingWhileTheReplicaWithAStopCannotGiveItBack) {
+  order({.release_stop = latch_a_stop().since});
+  const Cycle last = unit.rig().last_obeyed().cycle;
+  DiskState& disk = unit.rig().disk(2).value();
+  ASSERT_TRUE(disk.setpoint_state.latched.value.is_set());
+  disk.uncopied_stop = {{last, StopCause::watchdog}};
+  cut_power(false);
+  unit.rig().run(8s, [](Rig::Frame& frame) {
+    Decoder decoder{frame.bytes};
+    Header header;
+    Message message;
+    const bool is_offer =
+        decoder.get(header) && decoder.get(message) && std::holds_alternative<LostStop>(message);
+    return !is_offer && frame.to.unit == Rig::unit && !frame.to.is_gateway();
+  });
+  EXPECT_EQ(unit.rig().last_obeyed().kind, CommandKind::safe_stop);
+}
+
+TEST_F(AUnit, LeapsPastAStopThatOnlyOneReplicaHasSaved) {
+  run(60s);
+  for (const Duration behind : {0s, 40s}) {
+    const Insider before = unit;
+    const Latch latch{before.rig().last_obeyed().cycle, StopCause::watchdog};
+    unit.rig().disk(0).value().uncopied_stop = {{latch.since, latch.cause}};
+    cut_power(false);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      unit.rig().step_clock(index, -behind);
+    }
+    run(8s);
+    EXPECT_EQ(sample.feedback.latch, latch);
+    EXPECT_EQ(sample.feedback.accepted_cycle, Cycle{});
+    unit = before;
+  }
+}
+
+// As after a cold start that was forced without it, in which the cycles went back.
+TEST_F(AUnit, IsStoppedAtOnceAndOnlyOnceByAReplicaThatReturnsWithAStopFromTheFuture) {
+  unit.rig().disk(2).value().uncopied_stop = {
+      {unit.rig().last_obeyed().cycle + 500, StopCause::overspeed}};
+  unit.perform(Restart{2});
+  run(1s);
+  ASSERT_EQ(sample.feedback.latch.cause, StopCause::overspeed);
+  order({.release_stop = sample.feedback.latch.since});
+  run(6s);
+  EXPECT_TRUE(is_commanded());
+}
+
 // The turbine's disk would have it resume an hour after its last save, but it may have run longer.
 TEST_F(AUnit, KeepsACeilingForATurbineWhoseSavesFail) {
   unit.rig().fail_turbine_saves();

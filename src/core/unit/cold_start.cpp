@@ -161,9 +161,10 @@ ColdStartPromise cold_start_promise(const ReplicaContext& replica, const Learner
   const Cycle horizon_end = replica.agreement.horizon_end(replica.timetable.timing.horizon_cycles);
   const bool has_turbine_restarted = replica.sample.feedback.accepted_cycle == Cycle{};
   const Cycle ceiling = has_turbine_restarted ? replica.persister.ceiling() : Cycle{};
+  const Cycle on_disk = std::max(ceiling, replica.persister.uncopied_stop().since);
   return {
       .epoch = epoch,
-      .latest = std::max({replica.sample.cycle, replica.persister.cycle(), horizon_end, ceiling}),
+      .latest = std::max({replica.sample.cycle, replica.persister.cycle(), horizon_end, on_disk}),
       .setpoint_state = replica.persister.state(),
       .drain = learner.last_decided().membership.drain,
       .assigned = replica.persister.assignment().since,

@@ -16,6 +16,14 @@ LatchedStop stop_to_offer(const ReplicaContext& replica) {
   return may_offer_copy && copy.since > seen.since ? copy : seen;
 }
 
+// A disk keeps the unit's copy after its release, until something else is saved.
+bool has_current_copy(const ReplicaContext& replica) {
+  const SetpointState& state = replica.persister.state();
+  const Cycle copy = state.latched.value.since;
+  return copy > replica.sample.feedback.last_release.value &&
+         copy != state.newest().released_stop && copy >= replica.persister.uncopied_stop().since;
+}
+
 }  // namespace
 
 void LatchMonitor::on_sample(ReplicaContext& replica, Format turbine_format) {
@@ -45,8 +53,14 @@ void LatchMonitor::watch(ReplicaContext& replica) {
 
   const SetpointState& decided = replica.persister.state();
   const LatchedStop seen = replica.persister.uncopied_stop();
+  const bool is_in_step =
+      replica.sample.cycle != Cycle{} && replica.persister.cycle() + 1 == replica.sample.cycle;
   if (decided.latched.value == seen || decided.in_force.released_stop >= seen.since) {
     replica.persister.persist(LatchedStop{});
+  } else if (is_in_step && seen.since > replica.sample.cycle) {
+    // The cycles went back in a cold start that this replica had no part in. The turbine takes no
+    // stop from the future, and would run until that cycle came round.
+    replica.persister.persist(LatchedStop{replica.sample.cycle, seen.cause});
   }
   if (std::exchange(answered_, replica.sample.cycle) != replica.sample.cycle)
     answer_sample(replica);
@@ -68,10 +82,8 @@ bool LatchMonitor::abstains(const ReplicaContext& replica) const {
   const bool awaits_sample =
       has_old_sample && may_have_missed_a_stop_ && replica.detector.joining(replica.cycle()) == 0;
   if (!is_new_and_unlatched(replica) && !awaits_sample) return false;
-  const bool unit_has_a_copy =
-      replica.persister.state().latched.value.since > replica.sample.feedback.last_release.value;
   return (may_have_missed_a_stop_ || replica.persister.uncopied_stop().is_set()) &&
-         !unit_has_a_copy;
+         !has_current_copy(replica);
 }
 
 void LatchMonitor::answer_sample(ReplicaContext& replica) {

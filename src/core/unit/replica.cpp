@@ -507,8 +507,9 @@ namespace {
 ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
   const DiskState disk = start.disk.value_or(DiskState{});
   const SetpointState& saved = disk.setpoint_state;
-  const Cycle latest = std::max({saved.version.generation, saved.newest_start,
-                                 saved.configuration.since, disk.ceiling.value});
+  const Cycle latest =
+      std::max({saved.version.generation, saved.newest_start, saved.configuration.since,
+                disk.ceiling.value, saved.latched.value.since, disk.uncopied_stop.value.since});
   return timetable.start_of(timetable.sanitized(latest)) +
          std::max(start.now.time_since_epoch(), 0ns);
 }
