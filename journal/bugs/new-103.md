@@ -1,6 +1,6 @@
 # NEW-103: A law that hangs at many turbines at once can stop the turbines that run a sound law
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** the promise check, against P14.
 
@@ -9,14 +9,14 @@ once six latched.
 
 **Cause:** A hanging call was noticed only at the kernel's next tick, so each held its core for up to 4 ms. Those waits added up.
 
-**Fix:** Every call of a law that Tidal does not ship is timed from its start. One that outlasts a fifth of its budget lets the other
-replicas on its core go first.
+**Fix:** Every call of a law that Tidal does not ship is timed from its start. One that outlasts a fifth of its budget runs below the
+priority of every other replica until it ends. At first it only yielded, but so did the other hanging calls, and each still used its half a slot.
 
-**Remains:** Each hanging call still uses its budget of half a slot, at the same priority as the others. In the case above, beside other work,
-28 and 48 of the 64 sound turbines still stopped, for 12 and 36 cycles at most. None latched. A third run was not set up. The call could be put
-below the other replicas once it is late; that was not built.
+On four cores, beside other work, 8 of 64 sound turbines stopped with that first fix, and 23 of 32 when 96 hung. On three cores 8 of 48 did.
+With the lower priority none stopped, or missed a cycle, in the same three cases.
 
-**Test:** `ALawGuard.TimesASitesOwnLawFromItsFirstCall`, and `tests/bugs/promises/repro/hanging_law_stops_other_turbines.py`, as an
-expected failure that depends on the machine.
+**Test:** `ALawGuard.TimesASitesOwnLawFromItsFirstCall`, `PutsACallBelowTheOtherReplicasOnlyWhileItIsLate`, and
+`tests/bugs/promises/repro/hanging_law_stops_other_turbines.py`, which depends on the machine.
 
-**Cost:** Three system calls for each call of a site's own law, which was not measured. None for the shipped laws.
+**Cost:** Three system calls for each call of a site's own law, and three more for a late one. Neither was measured. None for the shipped laws.
+A sound law that takes over a tenth of a slot waits for the other replicas on its core. Without real-time priority a late call only yields.

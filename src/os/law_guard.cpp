@@ -3,9 +3,11 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csetjmp>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "core/control/shipped_laws.hpp"
@@ -24,6 +26,7 @@ struct GuardedCall {
   std::atomic<bool> running = false;
   int checks = 0;  // how many signals have found this call running
   int calls_to_time = 0;
+  sched_param before_giving_way{};  // its priority is zero unless this call has been lowered
   Duration cpu_at_first_check{};
   Duration budget{};
   timer_t timer{};
@@ -65,6 +68,18 @@ void set_timer(timer_t timer, Duration span, bool repeats = false) {
   ::siglongjmp(guarded.exit, 1);
 }
 
+// Lets the other replicas on this core go first. To yield alone would give the core to the next
+// late call as readily as to a sound one.
+void give_way() {
+  sched_param& before = guarded.before_giving_way;
+  if (before.sched_priority == 0 && ::sched_getparam(0, &before) == 0 &&
+      before.sched_priority > 0) {
+    const sched_param lower{.sched_priority = std::min(before.sched_priority, late_law_priority)};
+    ::sched_setparam(0, &lower);
+  }
+  ::sched_yield();
+}
+
 void check_call(int /*signal*/) {
   if (!guarded.running.exchange(false)) return;  // the exchange also excludes a nested signal
   if (guarded.checks++ == 0) guarded.cpu_at_first_check = thread_cpu_time();
@@ -73,7 +88,7 @@ void check_call(int /*signal*/) {
     guarded.calls_to_time = calls_timed_after_overrun;
     abandon_call(LawFault::overran);
   }
-  if (guarded.checks > 1) ::sched_yield();  // the other replicas on this core go first
+  if (guarded.checks > 1) give_way();
   guarded.running = true;
   set_timer(guarded.timer, guarded.budget / checks_per_budget);
 }
@@ -142,6 +157,10 @@ LawFault LawGuard::call(Law law, LawMemory& memory, const LawInput& input, Actua
     guarded.running.store(false, std::memory_order_relaxed);
   }
   if (guarded.checks > 0) set_timer(guarded.timer, 0ns);
+  if (const sched_param before = std::exchange(guarded.before_giving_way, {});
+      before.sched_priority > 0) {
+    ::sched_setparam(0, &before);
+  }
   return guarded.fault;
 }
 

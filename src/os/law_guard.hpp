@@ -11,7 +11,7 @@
 //
 // So is every call of a site's own law. If that hangs at many turbines at once, their waits for a
 // tick would add up, and stop the other turbines on those cores. The shipped laws have no loop that
-// could hang.
+// could hang. And from its second check on, a call runs below the priority of all other replicas.
 //
 // The guard cannot contain a law that writes outside its memory, ends the process or blocks
 // signals.

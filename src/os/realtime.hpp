@@ -20,6 +20,7 @@ namespace tidal::os {
 using Core = int;
 
 // SCHED_FIFO priorities. A drill's own threads run above all of these.
+inline constexpr int late_law_priority = 48;
 inline constexpr int joiner_priority = 49;
 inline constexpr int controller_priority = 50;
 inline constexpr int migrator_priority = 55;

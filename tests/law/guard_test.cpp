@@ -63,6 +63,38 @@ TEST(ALawGuard, TimesASitesOwnLawFromItsFirstCall) {
   EXPECT_EQ(result.pitch_mdeg, -1);
 }
 
+int own_priority() {
+  sched_param parameters{};
+  ::sched_getparam(0, &parameters);
+  return parameters.sched_priority;
+}
+
+void be_checked_again(Actuation& actuation) {
+  actuation.torque_nm = own_priority();
+  (void)std::raise(wake_signal);
+  actuation.pitch_mdeg = own_priority();
+}
+
+void be_checked_again_and_crash(Actuation& actuation) {
+  be_checked_again(actuation);
+  std::abort();
+}
+
+TEST(ALawGuard, PutsACallBelowTheOtherReplicasOnlyWhileItIsLate) {
+  if (!raise_to_real_time(controller_priority)) GTEST_SKIP() << how_to_get_real_time;
+  const LawGuard guard{1h};
+  LawMemory memory{};
+  Actuation result;
+  LawGuard::call(faulty::law<be_checked_again>, memory, {.setpoints = {faulty::fatal_limit_w}},
+                 result);
+  EXPECT_EQ(result.torque_nm, controller_priority);
+  EXPECT_LT(result.pitch_mdeg, joiner_priority);
+  EXPECT_EQ(own_priority(), controller_priority);
+  EXPECT_EQ(fault_of(faulty::law<be_checked_again_and_crash>), LawFault::crashed);
+  EXPECT_EQ(own_priority(), controller_priority);
+  leave_real_time();
+}
+
 void be_signalled_and_paused(Actuation& /*actuation*/) {
   (void)std::raise(wake_signal);
   (void)std::raise(SIGSTOP);
