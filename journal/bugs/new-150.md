@@ -1,6 +1,6 @@
 # NEW-150: The rollback of a spare's drain can end the same engineer's later drain of the host that got its replica back
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a tester of a fix.
 
@@ -8,10 +8,14 @@
 same owner handed the replica back and drained its host, with 200. The first drain was then refused, and that host was no longer drained.
 
 **Cause:** A drain names a replica's index and its owner, and no host. So the rollback that [NEW-142](new-142.md) added takes the later
-drain for its own. That fix is kept, since without it a drain that raced a move lands on the wrong host, which takes fewer steps.
+drain for its own. No condition on the rollback could tell them apart, since a move left the date of the unit's drain as it was, and so the two
+orders were the same.
 
-**Fix:** None. The unit would have to keep the host with the drain, and a proposal has no room for it.
+**Fix:** In format 11 a move dates the drain anew, unless another replica is drained. That voids any order from before it. So a drain of a
+replica that has moved is never the job's own, and its rollback leaves that unit alone.
 
-**Test:** `tests/bugs/promises/repro/refused_drain_of_a_spare_ends_its_hosts_drain.py`, as an expected failure.
+**Test:** `Draining.IgnoresAnOrderFromBeforeAMoveInFormat11`, `ADrain.LeavesTheDrainOfAReplicaThatHasLeftTheHostInFormat11`, and
+`tests/bugs/promises/repro/refused_drain_of_a_spare_ends_its_hosts_drain.py`.
 
-**Cost:** None.
+**Cost:** A drain that is under way while any replica of one of its units moves is refused as `overtaken`, and must be given again. The step
+of format 11 changes, but no frame. A unit in format 10, whose drains have no owner, is rolled back as before.

@@ -29,6 +29,18 @@ class ADrain : public testing::Test, protected ScriptedArray {
     return static_cast<ReplicaIndex>((own(turbine) + 1) % replicas_per_unit);
   }
 
+  void move_own_replica(Format format) {
+    for_unit(0, [&](Replica& each) {
+      Configuration& configuration = each.report.configuration;
+      configuration.format = format;
+      configuration.since = configuration.assignment.since = cycle();
+      for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+        configuration.assignment.hosts[index] = schedule.initial_instance({0, index}).host;
+      }
+      std::swap(configuration.assignment.hosts[own(0)], configuration.assignment.hosts[other(0)]);
+    });
+  }
+
   void begin() { gateway.drainer().begin(schedule.replicas_on(0), true, now, {}, HostId{0}); }
   std::optional<DrainResult> result_after(Duration span) {
     run(span);
@@ -57,17 +69,23 @@ TEST_F(ADrain, BlamesOnlyTheUnitThatDoesNotAnswer) {
   EXPECT_EQ(obstacles.front().turbine, 1);
 }
 
+// In format 11 the move has voided its order, so that drain is a later one, of the new host.
+TEST_F(ADrain, LeavesTheDrainOfAReplicaThatHasLeftTheHostInFormat11) {
+  begin();
+  run(50ms);
+  move_own_replica(11);
+  decide(0, own(0), other(0));
+  decide(1, own(1), other(1));
+  ASSERT_FALSE(result_after(300ms));
+  decide(1, {}, 0);
+  EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::refused);
+  for (const DrainOrder& order : replica(0, other(0)).drain_orders) EXPECT_TRUE(order.replica);
+}
+
 TEST_F(ADrain, IsRolledBackIfItLandsOnAReplicaThatHasLeftTheHost) {
   begin();
   run(50ms);
-  for_unit(0, [&](Replica& each) {
-    Configuration& configuration = each.report.configuration;
-    configuration.since = configuration.assignment.since = cycle();
-    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      configuration.assignment.hosts[index] = schedule.initial_instance({0, index}).host;
-    }
-    std::swap(configuration.assignment.hosts[own(0)], configuration.assignment.hosts[other(0)]);
-  });
+  move_own_replica(10);
   decide(0, own(0), other(0));
   decide(1, own(1), other(1));
   ASSERT_FALSE(result_after(300ms));

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core/unit/membership.hpp"
+#include "rig/rig.hpp"
 
 namespace tidal {
 namespace {
@@ -150,6 +151,18 @@ TEST_F(Draining, IsGrantedToOneOfTwoWhoAsk) {
 TEST_F(Draining, IgnoresAnOrderThatArrivesAfterItsOwnUndoing) {
   EXPECT_TRUE(order(std::nullopt, {}));
   EXPECT_FALSE(order(1, {}));
+}
+
+TEST_F(Draining, IgnoresAnOrderFromBeforeAMoveInFormat11) {
+  const StateMachine machine{Rig::shipped_laws(), 10ms};
+  for (const Format format : {Format{10}, Format{11}}) {
+    const Configuration before{.assignment = {.hosts = {0, 1, 2}}, .format = format};
+    const GroundState base{.cycle = cycle, .setpoint_state = {.configuration = before}};
+    Inputs move{.sample = {cycle + 1}, .reconfiguration = before};
+    move.reconfiguration->assignment.hosts[1] = 3;
+    membership = machine.step(base, {}, move).membership;
+    EXPECT_EQ(order(1, {}), format == 10);
+  }
 }
 
 }  // namespace

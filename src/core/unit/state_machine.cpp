@@ -27,6 +27,9 @@ void reconfigure(GroundState& state, const Configuration& wanted, const Inputs& 
   Cycle& assigned = configuration.assignment.since;  // a rival's date may lie ahead
   assigned = configuration.format >= 11 ? std::max(state.cycle, assigned + 1) : state.cycle;
   vacate(state.membership, *moved, proposer, state.cycle);
+  // An order to drain names no host, so one that is on its way must not follow the replica.
+  Drain& drain = state.membership.drain;
+  if (configuration.format >= 11 && !drain.replica) drain.since = state.cycle;
   if (configuration.format >= 11 && inputs.admission && inputs.admission->replica == *moved) {
     state.membership.members[*moved].incarnation = inputs.admission->incarnation;
   }

@@ -55,8 +55,7 @@ std::optional<DrainObstacle> find_obstacle(NodeId replica, std::optional<Cycle> 
 
 bool has_left(std::optional<HostId> host, NodeId replica, const TurbineView& view) {
   const Assignment& assignment = view.configuration.assignment;
-  return host && is_deciding(view) && assignment.since != Cycle{} &&
-         assignment.hosts[replica.index] != *host;
+  return host && assignment.since != Cycle{} && assignment.hosts[replica.index] != *host;
 }
 
 // The replica's own host may be dead, so only the other two need to have reported.
@@ -92,7 +91,7 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
   for (auto& [replica, ordered_against, found, made, has_lost_sight] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
     if (!found && is_deciding(view)) found = view.drain.since;
-    const auto obstacle = has_left(job.host, replica, view)
+    const auto obstacle = is_deciding(view) && has_left(job.host, replica, view)
                               ? DrainObstacle{replica.unit, ObstacleKind::superseded}
                               : find_obstacle(replica, found, view, job.caller);
     if (!obstacle) continue;
@@ -144,6 +143,13 @@ bool may_end(const DrainJob& job, const DrainJob::ReplicaTask& task, const Drain
          task.made == drain.since;
 }
 
+// From format 11 a move ends a job's drain, or voids its order, and so leaves nothing to roll back.
+bool must_leave_alone(const DrainJob& job, NodeId replica, const TurbineView& view) {
+  const bool has_moved = job.result.outcome == DrainOutcome::refused &&
+                         view.configuration.format >= 11 && has_left(job.host, replica, view);
+  return has_moved || (!job.caller.forces && is_anothers(replica, view.drain, job.caller));
+}
+
 // A date in the future is from before the cycles went back.
 bool was_drained_within(std::int64_t cycles, NodeId replica, const TurbineView& view) {
   const std::int64_t age_cycles = view.cycle - view.drain.since;
@@ -172,7 +178,7 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
   for (DrainJob::ReplicaTask& task : job.tasks) {
     auto& [replica, ordered_against, found, made, has_lost_sight] = task;
     const TurbineView view = array.turbine(replica.unit, now);
-    if (!job.caller.forces && is_anothers(replica, view.drain, job.caller)) {
+    if (must_leave_alone(job, replica, view)) {
       kept.push_back({replica.unit, ObstacleKind::other_owner, replica.index});
       if (!is_deciding(view)) waiting.push_back({replica.unit, ObstacleKind::no_answer});
       continue;
