@@ -23,6 +23,7 @@ needed new fields, and these were designed together. [bugs](bugs/README.md) has 
 | the generations that a disk held before, and a peer's in its heartbeat | cycles do not order two histories | NEW-35, NEW-54 |
 | a drain's owner | any undrain ended anybody's drain | SITE-8 |
 | the last release, at the turbine | an old disk gave a released stop back | NEW-55 |
+| the keys that a replica has seen used, in its store | only gateways' disks had them | NEW-116, KNOWN-5 |
 
 ## Choices
 

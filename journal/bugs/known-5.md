@@ -11,7 +11,7 @@ limit.
 
 **Fix:** A keyed stop takes the path of any keyed change, and from format 11 the unit checks it. If
 the key cannot be checked, a stop with values is not applied. Each replica also remembers the last 16
-keyed stops of its generation, for 59 minutes. A gateway asks about a bare stop first, and a repeat
+keyed stops of its generation, for 59 minutes, and saves them on its disk. A gateway asks about a bare stop first, and a repeat
 gets the first revision. Only a stop that is not remembered is made anew, under a new id,
 and its answer says that it may be the second. The campaign draws keyed stops.
 
@@ -23,19 +23,21 @@ Two attempts at the same instant were both told that the stop was new, and both 
 remembers, or has just proposed. The second attempt gets the first's revision when it expires.
 
 **Remains:** A repeat still undoes a start that was saved in between, if its key cannot be checked and the replicas
-have forgotten the stop, by a restart or for 16 later ones (`tests/bugs/known/repro/forgotten_keyed_stop_applies_twice.py`).
+have forgotten the stop, by a cold start or for 16 later ones (`tests/bugs/known/repro/forgotten_keyed_stop_applies_twice.py`).
 If they do not answer within 30 ms, it is enough that the leader has forgotten it. That answer says that it may be the second. Only if the record of an unchecked attempt was lost
 with its gateway's disk, or in a crash before it was written, is the unit not asked and no warning given.
 
 That has no full fix. With the only gateway that knows the key away, and the unit's memory
 of it gone, a repeat and a new stop look alike to all that are left. So either some repeats apply, or
-some new stops do not, and a second stop does less harm than none.
+some new stops do not, and a second stop does less harm than none. A longer list would only move the limit. After a
+cold start a replica cannot tell that the stop was ever in force, so it could not call the repeat saved.
 
 **Test:** `IdempotencyKeys.AnUncheckedStopIsMadeOnlyWhereItsUnitDoesNotRememberItAndSaysSo`,
 `AGatewayThatCannotCheckAKeySendsABareStopAndNoOther`, `AStopSaysThatItMayBeTheSecond…`,
 `AGatewayThatIsApartAsksTheUnit…`, `Stops.WhoseKeyTheUnitCannotCheck…`, `KeepTheirKey…`, `ThatAskFirst…`,
 `RequestConditions.AKeyedStopIsRememberedInItsGenerationForNearlyAsLongAsItsKey`, `AStopsKeyIsCheckedLikeAnyOther`,
-`AnUncheckedStopIsRememberedByItsKey…`, `UncheckedStopsOfOneKeyMakeOneRevision…`, `AKeyedStopIsNotTakenWhileAnother…`.
+`AnUncheckedStopIsRememberedByItsKey…`, `UncheckedStopsOfOneKeyMakeOneRevision…`, `AKeyedStopIsNotTakenWhileAnother…`,
+`AUnit.RemembersAKeyedStopThoughEachReplicaHasRestarted`.
 
 **Cost:** A keyed stop waits for the ledger: a few milliseconds, and 30 ms at most, or 0.3 s
 if it sets other values too. One whose key cannot be checked, or that is sent while a gateway is away, waits up to 30 ms more for its unit.

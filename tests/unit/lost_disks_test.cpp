@@ -318,6 +318,54 @@ TEST_F(AUnit, KeepsACeilingForATurbineWhoseSavesFail) {
   EXPECT_GT(sample.cycle, last + 30min / 10ms);
 }
 
+Request keyed(const Change& change, Cycle expiry) {
+  return {.id = RequestId{77}, .expiry = expiry, .change = change, .key = KeyCheck{.gateway = 1}};
+}
+
+TEST_F(AUnit, KeepsTheLastUseOfAKeyThroughAPowerCut) {
+  run(1s);
+  tell_replicas(keyed({.power_limit_w = 1000}, sample.cycle + 40));
+  run(1s);
+  const IsolatedUse use = report.isolated_use.value;
+  ASSERT_EQ(use.gateway, 1);
+  cut_power(true);
+  run(8s);
+  ASSERT_TRUE(is_commanded());
+  EXPECT_EQ(report.isolated_use.value, use);
+}
+
+TEST_F(AUnit, SavesTheUseOfAKeyThatIsDecidedOnlyAlongWithALaterCycle) {
+  run(1s);
+  tell_replicas(keyed({.power_limit_w = 1000}, sample.cycle + 40));
+  for (const Duration span : {10ms, 1000ms}) {
+    unit.perform(Mute{1});
+    unit.perform(Mute{2});
+    run(span);
+  }
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    EXPECT_EQ(unit.rig().disk(index).value().used_keys.value.last_use.gateway, 1);
+  }
+}
+
+TEST_F(AUnit, RemembersAKeyedStopThoughEachReplicaHasRestarted) {
+  run(1s);
+  const Request stop = keyed({.run = false}, sample.cycle + 40);
+  tell_replicas(stop);
+  run(5s);
+  const Revision first = report.newest.version.revision;
+  order({.run = true});
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    unit.perform(Restart{index});
+    run(1s);
+  }
+  tell_replicas(stop);
+  std::vector<Revision> answers;
+  unit.run(100ms, [&](const Rig::Frame& /*frame*/, const Message& message) {
+    if (const auto* answer = std::get_if<Answer>(&message)) answers.push_back(answer->revision);
+  });
+  EXPECT_EQ(answers, std::vector(replicas_per_unit, first));
+}
+
 TEST_F(AUnit, ForcedFromTwoEmptyDisksKeepsTheFormatThatItsTurbineRemembers) {
   unit.perform(Mute{2});
   restart_replicas(false);

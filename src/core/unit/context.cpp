@@ -44,7 +44,8 @@ ReplicaContext::ReplicaContext(const NodeConfig& config, const ReplicaStart& sta
       agreement(self.index, start.incarnation,
                 {start.laws, timetable.timing.cycle, config.ratings, start.guard}),
       persister(start.disk ? start.disk->setpoint_state
-                           : SetpointState{.in_force = {unlimited(config.ratings)}}) {
+                           : SetpointState{.in_force = {unlimited(config.ratings)}},
+                start.disk ? start.disk->used_keys.value : UsedKeys{}) {
   if (start.disk) {
     persister.raise_ceiling(start.disk->ceiling.value);
     for (const GenerationId each : start.disk->earlier_generations.value) persister.remember(each);

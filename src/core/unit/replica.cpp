@@ -176,7 +176,9 @@ void Replica::take_over(ArrayTime time) {
 }
 
 void Replica::learn(const Proposal& proposal) {
+  const Version before = context_.persister.state().version;
   if (!learner_.learn(context_, proposal)) return;
+  if (context_.persister.state().version != before) requests_.note_keys(context_.persister);
   context_.round.has_learnt = true;
   cold_start_.on_decision();
   divergence_.on_decision(context_.agreement.accepted().state.law);

@@ -32,6 +32,10 @@ class RequestQueue {
   [[nodiscard]] std::optional<Request> to_forward(const SetpointPersister& persister,
                                                   Cycle cycle) const;
 
+  // Tells the log the keys of waiting requests that have become revisions. It has not been given
+  // those of a cycle whose proposal was missed, or was decided only along with a later one.
+  void note_keys(SetpointPersister& persister) const;
+
   // The earliest start cycle, if every waiting request names one.
   [[nodiscard]] std::optional<Cycle> earliest_named_start() const;
   [[nodiscard]] bool is_empty() const { return waiting_.empty(); }

@@ -35,10 +35,11 @@ RequestId receipt_of_key(Request request) {
 
 }  // namespace
 
-RevisionLog::RevisionLog(const SetpointState& state) {
+RevisionLog::RevisionLog(const SetpointState& state, const UsedKeys& keys) {
   entries_.reserve(most_entries);
   start_over(state);
   extend(state, {});
+  keys_ = keys;
 }
 
 void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
@@ -68,14 +69,18 @@ void RevisionLog::note_key(const Request& request, AssignedRevision assigned) {
   if (!request.key) return;
   const Change& change = request.change;
   if (is_stop(change)) {
-    if (keyed_stops_.full()) keyed_stops_.pop_front();
-    keyed_stops_.push_back({receipt_of_key(request), assigned});
+    const KeyedStop stop{receipt_of_key(request), assigned.revision, assigned.start};
+    if (std::ranges::count(keys_.stops, stop) > 0) return;
+    if (keys_.stops.full()) keys_.stops.pop_front();
+    keys_.stops.push_back(stop);
     if (!change.power_limit_w && !change.speed_limit_urad_s) return;
   }
-  key_use_ = {request.key->gateway, assigned.start - limits::lead_time_cycles};
+  const Cycle decided = assigned.start - limits::lead_time_cycles;
+  if (decided > keys_.last_use.latest) keys_.last_use = {request.key->gateway, decided};
 }
 
 void RevisionLog::forget_old(Cycle now) {
+  if (keys_.last_use.latest > now) keys_.last_use = {};  // the cycles have gone back
   const auto kept = std::find_if(entries_.begin(), entries_.end(), [&](const LoggedRevision& each) {
     const bool is_lasting = &entries_.back() - &each < lasting_entries;
     return now - each.start <= (is_lasting ? lasting_cycles : limits::receipt_kept_cycles);
@@ -84,8 +89,8 @@ void RevisionLog::forget_old(Cycle now) {
 }
 
 void RevisionLog::forget_keyed_stops(Cycle now, Duration cycle_length) {
-  keyed_stops_.erase_if([&](const KeyedStop& each) {
-    return now - each.assigned.start > limits::keyed_stop_kept / cycle_length;
+  keys_.stops.erase_if([&](const KeyedStop& each) {
+    return now - each.start > limits::keyed_stop_kept / cycle_length;
   });
 }
 
@@ -93,8 +98,8 @@ std::optional<AssignedRevision> RevisionLog::keyed_stop_of(const Request& reques
   if (!request.key) return std::nullopt;
   const RequestId receipt = receipt_of_key(request);
   std::optional<AssignedRevision> newest;
-  for (const KeyedStop& each : keyed_stops_) {
-    if (each.receipt == receipt) newest = each.assigned;
+  for (const KeyedStop& each : keys_.stops) {
+    if (each.receipt == receipt) newest = AssignedRevision{each.revision, each.start};
   }
   return newest;
 }
@@ -126,16 +131,13 @@ std::optional<Setpoints> RevisionLog::setpoints_of(Revision revision) const {
 void RevisionLog::add_regions(Regions& regions) {
   add_region(regions, version_, dropped_setpoints_);
   if (!entries_.empty()) add_region(regions, entries_.front(), entries_.back());
-  if (!keyed_stops_.empty()) add_region(regions, keyed_stops_);
-  if (key_use_.latest != Cycle{}) add_region(regions, key_use_);
+  if (!keys_.stops.empty()) add_region(regions, keys_.stops);
+  if (keys_.last_use.latest != Cycle{}) add_region(regions, keys_.last_use);
 }
 
 void RevisionLog::start_over(const SetpointState& state) {
   entries_.clear();
-  if (state.version.generation != version_.generation) {
-    keyed_stops_.clear();
-    key_use_ = {};
-  }
+  if (state.version.generation != version_.generation) keys_.stops.clear();
   version_ = {state.version.generation, state.last_without_receipt()};
   dropped_start_ = state.dropped_start;
   dropped_setpoints_ = setpoints_in(state, version_.revision);

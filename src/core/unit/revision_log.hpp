@@ -9,7 +9,8 @@
 //
 // A stop is made even if no gateway can check its idempotency key. So the log keeps the last keyed
 // stops of its generation for much longer, and a gateway asks about those first. Nor does a
-// leader take one of them again.
+// leader take one of them again. The log also keeps the last use of any key, through cold starts
+// too. Both go to disk with the revisions that made them.
 #pragma once
 
 #include <optional>
@@ -22,7 +23,7 @@ namespace tidal {
 
 class RevisionLog {
  public:
-  explicit RevisionLog(const SetpointState& state);
+  explicit RevisionLog(const SetpointState& state, const UsedKeys& keys = {});
 
   // `requests` are the inputs of the step that made this decided state, if they are at hand.
   void extend(const SetpointState& state, const Requests& requests);
@@ -34,11 +35,12 @@ class RevisionLog {
   [[nodiscard]] std::optional<AssignedRevision> revision_of(const Request& request) const;
   [[nodiscard]] std::optional<AssignedRevision> keyed_stop_of(const Request& request) const;
 
-  // The last use of a key that this replica has seen in this generation, or else the last isolated
-  // one. A gateway that has no claim for it knows that it has lost some keys.
+  // The last use of a key that this replica has seen, or else the last isolated one.
+  // A gateway that has no claim for it knows that it has lost some keys.
   [[nodiscard]] IsolatedUse last_key_use(const SetpointState& state) const {
-    return key_use_.latest > state.isolated_use.latest ? key_use_ : state.isolated_use;
+    return keys_.last_use.latest > state.isolated_use.latest ? keys_.last_use : state.isolated_use;
   }
+  [[nodiscard]] const UsedKeys& keys() const { return keys_; }
 
   // Whether it has every revision that the request can have become, so far as they are decided.
   [[nodiscard]] bool covers(const Request& request) const {
@@ -63,11 +65,6 @@ class RevisionLog {
     std::optional<Setpoints> setpoints;
   };
 
-  struct KeyedStop {
-    RequestId receipt{};
-    AssignedRevision assigned;
-  };
-
   void drop_oldest(std::size_t count);
   [[nodiscard]] Revision last_dropped() const { return version_.revision - std::ssize(entries_); }
 
@@ -76,8 +73,7 @@ class RevisionLog {
   std::optional<Setpoints> dropped_setpoints_;  // likewise
   std::vector<LoggedRevision>
       entries_;  // reserved, so that a quiet turbine touches none of the memory
-  Bounded<KeyedStop, limits::keyed_stops> keyed_stops_;  // oldest first
-  IsolatedUse key_use_;                                  // though it need not have been isolated
+  UsedKeys keys_;
 };
 
 }  // namespace tidal

@@ -19,7 +19,8 @@ namespace tidal {
 class SetpointPersister {
  public:
   // What was read may never have been synced, so it counts as saved only once it is saved again.
-  explicit SetpointPersister(const SetpointState& disk) : disk_state_{disk}, log_(state()) {}
+  explicit SetpointPersister(const SetpointState& disk, const UsedKeys& keys = {})
+      : disk_state_{disk}, log_(state(), keys) {}
 
   // Only decided states. On disk an undecided one could outrank what was acknowledged in its place.
   void persist(const SetpointState& decided, Cycle cycle, const Requests& requests = {}) {
@@ -28,6 +29,9 @@ class SetpointPersister {
     cycle_ = cycle;
     log_.extend(decided, requests);
     log_.forget_old(cycle);
+  }
+  void note_key(const Request& request, AssignedRevision assigned) {
+    log_.note_key(request, assigned);
   }
   void forget_keyed_stops(Duration cycle_length) { log_.forget_keyed_stops(cycle_, cycle_length); }
   // Its setpoints then count as if they had just been read from the disk.
@@ -64,6 +68,7 @@ class SetpointPersister {
     saving_ = disk_state_.version();
     saving_stop_ = state().last_stop;
     written_uncopied_ = uncopied_stop();
+    disk_state_.used_keys = {state().configuration.format >= 11 ? log_.keys() : UsedKeys{}};
     return &disk_state_;
   }
 

@@ -258,6 +258,22 @@ using EarlierGenerations = Bounded<GenerationId, 4>;
 // The generation that a replica held last before its present one, and that one. Zero for none.
 using RecentGenerations = std::array<GenerationId, 2>;
 
+struct KeyedStop {
+  RequestId receipt{};
+  Revision revision;
+  Cycle start;
+
+  friend bool operator==(const KeyedStop&, const KeyedStop&) = default;
+};
+
+// What one replica has seen of idempotency keys; see core/unit/revision_log.hpp.
+struct UsedKeys {
+  IsolatedUse last_use;                           // though it need not have been isolated
+  Bounded<KeyedStop, limits::keyed_stops> stops;  // of its present generation, oldest first
+
+  friend bool operator==(const UsedKeys&, const UsedKeys&) = default;
+};
+
 // All that a replica saves.
 struct DiskState {
   SetpointState setpoint_state;
@@ -267,6 +283,7 @@ struct DiskState {
   Since<11, std::optional<StoreOwner>> owner;  // written and checked by the shell
   Since<11, EarlierGenerations> earlier_generations;
   Since<11, LatchedStop> uncopied_stop;  // see core/unit/latch_monitor.hpp
+  Since<11, UsedKeys> used_keys;
 
   [[nodiscard]] DiskVersion version() const {
     return {setpoint_state.version, setpoint_state.configuration.since, assignment.since,
