@@ -9,7 +9,7 @@
   gather_facts: false
   tasks:
     - name: Install the package
-      ansible.builtin.import_tasks: tasks/package.yml
+      ansible.builtin.import_tasks: tasks/package-unless-running.yml
 
     - name: Give the machine its config and keys
       ansible.builtin.import_tasks: tasks/folder.yml

@@ -8,7 +8,7 @@
   gather_facts: false
   tasks:
     - name: Install the package, if one is given
-      ansible.builtin.import_tasks: tasks/package.yml
+      ansible.builtin.import_tasks: tasks/package-unless-running.yml
       become: true
       when: package is defined
 

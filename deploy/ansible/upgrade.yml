@@ -89,6 +89,8 @@
     - name: Install the package
       ansible.builtin.import_tasks: tasks/package.yml
       become: true
+      vars:
+        may_downgrade: true
 
     # apt skips a package whose version is installed already, whatever is in it.
     - name: Make sure that the machine has the package's build

@@ -8,5 +8,5 @@
 - name: Install it, with what it depends on
   ansible.builtin.apt:
     deb: /var/cache/tidal.deb
-    allow_downgrade: true
+    allow_downgrade: "{{ may_downgrade | default(false) }}"
     install_recommends: false
