@@ -6,6 +6,7 @@ import re
 import signal
 import struct
 from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 import lab
@@ -152,3 +153,35 @@ async def a_law_that_hangs_at_many_turbines_stops_no_other(t):
     for turbine in [*range(8), *range(40, 48)]:
         old, new = before[turbine], after[turbine]
         t.demand("stop" not in new and new["released_stops"] == old["released_stops"], f"a turbine with a sound law went from {old} to {new}")
+
+
+@trial("G10")
+async def a_law_is_switched_at_full_load_without_a_bump(t):
+    """No cycle may move the blades by more than `tidal law test` allows a switch."""
+    async def are_generating():
+        return all(row["state"] == "generating" for row in await t.site.rows(0))
+
+    await lab.need(are_generating, "all to generate", 60)
+    await t.must("/setpoints", {"turbines": [0, 1], "power_limit_w": t.draw.randrange(100_000, 200_000)})
+    await asyncio.sleep(5)
+    first = (await t.row(0))["cycle"]
+    for law in ["storm_control", "pitch_and_brake"] * 4:
+        await switch(t, law, [0, 1, 2, 3])
+        await asyncio.sleep(t.draw.uniform(0.3, 1.5))
+    commands = defaultdict(list)
+    for turbine, cycle, _, _, _, kind, accepted, _, pitch, *_ in rows_of(await end_and_export(t) / "commands.csv"):
+        if int(turbine) < 4 and int(cycle) > first and kind == "control" and accepted == "1":
+            commands[turbine].append((int(cycle), float(pitch)))
+    for turbine, own in commands.items():
+        step, cycle = max((abs(pitch - before), cycle) for (last, before), (cycle, pitch) in pairwise(own) if cycle == last + 1)
+        t.demand(step <= 1.5, f"cycle {cycle} moves the blades of turbine {turbine} by {step} degrees")
+
+
+@trial("G10 T6", build="promise_laws")
+async def a_rollout_tests_first_and_switches_to_no_faulty_law(t):
+    for law in [*LAW_FAULTS, "runaway", "blocking"]:
+        status, text = None, "nothing in 90 s"
+        with contextlib.suppress(TimeoutError):
+            status, text = await asyncio.wait_for(t.tidal("law", "rollout", law, "--all", program=t.site.program), 90)
+        laws = {row.get("law") for row in await t.site.rows(t.gateway())}
+        t.demand(status == 1 and law not in laws, f"the rollout of {law} exits with {status}, they run {laws}, and it says {text[-600:]}")

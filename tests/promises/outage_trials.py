@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from lab import IS_CONTROL, PLANT, PLANT_NODE, CannotSetUp, need, outcome, until
+from lab import IS_CONTROL, PLANT, PLANT_NODE, CannotSetUp, need, now, outcome, until
 from trial import holders, told, trial
 
 RUN, STOP = {"turbines": [0], "run": True}, {"turbines": [0], "run": False}
@@ -291,3 +291,122 @@ async def disks_from_before_a_total_loss_lift_no_lock(t):
         t.demand(row.get("state") not in ("starting", "generating"), f"under Ann's lock it shows {row}")
         await asyncio.sleep(0.05)
     t.demand(holders(row) == ["ann"], f"Ann's lock is not shown in {row}")
+
+
+@trial("P3 P8 C3 A7 C7", preload=True)
+async def what_was_saved_outlives_torn_writes_and_lost_names(t):
+    """The power is cut in a stream of changes to slow disks. Sectors that were not synced are kept or lost one by one."""
+    site, saved = t.site, {"limit": [], "notes": set(), "revoked": []}
+
+    async def set_limits():
+        while True:
+            saved["limit"].append(watts := t.watts())
+            if outcome(await site.call(t.gateway(), "/setpoints", {"turbines": [1], "power_limit_w": watts})) == "saved":
+                saved["limit"] = [watts]
+
+    async def write_ledgers():
+        while True:
+            if outcome(await site.call(t.gateway(), "/logbook", {"text": (text := f"note {len(site.calls)}")})) == "saved":
+                saved["notes"].add(text)
+            token = (await site.call(t.gateway(), "/tokens", {"name": f"t{len(site.calls)}"}))["answer"]
+            if "id" in token and outcome(await site.call(t.gateway(), f"/tokens/{token['id']}", method="DELETE")) == "saved":
+                saved["revoked"].append(token["token"])
+
+    await t.lock(0, holder="ann")
+    saved["limit"] = [(await t.row(1))["power_limit_w"]]
+    for _ in range(8):
+        with site.skewed("sync", t.draw.choice([0.01, 0.04]), *site.address):
+            writers = [asyncio.create_task(work()) for work in (set_limits, write_ledgers)]
+            await asyncio.sleep(t.draw.uniform(0.5, 1.5))
+            await site.freeze(site.children(*site.address))
+        await asyncio.sleep(0.05)
+        for writer in writers:
+            writer.cancel()
+        lost = t.draw.choice([None, *site.hosts, *site.gateways])
+        await t.reboot(list(site.address), {node: {} for node in site.nodes_on(lost)}, tears=True)
+        t.demand(await until(site.is_whole, 30), f"the site does not recover: {await site.rows(0)}")
+        rows = [await t.row(0), await t.row(1)]
+        t.demand(holders(rows[0]) == ["ann"] and rows[1]["power_limit_w"] in saved["limit"], f"after the limits {saved['limit']} it shows {rows}")
+        for gateway in 0, 1:
+            notes = {entry["text"] for entry in (await t.must("/logbook?limit=1000", gateway=gateway))["entries"]}
+            t.demand(saved["notes"] <= notes, f"g{gateway} lacks {saved['notes'] - notes}")
+            for token in saved["revoked"][-3:]:
+                t.demand((use := await t.call("/session", gateway=gateway, token=token))["status"] == 401, told(use))
+    t.demand(not (damaged := list(site.site.glob("machines/*/data/*/*.damaged"))), f"writes that were never synced damaged {damaged}")
+
+
+async def drift(t, name, rate, length_s):
+    t.faults.append(f"{name} drifts by {rate}")
+    machine = t.site.machines[name]
+    begin, lead_s = now(), machine.seconds["monotonic"]
+    while now() < begin + length_s:
+        machine.set("monotonic", lead_s + rate * (now() - begin))
+        await asyncio.sleep(0.001)
+
+
+@trial("P6 P8 G2", preload=True)
+async def a_plant_whose_oscillator_drifts_or_goes_back_lifts_no_stop(t):
+    async with t.keeping_orders():
+        plant = t.site.machines[PLANT]
+        for rate, step_s in zip(t.draw.sample([0.002, -0.002, 0.05, -0.05], 4), t.draw.sample([0.002, 0.013, 0.2, 1], 4)):
+            await drift(t, PLANT, rate, 3)
+            t.faults.append(f"and goes back by {step_s} s")
+            plant.set("monotonic", plant.seconds["monotonic"] - step_s)
+            await asyncio.sleep(0.5)
+            t.demand(await until(t.site.is_whole, 30), f"the site does not recover: {await t.site.rows(0)}")
+            await t.call("/restart", {"turbines": [4, 5, 6, 7]})
+            t.demand(outcome(stop := await t.call("/setpoints", {"turbines": [1], "run": False})) == "saved", told(stop))
+
+
+@trial("P4 P5 P6 P8", preload=True)
+async def a_drifting_oscillator_lifts_no_stop_and_stops_no_turbine(t):
+    """One host or gateway at a time runs up to 5% fast or slow."""
+    async with t.keeping_orders():
+        for name in t.draw.sample([*t.site.hosts, *t.site.gateways], 5):
+            await drift(t, name, t.draw.choice([-1, 1]) * t.draw.choice([0.0005, 0.002, 0.01, 0.05]), 4)
+            await t.whole()
+            t.demand(not (stopped := [row for row in (await t.site.rows(0))[4:] if "stop" in row]), f"it stopped {stopped}")
+
+
+async def demand_order_in_trail(t, limits):
+    """`limits` were saved at turbine 0 one after the other."""
+    await t.whole()
+    for gateway in range(len(t.site.gateways)):
+        entries = (await t.must("/audit?turbine=0&action=setpoints&limit=1000", gateway=gateway))["entries"]
+        listed = [entry["after"].get("power_limit_w") for entry in reversed(entries) if entry["outcome"] == "saved"]
+        t.demand(listed == limits, f"{limits} were saved in that order, and g{gateway} lists {listed}")
+
+
+@trial("C6", preload=True, gateways=3)
+async def the_trail_keeps_its_order_while_wall_clocks_step(t):
+    limits = []
+    for _ in range(12):
+        machine, seconds = t.draw.choice(t.site.gateways), t.draw.choice([-3600, -5, 0, 5, 3600])
+        t.faults.append(f"{machine} is {seconds} s ahead")
+        t.site.machines[machine].set("wall", seconds)
+        await asyncio.sleep(0.6)
+        for _ in range(3):
+            limits.append(t.watts())
+            await t.set(0, power_limit_w=limits[-1])
+            await asyncio.sleep(0.1)  # for the entry to reach the others
+        if t.draw.random() < 0.3:
+            await t.reboot([t.draw.choice(t.site.gateways)])
+            await t.whole()
+    await demand_order_in_trail(t, limits)
+
+
+@trial("C6", preload=True)
+async def the_trail_keeps_its_order_when_gateways_start_with_a_clock_behind(t):
+    """After a power cut their clocks are an hour behind and their disks are slow. A program repeats its order until it is saved."""
+    async def is_saved():
+        return outcome(await site.call(0, "/setpoints", {"turbines": [0], "power_limit_w": limits[1]})) == "saved"
+
+    site, limits = t.site, [t.watts(), t.watts()]
+    await t.set(0, 0, power_limit_w=limits[0])
+    await asyncio.sleep(0.5)
+    await site.kill(*site.gateways)
+    with site.skewed("wall", 0 if IS_CONTROL else -3600, *site.gateways):
+        with site.skewed("sync", 0.2, *site.gateways):
+            site.start(*site.gateways)
+            await need(is_saved, "the second order")
+        await demand_order_in_trail(t, limits)

@@ -5,8 +5,8 @@ import contextlib
 import resource
 
 from backup_trials import back_up
-from lab import PLANT, CannotSetUp, now, outcome, until
-from trial import holders, told, trial
+from lab import PLANT, TIDAL, CannotSetUp, now, outcome, until
+from trial import PASSWORD, holders, told, trial
 
 OLDER_BUILD = {"TIDAL_ACT_AS_OLDER_BUILD": "1"}
 
@@ -102,14 +102,16 @@ async def a_retired_turbine_is_at_rest_and_no_restore_starts_it(t):
     t.demand((await t.tidal("backup", file))[0] == 0, "no backup can be made of a site with a retired turbine")
 
 
-async def roll(t, **build):
+async def roll(t, program=TIDAL, **build):
+    t.site.program = program
+
     async def restart(machine):
         await t.site.terminate(machine)
         t.site.start(machine, **build)
         return True
 
     async with t.hook(restart) as command:
-        return await t.tidal("upgrade", "--config", t.site.site / "array.toml", "--restart", command, "--even-if-current", **build)
+        return await t.tidal("upgrade", "--config", t.site.site / "array.toml", "--restart", command, "--even-if-current", program=program, **build)
 
 
 @trial("G6 P11", environment=OLDER_BUILD)
@@ -143,6 +145,66 @@ async def an_upgrade_rolls_both_ways_and_a_format_is_never_lowered(t):
         await t.reboot(list(site.address))
         await t.whole()
         t.demand((after := (await t.must("/hosts"))["formats"]) == raised, f"after a power cut the formats are {after}")
+
+
+@trial("G6 P11 C2 C3 A7 X3 O2", build="previous")
+async def the_previous_release_and_this_one_keep_what_the_other_saved(t):
+    """The previous release makes the site. Each build in turn saves one of everything, and must still have all of the other's."""
+    site, previous, saved = t.site, t.site.program, []
+
+    async def save():
+        name = f"user{len(saved)}"
+        session = await t.user(name, "operator")
+        token, revoked = [await t.must("/tokens", {"name": f"{name}{n}"}, token=session) for n in range(2)]
+        await t.must(f"/tokens/{revoked['id']}", method="DELETE")
+        await t.must("/logbook", {"text": name})
+        await t.lock(4, session, reason=name)
+        await t.must("/export-limit", {"limit_w": (limit_w := 8 * t.watts()), "ramp_w_s": 1_000_000})
+        await t.must("/parameters", {"turbines": [5], "parameters": {"cut_out_mm_s": (cut_out := t.draw.randrange(2700, 2900))}})
+        order = {"turbines": [6], "speed_limit_urad_s": t.draw.randrange(900_000, 1_200_000)}
+        revision = (await t.must("/setpoints", order, key=name))["results"][0]["revision"]
+        saved.append((name, token["token"], revoked["token"], order, revision, limit_w, cut_out))
+
+    async def demand_all(after):
+        await t.whole()
+        await asyncio.sleep(1)
+        for gateway in 0, 1:
+            for name, token, revoked, order, revision, *_ in saved:
+                uses = [await t.call("/session", gateway=gateway, token=token), await t.call("/session", gateway=gateway, token=revoked),
+                        await t.call("/session", {"name": name, "password": PASSWORD}, gateway)]
+                t.demand([use["status"] for use in uses] == [200, 401, 201], f"after {after}, {list(map(told, uses))}")
+                for path in "/logbook", "/audit?action=lock&limit=1000", "/locks":
+                    t.demand(name in str(shown := await t.must(path, gateway=gateway)), f"after {after}, {path} at g{gateway} lacks {name}: {shown}")
+                repeat = await t.call("/setpoints", order, gateway, key=name)
+                t.demand(outcome(repeat) == "saved" and repeat["answer"]["results"][0]["revision"] == revision, f"after {after}, revision {revision} again: {told(repeat)}")
+            export, parameters = await t.must("/export-limit", gateway=gateway), (await t.must("/parameters", gateway=gateway))["turbines"][5]["parameters"]
+            t.demand((export["limit_w"], parameters["cut_out_mm_s"]) == saved[-1][-2:] and export["in_force"], f"after {after}, {export} and {parameters}, not {saved[-1][-2:]}")
+            t.demand(holders(row := await t.row(4, gateway=gateway)) == [one[0] for one in saved], f"after {after}, it shows {row}")
+
+    async with t.keeping_orders():
+        for turn, program in enumerate([TIDAL, previous, TIDAL]):
+            await save()
+            status, text = await roll(t, program)
+            t.demand(status == 0, f"upgrade {turn} exits with {status}: {text[-600:]}")
+            await demand_running(t, range(4, 8), f"upgrade {turn}")
+            await demand_all(f"upgrade {turn}")
+            if t.draw.random() < 0.5:
+                await t.reboot(list(site.address), {node: {} for node in site.nodes_on(t.draw.choice([*site.hosts, *site.gateways]))})
+                await demand_all(f"a power cut after upgrade {turn}")
+                await t.call("/restart", {"turbines": [5, 6, 7]})
+        await t.command("raise-format")
+        await save()
+        t.demand((await roll(t, previous))[0] != 0, "the previous release is rolled out after the raise")
+        await site.kill(host := t.draw.choice(site.hosts))
+        disks = {node: site.read_disk(node) for node in site.nodes_on(host)}
+        site.start(host)
+        await asyncio.sleep(2)
+        await site.kill(host)
+        t.demand(all(site.read_disk(node)["store"] == files["store"] for node, files in disks.items()), "the previous release overwrote a store")
+        (site.folder / f"{host}.log").unlink()  # its nodes were right to exit
+        site.program = TIDAL
+        await t.reboot(list(site.address))
+        await demand_all("the raise and a power cut")
 
 
 @trial("G7")

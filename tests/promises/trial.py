@@ -115,10 +115,10 @@ class Trial:
         await asyncio.sleep(0.6)
         return await self.row(turbine)
 
-    async def tidal(self, *words, where=None, **environment):
+    async def tidal(self, *words, where=None, program=lab.TIDAL, **environment):
         """(exit status, all that it printed). If the call is cancelled, the command is killed."""
         where = ["--dir", self.site.site] if where is None else where
-        child = await asyncio.create_subprocess_exec(lab.TIDAL, *map(str, [*words, *where]), stdin=asyncio.subprocess.DEVNULL, env=os.environ | environment,
+        child = await asyncio.create_subprocess_exec(program, *map(str, [*words, *where]), stdin=asyncio.subprocess.DEVNULL, env=os.environ | environment,
                                                      stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT)
         try:
             text = (await child.communicate())[0].decode().strip()
@@ -215,11 +215,11 @@ class Trial:
     async def snapshot(self):
         return await self.site.copy_disks(*self.site.nodes_on(*self.site.address))
 
-    async def reboot(self, machines, disks=None, stay_down=()):
+    async def reboot(self, machines, disks=None, stay_down=(), tears=False):
         """`disks` are what some of their nodes then find."""
         self.faults.append(f"reboot {' '.join(machines)}" + f" with {len(disks or ())} disks replaced" * bool(disks))
         await self.site.kill(*machines)
-        self.site.lose_unsynced_writes(machines, self.draw)
+        self.site.lose_unsynced_writes(machines, self.draw, tears)
         self.site.write_disks(disks or {})
         for machine in self.draw.sample(list(machines), len(machines)):
             if machine not in stay_down:

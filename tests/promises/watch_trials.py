@@ -6,6 +6,8 @@ import contextlib
 import hmac
 import json
 import re
+import ssl
+import subprocess
 import time
 
 from lab import PLANT, PLANT_NODE, need, until
@@ -102,7 +104,7 @@ async def history_shows_a_gap_as_null(t):
 
 
 @contextlib.asynccontextmanager
-async def pager(answer):
+async def pager(answer, tls=None):
     """Yields its URL and the messages that it gets: (path, headers, body, the status that `answer()` gave)."""
     async def serve(reader, writer):
         first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().split("\r\n")
@@ -111,9 +113,9 @@ async def pager(answer):
         writer.write(f"HTTP/1.1 {messages[-1][3]} So\r\nLocation: /elsewhere\r\nContent-Length: 0\r\n\r\n".encode())
         writer.close()
 
-    messages, server = [], await asyncio.start_server(serve, "127.0.0.1", 0)
+    messages, server = [], await asyncio.start_server(serve, "127.0.0.1", 0, ssl=tls)
     with contextlib.closing(server):
-        yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/private-path", messages
+        yield f"http{'s' * bool(tls)}://127.0.0.1:{server.sockets[0].getsockname()[1]}/private-path", messages
 
 
 @trial("A8 A9", gateways=3)
@@ -155,3 +157,80 @@ async def energy_outlives_a_month_on_the_wall_clock(t):
         t.demand(report["energy_kwh"] >= before_kwh, f"{days} days later, the day's {before_kwh} kWh are {report['energy_kwh']}")
         t.demand(days > 31 or sum(step["energy_kwh"] or 0 for step in report["steps"]) >= before_kwh, f"{days} days later, its ten minutes are gone")
         t.demand(any((await t.must("/turbines/0/history?last_s=200"))["power_w"][:-75]), "history from before the step is gone")
+
+
+@trial("E3")
+async def time_and_losses_go_to_their_categories(t):
+    async def report(gateway):
+        return (await t.must("/report", gateway=gateway))["turbines"]
+
+    async def are_generating():
+        return all(row["state"] == "generating" for row in await t.site.rows(0))
+
+    await need(are_generating, "all to generate", 60)
+    await t.lock(0, holder="ann")
+    await t.set(1, run=False)
+    await t.set(2, power_limit_w=20_000)
+    await t.latch(3)
+    await asyncio.sleep(3)
+    begin, before = time.time(), [await report(0), await report(1)]
+    async with t.paused(*t.site.nodes_on(t.draw.choice(t.site.hosts))):
+        await asyncio.sleep(4)
+    await asyncio.sleep(16)
+    span_s, after = time.time() - begin, [await report(0), await report(1)]
+    expected = ("scheduled_maintenance", "lock"), ("requested_shutdown", "stop"), ("partial_performance", "limit"), ("forced_outage", "fault")
+    for first, last in zip(before, after):
+        for old, new, (category, cause) in zip(first, last, expected):
+            times, losses = ({name: value - old[field][name] for name, value in new[field].items() if value != old[field][name]} for field in ("time_s", "lost_kwh"))
+            t.demand(list(times) == [category] and abs(times[category] - span_s) < 2 and list(losses) == [cause],
+                     f"{span_s:.1f} s of {category} at turbine {new['turbine']} added {times} and {losses}")
+            operative_s = sum(value for name, value in new["time_s"].items() if name not in ("scheduled_maintenance", "forced_outage"))
+            t.demand(abs(new["availability"] - operative_s / sum(new["time_s"].values())) < 1e-4, f"the availability of {new}")
+
+
+def certificate(folder, name, address):
+    """One that signs itself, in a file with its key."""
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", f"/CN={name}", "-addext", f"subjectAltName=IP:{address}",
+                    "-keyout", folder / f"{name}.key", "-out", folder / f"{name}.crt"], check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(folder / f"{name}.crt", folder / f"{name}.key")
+    return context
+
+
+@trial("A9")
+async def the_webhook_speaks_only_to_a_certificate_that_is_trusted_for_its_host(t):
+    site, addresses = t.site, {"stranger": "127.0.0.1", "neighbour": "127.0.0.2", "pager": "127.0.0.1"}
+    contexts = {name: certificate(site.folder, name, address) for name, address in addresses.items()}
+    (trusted := site.folder / "trusted.crt").write_text("".join((site.folder / f"{name}.crt").read_text() for name in ("neighbour", "pager")))
+    await site.kill(*site.gateways)
+    site.start(*site.gateways, SSL_CERT_FILE=str(trusted))
+    await t.whole()
+    for name, context in contexts.items():
+        async with pager(lambda: 200, context) as (url, messages):
+            await t.must("/webhook", {"url": url, "priority": "high"})
+            call = await t.call("/webhook/test", {})
+            t.demand(bool(messages) == (name == "pager") == call["answer"]["delivered"], f"the {name} got {messages}, and {told(call)}")
+
+
+@trial("A8", preload=True)
+async def the_webhook_is_retried_for_a_week(t):
+    """The gateways' clocks leap a day at a time, and the gateways restart now and then."""
+    async def was_tried():
+        return len(messages) > tries
+
+    site, status, tries = t.site, 500, 0
+    async with pager(lambda: status) as (url, messages):
+        await t.must("/webhook", {"url": url, "priority": "high"})
+        stop = f"0-{await t.latch(0)}"
+        await need(was_tried, "the first try", 40)
+        for day in 1, 2, 3, 4, 5, 6, 6.9:
+            await asyncio.sleep(1)
+            if t.draw.random() < 0.4:
+                await t.reboot([t.draw.choice(site.gateways)])
+                await t.whole()
+            tries, status = len(messages), 200 if day > 6 else 500
+            for gateway in site.gateways:
+                for clock in "wall", "monotonic":
+                    site.machines[gateway].set(clock, day * 86400)
+            t.demand(await until(was_tried, 30), f"there is no try after {day} days")
+        t.demand(messages[-1][3] == 200 and stop in messages[-1][2].decode(), f"the last try was {messages[-1]}")
