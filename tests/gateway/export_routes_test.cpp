@@ -486,6 +486,22 @@ TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineStoppedThoughTheLostOrderWasAn
   EXPECT_TRUE(until([&] { return is_let_start(); }));
 }
 
+// An old ledger has given it a share, which may be higher or lower than the others'.
+TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineStoppedThatOnlyAReplacedOrderHasCounted) {
+  restart_around([&] {
+    for (const TurbineId id : every_turbine(2)) report_share(id, 248'750, ExportOrder{77});
+    grow();
+    report_share(2, 300'000, ExportOrder{76});
+  });
+  pass(3s);
+  EXPECT_THAT(requests(2), testing::IsEmpty());
+  report_share(2, 200'000, ExportOrder{76});
+  pass(3s);
+  EXPECT_FALSE(is_let_start());
+  for (const TurbineId id : every_turbine(3)) report_share(id, 165'833, ExportOrder{78});
+  EXPECT_TRUE(until([&] { return is_let_start(); }));
+}
+
 TEST_F(ExportLimitOfAGrowingFarm, HoldsNoTurbineBackWhereThereIsNone) {
   restart_around([&] {
     for (Machine& machine : machines) {

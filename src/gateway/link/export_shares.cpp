@@ -31,18 +31,18 @@ Submission writing(std::int32_t share_w, ExportOrder ordinal) {
 
 // An order that this gateway lacks may have reached only some units before its own gateway failed.
 // Its share goes to those that have a higher one. Every order has counted the turbines of the first
-// stage. But a later unit that has just begun with no share may be newer than the order, and then
-// only the order tells how far all the shares must be lowered.
+// stage. But a later unit that has just begun and has not had this order may be newer than it, and
+// then only the order tells how far all the shares must be lowered.
 Submission lower_share_of_newest(std::span<const TurbineView> turbines, TurbineId first_stage) {
   const VersionedSetpoints* newest = newest_share(turbines);
   if (newest == nullptr) return {};
   Submission submission = writing(share_w_of(*newest), newest->export_order.value);
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
-    const bool has_had_none = turbine.newest.export_order.value == ExportOrder{};
+    const bool lacks_order = turbine.newest.export_order.value < newest->export_order.value;
     // A unit that does not decide does not show whether it waits.
     const bool may_wait = turbine.awaits_locks || turbine.reintegrated_replicas == 0;
-    if (id >= first_stage && may_wait && has_had_none) continue;
+    if (id >= first_stage && may_wait && lacks_order) continue;
     if (can_be_written(turbine) && share_w_of(turbine.newest) > share_w_of(*newest) &&
         ordinal_at(turbine, newest->export_order.value) != ExportOrder{}) {
       submission.turbines.push_back(static_cast<TurbineId>(id));

@@ -246,18 +246,22 @@ TurbineId LockRestorer::first_of_stage(TurbineId turbine) const {
 }
 
 // The gateways may have lost the order of an export limit, which then only the older units know.
-// While none of those is heard, a turbine that has never had a share waits for one or an engineer.
+// That order may not have counted a turbine which has a share from an earlier one, or none. While
+// none of those units is heard, one that has never had a share waits for one or an engineer.
 bool LockRestorer::may_lack_share(TurbineId turbine, const Wait& wait) const {
   const VersionedSetpoints own = view_of(turbine).newest;
-  if (own.setpoints.export_share_w.value || own.export_order.value != ExportOrder{}) return false;
+  const ExportOrder own_order = own.export_order.value;
+  const bool has_had_none = !own.setpoints.export_share_w.value && own_order == ExportOrder{};
+  bool is_one_known = false;
   bool is_one_unknown = false;
   for (const TurbineId other : array_.numbers().in_service()) {
     if (is_of_later_stage(other)) break;
     const TurbineView view = view_of(other);
-    if (view.has_setpoints) return view.newest.setpoints.export_share_w.value.has_value();
-    is_one_unknown = true;
+    (view.has_setpoints ? is_one_known : is_one_unknown) = true;
+    const bool is_later = has_had_none || own_order < view.newest.export_order.value;
+    if (view.has_setpoints && view.newest.setpoints.export_share_w.value && is_later) return true;
   }
-  return is_one_unknown && !is_ordered(wait);
+  return has_had_none && is_one_unknown && !is_one_known && !is_ordered(wait);
 }
 
 // A new turbine's share is taken from the others', so it waits for all that may run. After a later
