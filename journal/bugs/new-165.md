@@ -13,7 +13,7 @@ another cleared for it only if it was down or cut off from everything.
 **Fix:** A gateway that has seen all well for the off-delay since an occurrence began, and then sees a fault, ends that occurrence
 for everybody and raises a new one.
 
-**Test:** `AlarmsOfFourGateways.AnOldAcknowledgementCoversNoFaultWhileOneHasLostSightOfTheUnit`, and its script in
+**Test:** `AnAlarmThatOneGatewayCannotClear.*`, and its script in
 `tests/bugs/cases.tsv`.
 
 **Cost:** A fault that one gateway alone has seen for over 5 s is a second alarm when another begins to see it. Between the two

@@ -53,26 +53,65 @@ TEST_F(AlarmsOfFourGateways, OneThatIsCutOffFromTheArrayKeepsItsAlarmAboutAnothe
   EXPECT_THAT(states("gateway_lost"), ElementsAre("unacknowledged", "unacknowledged"));
 }
 
-TEST_F(AlarmsOfFourGateways, AnOldAcknowledgementCoversNoFaultWhileOneHasLostSightOfTheUnit) {
-  const auto set_sampled = [&](bool is_sampled) {
-    for (Machine& machine : machines) {
-      machine.array.for_unit(1, [=](auto& one) { one.receives_samples = is_sampled; });
-    }
-  };
-  set_sampled(false);
-  pass(4s);
-  const std::string id = alarms(0, "turbine_silent").at(0)["id"];
-  ASSERT_EQ(call(0, "POST", "alarms/" + id + "/acknowledge").status, 200);
-  set_heard(3, 1, false);
-  pass(1s);
-  set_sampled(true);
-  pass(6s);
-  set_sampled(false);
-  pass(4s);
-  EXPECT_THAT(states("turbine_silent"), UnorderedElementsAre("cleared", "unacknowledged"));
-  set_heard(3, 1, true);
+// The fault has been acknowledged, and ends once gateway 3 has lost sight of its unit.
+class AnAlarmThatOneGatewayCannotClear : public AlarmsOfFourGateways {
+ protected:
+  void set_sampled(int gateway, bool is_sampled) {
+    machines[gateway].array.for_unit(1, [=](auto& one) { one.receives_samples = is_sampled; });
+  }
+
+  void come_and_go_at(const std::vector<int>& gateways) {
+    for (const int gateway : gateways) set_sampled(gateway, false);
+    pass(4s);
+    const std::string id = alarms(0, "turbine_silent").at(0)["id"];
+    ASSERT_EQ(call(0, "POST", "alarms/" + id + "/acknowledge").status, 200);
+    set_heard(3, 1, false);
+    pass(1s);
+    for (const int gateway : gateways) set_sampled(gateway, true);
+    pass(6s);
+  }
+
+  void expect_a_later_fault_to_be_a_new_alarm() {
+    for (const int gateway : {0, 1, 2, 3}) set_sampled(gateway, false);
+    pass(12s);
+    EXPECT_THAT(states("turbine_silent"), UnorderedElementsAre("cleared", "unacknowledged"));
+    set_heard(3, 1, true);
+    pass(8s);
+    EXPECT_THAT(states("turbine_silent"), UnorderedElementsAre("cleared", "unacknowledged"));
+  }
+};
+
+TEST_F(AnAlarmThatOneGatewayCannotClear, CoversNoLaterFault) {
+  come_and_go_at({0, 1, 2, 3});
+  expect_a_later_fault_to_be_a_new_alarm();
+}
+
+TEST_F(AnAlarmThatOneGatewayCannotClear, CoversNoLaterFaultThoughNoOtherHadRaisedIt) {
+  come_and_go_at({3});
+  expect_a_later_fault_to_be_a_new_alarm();
+}
+
+TEST_F(AnAlarmThatOneGatewayCannotClear, CoversNoLaterFaultThoughTheOthersHaveRestarted) {
+  come_and_go_at({0, 1, 2, 3});
+  for (const int gateway : {0, 1, 2}) {
+    kill(gateway);
+    start(gateway);
+  }
+  expect_a_later_fault_to_be_a_new_alarm();
+}
+
+TEST_F(AlarmsOfFourGateways, OneThatWakesRaisesNoSecondAlarmForAFaultThatBeganInItsPause) {
   pass(8s);
-  EXPECT_THAT(states("turbine_silent"), UnorderedElementsAre("cleared", "unacknowledged"));
+  machines[1].is_paused = true;
+  kill(2);
+  pass(15s);
+  machines[1].is_paused = false;
+  pass(12s);
+  const Json lost = alarms(0, "gateway_lost");
+  const auto is_of_2 = [](const Json& it) {
+    return it.value("id", "").starts_with("gateway_lost-2");
+  };
+  EXPECT_EQ(std::count_if(lost.begin(), lost.end(), is_of_2), 1) << lost;
 }
 
 TEST_F(AlarmsOfFourGateways, AnOldAcknowledgementCoversNoFaultThatRestartedGatewaysFind) {

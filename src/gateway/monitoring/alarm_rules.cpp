@@ -19,6 +19,9 @@ constexpr Duration returned_stop_delay = 2s;
 // older one, which is therefore dated when it is noticed.
 constexpr Duration longest_backdating = 5s;
 
+// After a longer pause between two reviews, a gateway cannot say that all was well meanwhile.
+constexpr Duration longest_review_gap = 1s;
+
 Evaluation abnormal_if(bool is_wrong) {
   return is_wrong ? Evaluation::abnormal : Evaluation::normal;
 }
@@ -39,6 +42,16 @@ bool is_released(const AlarmPoint& point, const Snapshot& snapshot) {
   const std::int64_t since = turbine.sample.cycle - point.stop;
   return turbine.is_measured() && turbine.sample.feedback.latch.since != point.stop &&
          (since > 0 || since < -longest_lag_cycles);
+}
+
+// Whether this gateway has seen all well since the occurrence began, or the table shows that one
+// has.
+bool was_seen_over(const Occurrence& occurrence, Cycle normal_at, const ClockReadings& now) {
+  const auto is_cleared = [&](const AlarmEvent& raise) {
+    return !occurrence.raised_by.contains(raise.gateway);
+  };
+  return (normal_at > occurrence.raised().cycle && normal_at < now.cycle) ||
+         std::ranges::any_of(occurrence.raises, is_cleared);
 }
 
 bool is_drained(const HostSnapshot& host) {
@@ -221,6 +234,7 @@ std::vector<AlarmEvent> AlarmDebouncer::review(const Snapshot& snapshot,
 void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& now) {
   const std::int64_t off_delay_cycles = alarm_off_delay / now.cycle_length;
   const bool can_date = now.cycle - Cycle{} > off_delay_cycles;
+  const bool was_paused = now.local - std::exchange(last_review_, now.local) > longest_review_gap;
   for (const AlarmTraits& traits : alarm_traits) {
     if (traits.kind == AlarmKind::safe_stop) continue;
     std::vector<TimedEvaluation>& evaluations =
@@ -231,6 +245,7 @@ void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& 
       const Evaluation evaluation = rules.evaluate(point);
       if (current.evaluation == Evaluation::unknown) current.watched_from = now.cycle;
       if (std::exchange(current.evaluation, evaluation) != evaluation) current.since = now.local;
+      if (was_paused && evaluation == Evaluation::normal) current.since = now.local;
       if (can_date && has_lasted(point, Evaluation::normal, now.local)) {
         current.normal_at = now.cycle - off_delay_cycles;
       }
@@ -279,8 +294,7 @@ void AlarmDebouncer::raise_points(const ClockReadings& now, const GatewayStates&
       const auto active = table_.active().find(point);
       if (active != table_.active().end() && active->second.raised_by.contains(self)) continue;
       const TimedEvaluation& seen = evaluations[point.subject];
-      if (active != table_.active().end() && seen.normal_at > active->second.raised().cycle &&
-          seen.normal_at < now.cycle) {
+      if (active != table_.active().end() && was_seen_over(active->second, seen.normal_at, now)) {
         raise_anew(active->second, now, self, events);
         continue;
       }
@@ -299,7 +313,7 @@ void AlarmDebouncer::raise_points(const ClockReadings& now, const GatewayStates&
   }
 }
 
-// This gateway has seen all well since the occurrence began, so what it sees now is another fault.
+// All was seen to be well since the occurrence began, so what this gateway sees is another fault.
 // Those who have yet to clear the first may have lost sight of it. Any who see a fault raise again.
 void AlarmDebouncer::raise_anew(const Occurrence& earlier, const ClockReadings& now,
                                 std::uint16_t self, std::vector<AlarmEvent>& events) const {

@@ -103,6 +103,7 @@ class AlarmDebouncer {
       evaluations_;  // by kind, then subject
   std::map<AlarmPoint, StopCause> new_stops_;
   std::map<AlarmPoint, LocalTime> unalarmed_since_;  // stops that are latched, but not active
+  LocalTime last_review_;
   Cycle last_cycle_;
   ClockReadings first_heard_;
   std::optional<LocalTime> quiet_until_;

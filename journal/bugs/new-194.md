@@ -1,0 +1,17 @@
+# NEW-194: An old acknowledgement covers a later fault if a gateway restarts in between
+
+**State:** fixed
+
+**Found by:** a tester of the fix of [NEW-165](new-165.md).
+
+**Showed:** As NEW-165, but the gateway that had seen all well restarted just before the second fault, which raised no new alarm.
+
+**Cause:** What it had seen was only in its memory.
+
+**Fix:** Its clear is in the ledger. A raise begins a new occurrence if any gateway has cleared the open one.
+
+**Test:** `AnAlarmThatOneGatewayCannotClear.CoversNoLaterFaultThoughTheOthersHaveRestarted`, and its script in
+`tests/bugs/cases.tsv`.
+
+**Cost:** none. A gateway that had never raised the first alarm still forgets, so that case counts as if every gateway had been
+down.
