@@ -99,6 +99,18 @@ TEST_F(TheLogbook, KeepsAnEntryAsItWasThoughAGatewayWhoseClockIsBehindGetsItsRep
   EXPECT_EQ(call(1, "GET", "logbook").body, before);
 }
 
+TEST_F(TheLogbook, AndTheWebhookAreNotGivenAsEmptyByAGatewayThatCannotReadItsDisk) {
+  call(0, "POST", "logbook", {{"text", "Divers are down"}});
+  for (const int gateway : {0, 1}) kill(gateway);
+  const std::filesystem::path file = folder(0) / "accounts.db";
+  std::filesystem::rename(file, folder(0) / "away");
+  create_directory(file);
+  start(0, /*waits=*/false);
+  pass(7s);
+  for (const char* path : {"logbook", "webhook"}) EXPECT_EQ(call(0, "GET", path).status, 503);
+  EXPECT_EQ(call(0, "POST", "webhook", {{"url", "http://127.0.0.1:9/"}}).status, 503);
+}
+
 TEST_F(TheLogbook, RefusesBadEntriesAndKeepsNone) {
   for (const Json& body : {Json{{"text", " \n"}}, Json{{"text", 7}}, Json{{"turbine", 0}},
                            Json{{"text", std::string(2'001, 'x')}}, Json{{"text", "a\x1b[2J"}},

@@ -65,7 +65,7 @@ void LogbookRoutes::apply(const LedgerEntry& entry) {
 }
 
 void LogbookRoutes::require_caught_up() const {
-  if (ledger_.status().is_catching_up()) {
+  if (ledger_.status().may_lack_own_entries()) {
     throw HttpError(HttpStatus::service_unavailable,
                     "this gateway is catching up on the logbook; try another, or again shortly",
                     1s);
@@ -109,10 +109,6 @@ void LogbookRoutes::post_entry(const Call& call) {
   // Its stamp must follow those of all saved entries, or a repeat could take its first copy's
   // place.
   require_caught_up();
-  if (!ledger_.status().has_read_file() && !ledger_.status().is_current()) {
-    throw HttpError(HttpStatus::service_unavailable,
-                    "this gateway cannot read the logbook from its disk; try another");
-  }
   if (!writes_by_author_.try_take(call.caller.name, call.now)) {
     throw HttpError(HttpStatus::too_many_requests,
                     "you have written too many entries at once; try again in ten seconds", 10s);

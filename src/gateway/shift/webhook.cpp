@@ -143,7 +143,7 @@ void Webhook::forget_failures(LamportStamp until) {
 // Only one message is undelivered at a time, so all that is raised during an outage makes one more.
 void Webhook::advance() {
   const LocalTime now = loop_.now();
-  if (now < next_review_ || is_catching_up()) return;
+  if (now < next_review_ || ledger_.status().is_catching_up()) return;
   next_review_ = now + review_period;
   monitoring_.set_webhook_failing(is_failing());
   find_unsent();

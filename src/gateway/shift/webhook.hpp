@@ -45,7 +45,7 @@ class Webhook {
   void send_test(const std::string& by, const PostEnded& ended);
 
   [[nodiscard]] const WebhookSettings& settings() const { return settings_; }
-  [[nodiscard]] bool is_catching_up() const { return ledger_.status().is_catching_up(); }
+  [[nodiscard]] bool knows_settings() const { return !ledger_.status().may_lack_own_entries(); }
 
   // How its deliveries are going.
   [[nodiscard]] nlohmann::json status() const;

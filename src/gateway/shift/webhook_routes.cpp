@@ -98,7 +98,7 @@ void WebhookRoutes::change(const Call& call, std::string action, const WebhookSe
 }
 
 void WebhookRoutes::require_caught_up() const {
-  if (!webhook_.is_catching_up()) return;
+  if (webhook_.knows_settings()) return;
   throw HttpError(HttpStatus::service_unavailable,
                   "this gateway is catching up on the webhook; try another, or again shortly", 1s);
 }

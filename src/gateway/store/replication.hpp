@@ -169,6 +169,11 @@ class ReplicationStatus {
   // that has asked and had no answer is neither current nor catching up.
   [[nodiscard]] bool is_catching_up() const;
 
+  // It is catching up, or has given up on a file that it has never read, and may hold nothing.
+  [[nodiscard]] bool may_lack_own_entries() const {
+    return is_catching_up() || (!has_opened_ && !is_current());
+  }
+
   // A connected peer has older entries for us, which come a segment at a time.
   [[nodiscard]] bool is_receiving_backlog() const;
 
