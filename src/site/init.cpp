@@ -132,6 +132,28 @@ std::optional<ArrayConfig> deployed_config(const fs::path& site,
   return std::nullopt;
 }
 
+// A machine's disk holds what was saved under its number, so it must not trade that for another.
+template <typename Machine>
+void require_same_numbers(std::string_view kind, const std::vector<Machine>& deployed,
+                          const std::vector<Machine>& next) {
+  const auto has = [](const std::vector<Machine>& all, std::size_t number,
+                      const std::string& address) {
+    return number < all.size() && all[number].ports.address == address;
+  };
+  for (std::size_t old = 0; old < deployed.size(); ++old) {
+    const std::string& address = deployed[old].ports.address;
+    if (has(next, old, address)) continue;
+    for (std::size_t number = 0; number < next.size(); ++number) {
+      if (!has(next, number, address) || has(deployed, number, address)) continue;
+      throw InputError(
+          fmt::format("{0} was {1} {2}, and would be {1} {3}, away from what it has saved; keep "
+                      "the sections in their "
+                      "order, and put a new machine in the place of the one that it replaces",
+                      address, kind, old, number));
+    }
+  }
+}
+
 bool takes_a_stop(const ArrayConfig& deployed, const ArrayConfig& config) {
   try {
     require_successor(deployed, config);
@@ -199,6 +221,10 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
         "units would lose their saved setpoints and stops; undo that and use `tidal grow` or "
         "`tidal retire`, or, if the site has never run, remove {}",
         file.string(), (machine_folder(site, "*") / site_config_name).string()));
+  }
+  if (deployed) {
+    require_same_numbers("host", deployed->hosts, schedule.config.hosts);
+    require_same_numbers("plant", deployed->plants, schedule.config.plants);
   }
   write_keyrings(site, schedule, site_keys_of(site, schedule.config));
   written.schedule_changed = deployed && takes_a_stop(*deployed, schedule.config);

@@ -111,6 +111,26 @@ TEST_F(Init, AnEditThatPlacesReplicasAnewIsRefusedUnlessTheMachinesHaveNoConfig)
   EXPECT_FALSE(init_site(site_, std::nullopt).schedule_changed);
 }
 
+TEST_F(Init, AMachineMayBeReplacedButNotGivenAnothersNumber) {
+  SiteConfig site = read_config(site_ / "array.toml");
+  site.array = with_stage(site.array, {.new_turbines = 1, .new_plants = {{{"10.1.0.8", 22'000}}}});
+  const auto refusal_of_config = [&](const SiteConfig& config) {
+    write_private_file(site_ / "array.toml", to_toml(config));
+    return refusal_of([&] { init_site(site_, std::nullopt); });
+  };
+  ASSERT_EQ(refusal_of_config(site), "");
+
+  SiteConfig edit = site;
+  edit.array.hosts[2].ports = site.array.hosts[3].ports;
+  edit.array.hosts[3].ports.address = "10.1.0.5";
+  EXPECT_THAT(refusal_of_config(edit), HasSubstr("10.1.0.4 was host 3"));
+  edit = site;
+  std::swap(edit.array.plants[0], edit.array.plants[1]);
+  EXPECT_THAT(refusal_of_config(edit), HasSubstr("10.1.0.9 was plant 0"));
+  site.array.hosts[2].ports.address = "10.1.0.5";
+  EXPECT_EQ(refusal_of_config(site), "");
+}
+
 TEST_F(Init, AConfigFromBeforeAStageIsRefused) {
   const SiteConfig first = read_config(site_ / "array.toml");
   write_private_file(site_ / "array.toml", to_toml({with_stage(first.array, {.new_turbines = 1})}));
