@@ -36,8 +36,10 @@ class PlantStore {
         file_(folder / store_file_name, Store::file_bytes(packed_bytes(turbines)), controls),
         store_(file_, packed_bytes(turbines)) {
     require_readable(folder, store_.foreign_format());
-    Decoder decoder{store_.found().value_or(Bytes{}), store_.found_format()};
-    if (!unpack(decoder, found_)) found_.clear();
+    if (const std::optional<Bytes> saved = store_.found()) {
+      Decoder decoder{*saved, store_.found_format()};
+      if (!unpack(decoder, found_)) require_readable(folder, store_.found_format());
+    }
   }
 
   [[nodiscard]] std::optional<TurbineDiskState> found(TurbineId turbine) const {

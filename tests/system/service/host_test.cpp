@@ -16,7 +16,9 @@
 #include "core/schedule/plan.hpp"
 #include "gateway/monitoring/status.hpp"
 #include "os/law_guard.hpp"
+#include "os/shell/programs.hpp"
 #include "os/sockets.hpp"
+#include "os/store.hpp"
 #include "site/keys.hpp"
 #include "site/machines.hpp"
 #include "site/secrets.hpp"
@@ -237,6 +239,17 @@ TEST_F(Host, MachinesThatAreOneStepBehindInARotationCatchUpByAReload) {
     for (const RunningTidal& machine : others) ASSERT_THAT(reload(machine), HasSubstr("in force"));
   }
   EXPECT_TRUE(becomes_healthy(access_));
+}
+
+TEST_F(Host, APlantDoesNotTakeAnIntactStoreThatItCannotReadForAnEmptyOne) {
+  const std::filesystem::path data = folder_ / "data/plant-0";
+  create_directories(data);
+  os::DiskFile file{data / os::store_file_name, os::Store::file_bytes(3)};
+  os::Store store{file, 3};
+  ASSERT_TRUE(store.write(std::array<std::byte, 3>{}, newest_format) && store.sync());
+  RunningTidal plant{share("--plant", 0)};
+  ASSERT_TRUE(eventually([&] { return plant.output().find("cannot read") != std::string::npos; }));
+  EXPECT_EQ(plant.end_with(0), 2);
 }
 
 TEST_F(Host, ABackupOfBlockedUnitsDoesNotReplaceACompleteOne) {
