@@ -118,6 +118,18 @@ TEST(APlantsDisk, ThatIsFullAtAPowerCutLosesAStopWhichTheLastReplicaHasSaved) {
   }
 }
 
+TEST(APlantsDisk, ThatIsDestroyedLosesAStopWhichAReplicaWithANewDiskHasSaved) {
+  const sim::Run run = play(R"(
+      {at_s = 1, do = "kill", target = "host:0", disk = "empty", for_ms = 1000},
+      {at_s = 1, do = "kill", target = ["host:1", "host:2"], for_ms = 2500},
+      {at_s = 3, do = "kill", target = "host:0", for_ms = 500},
+      {at_s = 3, do = "kill", target = "plant", disk = "empty", for_ms = 500})",
+                            {.duration_s = 10, .setpoints_per_s = 0});
+  const UnitEvidence& unit = run.evidence.units.front();
+  EXPECT_FALSE(is_commanded_after(run, 0.2));
+  EXPECT_EQ(unit.samples.back().latched_stop, unit.latches.front().latch.since);
+}
+
 // The other two have seen no stop, and run the turbine meanwhile.
 TEST(APlantsDisk, ThatIsDestroyedLosesAStopWhichADeadReplicaGivesBackWhenItReturns) {
   const auto events = fmt::format(

@@ -1,5 +1,6 @@
 #include "core/unit/latch_monitor.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace tidal {
@@ -32,7 +33,9 @@ void LatchMonitor::on_sample(ReplicaContext& replica, Format turbine_format) {
   if (replica.persister.uncopied_stop().since <= turbine.last_release.value) {
     replica.persister.persist(LatchedStop{});
   }
-  if (replica.configuration().format < LostStop::new_in || is_new_and_unlatched(replica)) return;
+  // This replica's disk may be empty, or from before the format was raised.
+  const Format format = std::max(replica.configuration().format, turbine.unit_format.value);
+  if (format < LostStop::new_in || is_new_and_unlatched(replica)) return;
   const bool shows_older_stop =
       is_new(turbine) && turbine.latch.since < replica.persister.uncopied_stop().since;
   if (turbine.latch.needs_restart() && !shows_older_stop) {
