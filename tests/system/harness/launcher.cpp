@@ -51,6 +51,15 @@ bool is_alive(pid_t pid) {
   return state != 'X' && state != 'Z';
 }
 
+bool is_running(pid_t pid) {
+  std::error_code gone;
+  for (const auto& task : std::filesystem::directory_iterator{proc(pid) / "task", gone}) {
+    const pid_t thread = std::stoi(task.path().filename());
+    if (is_alive(thread) && status_of(thread).state != 'T') return true;
+  }
+  return false;
+}
+
 bool is_healthy(const gateway::Access& access) {
   const auto seen = gateway::Client{access}.summary();
   return seen && seen->commanded == seen->turbines &&

@@ -24,6 +24,7 @@ namespace tidal {
 bool eventually(const std::function<bool()>& holds);
 
 bool is_alive(pid_t pid);
+bool is_running(pid_t pid);  // any of its threads, as they stop only some time after SIGSTOP
 
 // Whether every turbine is commanded by three reintegrated replicas.
 bool is_healthy(const gateway::Access& access);

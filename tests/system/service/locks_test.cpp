@@ -24,11 +24,34 @@ class ALock : public LocalArray {
     return eventually([&] { return turbine().value(Json::json_pointer{field}, Json{}) == value; });
   }
 
+  // The first status that has this field. One that is old, as after a stall, leaves most out.
+  Json known(const std::string& field) {
+    Json value;
+    EXPECT_TRUE(eventually([&] { return !(value = turbine()[field]).is_null(); })) << field;
+    return value;
+  }
+
+  // A stall of the machine can make any order expire, or a backup leave a turbine out. So this
+  // repeats the command as a person would, and gives all that it has printed.
+  std::string insist(Arguments command) {
+    command.insert(command.end(), {"--dir", run_});
+    std::string said;
+    const auto succeeds = [&] {
+      RunningTidal attempt{command};
+      const int status = attempt.end_with(0);
+      said += attempt.output();
+      return status == 0;
+    };
+    EXPECT_TRUE(eventually(succeeds)) << said;
+    return said;
+  }
+
   // Freezes the processes whose titles begin so, lets `damage` at their disks, and kills all but
   // `left_frozen`. The supervisor starts them again.
   void crash(
       const std::vector<std::string>& titles, const std::function<void()>& damage = [] {},
       const std::string& left_frozen = "nothing") {
+    std::vector<pid_t> frozen;
     std::vector<pid_t> victims;
     for (const auto& each : array_->children()) {
       const std::string& child = each.first;
@@ -36,9 +59,10 @@ class ALock : public LocalArray {
       if (std::ranges::none_of(titles, [&](auto& title) { return child.starts_with(title); })) {
         continue;
       }
-      ::kill(pid, SIGSTOP);
+      ::kill(frozen.emplace_back(pid), SIGSTOP);
       if (!child.starts_with(left_frozen)) victims.push_back(pid);
     }
+    EXPECT_TRUE(eventually([&] { return std::ranges::none_of(frozen, is_running); }));
     damage();
     for (const pid_t pid : victims) ::kill(pid, SIGKILL);
     EXPECT_TRUE(eventually([&] { return std::ranges::none_of(victims, is_alive); }));
@@ -57,11 +81,12 @@ class ALock : public LocalArray {
   }
 
   void force_cold_start_from_old_disks(const char* blocked_by) {
-    ASSERT_TRUE(shows("/hold/reason", blocked_by) && shows("/hold/revision", 1)) << turbine();
-    const Json hold = turbine().at("hold");
+    ASSERT_TRUE(shows("/hold/reason", blocked_by) && shows("/hold/revision", old_revision_))
+        << turbine();
+    const Json hold = known("hold");
     ASSERT_EQ(hold["run"], true);
-    tidal({"force-cold-start", "--turbine", "1", "--generation", hold["formation"].dump(),
-           "--revision", "1"});
+    insist({"force-cold-start", "--turbine", "1", "--generation", hold["formation"].dump(),
+            "--revision", old_revision_.dump()});
   }
 
   void expect_it_holds(const char* after, const std::string& as = "site token (divers)") {
@@ -74,19 +99,22 @@ class ALock : public LocalArray {
         return tidal(start, 1).ends_with(": refused: locked by " + as + '\n') || HasFailure();
       }));
     }
-    EXPECT_EQ(turbine()["run"], false);
+    EXPECT_EQ(known("run"), false);
   }
+
+  Json old_revision_;  // on the old disks
 };
 
 TEST_F(ALock, HoldsThroughAFailoverAPowerCutLostGatewaysOlderDisksAndARestore) {
   start(folder_ / "run");
-  tidal({"set", "--turbine", "1", "--power-kw", "77"});
-  tidal({"backup", folder_ / "before"});
+  insist({"set", "--turbine", "1", "--power-kw", "77"});
+  insist({"backup", folder_ / "before"});
+  old_revision_ = known("revision");
   fs::copy(run_ / "data", folder_ / "old", fs::copy_options::recursive);
-  EXPECT_THAT(tidal({"lock", "--turbine", "1", "--reason", "divers"}),
+  EXPECT_THAT(insist({"lock", "--turbine", "1", "--reason", "divers"}),
               HasSubstr("does not replace physical isolation"));
 
-  const Json replicas = turbine().at("replicas");
+  const Json replicas = known("replicas");
   const auto leader = std::ranges::find(replicas, "leading", [](auto& it) { return it["role"]; });
   crash({fmt::format("turbine 1 seat {}", leader - replicas.begin())});
   expect_it_holds("a failover");
@@ -109,7 +137,7 @@ TEST_F(ALock, HoldsThroughAFailoverAPowerCutLostGatewaysOlderDisksAndARestore) {
   crash({"turbine 1 seat 2"});
   expect_it_holds("older disks everywhere but at the gateways");
 
-  tidal({"set", "--turbine", "1", "--power-kw", "6"});
+  insist({"set", "--turbine", "1", "--power-kw", "6"});
   crash({"turbine 1", "plant"}, [&] {
     put_back_old_disks("turbine-1");
     put_back_old_disks("plant");
@@ -117,11 +145,11 @@ TEST_F(ALock, HoldsThroughAFailoverAPowerCutLostGatewaysOlderDisksAndARestore) {
   ASSERT_TRUE(shows("/power_limit_w", 77'000));
   expect_it_holds("the same, in a cold start that nobody has to force");
 
-  tidal({"set", "--turbine", "1", "--power-kw", "5"});
-  EXPECT_THAT(tidal({"restore", folder_ / "before", "--setpoints"}),
+  insist({"set", "--turbine", "1", "--power-kw", "5"});
+  EXPECT_THAT(insist({"restore", folder_ / "before", "--setpoints"}),
               HasSubstr("not started: locked by site token (divers)"));
   EXPECT_TRUE(shows("/power_limit_w", 77'000));
-  tidal({"backup", folder_ / "locked"});
+  insist({"backup", folder_ / "locked"});
 
   crash({"turbine 1", "gateway"}, [&] {
     put_back_old_disks("turbine-1");
@@ -131,14 +159,15 @@ TEST_F(ALock, HoldsThroughAFailoverAPowerCutLostGatewaysOlderDisksAndARestore) {
   ASSERT_NO_FATAL_FAILURE(force_cold_start_from_old_disks("setpoints_lost"));
   expect_it_holds("older disks everywhere but at the turbine", "site token");
 
-  tidal({"unlock", "--turbine", "1"});
-  EXPECT_EQ(turbine()["run"], false);
-  EXPECT_THAT(tidal({"restore", folder_ / "locked", "--setpoints"}), HasSubstr("Restored 1 lock."));
+  insist({"unlock", "--turbine", "1"});
+  EXPECT_EQ(known("run"), false);
+  EXPECT_THAT(insist({"restore", folder_ / "locked", "--setpoints"}),
+              HasSubstr("Restored 1 lock."));
   expect_it_holds("a restore");
 
-  tidal({"unlock", "--turbine", "1"});
-  tidal({"restart", "--turbine", "1"});
-  tidal({"set", "--turbine", "1", "--run"});
+  insist({"unlock", "--turbine", "1"});
+  insist({"restart", "--turbine", "1"});
+  insist({"set", "--turbine", "1", "--run"});
   EXPECT_TRUE(shows("/condition", "commanded") && shows("/run", true));
 }
 
