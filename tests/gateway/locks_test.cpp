@@ -1002,6 +1002,25 @@ TEST_F(MaintenanceLocks, StayRemovedThoughTheGatewaysWereApartAndOneNeverSawIt) 
   EXPECT_FALSE(holds("olga"));
 }
 
+TEST_F(MaintenanceLocks, AreNotListedForAMomentIfTheLineageShowsThatTheyWereRemoved) {
+  lock(olga, "divers");
+  pass(200ms);
+  VersionedSetpoints unlocked = unit().newest;
+  unlocked.version = {{2000}, unlocked.version.revision + 1};
+  unlocked.generation_id = {GenerationId{2}};
+  unlocked.locks.value.held.clear();
+  report(1, [&](Report& it) {
+    it.newest = unlocked;
+    it.sample.feedback.locks = unlocked.locks;
+  });
+
+  // The gateway takes the reports, but has no turn in which to end the entry.
+  machines[0].array.run(200ms);
+  const auto answer = ask(0, {"GET", "/api/v1/locks", {{"Authorization", "Bearer " + erin}}});
+  ASSERT_EQ(answer->status, 200);
+  EXPECT_THAT(answer->body["locks"], IsEmpty());
+}
+
 TEST_F(MaintenanceLocks, StayRemovedLikewiseInFormat10WhichHasNoLineage) {
   report(1, [](Report& it) {
     it.configuration.format = 10;

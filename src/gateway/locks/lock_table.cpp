@@ -339,6 +339,23 @@ bool LockTable::was_unlocked_since(TurbineId turbine, const OpenEntry& entry,
          last_unlocks_.contains({turbine, entry.id, current});
 }
 
+bool LockTable::was_held(LockEntryRef ref, const OpenEntry& entry,
+                         const VersionedSetpoints& newest) const {
+  const bool was_held_here = entry.generation == generation_of(newest) &&
+                             entry.held_at != Revision{} &&
+                             newest.version.revision >= entry.held_at;
+  const LockLineage& lineage = newest.lock_lineage.value;
+  const auto has_had = [&](auto lock) { return lock && descends_from(lineage, *lock); };
+  return was_held_here || has_had(entry.taken_by) || has_had(later_hold_of(ref));
+}
+
+bool LockTable::was_removed(LockEntryRef ref, const OpenEntry& entry,
+                            const VersionedSetpoints& newest) const {
+  const bool must_come_back = newest.locks.value.held.full() && !entry.details.may_be_old;
+  return (was_held(ref, entry, newest) && !must_come_back) ||
+         was_unlocked_since(ref.turbine, entry, generation_of(newest));
+}
+
 void LockTable::reconcile(const ArrayView& array) {
   const LocalTime now = loop_.now();
   std::vector<LockEntryRef> removed;
@@ -355,16 +372,9 @@ void LockTable::reconcile(const ArrayView& array) {
       entry.note_held(view.newest, now);
       continue;
     }
-    const Generation generation = generation_of(view.newest);
-    const bool was_held_here = entry.generation == generation && entry.held_at != Revision{} &&
-                               view.newest.version.revision >= entry.held_at;
-    const LockLineage& lineage = view.newest.lock_lineage.value;
-    const auto has_had = [&](auto lock) { return lock && descends_from(lineage, *lock); };
-    const bool was_held = was_held_here || has_had(entry.taken_by) || has_had(later_hold_of(ref));
-    const bool must_come_back = at_unit.held.full() && !entry.details.may_be_old;
-    if ((was_held && !must_come_back) || was_unlocked_since(ref.turbine, entry, generation)) {
+    if (was_removed(ref, entry, view.newest)) {
       removed.push_back(ref);
-    } else if (was_held) {
+    } else if (was_held(ref, entry, view.newest)) {
       // A restored lock may have displaced it. Once there is room, only the ledger can show that.
       entry.note_displaced();
       displaced.push_back(ref);
@@ -437,9 +447,10 @@ std::set<LockId> LockTable::lost_locks(TurbineId turbine, const TurbineView& vie
     const bool went_back =
         view.newest.version.revision < entry.held_at && entry.settled_by <= loop_.now();
     const bool is_other = entry.generation != generation_of(view.newest) || went_back;
-    if (is_other && entry.settled_by <= by && !view.newest.locks.value.holds(entry.id)) {
-      ids.insert(entry.id);
-    }
+    if (!is_other || entry.settled_by > by || view.newest.locks.value.holds(entry.id)) continue;
+    // `reconcile` ends such an entry, but only in its next turn.
+    if (view.reintegrated_replicas > 0 && was_removed(ref, entry, view.newest)) continue;
+    ids.insert(entry.id);
   }
   return ids;
 }

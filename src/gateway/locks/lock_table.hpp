@@ -176,6 +176,11 @@ class LockTable {
   [[nodiscard]] bool was_unlocked(TurbineId turbine, const OpenEntry& entry) const;
   [[nodiscard]] bool was_unlocked_since(TurbineId turbine, const OpenEntry& entry,
                                         Generation current) const;
+  // These two are for an entry whose holder a deciding unit lacks.
+  [[nodiscard]] bool was_held(LockEntryRef ref, const OpenEntry& entry,
+                              const VersionedSetpoints& newest) const;
+  [[nodiscard]] bool was_removed(LockEntryRef ref, const OpenEntry& entry,
+                                 const VersionedSetpoints& newest) const;
   // From the newest open entry that has a reason. Without one there is only the holder's name.
   [[nodiscard]] LockDetails details_of(TurbineId turbine, LockId id) const;
   [[nodiscard]] auto entries_at(TurbineId turbine) const;
