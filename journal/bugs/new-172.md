@@ -10,11 +10,13 @@ drain` said that another turbine's unit did not answer.
 **Cause:** A retirement demanded a saved lock and a measured speed, and a unit without samples decides nothing. A drain that looks
 impossible asks no unit, and counted all as not answering.
 
-**Fix:** A turbine of which a majority of its replicas have had no sample for two seconds gets no command, and its own stop has
-latched. It is retired without a lock, and the command says that its rest was not seen. A drain blames only the units that do not
+**Fix:** A turbine of which a majority of its replicas have had no sample for two seconds gets no command.
+It is retired without a lock, and the command says that its rest was not seen. A drain blames only the units that do not
 decide.
 
 **Test:** `Growth.ATurbineThatSendsNoSamplesIsRetiredButNotOneWhoseUnitIsUnheard`, `ADrain.BlamesOnlyTheUnitThatDoesNotAnswer`, and
 `tests/bugs/site/repro/silent_turbine_cannot_be_retired.py`.
 
 **Cost:** none
+
+**Attacked:** A turbine whose plant was down had latched nothing, and came back unseen ([NEW-199](new-199.md)).

@@ -93,6 +93,11 @@ class SiteFolder {
 
   [[nodiscard]] const fs::path& config_file() const { return config_file_; }
 
+  // It says that the stage in progress has found this turbine silent, and has not locked it.
+  [[nodiscard]] fs::path note_of_silence(TurbineId turbine) const {
+    return folder_ / "stage.lock" / fmt::format("silent-{}", turbine);
+  }
+
   // Gives every machine the config and its keys, and has it reload. Throws std::runtime_error after
   // the first group in which a machine failed, unless that machine is retired. Returns the hosts of
   // such machines.
@@ -103,7 +108,10 @@ class SiteFolder {
     }
     init_site(folder_, std::nullopt);
     std::vector<HostId> left_behind;
-    for (const std::vector<std::string>& group : reload_order(config)) {
+    const bool retires_unlocked =
+        std::ranges::any_of(last_stage(config).retired_turbines,
+                            [&](TurbineId id) { return exists(note_of_silence(id)); });
+    for (const std::vector<std::string>& group : reload_order(config, retires_unlocked)) {
       std::vector<std::future<bool>> reloads;
       for (const std::string& address : group) {
         if (reloads.size() >= reloads_at_once) reloads[reloads.size() - reloads_at_once].wait();
@@ -191,7 +199,9 @@ class StageRollout {
     }
     if (next.schedule.config.turbines > present.schedule.config.turbines) require_one_format();
     require_idle_spares(next.schedule.config);
-    stop(last_stage(next.schedule.config).retired_turbines);
+    const std::vector<TurbineId> retiring = last_stage(next.schedule.config).retired_turbines;
+    for (const TurbineId turbine : retiring) remove(folder_.note_of_silence(turbine));
+    stop(retiring);
     write_private_file(folder_.config_file(), next.text);
   }
 
@@ -288,27 +298,31 @@ class StageRollout {
     }
   }
 
-  // Without samples a unit decides nothing, so no lock can be saved. But its turbine then gets no
-  // command, and stops by itself. That stop is latched once no ride-through can release it.
-  static void leave_out_silent(Client& client, const Json& rows, std::vector<TurbineId>& turbines) {
+  // Without samples a unit decides nothing, so no lock can be saved, and its turbine gets no
+  // command. An earlier run may already have ended the unit of one that it found so.
+  void leave_out_silent(Client& client, const Json& rows, std::vector<TurbineId>& turbines) const {
     std::vector<TurbineId> silent = turbines;
     std::erase_if(silent,
                   [&](TurbineId id) { return rows.at(id).value("condition", "") != "silent"; });
     const TrueTime end = os::true_now() + 2 * limits::longest_ride_through;
-    for (;; os::sleep_until(os::true_now() + poll_period)) {
+    while (!silent.empty() && os::true_now() < end) {
+      os::sleep_until(os::true_now() + poll_period);
       std::erase_if(silent, [&](TurbineId id) {
         return !is_silent_to_a_majority(
             Json::parse(gateway::body_of(client.get(gateway::turbine_path(id)))));
       });
-      if (silent.empty()) return;
-      if (os::true_now() >= end) break;
     }
-    print_step(
-        "silent",
-        fmt::format(
-            "turbine {} gets no command, so it stops by itself; nothing shows that it is at rest",
-            fmt::join(silent, ", ")));
-    std::erase_if(turbines, [&](TurbineId id) { return std::ranges::count(silent, id) > 0; });
+    for (const TurbineId id : silent) write_private_file(folder_.note_of_silence(id), "");
+    std::erase_if(turbines, [&](TurbineId id) {
+      if (!exists(folder_.note_of_silence(id)) || rows.at(id).at("whole_replicas") != 0)
+        return false;
+      print_step(
+          "silent",
+          fmt::format(
+              "turbine {} gets no command, so it stops by itself; nothing shows that it is at rest",
+              id));
+      return true;
+    });
   }
 
   // The lock keeps every order to run away from a turbine until it has lost its controllers.
@@ -491,8 +505,10 @@ void require_one_format_from(std::string_view status, TurbineId first_new) {
 // A new unit takes the array's time from other units' replicas, so all of those must have their
 // links before its turbine starts. A new host probes the old ones as it starts, so it follows them.
 // Gateways come before plants, because a new turbine waits until every gateway's plan has it.
-// When turbines are retired, hosts come last.
-std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config) {
+// When turbines are retired, hosts come last. But one that has no lock may run for as long as it
+// has controllers, so then the gateways come last, and their orders can still reach it.
+std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config,
+                                                   bool retires_unlocked) {
   enum ReloadGroup : std::uint8_t { old_hosts, new_hosts, gateways, plants, count };
   const ArrayConfig before = before_last_stage(config);
   std::vector<std::vector<std::string>> groups(count);
@@ -502,8 +518,11 @@ std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config) {
     ReloadGroup group = Share::at(before, address).hosts.empty() ? new_hosts : old_hosts;
     if (share.hosts.empty()) group = gateways;
     if (!share.plants.empty()) group = plants;
+    if (retires_unlocked && !share.gateways.empty()) group = gateways;
     groups[group].push_back(address);
   }
+  if (retires_unlocked)
+    return {groups[plants], groups[new_hosts], groups[old_hosts], groups[gateways]};
   if (config.retired_turbines != before.retired_turbines) {
     return {groups[gateways], groups[plants], groups[new_hosts], groups[old_hosts]};
   }

@@ -36,7 +36,8 @@ struct StageRequest {
 std::optional<Stage> stage_for(const StageRequest& request, const ArrayConfig& config);
 
 // The machines that the config's last stage concerns, in groups that reload one after another.
-std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config);
+std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config,
+                                                   bool retires_unlocked = false);
 
 // Throws std::runtime_error if the status shows a new turbine in an older format than another.
 void require_one_format_from(std::string_view status, TurbineId first_new);

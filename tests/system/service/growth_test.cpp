@@ -257,6 +257,25 @@ TEST_F(SiteGrowth, ATurbineStaysLockedBetweenTwoRunsOfItsRetirement) {
   tidal({"retire", "--turbine", "1", "--reload", reload_});
 }
 
+// Nothing has stopped it, and it would run again as soon as its plant did.
+TEST_F(SiteGrowth, ASilentTurbineStaysInTheGatewaysPlanUntilItHasLostItsControllers) {
+  const auto state = [&] { return get("/api/v1/turbines/1").at("state"); };
+  const auto failing_at = [&](const std::string& address) {
+    return Arguments{"retire", "--turbine", "1", "--reload",
+                     "test $TIDAL_ADDRESS != " + address + " || exit 1; " + reload_};
+  };
+  const std::string plant = lease_.config().plants[0].ports.address;
+  for (const auto& [title, pid] : machines_.at(plant).children()) ::kill(pid, SIGSTOP);
+  ASSERT_TRUE(eventually([&] { return state() == "no_samples"; }));
+  for (const std::string& address : {plant, lease_.config().gateways[0].ports.address}) {
+    EXPECT_THAT(tidal(failing_at(address), 1), HasSubstr(address + " did not take"));
+    ASSERT_NE(state(), "retired");
+  }
+  ASSERT_TRUE(eventually([&] { return state() == "unheard"; }));
+  tidal(failing_at("none"));
+  EXPECT_EQ(state(), "retired");
+}
+
 TEST_F(SiteGrowth, ADeadHostIsRetiredAndItsUnitsHaveThreeReplicasAgain) {
   give_each_turbine_a_limit_of_its_own(0, 4);
   machines_.erase(address_of(1));
