@@ -15,6 +15,8 @@
 #include "core/schedule/plan.hpp"
 #include "os/clocks.hpp"
 #include "os/realtime.hpp"
+#include "os/sockets.hpp"
+#include "site/idle_hosts.hpp"
 #include "site/keys.hpp"
 #include "site/peer_probe.hpp"
 #include "site/secrets.hpp"
@@ -119,6 +121,14 @@ Share share_opened_by(const std::filesystem::path& file, const Schedule& schedul
           return keyring.find(node, partners_of(node, schedule).front()) != nullptr;
         })) {
       return share;
+    }
+  }
+  // A host with no replica has no link, so only its address can tell which it is.
+  for (const HostId host : idle_hosts_of(schedule).hosts) {
+    const std::string& address = schedule.config.hosts[host].ports.address;
+    const os::Descriptor socket{::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+    if (os::try_to_bind(socket, {parse_ip(address).value_or(0), 0})) {
+      return Share::at(schedule.config, address);
     }
   }
   throw InputError(file.string() +

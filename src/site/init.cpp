@@ -154,6 +154,15 @@ void require_same_numbers(std::string_view kind, const std::vector<Machine>& dep
   }
 }
 
+std::vector<std::string> former_gateways(const ArrayConfig& deployed, const ArrayConfig& config) {
+  std::vector<std::string> former;
+  for (const GatewayConfig& gateway : deployed.gateways) {
+    const std::string& address = gateway.ports.address;
+    if (Share::at(config, address).gateways.empty()) former.push_back(address);
+  }
+  return former;
+}
+
 bool takes_a_stop(const ArrayConfig& deployed, const ArrayConfig& config) {
   try {
     require_successor(deployed, config);
@@ -228,6 +237,7 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
   }
   write_keyrings(site, schedule, site_keys_of(site, schedule.config));
   written.schedule_changed = deployed && takes_a_stop(*deployed, schedule.config);
+  if (deployed) written.former_gateways = former_gateways(*deployed, schedule.config);
   for (const std::string& address : written.machines) {
     write_private_file(machine_folder(site, address) / site_config_name, text);
   }

@@ -37,6 +37,8 @@ std::string commented_config(const NewSite& new_site);
 struct WrittenSite {
   std::vector<std::string> machines;  // their addresses
   bool schedule_changed = false;      // from the one in the machines' folders before
+  // Addresses that have ceased to run a gateway. The new inventory does not reach those services.
+  std::vector<std::string> former_gateways;
 };
 
 // With `new_site`, creates a site. Without, updates an existing site's folders from its config. No

@@ -7,6 +7,8 @@
 #include "core/schedule/stage.hpp"
 #include "os/scratch_folder.hpp"
 #include "schedule/refusal.hpp"
+#include "site/doctor.hpp"
+#include "site/idle_hosts.hpp"
 #include "site/init.hpp"
 #include "site/keys.hpp"
 #include "site/secrets.hpp"
@@ -129,6 +131,27 @@ TEST_F(Init, AMachineMayBeReplacedButNotGivenAnothersNumber) {
   EXPECT_THAT(refusal_of_config(edit), HasSubstr("10.1.0.9 was plant 0"));
   site.array.hosts[2].ports.address = "10.1.0.5";
   EXPECT_EQ(refusal_of_config(site), "");
+}
+
+TEST_F(Init, NamesAGatewayThatAnEditLeavesOutOfTheInventory) {
+  SiteConfig config = read_config(site_ / "array.toml");
+  EXPECT_TRUE(init_site(site_, std::nullopt).former_gateways.empty());
+  config.array.gateways.pop_back();
+  write_private_file(site_ / "array.toml", to_toml(config));
+  EXPECT_THAT(init_site(site_, std::nullopt).former_gateways, UnorderedElementsAre("10.1.0.1"));
+}
+
+TEST(TheDoctor, ExaminesAHostThatHasNoReplica) {
+  const ScratchFolder scratch;
+  init_site(scratch / "site", NewSite{.turbines = 1,
+                                      .hosts = {"127.3.0.1", "127.3.0.2", "127.3.0.3", "127.3.0.4"},
+                                      .plants = {"127.3.0.9"},
+                                      .data = "data"});
+  const Schedule schedule = plan(read_config(scratch / "site/array.toml").array);
+  const HostId idle = idle_hosts_of(schedule).hosts.at(0);
+  const fs::path folder =
+      machine_folder(scratch / "site", schedule.config.hosts[idle].ports.address);
+  EXPECT_NO_THROW(examine(folder / "array.toml", 20ms, {}));
 }
 
 TEST_F(Init, AConfigFromBeforeAStageIsRefused) {

@@ -85,7 +85,8 @@ void add_new_site_flags(CLI::App& command, NewSite& new_site) {
 void print_site(const WrittenSite& written, const InitFlags& flags) {
   if (flags.json) {
     const nlohmann::json json{{"machines", written.machines},
-                              {"schedule_changed", written.schedule_changed}};
+                              {"schedule_changed", written.schedule_changed},
+                              {"former_gateways", written.former_gateways}};
     return fmt::print("{}\n", json.dump(2));
   }
   fmt::print(
@@ -95,6 +96,13 @@ void print_site(const WrittenSite& written, const InitFlags& flags) {
   if (written.schedule_changed) {
     fmt::print(
         "The schedule has CHANGED. If the array is running, stop all of it before you deploy.\n");
+  }
+  for (const std::string& address : written.former_gateways) {
+    fmt::print(
+        "{0} is no longer a gateway, and would miss every revocation. If it is alive, end it:\n"
+        "    ssh {0} 'sudo systemctl stop \"tidal-gateway@*\"; "
+        "sudo rm /etc/systemd/system/*.wants/tidal-gateway@*'\n",
+        address);
   }
 }
 
