@@ -317,6 +317,33 @@ TEST_F(EnergyOnDisk, AGapThatAnotherGatewayFillsInPartKeepsTheMetersTotal) {
   }
 }
 
+TEST_F(EnergyOnDisk, AGapBeforeAMeterHasCountedAnythingIsGivenNoEnergy) {
+  const auto observe_new_meter = [](EnergyLog& log, Duration from, Duration to) {
+    for (Duration time = from; time <= to; time += 30s) {
+      const std::int64_t running_s = std::max((time - 3h - 6min) / 1s, 0L);
+      const EnergyReading reading = reading_at(time, 400'000 * running_s, running_s > 0 ? 4e5 : 0);
+      log.record({{0, {reading}}}, reading.at);
+    }
+  };
+  observe_new_meter(own, 3h, 3h + 1min);
+  observe_new_meter(own, 3h + 5min, 3h + 21min);
+  observe_new_meter(other, 3h, 3h + 21min);
+  exchange(3h + 20min);
+  for (EnergyLog* log : {&own, &other}) EXPECT_NEAR(kwh(*log), 100, 0.001);
+}
+
+// The meter goes back at 4:14, to where it was when the first gateway's disk was copied.
+TEST_F(EnergyOnDisk, APeriodGetsItsPartOfAnothersGapThatEndsInTheNext) {
+  observe(own, 4h, 4h + 2min);
+  observe(other, 4h, 4h + 5min);
+  observe(other, 4h + 12min, 4h + 13min);
+  for (EnergyLog* log : {&own, &other}) observe(*log, 4h + 14min, 4h + 15min, {}, 400'000 * 720);
+  exchange(4h + 10min);
+  for (EnergyLog* log : {&own, &other}) {
+    EXPECT_NEAR(report(*log, midnight + 5h)["steps"][24]["energy_kwh"], 400 / 6.0, 0.01);
+  }
+}
+
 TEST_F(EnergyOnDisk, WhatWasCopiedWhileCutOffIsNotCountedAgainFromTheMeter) {
   observe(own, 0h, 1h);
   observe(other, 0h, 6h);

@@ -450,6 +450,11 @@ std::optional<EnergyPeriod> EnergyLog::first_period(PeriodLength length, UtcTime
         select_spans(open(), table, "start_ms BETWEEN ? AND ?", from_ms, milliseconds_of(start)),
         std::back_inserter(period.spans));
   }
+  // A gap is filed under the period in which it ends, which may not be asked for yet.
+  std::ranges::copy(
+      select_spans(open(), SpanTable::gaps, "start_ms > ? AND start_ms <= ? AND from_ms < ?",
+                   milliseconds_of(start), milliseconds_of(to), milliseconds_of(start + length)),
+      std::back_inserter(period.spans));
   return period;
 }
 

@@ -19,6 +19,7 @@ bool is_same(const EnergyReading& one, const EnergyReading& other) {
 std::int64_t energy_within(const EnergySpan& span, const EnergyReading& from,
                            const EnergyReading& to, const AccountingRules& rules) {
   if (is_same(span.from, from) && is_same(span.to, to)) return span.energy_j;
+  if (to.meter_j == 0 && span.to.meter_j > 0) return 0;  // its meter had yet to count anything
   const EnergySpan by_meter = gap_between(span.turbine, from, to, rules);
   if (by_meter.is_metered) return by_meter.energy_j;
   const double share = (to.at - from.at) / (1.0 * (span.to.at - span.from.at + 1ms));
