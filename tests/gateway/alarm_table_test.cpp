@@ -79,6 +79,15 @@ TEST(AlarmTable, AShelfHoldsRecurrencesAndRunsOutByCyclesWhateverTheWallClockSay
             table.version({.cycle = {10'005'000}, .cycle_length = 10ms}));
 }
 
+TEST(AlarmTable, AShelvingIsNotStretchedBySlowerCycles) {
+  AlarmEvent shelving = event(shelve, 50'000);
+  shelving.until = {410'000};
+  shelving.cycle_length = 10ms;
+  const AlarmTable table = table_of({event(raise, 49'000), shelving});
+  EXPECT_NE(table.shelf_of(table.alarms().back(), {{}, {}, {60'000}, 10ms}), nullptr);
+  EXPECT_EQ(table.shelf_of(table.alarms().back(), {{}, {}, {60'000}, 20ms}), nullptr);
+}
+
 TEST(AlarmTable, AShelvingEndsForGoodOnceCyclesAreBeforeItsStartAndANewerOneOutlivesThat) {
   AlarmEvent shelving = event(shelve, 50'000);
   shelving.from = {50'000};

@@ -18,8 +18,9 @@ constexpr std::size_t least_flood = 3;
 AlarmPoint without_stop(const AlarmPoint& point) { return {point.kind, point.subject}; }
 
 // Once cycles have gone back, nobody knows how much of a shelving is left, so it ends. One from an
-// older build has no `from`, and shows that only by having too much left.
+// older build has no `from`, and shows that only by having too much left. Slower cycles end it too.
 bool is_in_force(const AlarmEvent& shelving, const ClockReadings& now) {
+  if (shelving.cycle_length > 0s && shelving.cycle_length < now.cycle_length) return false;
   const std::int64_t left = shelving.until - now.cycle;
   return left > 0 && left <= (longest_shelving + 1s) / now.cycle_length &&
          shelving.from - now.cycle <= longest_lag_cycles;
@@ -102,7 +103,8 @@ nlohmann::json to_json(const AlarmEvent& event) {
           event.until.value,
           event.by,
           event.note,
-          event.from.value};
+          event.from.value,
+          event.cycle_length / 1ns};
 }
 
 std::optional<AlarmEvent> alarm_event_from(const nlohmann::json& json) try {
@@ -117,7 +119,8 @@ std::optional<AlarmEvent> alarm_event_from(const nlohmann::json& json) try {
                     .until = {json.at(7)},
                     .by = json.at(8),
                     .note = json.at(9),
-                    .from = json.size() > 10 ? Cycle{json.at(10)} : Cycle{}};
+                    .from = json.size() > 10 ? Cycle{json.at(10)} : Cycle{},
+                    .cycle_length = 1ns * (json.size() > 11 ? json.at(11).get<std::int64_t>() : 0)};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }

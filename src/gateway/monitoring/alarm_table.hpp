@@ -44,6 +44,7 @@ struct AlarmEvent {
   std::string by;    // an operator
   std::string note;  // the cause of a stop, or the reason for a shelving
   Cycle from;        // when a shelving was made; `cycle` may be later, as it only orders events
+  Duration cycle_length{};  // when a shelving was made; zero from an older build
 
   friend auto operator<=>(const AlarmEvent&, const AlarmEvent&) = default;
 };

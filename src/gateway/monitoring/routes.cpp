@@ -188,7 +188,8 @@ void MonitoringRoutes::post_shelve(const Call& call) {
          .until = *seconds == 0 ? Cycle{} : now.cycle + 1s * *seconds / now.cycle_length,
          .by = call.caller.name,
          .note = reason,
-         .from = now.cycle});
+         .from = now.cycle,
+         .cycle_length = now.cycle_length});
   }
   change_alarm(call, alarm,
                {.action = "alarm.shelve", .after = {{"for_s", *seconds}, {"reason", reason}}},
