@@ -15,6 +15,10 @@ alive. That was 1 of 4,000 runs with both faults aimed at the move.
 to it this looks like a dead leader. Nor may the leader propose the exchange in a later epoch: the third replica might have gone on
 with the new host, and the older value would outrank theirs. It needs a new rule of agreement, and so the models first.
 
+One such rule was thought through, but neither modelled nor built. The leaving replica accepts the exchange in spite of its promise, if it
+has accepted nothing later. The third replica may then hold an undecided value of a later epoch. So a decided exchange would have to outrank
+every value of the configuration before it, whatever the epochs, and a promise would have to say that it is decided.
+
 **Test:** `tests/bugs/core/repro/death_in_a_takeover_during_a_move.py`, as an expected failure.
 
 **Cost:** none
