@@ -688,6 +688,15 @@ class ALostClaim : public testing::Test, protected ScriptedArray {
   KeyTable keys{0, 2, gateway.view()};
 };
 
+TEST_F(ALostClaim, IsNotForgottenBetweenAPowerCutAndTheColdStart) {
+  for_unit(0, [](Replica& one) {
+    one.offset_cycles = key_lifetime / 10ms;
+    one.decides = false;
+  });
+  hear_turbine(true);
+  EXPECT_EQ(claim(1, {{0}, less_power}), nullptr);
+}
+
 TEST_F(ALostClaim, IsNotForgottenWhileItsUnitIsSilent) {
   hear_turbine(true);
   hear_turbine(false);

@@ -59,7 +59,7 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
   const std::vector<Cycle> cycles = array_.cycles(now);
   if (!shared_ || cycles.front() == Cycle{} || bytes_ > most_bytes) return nullptr;
   const auto is_in_doubt = [&](TurbineId turbine) {
-    return has_lost_claim(turbine, cycles[turbine]);
+    return has_lost_claim(turbine, cycles[turbine], now);
   };
   if (std::ranges::any_of(submission.turbines, is_in_doubt)) return nullptr;
   if (std::ranges::all_of(submission.turbines, [&](TurbineId one) { return is_unheard(one); }))
@@ -180,15 +180,17 @@ bool KeyTable::is_unheard(TurbineId turbine) const {
 
 // The claim for another gateway's use may still be on its way. Until then the unit is on guard.
 // An old report will do, since every claim that this gateway has made after it is known here.
-bool KeyTable::has_lost_claim(TurbineId turbine, Cycle now) const {
+bool KeyTable::has_lost_claim(TurbineId turbine, Cycle cycle, LocalTime now) const {
   const auto is_within = [&](Cycle then, Duration span) {
-    return now - then < span / array_.cycle_length();
+    return cycle - then < span / array_.cycle_length();
   };
+  // After a power cut the cycles leap first, and only then does the unit cold-start.
+  const bool may_cold_start = array_.turbine(turbine, now).reintegrated_replicas == 0;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<ReceivedReport>& received = array_.replica(turbine, index);
     if (!received) continue;
     const IsolatedUse& use = received->report.isolated_use.value;
-    const Cycle cold_start = received->report.newest.version.generation;
+    const Cycle cold_start = may_cold_start ? cycle : received->report.newest.version.generation;
     const bool is_recent = is_within(std::max(use.latest, cold_start), key_lifetime) &&
                            is_within(use.latest, longest_apparent_age);
     // If the unit was not heard before this gateway caught up, any use may be from before then.

@@ -121,7 +121,7 @@ class KeyTable {
 
   [[nodiscard]] const KeyEntry* find(Hash key) const;
   [[nodiscard]] bool is_unheard(TurbineId turbine) const;
-  [[nodiscard]] bool has_lost_claim(TurbineId turbine, Cycle now) const;
+  [[nodiscard]] bool has_lost_claim(TurbineId turbine, Cycle cycle, LocalTime now) const;
   void note_reach(const KeyClaim& claim);
   const KeyClaim& add(const KeyEntry& entry, LocalTime now);
   [[nodiscard]] DecidedCycles decided_cycles(LocalTime now) const;
