@@ -1,4 +1,4 @@
-# NEW-177: The format is raised with a gateway on the previous release, whose export orders then never come into force
+# NEW-177, NEW-210: The format is raised with a gateway on the previous release, whose export orders then never come into force
 
 **State:** fixed
 
@@ -10,8 +10,11 @@ stand, but the farm stayed at 1.2 MW.
 **Cause:** The raise checked no gateway but its own. An older gateway's order has no ordinal, so a raised unit refuses its shares.
 
 **Fix:** Gateways tell each other their format. The raise is refused unless every one is in touch and speaks the new one.
+The first fix went by each one's last reply, which could be from before a rollback or an upgrade (NEW-210). The raise now asks them anew,
+and waits up to two seconds.
 
 **Test:** `ExportRoutesTest.KeepsTheFormatFromBeingRaisedUntilEveryGatewayIsKnownToSpeakIt`, and
-`tests/bugs/site/repro/older_gateway_after_the_raise_drops_an_export_order.py` with the previous release.
+`tests/bugs/site/repro/older_gateway_after_the_raise_drops_an_export_order.py` and
+`tests/bugs/promises/repro/raise_trusts_a_stale_format_of_a_gateway.py` with the previous release.
 
 **Cost:** The format cannot be raised while a gateway is down. One that is given the older build after the raise is still not refused.

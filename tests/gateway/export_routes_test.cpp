@@ -522,19 +522,19 @@ TEST(ExportOrdinal, PutsTheLowerOfTwoSimultaneousLimitsFirstAndIsUnique) {
 TEST_F(ExportRoutesTest, KeepsTheFormatFromBeingRaisedUntilEveryGatewayIsKnownToSpeakIt) {
   for_replicas(0, [](auto& it) { it.report.configuration.format = oldest_format; });
   const auto refusal = [&] {
-    pass(1500ms);
     const auto answer = ask(0, {"POST",
                                 "/api/v1/format",
                                 {{"Authorization", "Bearer secret"}},
                                 Json{{"format", newest_format}}.dump()});
-    pass(10ms);
+    until([&] { return answer->status != 0 || !machines[0].array.replica(0, 0).wanted.empty(); });
     return answer->status == 409 ? answer->body["detail"].get<std::string>() : "";
   };
-  machines[1].names_its_format = false;
+  pass(1500ms);
+  machines[1].names_its_format = false;  // as if it had been rolled back this instant
   EXPECT_THAT(refusal(), testing::HasSubstr("gateway 1 does not speak"));
   machines[1].names_its_format = true;
   machines[1].is_paused = true;
-  EXPECT_THAT(refusal(), testing::HasSubstr("gateway 1 is not in touch"));
+  EXPECT_THAT(refusal(), testing::HasSubstr("not every gateway is in touch"));
   machines[1].is_paused = false;
   EXPECT_EQ(refusal(), "");
 }

@@ -51,20 +51,6 @@ std::optional<std::string> reason_to_refuse(Format format, const Gateway& gatewa
       is_reporting ? fmt::format("does not speak format {}", format) : "is not reporting");
 }
 
-// Nothing keeps an older gateway from serving after the raise, and the units would then drop its
-// orders for the export limit. So one that is away must not be taken on trust, as a spare is.
-std::optional<std::string> obstacle_among_gateways(Format format, const Ledger& ledger) {
-  for (std::uint16_t gateway = 0; gateway < ledger.gateways(); ++gateway) {
-    if (!ledger.is_in_touch(gateway)) {
-      return fmt::format("gateway {} is not in touch; bring it back with the new build", gateway);
-    }
-    if (ledger.format_of(gateway) < format) {
-      return fmt::format("gateway {} does not speak format {}; upgrade it first", gateway, format);
-    }
-  }
-  return std::nullopt;
-}
-
 Format lowest_format(const ArrayView& array, LocalTime now) {
   Format lowest = newest_format;
   for (const TurbineId turbine : array.numbers().in_service()) {
@@ -77,7 +63,7 @@ Format lowest_format(const ArrayView& array, LocalTime now) {
 
 MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                                      const Monitoring& monitoring, const Credentials& credentials,
-                                     const Dispatcher& dispatcher, const Ledger& ledger,
+                                     const Dispatcher& dispatcher, Ledger& ledger,
                                      std::uint16_t own_index)
     : gateway_(gateway),
       loop_(loop),
@@ -99,6 +85,7 @@ MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const Eve
 }
 
 void MaintenanceRoutes::advance() {
+  std::erase_if(gateway_checks_, [this](const GatewayCheck& each) { return try_to_finish(each); });
   for (const ReconfigurationResult& result : gateway_.reconfigurer().take_finished()) {
     reconfigurations_.extract(result.ticket).mapped()(result);
   }
@@ -216,16 +203,38 @@ void MaintenanceRoutes::raise_format(const Call& call) {
   fields.expect_no_more();
   if (!format) reject("format", "is missing; give that of the new build");
   const LocalTime now = loop_.now();
-  auto reason = reason_to_refuse(*format, gateway_, monitoring_.schedule(), now);
-  if (!reason && lowest_format(array_, now) < *format)
-    reason = obstacle_among_gateways(*format, ledger_);
-  if (reason) throw HttpError(HttpStatus::conflict, "nothing was changed, as " + *reason);
+  if (const auto reason = reason_to_refuse(*format, gateway_, monitoring_.schedule(), now)) {
+    throw HttpError(HttpStatus::conflict, "nothing was changed, as " + *reason);
+  }
   reconfigure(call, goals_for(*format, array_),
               {.action = "format.raise",
                .subject = "array",
                .before = {{"format", lowest_format(array_, now)}},
                .after = {{"format", *format}}},
-              {fmt::format("are in format {}", *format)});
+              {fmt::format("are in format {}", *format)},
+              lowest_format(array_, now) < *format ? *format : Format{});
+}
+
+// Nothing keeps an older gateway from serving after the raise, and the units would then drop its
+// orders for the export limit. So one that is away must not be taken on trust, as a spare is.
+void MaintenanceRoutes::check_gateways(Format format, const Proceed& proceed) {
+  if (format == 0) return proceed({});
+  gateway_checks_.push_back({format, loop_.now(), proceed});
+  ledger_.start_anti_entropy();
+}
+
+bool MaintenanceRoutes::try_to_finish(const GatewayCheck& check) const {
+  const bool is_late = loop_.now() - check.since > 2 * peer_timeout;
+  if (!is_late && ledger_.status().caught_up_at() < check.since) return false;
+  std::optional<std::string> obstacle;
+  if (is_late) obstacle = "not every gateway is in touch; bring each back with the new build";
+  for (std::uint16_t gateway = 0; gateway < ledger_.gateways() && !obstacle; ++gateway) {
+    if (ledger_.format_of(gateway) >= check.format) continue;
+    obstacle =
+        fmt::format("gateway {} does not speak format {}; upgrade it first", gateway, check.format);
+  }
+  check.proceed(obstacle);
+  return true;
 }
 
 // Its sender may since have gone to another gateway, and have ordered the opposite there.
@@ -241,21 +250,29 @@ void MaintenanceRoutes::audit_unless_stale(const Call& call, AuditEvent event,
 }
 
 void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& goals,
-                                    AuditEvent event, const GoalWording& words) {
-  if (reconfigurations_.size() >= most_open_calls) {
+                                    AuditEvent event, const GoalWording& words, Format format) {
+  if (reconfigurations_.size() + gateway_checks_.size() >= most_open_calls) {
     throw HttpError(HttpStatus::too_many_requests,
                     "too many changes are under way; wait until they end");
   }
   for (const Goal& goal : goals) event.turbines.push_back(goal.turbine);
-  audit_unless_stale(
-      call, std::move(event), [=, this, respond = call.respond](const auto& conclude) {
-        const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
-        reconfigurations_[ticket] = [this, words, respond, conclude](const auto& result) {
-          const MaintenanceAnswer answer = answer_for(result, words, monitoring_.names());
-          conclude({outcome_of(result), answer.detail});
-          respond(json_response(answer.json, answer.status));
-        };
-      });
+  const auto begin = [=, this, respond = call.respond](const AuditLog::Conclude& conclude,
+                                                       const std::optional<std::string>& obstacle) {
+    if (obstacle) {
+      const std::string why = "nothing was changed, as " + *obstacle;
+      conclude({AuditOutcome::refused, why});
+      return respond(problem_response(HttpStatus::conflict, why));
+    }
+    const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
+    reconfigurations_[ticket] = [this, words, respond, conclude](const auto& result) {
+      const MaintenanceAnswer answer = answer_for(result, words, monitoring_.names());
+      conclude({outcome_of(result), answer.detail});
+      respond(json_response(answer.json, answer.status));
+    };
+  };
+  audit_unless_stale(call, std::move(event), [=, this](const AuditLog::Conclude& conclude) {
+    check_gateways(format, std::bind_front(begin, conclude));
+  });
 }
 
 }  // namespace tidal::gateway

@@ -16,12 +16,23 @@ class MaintenanceRoutes {
  public:
   MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                     const Monitoring& monitoring, const Credentials& credentials,
-                    const Dispatcher& dispatcher, const Ledger& ledger, std::uint16_t own_index);
+                    const Dispatcher& dispatcher, Ledger& ledger, std::uint16_t own_index);
 
   // Answers the calls whose jobs have ended.
   void advance();
 
  private:
+  using Proceed = std::function<void(const std::optional<std::string>& obstacle)>;
+
+  // A raise that waits for every gateway to say anew which format it speaks.
+  struct GatewayCheck {
+    Format format = 0;
+    LocalTime since;
+    Proceed proceed;
+  };
+
+  void check_gateways(Format format, const Proceed& proceed);
+  [[nodiscard]] bool try_to_finish(const GatewayCheck& check) const;
   void get_hosts(const Call& call);
   void require_known_replicas(HostId host, LocalTime now) const;
   void set_drained(bool draining, const Call& call);
@@ -36,9 +47,9 @@ class MaintenanceRoutes {
   // Call::audit, unless the request has waited through a hang of this gateway.
   void audit_unless_stale(const Call& call, AuditEvent event, const AuditLog::Act& act) const;
 
-  // The event's turbines are filled in from the goals.
+  // The event's turbines are filled in from the goals. Every gateway must speak `format`, if given.
   void reconfigure(const Call& call, const std::vector<Goal>& goals, AuditEvent event,
-                   const GoalWording& words);
+                   const GoalWording& words, Format format = 0);
 
   Gateway& gateway_;
   const ArrayView& array_ = gateway_.view();
@@ -46,8 +57,9 @@ class MaintenanceRoutes {
   const Monitoring& monitoring_;
   const Credentials& credentials_;
   const Dispatcher& dispatcher_;
-  const Ledger& ledger_;
+  Ledger& ledger_;
   std::uint16_t own_index_;
+  std::vector<GatewayCheck> gateway_checks_;
   std::map<Ticket, std::function<void(const DrainResult&)>> drains_;
   std::map<Ticket, std::function<void(const ReconfigurationResult&)>> reconfigurations_;
 };
