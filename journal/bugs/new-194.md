@@ -8,7 +8,7 @@
 
 **Cause:** What it had seen was only in its memory.
 
-**Fix:** Its clear is in the ledger. A raise begins a new occurrence if any gateway has cleared the open one.
+**Fix:** Its clear is in the ledger. A raise begins a new occurrence if any gateway has itself cleared the open one.
 
 **Test:** `AnAlarmThatOneGatewayCannotClear.CoversNoLaterFaultThoughTheOthersHaveRestarted`, and its script in
 `tests/bugs/cases.tsv`.

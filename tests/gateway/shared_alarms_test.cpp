@@ -100,6 +100,22 @@ TEST_F(AnAlarmThatOneGatewayCannotClear, CoversNoLaterFaultThoughTheOthersHaveRe
   expect_a_later_fault_to_be_a_new_alarm();
 }
 
+TEST_F(AlarmsOfFourGateways, OneThatStartsKnowingNothingMakesNoSecondAlarmOfAStandingFault) {
+  for (const int gateway : {0, 1, 2, 3}) set_heard(gateway, 1, false);
+  pass(4s);
+  const std::string id = alarms(0, "turbine_unheard").at(0)["id"];
+  ASSERT_EQ(call(0, "POST", "alarms/" + id + "/acknowledge").status, 200);
+  kill(3);
+  std::filesystem::remove_all(folder(3));
+  for (const int other : {0, 1, 2}) cut(3, other);
+  pass(1s);
+  start(3, /*waits=*/false);
+  pass(12s);
+  heal();
+  pass(4s);
+  EXPECT_THAT(states("turbine_unheard"), ElementsAre("acknowledged"));
+}
+
 TEST_F(AlarmsOfFourGateways, OneThatWakesRaisesNoSecondAlarmForAFaultThatBeganInItsPause) {
   pass(8s);
   machines[1].is_paused = true;

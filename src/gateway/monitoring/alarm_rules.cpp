@@ -47,11 +47,8 @@ bool is_released(const AlarmPoint& point, const Snapshot& snapshot) {
 // Whether this gateway has seen all well since the occurrence began, or the table shows that one
 // has.
 bool was_seen_over(const Occurrence& occurrence, Cycle normal_at, const ClockReadings& now) {
-  const auto is_cleared = [&](const AlarmEvent& raise) {
-    return !occurrence.raised_by.contains(raise.gateway);
-  };
-  return (normal_at > occurrence.raised().cycle && normal_at < now.cycle) ||
-         std::ranges::any_of(occurrence.raises, is_cleared);
+  return occurrence.was_seen_over ||
+         (normal_at > occurrence.raised().cycle && normal_at < now.cycle);
 }
 
 bool is_drained(const HostSnapshot& host) {
@@ -340,7 +337,7 @@ void AlarmDebouncer::clear_points(const Snapshot& snapshot, const GatewayStates&
     for (const std::uint16_t raiser : occurrence.raised_by) {
       if (is_stop || raiser == gateways.self || raiser >= gateways.is_up.size()) {
         clear.gateway = raiser;
-        events.push_back(clear);
+        events.emplace_back(clear).is_own = !is_stop && raiser == gateways.self;
         clears_any = true;
       } else if (is_absent(raiser, gateways) && !would_raise_again(raiser, point, gateways)) {
         clears_any = true;

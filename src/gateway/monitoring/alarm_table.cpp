@@ -40,6 +40,7 @@ void apply(const AlarmEvent& event, Occurrence& open) {
     open.raised_by.insert(event.gateway);
   } else if (event.action == AlarmEvent::Action::clear) {
     open.raised_by.erase(event.gateway);
+    open.was_seen_over |= event.is_own;
     if (open.raised_by.empty()) open.cleared = event;
   } else if (!open.acknowledged && open.raises.back().cycle == event.cycle) {
     open.acknowledged = event;
@@ -104,7 +105,8 @@ nlohmann::json to_json(const AlarmEvent& event) {
           event.by,
           event.note,
           event.from.value,
-          event.cycle_length / 1ns};
+          event.cycle_length / 1ns,
+          event.is_own};
 }
 
 std::optional<AlarmEvent> alarm_event_from(const nlohmann::json& json) try {
@@ -120,7 +122,8 @@ std::optional<AlarmEvent> alarm_event_from(const nlohmann::json& json) try {
                     .by = json.at(8),
                     .note = json.at(9),
                     .from = json.size() > 10 ? Cycle{json.at(10)} : Cycle{},
-                    .cycle_length = 1ns * (json.size() > 11 ? json.at(11).get<std::int64_t>() : 0)};
+                    .cycle_length = 1ns * (json.size() > 11 ? json.at(11).get<std::int64_t>() : 0),
+                    .is_own = json.size() > 12 && json.at(12) == true};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }

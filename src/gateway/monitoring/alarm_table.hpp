@@ -45,6 +45,7 @@ struct AlarmEvent {
   std::string note;  // the cause of a stop, or the reason for a shelving
   Cycle from;        // when a shelving was made; `cycle` may be later, as it only orders events
   Duration cycle_length{};  // when a shelving was made; zero from an older build
+  bool is_own = false;  // a clear by the raiser itself, and not one that another presumed for it
 
   friend auto operator<=>(const AlarmEvent&, const AlarmEvent&) = default;
 };
@@ -61,7 +62,8 @@ struct Occurrence {
   std::set<std::uint16_t> raised_by;  // the gateways that have yet to clear it
   std::optional<AlarmEvent> cleared;
   std::optional<AlarmEvent> acknowledged;
-  bool is_latest = true;  // of its point
+  bool was_seen_over = false;  // by one who had raised it
+  bool is_latest = true;       // of its point
 
   [[nodiscard]] const AlarmEvent& raised() const { return raises.front(); }
 };

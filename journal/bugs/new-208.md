@@ -1,0 +1,17 @@
+# NEW-208: A gateway that starts on a slow disk makes a second alarm of a standing fault
+
+**State:** fixed
+
+**Found by:** a tester of the fix of [NEW-194](new-194.md).
+
+**Showed:** An acknowledged `host_lost` was cleared and raised again, though the host never returned.
+
+**Cause:** A gateway that knows of no alarm yet clears for those that are absent, without having seen all well. The fix of NEW-194
+took any clear as proof that the fault had ended.
+
+**Fix:** A clear says whether its gateway wrote it itself, and only such a clear is proof.
+
+**Test:** `AlarmsOfFourGateways.OneThatStartsKnowingNothingMakesNoSecondAlarmOfAStandingFault`, and its script in
+`tests/bugs/cases.tsv`.
+
+**Cost:** A clear by the previous release is no proof.
