@@ -119,17 +119,25 @@ SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
   return has_machines ? SiteKeys::read(file) : SiteKeys::read_or_generate(file);
 }
 
-// The config that the machines were last given. All their copies are alike.
+// The config that the machines were last given, which is the one that most of them have. A machine
+// that has been out of the site for a while has an older copy.
 std::optional<ArrayConfig> deployed_config(const fs::path& site,
                                            const std::vector<std::string>& machines) {
+  std::optional<ArrayConfig> deployed;
+  std::map<std::string, int> copies;
+  int most = 0;
   for (const std::string& address : machines) {
+    const fs::path file = machine_folder(site, address) / site_config_name;
     try {
-      return read_config(machine_folder(site, address) / site_config_name).array;
+      const std::string text = read_text_file(file);
+      if (++copies[text] <= most) continue;
+      deployed = parse_config(text, file).array;
+      most = copies[text];
     } catch (const InputError&) {
       continue;  // missing or damaged
     }
   }
-  return std::nullopt;
+  return deployed;
 }
 
 // A machine's disk holds what was saved under its number, so it must not trade that for another.

@@ -154,6 +154,15 @@ TEST(TheDoctor, ExaminesAHostThatHasNoReplica) {
   EXPECT_NO_THROW(examine(folder / "array.toml", 20ms, {}));
 }
 
+TEST_F(Init, AMachineThatWasReplacedMayLaterReplaceAnother) {
+  SiteConfig site = read_config(site_ / "array.toml");
+  for (const auto& [host, address] : {std::pair{1, "10.0.0.1"}, {1, "10.1.0.5"}, {3, "10.0.0.1"}}) {
+    site.array.hosts[host].ports.address = address;
+    write_private_file(site_ / "array.toml", to_toml(site));
+    EXPECT_EQ(refusal_of([&] { init_site(site_, std::nullopt); }), "") << host;
+  }
+}
+
 TEST_F(Init, AConfigFromBeforeAStageIsRefused) {
   const SiteConfig first = read_config(site_ / "array.toml");
   write_private_file(site_ / "array.toml", to_toml({with_stage(first.array, {.new_turbines = 1})}));
