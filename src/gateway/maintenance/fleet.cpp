@@ -31,6 +31,14 @@ LawFacts& facts_for(std::vector<LawFacts>& laws, Hash fingerprint) {
   return found != laws.end() ? *found : laws.emplace_back(LawFacts{law_name(fingerprint), text});
 }
 
+// A unit dates only its last change. If that was a move, the trip may be later than the law.
+bool may_have_tripped_under_its_law(const TurbineView& view) {
+  const Latch& latch = view.sample.feedback.latch;
+  const Configuration& unit = view.configuration;
+  return latch.is_set() && is_trip(latch.cause) &&
+         (latch.since >= unit.since || unit.assignment.since >= unit.since);
+}
+
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, format, laws)
@@ -112,10 +120,7 @@ LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config,
     LawFacts& facts = facts_for(service.laws, view.law);
     facts.running.push_back(turbine);
     if (view.law_fault != LawFault::none) facts.faulty.push_back(turbine);
-    const Latch& latch = view.sample.feedback.latch;
-    if (is_trip(latch.cause) && latch.is_set() && latch.since >= view.configuration.since) {
-      facts.tripped.push_back(turbine);
-    }
+    if (may_have_tripped_under_its_law(view)) facts.tripped.push_back(turbine);
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       const std::optional<ReceivedReport>& received = array.replica(turbine, index);
       if (!received || !array.is_fresh(received, now)) continue;

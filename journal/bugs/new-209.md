@@ -1,0 +1,17 @@
+# NEW-209: A law rollout forgot the trip that held it up once a spare had taken over
+
+**State:** fixed
+
+**Found by:** a tester of the fix of [NEW-171](new-171.md).
+
+**Showed:** The turbine was still in its stop, under that law, but a repeat switched more turbines.
+
+**Cause:** A trip counted only if it was later than the unit's last change, and a move is a change too.
+
+**Fix:** If the last change was a move, the trip counts whatever its date.
+
+**Test:** `ATrip.CountsAgainstItsLawAfterAMoveButNotAgainstTheNextLaw`, and
+`tests/bugs/site/repro/rollout_forgets_a_trip_once_a_replica_has_moved.py`.
+
+**Cost:** After a move, a trip from before the law counts too. A unit does not date its law apart from its format, so `tidal
+raise-format` between a trip and a repeat still hides that trip. The repeat then stops at the next one.
