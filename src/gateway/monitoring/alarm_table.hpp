@@ -47,6 +47,7 @@ struct AlarmEvent {
   Duration cycle_length{};  // when a shelving was made; zero from an older build
   bool is_own = false;  // a clear by the raiser itself, and not one that another presumed for it
 
+  // NOLINTNEXTLINE(readability-implicit-bool-conversion): the compiler compares the flag as an int
   friend auto operator<=>(const AlarmEvent&, const AlarmEvent&) = default;
 };
 
