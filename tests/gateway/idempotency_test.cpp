@@ -496,7 +496,7 @@ TEST_F(KeysInAnUpgrade, AreNotAppliedIfAnOlderGatewayHasClaimedThem) {
   EXPECT_TRUE(sent(0, 0).empty());
 }
 
-TEST_F(KeysInAnUpgrade, AreInConflictAtAnOlderGatewayAndNowhereElse) {
+TEST_F(KeysInAnUpgrade, LookUsedAtAnOlderGatewayAndNowhereElse) {
   post_with_token(first);
   ASSERT_TRUE(comes_to_send(0, 0));
   std::set<Hash> bodies;
@@ -507,7 +507,7 @@ TEST_F(KeysInAnUpgrade, AreInConflictAtAnOlderGatewayAndNowhereElse) {
         bodies.insert(claim["body"].get<Hash>());
     }
   });
-  EXPECT_EQ(bodies.size(), 2);
+  EXPECT_EQ(bodies, std::set{Hash{}}) << "with two, an older gateway makes any stop";
   post(1, second);
   EXPECT_TRUE(comes_to_send(1, 1));
 }

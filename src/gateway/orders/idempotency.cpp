@@ -35,8 +35,8 @@ Hash hash_of_text(std::string_view text) {
   return std::bit_cast<std::array<Hash, 2>>(digest<16>(text))[0];
 }
 
-// No request has these. Claims for them are meant for older gateways alone.
-constexpr std::array barring_bodies{Hash{0}, Hash{1}};
+// No request has this. A claim for it is meant for older gateways alone.
+constexpr Hash barring_body{};
 
 Hash key_of_name(const Call& call) {
   return hash_of_text(call.caller.name + '\n' + std::string{call.header("Idempotency-Key")});
@@ -128,7 +128,7 @@ Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatc
     : loop_(loop), ledger_(ledger), keys_(std::move(keys)), dispatcher_(dispatcher) {
   ledger.subscribe("claim", [this](const LedgerEntry& entry) {
     const KeyClaim claim = claim_from(entry.body);
-    if (std::ranges::count(barring_bodies, claim.body) == 0) keys_.observe(claim, loop_.now());
+    if (claim.body != barring_body) keys_.observe(claim, loop_.now());
   });
   ledger.subscribe("reach",
                    [this](const LedgerEntry& entry) { keys_.observe(reach_from(entry.body)); });
@@ -182,7 +182,7 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
   const KeyClaim* claim = keys_.claim(call.key, call.body, submission, loop_.now());
   if (claim == nullptr) return send_unchecked(call, submission, done);
   if (call.older_key && keys_.may_meet_older_gateway(submission, loop_.now())) {
-    bar_at_older_gateways(*call.older_key, submission.change);
+    bar_at_older_gateways(*call.older_key);
   }
 
   const bool is_urgent = is_bare_stop(submission.change);
@@ -197,16 +197,12 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
   ledger_.append("claim", json_of(*claim), key_lifetime, listen, timeout);
 }
 
-// An older gateway would take a repeat for new. If it has two claims of that key it answers
-// "unknown", but makes a stop all the same. With one it refuses the key, which suits a stop's
-// values.
-void Idempotency::bar_at_older_gateways(Hash older_key, const Change& change) {
-  const std::size_t count = is_stop(change) && !is_bare_stop(change) ? 1 : 2;
-  for (const Hash body : std::span{barring_bodies}.first(count)) {
-    const KeyClaim bar{
-        .key = older_key, .body = body, .expiries = {only_ask}, .shared_until = {Cycle{}}};
-    ledger_.append("claim", json_of(bar), key_lifetime);
-  }
+// An older gateway would take a repeat for new. With this claim it takes the key for used, and
+// refuses it. All such claims are alike, since it makes any stop whose key has two that differ.
+void Idempotency::bar_at_older_gateways(Hash older_key) {
+  const KeyClaim bar{
+      .key = older_key, .body = barring_body, .expiries = {only_ask}, .shared_until = {Cycle{}}};
+  ledger_.append("claim", json_of(bar), key_lifetime);
 }
 
 // An older gateway's claim does not show which caller made it, so this may or may not be its

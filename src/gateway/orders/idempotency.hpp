@@ -86,7 +86,7 @@ class Idempotency {
     std::function<void()> proceed;
   };
 
-  void bar_at_older_gateways(Hash older_key, const Change& change);
+  void bar_at_older_gateways(Hash older_key);
   void send(const KeyedCall& call, const Submission& submission, const Done& done);
   void send_unchecked(const KeyedCall& call, const Submission& submission, const Done& done);
   void warn_of_unchecked_attempt(const KeyedCall& call, Result& result) const;
