@@ -1,4 +1,4 @@
-# KNOWN-5: A bare keyed stop applies twice if a gateway cannot check the key and the unit does not remember it
+# KNOWN-5, NEW-212: A bare keyed stop applies twice if a gateway cannot check the key and the unit does not remember it
 
 **State:** open, tried
 
@@ -26,6 +26,9 @@ remembers, or has just proposed. The second attempt gets the first's revision wh
 have forgotten the stop, by a cold start or for 16 later ones (`tests/bugs/known/repro/forgotten_keyed_stop_applies_twice.py`).
 If they do not answer within 30 ms, it is enough that the leader has forgotten it. That answer says that it may be the second. Only if the record of an unchecked attempt was lost
 with its gateway's disk, or in a crash before it was written, is the unit not asked and no warning given.
+
+Nor is there a warning if every gateway has lost its disk and the unit has cold-started, since a bare stop leaves no trace on the unit's
+disks (NEW-212, `tests/bugs/promises/repro/keyed_stop_applies_twice_with_no_warning_after_a_power_cut.py`). No fix of that was tried.
 
 That has no full fix. With the only gateway that knows the key away, and the unit's memory
 of it gone, a repeat and a new stop look alike to all that are left. So either some repeats apply, or
