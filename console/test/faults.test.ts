@@ -63,18 +63,24 @@ describe("when controllers fail", () => {
     await button(alarm, "Acknowledge").click();
     await alarm.getByText("Acknowledged by olga").waitFor();
 
+    const showsTheRecording = async () => {
+      await page.getByRole("list", { name: "Missed" }).getByRole("listitem").first().waitFor();
+      const [download] = await Promise.all([
+        page.waitForEvent("download"),
+        button(page, "Export CSV").click(),
+      ]);
+      assert.match(readFileSync(await download.path(), "utf8"), new RegExp(`^${since - 1},`, "m"));
+    };
+    await alarm.getByRole("link", { name: "Recording" }).click();
+    await showsTheRecording();
+
     // As if the page's own gateway had died before it had any of the cycles.
     await page.route(`${array.gateways[0]}/api/v1/stops/*`, async (route) => {
       const json = await array.call(`/stops/3-${since}`);
       await route.fulfill({ json: { ...json, cycles: [] } });
     });
-    await alarm.getByRole("link", { name: "Recording" }).click();
-    await page.getByRole("list", { name: "Missed" }).getByRole("listitem").first().waitFor();
-    const [download] = await Promise.all([
-      page.waitForEvent("download"),
-      button(page, "Export CSV").click(),
-    ]);
-    assert.match(readFileSync(await download.path(), "utf8"), new RegExp(`^${since - 1},`, "m"));
+    await page.reload();
+    await showsTheRecording();
 
     await page.getByRole("link", { name: "turbine 3" }).click();
     await eventually(

@@ -262,6 +262,10 @@ TEST_F(ExportRoutesTest, RaisesNoShareThatOlderDisksHaveBroughtBack) {
   forget_requests();
   pass(4s);
   EXPECT_THAT(requests(0), testing::IsEmpty());
+  for (const int gateway : {0, 1}) EXPECT_EQ(status(gateway)["state"], "unknown");
+  kill(1);
+  pass(4s);
+  EXPECT_THAT(requests(0), testing::IsEmpty());
   EXPECT_EQ(status(0)["state"], "unknown");
 }
 

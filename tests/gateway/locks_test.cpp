@@ -89,6 +89,23 @@ class MaintenanceLocks : public Site {
     return begin(site_token, "accounts", account, gateway);
   }
 
+  // Gives a backup of the accounts, from before every gateway lost its disk.
+  Json lose_the_accounts() {
+    wait_until_caught_up();
+    const Json logs = call(0, "GET", "ledgers/accounts").body["by_life"];
+    Json backup;
+    for (const Json& log : logs) {
+      backup.push_back(call(0, "GET", "ledgers/accounts?life=" + log[0].dump()).body);
+    }
+    for (const int gateway : {0, 1}) {
+      kill(gateway);
+      remove_all(folder(gateway));
+    }
+    for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+    wait_until_caught_up();
+    return backup;
+  }
+
   bool decide_until(const std::function<bool()>& condition, int gateway = 0) {
     return until([&] {
       for (const TurbineId turbine : every_turbine(2)) decide(gateway, turbine);
@@ -1279,6 +1296,17 @@ TEST_F(MaintenanceLocks, MeetNoColdStartThatWasForcedByAnOrderWhichWaitedInAGate
   EXPECT_THAT(machines[0].array.replica(1, 0).overrides, IsEmpty());
 }
 
+TEST_F(MaintenanceLocks, MeetNoColdStartThatWasForcedByAGatewayThatHungWhileItAuditedTheOrder) {
+  block_cold_start(true);
+  const auto answer = begin(erin, "turbines/1/reform", {{"formation", 900}, {"revision", 1}});
+  machines[0].is_paused = true;
+  pass(5s);
+  machines[0].is_paused = false;
+  serve(1s);
+  EXPECT_THAT(answer->body.value("detail", ""), HasSubstr("nothing was forced"));
+  EXPECT_THAT(machines[0].array.replica(1, 0).overrides, IsEmpty());
+}
+
 TEST_F(MaintenanceLocks, StayRemovedThoughTheUnlockWasNeverAnswered) {
   lock(olga, "divers");
   report(1, [](Report& it) {
@@ -1502,20 +1530,19 @@ TEST_F(MaintenanceLocks, AreNotTakenInANameThatAUnitCannotTellFromAnAccounts) {
   EXPECT_EQ(post(erin, "lock", finns).status, 400);
 }
 
+TEST_F(MaintenanceLocks, AreNotSharedWithAnAccountOfTheSameHashThatABackupBrings) {
+  add_account(0, "finn.gray22", "operator");
+  const Json backup = lose_the_accounts();
+  add_account(0, "luke.watson98", "operator");
+  for (const Json& log : backup) ASSERT_EQ(call(0, "POST", "ledgers/accounts", log).status, 200);
+  lock(log_in(0, "finn.gray22"), "divers");
+  EXPECT_EQ(post(log_in(0, "luke.watson98"), "unlock", one).status, 409);
+  EXPECT_EQ(locks(0).size(), 1);
+}
+
 TEST_F(MaintenanceLocks, StayTheirHoldersThoughABackupBringsAnEarlierAccountOfThatName) {
-  wait_until_caught_up();
-  const Json logs = call(0, "GET", "ledgers/accounts").body["by_life"];
-  Json backup;
-  for (const Json& log : logs) {
-    backup.push_back(call(0, "GET", "ledgers/accounts?life=" + log[0].dump()).body);
-  }
+  const Json backup = lose_the_accounts();
   ASSERT_THAT(backup.dump(), HasSubstr("olga"));
-  for (const int gateway : {0, 1}) {
-    kill(gateway);
-    remove_all(folder(gateway));
-  }
-  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
-  wait_until_caught_up();
   add_account(0, "olga", "operator");
   olga = log_in(0, "olga");
   ASSERT_EQ(lock(olga, "divers").body["holder"], "olga");

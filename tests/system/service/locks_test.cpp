@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <regex>
 
 #include "system/harness/launcher.hpp"
 
@@ -32,14 +33,21 @@ class ALock : public LocalArray {
   }
 
   // A stall of the machine can make any order expire, or a backup leave a turbine out. So this
-  // repeats the command as a person would, and gives all that it has printed.
+  // repeats the command as a person would, and gives all that it has printed. No stall explains a
+  // crash, or any other refusal.
   std::string insist(Arguments command) {
+    const std::regex other_refusal{
+        "refused: (?!it expired|its controllers are not deciding|this gateway has no report|"
+        "the unit's cold start is not blocked)"};
     command.insert(command.end(), {"--dir", run_});
     std::string said;
     const auto succeeds = [&] {
       RunningTidal attempt{command};
       const int status = attempt.end_with(0);
-      said += attempt.output();
+      const std::string output = attempt.output();
+      EXPECT_TRUE(status == 0 || (status == 1 && !std::regex_search(output, other_refusal)))
+          << status << ": " << output;
+      said += output;
       return status == 0;
     };
     EXPECT_TRUE(eventually(succeeds)) << said;
