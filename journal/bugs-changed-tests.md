@@ -260,3 +260,37 @@ demands a block. Nobody else has read those two lines.
 
 Three planted bugs escaped once later fixes had given each a second guard: `colliding-accounts-share-a-lock`, `a-woken-gateway-forces-a-cold-start` and
 `a-woken-gateway-switches-the-law-again`. Each now takes both guards out, with its test unchanged. The last also has a twin for moves, with only the old edit.
+
+## From 6e06aa6a
+
+Someone who wrote none of these changes read every changed or removed line of the tests, the judge, the planted bugs and the scripts, and three older
+edits that had had no reader. The checker, `scenarios/`, `PROMISES.md` and the pins of formats 8 to 10 did not change, nor did any seed.
+What is in bold was mended and run, and nobody else has read that. The rest was judged by reading.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The three planted bugs that take two guards out | See above | **Was weaker:** four of the six guards were not planted alone. Each now is, two with new tests, and all are caught |
+| `ExportLimitAfterOlderDisks`, with the fix of [NEW-135](bugs/new-135.md) | Three tests became one | The first demanded the fix, and the bug's script stands for it. **Was weaker:** the other two demanded `unknown` at both gateways, and with one away. Both demands are back |
+| The promise check's engineer | Empties old disks only if the episode harmed two of the unit's | Sound. P9 sets the same bar for a forced start, and still judges what the unit then runs with. It permits that block, though, and does not demand it, so a needless one passes |
+| `ALock.HoldsThroughAFailover…` | Repeats its commands, after stalls had failed it | **Was too wide:** it repeated after a crash or any refusal. Now only a refusal that a stall can cause is repeated. It remains weaker, since it does not ask whether there was a stall, and waits 30 s for a status. The demands that nothing starts are the same |
+| The console's test of a recording | The page's own gateway has none of it | **Was weaker:** no test showed a recording from that gateway. It now does both |
+| Promise check, P5 | Pairs events in the order of the record, and adds an oscillator's step back | Sound. Only the new mix `drift` has such steps. There, a replica that was unsure already is excused for up to the step's length |
+| Promise check, O1, P6 and C5 | Lose excuses, and follow a stop through a blackout | Stricter. The old mixes draw as before |
+| Script of ORDERS-14 | Pauses the leader and a follower, not two fixed hosts | Sound. A leader that is awake may rightly save the stop |
+| Script of NEW-103 | Waits for two calm seconds before its fault | Sound. It gave no verdict without them |
+| `ChoiceOfGateway` | The command's clock is held | Sound. The slow gateway still takes 0.1 s by it |
+| `ADrain.IsRolledBack…`, `AnUpgrade.GoesOnPast…`, `Init.AnEditThatChanges…`, `KeysInAnUpgrade.LookUsed…` | Play format 10, a dead host, another edit, and one claim | Sound. The old case of each has a new answer, and a test of it |
+| `deploy/check-upgrade`, other fixtures, one quotation | Follow the code | The same demands |
+
+These promises are weaker in the documents:
+
+- **A silent turbine is retired with no lock**, and unseen ([NEW-172](bugs/new-172.md)). G5 says that it is stopped first.
+- **A stop with values and a key or an id is dropped** by a gateway that hung, and is `unknown` ([NEW-131](bugs/new-131.md)). Before, it applied.
+- **In an upgrade, some keys are `key_unchecked`**, or get a 422.
+
+These limits were there before, and are now written down:
+
+- After the raise, only a replica of the older build is refused, and not a gateway, against G6 ([NEW-177](bugs/new-177.md)).
+- An unlock without `known_stops` can remove a later lock ([NEW-161](bugs/new-161.md)).
+- Once every gateway has lost its disk, a key that was refused counts as new, against O1. After a cold start too, so does a bare stop's, with no warning ([NEW-212](bugs/known-5.md)).
+- The logbook is the same only at gateways that are in touch.
