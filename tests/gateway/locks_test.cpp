@@ -678,6 +678,11 @@ TEST_F(MaintenanceLocks, AreConfirmedAtAnAddedTurbineThatRefusesItsStopForALater
               Answer{.request = stop.id, .outcome = Outcome::conflict, .newest = it.report.newest});
   });
   EXPECT_TRUE(until([&] { return !array.replica(2, 0).confirmations.empty(); }));
+  const Json entries = trail(0, "action=setpoints&turbine=2");
+  const auto own = std::find_if(entries.begin(), entries.end(),
+                                [](const Json& it) { return it.at("gateway") == 0; });
+  ASSERT_NE(own, entries.end());
+  EXPECT_EQ(own->at("outcome"), "refused");
 }
 
 TEST_F(MaintenanceLocks, AreConfirmedWithoutAStopAtAnAddedTurbineThatHasRunBefore) {

@@ -1,5 +1,7 @@
 #include "gateway/locks/restorer.hpp"
 
+#include "gateway/orders/routes.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -49,6 +51,14 @@ Submission restoration(TurbineId turbine, const Change& change, const TurbineVie
           .change = change,
           .seen = {view.newest.version.revision},
           .seen_in = {view.newest.generation_id.value}};
+}
+
+AuditEvent stop_by_gateway(TurbineId turbine) {
+  return {.action = "setpoints",
+          .turbines = {turbine},
+          .after = {{"run", false}},
+          .is_stop = true,
+          .who = "the gateway"};
 }
 
 }  // namespace
@@ -150,18 +160,14 @@ void LockRestorer::stop_new_units_of_older_builds() {
     const bool awaits_ledger =
         view_of(turbine).newest.version.revision != Revision{} && ledger_.status().is_catching_up();
     if (awaits_ledger || !restoring_.insert(turbine).second) continue;
-    if (too_old_.insert(turbine).second) audit_stop(turbine, "its hosts have an older build");
+    if (too_old_.insert(turbine).second) {
+      trail_.record(
+          stop_by_gateway(turbine),
+          {AuditOutcome::done, "sent to a new turbine, as its hosts have an older build"});
+    }
     dispatcher_.submit({{turbine}, {.run = false}},
                        [this, turbine](const Result& /*result*/) { restoring_.erase(turbine); });
   }
-}
-
-void LockRestorer::audit_stop(TurbineId turbine, std::string_view why) {
-  trail_.record({.action = "setpoints",
-                 .turbines = {turbine},
-                 .after = {{"run", false}},
-                 .who = "the gateway"},
-                {AuditOutcome::done, fmt::format("sent to a new turbine, as {}", why)});
 }
 
 // Until a unit from before its stage has shown its format, any other may turn out to be too old.
@@ -326,7 +332,6 @@ bool LockRestorer::follow_farm(TurbineId turbine) {
   if (!is_one_stopped) return true;
   if (restoring_.contains(turbine) || (may_have_run && ledger_.status().is_catching_up()))
     return false;
-  audit_stop(turbine, "no older one is ordered to run");
   stop_unless_ordered(turbine);
   return false;
 }
@@ -335,13 +340,20 @@ bool LockRestorer::follow_farm(TurbineId turbine) {
 void LockRestorer::stop_unless_ordered(TurbineId turbine) {
   const Generation generation = waits_.at(turbine).generation;
   restoring_.insert(turbine);
-  dispatcher_.submit({.turbines = {turbine}, .change = {.run = false}, .seen_in = {generation.id}},
-                     [this, turbine, generation](const Result& result) {
-                       restoring_.erase(turbine);
-                       const auto wait = waits_.find(turbine);
-                       if (wait == waits_.end() || wait->second.generation != generation) return;
-                       wait->second.has_had_an_order = result.count(Reason::conflict) > 0;
-                     });
+  trail_.perform(stop_by_gateway(turbine), [=, this](const AuditLog::Conclude& conclude) {
+    const auto done = [=, this](const Result& result) {
+      AuditResult outcome = audit_result_of(result);
+      outcome.detail =
+          "sent to a new turbine, as no older one is ordered to run; " + outcome.detail;
+      conclude(outcome);
+      restoring_.erase(turbine);
+      const auto wait = waits_.find(turbine);
+      if (wait == waits_.end() || wait->second.generation != generation) return;
+      wait->second.has_had_an_order = result.count(Reason::conflict) > 0;
+    };
+    dispatcher_.submit(
+        {.turbines = {turbine}, .change = {.run = false}, .seen_in = {generation.id}}, done);
+  });
 }
 
 // An entry's ending may be at another gateway. While the turbine is kept stopped, there is time to

@@ -84,7 +84,6 @@ class LockRestorer {
   void confirm_blocked_units();
   void send_ahead(const AuditEvent& event, std::string_view when);
   void audit(AuditEvent event, std::string_view when, const std::set<LockId>& ids);
-  void audit_stop(TurbineId turbine, std::string_view why);
   bool try_to_finish(Order& order) const;
   [[nodiscard]] bool is_ordered(const Wait& wait) const { return loop_.now() < wait.ordered_until; }
   [[nodiscard]] bool has_every_entry(const Wait& wait) const;
