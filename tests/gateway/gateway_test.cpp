@@ -697,6 +697,21 @@ TEST_F(ALostClaim, IsNotForgottenBetweenAPowerCutAndTheColdStart) {
   EXPECT_EQ(claim(1, {{0}, less_power}), nullptr);
 }
 
+TEST_F(ALostClaim, IsNotForgottenWhileOnlyAReplicaWithANewDiskHasShownTheColdStart) {
+  for_unit(0, [](Replica& one) {
+    one.offset_cycles = key_lifetime / 10ms;
+    one.decides = false;
+  });
+  hear_turbine(true);
+  for_unit(0, [](Replica& one) { one.reports = false; });
+  Replica& emptied = replica(0, 1);
+  emptied.reports = emptied.decides = true;
+  emptied.report.isolated_use = {};
+  emptied.report.newest.version.generation = cycle() + emptied.offset_cycles;
+  run(1s);
+  EXPECT_EQ(claim(1, {{0}, less_power}), nullptr);
+}
+
 TEST_F(ALostClaim, IsNotForgottenWhileItsUnitIsSilent) {
   hear_turbine(true);
   hear_turbine(false);

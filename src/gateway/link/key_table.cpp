@@ -184,13 +184,14 @@ bool KeyTable::has_lost_claim(TurbineId turbine, Cycle cycle, LocalTime now) con
   const auto is_within = [&](Cycle then, Duration span) {
     return cycle - then < span / array_.cycle_length();
   };
-  // After a power cut the cycles leap first, and only then does the unit cold-start.
-  const bool may_cold_start = array_.turbine(turbine, now).reintegrated_replicas == 0;
+  // After a power cut the cycles leap first, and only then does the unit cold-start. The report
+  // that has the use may be from before that.
+  const TurbineView view = array_.turbine(turbine, now);
+  const Cycle cold_start = view.reintegrated_replicas == 0 ? cycle : view.newest.version.generation;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<ReceivedReport>& received = array_.replica(turbine, index);
     if (!received) continue;
     const IsolatedUse& use = received->report.isolated_use.value;
-    const Cycle cold_start = may_cold_start ? cycle : received->report.newest.version.generation;
     const bool is_recent = is_within(std::max(use.latest, cold_start), key_lifetime) &&
                            is_within(use.latest, longest_apparent_age);
     // If the unit was not heard before this gateway caught up, any use may be from before then.
