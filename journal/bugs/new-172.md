@@ -17,6 +17,7 @@ decide.
 **Test:** `Growth.ATurbineThatSendsNoSamplesIsRetiredButNotOneWhoseUnitIsUnheard`, `ADrain.BlamesOnlyTheUnitThatDoesNotAnswer`, and
 `tests/bugs/site/repro/silent_turbine_cannot_be_retired.py`.
 
-**Cost:** none
+**Cost:** This is an exception to the manual's rule, under G5, that a stop is saved and the rotor seen at rest before a retirement. Neither can be had
+of a silent turbine, which only its own watchdog stops. Without the exception it could never be retired, nor its three hosts drained.
 
 **Attacked:** A turbine whose plant was down had latched nothing, and came back unseen ([NEW-199](new-199.md)).
