@@ -327,7 +327,7 @@ TEST_F(P4AfterBadLinks, ExcusesNothingForAClockThatStaysWrong) {
 // The majority is back long before the plant crashes, and loses the stop with its disk.
 class P4AfterALostStop : public ScriptedUnit {
  protected:
-  bool is_new_stop_needless(int cycles_later) {
+  bool is_new_stop_needless(int cycles_later, bool is_kept = false) {
     for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
       fault(index, FaultKind::pause, 29ms);
     idle(2);
@@ -339,7 +339,7 @@ class P4AfterALostStop : public ScriptedUnit {
     const std::size_t restarted = entries.size();
     idle(cycles_later);
     stop(CommandKind::safe_stop);
-    for (std::size_t index = restarted; index < entries.size(); ++index) {
+    for (std::size_t index = restarted; index < entries.size() && !is_kept; ++index) {
       if (auto* sample = std::get_if<SampleRecord>(&entries[index].record))
         sample->latched_stop = {};
     }
@@ -354,6 +354,15 @@ TEST_F(P4AfterALostStop, ExcusesANewOneWhileThePlantIsNotYetBack) {
 
 TEST_F(P4AfterALostStop, ExcusesNoNewOneOnceThePlantIsOverdue) {
   EXPECT_TRUE(is_new_stop_needless(250));
+}
+
+// The plant keeps its stop, but a replica that slept cannot tell that it is the newest.
+TEST_F(P4AfterALostStop, ExcusesOneThatReplacesAKeptStopWhileThePlantIsNotYetBack) {
+  EXPECT_FALSE(is_new_stop_needless(20, /*is_kept=*/true));
+}
+
+TEST_F(P4AfterALostStop, ExcusesNoneThatReplacesAKeptStopOnceThePlantIsOverdue) {
+  EXPECT_TRUE(is_new_stop_needless(250, /*is_kept=*/true));
 }
 
 }  // namespace

@@ -134,12 +134,14 @@ Cycle last_majority(const UnitRun& run, const CycleSet& served, Cycle stop) {
   return last;
 }
 
-// A stop may be lost with its plant, and a new one take its place. The cycles of the first needed
-// no command, so they did not lead to the second.
+// A stop may be lost with its plant or be in doubt, and a new one take its place. The cycles of the
+// first needed no command, so they did not lead to the second.
 Cycle last_stopped_before(std::span<const StopEpisode> stops, Cycle since) {
   Cycle last;
   for (const StopEpisode& stop : stops) {
-    if (stop.latched && !stop.released && last_of(stop.cycles) < since) last = last_of(stop.cycles);
+    if (stop.latched && !stop.released && stop.latch.since < since) {
+      last = std::min(last_of(stop.cycles), since - 1);
+    }
   }
   return last;
 }
