@@ -130,6 +130,18 @@ TEST_F(AlarmsOfFourGateways, OneThatWakesRaisesNoSecondAlarmForAFaultThatBeganIn
   EXPECT_EQ(std::count_if(lost.begin(), lost.end(), is_of_2), 1) << lost;
 }
 
+TEST_F(AlarmsOfFourGateways, OneThatWakesRaisesNoAlarmForAFaultThatEndedInItsPause) {
+  pass(12s);
+  kill(2);
+  pass(700ms);
+  machines[1].is_paused = true;
+  start(2, /*waits=*/false);
+  pass(6s);
+  machines[1].is_paused = false;
+  pass(4s);
+  EXPECT_THAT(states("gateway_lost-2"), testing::IsEmpty());
+}
+
 TEST_F(AlarmsOfFourGateways, AnOldAcknowledgementCoversNoFaultThatRestartedGatewaysFind) {
   for (const int other : {0, 1, 2}) cut(3, other);
   set_heard(3, 1, false);

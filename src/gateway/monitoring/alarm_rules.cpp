@@ -22,6 +22,9 @@ constexpr Duration longest_backdating = 5s;
 // After a longer pause between two reviews, a gateway cannot say that all was well meanwhile.
 constexpr Duration longest_review_gap = 1s;
 
+// Nor that a fault lasted. It counts this much, so that pause after pause hides no fault for good.
+constexpr Duration counted_of_a_pause = 200ms;
+
 Evaluation abnormal_if(bool is_wrong) {
   return is_wrong ? Evaluation::abnormal : Evaluation::normal;
 }
@@ -231,7 +234,8 @@ std::vector<AlarmEvent> AlarmDebouncer::review(const Snapshot& snapshot,
 void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& now) {
   const std::int64_t off_delay_cycles = alarm_off_delay / now.cycle_length;
   const bool can_date = now.cycle - Cycle{} > off_delay_cycles;
-  const bool was_paused = now.local - std::exchange(last_review_, now.local) > longest_review_gap;
+  const Duration gap = now.local - std::exchange(last_review_, now.local);
+  const bool was_paused = gap > longest_review_gap;
   for (const AlarmTraits& traits : alarm_traits) {
     if (traits.kind == AlarmKind::safe_stop) continue;
     std::vector<TimedEvaluation>& evaluations =
@@ -241,6 +245,7 @@ void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& 
       TimedEvaluation& current = evaluations[point.subject];
       const Evaluation evaluation = rules.evaluate(point);
       if (current.evaluation == Evaluation::unknown) current.watched_from = now.cycle;
+      if (was_paused) current.since += gap - counted_of_a_pause;
       if (std::exchange(current.evaluation, evaluation) != evaluation) current.since = now.local;
       if (was_paused && evaluation == Evaluation::normal) current.since = now.local;
       if (can_date && has_lasted(point, Evaluation::normal, now.local)) {
