@@ -10,11 +10,11 @@ copy replaced the saved one, and was listed before an earlier entry.
 **Cause:** Of two copies the lower stamp counts, and a starting gateway has only its wall clock for a stamp, as in
 [NEW-168](new-168.md).
 
-**Fix:** A gateway answers 503 to a writer until it has read its disk and has caught up with those that answer, as it did to a
-reader.
+**Fix:** A gateway answers 503 to a writer until its ledger is `current`. At first it waited only for the gateways that answered,
+so one that started alone on an empty disk still took the repeat.
 
-**Test:** `TheLogbook.KeepsAnEntryAsItWasThoughAGatewayWhoseClockIsBehindGetsItsRepeatAtItsStart`, and its script in
-`tests/bugs/cases.tsv`.
+**Test:** `TheLogbook.KeepsAnEntryAsItWasThoughAGatewayWhoseClockIsBehindGetsItsRepeatAtItsStart`,
+`TheLogbook.KeepsAnEntryAsItWasThoughALoneGatewayThatLostItGetsItsRepeat`, and their scripts in `tests/bugs/cases.tsv`.
 
-**Cost:** The site token can write in the logbook a moment later after a start. A gateway that has lost the entry, reaches no
-other and has a clock that is behind can still give a repeat the earlier date.
+**Cost:** The site token, like an account, cannot write in the logbook at a gateway that has started alone, until another is back
+or `tidal account trust` has been run. That is an engineer's word that the disk lacks nothing, and the order of entries then rests on it.

@@ -99,6 +99,22 @@ TEST_F(TheLogbook, KeepsAnEntryAsItWasThoughAGatewayWhoseClockIsBehindGetsItsRep
   EXPECT_EQ(call(1, "GET", "logbook").body, before);
 }
 
+TEST_F(TheLogbook, KeepsAnEntryAsItWasThoughALoneGatewayThatLostItGetsItsRepeat) {
+  const Json note{{"text", "Divers are out"}, {"key", "k"}};
+  call(0, "POST", "logbook", note);
+  const Json before = call(1, "GET", "logbook").body;
+  for (const int gateway : {0, 1}) kill(gateway);
+  std::filesystem::remove_all(folder(0));
+  machines[0].loop.step_wall_clock(-1h);
+  start(0, /*waits=*/false);
+  pass(7s);
+  EXPECT_EQ(call(0, "POST", "logbook", note).status, 503);
+  start(1);
+  pass(3s);
+  EXPECT_EQ(call(0, "POST", "logbook", note).status, 201);
+  EXPECT_EQ(call(1, "GET", "logbook").body, before);
+}
+
 TEST_F(TheLogbook, AndTheWebhookAreNotGivenAsEmptyByAGatewayThatCannotReadItsDisk) {
   call(0, "POST", "logbook", {{"text", "Divers are down"}});
   for (const int gateway : {0, 1}) kill(gateway);

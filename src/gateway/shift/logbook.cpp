@@ -64,20 +64,16 @@ void LogbookRoutes::apply(const LedgerEntry& entry) {
   entries_.emplace(entry.stamp, std::move(read));
 }
 
-void LogbookRoutes::require_caught_up() const {
-  if (ledger_.status().may_lack_own_entries()) {
-    throw HttpError(HttpStatus::service_unavailable,
-                    "this gateway is catching up on the logbook; try another, or again shortly",
-                    1s);
-  }
-}
-
 void LogbookRoutes::get_entries(const Call& call) const {
   const auto turbine = call.number("turbine", 0, config_.turbines - 1);
   const std::string search = call.text("search").value_or("");
   const auto limit = static_cast<std::size_t>(call.number("limit", 1, 1'000).value_or(100));
   const auto newest = std::make_reverse_iterator(entries_.lower_bound(before_in(call)));
-  require_caught_up();
+  if (ledger_.status().may_lack_own_entries()) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway is catching up on the logbook; try another, or again shortly",
+                    1s);
+  }
   call.require_all_saved();
   const auto is_found_in = [wanted = boost::to_lower_copy(search)](std::string text) {
     for (char& byte : text)
@@ -107,8 +103,13 @@ void LogbookRoutes::post_entry(const Call& call) {
   }
   fields.expect_no_more();
   // Its stamp must follow those of all saved entries, or a repeat could take its first copy's
-  // place.
-  require_caught_up();
+  // place. A gateway that has started alone cannot know that its disk has them all.
+  if (!ledger_.status().is_current()) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway has not caught up on the logbook; try another, or if none is "
+                    "left see `tidal account trust --help`",
+                    1s);
+  }
   if (!writes_by_author_.try_take(call.caller.name, call.now)) {
     throw HttpError(HttpStatus::too_many_requests,
                     "you have written too many entries at once; try again in ten seconds", 10s);

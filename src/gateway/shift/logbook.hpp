@@ -20,7 +20,6 @@ class LogbookRoutes {
   };
 
   void apply(const LedgerEntry& entry);
-  void require_caught_up() const;
   void get_entries(const Call& call) const;
   void post_entry(const Call& call);
   [[nodiscard]] nlohmann::json describe(LamportStamp stamp) const;
