@@ -15,4 +15,4 @@ of a stop that no gateway has saved are left to arrive.
 **Test:** "leaves no order that it has given up with the kernel" in `opcua/test/orders.test.js`, and its script in
 `tests/bugs/cases.tsv`.
 
-**Cost:** none. A proxy between the bridge and a gateway can still hold a copy.
+**Cost:** none. A copy that a proxy holds is [NEW-215](new-215.md).

@@ -14,4 +14,6 @@ had mended only the command line.
 
 **Test:** "does not repeat a change to the webhook…" in `console/test/gateways.test.ts`, and its script in `tests/bugs/cases.tsv`.
 
-**Cost:** If its gateway fails just then, the operator must look, and send the change again.
+**Cost:** If its gateway fails just then, the operator must look, and send the change again. The one copy may still
+arrive late, even after a newer setting. That breaks no promise: the console called it unknown and applies it once (T5), the trail shows
+it, and only changes to turbines are promised to expire (O4).

@@ -15,5 +15,5 @@ that points to it.
 **Test:** `TheTrail.ListsWhatAGatewayDidBeforeItHadReadItsDiskLastThoughItsClockIsBehind`, and its script in
 `tests/bugs/cases.tsv`.
 
-**Cost:** Two rows for each entry that is moved. A gateway of the previous release lists the entry at its first place, and so does
-every gateway if its writer dies before it has read its disk.
+**Cost:** Two rows for each entry that is moved. An entry whose writer dies first, and how the previous release lists
+one, are [NEW-216](new-216.md).

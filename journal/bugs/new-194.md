@@ -13,5 +13,4 @@
 **Test:** `AnAlarmThatOneGatewayCannotClear.CoversNoLaterFaultThoughTheOthersHaveRestarted`, and its script in
 `tests/bugs/cases.tsv`.
 
-**Cost:** none. A gateway that had never raised the first alarm still forgets, so that case counts as if every gateway had been
-down.
+**Cost:** none. A gateway that had never raised the first alarm still forgets: that is [NEW-217](new-217.md).

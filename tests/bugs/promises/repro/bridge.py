@@ -2,6 +2,7 @@
 import asyncio
 import contextlib
 import json
+import os
 from asyncio.subprocess import DEVNULL, PIPE
 from pathlib import Path
 
@@ -10,7 +11,7 @@ from lab import TIDAL, CannotSetUp, need
 PASSWORD = "slack water at noon"
 
 
-async def start_bridge(site):
+async def start_bridge(site, *gateways):
     """Returns `async ask(verb, ...)`, as in tests/promises/opcua_client.mjs, and the bridge's process."""
     async def ask(verb, *words):
         client.stdin.write(json.dumps([verb, "oli", *words]).encode() + b"\n")
@@ -26,7 +27,7 @@ async def start_bridge(site):
 
     state = ["--state", site.folder / "bridge"]
     await site.saved(0, "/accounts", {"name": "oli", "role": "operator", "password": PASSWORD})
-    server = await asyncio.create_subprocess_exec(TIDAL, "opcua", "--dir", site.site, *state, stdout=DEVNULL, stderr=open(site.folder / "bridge.txt", "w"))
+    server = await asyncio.create_subprocess_exec(TIDAL, "opcua", *(gateways or ["--dir", site.site]), *state, env=os.environ | {"TIDAL_TOKEN": site.token} if gateways else None, stdout=DEVNULL, stderr=open(site.folder / "bridge.txt", "w"))
     client = await asyncio.create_subprocess_exec("node", Path("tests/promises/opcua_client.mjs"), site.folder, "opc.tcp://127.0.0.1:4840", stdin=PIPE, stdout=PIPE, stderr=DEVNULL)
     await need(is_listening, "the bridge", 90)
     await ask("login", PASSWORD)  # which is refused, but makes the client's certificate
