@@ -23,7 +23,7 @@ or A7, and excuses C3 only at a gateway that could not be called, which is that 
 503 for the logbook, a wrong password and an unknown token, until `tidal account trust`. So do two, if one of them has restarted since the third went.
 
 **Attacked:** By reading. A gateway that is cut off still lists the accounts, tokens and alarms that it has, and goes by the roles
-that it knows, so that a token can be revoked there.
+that it knows, so that a token can be revoked there. It no longer forbids a call by them ([NEW-222](new-222.md)).
 
 Three real gateways were cut, paused, killed and emptied for a minute, while 121 tokens and 211 logbook entries were saved and at
 once asked for at all three. No gateway answered 401 or showed a logbook without the entry; 71 calls got 503.

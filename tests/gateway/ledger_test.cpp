@@ -593,6 +593,22 @@ TEST_F(ThreeGateways, GiveNoBackupAndNoTrailThatLacksWhatTheOtherTwoHaveSaved) {
   }
 }
 
+TEST_F(ThreeGateways, ForbidNothingByARoleThatTheOtherTwoMayHaveRaised) {
+  add_account(0, "bob", "viewer");
+  const std::string session = log_in(0, "bob");
+  const auto write_at_third = [&] {
+    return call(2, "POST", "logbook", {{"text", "divers at noon"}}, session).status;
+  };
+  EXPECT_EQ(write_at_third(), 403);
+  for (const int other : {0, 1}) cut(other, 2);
+  pass(1500ms);
+  ASSERT_EQ(call(0, "PATCH", "accounts/bob", {{"role", "operator"}}).body["outcome"], "saved");
+  EXPECT_EQ(write_at_third(), 503);
+  heal();
+  pass(1500ms);
+  EXPECT_EQ(write_at_third(), 201);
+}
+
 TEST_F(ThreeGateways, FetchWhatWasSavedWithoutThemBeforeTheyAnswer) {
   cut(0, 2);
   pass(1500ms);

@@ -239,6 +239,7 @@ void Router::authorize(const Call& call, const Exchange& exchange) const {
   const AccessRole role = exchange.caller.role;
   if (role >= exchange.required_role) return;
   if (role != AccessRole::none) {
+    call.require_all_saved();  // such as a higher role
     throw HttpError(HttpStatus::forbidden,
                     fmt::format("this needs the role {}; yours is {}",
                                 name_of(exchange.required_role), name_of(role)));

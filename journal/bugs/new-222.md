@@ -1,0 +1,15 @@
+# NEW-222: A third gateway that is cut off refuses the stop of an operator whose promotion was saved
+
+**State:** fixed
+
+**Found by:** a tester of the clients and connectors.
+
+**Showed:** It answered 403, so the command line asked no other gateway, and the turbine ran on.
+
+**Cause:** One of three gateways asked the others before it refused an unknown token, but not before it refused a role.
+
+**Fix:** It asks in both cases, and answers 503 if it cannot know.
+
+**Test:** `ThreeGateways.ForbidNothingByARoleThatTheOtherTwoMayHaveRaised`, and its script in `tests/bugs/cases.tsv`.
+
+**Cost:** At such a gateway a call that is truly forbidden gets 503 too.
