@@ -1,5 +1,6 @@
 // Alarms at gateways with real ledgers, some of which reach each other only by way of others.
 #include "gateway/site.hpp"
+#include "gateway/store/database.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -114,6 +115,27 @@ TEST_F(AlarmsOfFourGateways, OneThatStartsKnowingNothingMakesNoSecondAlarmOfASta
   heal();
   pass(4s);
   EXPECT_THAT(states("turbine_unheard"), ElementsAre("acknowledged"));
+}
+
+TEST_F(AlarmsOfFourGateways, OneThatIsSlowToReadItsDiskMakesNoSecondAlarmOfAStandingFault) {
+  kill(3);
+  for (Machine& machine : machines) {
+    machine.array.replica(1, 2).reports = false;
+    machine.array.for_unit(1, [](auto& one) { one.report.membership.members[2].present = false; });
+  }
+  pass(5s);
+  const std::string id = alarms(0, "replica_down").at(0)["id"];
+  ASSERT_EQ(call(0, "POST", "alarms/" + id + "/acknowledge").status, 200);
+  std::filesystem::remove_all(folder(3));  // as only a new file waits for the lock
+  create_directories(folder(3));
+  machines[3].hung_workers = 1;
+  Database{folder(3) / "accounts.db", {}}.transaction([&] {
+    start(3, /*waits=*/false);
+    pass(4s);
+  });
+  machines[3].hung_workers = 0;
+  pass(4s);
+  EXPECT_THAT(states("replica_down"), ElementsAre("acknowledged"));
 }
 
 TEST_F(AlarmsOfFourGateways, OneThatWakesRaisesNoSecondAlarmForAFaultThatBeganInItsPause) {

@@ -9,7 +9,7 @@ namespace tidal::gateway {
 namespace {
 
 // A gateway may start together with the array, so for this long it raises only safe stops, unless
-// every turbine is commanded sooner.
+// every turbine is commanded sooner and it has learned what the other gateways have raised.
 constexpr Duration start_up = 10s;
 
 // Another gateway may see a restart, and clear the stop's alarm, a few reports before this one.
@@ -215,7 +215,9 @@ std::vector<AlarmEvent> AlarmDebouncer::review(const Snapshot& snapshot,
                                                bool is_history_failing) {
   const ClockReadings& now = snapshot.clocks;
   if (!quiet_until_) quiet_until_ = now.local + start_up;
-  if (snapshot.summary.commanded == snapshot.summary.turbines) quiet_until_ = now.local;
+  if (snapshot.summary.commanded == snapshot.summary.turbines && !gateways.is_catching_up) {
+    quiet_until_ = now.local;
+  }
   evaluate_all({schedule_, snapshot, gateways, is_history_failing}, now);
 
   std::vector<AlarmEvent> events;

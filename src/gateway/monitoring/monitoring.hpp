@@ -54,7 +54,7 @@ class Monitoring {
 
   Gateway& gateway_;
   EventLoop& loop_;
-  const Ledger& ledger_;
+  Ledger& ledger_;
   std::uint16_t index_;
   const Schedule& schedule_;
   const SiteNames& names_;

@@ -81,6 +81,7 @@ struct GatewayStates {
   std::uint16_t self = 0;
   std::vector<bool> is_up;
   bool is_webhook_failing = false;
+  bool is_catching_up = false;  // with their ledgers
 };
 
 // The machines behind the turbines, as JSON: which hosts serve, how much redundancy is left, and
