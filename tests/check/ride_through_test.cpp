@@ -66,6 +66,21 @@ TEST_F(RideThrough, LastsNoLongerThanItsWindow) {
   EXPECT_THAT(verdict(), HasSubstr("barred: ride-through is off"));
 }
 
+// The turbine's clock is unsynchronized, so it opens no cycle between its last command and these.
+TEST_F(RideThrough, CountsNoCommandFromBeforeTheStop) {
+  serve(5);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+    fault(index, FaultKind::pause, 209ms);
+  add(turbine_node_index, 10ms,
+      CommandRecord{cycle, cycle, 10ms, {}, turbine_node_index, CommandKind::watchdog});
+  latch(StopCause::watchdog);
+  sleep(21);
+  voting = {true, true, true};
+  recover();
+  serve(10);
+  EXPECT_EQ(report().figures.needless_stops, 0);
+}
+
 TEST_F(RideThrough, TakesThreeCyclesInARow) {
   stall(5);
   serve(2);

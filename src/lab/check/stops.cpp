@@ -129,7 +129,8 @@ class StopTracker {
 
   // How many consecutive sampled cycles of this stop, up to `cycle`, had a majority's command.
   [[nodiscard]] int streak_through(Cycle cycle) const {
-    return in_force_ && holds(majority_, cycle) ? majority_streak_ + 1 : 0;
+    const bool is_of_stop = in_force_ && cycle >= current().latch.since;
+    return is_of_stop && holds(majority_, cycle) ? majority_streak_ + 1 : 0;
   }
 
   [[nodiscard]] RideThroughObstacle obstacle(Cycle cycle, Duration left) const {
