@@ -294,3 +294,11 @@ These limits were there before, and are now written down:
 - An unlock without `known_stops` can remove a later lock ([NEW-161](bugs/new-161.md)).
 - Once every gateway has lost its disk, a key that was refused counts as new, against O1. After a cold start too, so does a bare stop's, with no warning ([NEW-212](bugs/known-5.md)).
 - The logbook is the same only at gateways that are in touch.
+
+## The checker's count towards a release, 79fc8285
+
+Someone who did not write this change read it, and ran the seed with the old checker and the new. The rest was judged by reading.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The checker's ride-through rule ([NEW-225](bugs/new-225.md)) | A cycle before a stop's *since* does not count among the three that release it | Sound. Seed 1882815525295405 was a false alarm: the turbine obeyed cycle 898, stopped with *since* 899, opened nothing until 942, and released with the commands of 942, 943 and 944, as the interface demands. The old rule counted 898 too. P1 and P3 are stricter, since a release with the second command no longer passes. P4 still demands release with the third. The count now trusts the *since* that the turbine records, as the stop's age already did. A turbine that records too late a *since* was not tried |
