@@ -9,8 +9,8 @@ A newer one could have been lost, so they replaced it, as [KNOWN-3](known-3.md) 
 
 **Cause:** The checker looked for a fault in every cycle since the last command, unless the first stop had ended earlier. Under that stop no command was due.
 
-**Fix:** The new stop is judged by its own cycle, like one that follows a lost stop. It is still needless once the plant and the unit are overdue.
+**Fix:** If the first stop had latched before it, the new one is judged by its own cycle, like one that follows a lost stop. It is still needless once the plant and the unit are overdue.
 
-**Test:** `P4AfterALostStop.ExcusesOneThatReplacesAKeptStop…` and `ExcusesNoneThatReplacesAKeptStop…`.
+**Test:** `P4AfterALostStop.ExcusesOneThatReplacesAKeptStop…`, `ExcusesNoneThatReplacesAKeptStop…` and `ExcusesNothingByAnOlderStop…`.
 
 **Cost:** none

@@ -365,5 +365,19 @@ TEST_F(P4AfterALostStop, ExcusesNoneThatReplacesAKeptStopOnceThePlantIsOverdue) 
   EXPECT_TRUE(is_new_stop_needless(250, /*is_kept=*/true));
 }
 
+// The moment without a majority does not excuse the idle cycles before it.
+TEST_F(P4AfterALostStop, ExcusesNothingByAnOlderStopThatOnlyComesBackAfterwards) {
+  const Cycle older = cycle - 5;
+  idle(30);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+    fault(index, FaultKind::pause, 29ms);
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(5);
+  ASSERT_EQ(report().figures.needless_stops, 1);
+  record<SampleRecord>(cycle.value - 1, turbine_node_index).latched_stop = older;
+  EXPECT_EQ(report().figures.needless_stops, 1);
+}
+
 }  // namespace
 }  // namespace tidal::lab

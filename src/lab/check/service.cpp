@@ -139,7 +139,7 @@ Cycle last_majority(const UnitRun& run, const CycleSet& served, Cycle stop) {
 Cycle last_stopped_before(std::span<const StopEpisode> stops, Cycle since) {
   Cycle last;
   for (const StopEpisode& stop : stops) {
-    if (stop.latched && !stop.released && stop.latch.since < since) {
+    if (stop.latched && *stop.latched < since && !stop.released && stop.latch.since < since) {
       last = std::min(last_of(stop.cycles), since - 1);
     }
   }
