@@ -475,6 +475,18 @@ class KeysInAnUpgrade : public IdempotencyKeys {
                    body.dump()});
   }
 
+  std::set<Hash> bodies_under_older_key() {
+    std::set<Hash> bodies;
+    LedgerFile{folder(1) / "idempotency.db"}.read_all([&](const LogSegment& segment) {
+      for (const LedgerRow& row : segment.rows) {
+        const Json claim = Json::parse(row.body);
+        if (row.kind == "claim" && claim["key"] == older_key)
+          bodies.insert(claim["body"].get<Hash>());
+      }
+    });
+    return bodies;
+  }
+
   const Hash older_key = hash_of_text("site token\nonce");
   const std::string token =
       call(0, "POST", "tokens", {{"name", "program"}, {"role", "operator"}}).body["token"];
@@ -499,17 +511,17 @@ TEST_F(KeysInAnUpgrade, AreNotAppliedIfAnOlderGatewayHasClaimedThem) {
 TEST_F(KeysInAnUpgrade, LookUsedAtAnOlderGatewayAndNowhereElse) {
   post_with_token(first);
   ASSERT_TRUE(comes_to_send(0, 0));
-  std::set<Hash> bodies;
-  LedgerFile{folder(1) / "idempotency.db"}.read_all([&](const LogSegment& segment) {
-    for (const LedgerRow& row : segment.rows) {
-      const Json claim = Json::parse(row.body);
-      if (row.kind == "claim" && claim["key"] == older_key)
-        bodies.insert(claim["body"].get<Hash>());
-    }
-  });
-  EXPECT_EQ(bodies, std::set{Hash{}}) << "with two, an older gateway makes any stop";
+  EXPECT_EQ(bodies_under_older_key(), std::set{Hash{}})
+      << "with two, an older gateway makes any stop";
   post(1, second);
   EXPECT_TRUE(comes_to_send(1, 1));
+}
+
+TEST_F(KeysInAnUpgrade, OfABareStopStayUsableAtAnOlderGateway) {
+  post_with_token({{"turbines", {0}}, {"run", false}});
+  ASSERT_TRUE(comes_to_send(0, 0));
+  pass(100ms);
+  EXPECT_TRUE(bodies_under_older_key().empty());
 }
 
 TEST_F(IdempotencyKeys, TwoBodiesAtOnceAreNotBothSent) {

@@ -181,11 +181,11 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
   }
   const KeyClaim* claim = keys_.claim(call.key, call.body, submission, loop_.now());
   if (claim == nullptr) return send_unchecked(call, submission, done);
-  if (call.older_key && keys_.may_meet_older_gateway(submission, loop_.now())) {
+  const bool is_urgent = is_bare_stop(submission.change);
+  if (call.older_key && !is_urgent && keys_.may_meet_older_gateway(submission, loop_.now())) {
     bar_at_older_gateways(*call.older_key);
   }
 
-  const bool is_urgent = is_bare_stop(submission.change);
   const Duration timeout = is_urgent ? stops_claim_timeout : claim_timeout;
   const auto proceed = [=, this] { send(call, submission, done); };
   const auto listen = [=, this](LedgerReceipt receipt) {
@@ -199,6 +199,7 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
 
 // An older gateway would take a repeat for new. With this claim it takes the key for used, and
 // refuses it. All such claims are alike, since it makes any stop whose key has two that differ.
+// A bare stop gets none, as its repeat must get through if this gateway fails to make it.
 void Idempotency::bar_at_older_gateways(Hash older_key) {
   const KeyClaim bar{
       .key = older_key, .body = barring_body, .expiries = {only_ask}, .shared_until = {Cycle{}}};
