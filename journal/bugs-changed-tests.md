@@ -302,6 +302,7 @@ Someone who did not write this change read it, and ran the seed with the old che
 | Test | What changed | Verdict |
 |---|---|---|
 | The checker's ride-through rule ([NEW-225](bugs/new-225.md)) | A cycle before a stop's *since* does not count among the three that release it | Sound. Seed 1882815525295405 was a false alarm: the turbine obeyed cycle 898, stopped with *since* 899, opened nothing until 942, and released with the commands of 942, 943 and 944, as the interface demands. The old rule counted 898 too. P1 and P3 are stricter, since a release with the second command no longer passes. P4 still demands release with the third. The count now trusts the *since* that the turbine records, as the stop's age already did. A turbine that records too late a *since* was not tried |
+
 ## From a294a134 to 79fc8285
 
 Someone who wrote none of these changes read them, and the last reader's own edits in ef66ef3c. What is in bold was mended and run, and
