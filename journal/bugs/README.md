@@ -4,13 +4,13 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (16)
+## Open: tried, and not fixed in full (12)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
 
 **Orders and their answers**
-- A bare keyed stop applies twice if a gateway cannot check the key and the unit does not remember it ([KNOWN-5](known-5.md))
+- A bare keyed stop applies twice if a gateway cannot check the key and the unit does not remember it ([KNOWN-5, NEW-212](known-5.md))
 
 **The export limit, alarms and energy**
 - A farm that is let go from far below its export limit is more than 2% under it for ten seconds ([FARM-8](farm-8.md))
@@ -19,26 +19,25 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
 
 **Found since the audit**
-- A law that hangs at many turbines at once can stop the turbines that run a sound law ([NEW-103](new-103.md))
-- A keyed repeat counts as new if every gateway has lost its disk and the unit has cold-started ([NEW-116](new-116.md))
-- `tidal upgrade` cannot tell whether an active host without a replica has come back, and exits with 0 ([NEW-122](new-122.md))
-- The limit beside a stop with a key or an id can overwrite a newer one after a gateway's short hang ([NEW-131, NEW-147](new-131.md))
 - When the units come back with older disks, their lower export limit holds until the limit is set again ([NEW-135](new-135.md))
+- A gateway that has missed an unlock, and cannot hear the unit, still lists the lock ([NEW-201](new-201.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
-- A released stop can come back from a replica's old disk after a power cut, and the turbine then needs another restart ([NEW-55](new-55.md))
 - A turbine whose time is stepped during a stop can misjudge that stop's age ([NEW-6, NEW-32](new-6.md))
 - A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Open: not reached (2)
+## Open: not reached (5)
 
 **Found since the audit**
-- The rollback of a spare's drain can end the same engineer's later drain of the host that got its replica back ([NEW-150](new-150.md))
-- A removed lock is still listed while its turbine sends samples and hears no command ([NEW-152](new-152.md))
+- An unlock over HTTP without `known_stops` that is held up in the network removes its holder's later lock ([NEW-161](new-161.md))
+- An OPC UA lock that was removed comes back if a proxy has held a copy ([NEW-215](new-215.md))
+- The trail lists a starting gateway's order too early if that gateway dies, and at an older gateway ([NEW-216](new-216.md))
+- An old acknowledgement covers a later fault if the only gateway that saw all well had not raised the alarm, and restarts ([NEW-217](new-217.md))
+- A keyed change that was refused applies at its repeat if every gateway has lost its disk ([NEW-218](new-218.md))
 
-## Fixed (280)
+## Fixed (350)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -208,6 +207,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - Three sound disks needed an engineer, if the newest had missed a generation that only its peer remembered ([NEW-100](new-100.md))
 - A gateway that hung in the middle of a law switch applies it again, over a saved switch back ([NEW-101](new-101.md))
 - When a gateway did not come back in `tidal upgrade`, the repeat that it advised would not run ([NEW-102](new-102.md))
+- A law that hangs at many turbines at once can stop the turbines that run a sound law ([NEW-103](new-103.md))
 - The audit trail says `done` for the keyed repeat of an order that was refused ([NEW-104](new-104.md))
 - One hung controller on a spare uses up the other spare ([NEW-105](new-105.md))
 - After old disks, an unlock that comes before the lock's restoration lets the turbine start ([NEW-106](new-106.md))
@@ -219,12 +219,14 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A host that is cut from its units, but heard by the gateways, counts as up in the metrics ([NEW-113](new-113.md))
 - With one host on the older build, a gateway's restart stops running turbines that a growth once added ([NEW-114](new-114.md))
 - The upgrade playbook can restart the only gateway that serves ([NEW-115](new-115.md))
+- A keyed repeat counts as new if every gateway has lost its disk and the unit has cold-started ([NEW-116](new-116.md))
 - Under an export limit, a turbine that is added to a stopped farm starts after a second cold start ([NEW-117](new-117.md))
 - A call whose gateway hangs while it waits for a hash makes a removed account again ([NEW-118](new-118.md))
 - Clients stay with a gateway that hears the hosts but cannot send to them ([NEW-119](new-119.md))
 - An abandoned `confirm-locks` starts turbines when its gateway wakes ([NEW-12](new-12.md))
 - A backup through a third gateway that is cut from the others exits with 0, and lacks what they have saved ([NEW-120](new-120.md))
 - A restore can never put back a lock whose text only the previous release took ([NEW-121](new-121.md))
+- `tidal upgrade` cannot tell whether an active host without a replica has come back, and exits with 0 ([NEW-122](new-122.md))
 - A restore takes another site's backup without a word ([NEW-123](new-123.md))
 - A stolen gateway's certificate stays trusted after all the manual's steps ([NEW-124](new-124.md))
 - A gateway that starts within a minute of a cold start charges the way back from a stop to `fault` ([NEW-125](new-125.md))
@@ -234,6 +236,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - If a gateway's clock was ever ahead, a restore onto old disks undoes a password that was saved since ([NEW-129](new-129.md))
 - A lock that the older build took is restored five seconds late ([NEW-13](new-13.md))
 - Modbus clients with many stops open hold up an operator's stop and lock ([NEW-130](new-130.md))
+- The limit beside a stop with a key or an id can overwrite a newer one after a gateway's short hang ([NEW-131, NEW-147](new-131.md))
 - An OPC UA lock that was removed comes back when a hung gateway wakes ([NEW-132](new-132.md))
 - `tidal check` passed a drill that had lost most of its records, if the plant was paused near its end ([NEW-133](new-133.md))
 - The simulator recorded a generation that a gateway of the older build could not pass on ([NEW-134](new-134.md))
@@ -251,14 +254,79 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A turbine that is added to a stopped farm starts if another added turbine has the older build ([NEW-148](new-148.md))
 - After older unit disks, a gateway that missed the newest export order raises the farm to a replaced limit ([NEW-149, NEW-151](new-149.md))
 - `if_revision` without a generation undoes a stop after every disk was emptied ([NEW-15](new-15.md))
+- The rollback of a spare's drain can end the same engineer's later drain of the host that got its replica back ([NEW-150](new-150.md))
+- A removed lock is still listed while its turbine sends samples and hears no command ([NEW-152](new-152.md))
+- The OPC UA bridge deletes its packages when a file's date changes ([NEW-153](new-153.md))
+- A gateway that is cut off gives the audit trail and the logbook as if they were complete ([NEW-154](new-154.md))
+- `Alt+Shift+S` stops nothing on a Mac ([NEW-155](new-155.md))
+- An added turbine with the older build runs on in a stopped farm if it gets a share before its stop ([NEW-156](new-156.md))
+- In a stopped farm, added turbines start because an engineer has confirmed one of them ([NEW-157](new-157.md))
+- If a gateway's clock was seconds ahead, a restore undoes a password that was saved since the backup ([NEW-158](new-158.md))
+- A Modbus stop waits for an outage at another turbine ([NEW-159](new-159.md))
 - Gateways stop filling each other's energy gaps after both clocks were ahead ([NEW-16](new-16.md))
+- While the gateways are upgraded, a keyed repeat from a token that the site token made applies again ([NEW-160, NEW-211](new-160.md))
+- `tidal lock` called a turbine refused that its own repeat had locked ([NEW-162](new-162.md))
+- An OPC UA lock that was removed comes back when a link heals ([NEW-163](new-163.md))
+- The console applies a change to the webhook twice ([NEW-164](new-164.md))
+- An old acknowledgement covers a later fault while one gateway is cut from that unit ([NEW-165](new-165.md))
+- OPC UA calls an export limit refused that was in force ([NEW-166](new-166.md))
+- A latched stop that replicas have saved is lost when cycles go back, and the turbine runs with no restart ([NEW-167](new-167.md))
+- The trail lists an order at a starting gateway before earlier ones ([NEW-168](new-168.md))
+- After an interrupted growth, a stop of all turbines exited with 0 and missed the new ones ([NEW-169](new-169.md))
 - A repeat of `confirm-locks` also confirms a later cold start ([NEW-17](new-17.md))
+- `tidal upgrade` restarted the last gateway that let operators in, and exited with 0 ([NEW-170](new-170.md))
+- A law rollout went on after the law had tripped its first turbine, and exited with 0 ([NEW-171](new-171.md))
+- A silent turbine could not be retired, and a drain that it blocked blamed a healthy one ([NEW-172](new-172.md))
+- A plant took another site's disk for its own ([NEW-173](new-173.md))
+- A host started no controller until its disk had finished a sync ([NEW-174](new-174.md))
+- The upgrade playbook compared only the controller's build ([NEW-175](new-175.md))
+- New turbines that wait for a lost export order start after a short stall, and the farm gives twice its limit ([NEW-176](new-176.md))
+- The format is raised with a gateway on the previous release, whose export orders then never come into force ([NEW-177, NEW-210](new-177.md))
+- A repeated `tidal undrain` ended a later drain when the link to a gateway healed ([NEW-178](new-178.md))
+- A restart of the farm is called a success though a turbine that nobody has locked refused it ([NEW-179](new-179.md))
 - A replica's clock fault soon after the turbine's can cost five cycles ([NEW-18](new-18.md))
+- A stop's export is cut short though another gateway has all of it ([NEW-180](new-180.md))
+- A new account shares the idempotency keys of a removed one with its name ([NEW-181](new-181.md))
+- A machine that came back in the middle of a key rotation deadlocked it ([NEW-182](new-182.md))
+- `tidal retire` believed a cut-off gateway that a busy spare was idle ([NEW-183](new-183.md))
+- After a wrong `site_id` was put right, the gateways started empty beside their own ledgers ([NEW-184](new-184.md))
+- An orderly stop of a gateway leaves saved orders out of the audit trail ([NEW-185](new-185.md))
+- The farm's history counts unheard turbines as zero power ([NEW-186](new-186.md))
+- `tidal init` takes an edit that places every replica anew, and stopped turbines then generate ([NEW-187](new-187.md))
+- New turbines run with no share if the limit was set under the previous release, and the gateways have lost the order ([NEW-188](new-188.md))
+- A replica with a new disk reports a latched stop but does not keep it, and the turbine runs once the plant loses it ([NEW-189](new-189.md))
 - `if_revision` without a generation overwrites a limit after every disk was emptied ([NEW-19](new-19.md))
+- After an upgrade, the manual's growth command put the older package back on every machine ([NEW-190](new-190.md))
+- A repeat gives a saved logbook entry another date and place ([NEW-191](new-191.md))
+- With old ledgers, new turbines that wait for the export order start after a power cut, over the limit ([NEW-192](new-192.md))
+- A gateway that wakes raises a second alarm for one fault ([NEW-193](new-193.md))
+- An old acknowledgement covers a later fault if a gateway restarts in between ([NEW-194](new-194.md))
+- `tidal init` took an edit that renumbered the hosts, and every unit lost its setpoints ([NEW-195](new-195.md))
+- A gateway that has not read its disk says that the logbook is empty and the webhook off ([NEW-196](new-196.md))
+- A gateway with an old disk lacks a period's energy that the other has ([NEW-197](new-197.md))
+- After a power cut, a gateway that missed an unlock lists the lock for a moment ([NEW-198](new-198.md))
+- A turbine that was retired while its plant was down came back at full power, out of reach of any order ([NEW-199](new-199.md))
 - A removed lock comes back after a power cut, if the one gateway that saw the unlock loses its disk ([NEW-2](new-2.md))
 - The records call a replica absent for ever, after a step that was never decided ([NEW-20](new-20.md))
+- A plant takes an intact store that it cannot read for an empty one ([NEW-200](new-200.md))
+- A new turbine's energy is counted twice by a gateway that was down while its meter read zero ([NEW-202](new-202.md))
+- A shelving lasts longer than was ordered once the cycle is made slower ([NEW-203](new-203.md))
+- `tidal doctor` fails, with wrong advice, on an active host that has no replica ([NEW-204](new-204.md))
+- The manual's stop of the array misses a gateway that was removed from the config ([NEW-205](new-205.md))
+- After a power cut that takes every gateway's disk, a keyed call before the cold start lets a repeat apply twice ([NEW-206](new-206.md))
+- `tidal init` refused to replace a dead host by a machine that had once been another ([NEW-207](new-207.md))
+- A gateway that starts on a slow disk makes a second alarm of a standing fault ([NEW-208](new-208.md))
+- A law rollout forgot the trip that held it up once a spare had taken over ([NEW-209](new-209.md))
 - The console's test on a phone can see the page move by one pixel ([NEW-21](new-21.md))
+- The trail has a gateway's stop of an added turbine as done, though the unit refused it ([NEW-213](new-213.md))
+- A gateway that wakes raises an alarm for a fault that was brief ([NEW-214](new-214.md))
 - A power cut soon after a machine's first start can take all that it has saved ([NEW-22](new-22.md))
+- If a host has lost its disk too, a keyed call just after the cold start lets a repeat apply twice ([NEW-220](new-220.md))
+- A gateway that was down when a fault began, and starts on a slow disk, makes a second alarm of it ([NEW-221](new-221.md))
+- A third gateway that is cut off refuses the stop of an operator whose promotion was saved ([NEW-222](new-222.md))
+- `tidal check` calls a stop needless that replaces one which is still in force ([NEW-223](new-223.md))
+- In an upgrade, a bare stop that fails at the newer gateway is refused at the older one ([NEW-224](new-224.md))
+- `tidal check` counts a command from before a stop among the three that release it ([NEW-225](new-225.md))
 - A gateway that crashed calls entries synced that are only in the page cache ([NEW-23](new-23.md))
 - New turbines run without a share of the export limit ([NEW-24, NEW-25, NEW-30](new-24.md))
 - A power cut at the gateways loses the energy of a turbine's first half minute ([NEW-26](new-26.md))
@@ -288,6 +356,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - The checker misses an endorsement by a replica whose clock has jumped ahead ([NEW-52](new-52.md))
 - A turbine without a share stays stopped while no gateway has the export order, and the status does not name that reason ([NEW-53](new-53.md))
 - A sound disk can be taken for an old copy, so that a cold start needs an engineer ([NEW-54](new-54.md))
+- A released stop can come back from a replica's old disk after a power cut, and the turbine then needs another restart ([NEW-55](new-55.md))
 - A restarted turbine latched a new stop if one replica could not tell whether it had one, and another had lost its disk ([NEW-56](new-56.md))
 - The checker blamed a replica for commanding while unsynchronized, just after it had become synchronized ([NEW-57](new-57.md))
 - A backup through a gateway with a full disk exits with 0, and lacks everything since the disk filled ([NEW-58](new-58.md))

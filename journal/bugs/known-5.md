@@ -57,3 +57,8 @@ even after the gateways had met. Now the unit is asked, and the answer warns.
 An unchecked stop was repeated at the other real gateway after a start: also after a short outage, a host's restart, 15 later
 keyed stops, and with two hosts of the previous release. No repeat undid the start, though with those older hosts some said
 `unknown`. Two attempts at the same instant were both applied, which has since been mended.
+
+On real processes. In 25 random rounds, with neither gateway able to check keys, a keyed stop was sent to one or both within 30 ms, mostly while a
+host was paused or dead, and repeated after a start, mostly after all three hosts had restarted in turn. Each key made one revision, and no repeat
+undid the start or was refused. After a power cut that takes both gateways' disks, a repeated bare stop applies again without the documented warning
+(NEW-212).

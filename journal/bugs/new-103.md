@@ -20,3 +20,7 @@ With the lower priority none stopped, or missed a cycle, in the same three cases
 
 **Cost:** Three system calls for each call of a site's own law, and three more for a late one. Neither was measured. None for the shipped laws.
 A sound law that takes over a tenth of a slot waits for the other replicas on its core. Without real-time priority a late call only yields.
+
+**Attacked:** On real processes on five cores. With the law hanging at 48 of 96 turbines (twice) and at 96 of 128, no sound turbine stopped or missed
+a cycle. Nor did one when 64 of 96 hung eight times in a row through restarts, with a host killed and brought back in between; all 64 showed
+`overran`, and every controller was back at priority 50 each time. A sound law that is slow was not tried.

@@ -30,3 +30,8 @@ A cold start begins that hour anew, for a use that seems up to a day old. A fiel
 
 **Attacked:** Before the use was saved, a tester looked for keys that are wrongly refused: after a named start cycle, a stop with values, 100 keyed changes
 at once, restarts of the gateways, the loss of each one's disk in turn, and a cold start. Every later keyed change was saved.
+
+On real processes. Broken once: after a power cut that takes the gateways' disks, one keyed call before the cold start ended the guard, and a repeat
+applied twice (NEW-206, and NEW-220 after its fix). Without that call the guard held, also under keyed load with unsynced writes lost, and when the
+plant restarted while the hosts were cut off or paused. With the disks kept, about 25 power cuts, some with slow ledgers or clocks up to 600 hours on,
+barred no new key beyond a few 150 ms timeouts.

@@ -18,3 +18,7 @@ after the gateways, which by then do that, and waits for it. It skips one that i
 
 **Cost:** Twenty probes a second from each gateway to each such host, whose loss now raises `host_lost`. The answer is not signed, and
 does not name the host's build.
+
+**Attacked:** A tester upgraded a real site with an idle host from the previous release (777fa2de, one and two gateways) and rolled it back; with that
+host left down the upgrade exited with 1. At ffc4443e `tidal wait` failed for the dead idle host and passed once it was back, and its alarm came and
+went. Gateway pauses of up to 8 s, a key rotation and a growth onto it raised no false host_lost. It held.

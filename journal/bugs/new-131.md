@@ -22,3 +22,8 @@ its successor would be `saved` for a gateway that sent it whole, and under a new
 `values_of_a_keyed_stop_apply_when_its_gateway_wakes.py` and `values_of_a_keyed_stop_apply_late_in_format_10.py` in `tests/bugs/promises/repro`.
 
 **Cost:** After a hang of 0.45 to 1.8 s such a stop has to be sent again, as it already had after a longer one. A bare stop and a lock do not.
+
+**Attacked:** On deafe267 both scripts of the bug held, for 12 rounds each. In 36 more rounds in format 11, a stop with a limit, under a key or an id,
+met a gateway that was paused before it read the call, just after, or in several pauses of 0.42 s, sometimes with a repeat at the other gateway. No
+newer limit or start was overwritten, and nothing that applied was called refused. In 60 rounds that added outages of the units and a repeat, no order
+made two revisions or had an untrue outcome.

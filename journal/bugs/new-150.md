@@ -19,3 +19,7 @@ replica that has moved is never the job's own, and its rollback leaves that unit
 
 **Cost:** A drain that is under way while any replica of one of its units moves is refused as `overtaken`, and must be given again. The step
 of format 11 changes, but no frame. A unit in format 10, whose drains have no owner, is rolled back as before.
+
+**Attacked:** On real processes, three turbines and a spare. In 72 random rounds a drain of the spare or of another host raced a hand-back, with its
+gateway's orders, reports or both cut for up to 0.9 s, often followed by the same owner's drain at the other gateway. Each drain that got 200 stayed,
+and none that got 409 was left behind. One drain got 504 and stood at two of three units, which that answer allows. Format 10 was not tried.

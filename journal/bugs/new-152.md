@@ -17,3 +17,7 @@ it takes the record of the unlock, which now has its cycle: that must lie betwee
 
 **Cost:** One more field in the ledger's record of an unlock, which an older build ignores. A gateway that lacks that record still lists the
 turbine's copy if that is from before the unit's last cold start.
+
+**Attacked:** On deafe267 the bug's script held. Two random runs on real processes (103 steps in format 11, and 89 on an upgraded site in format 10)
+mixed locks and unlocks of seven holders with cuts of the commands to the turbine, cold starts of the unit and gateway restarts. After each step both
+gateways listed every saved lock and no removed one. Old or empty disks were not tried.

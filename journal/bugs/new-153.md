@@ -15,3 +15,6 @@ the client's last words.
 **Test:** `cli.BridgePackages`.
 
 **Cost:** none. The Debian package installs nothing, and never had the bug.
+
+**Attacked:** In a copy of the bridge's folder with a newer package-lock.json, two real bridges started together, installed nothing, and served. The
+packages were then removed and an installation was killed after 3 s. Of two bridges that then started together, one installed them, and both served.

@@ -16,3 +16,7 @@ command line say so.
 lack…" in `console/test/shift.test.ts`.
 
 **Cost:** none. A gateway takes about a second to see that another is gone.
+
+**Attacked:** Entries were written at one real gateway and read at the other, with the link cut in each direction and in both, with the reader paused
+or on a slow or empty disk, with the writer's disk failing, and once among three. Every 200 that lacked an answered entry named the other gateway, but
+for the first 1.2 s of a cut, which is the documented cost. Both `tidal logbook` and `tidal audit` printed the note. The console was not tried.

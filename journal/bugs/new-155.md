@@ -14,3 +14,6 @@
 
 **Cost:** On a Mac, the character of those keys, such as Í, cannot be typed where they stop a turbine. With a Dvorak layout it is the key
 in the place of QWERTY's S.
+
+**Attacked:** Its own test passes in Chromium against a real array. Beyond that I only read it, and found nothing but its stated cost. No Mac was
+tried.

@@ -16,3 +16,7 @@ records no start in format 10 until an earlier unit has shown the farm's format.
 `tests/bugs/site/repro/share_keeps_added_turbines_on_older_hosts_running.py`.
 
 **Cost:** Gateways that have lost that record stop such a turbine once more, and audit that.
+
+**Attacked:** On deafe267, with the real previous release, the bug's script could not set up (exit 2, twice), as its raise is refused just after the
+last gateway's upgrade (see NEW-210); with a second's wait before the raise it held. It also held with one gateway dead, and with two old hosts and
+one new, where the units stay held. After an operator had started one such turbine, a power cut left that one running and the others stopped.

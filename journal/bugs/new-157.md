@@ -15,3 +15,7 @@ were let start.
 `tests/bugs/promises/repro/added_turbine_follows_one_that_an_engineer_confirmed.py`.
 
 **Cost:** An added turbine that loses its disks is stopped if all the older ones are, though others of its stage run.
+
+**Attacked:** On deafe267 the bug's script held. A stopped farm that grew kept its new turbines off; once an operator had started those, a second
+growth followed them. Their orders to run outlasted cold starts, a power cut and one gateway's empty disk, also with the other gateway down. With both
+gateways' disks lost the order to run stayed too, but the trail had a stop as done that never applied (NEW-213).

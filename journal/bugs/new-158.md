@@ -16,3 +16,6 @@
 
 **Cost:** One more field in a backup, which an older build ignores. It does not help an older backup, or one that was taken on a machine whose
 clock was ahead as well.
+
+**Attacked:** Its script passes on real processes on ffc4443e. Three backups in the new form, taken after the gateways' clocks had been hours behind,
+restored the same trail into empty gateways. Other orders of clocks and passwords I only read, and found nothing beyond its stated cost.

@@ -18,3 +18,10 @@ The first fix wrote two for most orders. An older gateway then made another toke
 **Cost:** One more entry for each such call until the format is raised. Such a repeat is `unknown`, or a 422, and not the first answer.
 At the newer gateway a bare stop is made anew, as in [KNOWN-5](known-5.md). If another token has used the same key at the older gateway itself,
 that one still makes any stop under it again.
+
+**Attacked:** On deafe267, with the previous release, the bug's script held. Keyed limits, and stops with a limit, did not apply twice when repeated
+at the other build, at both at once, across a cut link, after a rollback or after the raise; bare stops were made anew, as documented. It broke if a
+second token had used the same key: the repeat of a stop with a limit at the older gateway applied again, over a newer limit (NEW-211).
+
+On real processes. The reported script passes. The fix brings a regression, NEW-224: a keyed bare stop that fails at the upgraded gateway is now
+refused with 422 at the older one (3 of 3), where the build before the fix made it (2 of 2).

@@ -16,3 +16,7 @@ either got no answer, it is unknown.
 `tests/bugs/promises/repro/repeated_lock_is_called_refused_though_saved.py`.
 
 **Cost:** none
+
+**Attacked:** On deafe267 the bug's script held. Twelve more runs of `tidal lock --all` had random units short of two or three replicas that came back
+at random moments, and most had a gateway killed or paused too. No turbine that was called refused was locked, each that was called saved was, and the
+exit status matched.

@@ -16,3 +16,6 @@ of a stop that no gateway has saved are left to arrive.
 `tests/bugs/cases.tsv`.
 
 **Cost:** none. A copy that a proxy holds is [NEW-215](new-215.md).
+
+**Attacked:** On 0f88bc1a the bug's script held for three rounds over plain HTTP, and also on a site with TLS gateways. A stop (Run = false) in place
+of the lock held as well. A link that delays packets, rather than dropping them, was not tried.

@@ -17,3 +17,7 @@ had mended only the command line.
 **Cost:** If its gateway fails just then, the operator must look, and send the change again. The one copy may still
 arrive late, even after a newer setting. That breaks no promise: the console called it unknown and applies it once (T5), the trail shows
 it, and only changes to turbines are promised to expire (O4).
+
+**Attacked:** In Chromium on 0f88bc1a, with the link cut as before, the console sent the call once and said that its outcome was unknown. The one copy
+still arrived when the link healed, and turned off the webhook that had been set since, which 'unknown' allows. Shelving and the forced cold start
+were only read.

@@ -18,3 +18,7 @@ for everybody and raises a new one.
 
 **Cost:** A fault that one gateway alone has seen for over 5 s is a second alarm when another begins to see it. Between the two
 faults the first alarm stays active.
+
+**Attacked:** The bug's script passes on 0f88bc1a. Two variants on real processes fail, and are reported: a restart of the gateway that saw all well
+just before the second fault, and a paused third gateway that wakes and raises a second alarm for one fault. A tester ran its script again on
+83215818, with the fixes of NEW-193 and NEW-194, and it passes.

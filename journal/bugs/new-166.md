@@ -15,3 +15,5 @@ share and its ramp stayed in force.
 `tests/bugs/cases.tsv`.
 
 **Cost:** none. A gateway of the previous release still answers 409.
+
+**Attacked:** The bug's script was run on 0f88bc1a, and the replaced order got BadTimeout. Nothing else was tried.

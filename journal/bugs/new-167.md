@@ -20,3 +20,8 @@ future, names it after the present cycle and gives it back at once.
 `latched_stop_is_lost_when_cycles_go_back.py` and `released_stop_latches_again_when_its_cycle_comes_round.py`.
 
 **Cost:** In the last case the turbine needs a restart, even if it has had one since the forced cold start.
+
+**Attacked:** On real processes. In 164 random rounds a stop latched while two or three hosts were dead or paused, mostly after earlier releases, and
+the plant then came back with an empty or old disk, alone or in a power cut, in random boot order. The stop held every time; in the 30 rounds that
+checked it, one restart ended it. In four forced cold starts without the one replica that had the stop, that replica stopped the turbine on its
+return, before or after the stop's cycle, and after one restart nothing latched again in 22 s.

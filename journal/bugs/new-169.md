@@ -17,3 +17,7 @@ gateway's plan. `tidal confirm-locks` vouches only for a gateway that is away.
 
 **Cost:** New turbines wait for the last gateway's reload. A new kind of ledger entry, which the previous release passes on and
 ignores.
+
+**Attacked:** On deafe267 the bug's script held. With one gateway left out of a growth, the new turbines stayed held through `confirm-locks`, an empty
+disk at the other gateway, a power cut and a one-way cut of the gateways' link. A stop of all at the gateway with the old plan left them switched off,
+also after another power cut and that gateway's reload. A growth with one gateway's disk failing finished, and its turbines started.

@@ -16,3 +16,7 @@ of turbines that had the law before do not hold up a law that over half of the f
 `tests/bugs/site/repro/rollout_goes_on_after_its_law_has_tripped_a_turbine.py`.
 
 **Cost:** A trip that is not the law's fault also stops a rollout. A gateway of the previous release does not list trips.
+
+**Attacked:** A tester rolled the runaway law out on real processes at 777fa2de. The rollout and its repeat stopped at the first turbine, also after a
+lock; the trip was still listed after a power cut, and the way back worked. After a spare's takeover the trip is no longer listed, and the repeat
+switches and trips more turbines: NEW-209.

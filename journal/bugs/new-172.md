@@ -21,3 +21,9 @@ decide.
 of a silent turbine, which only its own watchdog stops. Without the exception it could never be retired, nor its three hosts drained.
 
 **Attacked:** A turbine whose plant was down had latched nothing, and came back unseen ([NEW-199](new-199.md)).
+
+A tester reran both parts of the find's script on real processes at e2510384, and they held. With the plant down or hung in place of a cut cable, the
+turbine is retired with no lock and comes back at full power, out of every gateway's reach: NEW-199.
+
+A tester retired a silent turbine on real processes at ffc4443e, with the fix of NEW-199, with its plant dead or hung and the command interrupted at
+four different machines. Every repeat finished. The drain's message was not tried.

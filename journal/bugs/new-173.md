@@ -16,3 +16,7 @@ the folder aside: with a wrong `site_id` on every machine, that disk is all that
 
 **Cost:** A folder is marked from the plant's next start. A store that is copied without its folder is not recognized. No format
 changes.
+
+**Attacked:** A tester started a grown site (two plant folders, both marked) three times with a wrong site_id at 777fa2de. The plant refused each
+time, and with the id put right the lock and the stop were in force. The find's script with --power-cut held at ffc4443e, and a plant moved between
+the previous release and this one started each time.

@@ -14,3 +14,7 @@
 `tests/bugs/site/repro/slow_sync_delays_a_hosts_start.py`.
 
 **Cost:** none
+
+**Attacked:** A tester restarted real machines at ffc4443e with every sync delayed by 20 s. A host's controllers started and reported within 0.3 s,
+with its disk kept or emptied, and so did a gateway; it held. A restarted plant sends no sample until its first save is synced, which took over 25 s
+with 4 s syncs. That is other code (plant.cpp:265), and was not filed.

@@ -14,3 +14,6 @@ on to restart the machine as upgraded.
 **Test:** `deploy/check-upgrade`.
 
 **Cost:** A unit file that was edited in place stops the playbook. Use a drop-in.
+
+**Attacked:** A tester ran upgrade.yml with real Ansible against a real site, with a stand-in package and apt and systemd played. With one unit file
+different it stopped before any restart, and with equal files it went on. deploy/check-upgrade passed at ffc4443e. No real package was installed.

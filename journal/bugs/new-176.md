@@ -15,3 +15,7 @@ the new two got the old turbines' share and started: 796 kW. This was left of [N
 `tests/bugs/promises/repro/waiting_turbines_start_over_the_limit_after_a_stall.py`.
 
 **Cost:** None.
+
+**Attacked:** On a real site at 4f590dc3 its script passes, and so does a variant with a power cut of the hosts and plant followed by a 0.3 s stall of
+two hosts, one run each: the new turbines went on waiting, and the farm gave 398 kW of 400. With old ledgers in place of empty ones the wait could
+still be got round: NEW-192.

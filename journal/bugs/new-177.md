@@ -18,3 +18,12 @@ and waits up to two seconds.
 `tests/bugs/promises/repro/raise_trusts_a_stale_format_of_a_gateway.py` with the previous release.
 
 **Cost:** The format cannot be raised while a gateway is down. One that is given the older build after the raise is still not refused.
+
+**Attacked:** On deafe267, with the previous release, the bug's script held, and the raise was refused at either gateway with the older one up, just
+killed, or rolled back 1.5 s before. It broke when a gateway was rolled back while the other's calls to it were dropped, or just before the raise: the
+raise passed, and a 400 kW order that stood left the farm at 1194 kW (NEW-210). The same stale format refuses a raise, with an untrue reason, just
+after the last gateway's upgrade.
+
+On real processes, one run each. The reported script and its --quick are refused, and with three gateways so is a raise while one is old, old and cut
+off, dead or paused. The raise succeeds with one gateway, under keyed load, with a peer's failing disk, and just after the last upgrade (one such try,
+on overloaded cores, got the 503 "waited too long").

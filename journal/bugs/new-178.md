@@ -15,3 +15,7 @@ the link healed, and the first copy undrained it.
 `tests/bugs/promises/repro/undrain_ends_a_later_drain_when_a_link_heals.py`.
 
 **Cost:** none. A copy that a proxy has taken is beyond the client's reach.
+
+**Attacked:** On deafe267 the bug's script held. The host also stayed drained when the command was killed with its order undelivered, and when the
+gateway was paused as the link healed and woke after a second drain, with the command killed or not. All that was over plain HTTP. A link that delays
+packets, rather than dropping them, was not tried.

@@ -15,3 +15,7 @@
 `tests/bugs/promises/repro/farm_restart_succeeds_though_a_turbine_awaits_its_locks.py`.
 
 **Cost:** One more field in a result. The older build's command line ignores it, and still exits with 0.
+
+**Attacked:** On deafe267 the bug's script held. With one turbine awaiting its locks and another really locked, restart and run of all were no success
+by the command line or by HTTP with or without a key, nor was a Modbus run, and the command line still failed after a lock and unlock of the waiting
+turbine. A real lock alone is still excused, with exit 0. The OPC UA bridge's mapping was only read, and the console was not tried.

@@ -16,3 +16,5 @@ is still short, and the console draws the gap.
 script in `tests/bugs/cases.tsv`.
 
 **Cost:** While a recording is short, a gateway that hangs holds its export up for some seconds.
+
+**Attacked:** The bug's script was run on 0f88bc1a, and the command gave all 201 cycles from the other gateway. The console's side was only read.

@@ -15,3 +15,8 @@ answered `saved` from the first's record while the turbine ran. This was left of
 `tests/bugs/promises/repro/new_account_gets_the_keys_of_a_removed_one.py`.
 
 **Cost:** In an upgrade, such an account's keys are treated as in [NEW-160](new-160.md).
+
+**Attacked:** On deafe267 the bug's script held. A new account with a removed one's name also had its stop applied under the old key when both
+gateways had been killed and restarted in between. Such an account's keyed limits did not apply twice between the two builds, after a gateway's
+rollback or after the raise, though its bare stops were made anew, as documented. Restoring the ledgers from backups of before and after the removal
+changed none of its keys.

@@ -16,3 +16,10 @@ machines may need a second reload.
 `tests/bugs/site/repro/machine_that_returns_in_a_rotation_blocks_it_for_good.py`.
 
 **Cost:** none
+
+**Attacked:** A tester reran the find's script on real processes at e2510384, and again with a gateway as the machine that returns. The rotation
+finished both times.
+
+A tester left five sets of running machines a step behind in a rotation at 777fa2de (the plant, two hosts, both gateways, a spare, and a mix). At most
+two rounds of reloads finished each, and no turbine stopped. At ffc4443e it gave one or all machines a keyring two steps old: that was refused, except
+where it sends with the same key, and no cycle was missed. It held.

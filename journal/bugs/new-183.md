@@ -15,3 +15,6 @@ planned hosts.
 `tests/bugs/site/repro/retire_believes_a_cut_off_gateway_that_a_spare_is_idle.py`.
 
 **Cost:** No spare can be retired while a unit does not decide.
+
+**Attacked:** A tester tried to retire a busy spare at 777fa2de with one gateway cut from the spare alone and the other from everything, and again
+with a gateway dead. Both were refused with the config unchanged. After the hand-back it was retired, and every unit had three replicas. It held.

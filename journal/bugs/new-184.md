@@ -14,3 +14,6 @@
 `tests/bugs/site/repro/gateway_stays_empty_after_the_site_id_is_put_right.py`.
 
 **Cost:** What was written under the wrong id stays in the folder of that id.
+
+**Attacked:** A tester took a real site through the ids 7, 8, its own, 7 and its own at 777fa2de, killing every process between. Both gateways had
+their logbook back each time, with the entry made between the two mistakes, and the lock and the stop were in force. It held.

@@ -13,3 +13,6 @@
 **Test:** `Up.AGatewayThatIsToldToStopWaitsForItsAuditEntriesToBeSynced`.
 
 **Cost:** A gateway takes a sync longer to stop, and 2 s if its disk fails.
+
+**Attacked:** The bug's own script was run once on real processes at f6417a2f, and passed: all 741 saved orders were in the trail after eight orderly
+stops. No variant was tried.

@@ -13,3 +13,6 @@
 **Test:** `EventExtraction.HasNoTotalsWhileATurbineIsUnheard`.
 
 **Cost:** The farm's plot has a gap for as long as all three hosts of any unit are away. Each turbine's own plot is as before.
+
+**Attacked:** The bug's own script was run once on real processes at f6417a2f, and passed: the seconds in which half the units were unheard are null.
+No variant was tried.

@@ -15,3 +15,6 @@ four. It gave 1,379 kW. This was left of [NEW-24](new-24.md).
 `tests/bugs/promises/repro/growth_ignores_a_limit_from_the_previous_release.py` with the previous release.
 
 **Cost:** None.
+
+**Attacked:** On a real site at 4f590dc3, upgraded from the previous release with its limit, its script passes: the new turbines waited, and the farm
+gave 398 kW of 400. Nothing else was tried.

@@ -15,3 +15,7 @@ then restarted without its disk. When the other hosts returned, the turbine ran 
 `tests/bugs/promises/repro/latched_stop_seen_by_a_replica_with_a_new_disk_is_lost.py`.
 
 **Cost:** None. A replica still keeps no stop if neither it nor the turbine knows the format, as the older build might have to read its disk.
+
+**Attacked:** On real processes. In 23 random rounds all hosts died, one or two returned with empty disks and saw the stop, and the plant then got an
+empty or old disk: alone, with those hosts restarted, or in a power cut. The stop held under its own name every time, the setpoints were kept, and one
+restart ended it for good. A disk from before the raise was not tried.

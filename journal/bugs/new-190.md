@@ -15,3 +15,6 @@ package under the name that its commands use.
 **Test:** `deploy/check-upgrade`, and `tests/bugs/site/repro/growth_by_the_manual_puts_the_older_package_back.py`.
 
 **Cost:** After a rollback, a machine that was left out needs `upgrade.yml` or `apt-get` to go back.
+
+**Attacked:** A tester reran the find's script (real Ansible and apt, systemctl played) and deploy/check-upgrade at ffc4443e, and both held. It read
+the playbooks for other ways in, and ran no other variant.

@@ -18,3 +18,6 @@ so one that started alone on an empty disk still took the repeat.
 
 **Cost:** The site token, like an account, cannot write in the logbook at a gateway that has started alone, until another is back
 or `tidal account trust` has been run. That is an engineer's word that the disk lacks nothing, and the order of entries then rests on it.
+
+**Attacked:** Its script passes. A keyed entry was repeated from the first moment while one or both real gateways restarted with clocks one and two
+hours behind, on disks with syncs of 0.1, 0.5 and 2 s. In five runs the logbook stayed exactly as it was.

@@ -16,3 +16,8 @@ taken to show that the newest had counted them.
 `tests/bugs/promises/repro/waiting_turbines_get_a_replaced_orders_share.py`.
 
 **Cost:** If the gateways have lost an order that an added turbine missed, it waits after a cold start until the limit is set again.
+
+**Attacked:** On a real site at 71aa77ff its script passes, and so do two variants: the replaced order (700 kW) gives the new turbines a lower share
+than the newest gives the old, with the old hosts returning together or one 4 s ahead of the others. In each the new turbines went on waiting and the
+farm gave 398 kW of 400. By reading only, they can still be confirmed while the old units are blocked, if they have been ordered to stop or an
+engineer confirms them.

@@ -15,3 +15,7 @@ fix of NEW-165 relied on that.
 `tests/bugs/cases.tsv`.
 
 **Cost:** Such a pause holds up an alarm's return to normal by up to 5 s.
+
+**Attacked:** Its script passes on 83215818. With a dead host and a frozen replica acknowledged, two of three real gateways were paused for 0.8 and 7
+s, and each fault stayed one alarm. A gateway that slept through the end of a fault (a host, a replica or a third gateway, three times each) raised
+nothing on waking. A pause still counts as time in which a fault lasted, which is NEW-214.

@@ -13,3 +13,7 @@
 **Test:** `Init.AMachineMayBeReplacedButNotGivenAnothersNumber`, and `tests/bugs/promises/repro/renumbered_hosts_lose_saved_stops.py`.
 
 **Cost:** To use a spare's machine as another host, first give the spare another address, and run `tidal init` between the two edits.
+
+**Attacked:** A tester rotated the hosts' addresses on a running site at 777fa2de: `tidal init` and `tidal grow` both refused, no machine got the
+config, and the stops held. But the check can compare with the stale folder of a machine that has left, and then refuses the manual's replacement of a
+dead host: NEW-207.

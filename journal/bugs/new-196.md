@@ -15,3 +15,8 @@ counted as catching up.
 **Test:** `TheLogbook.AndTheWebhookAreNotGivenAsEmptyByAGatewayThatCannotReadItsDisk`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** A gateway whose disk cannot be read gives neither to the site token, even if another has sent it all their entries.
+
+**Attacked:** Its script passes, and in five runs of real restarts on disks with syncs of 0.1 to 2 s no 200 lacked the saved entry or webhook. With
+both disks unread, accounts, tokens and the trail also gave 503, and the export limit and a lock's holder were given as unknown. A gateway with an
+empty disk, whose peer is still opening a slow one, gives the logbook with may_lack_entries_of, but calls the webhook off with no such note; no
+webhook was set in that run.

@@ -14,3 +14,7 @@ on, they gave the period 7 and 11 kWh.
 **Test:** `EnergyOnDisk.APeriodGetsItsPartOfAnothersGapThatEndsInTheNext`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** Such a gap is sent twice.
+
+**Attacked:** Its script passes on ffc4443e. On eight real sites both gateways were down for random times across a period's end, one with a kept, old
+or empty disk, and every sum matched the meter. A minute later seven sites agreed on each period. On one, with an empty disk, the gateways put 0.1 kWh
+in different periods, and agreed once the next period had been exchanged.

@@ -14,3 +14,8 @@
 `tests/bugs/promises/repro/removed_lock_is_listed_for_a_moment_after_a_power_cut.py`.
 
 **Cost:** None.
+
+**Attacked:** On 00e76df4 its script, cut to 12 power cuts, never saw the removed lock. Nor did 12 more with three gateways and two turbines locked
+and unlocked together. No disk was harmed in these. A tester (a294a134): its script passed 15 power cuts. The other way round (lock, unlock, lock
+again, and a power cut with older disks on hosts and plant) the lock came back every time, in over 50 cuts. On overloaded cores a gateway that had
+just started often gave one reading of `awaiting_locks` without the lock, as a build from before the fix (deafe267) does too.

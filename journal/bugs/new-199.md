@@ -17,3 +17,7 @@ controllers. A note in `stage.lock` lets a repeat go on from there, and a repeat
 
 **Cost:** Its unit shows as unheard until the gateways reload. Machines that have both a host and a gateway reload together, so that
 order does not hold among them.
+
+**Attacked:** A tester ran four variants on real processes at ffc4443e: the plant dead under an export limit and then back, and the plant hung while
+the reload of a gateway, of one of the unit's hosts or of a spare failed, each of those three followed by a power cut. The turbine that came back took
+a stop and a lock, and the repeat locked it; in the other cases its meter stayed at zero. It held. A plant on a gateway's machine was only read.

@@ -13,3 +13,7 @@
 **Test:** `Host.APlantDoesNotTakeAnIntactStoreThatItCannotReadForAnEmptyOne`.
 
 **Cost:** none
+
+**Attacked:** A tester started the plant of ffc4443e on a store that dabe8f8d had written in format 11: it exited with 2, said why, and left the file
+unchanged. Stores of the previous release (with a lock and a retired turbine, and with 400 turbines) were read in both directions. A truncated, random
+or empty file still let it start. It held.

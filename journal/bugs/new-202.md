@@ -13,3 +13,6 @@
 **Test:** `EnergyOnDisk.AGapBeforeAMeterHasCountedAnythingIsGivenNoEnergy`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** none. Energy that was already counted twice stays so.
+
+**Attacked:** Its script passes on ffc4443e. On eight real sites a new turbine first ran at a random moment before or during outages of both gateways,
+one with a kept, old or empty disk. Both gateways gave the meter's energy to the watt-hour, after that period and again after the next.

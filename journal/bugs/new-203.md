@@ -13,3 +13,6 @@
 **Test:** `AlarmTable.AShelvingIsNotStretchedBySlowerCycles`. It has no script.
 
 **Cost:** Such a change ends every shelving early. One that the previous release made or reads is as before.
+
+**Attacked:** On a real site, an alarm was shelved for two hours, and the site was restarted with cycles of 11 ms in place of 10. The shelving had
+ended at both gateways (two runs), and did not come back with the old timing. With the timing unchanged it stayed, an hour shorter, as documented.

@@ -13,3 +13,7 @@
 **Test:** `TheDoctor.ExaminesAHostThatHasNoReplica`.
 
 **Cost:** none
+
+**Attacked:** On a running site of one turbine, six hosts and a spare, the doctor ran on three idle hosts, a busy one and the spare, and exited with 0
+on each. An idle host says "ok peers 0 of 0 answer" and "network not measured". All addresses were on one loopback, so its choice among idle hosts by
+address was not tried.

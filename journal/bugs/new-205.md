@@ -14,3 +14,6 @@ inventory, since it is usually dead, and would fail every playbook. A gateway th
 **Test:** `Init.NamesAGatewayThatAnEditLeavesOutOfTheInventory`. The printed command was not run under systemd.
 
 **Cost:** `tidal init --json` has a new key, `former_gateways`.
+
+**Attacked:** The real `tidal init` named the former gateway when one got another address, moved to a host's machine, or was removed from such a
+machine. It does so only once: a second run prints nothing about it. The printed command was only read against the units and playbooks, and not run.

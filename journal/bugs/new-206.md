@@ -16,3 +16,7 @@ passed for the one that explained it.
 `tests/bugs/promises/repro/keyed_order_applies_twice_after_a_key_is_tried_before_the_cold_start.py`.
 
 **Cost:** For up to a day after a use whose claim is lost, a keyed change is `key_unchecked` while its unit does not decide.
+
+**Attacked:** On real processes. The reported case now holds, as does its twin with one lost disk after an isolated use, and so did 12 turbines under
+keyed calls all through the cold start. It breaks if one host has a new disk too and is heard first after the cold start (NEW-220). A tester
+(a294a134): the scripts of NEW-206 and NEW-220 both pass, once each. I ran no new variant.

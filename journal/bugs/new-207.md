@@ -14,3 +14,7 @@
 `tests/bugs/site/repro/init_refuses_a_repaired_machine_as_another_host.py`.
 
 **Cost:** none
+
+**Attacked:** A tester, a294a134. The reported script passes on a running site. With `tidal init` alone I ran 300 random edits on 30 sites of 3 to 5
+hosts, half with shared machines, reusing addresses one at a time: every replacement was taken and every swap refused. Not tried: several stale
+machines brought back in one edit.

@@ -15,3 +15,8 @@ took any clear as proof that the fault had ended.
 `tests/bugs/cases.tsv`.
 
 **Cost:** A clear by the previous release is no proof.
+
+**Attacked:** On 00e76df4, acknowledged alarms for a dead host and a frozen replica stayed as they were while a real gateway restarted on disks with
+syncs of 0.5 and 2 s, among two and among three, and on an empty disk with its peer down. The script of NEW-194 still passes. A gateway that was down
+when the fault began still makes a second alarm on a slow disk, which is NEW-221. An acknowledged `webhook_failing` also stayed one alarm through a
+restart with syncs of 1 and 2 s, three runs each.

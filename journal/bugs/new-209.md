@@ -15,3 +15,6 @@
 
 **Cost:** After a move, a trip from before the law counts too. A unit does not date its law apart from its format, so `tidal
 raise-format` between a trip and a repeat still hides that trip. The repeat then stops at the next one.
+
+**Attacked:** On real processes. The reported script passes. The trip also still held the rollout up after a takeover followed by a power cut of the
+whole site (one run; an earlier one could not be set up). The two stated costs were only read, and no hand-back was run.

@@ -14,3 +14,7 @@ The trail's last change of it was that stop, as `done`.
 **Test:** `MaintenanceLocks.AreConfirmedAtAnAddedTurbineThatRefusesItsStopForALaterOrder`.
 
 **Cost:** none
+
+**Attacked:** On real processes. The reported script passes, and the entry is `refused`. I also grew a stopped farm from 1 to 4 with no fault, with
+both gateways' disks failing, and with one or both gateways unable to send to the hosts. Each new turbine was stopped at revision 1, with exactly one
+`saved` entry; the other gateway's, if any, was `refused` or `unknown`.

@@ -14,3 +14,7 @@ This was left of [NEW-193](new-193.md).
 **Test:** `AlarmsOfFourGateways.OneThatWakesRaisesNoAlarmForAFaultThatEndedInItsPause`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** A gateway that wakes waits out the rest of an alarm's delay. Safe stops have none.
+
+**Attacked:** On real processes. The reported script passes, 2 of 2, and a host's brief restart inside a 6 s pause raised no host alarm. A gateway and
+a host that stayed dead were still alarmed within 5 s of waking, and under repeated pauses of 0.3 s and of 1.2 s. Alarms that stood before a pause
+stayed the same ones (one run of each variant).

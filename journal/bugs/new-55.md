@@ -21,3 +21,8 @@ P6 counted the time that it had had to save the stop from before the release. It
 `tests/bugs/sim/repro/released_stop_comes_back_from_an_old_disk.py`. For the checker, `P6WithAStopThatReturns.*`.
 
 **Cost:** In format 11, one byte in each sample and in the plant's store, or nine once the turbine has been restarted.
+
+**Attacked:** On real processes. In 30 random rounds, most of them with two stops latched and released, one replica got back a disk that held the
+first, and the plant restarted or the power was cut: no released stop came back. In 134 more rounds the power was cut 20 to 600 ms after a restart,
+with slow disks and unsynced writes lost: no saved restart was undone, and the next stop always outlasted an old or empty plant disk. In format 10,
+going to the new build, back to the previous release and forward again kept the latch each time.
