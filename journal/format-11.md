@@ -104,6 +104,9 @@ forward during a stop, which then latches early, as in [NEW-6](bugs/new-6.md).
 
 Of 20,000 more on 987d69b5, none failed.
 
+Of 20,000 more on a294a134, 5 failed. Three were the checker's: [NEW-223](bugs/new-223.md), [NEW-225](bugs/new-225.md) and [NEW-226](bugs/new-226.md).
+In 1882815525295247 and 1882815525307152 the turbine's clock is stepped forward around a stop, which looks like [NEW-6](bugs/new-6.md).
+
 ## Wrong guesses
 
 - A turbine took its unit's copy of a stop in place of a newer stop of its own. An old restart could

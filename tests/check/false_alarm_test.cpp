@@ -179,6 +179,27 @@ TEST_F(NoFalseAlarm, ForATurbineThatIsAddedAndRetiredBeforeItsFirstCommand) {
   EXPECT_FALSE(report().passed());
 }
 
+// The turbine sleeps with the command unread, and only then does its oscillator go wrong.
+TEST_F(NoFalseAlarm, ForACommandThatIsReadAfterTheOscillatorWentWrong) {
+  event(0, EventKind::unsynchronized);
+  entries.back().at -= 1ms;
+  add(0, 1ms, Event{cycle, EventKind::synchronized});
+  fault(turbine_node_index, FaultKind::pause, 99ms);
+  serve();
+  record<CommandRecord>(110, turbine_node_index).arrival = 500us;
+  for (Entry& entry : entries) {
+    const auto* command = std::get_if<CommandRecord>(&entry.record);
+    if (command != nullptr && command->cycle == Cycle{110}) entry.at += 90ms;
+  }
+  sleep(4);
+  Fault& of_clock = fault(turbine_node_index, FaultKind::clock, 30ms);
+  sleep(5);
+  serve(10);
+  EXPECT_EQ(broken(), "");
+  of_clock.kind = FaultKind::garbage;
+  EXPECT_EQ(broken(), "P5");
+}
+
 // The turbine dates the command before the step that it comes from.
 TEST_F(NoFalseAlarm, ForACommandThatAFaultyOscillatorDatesBeforeItsStep) {
   event(0, EventKind::unsynchronized);

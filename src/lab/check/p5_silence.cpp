@@ -18,10 +18,13 @@ bool is_backdated(const UnitRun& run, const Recorded<CommandRecord>& command) {
 }
 
 // A leader commands no earlier than it takes its step. That is the better date if the turbine's
-// oscillator was faulty in the cycle, for its clock's error then has no bound.
+// oscillator was faulty before it read the command, for its clock's error then has no bound.
 TrueTime sent_no_earlier_than(const UnitRun& run, const Recorded<CommandRecord>& command) {
   const bool is_leaders = owner_of(command.epoch) == command.replica;
-  if (!is_leaders || !holds(turbine_clock_faults(run), command.cycle)) return TrueTime::min();
+  const Cycle read = std::max(command.cycle, run.timeline.cycle_at(command.at - 1ns));
+  if (!is_leaders || !intersects(turbine_clock_faults(run), through(command.cycle, read))) {
+    return TrueTime::min();
+  }
   const auto step = std::ranges::find_if(run.evidence.steps, [&](const Recorded<Stepped>& each) {
     return each.cycle == command.cycle && each.index == command.replica && each.at <= command.at;
   });
