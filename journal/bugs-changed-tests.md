@@ -314,3 +314,13 @@ nobody else has read that.
 | Checker, P4, [NEW-225](bugs/new-225.md) | A command from before a stop does not count towards its release | Sound, by reading. Three are still needed, and an early release is judged more strictly |
 | The edits in ef66ef3c | Four planted bugs, two tests, and demands in three more | Stricter, by reading. `lose_the_accounts` moved unchanged |
 | The planted bug of [NEW-191](bugs/new-191.md), `bridge.py`, `P4AfterALostStop` | Follow the new guard, and take optional arguments | The same demands |
+
+## After 79fc8285
+
+Someone who wrote none of these changes read them and the seed's trace, and ran nothing.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Checker, P5, [NEW-226](bugs/new-226.md) | The leader's step dates a command if the turbine's oscillator went wrong before it was read | Sound, and the seed was a false alarm. Only a leader that commanded before its own step could now pass, under such a fault |
+| The narrowing of NEW-223's rule, fc66e1ef | The first stop must have latched before the second | Sound. It only narrows |
+| `KeysInAnUpgrade.LookUsed…` | A loop moved into the fixture | As strict |
