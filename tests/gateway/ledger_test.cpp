@@ -593,6 +593,17 @@ TEST_F(ThreeGateways, GiveNoBackupAndNoTrailThatLacksWhatTheOtherTwoHaveSaved) {
   }
 }
 
+TEST_F(ThreeGateways, ForbidNoEngineersUnlockOrTokenByAnOlderRole) {
+  add_account(0, "bob", "operator");
+  const std::string session = log_in(0, "bob");
+  for (const int other : {0, 1}) cut(other, 2);
+  pass(1500ms);
+  ASSERT_EQ(call(0, "PATCH", "accounts/bob", {{"role", "engineer"}}).body["outcome"], "saved");
+  const Json unlock{{"turbines", {1}}, {"holder", "ada"}, {"reason", "she has left"}};
+  EXPECT_EQ(call(2, "POST", "unlock", unlock, session).status, 503);
+  EXPECT_EQ(call(2, "POST", "tokens", {{"name", "x"}, {"role", "engineer"}}, session).status, 503);
+}
+
 TEST_F(ThreeGateways, ForbidNothingByARoleThatTheOtherTwoMayHaveRaised) {
   add_account(0, "bob", "viewer");
   const std::string session = log_in(0, "bob");

@@ -994,6 +994,51 @@ TEST_F(MaintenanceLocks, AreConfirmedByAnEngineerOnceThoseOnRecordAreRestored) {
   EXPECT_FALSE(is_confirmed()) << "the order was for one cold start";
 }
 
+class UnreadLocks : public MaintenanceLocks {
+ protected:
+  void restart_alone_with_unreadable_ledger() {
+    kill(1);
+    kill(0);
+    std::filesystem::remove(folder(0) / "accounts.db");
+    std::filesystem::create_directory(folder(0) / "accounts.db");
+    start(0, /*waits=*/false);
+  }
+};
+
+TEST_F(UnreadLocks, AreNotConfirmedByAnEngineerUntilTheGatewayIsTrusted) {
+  lock(olga, "divers");
+  restart_alone_with_unreadable_ledger();
+  cold_start({1000});
+  serve(1s);
+  const Json order{{"turbines", {1}}, {"reason", "checked"}, {"if_generation", generation()}};
+  const auto answer = begin(site_token, "confirm-locks", order);
+  serve(3s);
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_EQ(answer->body["unknown"], Json::array({1}));
+
+  call(0, "POST", "trust");
+  begin(site_token, "confirm-locks", order);
+  serve(3s);
+  EXPECT_TRUE(is_confirmed());
+}
+
+TEST_F(UnreadLocks, AreNotConfirmedInFormat10ByAForce) {
+  restart_alone_with_unreadable_ledger();
+  block_cold_start(true);
+  report(1, [](Report& it) { it.blocked_by = ColdStartBlock::locks_unconfirmed; });
+  pass(1s);
+  const Json order{{"formation", 900}, {"revision", 1}, {"confirm_locks", true}};
+  EXPECT_EQ(call(0, "POST", "turbines/1/reform", order).status, 503);
+}
+
+TEST_F(MaintenanceLocks, AreNotDeniedByAnUnlockWhileAGatewayThatIsAwayMayHaveThem) {
+  kill(1);
+  cold_start({1000});
+  serve(1s);
+  const Answered answer = call(0, "POST", "unlock", {{"turbines", {1}}});
+  EXPECT_EQ(answer.body["results"][0]["outcome"], "unknown");
+}
+
 TEST_F(MaintenanceLocks, AreNotConfirmedByARepeatOfTheOrderForAnEarlierColdStart) {
   kill(1);
   cold_start({1000});

@@ -405,7 +405,10 @@ void AccountRoutes::add_token(const Call& call) {
   fields.expect_no_more();
   // If a token could make another, a thief could keep access after the stolen one was revoked.
   if (!caller.token_name.empty()) throw HttpError(HttpStatus::forbidden, "a token cannot make one");
-  if (role > caller.role) throw HttpError(HttpStatus::forbidden, "that role is above your own");
+  if (role > caller.role) {
+    call.require_all_saved();
+    throw HttpError(HttpStatus::forbidden, "that role is above your own");
+  }
   if (credentials_.was_revoked(secret)) {
     throw HttpError(HttpStatus::conflict, "this token was made, and revoked; use another nonce");
   }

@@ -74,6 +74,11 @@ LockRestorer::LockRestorer(Gateway& gateway, const EventLoop& loop, AuditLog& tr
       table_(table),
       config_(config) {
   orders.before_forced_cold_start([this](const Call& call, TurbineId turbine) {
+    if (view_of(turbine).blocked_by == ColdStartBlock::locks_unconfirmed &&
+        ledger_.status().may_lack_own_entries()) {
+      throw HttpError(HttpStatus::service_unavailable,
+                      "this gateway has yet to read its locks; try another, or again shortly", 1s);
+    }
     send_ahead({.turbines = {turbine}, .who = call.caller.name, .from = call.request.from},
                "ahead of a forced cold start");
   });
@@ -222,10 +227,17 @@ bool LockRestorer::has_every_entry(const Wait& wait) const {
   return ledger_.status().is_current() && ledger_.status().caught_up_at() >= wait.first_seen;
 }
 
+bool LockRestorer::may_have_unknown_locks(TurbineId turbine) const {
+  const auto wait = waits_.find(turbine);
+  return view_of(turbine).awaits_locks && (wait == waits_.end() || !has_every_entry(wait->second));
+}
+
 void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
   // First, since after another cold start it could not be told from one that has run.
   if (is_added(turbine) && !follow_farm(turbine)) return;
-  if (!has_every_entry(wait) && !is_ordered(wait)) return;
+  // An engineer vouches for gateways that are away, and not for what this one has yet to read.
+  const bool is_vouched_for = is_ordered(wait) && !ledger_.status().may_lack_own_entries();
+  if (!has_every_entry(wait) && !is_vouched_for) return;
   if (!is_in_every_plan(turbine, wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
   if (awaits_export_limit(turbine, wait)) return;

@@ -39,6 +39,9 @@ class LockRestorer {
   void confirm_by_order(std::span<const TurbineId> turbines, std::span<const GenerationId> seen,
                         Done done);
 
+  // The turbine awaits its locks, and this gateway may lack the entry of one.
+  [[nodiscard]] bool may_have_unknown_locks(TurbineId turbine) const;
+
  private:
   // A unit's wait for its locks to be confirmed.
   struct Wait {

@@ -34,6 +34,7 @@ std::optional<std::string> take_line(Fields& fields, std::string_view name, std:
 
 void require_engineer(const Call& call, std::string_view action) {
   if (call.caller.role >= AccessRole::engineer) return;
+  call.require_all_saved();  // such as a higher role
   throw HttpError(HttpStatus::forbidden, fmt::format("{} needs the role engineer; yours is {}",
                                                      action, name_of(call.caller.role)));
 }
@@ -228,6 +229,13 @@ void LockRoutes::unlock(LockCall call) {
     const bool has_no_lock = table_.open_entries(turbine, id).empty() &&
                              view.reintegrated_replicas > 0 && !reported_locks(view).contains(id);
     if (!has_no_lock) continue;
+    if (restorer_.may_have_unknown_locks(turbine)) {
+      TurbineResult& one =
+          *std::ranges::find(call.result.turbines, turbine, &TurbineResult::turbine);
+      one.outcome = RequestOutcome::unknown;
+      one.reason = Reason::locked;
+      one.detail = "it awaits its locks, and one may yet be restored; unlock it again after that";
+    }
     order.turbines.erase(order.turbines.begin() + position);
     if (!order.known_stops.empty()) order.known_stops.erase(order.known_stops.begin() + position);
   }

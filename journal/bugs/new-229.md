@@ -1,0 +1,16 @@
+# NEW-229: `confirm-locks` at a gateway that is still reading its disk lets a locked turbine generate
+
+**State:** fixed
+
+**Found by:** a tester of a fix.
+
+**Showed:** After a power cut onto older host and plant disks, both gateways started on slow disks. An engineer's confirmation and a start were taken, and the
+turbine generated for 4 s, until its lock was restored.
+
+**Cause:** The order went by the gateway's ledger as it was, read or not.
+
+**Fix:** It has no effect while the gateway is catching up, or has never read its file. In format 10, a force that confirms the locks then gets a 503.
+
+**Test:** `UnreadLocks.*`.
+
+**Cost:** A lone gateway whose disk cannot be read must be trusted first.
