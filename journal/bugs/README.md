@@ -37,7 +37,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - An old acknowledgement covers a later fault if the only gateway that saw all well had not raised the alarm, and restarts ([NEW-217](new-217.md))
 - A keyed change that was refused applies at its repeat if every gateway has lost its disk ([NEW-218](new-218.md))
 
-## Fixed (351)
+## Fixed (354)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -328,6 +328,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - In an upgrade, a bare stop that fails at the newer gateway is refused at the older one ([NEW-224](new-224.md))
 - `tidal check` counts a command from before a stop among the three that release it ([NEW-225](new-225.md))
 - `tidal check` misdates a command that a paused turbine reads after its oscillator went wrong ([NEW-226](new-226.md))
+- A cut-off third gateway refuses a promoted engineer's unlock and token ([NEW-227](new-227.md))
+- An unlock says "it is not locked" of a saved lock that has yet to be restored ([NEW-228](new-228.md))
+- `confirm-locks` at a gateway that is still reading its disk lets a locked turbine generate ([NEW-229](new-229.md))
 - A gateway that crashed calls entries synced that are only in the page cache ([NEW-23](new-23.md))
 - New turbines run without a share of the export limit ([NEW-24, NEW-25, NEW-30](new-24.md))
 - A power cut at the gateways loses the energy of a turbine's first half minute ([NEW-26](new-26.md))

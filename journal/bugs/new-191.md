@@ -21,3 +21,7 @@ or `tidal account trust` has been run. That is an engineer's word that the disk 
 
 **Attacked:** Its script passes. A keyed entry was repeated from the first moment while one or both real gateways restarted with clocks one and two
 hours behind, on disks with syncs of 0.1, 0.5 and 2 s. In five runs the logbook stayed exactly as it was.
+
+Second fix (7bdd4416), on real processes at 4fcb81be: its script passes. A keyed entry was repeated without pause at a gateway whose clock was an hour
+behind: on an old disk, on an empty one while the other came back slowly, and beside a third that lacked the entry. The gateway answered 503 while the
+other was away, and the logbook stayed as it was. A running gateway that lost the other, and was then paused for 2 s, went on taking entries.

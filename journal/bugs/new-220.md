@@ -13,3 +13,6 @@
 **Test:** `ALostClaim.IsNotForgottenWhileOnlyAReplicaWithANewDiskHasShownTheColdStart`.
 
 **Cost:** none
+
+**Attacked:** On real processes at 4fcb81be, the reported script passes. Three variants also held, once each, with no repeat applied at any of 12
+turbines: the gateways hear the new disk's host last, nothing is cut, and both gateways start only with the late host while keyed calls go to both.

@@ -14,3 +14,7 @@
 `tests/bugs/cases.tsv`.
 
 **Cost:** Such a gateway raises only safe stops for up to 10 s. One that reaches no other by then takes them for absent, as before.
+
+**Attacked:** On real processes at 4fcb81be, the reported script passes. The alarm also stayed one, acknowledged, with syncs of 0.85, 1, 1.4, 2, 2.5,
+4 and 12 s and on an empty slow disk (one run each), and a gateway that started alone raised `host_lost` after 1.7 s. A gateway that starts with its
+link to the other cut still makes a second alarm (2 of 2), which is the recorded cost.

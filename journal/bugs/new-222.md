@@ -13,3 +13,7 @@
 **Test:** `ThreeGateways.ForbidNothingByARoleThatTheOtherTwoMayHaveRaised`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** At such a gateway a call that is truly forbidden gets 503 too.
+
+**Attacked:** On real processes at 4fcb81be, the reported script passes. A viewer got 403 at once with three gateways up or one dead, and 503 after 1
+s with two away, and each refusal was audited once. The fix misses two checks outside the router: a promoted engineer's lock or unlock for another,
+and her token, still get 403 at the cut-off gateway (NEW-227, 2 of 2).

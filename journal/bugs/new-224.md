@@ -13,3 +13,8 @@
 **Test:** `KeysInAnUpgrade.OfABareStopStayUsableAtAnOlderGateway`.
 
 **Cost:** The older gateway makes such a stop anew, as in [KNOWN-5](known-5.md).
+
+**Attacked:** With a real gateway of each release (4fcb81be and e275f5e0), the scripts of NEW-224 and NEW-211 pass. In one run each, a bare stop that
+failed at the older gateway was saved at the newer, and a stop with a limit was not applied twice after another token had used its key for a bare
+stop. The older gateway still gives 422 to a bare stop whose key another token has used for a limit at the newer one; I did not compare that with two
+old gateways.
