@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (12)
+## Open: tried, and not fixed in full (13)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
@@ -21,6 +21,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 **Found since the audit**
 - When the units come back with older disks, their lower export limit holds until the limit is set again ([NEW-135](new-135.md))
 - A gateway that has missed an unlock, and cannot hear the unit, still lists the lock ([NEW-201](new-201.md))
+- Locks cannot be confirmed while the only gateway that is up has started on a hung disk ([NEW-230](new-230.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))

@@ -13,4 +13,4 @@ turbine generated for 4 s, until its lock was restored.
 
 **Test:** `UnreadLocks.*`.
 
-**Cost:** A lone gateway whose disk cannot be read must be trusted first.
+**Cost:** A lone gateway whose disk cannot be read must be trusted first. On a hung disk that fails: [NEW-230](new-230.md).

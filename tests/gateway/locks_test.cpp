@@ -1014,12 +1014,29 @@ TEST_F(UnreadLocks, AreNotConfirmedByAnEngineerUntilTheGatewayIsTrusted) {
   const auto answer = begin(site_token, "confirm-locks", order);
   serve(3s);
   EXPECT_FALSE(is_confirmed());
-  EXPECT_EQ(answer->body["unknown"], Json::array({1}));
+  EXPECT_EQ(answer->status, 503);
 
   call(0, "POST", "trust");
   begin(site_token, "confirm-locks", order);
   serve(3s);
   EXPECT_TRUE(is_confirmed());
+}
+
+TEST_F(UnreadLocks, AreNotConfirmedByAnEngineerWhileTheDiskIsSlowToOpen) {
+  kill(1);
+  kill(0);
+  std::filesystem::remove(folder(0) / "accounts.db");  // only a new file's opening can be held up
+  machines[0].hung_workers = 1;
+  Database{folder(0) / "accounts.db", {}}.transaction([&] {
+    start(0, /*waits=*/false);
+    cold_start({1000});
+    serve(500ms);
+    begin(site_token, "confirm-locks",
+          {{"turbines", {1}}, {"reason", "checked"}, {"if_generation", generation()}});
+    serve(500ms);
+    EXPECT_FALSE(is_confirmed());
+  });
+  machines[0].hung_workers = 0;
 }
 
 TEST_F(UnreadLocks, AreNotConfirmedInFormat10ByAForce) {

@@ -232,6 +232,15 @@ bool LockRestorer::may_have_unknown_locks(TurbineId turbine) const {
   return view_of(turbine).awaits_locks && (wait == waits_.end() || !has_every_entry(wait->second));
 }
 
+void LockRestorer::require_readable_ledger() const {
+  const ReplicationStatus& status = ledger_.status();
+  if (!status.is_ready() || status.has_read_file() || status.is_current()) return;
+  throw HttpError(HttpStatus::service_unavailable,
+                  "this gateway cannot read its locks; try another, mend its disk, or see "
+                  "`tidal account trust --help`",
+                  1s);
+}
+
 void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
   // First, since after another cold start it could not be told from one that has run.
   if (is_added(turbine) && !follow_farm(turbine)) return;

@@ -39,6 +39,9 @@ class LockRestorer {
   void confirm_by_order(std::span<const TurbineId> turbines, std::span<const GenerationId> seen,
                         Done done);
 
+  // Throws a 503 if no order could take effect here, so that the caller tries another gateway.
+  void require_readable_ledger() const;
+
   // The turbine awaits its locks, and this gateway may lack the entry of one.
   [[nodiscard]] bool may_have_unknown_locks(TurbineId turbine) const;
 

@@ -403,6 +403,7 @@ void LockRoutes::post_confirmation(const Call& call) {
   const std::vector<GenerationId> seen = take_generations(fields, turbines.size());
   fields.expect_no_more();
   if (!reason) reject("reason", "is needed; say how you know that nobody is at work on them");
+  restorer_.require_readable_ledger();
   if (seen.empty()) {
     reject("if_generation",
            "is needed, or a repeat could confirm a later cold start; copy each turbine's "
