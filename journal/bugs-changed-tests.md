@@ -324,3 +324,6 @@ Someone who wrote none of these changes read them and the seed's trace, and ran 
 | Checker, P5, [NEW-226](bugs/new-226.md) | The leader's step dates a command if the turbine's oscillator went wrong before it was read | Sound, and the seed was a false alarm. Only a leader that commanded before its own step could now pass, under such a fault |
 | The narrowing of NEW-223's rule, fc66e1ef | The first stop must have latched before the second | Sound. It only narrows |
 | `KeysInAnUpgrade.LookUsed…` | A loop moved into the fixture | As strict |
+
+One later edit had no second reader. `cli.ChoiceOfGateway` hung in the sanitized build, where the allocator reads the clock and libfaketime
+allocates. `tidal --version` hung so in 40 starts of 40, and in none once the allocator was told not to. The test's demands are unchanged.

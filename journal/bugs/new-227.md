@@ -13,3 +13,6 @@
 **Test:** `ThreeGateways.ForbidNoEngineersUnlockOrTokenByAnOlderRole`.
 
 **Cost:** none
+
+**Attacked:** On real processes at 28b0cccb I ran the fix's own script, once each way. The cut-off third gateway gave 503 to the promoted engineer's
+lock, unlock and token, and with nothing cut they got 200, 200 and 201. I tried no further attack on this fix.

@@ -13,3 +13,7 @@
 **Test:** `MaintenanceLocks.AreNotDeniedByAnUnlockWhileAGatewayThatIsAwayMayHaveThem`.
 
 **Cost:** An unlock of all turbines is no success while one awaits its locks and a gateway is away.
+
+**Attacked:** On real processes at 28b0cccb the fix's script passed. I also sent an unlock of an unlocked, waiting turbine in 22 set-ups with one to
+three gateways (peer dead, paused or cut off; own or peer's disk slow, hung or unreadable). Each gave 504 unknown while the turbine waited, and a
+refusal again once it was confirmed. I found nothing, and did not try an unlock of all turbines or the console.

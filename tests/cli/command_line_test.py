@@ -402,7 +402,8 @@ class ChoiceOfGateway(InAFolder):
             "FAKETIME_TIMESTAMP_FILE": str(self.folder / "clock"),
             "FAKETIME_NO_CACHE": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "0",
-            "ASAN_OPTIONS": "verify_asan_link_order=0",
+            # Or the sanitizer's allocator reads the clock, and libfaketime allocates: a deadlock.
+            "ASAN_OPTIONS": "verify_asan_link_order=0:allocator_release_to_os_interval_ms=-1",
         }
 
     def set_clock(self, seconds):
