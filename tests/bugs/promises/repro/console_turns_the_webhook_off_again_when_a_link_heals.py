@@ -16,7 +16,7 @@ async def main(folder):
     site = await Site(folder, turbines=2, hosts=3).up()
     await site.saved(0, "/accounts", {"name": "ada", "role": "engineer", "password": PASSWORD})
     await site.saved(0, "/webhook", {"url": "http://127.0.0.1:9/old"})
-    words = [Path(__file__).with_name("console_webhook_client.mjs"), f"http://{site.address['g0']}:8080/#/alarms", "ada", PASSWORD]
+    words = [Path("tests/promises/console_webhook_client.mjs"), f"http://{site.address['g0']}:8080/#/alarms", "ada", PASSWORD]
     browser = await asyncio.create_subprocess_exec("node", *words, stdin=PIPE, stdout=PIPE)
 
     async def ask(verb):
