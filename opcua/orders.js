@@ -2,7 +2,8 @@
 //
 // An order is sent once, with an expiry, so that a gateway which hangs cannot apply it when it
 // wakes. A stop or a lock has none, and every gateway is tried. One that hung drops its copy, or
-// it could undo what followed the answer. So a copy that is still on its way is withdrawn too.
+// it could undo what followed the answer. So a copy that is still on its way is withdrawn too,
+// and it names its last cycle, in case a proxy holds it.
 //
 // An order may wait here, and a stop may be saved meanwhile, by any route. So its id, its deadline,
 // the stops that it may lift and the export limit that it may replace are fixed when it is
@@ -14,6 +15,7 @@ import { log } from "./messages.js";
 
 const lifetime_cycles = 40; // a unit takes at most 45
 const order_timeout_ms = 3000;
+const longest_way_ms = 2000; // of a stop, while it can still be sent on
 const most_under_way = 32; // so that one Write to every turbine does not flood a gateway
 const most_stops_alike = 2; // under way, so that a repeat passes one that a hung gateway has
 const most_viewers_stops = 2; // under way, of all viewers together
@@ -62,6 +64,7 @@ class KnownOrders {
   #gateways;
   #token;
   #url;
+  #clock;
   #current = Promise.resolve();
   #next;
 
@@ -79,11 +82,20 @@ class KnownOrders {
     }));
   }
 
+  /** The cycle that a turbine will be in, if it is known. */
+  cycleAfter(wait_ms, turbine) {
+    const cycle = this.#clock?.cycles[turbine];
+    if (!cycle) return undefined;
+    const { read_ms, cycle_us } = this.#clock;
+    return cycle + Math.floor(((performance.now() - read_ms + wait_ms) * 1000) / cycle_us);
+  }
+
   async #fetch() {
     const get = (path) => this.#gateways.callAt(this.#url, path, { token: this.#token });
     const [cycles, limit] = await Promise.all([get("/cycles"), get("/export-limit")]);
     await nextTurn(); // an order that is already in a socket came before this answer
     this.stops = cycles.body.known_stops ?? this.stops;
+    if (cycles.body.cycle_us) this.#clock = { ...cycles.body, read_ms: performance.now() };
     if (limit.status === 200) this.exportLabel = { if_order: limit.body.order };
   }
 }
@@ -200,7 +212,9 @@ export class Orders {
     let status;
     const mayHaveHung = [];
     for (const url of this.#gateways.urls) {
-      const reply = await this.#post(url, user, { ...order, path: `${order.path}?unless_hung=1` });
+      const last = this.#known.cycleAfter(longest_way_ms, order.body.turbines[0]);
+      const path = `${order.path}?unless_hung=1${last ? `&last_cycle=${last}` : ""}`;
+      const reply = await this.#post(url, user, { ...order, path });
       const attempt = statusOf(reply);
       if (mayBeDropped(reply)) mayHaveHung.push(url);
       if (attempt.isGood()) {

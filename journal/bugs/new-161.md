@@ -1,6 +1,6 @@
 # NEW-161: An unlock over HTTP without `known_stops` that is held up in the network removes its holder's later lock
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** review
 
@@ -10,9 +10,10 @@ removed that lock. The turbine stayed stopped. The command line, the console and
 
 **Cause:** Nothing in the request shows when it was sent, so the gateway dates it by its arrival.
 
-**Fix:** None. A late request and a new one are the same bytes, so the only full fix is to refuse every unlock without `known_stops`. That
-breaks each program that sends one, and the previous release's command line. To date it by its connection would refuse good unlocks
-from a client with a pool of connections, and would not help behind a proxy.
+**Fix:** In part: such an order is now refused if its sender has closed the connection ([NEW-231](new-231.md)). What is left is an order whose
+connection is still open, because its sender still waits or a proxy keeps it. A plain order to run can undo a stop in the same way. That
+request and a new one are the same bytes on the same kind of connection, so no gateway can refuse one and take the other. To refuse both
+would end the plain order to run, which the interface promises, every start over Modbus, and the previous release's `tidal unlock`.
 
 **Test:** `tests/bugs/promises/repro/delayed_bare_unlock_removes_a_later_lock.py`, as an expected failure.
 

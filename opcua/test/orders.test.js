@@ -177,6 +177,20 @@ it("leaves a lock with a gateway that hangs only if it is not answered Good", as
   assert.deepEqual(await lockWith(), ["BadTimeout", ...tried, "first /lock", "second /lock"]);
 });
 
+it("names a last cycle in each copy of a lock but those that are its last resort", async (test) => {
+  test.mock.method(performance, "now", () => 0);
+  const posts = [];
+  const callAt = async (_, path, { body }) => {
+    if (body) posts.push(path);
+    return { status: 0, body: path === "/cycles" ? { cycle_us: 10_000, cycles: [7, 1000] } : {} };
+  };
+  const orders = new Orders({ urls: ["first"], callAt });
+  await orders.learnStops("first");
+  performance.now.mock.mockImplementation(() => 500);
+  await orders.give({ queues: new Map() }, turbineMethods.Lock.call([1], "divers"));
+  assert.deepEqual(posts, ["/lock?unless_hung=1&last_cycle=1250", "/lock"]);
+});
+
 /** How the connection of an order that is given up ends, at a gateway that never answers. */
 async function endOfOrder(scheme, options) {
   const server = createServer().listen(0, "127.0.0.1");

@@ -54,8 +54,10 @@ Reply without_refusals(const Reply& answer) {
 
 // A gateway that hung drops the first copy, which could otherwise follow the repeat and its unlock.
 // The repeat is the last, so it applies however late, and its outcome is unknown until then.
-Reply send_lock(const PostLock& post) {
-  Reply first = post("/api/v1/lock?unless_hung=1", /*chooses_anew=*/false);
+Reply send_lock(const PostLock& post, std::optional<Cycle> last_cycle) {
+  std::string path = "/api/v1/lock?unless_hung=1";
+  if (last_cycle) path += "&last_cycle=" + std::to_string(last_cycle->value);
+  Reply first = post(path, /*chooses_anew=*/false);
   const Result told = result_from(first.body).value_or(Result{});
   const bool lacks_a_unit = told.count(Reason::no_answer) > 0;
   const bool was_dropped = told.count(Reason::expired) > 0;

@@ -9,6 +9,7 @@ namespace tidal::gateway {
 using PostLock = std::function<Reply(const std::string& path, bool chooses_anew)>;
 
 // Repeats it once if its answer is lost, or if its gateway hung or got no answer from a unit.
-Reply send_lock(const PostLock& post);
+// The first copy applies only up to `last_cycle` of its first turbine, if that is given.
+Reply send_lock(const PostLock& post, std::optional<Cycle> last_cycle = {});
 
 }  // namespace tidal::gateway

@@ -35,12 +35,12 @@ bool has_unread_bytes(int socket) {
   return ::ioctl(socket, FIONREAD, &count) != 0 || count > 0;
 }
 
+}  // namespace
+
 bool has_peer_closed(int socket) {
   pollfd closed{.fd = socket, .events = POLLRDHUP};
   return ::poll(&closed, 1, 0) != 0;
 }
-
-}  // namespace
 
 // Until something is sent, the kernel counts the time since the last send from the handshake.
 TcpArrival::TcpArrival(int socket)

@@ -48,6 +48,15 @@ TEST_F(ALockOrder, LeavesNoCopyThatAHungGatewayWouldApplyAfterTheRepeatIsSaved) 
   EXPECT_THAT(paths, ElementsAre(dropped_if_hung, however_late));
 }
 
+TEST_F(ALockOrder, NamesALastCycleInItsFirstCopyAndNoneInItsRepeat) {
+  const auto post = [&](const std::string& path, bool /*chooses_anew*/) {
+    paths.push_back(path);
+    return lost;
+  };
+  send_lock(post, Cycle{700});
+  EXPECT_THAT(paths, ElementsAre("/api/v1/lock?unless_hung=1&last_cycle=700", however_late));
+}
+
 TEST_F(ALockOrder, IsRepeatedIfAGatewayWokeAndDroppedIt) {
   EXPECT_TRUE(is_saved(send({answer({Reason::expired, Reason::expired}), saved})));
   EXPECT_THAT(paths, ElementsAre(dropped_if_hung, however_late));

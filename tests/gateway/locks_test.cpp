@@ -1039,6 +1039,25 @@ TEST_F(UnreadLocks, AreNotConfirmedByAnEngineerWhileTheDiskIsSlowToOpen) {
   machines[0].hung_workers = 0;
 }
 
+TEST_F(UnreadLocks, AreConfirmedByAnEngineerWhoTrustsAGatewayWhoseDiskHangs) {
+  kill(1);
+  kill(0);
+  std::filesystem::remove(folder(0) / "accounts.db");
+  machines[0].hung_workers = 1;
+  Database{folder(0) / "accounts.db", {}}.transaction([&] {
+    start(0, /*waits=*/false);
+    cold_start({1000});
+    const auto trusted = begin(site_token, "trust", Json::object());
+    serve(6s);
+    EXPECT_EQ(trusted->status, 200);
+    begin(site_token, "confirm-locks",
+          {{"turbines", {1}}, {"reason", "checked"}, {"if_generation", generation()}});
+    serve(3s);
+    EXPECT_TRUE(is_confirmed());
+  });
+  machines[0].hung_workers = 0;
+}
+
 TEST_F(UnreadLocks, AreNotConfirmedInFormat10ByAForce) {
   restart_alone_with_unreadable_ledger();
   block_cold_start(true);
@@ -1325,6 +1344,53 @@ TEST_F(MaintenanceLocks, AreNotRemovedUnderAKeyThatNamesNoStop) {
   EXPECT_EQ(answer->status, 400);
   EXPECT_THAT(answer->body.value("detail", ""), HasSubstr("known_stops"));
   EXPECT_TRUE(holds("olga"));
+}
+
+class AbandonedOrders : public MaintenanceLocks {
+ protected:
+  // Its sender leaves just after the gateway has read it.
+  Json result_of(const std::string& path, const Json& body) {
+    HttpRequest order{"POST", "/api/v1/" + path, {{"Authorization", "Bearer secret"}}, body.dump()};
+    const auto has_left = std::make_shared<bool>(false);
+    order.has_sender_left = [has_left] { return *has_left; };
+    const auto answer = ask(0, order);
+    *has_left = true;
+    EXPECT_TRUE(decide_until([&] { return answer->status != 0; }));
+    return answer->body["results"][0];
+  }
+
+  Json known_stops() { return Json::array({call(0, "GET", "cycles").body["known_stops"][1]}); }
+};
+
+TEST_F(AbandonedOrders, RemoveNoLockUnlessTheyNameTheirStops) {
+  EXPECT_EQ(result_of("lock", {{"turbines", {1}}, {"reason", "divers"}})["outcome"], "saved");
+  pass(200ms);
+  EXPECT_EQ(result_of("unlock", one)["outcome"], "refused");
+  EXPECT_EQ(locks(0).size(), 1);
+  EXPECT_EQ(result_of("unlock", {{"turbines", {1}}, {"known_stops", known_stops()}})["outcome"],
+            "saved");
+}
+
+TEST_F(AbandonedOrders, StartNoTurbineUnlessTheyNameTheirStops) {
+  EXPECT_EQ(result_of("setpoints", {{"turbines", {1}}, {"run", false}})["outcome"], "saved");
+  pass(200ms);
+  Json start{{"turbines", {1}}, {"run", true}};
+  EXPECT_EQ(result_of("setpoints", start)["outcome"], "refused");
+  EXPECT_EQ(result_of("setpoints", {{"turbines", {1}}, {"power_limit_w", 9}})["outcome"], "saved");
+  start["known_stops"] = known_stops();
+  EXPECT_EQ(result_of("setpoints", start)["outcome"], "saved");
+}
+
+TEST_F(MaintenanceLocks, AreNotTakenFromACopyThatWasSentOnAndIsPastItsLastCycle) {
+  const Json order{{"turbines", {1}}, {"reason", "divers"}};
+  const std::int64_t now = call(0, "GET", "cycles").body["cycles"][1];
+  const auto status_of = [&](const std::string& query, std::int64_t last) {
+    return post(olga, fmt::format("lock?{}last_cycle={}", query, last), order).status;
+  };
+  EXPECT_EQ(status_of("unless_hung=1&", now - 1), 409);
+  EXPECT_TRUE(locks(0).empty());
+  EXPECT_EQ(status_of("unless_hung=1&", now + 500), 200);
+  EXPECT_EQ(status_of("", now - 1), 200);
 }
 
 TEST_F(MaintenanceLocks, AreNotConfirmedByAnOrderThatWaitedInAGatewayThatHung) {

@@ -280,6 +280,7 @@ class ModbusConnection : public ModbusDevice {
     Frame frame;
     LocalTime arrived;
     Device::Reply reply;
+    Server::Master master;
   };
 
   ModbusConnection() { client.connect({test_ip, server.port()}); }
@@ -304,8 +305,9 @@ class ModbusConnection : public ModbusDevice {
   asio::io_context io;
   std::vector<Begun> begun;
   Server server{io, test_address, 0,
-                [this](const Frame& frame, auto&&, LocalTime arrived, const Device::Reply& later) {
-                  begun.push_back({frame, arrived, later});
+                [this](const Frame& frame, const Server::Master& master, LocalTime arrived,
+                       const Device::Reply& later) {
+                  begun.push_back({frame, arrived, later, master});
                 },
                 std::bind_front(&Device::scope_of, &device)};
   asio::ip::tcp::socket client{io};
@@ -319,6 +321,14 @@ TEST_F(ModbusConnection, LetsAStopAndAnotherTurbinesWritePassTheWritesThatWait) 
   EXPECT_EQ(begun[0].frame, limit);
   EXPECT_EQ(begun[1].frame, others_limit);
   EXPECT_EQ(begun[2].frame, stop);
+}
+
+TEST_F(ModbusConnection, ShowsWhetherItsMasterHasLeft) {
+  send({limit});
+  ASSERT_TRUE(begins(1));
+  EXPECT_FALSE(begun[0].master.has_left());
+  client.close();
+  EXPECT_TRUE(comes_to(begun[0].master.has_left));
 }
 
 TEST_F(ModbusConnection, DatesARequestAfterTheLastAnswerThoughAnotherFollowsItClosely) {

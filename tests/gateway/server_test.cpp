@@ -300,6 +300,28 @@ TEST(ARequest, IsNotMadeNewerByWhatFollowsIt) {
                         false);
 }
 
+TEST(ARequest, ShowsWhetherItsSenderHasLeft) {
+  asio::io_context io;
+  std::function<bool()> has_left;
+  Respond answer;
+  const HttpServer server{io, test_address, 0,
+                          [&](const HttpRequest& request, const Respond& respond) {
+                            has_left = request.has_sender_left;
+                            answer = respond;
+                          }};
+  tcp::socket client{io};
+  client.connect({test_ip, server.port()});
+  asio::write(client, asio::buffer(std::string_view{"GET / HTTP/1.1\r\n\r\n"}));
+  while (!answer) io.run_one();
+  EXPECT_FALSE(has_left());
+  client.close();
+  for (int turns = 0; turns < 1000 && !has_left(); ++turns) io.run_for(5ms);
+  EXPECT_TRUE(has_left());
+  answer(json_response("{}"));
+  io.run_for(20ms);
+  EXPECT_TRUE(has_left());
+}
+
 TEST(AStream, SkipsFramesForASlowReaderAndDelaysNoOther) {
   StreamingServer gateway{{.timeout = 1h}};
   tcp::socket slow = gateway.monitoring();

@@ -7,6 +7,7 @@
 #include "client/lock_order.hpp"
 #include "client/terminal.hpp"
 #include "gateway/accounts/credentials.hpp"
+#include "gateway/monitoring/status.hpp"
 #include "gateway/orders/json.hpp"
 
 namespace tidal {
@@ -64,6 +65,17 @@ void add_known_stops(Json& body, gateway::Client& client, std::span<const Turbin
   }
 }
 
+// A proxy may hold a lock's first copy until after its repeat and its unlock. If the cycle is not
+// known, the lock goes without a last one.
+std::optional<Cycle> last_cycle_for_lock(gateway::Client& client, TurbineId turbine) {
+  constexpr Duration longest_way = 5s;
+  const auto cycles = gateway::cycles_from(client.get("/api/v1/cycles").body);
+  if (!cycles || turbine >= cycles->by_turbine.size() || cycles->by_turbine[turbine] == Cycle{}) {
+    return std::nullopt;
+  }
+  return cycles->by_turbine[turbine] + longest_way / cycles->length;
+}
+
 // Exits with 1 unless it is saved.
 void send_lock_order(const LockFlags& flags, bool is_locking) {
   gateway::Client client = flags.order.connect();
@@ -78,7 +90,8 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
                         : client.send("POST", path, order);
   };
   const gateway::Reply reply =
-      is_locking ? gateway::send_lock(post_lock) : client.send("POST", "/api/v1/unlock", order);
+      is_locking ? gateway::send_lock(post_lock, last_cycle_for_lock(client, turbines.at(0)))
+                 : client.send("POST", "/api/v1/unlock", order);
   const std::optional<gateway::Result> result = gateway::result_from(reply.body);
   if (!result) throw InputError(body_of(reply));
 

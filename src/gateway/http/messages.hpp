@@ -108,6 +108,8 @@ struct HttpRequest {
   std::string from;                  // the client's address
   std::optional<Caller> caller;      // only in a call that the gateway makes itself, for Modbus
   std::optional<LocalTime> arrived;  // a lower bound; none if it came through no socket
+  // Whether the client has closed its connection by now. Empty if it came through no socket.
+  std::function<bool()> has_sender_left;
 };
 
 struct HttpResponse {

@@ -221,7 +221,14 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
     } else {
       const LocalTime arrived =
           get_lowest_layer(stream).arrival_of_request(buffer.size() > 0 || holds_bytes(stream));
-      response = co_await answer(request_of(message, registration.address(), arrived));
+      HttpRequest request = request_of(message, registration.address(), arrived);
+      // A route may keep the check for longer than the connection lasts.
+      const auto socket = std::make_shared<tcp::socket*>(&get_lowest_layer(stream).socket());
+      request.has_sender_left = [awaited = std::weak_ptr{socket}] {
+        const auto open = awaited.lock();
+        return !open || !(*open)->is_open() || os::has_peer_closed((*open)->native_handle());
+      };
+      response = co_await answer(std::move(request));
     }
     // Its route failed. Every client takes a lost connection for an unknown outcome.
     if (!response.body) {

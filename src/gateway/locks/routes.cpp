@@ -130,8 +130,7 @@ void LockRoutes::post_lock(const Call& call) {
   require_distinct(details.holder, submission.turbines);
   if (!details.since_utc_ms) details.since_utc_ms = milliseconds_of(loop_.utc());
   submission.change.lock.value.push_back(lock_id_of(details.holder));
-  submission.arrived = call.request.arrived.value_or(call.now);
-  submission.is_sent_on = call.text("unless_hung").has_value();
+  dispatcher_.date(submission, call);
 
   call.audit({.action = "lock",
               .turbines = submission.turbines,
@@ -204,7 +203,7 @@ void LockRoutes::post_unlock(const Call& call) {
   }
   require_distinct(holder, submission.turbines);
   submission.change.unlock = {lock_id_of(holder)};
-  submission.arrived = call.request.arrived.value_or(call.now);
+  dispatcher_.date(submission, call);
 
   call.audit({.action = "unlock",
               .turbines = submission.turbines,

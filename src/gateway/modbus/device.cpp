@@ -34,14 +34,15 @@ Cycle last_start(const Result& result) {
 }  // namespace
 
 void Device::handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
-                    const Reply& reply) {
+                    const Reply& reply, const std::function<bool()>& has_sender_left) {
   const auto decoded = codec_.decode(request);
   if (const auto* refusal = std::get_if<ExceptionCode>(&decoded)) {
     return reply(codec_.refuse(request, *refusal));
   }
   const auto& query = std::get<Query>(decoded);
   if (query.written.empty()) return reply(read(request, query, now));
-  write(request, query, from, arrived, now, reply);
+  write(request, query, {.from = from, .arrived = arrived, .has_sender_left = has_sender_left}, now,
+        reply);
 }
 
 void Device::advance(LocalTime now) {
@@ -77,8 +78,8 @@ Frame Device::read(const Frame& request, const Query& query, LocalTime now) {
   return codec_.answer(request, query.address, std::move(words));
 }
 
-void Device::write(const Frame& request, const Query& query, const std::string& from,
-                   LocalTime arrived, LocalTime now, const Reply& reply) {
+void Device::write(const Frame& request, const Query& query, HttpRequest call, LocalTime now,
+                   const Reply& reply) {
   if (writer_.empty()) return reply(codec_.refuse(request, ExceptionCode::illegal_function));
   const auto ref = place_of(query.unit, query.address, array_.turbines());
   if (!ref || !is_writable(*ref, query.count)) {
@@ -91,12 +92,10 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
   last = {static_cast<std::uint16_t>(last.number + 1), WriteOutcome::pending};
   const Submission submission{ref->owner ? std::vector{*ref->owner} : array_.numbers().in_service(),
                               *change};
-  const HttpRequest call{.method = "POST",
-                         .target = change->release_stop ? "/api/v1/restart" : "/api/v1/setpoints",
-                         .body = to_json(submission),
-                         .from = from,
-                         .caller = Caller{writer_ + " (Modbus)", AccessRole::operate},
-                         .arrived = arrived};
+  call.method = "POST";
+  call.target = change->release_stop ? "/api/v1/restart" : "/api/v1/setpoints";
+  call.body = to_json(submission);
+  call.caller = Caller{writer_ + " (Modbus)", AccessRole::operate};
   const auto done = [=, this, &last, number = last.number](const HttpResponse& response) {
     const Result result = result_from(*response.body).value_or(Result{});
     const WriteOutcome outcome = outcome_of(response, result);

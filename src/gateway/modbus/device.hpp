@@ -33,7 +33,7 @@ class Device {
 
   // `request` is as long as its prefix says. It reached the socket no earlier than `arrived`.
   void handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
-              const Reply& reply);
+              const Reply& reply, const std::function<bool()>& has_sender_left = {});
 
   // Call often. It sends the stops that have waited long enough.
   void advance(LocalTime now);
@@ -53,8 +53,9 @@ class Device {
   };
 
   Frame read(const Frame& request, const Query& query, LocalTime now);
-  void write(const Frame& request, const Query& query, const std::string& from, LocalTime arrived,
-             LocalTime now, const Reply& reply);
+  // `call` says who sent it and when.
+  void write(const Frame& request, const Query& query, HttpRequest call, LocalTime now,
+             const Reply& reply);
   void stop_in_turn(Owner owner, const HttpRequest& call, LocalTime now, Done done);
   void send_stops(const StopSource& source);
   Block block_of(Owner owner, LocalTime now);

@@ -167,7 +167,10 @@ void Server::start_due_requests(const Link& link) {
     if (due->is_overdue || !link->socket.is_open()) {
       reply(codec_.refuse(due->frame, ExceptionCode::busy));
     } else {
-      handler_(due->frame, link->from, due->arrived, reply);
+      const auto has_left = [link] {
+        return !link->socket.is_open() || os::has_peer_closed(link->socket.native_handle());
+      };
+      handler_(due->frame, {link->from, has_left}, due->arrived, reply);
     }
   }
 }

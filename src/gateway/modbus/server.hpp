@@ -15,8 +15,12 @@ namespace tidal::gateway::modbus {
 
 class Server {
  public:
-  using Handler = std::function<void(const Frame&, const std::string& from, LocalTime arrived,
-                                     const Device::Reply&)>;
+  struct Master {
+    std::string address;
+    std::function<bool()> has_left;
+  };
+  using Handler =
+      std::function<void(const Frame&, const Master&, LocalTime arrived, const Device::Reply&)>;
   using ScopeOf = std::function<Scope(const Frame&)>;
 
   static constexpr std::size_t most_connections = 32;

@@ -1,5 +1,7 @@
 #include "gateway/orders/idempotency.hpp"
 
+#include "core/unit/interlock.hpp"
+
 #include <utility>
 
 #include "core/unit/setpoint_state.hpp"
@@ -82,6 +84,23 @@ ClaimReach reach_from(const Json& list) {
 }
 
 }  // namespace
+
+// A request that the network has held up may be far older than its arrival. That matters if it
+// undoes whichever stops it finds. So such a one needs a sender who still awaits the answer.
+void Dispatcher::date(Submission& submission, const Call& call) const {
+  submission.arrived = call.request.arrived.value_or(call.now);
+  const Change& change = submission.change;
+  if (is_stop(change)) {
+    submission.is_sent_on = call.text("unless_hung").has_value();
+    const std::optional<std::int64_t> last = call.number("last_cycle");
+    if (!submission.is_sent_on || !last) return;
+    submission.is_given_up = [this, last = *last, first = submission.turbines.front()] {
+      return std::cmp_greater(gateway_.view().turbine(first, loop_.now()).cycle.value, last);
+    };
+  } else if ((would_start(change) || is_unlock(change)) && submission.known_stops.empty()) {
+    submission.is_given_up = call.request.has_sender_left;
+  }
+}
 
 bool Dispatcher::has_waited_too_long(std::optional<LocalTime> arrived) const {
   const LocalTime now = loop_.now();

@@ -23,10 +23,14 @@ class Dispatcher {
 
   Dispatcher(Gateway& gateway, const EventLoop& loop) : gateway_(gateway), loop_(loop) {}
 
+  // Notes in a submission, which is otherwise complete, what the call shows of its age.
+  void date(Submission& submission, const Call& call) const;
+
   // `done` is called once, from a later `advance`.
   void submit(Submission submission, Done done) {
+    const bool is_given_up = submission.is_given_up && submission.is_given_up();
     submission.is_overdue =
-        may_get_new_expiry(submission) && has_waited_too_long(submission.arrived);
+        may_get_new_expiry(submission) && (is_given_up || has_waited_too_long(submission.arrived));
     waiting_.emplace(gateway_.submit(std::move(submission), loop_.now()), std::move(done));
   }
 

@@ -97,8 +97,8 @@ class GatewayServer : public EventLoop {
                     config.writes_as);
     modbus_.emplace(
         io_, config.address, config.port,
-        [this](const auto& request, const auto& from, LocalTime arrived, const auto& reply) {
-          device_->handle(request, from, arrived, now(), reply);
+        [this](const auto& request, const auto& master, LocalTime arrived, const auto& reply) {
+          device_->handle(request, master.address, arrived, now(), reply, master.has_left);
         },
         std::bind_front(&modbus::Device::scope_of, &*device_));
   }
