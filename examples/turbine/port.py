@@ -81,6 +81,15 @@ class Port:
             *self.links.assignment.hosts,
         )
         try:
-            self.socket.sendto(frames.seal(header, kind, fields, link.keys[0]), destination)
+            self._send_datagram(frames.seal(header, kind, fields, link.keys[0]), destination)
         except OSError:
             pass  # With no route to one replica, the other two must still be served.
+
+    def _send_datagram(self, datagram, destination):
+        """What waits for a machine without power fills the socket's buffer. A new socket has room."""
+        try:
+            self.socket.sendto(datagram, socket.MSG_DONTWAIT, destination)
+        except BlockingIOError:
+            with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as fresh:
+                fresh.bind((self.socket.getsockname()[0], 0))
+                fresh.sendto(datagram, destination)

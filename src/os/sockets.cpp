@@ -46,6 +46,23 @@ void change_fragmenting(int socket, int from, int to) {
   }
 }
 
+Descriptor open_udp() {
+  return Descriptor{::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+}
+
+// False only if the socket's send buffer is full. Any other failure counts as a lost datagram.
+bool hand_over(const Descriptor& socket, Address to, Bytes bytes) {
+  const sockaddr_in remote = to_socket_address(to);
+  const auto attempt = [&] {
+    return ::sendto(socket.number(), bytes.data(), bytes.size(), 0,
+                    reinterpret_cast<const sockaddr*>(&remote), sizeof remote) >= 0;
+  };
+  if (attempt()) return true;
+  if (errno != EMSGSIZE) return errno != EAGAIN;
+  change_fragmenting(socket.number(), never_fragment, fragment_if_need_be);
+  return attempt() || errno != EAGAIN;
+}
+
 }  // namespace
 
 bool try_to_bind(const Descriptor& socket, Address address) {
@@ -92,9 +109,7 @@ Inbox::Inbox() {
   }
 }
 
-UdpSocket::UdpSocket(Address address)
-    : socket_(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-      wall_lead_(wall_lead()) {
+UdpSocket::UdpSocket(Address address) : socket_(open_udp()), wall_lead_(wall_lead()) {
   const auto set = [this](int option, int value) {
     return ::setsockopt(descriptor(), SOL_SOCKET, option, &value, sizeof value) == 0;
   };
@@ -104,15 +119,19 @@ UdpSocket::UdpSocket(Address address)
   bind_to(socket_, address);
 }
 
+// The kernel keeps what is sent to a machine that answers no ARP, for seconds, and charges it to
+// the socket. One dead machine can so fill the send buffer, and silence us towards all the others.
+// A larger buffer would need a privilege. So we go on from another socket, and replace that when it
+// too is full. The kernel bounds what it keeps for each machine, and no receiver looks at the port
+// that a datagram came from.
 void UdpSocket::send(Address to, Bytes bytes) const {
-  const sockaddr_in remote = to_socket_address(to);
-  const auto attempt = [&] {
-    return ::sendto(descriptor(), bytes.data(), bytes.size(), 0,
-                    reinterpret_cast<const sockaddr*>(&remote), sizeof remote) >= 0;
-  };
-  if (attempt() || errno != EMSGSIZE) return;
-  change_fragmenting(descriptor(), never_fragment, fragment_if_need_be);
-  attempt();
+  if (hand_over(socket_, to, bytes)) return;
+  if (overflow_.is_open() && hand_over(overflow_, to, bytes)) return;
+  overflow_ = {};
+  Descriptor fresh = open_udp();
+  if (!try_to_bind(fresh, {address().ip, 0})) return;
+  overflow_ = std::move(fresh);
+  hand_over(overflow_, to, bytes);
 }
 
 std::span<const ReceivedDatagram> UdpSocket::receive(Inbox& inbox) {

@@ -71,7 +71,7 @@ class UdpSocket {
   // Port 0 picks any free port. Throws InputError if the address cannot be bound.
   explicit UdpSocket(Address address);
 
-  // A failed send is ignored, like any other packet loss.
+  // A failed send is ignored, like any other packet loss. Only one thread may send at a time.
   void send(Address to, Bytes bytes) const;
 
   // The waiting datagrams, oldest first, valid until `inbox` is next used. If they fill the inbox,
@@ -86,7 +86,8 @@ class UdpSocket {
 
  private:
   Descriptor socket_;
-  Duration wall_lead_;  // wall clock minus true time, when the socket was last empty
+  mutable Descriptor overflow_;  // sends while the buffer of `socket_` is full
+  Duration wall_lead_;           // wall clock minus true time, when the socket was last empty
 };
 
 }  // namespace tidal::os

@@ -4,7 +4,10 @@ add_test(NAME example_turbine.ListensOnlyToAssignedInstances
          COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/assignment_test.py)
 add_test(NAME example_turbine.IsProtectedWhileItOpensNoCycle
          COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/waiting_test.py)
+add_test(NAME example_turbine.SendsWhileItsSocketIsFull
+         COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/port_test.py)
 set_tests_properties(example_turbine.FenceKeepsItsRules
+                     example_turbine.SendsWhileItsSocketIsFull
                      example_turbine.IsProtectedWhileItOpensNoCycle
                      example_turbine.ListensOnlyToAssignedInstances
                      PROPERTIES ENVIRONMENT PYTHONPATH=${CMAKE_SOURCE_DIR}/examples/turbine)

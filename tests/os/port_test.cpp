@@ -92,6 +92,26 @@ TEST(UdpSocket, TheLargestFrameCrossesAPathThatIsNarrowerThanEthernet) {
   }}.join();
 }
 
+TEST(UdpSocket, StillReachesTheLivingWhileItSendsToMachinesThatAnswerNoArp) {
+  std::jthread{[] {
+    if (!enter_narrow_network(1500)) GTEST_SKIP() << "a network namespace needs root";
+    ASSERT_EQ(
+        std::system("PATH=$PATH:/usr/sbin:/sbin && ip link add near up type veth peer name far && "
+                    "ip link set far up && ip address add 10.9.0.1/24 dev near"),
+        0);
+    constexpr std::uint32_t own_ip = 0x0a090001;
+    const UdpSocket sender{{own_ip, 0}};
+    UdpSocket living{{own_ip, 0}};
+    Inbox inbox;
+    for (int round = 0; round < 500; ++round) {
+      for (std::uint32_t dead = 1; dead <= 14; ++dead) sender.send({own_ip + dead, 9}, payload);
+      sender.send(living.address(), payload);
+      living.await(true_now() + 10s);
+      ASSERT_EQ(living.receive(inbox).size(), 1U) << "round " << round;
+    }
+  }}.join();
+}
+
 TEST(UdpSocket, RefusesAPortInUse) {
   const UdpSocket first{any_port};
   EXPECT_THROW(UdpSocket{first.address()}, InputError);
