@@ -15,8 +15,8 @@ controllers. A note in `stage.lock` lets a repeat go on from there, and a repeat
 **Test:** `SiteGrowth.ASilentTurbineStaysInTheGatewaysPlanUntilItHasLostItsControllers`, and
 `tests/bugs/site/repro/turbine_retired_while_its_plant_is_down_runs_unseen.py`.
 
-**Cost:** Its unit shows as unheard until the gateways reload. Machines that have both a host and a gateway reload together, so that
-order does not hold among them.
+**Cost:** Its unit shows as unheard until the gateways reload. For gateways that share a machine with a plant or a host, see
+[NEW-235](new-235.md).
 
 **Attacked:** A tester ran four variants on real processes at ffc4443e: the plant dead under an export limit and then back, and the plant hung while
 the reload of a gateway, of one of the unit's hosts or of a spare failed, each of those three followed by a power cut. The turbine that came back took

@@ -506,10 +506,13 @@ void require_one_format_from(std::string_view status, TurbineId first_new) {
 // links before its turbine starts. A new host probes the old ones as it starts, so it follows them.
 // Gateways come before plants, because a new turbine waits until every gateway's plan has it.
 // When turbines are retired, hosts come last. But one that has no lock may run for as long as it
-// has controllers, so then the gateways come last, and their orders can still reach it.
+// has controllers, so then the gateways come last, and their orders can still reach it. Among
+// them, too, a plant's machine is first and then a host's.
 std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config,
                                                    bool retires_unlocked) {
   enum ReloadGroup : std::uint8_t { old_hosts, new_hosts, gateways, plants, count };
+  std::vector<std::string> gateways_with_plants;
+  std::vector<std::string> gateways_with_hosts;
   const ArrayConfig before = before_last_stage(config);
   std::vector<std::vector<std::string>> groups(count);
   for (const std::string& address : machine_addresses(config)) {
@@ -518,11 +521,16 @@ std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config,
     ReloadGroup group = Share::at(before, address).hosts.empty() ? new_hosts : old_hosts;
     if (share.hosts.empty()) group = gateways;
     if (!share.plants.empty()) group = plants;
-    if (retires_unlocked && !share.gateways.empty()) group = gateways;
-    groups[group].push_back(address);
+    if (retires_unlocked && !share.gateways.empty() && group != gateways) {
+      (group == plants ? gateways_with_plants : gateways_with_hosts).push_back(address);
+    } else {
+      groups[group].push_back(address);
+    }
   }
-  if (retires_unlocked)
-    return {groups[plants], groups[new_hosts], groups[old_hosts], groups[gateways]};
+  if (retires_unlocked) {
+    return {groups[plants],       groups[new_hosts],   groups[old_hosts],
+            gateways_with_plants, gateways_with_hosts, groups[gateways]};
+  }
   if (config.retired_turbines != before.retired_turbines) {
     return {groups[gateways], groups[plants], groups[new_hosts], groups[old_hosts]};
   }

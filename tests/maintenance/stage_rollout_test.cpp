@@ -71,6 +71,19 @@ TEST_F(SiteStage, ReachesOldHostsThenNewOnesThenGatewaysThenPlants) {
             (Groups{{"10.0.1.1"}, {"10.0.2.1"}, {}, {"10.0.3.2", "10.0.3.3", "10.0.3.4"}}));
 }
 
+TEST_F(SiteStage, ThatRetiresASilentTurbineReachesItsPlantAndHostsBeforeOtherGateways) {
+  NewSite shared = new_site_;
+  shared.gateways = {"10.0.1.1", "10.0.3.1", "10.0.2.1"};
+  const ArrayConfig smaller =
+      with_stage(parse_config(commented_config(shared)).array, {.retired_turbines = {0}});
+  auto groups = reload_order(smaller, /*retires_unlocked=*/true);
+  std::erase_if(groups, [](const auto& group) { return group.empty(); });
+  EXPECT_EQ(groups, (decltype(groups){{"10.0.3.2", "10.0.3.3", "10.0.3.4", "10.0.4.1"},
+                                      {"10.0.2.1"},
+                                      {"10.0.3.1"},
+                                      {"10.0.1.1"}}));
+}
+
 TEST_F(SiteStage, IsAcceptedByARunningMachineOnlyIfItIsNewer) {
   const ArrayConfig begun = after(growth_);
   const auto refusal = [](const ArrayConfig& now, const ArrayConfig& next) {
