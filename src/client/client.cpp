@@ -213,6 +213,11 @@ Reply Client::move_replicas(std::optional<HostId> host) {
   return reconfigure(move_path, move_body(host));
 }
 
+// A gateway of the previous release would refuse an unknown field, but ignores the query.
+Reply Client::move_replicas_of_stage() {
+  return reconfigure(std::string{move_path} + "?stage=1", move_body(std::nullopt));
+}
+
 Reply Client::raise_format(Format format) { return reconfigure(format_path, format_body(format)); }
 
 void Client::get(std::string path, std::function<void(Reply)> done) {

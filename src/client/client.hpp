@@ -86,6 +86,7 @@ class Client {
   // So do these changes of the units' configuration, which may take minutes.
   Reply reconfigure(std::string path, std::string json);
   Reply move_replicas(std::optional<HostId> host);  // one host's, or all, to their planned hosts
+  Reply move_replicas_of_stage();                   // only those that the stage in progress moves
   Reply raise_format(Format format);
 
   // For drills, which must not wait. Those without a callback discard the reply.

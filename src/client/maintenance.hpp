@@ -25,7 +25,7 @@ std::string describe(const HostFacts& host);
 // The builds that the host's replicas report.
 std::string builds_of(const HostFacts& host);
 
-// How many units must still move a replica, after this reply to Client::move_replicas. Only the
+// How many units must still move a replica, after this reply to an order to move. Only the
 // moves of the stage in progress count, because other replicas may have to stay on a spare.
 std::size_t units_yet_to_move(const Reply& reply, const Schedule& schedule);
 

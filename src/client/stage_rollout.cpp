@@ -376,7 +376,7 @@ class StageRollout {
 
   Remainder move_some(const Schedule& schedule) {
     take_lead_from_hosts_left_behind();
-    const gateway::Reply reply = client_.move_replicas(std::nullopt);
+    const gateway::Reply reply = client_.move_replicas_of_stage();
     return {gateway::units_yet_to_move(reply, schedule), gateway::detail_of(reply.body)};
   }
 

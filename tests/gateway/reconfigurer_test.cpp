@@ -207,6 +207,15 @@ TEST_F(AReconfiguration, ToThePlanNamesOnlyReplicasThatAHostRunsOrShouldRun) {
   EXPECT_EQ(plan_for(planned(1)).at(0).hosts, plan_for(spare).at(0).hosts);
 }
 
+TEST_F(AReconfiguration, WithinAStageLeavesOtherReplicasOnTheirSpares) {
+  move({0, 1}, spare);
+  move({1, 1}, spare);
+  schedule.units[0].replicas[2].previous = Location{};
+  const std::vector<Goal> goals = within_stage(plan_for({}), schedule);
+  ASSERT_EQ(goals.size(), 1);
+  EXPECT_THAT(goals[0].hosts, ElementsAre(std::nullopt, std::nullopt, planned(2)));
+}
+
 TEST_F(AReconfiguration, ToThePlanDoesNotAssumeThatASilentUnitIsDone) {
   const ArrayView unheard{2, 10ms};
   EXPECT_EQ(goals_of_plan(0, unheard, schedule, now).size(), 2);

@@ -159,6 +159,16 @@ std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& arr
   return goals;
 }
 
+std::vector<Goal> within_stage(std::vector<Goal> goals, const Schedule& schedule) {
+  for (Goal& goal : goals) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (!schedule.units[goal.turbine].replicas[index].previous) goal.hosts[index].reset();
+    }
+  }
+  std::erase_if(goals, [](const Goal& goal) { return goal.hosts == Goal{}.hosts; });
+  return goals;
+}
+
 bool ReconfigurationJob::poll(const ArrayView& array, LocalTime now, Orders& orders) {
   if (pace.has_hung) {
     for (const UnitTask& task : tasks) {

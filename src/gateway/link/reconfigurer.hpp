@@ -34,6 +34,9 @@ std::vector<Goal> goals_for(Format format, const ArrayView& array);
 std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& array,
                                 const Schedule& schedule, LocalTime now);
 
+// The part of such goals that the stage in progress asks for. Other replicas stay on their spares.
+std::vector<Goal> within_stage(std::vector<Goal> goals, const Schedule& schedule);
+
 // `host` is that of the GoalFailure.
 enum class FailureKind : std::uint8_t {
   no_answer,    // the unit is not deciding

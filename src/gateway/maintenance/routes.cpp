@@ -158,7 +158,8 @@ void MaintenanceRoutes::move_replicas(const Call& call) {
   if (host && schedule.config.hosts[*host].role == HostRole::spare) {
     require_known_replicas(*host, call.now);
   }
-  const std::vector<Goal> goals = goals_of_plan(host, array_, schedule, call.now);
+  std::vector<Goal> goals = goals_of_plan(host, array_, schedule, call.now);
+  if (call.number("stage", 0, 1) == 1) goals = within_stage(std::move(goals), schedule);
 
   std::map<std::string, int> before;
   std::map<std::string, int> after;
