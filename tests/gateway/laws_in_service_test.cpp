@@ -38,5 +38,19 @@ TEST_F(ATrip, CountsAgainstItsLawAfterAMoveButNotAgainstTheNextLaw) {
   EXPECT_THAT(tripped(), testing::IsEmpty());
 }
 
+TEST_F(ATrip, CountsAgainstItsLawAfterTheFormatIsRaised) {
+  configure_as_planned();
+  switch_to(Hash{7});
+  ASSERT_THAT(tripped(), testing::IsEmpty());
+  for_unit(0, [&](Replica& each) {
+    each.report.sample.feedback.latch = {cycle(), StopCause::overspeed};
+  });
+  ASSERT_THAT(tripped(), testing::ElementsAre(0));
+  Configuration raised = replica(0, 0).report.configuration;
+  raised.format = newest_format;
+  configure(0, raised);
+  EXPECT_THAT(tripped(), testing::ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace tidal::gateway

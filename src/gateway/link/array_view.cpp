@@ -166,7 +166,10 @@ void ArrayView::update_decisions(UnitRecord& unit, const Report& report, LocalTi
   if (report.decided > unit.membership_decided ||
       arrived - unit.membership_reported >= stale_after()) {
     unit.membership = report.membership;
-    unit.configuration = report.configuration;
+    const Configuration& decided = report.configuration;
+    const bool is_same_law = decided.law == unit.configuration.law;
+    unit.law_since = is_same_law ? std::min(unit.law_since, decided.since) : decided.since;
+    unit.configuration = decided;
     unit.law = report.law;
     unit.law_fault = report.law_fault;
     unit.restarts = report.restarts.value;
@@ -237,6 +240,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
                    .drain = unit.membership.drain,
                    .leader = unit.membership.leader,
                    .configuration = unit.configuration,
+                   .law_since = unit.law_since,
                    .law = unit.law,
                    .law_fault = unit.law_fault};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {

@@ -157,7 +157,8 @@ struct TurbineView {
   Configuration configuration;                    // as last decided
   // Reintegrated, and has saved that configuration.
   std::array<bool, replicas_per_unit> configured{};
-  Hash law{};  // the running law; zero until a replica has reported it
+  Cycle law_since;  // the date of the first configuration with its law that this gateway has seen
+  Hash law{};       // the running law; zero until a replica has reported it
   LawFault law_fault = LawFault::none;
   std::optional<std::uint32_t> restarts;  // by operators, once its unit's format counts them
   std::optional<Allowance> allowance;     // as last decided, until it lapses
@@ -291,6 +292,7 @@ class ArrayView {
     Mode mode{};
     Membership membership;        // the newest decided
     Configuration configuration;  // the newest decided
+    Cycle law_since;
     Hash law{};
     LawFault law_fault{};
     Cycle membership_decided;

@@ -36,7 +36,7 @@ bool may_have_tripped_under_its_law(const TurbineView& view) {
   const Latch& latch = view.sample.feedback.latch;
   const Configuration& unit = view.configuration;
   return latch.is_set() && is_trip(latch.cause) &&
-         (latch.since >= unit.since || unit.assignment.since >= unit.since);
+         (latch.since >= view.law_since || unit.assignment.since >= unit.since);
 }
 
 }  // namespace
