@@ -16,8 +16,8 @@ The first fix wrote two for most orders. An older gateway then made another toke
 `tests/bugs/promises/repro/keyed_stop_applies_twice_in_an_upgrade_if_another_token_has_its_key.py` with the previous release.
 
 **Cost:** One more entry for each such call until the format is raised. Such a repeat is `unknown`, or a 422, and not the first answer.
-At the newer gateway a bare stop is made anew, as in [KNOWN-5](known-5.md). If another token has used the same key at the older gateway itself,
-that one still makes any stop under it again.
+At the newer gateway a bare stop is made anew, as in [KNOWN-5](known-5.md). For a key that another caller uses too, see
+[NEW-236](new-236.md) and [NEW-237](new-237.md).
 
 **Attacked:** On deafe267, with the previous release, the bug's script held. Keyed limits, and stops with a limit, did not apply twice when repeated
 at the other build, at both at once, across a cut link, after a rollback or after the raise; bare stops were made anew, as documented. It broke if a

@@ -487,23 +487,26 @@ class KeysInAnUpgrade : public IdempotencyKeys {
     return bodies;
   }
 
+  void claim_at_older_gateway(Hash body) {
+    const Json claim{{"key", older_key},
+                     {"body", body},
+                     {"gateway", 1},
+                     {"start", 0},
+                     {"turbines", Json::array({{1'045, 990}})}};
+    kill(0);
+    LedgerFile{folder(0) / "idempotency.db"}.write(
+        {{7, 0, 1, {{1, 1, 1, 1LL << 42U, "claim", claim.dump()}}}});
+    start(0);
+    pass(600ms);
+  }
+
   const Hash older_key = hash_of_text("site token\nonce");
   const std::string token =
       call(0, "POST", "tokens", {{"name", "program"}, {"role", "operator"}}).body["token"];
 };
 
 TEST_F(KeysInAnUpgrade, AreNotAppliedIfAnOlderGatewayHasClaimedThem) {
-  const Hash body = hash_of_text(to_json(Submission{{0}, {.power_limit_w = 300'000}}));
-  const Json claim{{"key", older_key},
-                   {"body", body},
-                   {"gateway", 1},
-                   {"start", 0},
-                   {"turbines", Json::array({{1'045, 990}})}};
-  kill(0);
-  LedgerFile{folder(0) / "idempotency.db"}.write(
-      {{7, 0, 1, {{1, 1, 1, 1LL << 42U, "claim", claim.dump()}}}});
-  start(0);
-  pass(600ms);
+  claim_at_older_gateway(hash_of_text(to_json(Submission{{0}, {.power_limit_w = 300'000}})));
   EXPECT_EQ(await(post_with_token(first)).body["results"][0]["reason"], "key_unchecked");
   EXPECT_TRUE(sent(0, 0).empty());
 }
@@ -515,6 +518,14 @@ TEST_F(KeysInAnUpgrade, LookUsedAtAnOlderGatewayAndNowhereElse) {
       << "with two, an older gateway makes any stop";
   post(1, second);
   EXPECT_TRUE(comes_to_send(1, 1));
+}
+
+TEST_F(KeysInAnUpgrade, GetNoSecondClaimIfAnotherTokenHasUsedThemAtAnOlderGateway) {
+  claim_at_older_gateway(Hash{5});
+  post_with_token(first);
+  ASSERT_TRUE(comes_to_send(0, 0));
+  pass(100ms);
+  EXPECT_EQ(bodies_under_older_key(), std::set{Hash{5}});
 }
 
 TEST_F(KeysInAnUpgrade, OfABareStopStayUsableAtAnOlderGateway) {

@@ -217,9 +217,11 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
 }
 
 // An older gateway would take a repeat for new. With this claim it takes the key for used, and
-// refuses it. All such claims are alike, since it makes any stop whose key has two that differ.
-// A bare stop gets none, as its repeat must get through if this gateway fails to make it.
+// refuses it. It makes any stop whose key has two claims that differ, so all of these are alike,
+// and a key that has a claim gets no other. A bare stop gets none, as its repeat must get through
+// if this gateway fails to make it.
 void Idempotency::bar_at_older_gateways(Hash older_key) {
+  if (keys_.is_claimed(older_key)) return;
   const KeyClaim bar{
       .key = older_key, .body = barring_body, .expiries = {only_ask}, .shared_until = {Cycle{}}};
   ledger_.append("claim", json_of(bar), key_lifetime);
