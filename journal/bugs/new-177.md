@@ -17,7 +17,8 @@ and waits up to two seconds.
 `tests/bugs/site/repro/older_gateway_after_the_raise_drops_an_export_order.py` and
 `tests/bugs/promises/repro/raise_trusts_a_stale_format_of_a_gateway.py` with the previous release.
 
-**Cost:** The format cannot be raised while a gateway is down. One that is given the older build after the raise is still not refused.
+**Cost:** The format cannot be raised while a gateway is down. One that is given the older build after the raise is refused only if the config has a
+`site_id`: [NEW-234](new-234.md).
 
 **Attacked:** On deafe267, with the previous release, the bug's script held, and the raise was refused at either gateway with the older one up, just
 killed, or rolled back 1.5 s before. It broke when a gateway was rolled back while the other's calls to it were dropped, or just before the raise: the
