@@ -63,6 +63,19 @@ tidal_whole_program(tidal-controller shell os unit clock wire control schedule b
 add_executable(tidal-gateway apps/gateway.cpp)
 target_link_libraries(tidal-gateway PRIVATE tidal_gateway_server)
 
+# A machine reports only the build id of its controllers or its gateway, and `tidal upgrade` goes by
+# that. So those programs hold a digest of the sources of `tidal host`, and their ids change with it.
+file(GLOB_RECURSE supervisor_sources CONFIGURE_DEPENDS apps/cli/host.cpp apps/cli/service.hpp
+     config/*.?pp core/*.?pp os/*.?pp record/*.?pp site/*.?pp)
+set(digest_script ${PROJECT_SOURCE_DIR}/cmake/digest.cmake)
+foreach(program tidal-controller tidal-gateway)
+  set(digest ${CMAKE_CURRENT_BINARY_DIR}/${program}-supervisor.cpp)
+  add_custom_command(OUTPUT ${digest} DEPENDS ${supervisor_sources} ${digest_script} VERBATIM
+                     COMMAND ${CMAKE_COMMAND} "-DFILES=${supervisor_sources}" -DOUT=${digest}
+                             -P ${digest_script})
+  target_sources(${program} PRIVATE ${digest})
+endforeach()
+
 add_executable(tidal-plant apps/plant.cpp)
 target_link_libraries(tidal-plant PRIVATE tidal_shell)
 # Every symbol is resolved at start, not in the middle of some cycle.
