@@ -3,7 +3,7 @@
 #   make          build the programs, in build/
 #   make run      start an array sized to this machine, and show its status
 #   make test     every check and test, as CI runs them
-#   make deb      the Debian package, as build/tidal.deb
+#   make deb      the Debian package, as build/tidal.deb; takes LAW=<target> (see docs/control-law.md)
 #   make bench    measure it; takes BASELINE=<commit> and BENCH="<flags>" (see bench/README.md)
 #   make fuzz     run each fuzzer for FUZZ_SECONDS, or those named in FUZZERS="codec http"
 #   make format   lay the sources out; `make tidy` lints them. Both take FILES="a.cpp b.hpp"
@@ -38,7 +38,8 @@ test: test-packages test-format test-journal test-console test-layers test-units
 	@echo "All checks and tests passed."
 
 deb: deb-packages programs opcua/node_modules
-	deploy/make-package build
+	$(if $(LAW),cmake --build --preset release --target $(LAW))
+	TIDAL_LAW=$(LAW) deploy/make-package build
 
 bench: bench-packages programs
 	cmake --build --preset release --target tidal-skeleton tidal-watchers
