@@ -247,7 +247,8 @@ export class Orders {
         : labelFor(order, receipt, reply.body.cycles);
       if (!label) break;
       if (isOverdue(receipt)) return StatusCodes.BadServerTooBusy;
-      const answer = await this.#post(url, user, { ...order, body: { ...order.body, ...label } });
+      let answer = await this.#post(url, user, { ...order, body: { ...order.body, ...label } });
+      if (order.isUnlock && takesNoStops(answer)) answer = await this.#post(url, user, order);
       if (order.namesPrevious) await this.#followOwnExport(user, label, answer);
       status = statusOf(answer);
       if (status !== StatusCodes.BadNotSupported) break; // else this one is of an earlier build
@@ -280,6 +281,9 @@ export class Orders {
 
 const mayBeDropped = ({ status, body }) =>
   status === 0 || body.results?.some(({ reason }) => reason === "expired");
+
+/** How a gateway of the previous release answers an unlock that names them. */
+const takesNoStops = ({ body }) => body.detail?.startsWith('"known_stops" is unknown');
 
 const isOverdue = ({ deadline_ms }) => performance.now() > deadline_ms;
 

@@ -14,7 +14,7 @@ request arrived, it removed that lock.
 **Test:** `ScriptedOrders.test_an_unlock_names_the_stops_that_were_known_before_it_was_sent`, `console/test/locks.test.ts`, and
 `tests/bugs/promises/repro/delayed_unlock_removes_a_later_lock.py`.
 
-**Cost:** One more read for each unlock. A gateway of the previous release gives no `known_stops`, and is sent none.
+**Cost:** One more read for each unlock. A gateway of the previous release takes none with an unlock ([NEW-264](new-264.md)).
 
 **Attacked:** Unlocks with old known stops were sent after a second lock, after a cold start, and after a cold start from older
 disks: each was refused, and the lock stayed. Thirty unlocks by the command, each just after a lock at one of three gateways, all

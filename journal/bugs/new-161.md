@@ -11,7 +11,7 @@ removed that lock. The turbine stayed stopped. The command line, the console and
 **Cause:** Nothing in the request shows when it was sent, so the gateway dates it by its arrival.
 
 **Fix:** In part: such an order is now refused if its sender has closed the connection ([NEW-231](new-231.md)). What is left is an order whose
-connection is still open, because its sender still waits or a proxy keeps it. A plain order to run can undo a stop in the same way. That
+connection is still open, because its sender still waits, a proxy keeps it, or its close is lost. A plain order to run can undo a stop in the same way. That
 request and a new one are the same bytes on the same kind of connection, so no gateway can refuse one and take the other. To refuse both
 would end the plain order to run, which the interface promises, every start over Modbus, and the previous release's `tidal unlock`.
 

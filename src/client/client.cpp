@@ -32,9 +32,14 @@ constexpr Duration survey_timeout = 500ms;
 // A gateway that is cut off may well answer sooner than the chosen one, which was just seen alive.
 constexpr Duration hedge_delay_after_choice = 2s;
 
-std::optional<std::size_t> unheard_in(const Reply& reply) {
+// With none named, all count. A turbine that the gateway has yet to learn of is unheard.
+std::optional<std::size_t> unheard_in(const std::vector<TurbineId>& named, const Reply& reply) {
   const std::optional<Cycles> cycles = cycles_from(reply.body);
-  return cycles ? std::optional{cycles->unheard.size()} : std::nullopt;
+  if (!cycles) return std::nullopt;
+  if (named.empty()) return cycles->unheard.size();
+  return std::ranges::count_if(named, [&](TurbineId turbine) {
+    return turbine >= cycles->by_turbine.size() || std::ranges::count(cycles->unheard, turbine) > 0;
+  });
 }
 
 std::string move_body(std::optional<HostId> host) {
@@ -118,10 +123,11 @@ class Client::Impl {
     co_return co_await gateways_.ask(std::move(method), std::move(path), std::move(body), timeouts);
   }
 
-  awaitable<void> prefer_best_informed() {
+  awaitable<void> prefer_best_informed(std::vector<TurbineId> named) {
     if (gateways_.size() == 1) co_return;
     const CallTimeouts timeouts{hedged(cycles_.cycle_length()).hedge_delay, survey_timeout};
-    has_chosen_ = co_await gateways_.prefer_cheapest("/api/v1/cycles", timeouts, unheard_in);
+    const GatewayPool::CostOfReply cost_of = std::bind_front(unheard_in, std::move(named));
+    has_chosen_ = co_await gateways_.prefer_cheapest("/api/v1/cycles", timeouts, cost_of);
   }
 
   // This call must not go to two gateways at once, so a harmless one first finds a live gateway.
@@ -199,7 +205,9 @@ Reply Client::send(std::string method, std::string path, std::string json) {
   return impl_->wait_for(impl_->send(std::move(method), std::move(path), std::move(json)));
 }
 
-void Client::prefer_best_informed() { impl_->wait_for(impl_->prefer_best_informed()); }
+void Client::prefer_best_informed(std::vector<TurbineId> named) {
+  impl_->wait_for(impl_->prefer_best_informed(std::move(named)));
+}
 
 Reply Client::set_drained(HostId host, bool drained, bool force) {
   return impl_->wait_for(impl_->set_drained(host, drained, force));

@@ -77,8 +77,8 @@ class Client {
   Reply send(std::string method, std::string path, std::string json = {});
 
   // Makes the gateway that hears the most units the first choice. One that is cut off from
-  // them still answers, with what it knew before.
-  void prefer_best_informed();
+  // them still answers, with what it knew before. If any are `named`, only those count.
+  void prefer_best_informed(std::vector<TurbineId> named = {});
 
   // These ask the next gateway only after the previous one has failed or timed out.
   Reply set_drained(HostId host, bool drained, bool force = false);

@@ -59,7 +59,7 @@ Reply send_lock(const PostLock& post, std::optional<Cycle> last_cycle) {
   if (last_cycle) path += "&last_cycle=" + std::to_string(last_cycle->value);
   Reply first = post(path, /*chooses_anew=*/false);
   const Result told = result_from(first.body).value_or(Result{});
-  const bool lacks_a_unit = told.count(Reason::no_answer) > 0;
+  const bool lacks_a_unit = told.count(Reason::no_answer) + told.count(Reason::one_disk) > 0;
   const bool was_dropped = told.count(Reason::expired) > 0;
   if (!first.may_have_been_read && !lacks_a_unit && !was_dropped) return first;
   // A gateway that got no answer now lists the unit as unheard, so a new choice falls on another.

@@ -2,7 +2,6 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -11,6 +10,7 @@
 #include <utility>
 
 #include "os/clocks.hpp"
+#include "os/sender_watch.hpp"
 #include "os/sockets.hpp"
 
 namespace tidal::os {
@@ -36,11 +36,6 @@ bool has_unread_bytes(int socket) {
 }
 
 }  // namespace
-
-bool has_peer_closed(int socket) {
-  pollfd closed{.fd = socket, .events = POLLRDHUP};
-  return ::poll(&closed, 1, 0) != 0;
-}
 
 // Until something is sent, the kernel counts the time since the last send from the handshake.
 TcpArrival::TcpArrival(int socket)

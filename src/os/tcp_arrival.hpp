@@ -12,9 +12,6 @@
 
 namespace tidal::os {
 
-// Also if it has closed only its sending half, which looks the same.
-bool has_peer_closed(int socket);
-
 class TcpArrival {
  public:
   // For a socket that has just been accepted. Nothing may have been sent on it.

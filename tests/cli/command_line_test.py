@@ -321,8 +321,8 @@ class ForcedColdStart(InAFolder):
 
 
 class ScriptedOrders(InAFolder):
-    def orders_of(self, line, shown, answer, code, status):
-        """What is posted to a gateway that has two turbines, and answers other reads with `shown`."""
+    def scripted_gateway(self, shown, answer, code):
+        """Its URL, and what is posted to it. It has two turbines, and answers other reads with `shown`."""
         orders, running = [], {"turbines": [{"state": "generating"}] * 2}
 
         class Gateway(BaseHTTPRequestHandler):
@@ -344,8 +344,12 @@ class ScriptedOrders(InAFolder):
         server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Gateway))
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         self.addCleanup(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}", orders
+
+    def orders_of(self, line, shown, answer, code, status):
+        url, orders = self.scripted_gateway(shown, answer, code)
         self.environment["TIDAL_TOKEN"] = "secret"
-        self.tidal(f"{line} --gateway http://127.0.0.1:{server.server_port}", status)
+        self.tidal(f"{line} --gateway {url}", status)
         return orders
 
     def test_an_unlock_names_the_stops_that_were_known_before_it_was_sent(self):
@@ -353,6 +357,18 @@ class ScriptedOrders(InAFolder):
         for stops, named in ({"known_stops": ["3:0", "5:0"]}, {"known_stops": ["5:0"]}), ({}, {}):
             orders = self.orders_of("unlock --turbine 1", shown | stops, {"detail": "no"}, 403, 2)
             self.assertEqual(orders, [{"turbines": [1]} | named])
+
+    def test_an_unlock_is_sent_again_without_them_to_a_gateway_that_takes_none(self):
+        shown = {"cycle_us": 10_000, "cycles": [7, 7], "known_stops": ["3:0", "5:0"]}
+        orders = self.orders_of("unlock --turbine 1", shown, {"detail": '"known_stops" is unknown; use turbines'}, 400, 2)
+        self.assertEqual(orders, [{"turbines": [1], "known_stops": ["5:0"]}, {"turbines": [1]}])
+
+    def test_a_lock_and_an_unlock_go_to_the_gateway_that_hears_their_turbine(self):
+        shown = {"cycle_us": 10_000, "cycles": [7, 7]}
+        for line in "lock --reason divers --turbine 1", "unlock --turbine 1":
+            deaf, at_deaf = self.scripted_gateway(shown | {"unheard": [1]}, {"detail": "no"}, 403)
+            orders = self.orders_of(f"{line} --gateway {deaf}", shown | {"unheard": [0]}, {"detail": "no"}, 403, 2)
+            self.assertEqual((len(at_deaf), len(orders)), (0, 1))
 
     def test_a_rollout_fails_if_a_turbine_that_shows_the_law_has_not_saved_it(self):
         law = {"name": "storm_control", "fingerprint": "1", "held_by": 3, "running": [0], "faulty": []}

@@ -1348,12 +1348,13 @@ TEST_F(MaintenanceLocks, AreNotRemovedUnderAKeyThatNamesNoStop) {
 
 class AbandonedOrders : public MaintenanceLocks {
  protected:
-  // Its sender leaves just after the gateway has read it.
+  // That its sender has left shows only 100 ms after the gateway has read it.
   Json result_of(const std::string& path, const Json& body) {
     HttpRequest order{"POST", "/api/v1/" + path, {{"Authorization", "Bearer secret"}}, body.dump()};
-    const auto has_left = std::make_shared<bool>(false);
+    const auto has_left = std::make_shared<std::optional<bool>>();
     order.has_sender_left = [has_left] { return *has_left; };
     const auto answer = ask(0, order);
+    serve(100ms);
     *has_left = true;
     EXPECT_TRUE(decide_until([&] { return answer->status != 0; }));
     return answer->body["results"][0];

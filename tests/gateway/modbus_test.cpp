@@ -326,9 +326,9 @@ TEST_F(ModbusConnection, LetsAStopAndAnotherTurbinesWritePassTheWritesThatWait) 
 TEST_F(ModbusConnection, ShowsWhetherItsMasterHasLeft) {
   send({limit});
   ASSERT_TRUE(begins(1));
-  EXPECT_FALSE(begun[0].master.has_left());
+  EXPECT_TRUE(comes_to([&] { return begun[0].master.has_left() == false; }));
   client.close();
-  EXPECT_TRUE(comes_to(begun[0].master.has_left));
+  EXPECT_TRUE(comes_to([&] { return begun[0].master.has_left() == true; }));
 }
 
 TEST_F(ModbusConnection, DatesARequestAfterTheLastAnswerThoughAnotherFollowsItClosely) {

@@ -23,6 +23,7 @@
 #include "gateway/test_address.hpp"
 #include "os/clocks.hpp"
 #include "os/scratch_folder.hpp"
+#include "os/sender_watch.hpp"
 #include "os/sockets.hpp"
 #include "site/keys.hpp"
 
@@ -302,7 +303,7 @@ TEST(ARequest, IsNotMadeNewerByWhatFollowsIt) {
 
 TEST(ARequest, ShowsWhetherItsSenderHasLeft) {
   asio::io_context io;
-  std::function<bool()> has_left;
+  SenderCheck has_left;
   Respond answer;
   const HttpServer server{io, test_address, 0,
                           [&](const HttpRequest& request, const Respond& respond) {
@@ -313,13 +314,32 @@ TEST(ARequest, ShowsWhetherItsSenderHasLeft) {
   client.connect({test_ip, server.port()});
   asio::write(client, asio::buffer(std::string_view{"GET / HTTP/1.1\r\n\r\n"}));
   while (!answer) io.run_one();
-  EXPECT_FALSE(has_left());
+  while (!has_left().has_value()) io.run_for(1ms);
+  EXPECT_EQ(has_left(), false);
   client.close();
-  for (int turns = 0; turns < 1000 && !has_left(); ++turns) io.run_for(5ms);
-  EXPECT_TRUE(has_left());
+  for (int turns = 0; turns < 1000 && has_left() != true; ++turns) io.run_for(5ms);
+  EXPECT_EQ(has_left(), true);
   answer(json_response("{}"));
   io.run_for(20ms);
-  EXPECT_TRUE(has_left());
+  EXPECT_EQ(has_left(), true);
+}
+
+// The kernel delays its acknowledgements while TCP_QUICKACK is off, and a close would wait for one.
+TEST(ARequest, IsAcknowledgedAndGivenARoundTripBeforeItsSenderIsKnownToWait) {
+  using QuickAck = asio::detail::socket_option::boolean<IPPROTO_TCP, TCP_QUICKACK>;
+  asio::io_context io;
+  tcp::acceptor acceptor{io, {test_ip, 0}};
+  tcp::socket client{io};
+  client.connect(acceptor.local_endpoint());
+  tcp::socket accepted = acceptor.accept();
+  accepted.set_option(QuickAck{false});
+  os::SenderWatch watch;
+  const TrueTime asked = os::true_now();
+  while (!watch.has_left(accepted.native_handle()).has_value()) std::this_thread::yield();
+  EXPECT_GE(os::true_now() - asked, 2ms);
+  QuickAck is_quick;
+  accepted.get_option(is_quick);
+  EXPECT_TRUE(is_quick.value());
 }
 
 TEST(AStream, SkipsFramesForASlowReaderAndDelaysNoOther) {

@@ -1,5 +1,5 @@
 // One turbine's maintenance locks: who holds them, why and since when.
-import { callOnce, get, type GetBody, type Schema } from "../api/gateways";
+import { callOnce, get, Problem, type GetBody, type Schema } from "../api/gateways";
 import type { Resource } from "../api/resource";
 import { identity, may } from "../api/session";
 import { dateAndTime, turbinesInBrief } from "../format";
@@ -62,8 +62,18 @@ const isMine = (lock: Lock) => lock.holder === (identity.value?.holder ?? identi
 /** It names the known stops, so that it removes no later lock if it is held up on its way. */
 async function removeLock(id: number, holder: string, reason: unknown) {
   const { known_stops } = await get<GetBody<"/api/v1/cycles">>("/cycles");
-  const body = { turbines: [id], holder, reason, known_stops: known_stops?.slice(id, id + 1) };
-  return callOnce("/unlock", { method: "POST", body, timeout_ms });
+  const post = (named: object) =>
+    callOnce("/unlock", {
+      method: "POST",
+      body: { turbines: [id], holder, reason, ...named },
+      timeout_ms,
+    });
+  return post({ known_stops: known_stops?.slice(id, id + 1) }).catch((error: unknown) => {
+    // A gateway of the previous release takes none, and has done nothing.
+    if (error instanceof Problem && error.message.includes('"known_stops" is unknown'))
+      return post({});
+    throw error;
+  });
 }
 
 function confirmUnlock(id: number, lock: Lock) {

@@ -7,6 +7,7 @@
 #include "client/lock_order.hpp"
 #include "client/terminal.hpp"
 #include "gateway/accounts/credentials.hpp"
+#include "gateway/http/messages.hpp"
 #include "gateway/monitoring/status.hpp"
 #include "gateway/orders/json.hpp"
 
@@ -55,14 +56,30 @@ void warn_about_lock(const Json& answer, const SiteNames& names) {
 }
 
 // An unlock that is held up on its way must not remove a later lock, and its arrival would not show
-// that. A gateway of the previous release neither gives these nor takes them.
-void add_known_stops(Json& body, gateway::Client& client, std::span<const TurbineId> turbines) {
+// that.
+Json with_known_stops(Json body, gateway::Client& client, std::span<const TurbineId> turbines) {
   const Json cycles = Json::parse(body_of(client.get("/api/v1/cycles")), nullptr, false);
-  if (!cycles.contains("known_stops")) return;
+  if (!cycles.contains("known_stops")) return body;
   const Json& known = cycles["known_stops"];
   for (const TurbineId turbine : turbines) {
     body["known_stops"].push_back(turbine < known.size() ? known[turbine] : Json("0:0"));
   }
+  return body;
+}
+
+std::string text_of(const Json& body) {
+  return body.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+// A gateway of the previous release takes no known stops with an unlock, and has then done nothing.
+gateway::Reply send_unlock(gateway::Client& client, const Json& body,
+                           std::span<const TurbineId> turbines) {
+  const auto post = [&](const Json& order) {
+    return client.send("POST", "/api/v1/unlock", text_of(order));
+  };
+  const gateway::Reply reply = post(with_known_stops(body, client, turbines));
+  return gateway::detail_of(reply.body).starts_with(R"("known_stops" is unknown)") ? post(body)
+                                                                                   : reply;
 }
 
 // A proxy may hold a lock's first copy until after its repeat and its unlock. If the cycle is not
@@ -83,15 +100,14 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   Json body{{"turbines", turbines}};
   if (flags.reason) body["reason"] = *flags.reason;
   if (flags.holder) body["holder"] = *flags.holder;
-  if (!is_locking) add_known_stops(body, client, turbines);
-  const std::string order = body.dump(-1, ' ', false, Json::error_handler_t::replace);
   const auto post_lock = [&](const std::string& path, bool chooses_anew) {
-    return chooses_anew ? flags.order.connect().send("POST", path, order)
-                        : client.send("POST", path, order);
+    if (chooses_anew) client.prefer_best_informed(turbines);
+    return client.send("POST", path, text_of(body));
   };
+  client.prefer_best_informed(turbines);
   const gateway::Reply reply =
       is_locking ? gateway::send_lock(post_lock, last_cycle_for_lock(client, turbines.at(0)))
-                 : client.send("POST", "/api/v1/unlock", order);
+                 : send_unlock(client, body, turbines);
   const std::optional<gateway::Result> result = gateway::result_from(reply.body);
   if (!result) throw InputError(body_of(reply));
 

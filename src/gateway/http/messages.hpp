@@ -100,6 +100,9 @@ using Headers = std::vector<std::pair<std::string, std::string>>;
 // Ignores case. Empty if there is no such header.
 std::string_view header_in(const Headers& headers, std::string_view name);
 
+// Whether a client has closed its connection. It gives nothing for a while after it is first asked.
+using SenderCheck = std::function<std::optional<bool>()>;
+
 struct HttpRequest {
   std::string method;
   std::string target;
@@ -108,8 +111,7 @@ struct HttpRequest {
   std::string from;                  // the client's address
   std::optional<Caller> caller;      // only in a call that the gateway makes itself, for Modbus
   std::optional<LocalTime> arrived;  // a lower bound; none if it came through no socket
-  // Whether the client has closed its connection by now. Empty if it came through no socket.
-  std::function<bool()> has_sender_left;
+  SenderCheck has_sender_left;       // empty likewise
 };
 
 struct HttpResponse {

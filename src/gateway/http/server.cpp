@@ -15,6 +15,7 @@
 #include "core/base/errors.hpp"
 #include "gateway/http/chunked_body.hpp"
 #include "gateway/http/event_loop.hpp"
+#include "os/sender_watch.hpp"
 #include "os/tcp_arrival.hpp"
 
 namespace tidal::gateway {
@@ -224,9 +225,10 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
       HttpRequest request = request_of(message, registration.address(), arrived);
       // A route may keep the check for longer than the connection lasts.
       const auto socket = std::make_shared<tcp::socket*>(&get_lowest_layer(stream).socket());
-      request.has_sender_left = [awaited = std::weak_ptr{socket}] {
+      request.has_sender_left = [awaited = std::weak_ptr{socket},
+                                 watch = os::SenderWatch{}]() mutable {
         const auto open = awaited.lock();
-        return !open || !(*open)->is_open() || os::has_peer_closed((*open)->native_handle());
+        return open ? watch.has_left((*open)->native_handle()) : true;
       };
       response = co_await answer(std::move(request));
     }

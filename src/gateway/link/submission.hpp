@@ -68,8 +68,8 @@ struct Submission {
   bool is_overdue = false;
   // Its sender turns to another gateway if this one hangs, so not even a stop applies if overdue.
   bool is_sent_on = false;
-  // If set, it says whether its sender has given it up by now. It is then overdue.
-  std::function<bool()> is_given_up;
+  // If set, it says whether its sender has given it up, once that is known. It is then overdue.
+  std::function<std::optional<bool>()> is_given_up;
 };
 
 enum class Reason : std::uint8_t {

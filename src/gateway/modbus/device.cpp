@@ -34,7 +34,7 @@ Cycle last_start(const Result& result) {
 }  // namespace
 
 void Device::handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
-                    const Reply& reply, const std::function<bool()>& has_sender_left) {
+                    const Reply& reply, const SenderCheck& has_sender_left) {
   const auto decoded = codec_.decode(request);
   if (const auto* refusal = std::get_if<ExceptionCode>(&decoded)) {
     return reply(codec_.refuse(request, *refusal));

@@ -11,6 +11,7 @@
 #include <deque>
 
 #include "gateway/http/event_loop.hpp"
+#include "os/sender_watch.hpp"
 #include "os/tcp_arrival.hpp"
 
 namespace tidal::gateway::modbus {
@@ -167,8 +168,8 @@ void Server::start_due_requests(const Link& link) {
     if (due->is_overdue || !link->socket.is_open()) {
       reply(codec_.refuse(due->frame, ExceptionCode::busy));
     } else {
-      const auto has_left = [link] {
-        return !link->socket.is_open() || os::has_peer_closed(link->socket.native_handle());
+      const auto has_left = [link, watch = os::SenderWatch{}]() mutable {
+        return watch.has_left(link->socket.native_handle());
       };
       handler_(due->frame, {link->from, has_left}, due->arrived, reply);
     }

@@ -17,7 +17,7 @@ class Server {
  public:
   struct Master {
     std::string address;
-    std::function<bool()> has_left;
+    SenderCheck has_left;
   };
   using Handler =
       std::function<void(const Frame&, const Master&, LocalTime arrived, const Device::Reply&)>;

@@ -99,7 +99,21 @@ void Dispatcher::date(Submission& submission, const Call& call) const {
     };
   } else if ((would_start(change) || is_unlock(change)) && submission.known_stops.empty()) {
     submission.is_given_up = call.request.has_sender_left;
+    if (submission.is_given_up) submission.is_given_up();  // so that it is known sooner
   }
+}
+
+void Dispatcher::submit(Submission submission, Done done) {
+  if (may_get_new_expiry(submission)) {
+    const std::optional<bool> is_given_up =
+        submission.is_given_up ? submission.is_given_up() : false;
+    if (!is_given_up.has_value()) {
+      awaiting_senders_.emplace_back(std::move(submission), std::move(done));
+      return;
+    }
+    submission.is_overdue = *is_given_up || has_waited_too_long(submission.arrived);
+  }
+  waiting_.emplace(gateway_.submit(std::move(submission), loop_.now()), std::move(done));
 }
 
 bool Dispatcher::has_waited_too_long(std::optional<LocalTime> arrived) const {
@@ -112,6 +126,9 @@ bool Dispatcher::has_waited_too_long(std::optional<LocalTime> arrived) const {
 void Dispatcher::advance() {
   const LocalTime now = loop_.now();
   if (now - std::exchange(advanced_, now) >= shortest_hang) woken_ = now;
+  for (auto& [submission, done] : std::exchange(awaiting_senders_, {})) {
+    submit(std::move(submission), std::move(done));
+  }
   for (auto& [ticket, result] : gateway_.take_finished()) {
     if (annotate_) annotate_(result);
     waiting_.extract(ticket).mapped()(std::move(result));

@@ -27,12 +27,7 @@ class Dispatcher {
   void date(Submission& submission, const Call& call) const;
 
   // `done` is called once, from a later `advance`.
-  void submit(Submission submission, Done done) {
-    const bool is_given_up = submission.is_given_up && submission.is_given_up();
-    submission.is_overdue =
-        may_get_new_expiry(submission) && (is_given_up || has_waited_too_long(submission.arrived));
-    waiting_.emplace(gateway_.submit(std::move(submission), loop_.now()), std::move(done));
-  }
+  void submit(Submission submission, Done done);
 
   // Whether this process has hung since a call arrived, and the call is older than a request may
   // be. Its age alone proves nothing: calls that come in a row are dated by the one before them.
@@ -47,6 +42,7 @@ class Dispatcher {
   Gateway& gateway_;
   const EventLoop& loop_;
   std::map<Ticket, Done> waiting_;
+  std::vector<std::pair<Submission, Done>> awaiting_senders_;
   std::function<void(Result&)> annotate_;
   LocalTime advanced_ = loop_.now();
   LocalTime woken_ = advanced_;  // when it last came out of a hang
