@@ -13,7 +13,7 @@
 **Test:** `AnAlarmThatOneGatewayCannotClear.CoversNoLaterFaultThoughTheOthersHaveRestarted`, and its script in
 `tests/bugs/cases.tsv`.
 
-**Cost:** none. A gateway that had never raised the first alarm still forgets: that is [NEW-217](new-217.md).
+**Cost:** none. A gateway that had never raised the first alarm still forgot: that was [NEW-217](new-217.md).
 
 **Attacked:** Its script passes on 83215818 and 00e76df4. Standing, acknowledged faults stayed one alarm through restarts of both gateways and a
 restart behind a cut link. A restart on a disk with syncs of 0.25 s or more, or on an empty one with the peer down, made a second alarm: a regression,

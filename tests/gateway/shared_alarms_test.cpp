@@ -101,6 +101,26 @@ TEST_F(AnAlarmThatOneGatewayCannotClear, CoversNoLaterFaultThoughTheOthersHaveRe
   expect_a_later_fault_to_be_a_new_alarm();
 }
 
+TEST_F(AnAlarmThatOneGatewayCannotClear, CoversNoLaterFaultThoughThoseThatNeverRaisedItRestart) {
+  come_and_go_at({3});
+  for (const int gateway : {0, 1, 2}) {
+    kill(gateway);
+    start(gateway);
+  }
+  expect_a_later_fault_to_be_a_new_alarm();
+}
+
+TEST_F(AlarmsOfFourGateways, OneThatCannotSeeAFaultMakesNoOtherRaiseItTwice) {
+  kill(2);
+  for (const int gateway : {2, 3}) set_heard(gateway, 1, false);
+  pass(8s);
+  const std::string id = alarms(0, "turbine_unheard").at(0)["id"];
+  ASSERT_EQ(call(0, "POST", "alarms/" + id + "/acknowledge").status, 200);
+  start(2);
+  pass(12s);
+  EXPECT_THAT(states("turbine_unheard"), ElementsAre("acknowledged"));
+}
+
 TEST_F(AlarmsOfFourGateways, OneThatStartsKnowingNothingMakesNoSecondAlarmOfAStandingFault) {
   for (const int gateway : {0, 1, 2, 3}) set_heard(gateway, 1, false);
   pass(4s);

@@ -47,11 +47,15 @@ bool is_released(const AlarmPoint& point, const Snapshot& snapshot) {
          (since > 0 || since < -longest_lag_cycles);
 }
 
-// Whether this gateway has seen all well since the occurrence began, or the table shows that one
-// has.
-bool was_seen_over(const Occurrence& occurrence, Cycle normal_at, const ClockReadings& now) {
-  return occurrence.was_seen_over ||
-         (normal_at > occurrence.raised().cycle && normal_at < now.cycle);
+// Whether this gateway has seen all well since the occurrence began.
+bool was_well_since(const Occurrence& occurrence, Cycle normal_at, const ClockReadings& now) {
+  return normal_at > occurrence.raised().cycle && normal_at < now.cycle;
+}
+
+// Whether the table shows that all was seen well. A gateway that never saw the fault may be unable
+// to, so its word counts only for itself.
+bool is_recorded_as_over(const Occurrence& occurrence, std::uint16_t self) {
+  return occurrence.was_seen_over || occurrence.seen_well_by.contains(self);
 }
 
 bool is_drained(const HostSnapshot& host) {
@@ -230,6 +234,7 @@ std::vector<AlarmEvent> AlarmDebouncer::review(const Snapshot& snapshot,
   raise_stops(snapshot, events);
   if (now.local >= *quiet_until_) raise_points(now, gateways, events);
   clear_points(snapshot, gateways, events);
+  record_all_well(now, gateways.self, events);
   return events;
 }
 
@@ -298,7 +303,9 @@ void AlarmDebouncer::raise_points(const ClockReadings& now, const GatewayStates&
       const auto active = table_.active().find(point);
       if (active != table_.active().end() && active->second.raised_by.contains(self)) continue;
       const TimedEvaluation& seen = evaluations[point.subject];
-      if (active != table_.active().end() && was_seen_over(active->second, seen.normal_at, now)) {
+      if (active != table_.active().end() &&
+          (is_recorded_as_over(active->second, self) ||
+           was_well_since(active->second, seen.normal_at, now))) {
         raise_anew(active->second, now, self, events);
         continue;
       }
@@ -351,6 +358,23 @@ void AlarmDebouncer::clear_points(const Snapshot& snapshot, const GatewayStates&
       }
     }
     if (clears_any && !is_stop) clear_for_absent(clear, gateways, events);
+  }
+}
+
+// A gateway also clears what only others have raised. That ends nothing, but after a restart it
+// still knows that the next fault it sees is a new one.
+void AlarmDebouncer::record_all_well(const ClockReadings& now, std::uint16_t self,
+                                     std::vector<AlarmEvent>& events) const {
+  for (const auto& [point, occurrence] : table_.active()) {
+    const auto& evaluations = evaluations_.at(static_cast<std::size_t>(point.kind));
+    if (point.subject >= evaluations.size() || is_recorded_as_over(occurrence, self) ||
+        std::ranges::count(occurrence.raises, self, &AlarmEvent::gateway) > 0) {
+      continue;
+    }
+    const Cycle normal_at = evaluations[point.subject].normal_at;
+    if (!was_well_since(occurrence, normal_at, now)) continue;
+    const AlarmEvent clear{point, normal_at, AlarmEvent::Action::clear, self, now.utc};
+    events.emplace_back(clear).is_own = true;
   }
 }
 

@@ -89,6 +89,8 @@ class AlarmDebouncer {
                   std::vector<AlarmEvent>& events) const;
   void clear_points(const Snapshot& snapshot, const GatewayStates& gateways,
                     std::vector<AlarmEvent>& events) const;
+  void record_all_well(const ClockReadings& now, std::uint16_t self,
+                       std::vector<AlarmEvent>& events) const;
   void clear_for_absent(AlarmEvent clear, const GatewayStates& gateways,
                         std::vector<AlarmEvent>& events) const;
   [[nodiscard]] bool is_absent(std::uint16_t gateway, const GatewayStates& gateways) const;

@@ -40,7 +40,11 @@ void apply(const AlarmEvent& event, Occurrence& open) {
     open.raised_by.insert(event.gateway);
   } else if (event.action == AlarmEvent::Action::clear) {
     open.raised_by.erase(event.gateway);
-    open.was_seen_over |= event.is_own;
+    if (std::ranges::count(open.raises, event.gateway, &AlarmEvent::gateway) > 0) {
+      open.was_seen_over |= event.is_own;
+    } else if (event.is_own) {
+      open.seen_well_by.insert(event.gateway);
+    }
     if (open.raised_by.empty()) open.cleared = event;
   } else if (!open.acknowledged && open.raises.back().cycle == event.cycle) {
     open.acknowledged = event;

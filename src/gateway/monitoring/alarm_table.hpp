@@ -45,7 +45,7 @@ struct AlarmEvent {
   std::string note;  // the cause of a stop, or the reason for a shelving
   Cycle from;        // when a shelving was made; `cycle` may be later, as it only orders events
   Duration cycle_length{};  // when a shelving was made; zero from an older build
-  bool is_own = false;  // a clear by the raiser itself, and not one that another presumed for it
+  bool is_own = false;  // a clear by that gateway itself, and not one that another presumed for it
 
   // NOLINTNEXTLINE(readability-implicit-bool-conversion): the compiler compares the flag as an int
   friend auto operator<=>(const AlarmEvent&, const AlarmEvent&) = default;
@@ -60,7 +60,8 @@ std::optional<AlarmEvent> alarm_event_from(const nlohmann::json& json);
 
 struct Occurrence {
   std::vector<AlarmEvent> raises;
-  std::set<std::uint16_t> raised_by;  // the gateways that have yet to clear it
+  std::set<std::uint16_t> raised_by;     // the gateways that have yet to clear it
+  std::set<std::uint16_t> seen_well_by;  // gateways that saw all well, and had not raised it
   std::optional<AlarmEvent> cleared;
   std::optional<AlarmEvent> acknowledged;
   bool was_seen_over = false;  // by one who had raised it
