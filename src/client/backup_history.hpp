@@ -8,14 +8,18 @@
 // wins. Ticks that a wrong clock has put ahead go back when the gateways lose their disks, so a
 // backup could outrank what was saved since. Such entries are first repeated with a stamp above the
 // backup's.
+//
+// An alarm that was active at the backup would be joined by any later one of its point, which would
+// then count as acknowledged. So if the gateways no longer know it, it is first given its clears.
 #pragma once
 
 #include "gateway/export_limit/routes.hpp"
 #include "gateway/locks/lock_table.hpp"
+#include "gateway/monitoring/alarm_table.hpp"
 
 namespace tidal::gateway {
 
-// Of each account's name and password, and of the webhook, the entry that counts.
+// Of each account's name and password, and of the webhook, the entry that counts. And the alarms.
 struct LatestEntries {
   struct Latest {
     LamportStamp rank;  // the stamp, or for an own change of password that of the reset before it
@@ -26,6 +30,7 @@ struct LatestEntries {
   void add(const LogSegment& segment);
 
   std::map<std::string, Latest> by_subject;
+  AlarmTable alarms;
 };
 
 class BackupHistory {
@@ -39,7 +44,8 @@ class BackupHistory {
   // Takes out the locks that have ended, and the export orders that have been replaced.
   void drop_past(LogSegment& segment) const;
 
-  // A new log that repeats those of the gateways' entries which the backup would wrongly outrank.
+  // A new log that repeats those of the gateways' entries which the backup would wrongly outrank,
+  // and that ends the backup's active alarms which they do not know.
   [[nodiscard]] LogSegment repeats_of(const LatestEntries& at_gateways, UtcTime now) const;
 
   [[nodiscard]] const KnownExportOrders& orders() const { return orders_; }

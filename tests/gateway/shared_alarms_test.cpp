@@ -1,4 +1,5 @@
 // Alarms at gateways with real ledgers, some of which reach each other only by way of others.
+#include "client/backup_history.hpp"
 #include "gateway/site.hpp"
 #include "gateway/store/database.hpp"
 
@@ -201,6 +202,63 @@ TEST_F(AlarmsOfFourGateways, AnOldAcknowledgementCoversNoFaultThatRestartedGatew
   start(3);
   pass(1s);
   EXPECT_THAT(states("turbine_unheard"), UnorderedElementsAre("cleared", "unacknowledged"));
+}
+
+class AnAcknowledgedAlarmInABackup : public AlarmsOfFourGateways {
+ protected:
+  AnAcknowledgedAlarmInABackup() {
+    set_heard_by_all(false);
+    pass(4s);
+    const std::string id = alarms(0, "turbine_unheard").at(0)["id"];
+    EXPECT_EQ(call(0, "POST", "alarms/" + id + "/acknowledge").status, 200);
+    backup_ = ledger();
+  }
+
+  void set_heard_by_all(bool is_heard) {
+    for (const int gateway : {0, 1, 2, 3}) set_heard(gateway, 1, is_heard);
+  }
+
+  // As `tidal restore` does.
+  void restore() {
+    BackupHistory history;
+    LatestEntries at_gateways;
+    for (const LogSegment& segment : backup_) history.add(segment);
+    for (const LogSegment& segment : ledger()) at_gateways.add(segment);
+    call(0, "POST", "ledgers/accounts", history.repeats_of(at_gateways, machines[0].loop.utc()));
+    for (const LogSegment& segment : backup_) call(0, "POST", "ledgers/accounts", segment);
+    pass(2s);
+  }
+
+ private:
+  std::vector<LogSegment> ledger() {
+    std::vector<LogSegment> segments;
+    const Json logs = call(0, "GET", "ledgers/accounts").body["by_life"];
+    for (const Json& log : logs) {
+      segments.push_back(call(0, "GET", "ledgers/accounts?life=" + log[0].dump()).body);
+    }
+    return segments;
+  }
+
+  std::vector<LogSegment> backup_;
+};
+
+TEST_F(AnAcknowledgedAlarmInABackup, CoversNoFaultThatGatewaysFoundAfterLosingTheirDisks) {
+  for (const int gateway : {0, 1, 2, 3}) {
+    kill(gateway);
+    std::filesystem::remove_all(folder(gateway));
+  }
+  set_heard_by_all(true);
+  for (const int gateway : {0, 1, 2, 3}) start(gateway, /*waits=*/false);
+  pass(12s);
+  set_heard_by_all(false);
+  pass(4s);
+  restore();
+  EXPECT_THAT(states("turbine_unheard"), ElementsAre("unacknowledged", "cleared"));
+}
+
+TEST_F(AnAcknowledgedAlarmInABackup, StaysAsItIsAtGatewaysThatHaveIt) {
+  restore();
+  EXPECT_THAT(states("turbine_unheard"), ElementsAre("acknowledged"));
 }
 
 }  // namespace

@@ -11,7 +11,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr const char* ledger_kind = "alarm";
 constexpr std::size_t events_per_entry = 50;
 
 std::string_view name_of(Subject subject) {
@@ -176,11 +175,8 @@ std::vector<const Alarm*> AlarmList::select(AlarmQuery::Show show, const ClockRe
 
 SharedAlarms::SharedAlarms(Ledger& ledger, const ArrayConfig& config, const SiteNames& names)
     : ledger_(ledger), list_(table_, config, names) {
-  ledger.subscribe(ledger_kind, [this](const LedgerEntry& entry) {
-    for (const Json& json : entry.body) {
-      if (const auto event = alarm_event_from(json)) table_.add(*event);
-    }
-  });
+  ledger.subscribe(alarm_events_kind,
+                   [this](const LedgerEntry& entry) { table_.add_entry(entry.body); });
 }
 
 Json SharedAlarms::counts(const ClockReadings& now) {
@@ -196,7 +192,7 @@ void SharedAlarms::write(std::span<const AlarmEvent> events, const Ledger::Settl
     for (; !events.empty() && body.size() < events_per_entry; events = events.subspan(1)) {
       body.push_back(to_json(events.front()));
     }
-    ledger_.append(ledger_kind, body, alarm_events_kept, events.empty() ? settled : nullptr);
+    ledger_.append(alarm_events_kind, body, alarm_events_kept, events.empty() ? settled : nullptr);
   }
   table_.refresh();
 }

@@ -10,6 +10,7 @@
 
 namespace tidal::gateway {
 
+inline constexpr const char* alarm_events_kind = "alarm";  // of their entries in the ledger
 inline constexpr Duration alarm_events_kept = 90 * 24h;
 
 std::string_view name_of(Priority priority);

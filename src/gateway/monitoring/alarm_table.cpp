@@ -153,6 +153,12 @@ void AlarmTable::add(const AlarmEvent& event) {
   has_changed_ = true;
 }
 
+void AlarmTable::add_entry(const nlohmann::json& events) {
+  for (const nlohmann::json& json : events) {
+    if (const auto event = alarm_event_from(json)) add(*event);
+  }
+}
+
 void AlarmTable::refresh() {
   if (!std::exchange(has_changed_, false)) return;
   ++changes_;

@@ -88,6 +88,7 @@ class AlarmTable {
 
   // Events take effect at the next `refresh`.
   void add(const AlarmEvent& event);
+  void add_entry(const nlohmann::json& events);  // as the ledger has them
   void refresh();
 
   [[nodiscard]] std::span<const Alarm> alarms() const { return alarms_; }  // oldest first
