@@ -321,6 +321,22 @@ TEST_F(Alarms, FrequentStopsAreOneAlarmHoweverTheyAreSpread) {
   EXPECT_THAT(shown(), ElementsAre("Array: turbines keep riding through stops, returned"));
 }
 
+TEST_F(Alarms, FrequentStopsStayOneAlarmThroughARestartOfTheGateways) {
+  released[0] += 3;
+  run(1s);
+  for (Post& post : posts) {
+    std::destroy_at(&post);
+    std::construct_at(&post, table);
+  }
+  run(12s);
+  EXPECT_THAT(shown(), ElementsAre("Array: turbines keep riding through stops, unacknowledged"));
+  released[0] += 3;
+  run(1s);
+  now += 10min;
+  run(6s);
+  EXPECT_THAT(shown(), ElementsAre("Array: turbines keep riding through stops, returned"));
+}
+
 TEST_F(Alarms, AFrameShowsNoValueThatIsHalfASecondOld) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) dead_replicas.insert({5, index});
   run(400ms);

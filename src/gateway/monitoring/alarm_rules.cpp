@@ -34,6 +34,13 @@ Evaluation unless(bool is_explained, Evaluation evaluation) {
   return is_explained && evaluation == Evaluation::abnormal ? Evaluation::unknown : evaluation;
 }
 
+Evaluation as_known(AlarmKind kind, Evaluation evaluation, bool misses_stops) {
+  if (misses_stops && kind == AlarmKind::frequent_stops && evaluation == Evaluation::normal) {
+    return Evaluation::unknown;
+  }
+  return evaluation;
+}
+
 bool is_gone(const HostSnapshot& host) {
   return host.replicas.empty() && host.role == HostRole::retired;
 }
@@ -222,7 +229,8 @@ std::vector<AlarmEvent> AlarmDebouncer::review(const Snapshot& snapshot,
   if (snapshot.summary.commanded == snapshot.summary.turbines && !gateways.is_catching_up) {
     quiet_until_ = now.local;
   }
-  evaluate_all({schedule_, snapshot, gateways, is_history_failing}, now);
+  evaluate_all({schedule_, snapshot, gateways, is_history_failing}, now,
+               may_miss_stops(now, gateways));
 
   std::vector<AlarmEvent> events;
   if (now.cycle != Cycle{}) {
@@ -238,7 +246,15 @@ std::vector<AlarmEvent> AlarmDebouncer::review(const Snapshot& snapshot,
   return events;
 }
 
-void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& now) {
+// A gateway counts only the stops since it started. So until it has watched for a whole window, it
+// cannot say that the frequent stops of an earlier alarm are over.
+bool AlarmDebouncer::may_miss_stops(const ClockReadings& now, const GatewayStates& gateways) const {
+  return (gateways.is_catching_up || table_.active().contains({AlarmKind::frequent_stops})) &&
+         (last_cycle_ == Cycle{} || now.local - first_heard_.local < frequent_stops_window);
+}
+
+void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& now,
+                                  bool misses_stops) {
   const std::int64_t off_delay_cycles = alarm_off_delay / now.cycle_length;
   const bool can_date = now.cycle - Cycle{} > off_delay_cycles;
   const Duration gap = now.local - std::exchange(last_review_, now.local);
@@ -250,7 +266,7 @@ void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& 
     evaluations.resize(rules.count(traits.subject));
     for (AlarmPoint point{traits.kind}; point.subject < evaluations.size(); ++point.subject) {
       TimedEvaluation& current = evaluations[point.subject];
-      const Evaluation evaluation = rules.evaluate(point);
+      const Evaluation evaluation = as_known(point.kind, rules.evaluate(point), misses_stops);
       if (current.evaluation == Evaluation::unknown) current.watched_from = now.cycle;
       if (was_paused) current.since += gap - counted_of_a_pause;
       if (std::exchange(current.evaluation, evaluation) != evaluation) current.since = now.local;

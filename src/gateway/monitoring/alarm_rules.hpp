@@ -81,7 +81,8 @@ class AlarmDebouncer {
     Cycle watched_from;  // the first since it was last unknown
   };
 
-  void evaluate_all(const AlarmRules& rules, const ClockReadings& now);
+  [[nodiscard]] bool may_miss_stops(const ClockReadings& now, const GatewayStates& gateways) const;
+  void evaluate_all(const AlarmRules& rules, const ClockReadings& now, bool misses_stops);
   void raise_stops(const Snapshot& snapshot, std::vector<AlarmEvent>& events);
   void raise_points(const ClockReadings& now, const GatewayStates& gateways,
                     std::vector<AlarmEvent>& events) const;
