@@ -127,6 +127,18 @@ TEST_F(TheLogbook, AndTheWebhookAreNotGivenAsEmptyByAGatewayThatCannotReadItsDis
   EXPECT_EQ(call(0, "POST", "webhook", {{"url", "http://127.0.0.1:9/"}}).status, 503);
 }
 
+TEST_F(Site, DoesNotCallTheWebhookOffAtAGatewayThatStartsAloneOnAnEmptyDisk) {
+  ASSERT_EQ(call(0, "POST", "webhook", {{"url", "http://127.0.0.1:9/"}}).body["outcome"], "saved");
+  for (const int gateway : {0, 1}) kill(gateway);
+  std::filesystem::remove_all(folder(0));
+  start(0, /*waits=*/false);
+  pass(2s);
+  EXPECT_EQ(call(0, "GET", "webhook").status, 503);
+  EXPECT_EQ(call(0, "POST", "webhook/test").status, 503);
+  call(0, "POST", "trust");
+  EXPECT_EQ(call(0, "GET", "webhook").status, 200);
+}
+
 TEST_F(TheLogbook, RefusesBadEntriesAndKeepsNone) {
   for (const Json& body : {Json{{"text", " \n"}}, Json{{"text", 7}}, Json{{"turbine", 0}},
                            Json{{"text", std::string(2'001, 'x')}}, Json{{"text", "a\x1b[2J"}},

@@ -100,7 +100,9 @@ void WebhookRoutes::change(const Call& call, std::string action, const WebhookSe
 void WebhookRoutes::require_caught_up() const {
   if (webhook_.knows_settings()) return;
   throw HttpError(HttpStatus::service_unavailable,
-                  "this gateway is catching up on the webhook; try another, or again shortly", 1s);
+                  "this gateway has not caught up on the webhook; try another, or if none is left "
+                  "see `tidal account trust --help`",
+                  1s);
 }
 
 Json WebhookRoutes::describe(AccessRole reader) const {
