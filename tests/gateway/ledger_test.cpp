@@ -604,6 +604,17 @@ TEST_F(ThreeGateways, ForbidNoEngineersUnlockOrTokenByAnOlderRole) {
   EXPECT_EQ(call(2, "POST", "tokens", {{"name", "x"}, {"role", "engineer"}}, session).status, 503);
 }
 
+TEST_F(ThreeGateways, HideNoTokensByAnOlderRole) {
+  add_account(0, "bob", "operator");
+  const std::string session = log_in(0, "bob");
+  EXPECT_EQ(call(2, "GET", "tokens", {}, session).status, 200);
+  for (const int other : {0, 1}) cut(other, 2);
+  pass(1500ms);
+  ASSERT_EQ(call(0, "PATCH", "accounts/bob", {{"role", "engineer"}}).body["outcome"], "saved");
+  EXPECT_EQ(call(2, "GET", "tokens", {}, session).status, 503);
+  EXPECT_EQ(call(2, "GET", "tokens").status, 200) << "an engineer must be able to revoke there";
+}
+
 TEST_F(ThreeGateways, ForbidNothingByARoleThatTheOtherTwoMayHaveRaised) {
   add_account(0, "bob", "viewer");
   const std::string session = log_in(0, "bob");

@@ -388,6 +388,7 @@ void AccountRoutes::remove_account(const Call& call) {
 }
 
 void AccountRoutes::get_tokens(const Call& call) const {
+  if (call.caller.role != AccessRole::engineer) call.require_all_saved();  // such as a higher role
   Json list = Json::array();
   for (const Credential* token : credentials_.tokens()) {
     if (may_manage(call.caller, *token)) list.push_back(json_of(*token));
