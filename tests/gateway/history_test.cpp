@@ -74,6 +74,20 @@ TEST_F(TheHistory, KeepsTheOldOnlyCoarsely) {
   EXPECT_NEAR(seconds, 7200, 60);
 }
 
+TEST_F(TheHistory, ShowsNoCoarseStepBeforeItsMeanIsWritten) {
+  record(5min + 2s, 100);
+  for (int second = 0; second < 300; ++second) {
+    ClockReadings asked = now;
+    record(1s, 100);
+    asked.local += 500ms;
+    asked.utc += 500ms;
+    for (const auto span : {10min, 300min}) {
+      const Json answer = history->history({40, asked.utc - span, asked.utc, 60}, asked);
+      ASSERT_EQ(answer["power_w"].back(), 100) << second;
+    }
+  }
+}
+
 TEST_F(TheHistory, IsNeitherReorderedNorDeletedByAStepOfTheWallClock) {
   const Cycle first = now.cycle;
   events = {{40, "missed", first, {{"count", 1}}}};

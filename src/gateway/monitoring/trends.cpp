@@ -117,7 +117,9 @@ Trend read_trend(Database& database, const TrendQuery& query) {
   const std::int64_t parts =
       std::max<std::int64_t>((span / tier->step + query.most_points - 1) / query.most_points, 1);
   const Seconds step = tier->step * parts;
-  const Seconds end = query.to - query.to % step;
+  // A coarse step is written only with the second that follows it.
+  const Seconds to = tier == tiers.begin() ? query.to : std::min(query.to, query.now - 1s);
+  const Seconds end = to - to % step;
   const std::int64_t points =
       std::clamp<std::int64_t>((end - query.from + step - 1s) / step, 0, query.most_points);
   Trend trend{end - step * points, step};
