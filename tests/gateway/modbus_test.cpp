@@ -75,7 +75,11 @@ class ModbusDevice : public testing::Test, protected ScriptedArray {
     calls.push_back(call);
     respond = later;
   };
-  Device device{gateway.view(), api, "scada"};
+  std::vector<std::string> audited;
+  Device::AuditRefusal audit = [this](const AuditEvent& event, const std::string& why) {
+    audited.push_back(event.who + "; " + event.subject + "; " + why.substr(0, why.find(':')));
+  };
+  Device device{gateway.view(), api, "scada", audit};
   Frame reply;
 };
 
@@ -151,6 +155,18 @@ TEST_F(ModbusDevice, IsReadOnlyWithoutANameToWriteUnder) {
   ask(frame_of(write_one, {117, 0}), read_only);
   EXPECT_EQ(refusal(), ExceptionCode::illegal_function);
   EXPECT_THAT(calls, IsEmpty());
+}
+
+TEST_F(ModbusDevice, AuditsEachWriteThatItRefusesItselfAndNoRead) {
+  Device read_only{gateway.view(), api, "", audit};
+  ask(frame_of(write_one, {117, 0}), read_only);
+  for (const Words& write : {Words{104, 1}, {117, 2}, {117}, {117, 0}})
+    ask(frame_of(write_one, write), device);
+  ask(frame_of(read_holding, {100, 126}), device);
+  EXPECT_THAT(audited, ElementsAre("a stranger (Modbus); unit 1, register 117; exception 1",
+                                   "scada (Modbus); unit 1, register 104; exception 2",
+                                   "scada (Modbus); unit 1, register 117; exception 3",
+                                   "scada (Modbus); ; exception 3"));
 }
 
 TEST_F(ModbusDevice, ConfirmsAWriteOnlyOnceItIsSaved) {
@@ -304,12 +320,15 @@ class ModbusConnection : public ModbusDevice {
   const Frame poll = frame_of(read_input, {0, 1});
   asio::io_context io;
   std::vector<Begun> begun;
-  Server server{io, test_address, 0,
+  Server server{io,
+                test_address,
+                0,
                 [this](const Frame& frame, const Server::Master& master, LocalTime arrived,
                        const Device::Reply& later) {
                   begun.push_back({frame, arrived, later, master});
                 },
-                std::bind_front(&Device::scope_of, &device)};
+                std::bind_front(&Device::scope_of, &device),
+                std::bind_front(&Device::audit_refusal, &device)};
   asio::ip::tcp::socket client{io};
 };
 
@@ -329,6 +348,15 @@ TEST_F(ModbusConnection, ShowsWhetherItsMasterHasLeft) {
   EXPECT_TRUE(comes_to([&] { return begun[0].master.has_left() == false; }));
   client.close();
   EXPECT_TRUE(comes_to([&] { return begun[0].master.has_left() == true; }));
+}
+
+TEST_F(ModbusConnection, AuditsAWriteThatWaitedTooLong) {
+  send({limit, limit, stop});
+  ASSERT_TRUE(begins(2));  // the stop has passed the second write, so that has been read
+  io.run_for(1100ms);
+  for (const std::size_t each : {0, 1}) begun[each].reply(begun[each].frame);
+  ASSERT_TRUE(comes_to([&] { return !audited.empty(); }));
+  EXPECT_THAT(audited, ElementsAre("scada (Modbus); unit 1, register 115; exception 6"));
 }
 
 TEST_F(ModbusConnection, DatesARequestAfterTheLastAnswerThoughAnotherFollowsItClosely) {

@@ -102,6 +102,11 @@ class Router {
 
   void handle(const HttpRequest& request, const Respond& respond);
 
+  // For a change that was refused before it could become a call. Its sender has shown no token.
+  void record_refusal(const AuditEvent& event, const std::string& why) {
+    record(event, problem_response(HttpStatus::bad_request, why));
+  }
+
   // Ends the streams of callers whose credentials are no longer valid.
   void advance();
 

@@ -29,6 +29,12 @@ std::size_t frame_bytes(std::span<const std::uint8_t, prefix_bytes> prefix) {
   return word_at(prefix, protocol_at) == 0 && is_possible ? bytes : 0;
 }
 
+bool is_write(const Frame& request) {
+  const int function = request[function_at];
+  return function == MODBUS_FC_WRITE_SINGLE_REGISTER ||
+         function == MODBUS_FC_WRITE_MULTIPLE_REGISTERS;
+}
+
 Codec::Codec() : context_(modbus_new_tcp("127.0.0.1", 0), modbus_free) {
   std::array ends{-1, -1};
   ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data());

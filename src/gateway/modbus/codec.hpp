@@ -25,6 +25,9 @@ inline constexpr std::size_t prefix_bytes = 6;
 // Of the whole frame; zero if this is not Modbus TCP.
 std::size_t frame_bytes(std::span<const std::uint8_t, prefix_bytes> prefix);
 
+// Whether it has one of the functions that write registers, well formed or not.
+bool is_write(const Frame& request);
+
 enum class ExceptionCode : std::uint8_t {
   illegal_function = MODBUS_EXCEPTION_ILLEGAL_FUNCTION,
   illegal_address = MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS,

@@ -1,5 +1,7 @@
 #include "gateway/modbus/device.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -31,12 +33,20 @@ Cycle last_start(const Result& result) {
   return last;
 }
 
+const char* reason_for(ExceptionCode refusal) {
+  if (refusal == ExceptionCode::illegal_function) return "writes are not allowed";
+  if (refusal == ExceptionCode::illegal_address) return "the register is not writable";
+  if (refusal == ExceptionCode::illegal_value) return "it is malformed, or a value is out of range";
+  return "it waited too long behind earlier writes, or its client had left";
+}
+
 }  // namespace
 
 void Device::handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
                     const Reply& reply, const SenderCheck& has_sender_left) {
   const auto decoded = codec_.decode(request);
   if (const auto* refusal = std::get_if<ExceptionCode>(&decoded)) {
+    audit_refusal(request, from, *refusal);
     return reply(codec_.refuse(request, *refusal));
   }
   const auto& query = std::get<Query>(decoded);
@@ -66,6 +76,21 @@ Scope Device::scope_of(const Frame& request) {
   return {is_stop(*change) ? Scope::Kind::stop_with_values : Scope::Kind::write, ref->owner};
 }
 
+void Device::audit_refusal(const Frame& request, const std::string& from, ExceptionCode refusal) {
+  if (!audit_ || !is_write(request)) return;
+  AuditEvent event{.action = "modbus.write",
+                   .who = (writer_.empty() ? "a stranger" : writer_) + " (Modbus)",
+                   .from = from};
+  const auto decoded = codec_.decode(request);
+  if (const auto* query = std::get_if<Query>(&decoded)) {
+    event.subject = fmt::format("unit {}, register {}", query->unit, query->address);
+    event.after["values"] = query->written;
+    const auto ref = place_of(query->unit, query->address, array_.turbines());
+    if (ref && ref->owner) event.turbines = {*ref->owner};
+  }
+  audit_(event, fmt::format("exception {}: {}", static_cast<int>(refusal), reason_for(refusal)));
+}
+
 Frame Device::read(const Frame& request, const Query& query, LocalTime now) {
   Words words;
   while (words.size() < query.count) {
@@ -80,13 +105,15 @@ Frame Device::read(const Frame& request, const Query& query, LocalTime now) {
 
 void Device::write(const Frame& request, const Query& query, HttpRequest call, LocalTime now,
                    const Reply& reply) {
-  if (writer_.empty()) return reply(codec_.refuse(request, ExceptionCode::illegal_function));
+  const auto refuse = [&](ExceptionCode refusal) {
+    audit_refusal(request, call.from, refusal);
+    reply(codec_.refuse(request, refusal));
+  };
+  if (writer_.empty()) return refuse(ExceptionCode::illegal_function);
   const auto ref = place_of(query.unit, query.address, array_.turbines());
-  if (!ref || !is_writable(*ref, query.count)) {
-    return reply(codec_.refuse(request, ExceptionCode::illegal_address));
-  }
+  if (!ref || !is_writable(*ref, query.count)) return refuse(ExceptionCode::illegal_address);
   const std::optional<Change> change = change_of(*ref, query.written, array_.ratings());
-  if (!change) return reply(codec_.refuse(request, ExceptionCode::illegal_value));
+  if (!change) return refuse(ExceptionCode::illegal_value);
 
   LastWrite& last = last_writes_[ref->owner];
   last = {static_cast<std::uint16_t>(last.number + 1), WriteOutcome::pending};

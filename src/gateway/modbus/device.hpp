@@ -2,11 +2,12 @@
 //
 // A write becomes the HTTP call that an operator would make, so it passes the same checks and
 // enters the same audit trail. It is answered once its outcome is known, and with a Modbus
-// exception unless it was saved.
+// exception unless it was saved. One that is refused before it becomes a call is audited too.
 #pragma once
 
 #include <map>
 
+#include "gateway/http/call.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/modbus/codec.hpp"
 #include "gateway/modbus/register_map.hpp"
@@ -24,12 +25,13 @@ struct Scope {
 class Device {
  public:
   using Api = std::function<void(const HttpRequest&, const Respond&)>;
+  using AuditRefusal = std::function<void(const AuditEvent&, const std::string& why)>;
   // Called exactly once, at once or later.
   using Reply = std::function<void(Frame)>;
 
   // Writes are made in the name of `writer`. If that is empty, there are none.
-  Device(const ArrayView& array, Api api, std::string writer)
-      : array_(array), api_(std::move(api)), writer_(std::move(writer)) {}
+  Device(const ArrayView& array, Api api, std::string writer, AuditRefusal audit = {})
+      : array_(array), api_(std::move(api)), writer_(std::move(writer)), audit_(std::move(audit)) {}
 
   // `request` is as long as its prefix says. It reached the socket no earlier than `arrived`.
   void handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
@@ -39,6 +41,9 @@ class Device {
   void advance(LocalTime now);
 
   Scope scope_of(const Frame& request);
+
+  // Does nothing unless the request is a write.
+  void audit_refusal(const Frame& request, const std::string& from, ExceptionCode refusal);
 
  private:
   using Done = std::function<void(const HttpResponse&)>;
@@ -63,6 +68,7 @@ class Device {
   const ArrayView& array_;
   Api api_;
   std::string writer_;
+  AuditRefusal audit_;
   Codec codec_;
   std::map<Owner, LastWrite> last_writes_;
   std::map<StopSource, LikeStops> stops_;

@@ -79,8 +79,11 @@ struct Server::Connection {
 };
 
 Server::Server(asio::io_context& io, const std::string& address, std::uint16_t port,
-               Handler handler, ScopeOf scope_of)
-    : acceptor_(io), handler_(std::move(handler)), scope_of_(std::move(scope_of)) {
+               Handler handler, ScopeOf scope_of, Refused refused)
+    : acceptor_(io),
+      handler_(std::move(handler)),
+      scope_of_(std::move(scope_of)),
+      refused_(std::move(refused)) {
   try {
     acceptor_ = tcp::acceptor{io, {asio::ip::make_address(address), port}};
   } catch (const boost::system::system_error& error) {
@@ -166,6 +169,7 @@ void Server::start_due_requests(const Link& link) {
       link->changed.cancel();
     };
     if (due->is_overdue || !link->socket.is_open()) {
+      if (refused_) refused_(due->frame, link->from, ExceptionCode::busy);
       reply(codec_.refuse(due->frame, ExceptionCode::busy));
     } else {
       const auto has_left = [link, watch = os::SenderWatch{}]() mutable {

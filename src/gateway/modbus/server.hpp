@@ -22,12 +22,14 @@ class Server {
   using Handler =
       std::function<void(const Frame&, const Master&, LocalTime arrived, const Device::Reply&)>;
   using ScopeOf = std::function<Scope(const Frame&)>;
+  // Told of each request that is refused without the handler.
+  using Refused = std::function<void(const Frame&, const std::string& from, ExceptionCode)>;
 
   static constexpr std::size_t most_connections = 32;
 
   // Port 0 takes any free one. Throws InputError if the address cannot be had.
   Server(boost::asio::io_context& io, const std::string& address, std::uint16_t port,
-         Handler handler, ScopeOf scope_of);
+         Handler handler, ScopeOf scope_of, Refused refused = {});
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
 
@@ -56,6 +58,7 @@ class Server {
   boost::asio::ip::tcp::acceptor acceptor_;
   Handler handler_;
   ScopeOf scope_of_;
+  Refused refused_;
   Codec codec_;
   std::map<Link, EvictionRank> connections_;
   Clock::time_point next_turn_;

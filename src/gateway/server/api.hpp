@@ -42,6 +42,11 @@ class Api {
     router_.handle(request, calls_.counting(request, respond));
   }
 
+  // A Modbus write that became no call.
+  void record_refusal(const AuditEvent& event, const std::string& why) {
+    router_.record_refusal(event, why);
+  }
+
   std::string answer_gateway(std::string_view message) {
     return message.starts_with(EnergyBackfill::prefix) ? backfill_.answer(message)
                                                        : ledgers_.answer(message);

@@ -94,13 +94,14 @@ class GatewayServer : public EventLoop {
   void serve_modbus(const ModbusConfig& config) {
     if (config.port == 0) return;
     device_.emplace(gateway_.view(), std::bind_front(&GatewayServer::serve_call, this),
-                    config.writes_as);
+                    config.writes_as, std::bind_front(&Api::record_refusal, &api_));
     modbus_.emplace(
         io_, config.address, config.port,
         [this](const auto& request, const auto& master, LocalTime arrived, const auto& reply) {
           device_->handle(request, master.address, arrived, now(), reply, master.has_left);
         },
-        std::bind_front(&modbus::Device::scope_of, &*device_));
+        std::bind_front(&modbus::Device::scope_of, &*device_),
+        std::bind_front(&modbus::Device::audit_refusal, &*device_));
   }
 
   // An order may follow a stop at once, so read the report of that stop now and not at the next
