@@ -16,7 +16,7 @@ that points to it.
 `tests/bugs/cases.tsv`.
 
 **Cost:** Two rows for each entry that is moved. An entry whose writer dies first, and how the previous release lists
-one, are [NEW-216](new-216.md).
+one, were [NEW-216](new-216.md).
 
 **Attacked:** Its script passes. One or both real gateways were killed twice and restarted with clocks one and two hours behind, on disks with syncs
 of 0.1, 0.5 and 2 s, while orders were sent from the first moment. In five runs, all 498 saved orders were listed once, in order and as saved, alike

@@ -134,29 +134,55 @@ TEST_F(ALongTrail, KeepsWhatAGatewayWroteAloneBeforeItFoundTheDamage) {
   EXPECT_TRUE(until([&] { return trail(0, "action=curtail").size() == 1; }));
 }
 
-using TheTrail = Site;
-
-TEST_F(TheTrail, ListsWhatAGatewayDidBeforeItHadReadItsDiskLastThoughItsClockIsBehind) {
-  const auto stop_from = [&](const char* address) {
+class TheTrail : public Site {
+ protected:
+  void stop_from(const char* address) {
     client_address = address;
     ask(0, {"POST",
             "/api/v1/setpoints",
             {{"Authorization", "Bearer secret"}},
             R"({"turbines": [0], "run": false})"});
-  };
-  stop_from("first");
-  pass(5s);  // until it is given up, since no unit answers
-  for (const int gateway : {0, 1}) {
-    kill(gateway);
-    machines[gateway].loop.step_wall_clock(-1h);
-    start(gateway, /*waits=*/false);
   }
+
+  void stop_and_kill_both_and_set_their_clocks_back() {
+    stop_from("first");
+    pass(5s);  // until it is given up, since no unit answers
+    for (const int gateway : {0, 1}) {
+      kill(gateway);
+      machines[gateway].loop.step_wall_clock(-1h);
+    }
+  }
+
+  const fs::path file = folder(0) / "audit.db";
+  const fs::path away = folder(0) / "away";
+};
+
+TEST_F(TheTrail, NeedNotMoveWhatAGatewayDoesFirstOnAReadableDiskThoughItsClockIsBehind) {
+  stop_and_kill_both_and_set_their_clocks_back();
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  stop_from("second");
+  pass(5s);
+  // The order of the entries themselves, which holds if their writer dies, and at an older build.
+  const auto bodies = Database{folder(1) / "audit.db", {}}.query<std::string>(
+      "SELECT body FROM entries WHERE body LIKE '%\"setpoints\"%' ORDER BY tick");
+  ASSERT_EQ(bodies.size(), 2);
+  EXPECT_EQ(Json::parse(get<0>(bodies.back()))["from"], "second");
+}
+
+TEST_F(TheTrail, ListsWhatAGatewayDidBeforeItHadReadItsDiskLastThoughItsClockIsBehind) {
+  stop_and_kill_both_and_set_their_clocks_back();
+  fs::rename(file, away);
+  create_directory(file);
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
   stop_from("second");
   stop_from("third");
   EXPECT_EQ(
       ask(0, {"POST", "/api/v1/logbook", {{"Authorization", "Bearer secret"}}, R"({"text":"a"})"})
           ->status,
       503);
+  machines[0].loop.wait_for_workers(0);
+  fs::remove(file);
+  fs::rename(away, file);
   ASSERT_TRUE(until([&] { return is_current(0) && is_current(1); }));
   stop_from("fourth");
   pass(5s);

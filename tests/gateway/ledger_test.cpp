@@ -820,7 +820,7 @@ TEST_F(BareLedgers, KeepAnEntryForItsLifetimeThoughItsWritersClockWasBehind) {
 
 TEST_F(BareLedgers, KeepTheTrailsEntryThatSaysThatOthersWereDropped) {
   Ledger& ledger = start(0, "absent/0.db", 1);
-  AuditTrail trail{loop, ledger, 0, [] { return Cycle{}; }};
+  AuditTrail trail{loop, ledger, 0, [] { return Cycle{}; }, 0s};
   const auto record = [&](const AuditEvent& event) {
     trail.record(event, {AuditOutcome::done});
     ledger.advance();
@@ -840,7 +840,7 @@ TEST_F(BareLedgers, KeepTheTrailsEntryThatSaysThatOthersWereDropped) {
 
 TEST_F(BareLedgers, CountAllThatWasDroppedThoughTheEntryThatSaidSoWasDroppedToo) {
   Ledger& ledger = start(0, "absent/0.db", 1);
-  AuditTrail trail{loop, ledger, 0, [] { return Cycle{}; }};
+  AuditTrail trail{loop, ledger, 0, [] { return Cycle{}; }, 0s};
   for (int entry = 0; entry < 128; ++entry) {
     ledger.append("bulk", std::string(1 << 20, 'x'), 1h);
     ledger.advance();

@@ -25,16 +25,16 @@ void Site::start(int gateway, bool waits) {
                           std::move(message), std::move(replied)});
   };
   create_directories(folder(gateway));
-  machine.api.emplace(machine.array.gateway, machine.loop,
-                      ApiSetup{.index = static_cast<std::uint16_t>(gateway),
-                               .schedule = schedule,
-                               .token = site_token,
-                               .folder = folder(gateway),
-                               .transport = transport,
-                               .hash_cost = HashCost::least,
-                               .post = [this, gateway](const auto&... post) {
-                                 on_webhook_post(gateway, post...);
-                               }});
+  machine.api.emplace(
+      machine.array.gateway, machine.loop,
+      ApiSetup{.index = static_cast<std::uint16_t>(gateway),
+               .schedule = schedule,
+               .token = site_token,
+               .folder = folder(gateway),
+               .transport = transport,
+               .hash_cost = HashCost::least,
+               .post = [this, gateway](const auto&... post) { on_webhook_post(gateway, post...); },
+               .longest_disk_wait = 30s});
   EXPECT_TRUE(!waits || until([&] { return is_current(gateway); }));
 }
 

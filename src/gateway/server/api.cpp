@@ -40,8 +40,10 @@ HttpResponse console_response(const ArrayConfig& config) {
 Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
     : setup_(std::move(setup)),
       ledgers_(loop, setup_.folder, ledger_setup(setup_, gateway.formats().newest)),
-      trail_(loop, ledgers_.audit(), setup_.index,
-             [&] { return gateway.view().clocks(loop.now(), loop.utc()).cycle; }),
+      trail_(
+          loop, ledgers_.audit(), setup_.index,
+          [&] { return gateway.view().clocks(loop.now(), loop.utc()).cycle; },
+          setup_.longest_disk_wait),
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
       locks_(loop, ledgers_.accounts(), credentials_),

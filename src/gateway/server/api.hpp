@@ -32,6 +32,7 @@ struct ApiSetup {
   SiteNames names;
   WebhookTransport post;  // if empty, the webhook sends nothing
   IsRunning is_running;
+  Duration longest_disk_wait = 200ms;  // in real time, before it serves anything
 };
 
 class Api {

@@ -81,9 +81,10 @@ bool fits(const Json& entry, const AuditQuery& query) {
 }  // namespace
 
 AuditTrail::AuditTrail(EventLoop& loop, Ledger& ledger, std::uint16_t gateway,
-                       std::function<Cycle()> cycle)
+                       std::function<Cycle()> cycle, Duration patience)
     : loop_(loop), ledger_(ledger), gateway_(gateway), cycle_(std::move(cycle)) {
   ledger.on_each_opening(std::bind_front(&AuditTrail::move_early_entries, this));
+  ledger.wait_for_last_tick(patience);
   // This marks where the trail may have a gap.
   record({.action = "gateway.start", .who = "the gateway"}, {AuditOutcome::done});
 }
@@ -95,8 +96,9 @@ Ledger::EntryRef AuditTrail::append(const Json& body, Ledger::Settled settled) {
   return ref;
 }
 
-// A stop cannot wait for the file, so an early entry has its tick from the wall clock, which may be
-// behind the file's. Those are moved to just after the file's last, up to one that leaves room.
+// A stop cannot wait for the file. If its last tick could not be read at the start, an early entry
+// has its own from the wall clock, which may be behind. Those are moved to just after the file's
+// last, up to one that leaves room.
 void AuditTrail::move_early_entries(std::int64_t last_tick) {
   std::vector<Ledger::EntryRef> moved;
   for (const Ledger::EntryRef& ref : std::exchange(early_, {})) {

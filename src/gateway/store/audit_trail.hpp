@@ -19,7 +19,9 @@ namespace tidal::gateway {
 class AuditTrail final : public AuditLog {
  public:
   // The trail has a ledger of its own, so that accounts never wait behind years of its entries.
-  AuditTrail(EventLoop& loop, Ledger& ledger, std::uint16_t gateway, std::function<Cycle()> cycle);
+  // This waits up to `patience` for the disk, to learn where the trail ends.
+  AuditTrail(EventLoop& loop, Ledger& ledger, std::uint16_t gateway, std::function<Cycle()> cycle,
+             Duration patience);
 
   // An act runs within a few milliseconds, whatever the disk does.
   void perform(const AuditEvent& event, const Act& act) override;

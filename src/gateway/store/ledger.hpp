@@ -70,6 +70,11 @@ class Ledger {
   // `opened` gets the highest tick in the file, each time that the file has been read.
   void on_each_opening(std::function<void(std::int64_t)> opened) { opened_ = std::move(opened); }
 
+  // So that entries made before the file is open follow those in it. As in LedgerPersister.
+  void wait_for_last_tick(Duration patience) {
+    clock_.observe(persister_.wait_for_last_tick(patience));
+  }
+
   // Applies the entry at once, and keeps it for as long as `keep`. `settled` is called later: when
   // the entry is saved and every connected gateway has it, when that has become impossible, or
   // after `timeout`. The entry stays in the ledger in every case.

@@ -31,6 +31,13 @@ LedgerPersister::LedgerPersister(EventLoop& loop, std::filesystem::path file, Re
       worker_(loop),
       scrubber_(loop) {}
 
+std::int64_t LedgerPersister::wait_for_last_tick(Duration patience) {
+  const std::future<void> dropped = tick_awaited_.emplace().get_future();
+  open();
+  dropped.wait_for(patience);
+  return found_tick_;
+}
+
 void LedgerPersister::add(LogSegment segment) {
   for (const LedgerRow& row : segment.rows) unwritten_bytes_ += bytes_of(row);
   unwritten_.push_back(std::move(segment));
@@ -90,10 +97,12 @@ void LedgerPersister::open() {
   const auto load = [this, found = std::exchange(health_, FileHealth::unknown)] {
     if (found == FileHealth::damaged) set_aside();
     try {
-      file_.emplace(path_);
+      auto awaited = std::exchange(tick_awaited_, {});
+      found_tick_ = file_.emplace(path_).last_tick();
+      awaited.reset();
       file_->require_nothing_lost();
       file_->sync_what_was_found();
-      FileContents contents{file_->versions(), file_->last_tick()};
+      FileContents contents{file_->versions(), found_tick_};
       if (wants_segments_) {
         file_->read_all(
             [&](LogSegment segment) { contents.segments.push_back(std::move(segment)); });

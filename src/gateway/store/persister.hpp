@@ -5,6 +5,7 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <optional>
 
 #include "gateway/http/event_loop.hpp"
@@ -35,6 +36,10 @@ class LedgerPersister {
 
   // `opened` gets the entries themselves only if this is called before the first `advance`.
   void want_segments() { wants_segments_ = true; }
+
+  // Begins to open the file, and blocks until its highest tick has been read, which needs no sync.
+  // Zero if that fails or takes longer than `patience`. Call this before the first `advance`.
+  std::int64_t wait_for_last_tick(Duration patience);
 
   void add(LogSegment segment);
 
@@ -113,6 +118,9 @@ class LedgerPersister {
   LocalTime next_scrub_ = LocalTime::max();
 
   std::atomic<bool> needs_opening_ = true;
+  std::atomic<std::int64_t> found_tick_ = 0;
+  std::optional<std::promise<void>>
+      tick_awaited_;                // the worker takes it, and ends the wait by dropping it
   std::optional<LedgerFile> file_;  // used only on the worker's thread
   Worker worker_;
   Worker scrubber_;  // has its own connection, as scrubbing a long file takes minutes
