@@ -204,6 +204,28 @@ TEST_F(AlarmsOfFourGateways, AnOldAcknowledgementCoversNoFaultThatRestartedGatew
   EXPECT_THAT(states("turbine_unheard"), UnorderedElementsAre("cleared", "unacknowledged"));
 }
 
+TEST_F(AlarmsOfFourGateways, OneThatDoesNotHearTheArrayNeitherEndsNorTimesAShelving) {
+  for (const TurbineId id : every_turbine(2)) set_heard(3, id, false);
+  pass(3s);
+  const std::string path =
+      "alarms/" + alarms(0, "gateway_cut_off").at(0).value("id", "") + "/shelve";
+  EXPECT_EQ(call(3, "POST", path, {{"for_s", 600}}).status, 503);
+
+  // As another makes it once the cycles have leapt an hour.
+  const Cycle leapt = machines[0].array.cycle() + 360'000;
+  AlarmTable table;
+  table.add({.point = {AlarmKind::gateway_cut_off, 3},
+             .cycle = leapt,
+             .action = AlarmEvent::Action::shelve,
+             .until = leapt + 60'000,
+             .from = leapt});
+  const Machine& cut_off = machines[3];
+  const Snapshot seen =
+      take_snapshot(cut_off.array.gateway.view(), cut_off.array.schedule, cut_off.array.now, {});
+  EXPECT_THAT(AlarmDebouncer(cut_off.array.schedule, table).review(seen, {0, {true}}, false),
+              testing::IsEmpty());
+}
+
 class AnAcknowledgedAlarmInABackup : public AlarmsOfFourGateways {
  protected:
   AnAcknowledgedAlarmInABackup() {

@@ -237,7 +237,9 @@ std::vector<AlarmEvent> AlarmDebouncer::review(const Snapshot& snapshot,
     if (last_cycle_ == Cycle{}) first_heard_ = now;
     const bool has_gone_back =
         std::exchange(last_cycle_, now.cycle) - now.cycle > longest_lag_cycles;
-    events = table_.shelving_ends(now, first_heard_, has_gone_back);
+    if (has_gone_back || snapshot.is_cycle_confirmed()) {
+      events = table_.shelving_ends(now, first_heard_, has_gone_back);
+    }
   }
   raise_stops(snapshot, events);
   if (now.local >= *quiet_until_) raise_points(now, gateways, events);

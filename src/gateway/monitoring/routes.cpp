@@ -174,9 +174,10 @@ void MonitoringRoutes::post_shelve(const Call& call) {
   }
   const Alarm alarm = alarm_named_in(call);
   const ClockReadings now = monitoring_.clocks();
-  if (now.cycle == Cycle{}) {
-    throw HttpError(HttpStatus::service_unavailable,
-                    "this gateway has had no report from the array, so it cannot time a shelving");
+  if (now.cycle == Cycle{} || (*seconds > 0 && !monitoring_.snapshot().is_cycle_confirmed())) {
+    throw HttpError(
+        HttpStatus::service_unavailable,
+        "this gateway does not hear the array, so it cannot time a shelving; try another");
   }
   std::vector<AlarmEvent> events;
   for (const Occurrence& one : alarm.occurrences) {

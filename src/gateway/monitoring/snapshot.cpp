@@ -158,6 +158,13 @@ Json host_json(std::size_t index, const HostConfig& config, const HostSnapshot& 
 
 }  // namespace
 
+bool Snapshot::is_cycle_confirmed() const {
+  return clocks.cycle != Cycle{} && std::ranges::any_of(turbines, [&](const TurbineView& turbine) {
+           return turbine.condition != Condition::stale &&
+                  std::abs(turbine.cycle - clocks.cycle) <= 1s / clocks.cycle_length;
+         });
+}
+
 Snapshot take_snapshot(const ArrayView& array, const Schedule& schedule, LocalTime now, UtcTime utc,
                        const IsReachable& is_reachable, const IsRunning& is_running) {
   Snapshot snapshot{array.clocks(now, utc), array.summary(now)};

@@ -63,6 +63,10 @@ struct Snapshot {
   std::set<Format> turbine_formats;       // the newest that each turbine's interface speaks
   std::optional<std::int64_t> flow_mm_s;  // the mean over the turbines that are measured
   ExportStatus export_limit;
+
+  // Whether a unit that reports bears out `clocks.cycle`. Otherwise that is only counted on from
+  // old reports, and the array's may have leapt since.
+  [[nodiscard]] bool is_cycle_confirmed() const;
 };
 
 // As Gateway::is_reachable.
