@@ -172,6 +172,43 @@ TEST_F(TheHistory, DatesCyclesFromBeforeABlackout) {
   EXPECT_EQ(history->time_of(before.cycle, now)["utc_ms"], milliseconds_of(before.utc));
 }
 
+TEST_F(TheHistory, DatesAStopBetweenABlackoutAndItsOwnLaterStart) {
+  for (const auto& [blackout, delay] : {std::pair{1min, 1min}, {180min, 1min}, {1min, 40min}}) {
+    record(3s, 100);
+    const ClockReadings before = now;
+    pass(blackout);
+    now.cycle = before.cycle + 360'000;
+    pass(10s);
+    const ClockReadings stopped = now;
+    pass(delay);
+    restart();
+    history->record({.clocks = now,
+                     .readings = std::vector(42, no_readings),
+                     .stops = {{40, {stopped.cycle, StopCause::overspeed}}}});
+    record(3s, 200);
+    EXPECT_EQ(history->stop(40, stopped.cycle, now)["utc_ms"], milliseconds_of(stopped.utc));
+    EXPECT_EQ(history->time_of(before.cycle, now)["utc_ms"], milliseconds_of(before.utc));
+  }
+}
+
+TEST_F(TheHistory, DatesAStopLateInALongDowntimeOnceTheClockIsCorrected) {
+  for (const auto error : {24h, -24h}) {
+    record(3s, 100);
+    pass(2h);
+    const ClockReadings stopped = now;
+    pass(20s);
+    now.utc += error;
+    restart();
+    history->record({.clocks = now,
+                     .readings = std::vector(42, no_readings),
+                     .stops = {{40, {stopped.cycle, StopCause::overspeed}}}});
+    record(3s, 200);
+    now.utc -= error;
+    record(3s, 300);
+    EXPECT_EQ(history->stop(40, stopped.cycle, now)["utc_ms"], milliseconds_of(stopped.utc));
+  }
+}
+
 TEST_F(TheHistory, GoesOnOnceAFullDiskHasRoom) {
   record(3s, 100);
   std::optional<FullDisk> full_disk{std::in_place};

@@ -16,6 +16,9 @@ constexpr Duration recent = 2s;
 // Array time drifts from the gateway's, so a new anchor is recorded every few minutes.
 constexpr std::int64_t tolerated_drift_cycles = 2;
 
+// After a blackout, cycles begin again at a ceiling that was from 30 to 60 minutes ahead.
+constexpr Duration least_leap = 25min;
+
 // By way of a time that no row has, or a row could replace one that has yet to move.
 void move_rows(Database& database, const char* table, std::int64_t after, std::int64_t by,
                std::string_view which = "true") {
@@ -79,6 +82,9 @@ void Timeline::record(const ClockReadings& now) {
     if (restart_ && !std::exchange(restart_->has_seen_cycles, true)) {
       restart_->first_missed = Cycle{cycle};
       restart_->last_missed = now.cycle - std::min(recent / now.cycle_length, now.cycle - Cycle{});
+      restart_->last_missed = std::min(
+          restart_->last_missed, last_counted_on({Cycle{cycle}, HistoryTime{at}},
+                                                 {now.cycle, present(now)}, now.cycle_length));
       // Cycles that ran on meanwhile confirm the downtime.
       if (drift_cycles <= 2 * least_downtime / now.cycle_length) restart_.reset();
     }
@@ -92,15 +98,36 @@ HistoryTime Timeline::present(const ClockReadings& now) const {
   return std::chrono::floor<HistoryTime>(now.local.time_since_epoch()) + ahead_of_local_;
 }
 
+// Cycles may have leapt between two anchors. One that is less than a leap before the second, or
+// that the first would date after the second, is from after any leap. But none is counted back to
+// before this gateway last ran, which would show that its downtime was misjudged.
+Cycle Timeline::last_counted_on(Anchor from, Anchor next, Duration cycle_length) const {
+  const std::int64_t between = next.cycle - from.cycle;
+  if (between < least_leap / cycle_length) return next.cycle;
+  std::int64_t counted_back =
+      std::max(least_leap / cycle_length, between - (next.at - from.at) / cycle_length);
+  if (restart_ && next.at > restart_->last_seen) {
+    counted_back = std::min(counted_back, (next.at - restart_->last_seen) / cycle_length);
+  }
+  return next.cycle - std::min(counted_back, between);
+}
+
 HistoryTime Timeline::of(Cycle cycle, const ClockReadings& now) const {
-  const auto before = database_.query<std::uint64_t, std::int64_t>(
-      "SELECT cycle, at FROM anchors WHERE cycle <= ? ORDER BY rowid DESC LIMIT 1", cycle.value);
+  const auto before = database_.query<std::int64_t, std::uint64_t, std::int64_t>(
+      "SELECT rowid, cycle, at FROM anchors WHERE cycle <= ? ORDER BY rowid DESC LIMIT 1",
+      cycle.value);
   if (before.empty() || cycle + recent / now.cycle_length > now.cycle) {
     return of(now.utc_of(cycle), now);
   }
-  const auto [anchor, at] = before.front();
-  return HistoryTime{at} +
-         std::chrono::round<HistoryTime>(now.cycle_length * (cycle - Cycle{anchor}));
+  const auto [row, first_cycle, first_at] = before.front();
+  const Anchor from{Cycle{first_cycle}, HistoryTime{first_at}};
+  Anchor next{now.cycle, present(now)};
+  for (const auto& [next_cycle, at] : database_.query<std::uint64_t, std::int64_t>(
+           "SELECT cycle, at FROM anchors WHERE rowid > ? ORDER BY rowid LIMIT 1", row)) {
+    next = {Cycle{next_cycle}, HistoryTime{at}};
+  }
+  const Anchor& anchor = cycle > last_counted_on(from, next, now.cycle_length) ? next : from;
+  return anchor.at + std::chrono::round<HistoryTime>(now.cycle_length * (cycle - anchor.cycle));
 }
 
 }  // namespace tidal::gateway

@@ -49,6 +49,13 @@ class Timeline {
     Cycle last_missed;
   };
 
+  struct Anchor {
+    Cycle cycle;
+    HistoryTime at;
+  };
+
+  [[nodiscard]] Cycle last_counted_on(Anchor from, Anchor next, Duration cycle_length) const;
+
   Database& database_;
   HistoryTime ahead_of_local_{};
   std::optional<Restart> restart_;  // while the downtime rests on the wall clock alone
