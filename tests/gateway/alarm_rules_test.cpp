@@ -278,6 +278,18 @@ TEST_F(Alarms, AZoneWhoseHostsAreAllRetiredIsNotLost) {
   EXPECT_EQ(south(), Evaluation::normal);
 }
 
+TEST_F(Alarms, APlantWhoseTurbinesAreAllRetiredIsNotLost) {
+  Snapshot seen = snapshot();
+  const GatewayStates gateways{0, {true, true}};
+  const auto lost = [&] {
+    return AlarmRules{schedule, seen, gateways, false}.evaluate({AlarmKind::plant_lost, 0});
+  };
+  std::ranges::fill(seen.turbines, TurbineView{});
+  EXPECT_EQ(lost(), Evaluation::unknown);
+  std::ranges::fill(seen.turbines, TurbineView{.state = TurbineState::retired});
+  EXPECT_EQ(lost(), Evaluation::normal);
+}
+
 TEST_F(Alarms, AZoneWhoseHostsAreAllDrainedMayBeDown) {
   Snapshot seen = snapshot();
   const GatewayStates gateways{0, {true, true}};

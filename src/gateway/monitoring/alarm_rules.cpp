@@ -41,6 +41,16 @@ Evaluation as_known(AlarmKind kind, Evaluation evaluation, bool misses_stops) {
   return evaluation;
 }
 
+// What is known of each plant before its turbines are looked at. One with none in service is well.
+std::vector<Evaluation> unheard_plants(const Schedule& schedule, const Snapshot& snapshot) {
+  std::vector plants(schedule.config.plants.size(), Evaluation::normal);
+  for (std::size_t id = 0; id < snapshot.turbines.size(); ++id) {
+    if (snapshot.turbines[id].state == TurbineState::retired) continue;
+    plants[schedule.units[id].plant] = Evaluation::unknown;
+  }
+  return plants;
+}
+
 bool is_gone(const HostSnapshot& host) {
   return host.replicas.empty() && host.role == HostRole::retired;
 }
@@ -90,7 +100,7 @@ AlarmRules::AlarmRules(const Schedule& schedule, const Snapshot& snapshot,
       gateways_(gateways),
       is_history_failing_(is_history_failing),
       zones_(zones_of(schedule.config)),
-      silent_plants_(schedule.config.plants.size(), Evaluation::unknown),
+      silent_plants_(unheard_plants(schedule, snapshot)),
       plant_records_(silent_plants_),
       plant_disks_(silent_plants_) {
   for (std::size_t id = 0; id < snapshot.turbines.size(); ++id) {
