@@ -19,7 +19,7 @@ any whose time is over by its wall clock.
 
 **Cost:** An alarm event has one more element, which older builds ignore. A gateway that starts with
 its clock far ahead ends shelvings early. One that has not run out by the wall clock when every gateway
-returns goes on by its cycles, so it is longer by as much as those went back within its span.
+returns is [NEW-261](new-261.md).
 
 **Attacked:** A shelving of one hour, a blackout of two, and lost disks: the next stop was shelved. The
 rule for a gateway's start mends that.

@@ -254,13 +254,19 @@ TEST_F(Alarms, AShelvingThatRanOutWhileEveryGatewayWasDownDoesNotResume) {
              .utc = made,
              .until = cycle() + 1h / 10ms,
              .from = cycle()});
-  const auto ends_at_start = [&](UtcTime utc) {
+  const auto until_after_start = [&](UtcTime utc) {
     Snapshot seen = snapshot();
     seen.clocks.utc = utc;
-    return AlarmDebouncer{schedule, table}.review(seen, {0, {true, true}}, false).size();
+    std::vector<Cycle> untils;
+    for (const AlarmEvent& event :
+         AlarmDebouncer{schedule, table}.review(seen, {0, {true, true}}, false)) {
+      untils.push_back(event.until);
+    }
+    return untils;
   };
-  EXPECT_EQ(ends_at_start(made + 59min), 0);
-  EXPECT_EQ(ends_at_start(made + 2h), 1);
+  EXPECT_THAT(until_after_start(made + 30s), IsEmpty());
+  EXPECT_THAT(until_after_start(made + 59min), ElementsAre(cycle() + 1min / 10ms));
+  EXPECT_THAT(until_after_start(made + 2h), ElementsAre(Cycle{}));
 }
 
 TEST_F(Alarms, AZoneWhoseHostsAreAllRetiredIsNotLost) {

@@ -107,6 +107,24 @@ TEST(AlarmTable, AShelvingEndsForGoodOnceCyclesAreBeforeItsStartAndANewerOneOutl
   EXPECT_TRUE(is_shelved());
 }
 
+TEST(AlarmTable, AShelvingIsNotStretchedByABlackout) {
+  AlarmEvent shelving = event(shelve, 50'000);
+  shelving.utc = UtcTime{1h};
+  shelving.from = {50'000};
+  shelving.until = shelving.from + 24h / 10ms;
+  AlarmTable table = table_of({event(raise, 49'000), shelving});
+  const auto start_after = [&](std::chrono::hours blackout) {
+    return ClockReadings{{}, shelving.utc + blackout, shelving.from + 1h / 10ms, 10ms};
+  };
+  EXPECT_TRUE(table.shelving_ends(start_after(1h), start_after(1h), false).empty());
+  const ClockReadings start = start_after(20h);
+  for (const AlarmEvent& each : table.shelving_ends(start, start, false)) table.add(each);
+  const AlarmEvent* shortened = table.shelf_of(table.alarms().back(), start);
+  ASSERT_NE(shortened, nullptr);
+  EXPECT_EQ(shortened->until, start.cycle + 4h / 10ms);
+  EXPECT_TRUE(table.shelving_ends(start, start, false).empty());
+}
+
 TEST(AlarmTable, ForgetsTheOldestButNeverOneThatIsActive) {
   std::vector events{event(raise, 1, 0, 1)};
   for (std::uint64_t count = 1; count <= AlarmTable::most_occurrences + 50; ++count) {

@@ -15,6 +15,9 @@ constexpr std::int64_t flood_cycles = 200;
 
 constexpr std::size_t least_flood = 3;
 
+// Gateways' wall clocks differ a little, and drift from the cycles.
+constexpr Duration tolerated_excess = 1min;
+
 AlarmPoint without_stop(const AlarmPoint& point) { return {point.kind, point.subject}; }
 
 // Once cycles have gone back, nobody knows how much of a shelving is left, so it ends. One from an
@@ -32,6 +35,24 @@ bool ran_out_before(const AlarmEvent& shelving, const ClockReadings& start) {
   const Cycle from = shelving.from == Cycle{} ? shelving.cycle : shelving.from;
   return from - start.cycle <= longest_lag_cycles &&
          (start.utc - shelving.utc) / 1ms > (shelving.until - from) * start.cycle_length / 1ms;
+}
+
+// Cycles stand still in a blackout, so a shelving that outlasts one would grow by its length. This
+// cuts it to what is left by the wall clock, and sorts between the shelving and its end.
+std::optional<AlarmEvent> shortened_at(const ClockReadings& start, const AlarmEvent& shelving) {
+  const Cycle from = shelving.from == Cycle{} ? shelving.cycle : shelving.from;
+  const std::int64_t left_ms =
+      (shelving.until - from) * start.cycle_length / 1ms - (start.utc - shelving.utc) / 1ms;
+  const std::int64_t excess_ms =
+      (shelving.until - start.cycle) * start.cycle_length / 1ms - left_ms;
+  if (from - start.cycle > longest_lag_cycles || left_ms < 0 || excess_ms < tolerated_excess / 1ms)
+    return std::nullopt;
+  AlarmEvent shortened = shelving;
+  shortened.gateway = std::numeric_limits<std::uint16_t>::max() - 1;
+  shortened.utc = start.utc;
+  shortened.from = start.cycle;
+  shortened.until = shelving.until - 1ms * excess_ms / start.cycle_length;
+  return shortened > shelving ? std::optional{shortened} : std::nullopt;
 }
 
 void apply(const AlarmEvent& event, Occurrence& open) {
@@ -223,7 +244,10 @@ std::vector<AlarmEvent> AlarmTable::shelving_ends(const ClockReadings& now,
   std::vector<AlarmEvent> ends;
   for (const auto& [point, shelving] : shelves_) {
     if (shelving.until == Cycle{}) continue;
-    if (!of_all && is_in_force(shelving, now) && !ran_out_before(shelving, start)) continue;
+    if (!of_all && is_in_force(shelving, now) && !ran_out_before(shelving, start)) {
+      if (const auto shortened = shortened_at(start, shelving)) ends.push_back(*shortened);
+      continue;
+    }
     ends.push_back({point, shelving.cycle, AlarmEvent::Action::shelve,
                     std::numeric_limits<std::uint16_t>::max(), now.utc});
   }

@@ -107,7 +107,8 @@ class AlarmTable {
   // The shelving that is in force for the alarm, or null.
   [[nodiscard]] const AlarmEvent* shelf_of(const Alarm& alarm, const ClockReadings& now) const;
 
-  // The events that end for good the shelvings which are not in force, or all of them.
+  // The events that end for good the shelvings which are not in force, or all of them, and
+  // that shorten those which a blackout has stretched.
   // `start` is when this gateway first heard the array.
   [[nodiscard]] std::vector<AlarmEvent> shelving_ends(const ClockReadings& now,
                                                       const ClockReadings& start,

@@ -1,0 +1,17 @@
+# NEW-261: A power cut of more than an hour lengthens a shelving
+
+**State:** fixed
+
+**Found by:** a tester of the clients.
+
+**Showed:** An alarm was shelved for 24 h, and the site was without power for 20 h. The shelving then ran until 43 h after the order.
+That broke A4.
+
+**Cause:** A shelving is counted in cycles, which stand still in a blackout. A starting gateway asked its wall clock only whether it
+was over already.
+
+**Fix:** A starting gateway that finds over a minute more left in cycles than by its wall clock writes the shelving again, shortened.
+
+**Test:** `AlarmTable.AShelvingIsNotStretchedByABlackout`, and its script in `tests/bugs/cases.tsv`.
+
+**Cost:** A gateway that starts with its clock ahead shortens shelvings by as much.
