@@ -380,6 +380,18 @@ TEST_F(TwoGateways, AuditRefusalsButCannotBeFloodedWithThem) {
   EXPECT_THAT(entries[0].value("detail", ""), testing::HasSubstr("80 refusals before"));
 }
 
+TEST_F(TwoGateways, CountTheEndOfABurstOfRefusalsAgainstItsOwnCaller) {
+  for (int attempt = 0; attempt < 100; ++attempt) call(0, "POST", "curtail", {}, "wrong");
+  const std::string flooder = std::exchange(client_address, "192.0.2.8");
+  call(0, "POST", "curtail", {}, "wrong");
+  pass(3s);
+  const Json entries = trail(0, "action=curtail&outcome=refused");
+  ASSERT_EQ(entries.size(), 22);
+  EXPECT_EQ(entries[0]["from"], flooder);
+  EXPECT_THAT(entries[0].value("detail", ""), testing::HasSubstr("79 refusals before"));
+  EXPECT_THAT(entries[1].value("detail", ""), testing::Not(testing::HasSubstr("refusals")));
+}
+
 TEST_F(TwoGateways, PageThroughALongTrailAndCopyItToAnEmptyDisk) {
   constexpr std::size_t changes = 1'500;
   for (std::size_t change = 0; change < changes; ++change) {

@@ -15,6 +15,8 @@ constexpr Duration readers_check_period = 100ms;
 // A password's hash or a disk may take this long with no hang at all.
 constexpr Duration usual_serving_time = 1s;
 constexpr std::size_t longest_recorded_path = 100;
+constexpr Duration end_of_a_burst = 2s;
+constexpr std::size_t most_counted_callers = 100;  // the rest share one count
 
 std::string secret_in(std::string_view authorization) {
   constexpr std::string_view scheme = "Bearer ";
@@ -271,17 +273,43 @@ void Router::record(const AuditEvent& event, const HttpResponse& response) {
   if (response.status == HttpStatus::gateway_timeout)
     return trail_.record(event, {AuditOutcome::unknown, detail});
 
+  Unrecorded refusal{event, std::move(detail), response.caller.empty(), loop_.now()};
+  if (const auto earlier = unrecorded_.extract(event.who + event.from)) {
+    refusal.earlier = earlier.mapped().earlier + 1;
+  }
+  if (try_to_record(refusal)) return;
+  if (unrecorded_.size() >= most_counted_callers) {
+    refusal.newest.who = "many callers";
+    refusal.newest.from.clear();
+    if (const auto earlier = unrecorded_.extract(refusal.newest.who)) {
+      refusal.earlier += earlier.mapped().earlier + 1;
+    }
+  }
+  unrecorded_.emplace(refusal.newest.who + refusal.newest.from, refusal);
+}
+
+bool Router::try_to_record(const Unrecorded& refusal) {
   const LocalTime now = loop_.now();
-  if (!refusals_by_caller_.try_take(event.who + event.from, now) ||
-      (response.caller.empty() && !anonymous_refusals_.try_take("", now))) {
-    ++refusals_unrecorded_;
-    return;
+  if ((refusal.is_anonymous && anonymous_refusals_.wait("", now) > 0s) ||
+      !refusals_by_caller_.try_take(refusal.newest.who + refusal.newest.from, now)) {
+    return false;
   }
-  if (refusals_unrecorded_ > 0) {
-    detail += fmt::format(" ({} refusals before this one came too fast to be recorded)",
-                          std::exchange(refusals_unrecorded_, 0));
+  if (refusal.is_anonymous) anonymous_refusals_.take("", now);
+  std::string detail = refusal.detail;
+  if (refusal.earlier > 0) {
+    detail +=
+        fmt::format(" ({} refusals before this one came too fast to be recorded)", refusal.earlier);
   }
-  trail_.record(event, {AuditOutcome::refused, detail});
+  trail_.record(refusal.newest, {AuditOutcome::refused, detail});
+  return true;
+}
+
+void Router::record_ends_of_bursts() {
+  for (auto each = unrecorded_.begin(); each != unrecorded_.end();) {
+    const bool is_recorded =
+        loop_.now() - each->second.at >= end_of_a_burst && try_to_record(each->second);
+    each = is_recorded ? unrecorded_.erase(each) : std::next(each);
+  }
 }
 
 void Router::advance() {
@@ -292,6 +320,7 @@ void Router::advance() {
   }
   version_checked_ = authenticator_.version();
   readers_checked_ = now;
+  record_ends_of_bursts();
   std::erase_if(readers_, [&](const StreamReader& reader) {
     const auto events = reader.events.lock();
     if (events && authenticator_.identify(reader.secret).role < reader.required_role) events->end();

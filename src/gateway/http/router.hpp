@@ -107,7 +107,8 @@ class Router {
     record(event, problem_response(HttpStatus::bad_request, why));
   }
 
-  // Ends the streams of callers whose credentials are no longer valid.
+  // Ends the streams of callers whose credentials are no longer valid, and records the counts
+  // of refusals that no later one has carried.
   void advance();
 
  private:
@@ -129,6 +130,15 @@ class Router {
     AccessRole required_role;
   };
 
+  // One caller's refusals that came too fast.
+  struct Unrecorded {
+    AuditEvent newest;
+    std::string detail;
+    bool is_anonymous = false;
+    LocalTime at;
+    std::size_t earlier = 0;
+  };
+
   void attempt(const HttpRequest& request, const Respond& respond, std::optional<bool> holds_saved);
   void dispatch(Call& call, Exchange& exchange);
   void serve_route(const Route& route, Call& call, Exchange& exchange);
@@ -137,6 +147,8 @@ class Router {
   void serve_change(const Route& route, const Call& call) const;
   void answer(Exchange& exchange, HttpResponse response);
   void record(const AuditEvent& event, const HttpResponse& response);
+  bool try_to_record(const Unrecorded& refusal);
+  void record_ends_of_bursts();
 
   EventLoop& loop_;
   const Authenticator& authenticator_;
@@ -154,7 +166,7 @@ class Router {
   // matters.
   RateLimiter refusals_by_caller_{20, 1s};
   RateLimiter anonymous_refusals_{200, 1s};
-  std::size_t refusals_unrecorded_ = 0;
+  std::map<std::string, Unrecorded> unrecorded_;  // by caller and address
 };
 
 }  // namespace tidal::gateway
