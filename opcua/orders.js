@@ -251,6 +251,7 @@ export class Orders {
       if (order.isUnlock && takesNoStops(answer)) answer = await this.#post(url, user, order);
       if (order.namesPrevious) await this.#followOwnExport(user, label, answer);
       status = statusOf(answer);
+      if (order.isUnlock && status.isGood()) await this.learnStops(url); // it may count as a stop
       if (status !== StatusCodes.BadNotSupported) break; // else this one is of an earlier build
     }
     return status;

@@ -79,6 +79,17 @@ it("sends a stop past the orders that wait, and lets the next order lift it", as
   assert.deepEqual((await gateways.next()).body.known_stops, ["2:0"]);
 });
 
+it("lets an order to run follow its own unlock, which counts as a stop", async (test) => {
+  const { gateways, give } = await bridge(test);
+  const unlocked = give(unlock);
+  const first = await gateways.next();
+  gateways.stop = "2:0";
+  first.answer();
+  await unlocked;
+  give(run);
+  assert.deepEqual((await gateways.next()).body.known_stops, ["2:0"]);
+});
+
 it("floods no gateway with stops, and holds none up behind another turbine's", async (test) => {
   const { gateways, give } = await bridge(test);
   const repeats = Array.from({ length: 100 }, () => give(stop));
