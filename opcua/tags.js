@@ -25,9 +25,9 @@ const flow = analog(metrePerSecond, () => [-6000, 6000]);
 
 const column = (name) => (frame, turbine) => frame.turbines[name][turbine];
 
-/** A list in a frame is empty of a turbine that is not heard from, which proves nothing. */
+/** A frame's lists prove nothing of a turbine that its gateway does not hear, or does not have. */
 const ifHeard = (read) => (frame, turbine) =>
-  frame.turbines.condition[turbine] === "stale" ? null : read(frame, turbine);
+  (frame.turbines.condition[turbine] ?? "stale") === "stale" ? null : read(frame, turbine);
 
 /** A frame lists stops only of turbines whose samples arrive. */
 const ifMeasured = (read) => (frame, turbine) =>

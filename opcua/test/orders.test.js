@@ -90,6 +90,12 @@ it("lets an order to run follow its own unlock, which counts as a stop", async (
   assert.deepEqual((await gateways.next()).body.known_stops, ["2:0"]);
 });
 
+it("says nothing of the locks or the stop of a turbine that a frame lacks", () => {
+  const frame = { turbines: { condition: ["commanded"], run: [true] }, locked: [], stops: [] };
+  assert.equal(turbineTags.Locked.read(frame, 0), false);
+  for (const tag of ["Locked", "StopCause"]) assert.equal(turbineTags[tag].read(frame, 1), null);
+});
+
 it("floods no gateway with stops, and holds none up behind another turbine's", async (test) => {
   const { gateways, give } = await bridge(test);
   const repeats = Array.from({ length: 100 }, () => give(stop));

@@ -372,6 +372,12 @@ TEST_F(AGrowingFarm, KeepsANewTurbineStoppedUntilEveryGatewaysPlanHasIt) {
   EXPECT_TRUE(until(is_confirmed));
 }
 
+TEST_F(AGrowingFarm, DeniesNoLockOfATurbineThatOnlyAnotherGatewaysPlanHas) {
+  restart_around([&] { grow_at(machines[1]); });
+  pass(1s);
+  EXPECT_EQ(call(0, "GET", "locks").body["unknown"], Json::array({2}));
+}
+
 TEST_F(ExportLimitOfAGrowingFarm, KeepsANewTurbineStoppedUntilEveryOtherHasItsLowerShare) {
   limit_to_half();
   const ExportOrder order = requests(0).back().change.export_order.value;

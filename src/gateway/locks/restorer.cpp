@@ -210,6 +210,14 @@ void LockRestorer::record_plan() {
   ledger_.append("gateway_plan", {{"gateway", own}, {"turbines", turbines}}, forever);
 }
 
+TurbineId LockRestorer::most_turbines_planned() const {
+  TurbineId most = 0;
+  for (const auto& [gateway, plan] : plans_) {
+    if (gateway < ledger_.gateways()) most = std::max(most, plan.turbines);
+  }
+  return most;
+}
+
 // An order to stop "all" misses a turbine that its gateway's plan lacks. An engineer may vouch only
 // for a gateway that is away.
 bool LockRestorer::is_in_every_plan(TurbineId turbine, const Wait& wait) const {

@@ -45,6 +45,9 @@ class LockRestorer {
   // The turbine awaits its locks, and this gateway may lack the entry of one.
   [[nodiscard]] bool may_have_unknown_locks(TurbineId turbine) const;
 
+  // Of the gateway that has most. It is zero before the farm has grown.
+  [[nodiscard]] TurbineId most_turbines_planned() const;
+
  private:
   // A unit's wait for its locks to be confirmed.
   struct Wait {

@@ -102,6 +102,9 @@ void LockRoutes::get_locks(const Call& call) const {
       list.push_back(std::move(lock));
     }
   }
+  for (TurbineId added = array_.turbines(); added < restorer_.most_turbines_planned(); ++added) {
+    unknown.push_back(added);
+  }
   if (!hears_any) {
     throw HttpError(HttpStatus::service_unavailable,
                     "this gateway hears no turbine, so it cannot tell which are locked; try "
