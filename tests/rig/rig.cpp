@@ -65,7 +65,8 @@ void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other
   node_config.was_added = was_added_;
   const Incarnation incarnation{++incarnations_};
   if (index == turbine_node_index) {
-    const auto memory = keeps_disk ? std::optional{turbine_->disk_state()} : std::nullopt;
+    const auto memory =
+        keeps_disk ? std::optional{turbine_->disk_state()} : std::exchange(other_turbine_disk_, {});
     turbine_.emplace(node_config, TurbineStart{.incarnation = incarnation, .disk_state = memory},
                      sea_);
   } else {
@@ -75,6 +76,11 @@ void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other
                                                        .build = {.formats = formats},
                                                        .holds_for_locks = holds_for_locks_});
   }
+}
+
+void Rig::restart_turbine(const std::function<void(TurbineDiskState&)>& change) {
+  change(other_turbine_disk_.emplace(turbine_.value().disk_state()));
+  restart(turbine_node_index, false);
 }
 
 const Traffic& Rig::traffic(ReplicaIndex index) const {

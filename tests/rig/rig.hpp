@@ -46,6 +46,8 @@ class Rig {
 
   void restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other_laws = {},
                Formats formats = {});
+  // The turbine restarts with its disk as `change` leaves it.
+  void restart_turbine(const std::function<void(TurbineDiskState&)>& change);
   // The rig has no gateway to confirm locks, so only replicas that start after this wait for one.
   void hold_for_locks() { holds_for_locks_ = true; }
   // Likewise, they take their unit for one that a stage has added.
@@ -89,6 +91,7 @@ class Rig {
   bool holds_for_locks_ = false;
   bool was_added_ = false;
   bool turbine_saves_ = true;
+  std::optional<TurbineDiskState> other_turbine_disk_;  // for its next start
   TrueTime now_;
   std::uint64_t incarnations_ = 0;
   std::array<Shell, turbine_node_index + 1> shells_;

@@ -306,6 +306,22 @@ TEST_F(AUnit, IsStoppedAtOnceAndOnlyOnceByAReplicaThatReturnsWithAStopFromTheFut
   EXPECT_TRUE(is_commanded());
 }
 
+// The site went back to old disks, and now the turbine has one from the history that was given up.
+TEST_F(AUnit, TakesNoReleaseFromTheTurbineThatItNeverOrdered) {
+  unit.rig().disk(2).value().uncopied_stop = {
+      {unit.rig().last_obeyed().cycle, StopCause::overspeed}};
+  unit.perform(Restart{2});
+  unit.rig().restart_turbine([](TurbineDiskState& disk) {
+    disk.used = disk.used + 100;
+    disk.last_release = {disk.used};
+  });
+  run(8s);
+  ASSERT_EQ(sample.feedback.latch.cause, StopCause::overspeed);
+  order({.release_stop = sample.feedback.latch.since});
+  run(2s);
+  EXPECT_TRUE(is_commanded());
+}
+
 // The turbine's disk would have it resume an hour after its last save, but it may have run longer.
 TEST_F(AUnit, KeepsACeilingForATurbineWhoseSavesFail) {
   unit.rig().fail_turbine_saves();

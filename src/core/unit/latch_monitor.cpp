@@ -9,9 +9,15 @@ namespace {
 // A turbine that has accepted no command since it started is parked.
 bool is_new(const ActuatorFeedback& turbine) { return turbine.accepted_cycle == Cycle{}; }
 
+// The stop that this replica has saved, unless the turbine shows a later release.
+LatchedStop stop_seen(const ReplicaContext& replica) {
+  const LatchedStop& saved = replica.persister.uncopied_stop();
+  return saved.since > replica.sample.feedback.last_release.value ? saved : LatchedStop{};
+}
+
 // A replica that has restarted may have an old disk, so it does not offer the unit's copy.
 LatchedStop stop_to_offer(const ReplicaContext& replica) {
-  const LatchedStop& seen = replica.persister.uncopied_stop();
+  const LatchedStop seen = stop_seen(replica);
   const LatchedStop& copy = replica.persister.state().latched.value;
   const bool may_offer_copy = replica.agreement.is_member() && is_new(replica.sample.feedback);
   return may_offer_copy && copy.since > seen.since ? copy : seen;
@@ -22,7 +28,7 @@ bool has_current_copy(const ReplicaContext& replica) {
   const SetpointState& state = replica.persister.state();
   const Cycle copy = state.latched.value.since;
   return copy > replica.sample.feedback.last_release.value &&
-         copy != state.newest().released_stop && copy >= replica.persister.uncopied_stop().since;
+         copy != state.newest().released_stop && copy >= stop_seen(replica).since;
 }
 
 }  // namespace
@@ -30,14 +36,13 @@ bool has_current_copy(const ReplicaContext& replica) {
 void LatchMonitor::on_sample(ReplicaContext& replica, Format turbine_format) {
   const ActuatorFeedback& turbine = replica.sample.feedback;
   turbine_takes_stops_back_ = turbine_format >= LostStop::new_in;
-  if (replica.persister.uncopied_stop().since <= turbine.last_release.value) {
+  if (replica.persister.uncopied_stop().since == turbine.last_release.value) {
     replica.persister.persist(LatchedStop{});
   }
   // This replica's disk may be empty, or from before the format was raised.
   const Format format = std::max(replica.configuration().format, turbine.unit_format.value);
   if (format < LostStop::new_in || is_new_and_unlatched(replica)) return;
-  const bool shows_older_stop =
-      is_new(turbine) && turbine.latch.since < replica.persister.uncopied_stop().since;
+  const bool shows_older_stop = is_new(turbine) && turbine.latch.since < stop_seen(replica).since;
   if (turbine.latch.needs_restart() && !shows_older_stop) {
     replica.persister.persist(LatchedStop{turbine.latch.since, turbine.latch.cause});
   }
@@ -60,9 +65,10 @@ void LatchMonitor::watch(ReplicaContext& replica) {
       replica.sample.cycle != Cycle{} && replica.persister.cycle() + 1 == replica.sample.cycle;
   if (decided.latched.value == seen || decided.in_force.released_stop >= seen.since) {
     replica.persister.persist(LatchedStop{});
-  } else if (is_in_step && seen.since > replica.sample.cycle) {
+  } else if (is_in_step && (seen.since > replica.sample.cycle || seen != stop_seen(replica))) {
     // The cycles went back in a cold start that this replica had no part in. The turbine takes no
-    // stop from the future, and would run until that cycle came round.
+    // stop from the future, and would run until that cycle came round. Or the turbine's disk is
+    // from another history, with a release that this unit has never ordered.
     replica.persister.persist(LatchedStop{replica.sample.cycle, seen.cause});
   }
   if (std::exchange(answered_, replica.sample.cycle) != replica.sample.cycle)
@@ -85,8 +91,7 @@ bool LatchMonitor::abstains(const ReplicaContext& replica) const {
   const bool awaits_sample =
       has_old_sample && may_have_missed_a_stop_ && replica.detector.joining(replica.cycle()) == 0;
   if (!is_new_and_unlatched(replica) && !awaits_sample) return false;
-  return (may_have_missed_a_stop_ || replica.persister.uncopied_stop().is_set()) &&
-         !has_current_copy(replica);
+  return (may_have_missed_a_stop_ || stop_seen(replica).is_set()) && !has_current_copy(replica);
 }
 
 void LatchMonitor::answer_sample(ReplicaContext& replica) {

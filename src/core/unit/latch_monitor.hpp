@@ -8,8 +8,9 @@
 //
 // It saw a latched stop. It saves that stop, and offers it back in every cycle whose sample lacks
 // one, until the unit has a copy, or the unit or the turbine shows it released. Neither needs a
-// majority. A member offers the unit's copy too, to a restarted turbine, which takes the latest
-// stop on offer.
+// majority. The release of a later stop only suspends the offer, until the unit shows that release
+// too. A member offers the unit's copy as well, to a restarted turbine, which takes the latest stop
+// on offer.
 //
 // It cannot tell, because it was asleep when the turbine fell silent, or the last sample showed a
 // stop that had yet to latch. It then abstains until the turbine is commanded or stopped. If a
