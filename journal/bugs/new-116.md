@@ -17,7 +17,7 @@ covers damaged, empty and older disks.
 That memory at first ended with a restart or a cold start. Now each replica saves it on its own disk, outside the agreed state, in the
 write that saves the revision. A replica that missed the proposal takes the key from its own copy of the request.
 
-A key that was only refused is [NEW-218](new-218.md). A bare stop leaves only the trace of [KNOWN-5](known-5.md).
+A key that was only refused was [NEW-218](new-218.md). A bare stop leaves only the trace of [KNOWN-5](known-5.md).
 The promise check still excuses a key that every gateway has lost.
 
 **Test:** `RequestConditions.TheLastUseOfAKeyIsKnownThoughItsGatewayWasNotAlone`,

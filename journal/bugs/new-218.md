@@ -1,18 +1,22 @@
-# NEW-218: A keyed change that was refused applies at its repeat if every gateway has lost its disk
+# NEW-218: A keyed change that was refused applied at its repeat if every gateway had lost its disk
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** review
 
 **Showed:** A keyed limit expired while two replicas were paused, and was `refused`. Both gateways lost their disks. The repeat was
 then saved. That breaks O1 and O2, and is left of [NEW-116](new-116.md).
 
-**Cause:** Only the gateways' ledgers tie a key to its first attempt. A replica saves the use of a key with the revision that it makes,
+**Cause:** Only the gateways' ledgers tie a key to its first attempt. A replica saved the use of a key with the revision that it made,
 and a refusal makes none.
 
-**Fix:** None. Two replicas would have to save each refusal of a keyed change before it is answered, which is a new kind of write.
-Or else no keyed change could be taken for an hour at a gateway with a new disk, as at a new site.
+**Fix:** A keyed change that expires counts as a use of its key, dated by its expiry. A replica saves that before it answers, in the field that
+NEW-116 added. Gateways that have no claim for it then answer `unknown`, as after a change that was saved.
 
-**Test:** `tests/bugs/promises/repro/refused_keyed_order_applies_after_every_gateway_disk_is_lost.py`, as an expected failure.
+A stop with values is counted too, but its expiry is told at once, so that it can be issued again. A bare stop is [KNOWN-5](known-5.md).
 
-**Cost:** None.
+**Test:** `AUnit.RefusesAKeyedChangeOnlyOnceItHasSavedThatUseOfAKey`, and
+`tests/bugs/promises/repro/refused_keyed_order_applies_after_every_gateway_disk_is_lost.py`.
+
+**Cost:** In format 11, such a refusal waits for one write, and is `unknown` if no replica can save. The hour of `key_unchecked` after the loss of
+every gateway's disk now follows a refusal too. No frame or store changed.

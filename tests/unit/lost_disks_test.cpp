@@ -1,6 +1,8 @@
 // What a unit and its turbine keep for each other, when disks come back old or empty.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "fuzz/insider.hpp"
 
 namespace tidal::fuzz {
@@ -348,6 +350,32 @@ TEST_F(AUnit, KeepsTheLastUseOfAKeyThroughAPowerCut) {
   run(8s);
   ASSERT_TRUE(is_commanded());
   EXPECT_EQ(report.isolated_use.value, use);
+}
+
+// It names no stop, so at a turbine that has had one it waits until it expires.
+Request keyed_and_never_due(Cycle expiry) {
+  Request request = keyed({.run = true}, expiry);
+  request.key->shared_until = expiry - 40;
+  return request;
+}
+
+TEST_F(AUnit, RefusesAKeyedChangeOnlyOnceItHasSavedThatUseOfAKey) {
+  order({.run = false});
+  run(2s);
+  unit.rig().break_disk(0);
+  const Cycle expiry = sample.cycle + 40;
+  tell_replicas(keyed_and_never_due(expiry));
+  std::set<ReplicaIndex> refusers;
+  unit.run(1s, [&](const Rig::Frame& frame, const Message& message) {
+    const auto* answer = std::get_if<Answer>(&message);
+    if (answer != nullptr && answer->outcome == Outcome::stopped_since) {
+      refusers.insert(frame.from.index);
+    }
+  });
+  EXPECT_EQ(refusers, (std::set<ReplicaIndex>{1, 2}));
+  cut_power(true);
+  run(8s);
+  EXPECT_EQ(unit.rig().disk(1).value().used_keys.value.last_use, (IsolatedUse{1, expiry}));
 }
 
 TEST_F(AUnit, SavesTheUseOfAKeyThatIsDecidedOnlyAlongWithALaterCycle) {

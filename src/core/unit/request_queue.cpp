@@ -36,6 +36,10 @@ std::optional<AssignedRevision> known_revision_of(const Request& request,
   return is_closed ? persister.log().keyed_stop_of(request) : std::nullopt;
 }
 
+bool has_expired(Outcome outcome) {
+  return outcome == Outcome::expired || outcome == Outcome::stopped_since;
+}
+
 std::optional<Answer> answer_to(const Request& request, const SetpointPersister& persister) {
   const VersionedSetpoints newest = persister.state().newest_setpoints();
   if (const auto assigned = known_revision_of(request, persister)) {
@@ -51,9 +55,19 @@ std::optional<Answer> answer_to(const Request& request, const SetpointPersister&
   }
   const std::optional<Outcome> refusal = refusal_of(request, persister);
   if (!refusal) return std::nullopt;
-  const bool has_expired = *refusal == Outcome::expired || *refusal == Outcome::stopped_since;
-  const bool locked = has_expired && is_barred_by_locks(newest.locks.value, request.change);
+  const bool locked =
+      has_expired(*refusal) && is_barred_by_locks(newest.locks.value, request.change);
   return Answer{.request = request.id, .outcome = *refusal, .newest = newest, .locked = {locked}};
+}
+
+// A gateway that has lost a key's claim would give its repeat a new expiry. So an expiry counts as
+// a use of the key, and is told once that is saved. But a stop must be issued again at once.
+bool is_ready_to_tell(const Answer& answer, const Request& request, SetpointPersister& persister) {
+  if (!request.key || !has_expired(answer.outcome) || persister.state().configuration.format < 11) {
+    return true;
+  }
+  if (!is_bare_stop(request.change)) persister.note_use({request.key->gateway, request.expiry});
+  return is_stop(request.change) || persister.has_saved_use(request.expiry);
 }
 
 enum class Urgency : std::uint8_t { stop, timed, plain };
@@ -167,12 +181,12 @@ std::optional<Cycle> RequestQueue::earliest_named_start() const {
   return earliest;
 }
 
-bool RequestQueue::answer(const SetpointPersister& persister, Outbox& outbox) {
+bool RequestQueue::answer(SetpointPersister& persister, Outbox& outbox) {
   int answered = 0;
   std::erase_if(waiting_, [&](const Waiting& each) {
     if (answered == answers_per_call) return false;
     auto answer = answer_to(each.request, persister);
-    if (!answer) return false;
+    if (!answer || !is_ready_to_tell(*answer, each.request, persister)) return false;
     answer->receipt = {receipt_id_of(each.request)};
     outbox.post(each.gateways, *answer);
     ++answered;

@@ -42,7 +42,7 @@ class RequestQueue {
 
   // Answers a few requests whose outcome is settled, and returns whether there may be more. Call
   // only while the persister's state is current.
-  bool answer(const SetpointPersister& persister, Outbox& outbox);
+  bool answer(SetpointPersister& persister, Outbox& outbox);
 
   void discard_stale(Cycle now);
 

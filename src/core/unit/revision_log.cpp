@@ -73,10 +73,14 @@ void RevisionLog::note_key(const Request& request, AssignedRevision assigned) {
     if (std::ranges::count(keys_.stops, stop) > 0) return;
     if (keys_.stops.full()) keys_.stops.pop_front();
     keys_.stops.push_back(stop);
-    if (!change.power_limit_w && !change.speed_limit_urad_s) return;
+    if (is_bare_stop(change)) return;
   }
   const Cycle decided = assigned.start - limits::lead_time_cycles;
   if (decided > keys_.last_use.latest) keys_.last_use = {request.key->gateway, decided};
+}
+
+void RevisionLog::note_use(const IsolatedUse& use) {
+  if (use.latest > keys_.last_use.latest) keys_.last_use = use;
 }
 
 void RevisionLog::forget_old(Cycle now) {

@@ -10,7 +10,7 @@
 // A stop is made even if no gateway can check its idempotency key. So the log keeps the last keyed
 // stops of its generation for much longer, and a gateway asks about those first. Nor does a
 // leader take one of them again. The log also keeps the last use of any key, through cold starts
-// too. Both go to disk with the revisions that made them.
+// too. Both go to disk with the revisions that made them. A refusal is a use as well.
 #pragma once
 
 #include <optional>
@@ -28,6 +28,7 @@ class RevisionLog {
   // `requests` are the inputs of the step that made this decided state, if they are at hand.
   void extend(const SetpointState& state, const Requests& requests);
   void note_key(const Request& request, AssignedRevision assigned);
+  void note_use(const IsolatedUse& use);
   void start_over(const SetpointState& state);
   void forget_old(Cycle now);
   void forget_keyed_stops(Cycle now, Duration cycle_length);

@@ -33,6 +33,10 @@ class SetpointPersister {
   void note_key(const Request& request, AssignedRevision assigned) {
     log_.note_key(request, assigned);
   }
+  // Of a key, where that made no revision that this replica saw. One from the future is ignored.
+  void note_use(const IsolatedUse& use) {
+    if (state().configuration.format >= 11 && use.latest <= cycle_) log_.note_use(use);
+  }
   void forget_keyed_stops(Duration cycle_length) { log_.forget_keyed_stops(cycle_, cycle_length); }
   // Its setpoints then count as if they had just been read from the disk.
   void forget_cycles() {
@@ -62,7 +66,7 @@ class SetpointPersister {
     const bool just_failed =
         failed_ == disk_state_.version() && std::abs(now_ - failed_in_) < retry_cycles;
     const bool is_wanted = saved_ != disk_state_.version() || test_ == Test::wanted || failed_ ||
-                           written_uncopied_ != uncopied_stop();
+                           written_uncopied_ != uncopied_stop() || has_unwritten_use();
     if (saving_ || !is_wanted || just_failed) return nullptr;
     if (test_ == Test::wanted) test_ = Test::running;
     saving_ = disk_state_.version();
@@ -75,6 +79,7 @@ class SetpointPersister {
   void save_finished(bool synced) {
     if (synced && saving_) {
       saved_ = *saving_;
+      saved_use_ = disk_state_.used_keys.value.last_use.latest;
       if (saved_stop_.stop != saving_stop_) saved_stop_ = {saving_stop_};
     }
     failed_ = synced ? std::nullopt : saving_;
@@ -125,6 +130,7 @@ class SetpointPersister {
   }
   [[nodiscard]] bool is_failing() const { return failed_ || saving_cycles_ > overdue_cycles; }
   [[nodiscard]] bool has_saved(Revision revision) const { return covers(saved(), revision); }
+  [[nodiscard]] bool has_saved_use(Cycle cycle) const { return saved_use_ >= cycle; }
   [[nodiscard]] bool failed_to_save(Revision revision) const {
     return failed_ && covers(failed_->setpoints, revision);
   }
@@ -142,6 +148,11 @@ class SetpointPersister {
 
   [[nodiscard]] bool covers(Version version, Revision revision) const {
     return version.generation == state().version.generation && version.revision >= revision;
+  }
+
+  [[nodiscard]] bool has_unwritten_use() const {
+    return state().configuration.format >= 11 &&
+           disk_state_.used_keys.value.last_use != log_.keys().last_use;
   }
 
   // The generations that the peers' disks are likeliest to hold go in last, so they stay longest.
@@ -162,6 +173,7 @@ class SetpointPersister {
   std::optional<DiskVersion> saving_;
   std::optional<DiskVersion> failed_;
   LatchedStop written_uncopied_;  // in the last write that was begun
+  Cycle saved_use_;               // the last use of a key that is on the disk
   StopId saving_stop_{};
   SavedStop saved_stop_;
   StopId announced_stop_{};

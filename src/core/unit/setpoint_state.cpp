@@ -108,6 +108,10 @@ bool is_valid(const Change& change, const Ratings& ratings, Laws laws) {
 
 bool is_stop(const Change& change) { return !change.run.value_or(true); }
 
+bool is_bare_stop(const Change& change) {
+  return is_stop(change) && !change.power_limit_w && !change.speed_limit_urad_s;
+}
+
 bool is_start(const Change& change) {
   return change.run.value_or(change.release_stop.has_value() || is_unlock(change));
 }

@@ -26,7 +26,8 @@ bool is_within(const Ratings& ratings, const Change& change);
 // This depends on the laws in the build, which may differ between replicas, so no step may call it.
 bool is_valid(const Change& change, const Ratings& ratings, Laws laws);
 bool is_stop(const Change& change);
-bool is_start(const Change& change);  // an order to run, a restart, or an unlock
+bool is_bare_stop(const Change& change);  // one that sets no value besides
+bool is_start(const Change& change);      // an order to run, a restart, or an unlock
 
 // Whether it would start the turbine without knowing of the newest stop.
 bool would_undo_a_stop(const SetpointState& state, const Request& request);

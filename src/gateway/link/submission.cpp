@@ -82,10 +82,6 @@ bool may_get_new_expiry(const Submission& submission) {
   return !submission.label || is_stop(submission.change);
 }
 
-bool is_bare_stop(const Change& change) {
-  return is_stop(change) && !change.power_limit_w && !change.speed_limit_urad_s;
-}
-
 Result unsent(const Submission& submission, RequestOutcome outcome, Reason reason) {
   const std::optional<RequestLabel>& label = submission.label;
   Result result{.id = label ? label->id : RequestId{}, .change = submission.change};

@@ -167,9 +167,6 @@ inline bool is_first_attempt(const Submission& submission) {
 // Whether a gateway chooses an expiry for it, at first or when it issues a stop again.
 bool may_get_new_expiry(const Submission& submission);
 
-// Whether it stops the turbine, and sets no value besides.
-bool is_bare_stop(const Change& change);
-
 // The result of a submission that was sent to none of its turbines.
 Result unsent(const Submission& submission, RequestOutcome outcome, Reason reason);
 

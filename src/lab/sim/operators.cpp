@@ -33,7 +33,7 @@ constexpr Duration write_time = 3ms;
 
 void send_unchecked(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
                     const GatewayProcess::Done& done) {
-  if (!gateway::is_bare_stop(submission.change)) return done(gateway::unchecked(submission));
+  if (!is_bare_stop(submission.change)) return done(gateway::unchecked(submission));
   asked.submit(gateway::with_unchecked_key(submission, key, {}), done);
 }
 
