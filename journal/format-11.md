@@ -84,9 +84,10 @@ fixes in the unit take effect only once the format has been raised to 11.
 
 Format 11 was mended once more after 8d53ff1d, before any release: heartbeats have a new field ([NEW-54](bugs/new-54.md)), and the step
 knows one more condition ([NEW-44](bugs/new-44.md)). So that commit cannot run beside a later one in format 11, though stores are as
-they were. After 6e06aa6a it was mended for the last time: the turbine's feedback and both stores have a new field each
+they were. After 6e06aa6a it was mended again: the turbine's feedback and both stores have a new field each
 ([NEW-55](bugs/new-55.md), [NEW-116](bugs/new-116.md)), and a move voids an order to drain ([NEW-150](bugs/new-150.md)). So a later build refuses to start on
-disks that those two commits wrote in format 11. Format 10, which the last release speaks, is unchanged.
+disks that those two commits wrote in format 11. Heartbeats then got one more field ([NEW-242](bugs/new-242.md)), with no change to the stores. Format 10, which the
+last release speaks, is unchanged.
 
 ## Seeds
 

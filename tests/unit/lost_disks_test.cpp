@@ -378,6 +378,21 @@ TEST_F(AUnit, RefusesAKeyedChangeOnlyOnceItHasSavedThatUseOfAKey) {
   EXPECT_EQ(unit.rig().disk(1).value().used_keys.value.last_use, (IsolatedUse{1, expiry}));
 }
 
+TEST_F(AUnit, KeepsTheLastUseOfAKeyThoughEachReplicaHasHadANewDisk) {
+  run(1s);
+  tell_replicas(keyed({.power_limit_w = 1000}, sample.cycle + 40));
+  run(1s);
+  const IsolatedUse use = report.isolated_use.value;
+  ASSERT_EQ(use.gateway, 1);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    unit.perform(Restart{index, false});
+    run(1s);
+  }
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    EXPECT_EQ(unit.rig().disk(index).value().used_keys.value.last_use, use);
+  }
+}
+
 TEST_F(AUnit, SavesTheUseOfAKeyThatIsDecidedOnlyAlongWithALaterCycle) {
   run(1s);
   tell_replicas(keyed({.power_limit_w = 1000}, sample.cycle + 40));

@@ -400,6 +400,7 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
       [&](const Heartbeat& heartbeat) {
         context_.observe(heartbeat.promised);
         context_.persister.on_peer_generations(from, heartbeat.generations.value);
+        context_.persister.note_use(heartbeat.last_key_use.value);
         const std::optional<Endorsement>& endorsement = heartbeat.endorsement.value;
         if (endorsement && endorsement->replica != from) context_.agreement.count(*endorsement);
         if (heartbeat.disagrees_with_both) divergence_.on_peer_disagreeing_with_both(from, now);

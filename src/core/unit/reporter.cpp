@@ -24,6 +24,14 @@ bool is_move_to_be_told(const ReplicaContext& replica) {
          staggered_cycle(replica) % period_cycles == 0;
 }
 
+// A peer that has just come back, perhaps with a new disk, is told a few times.
+bool may_lack_use_of_key(const ReplicaContext& replica, ReplicaIndex peer) {
+  const Member& member = replica.agreement.accepted().state.membership.members[peer];
+  return replica.persister.log().keys().last_use.latest != Cycle{} && member.present &&
+         replica.configuration().format >= 11 &&
+         replica.cycle() - member.stable_since <= limits::report_period_cycles;
+}
+
 // A replica on a spare always reports, so that its monitor knows to keep it running.
 void report_missing_replicas(ReplicaContext& replica, const Drain& drain) {
   MissingReplicas missing{.drained = drain.replica};
@@ -51,9 +59,12 @@ void Reporter::send_heartbeats(ReplicaContext& replica, const DivergenceDetector
                             .laws = replica.build.laws,
                             .disagrees_with_both = divergence.disagrees_with_both(replica.cycle()),
                             .endorsement = {replica.agreement.endorsement()},
-                            .generations = {replica.persister.recent_generations()}};
+                            .generations = {replica.persister.recent_generations()},
+                            .last_key_use = {replica.persister.log().keys().last_use}};
   for (const ReplicaIndex peer : replica.peers) {
-    if (!replica.round.sent_to[peer] || !is_going_well) replica.send(peer, heartbeat);
+    if (!replica.round.sent_to[peer] || !is_going_well || may_lack_use_of_key(replica, peer)) {
+      replica.send(peer, heartbeat);
+    }
   }
   if (!replica.round.sent_to[turbine_node_index]) replica.send(turbine_node_index, TimeOnly{});
 }

@@ -10,7 +10,8 @@
 // A stop is made even if no gateway can check its idempotency key. So the log keeps the last keyed
 // stops of its generation for much longer, and a gateway asks about those first. Nor does a
 // leader take one of them again. The log also keeps the last use of any key, through cold starts
-// too. Both go to disk with the revisions that made them. A refusal is a use as well.
+// too. Both go to disk with the revisions that made them. A refusal is a use as well, and a
+// replica that has missed a use learns of it from its peers' heartbeats.
 #pragma once
 
 #include <optional>

@@ -227,6 +227,7 @@ struct Heartbeat {
   bool disagrees_with_both = false;  // see DivergenceDetector
   Since<11, std::optional<Endorsement>> endorsement;
   Since<11, RecentGenerations> generations;  // for a peer that has missed them
+  Since<11, IsolatedUse> last_key_use;       // likewise
 };
 
 // ---- Between replicas and gateways; a gateway sends a Request or an engineer's order ----
