@@ -27,10 +27,13 @@ have forgotten the stop, by a cold start or for 16 later ones (`tests/bugs/known
 If they do not answer within 30 ms, it is enough that the leader has forgotten it. That answer says that it may be the second. Only if the record of an unchecked attempt was lost
 with its gateway's disk, or in a crash before it was written, is the unit not asked and no warning given.
 
-Nor is there a warning if every gateway has lost its disk and the unit has cold-started, since a bare stop leaves no trace on the unit's
-disks (NEW-212, `tests/bugs/promises/repro/keyed_stop_applies_twice_with_no_warning_after_a_power_cut.py`). No fix of that was tried.
+There was no warning either if every gateway had lost its disk and the unit had cold-started, since a bare stop leaves no trace on the unit's
+disks (NEW-212, `tests/bugs/promises/repro/keyed_stop_applies_twice_with_no_warning_after_a_power_cut.py`). That is fixed. The ledger of keys notes when it began,
+and for an hour from then a stop at a unit that has cold-started says that it may be the second (`AStopAfterAColdStart.*`). So does one after a
+power cut in the first hour of a site, or of this release. Gateways that have all gone back to older disks cannot know it, and still give no warning. Counting a bare stop
+as a use of its key would show that, but would then bar every keyed start for an hour.
 
-That has no full fix. With the only gateway that knows the key away, and the unit's memory
+A second stop has no full fix. With the only gateway that knows the key away, and the unit's memory
 of it gone, a repeat and a new stop look alike to all that are left. So either some repeats apply, or
 some new stops do not, and a second stop does less harm than none. A longer list would only move the limit. After a
 cold start a replica cannot tell that the stop was ever in force, so it could not call the repeat saved.
@@ -61,4 +64,4 @@ keyed stops, and with two hosts of the previous release. No repeat undid the sta
 On real processes. In 25 random rounds, with neither gateway able to check keys, a keyed stop was sent to one or both within 30 ms, mostly while a
 host was paused or dead, and repeated after a start, mostly after all three hosts had restarted in turn. Each key made one revision, and no repeat
 undid the start or was refused. After a power cut that takes both gateways' disks, a repeated bare stop applies again without the documented warning
-(NEW-212).
+(NEW-212, since fixed).

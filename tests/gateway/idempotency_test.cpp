@@ -342,6 +342,29 @@ TEST_F(IdempotencyKeys, AStopSaysThatItMayBeTheSecondAfterAnUncheckedOneThatHadN
   EXPECT_THAT(await(stop).body["results"][0].value("detail", ""), testing::HasSubstr("the second"));
 }
 
+// A unit forgets its keyed stops in a cold start, so only the gateways' ledger can know the key.
+class AStopAfterAColdStart : public IdempotencyKeys {
+ protected:
+  std::string detail_of_stop(TurbineId turbine) {
+    machines[0].array.for_unit(0, [](auto& each) { each.report.newest.unique_through = {{{1}}}; });
+    pass(600ms);
+    const Pending stop = post(0, {{"turbines", {turbine}}, {"run", false}});
+    answer(0, turbine, Outcome::on_disk);
+    return await(stop).body["results"][0].value("detail", "");
+  }
+};
+
+TEST_F(AStopAfterAColdStart, SaysThatItMayBeTheSecondWhileTheLedgerIsYoungerThanAKey) {
+  EXPECT_THAT(detail_of_stop(0), testing::HasSubstr("the second"));
+}
+
+TEST_F(AStopAfterAColdStart, SaysNothingOnceTheLedgerIsOlder) {
+  leap(key_lifetime);
+  EXPECT_EQ(detail_of_stop(0), "");
+}
+
+TEST_F(AStopAfterAColdStart, SaysNothingIfThatWasAnotherUnits) { EXPECT_EQ(detail_of_stop(1), ""); }
+
 TEST_F(IdempotencyKeys, ABareStopDoesNotWaitForAGatewayThatIsAway) {
   machines[1].is_paused = true;
   post(0, {{"turbines", {0}}, {"run", false}});

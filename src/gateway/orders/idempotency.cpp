@@ -123,6 +123,10 @@ bool Dispatcher::has_waited_too_long(std::optional<LocalTime> arrived) const {
          now - *arrived > gateway_.view().cycle_length() * lifetime_cycles;
 }
 
+bool Dispatcher::has_cold_started(TurbineId turbine) const {
+  return gateway_.view().turbine(turbine, loop_.now()).newest.unique_through.value.has_value();
+}
+
 void Dispatcher::advance() {
   const LocalTime now = loop_.now();
   if (now - std::exchange(advanced_, now) >= shortest_hang) woken_ = now;
@@ -170,12 +174,18 @@ Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatc
                    [this](const LedgerEntry& entry) { keys_.observe(reach_from(entry.body)); });
   ledger.subscribe("answer", std::bind_front(&Idempotency::apply_answer, this));
   ledger.subscribe("unchecked_stop", std::bind_front(&Idempotency::apply_unchecked_stop, this));
+  ledger.subscribe("began", [this](const LedgerEntry& entry) {
+    ledger_began_ = std::min(ledger_began_.value_or(entry.at), entry.at);
+  });
 }
 
 void Idempotency::advance() {
   const LocalTime now = loop_.now();
   keys_.advance(ledger_.status().caught_up_at(), now);
   keep_reach(now);
+  if (!ledger_began_ && ledger_.status().caught_up_at()) {
+    ledger_.append("began", Json::object(), forever);
+  }
   for (WaitingCall& call : std::exchange(waiting_calls_, {})) {
     const bool has_all_claims = ledger_.status().caught_up_at() >= call.since;
     if (has_all_claims) keys_.mark_shared(call.key);
@@ -255,7 +265,7 @@ void Idempotency::send(const KeyedCall& call, const Submission& submission, cons
   }
   dispatcher_.submit(*labelled, [this, call, done](Result result) {
     keys_.allow_for_competing_claims(result, call.key);
-    warn_of_unchecked_attempt(call, result);
+    warn_of_earlier_attempt(call, result);
     keep_answer(call, result);
     done(std::move(result));
   });
@@ -279,12 +289,19 @@ void Idempotency::send_unchecked(const KeyedCall& call, const Submission& submis
 }
 
 // The unit may have forgotten such a stop, and then only the gateway that made it can tell of it.
-void Idempotency::warn_of_unchecked_attempt(const KeyedCall& call, Result& result) const {
+// Any stop is forgotten in a cold start, and its claim is lost if every gateway's disk is.
+void Idempotency::warn_of_earlier_attempt(const KeyedCall& call, Result& result) const {
   if (!is_bare_stop(result.change)) return;
-  if (keys_.is_shared(call.key) && !unchecked_stops_.contains(call.key)) return;
+  const bool may_be_unchecked = !keys_.is_shared(call.key) || unchecked_stops_.contains(call.key);
+  const bool is_ledger_young = !ledger_began_ || abs(loop_.utc() - *ledger_began_) < key_lifetime;
   for (TurbineResult& one : result.turbines) {
     if (one.outcome != RequestOutcome::saved || !one.detail.empty()) continue;
-    one.detail = "a gateway may have served its key unchecked, so this stop may be the second";
+    if (may_be_unchecked) {
+      one.detail = "a gateway may have served its key unchecked, so this stop may be the second";
+    } else if (is_ledger_young && dispatcher_.has_cold_started(one.turbine)) {
+      one.detail =
+          "the gateways know the keys of less than an hour, so this stop may be the second";
+    }
   }
 }
 

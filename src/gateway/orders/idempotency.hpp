@@ -33,6 +33,9 @@ class Dispatcher {
   // be. Its age alone proves nothing: calls that come in a row are dated by the one before them.
   [[nodiscard]] bool has_waited_too_long(std::optional<LocalTime> arrived) const;
 
+  // As far as this gateway has heard, and not counting the unit's first start.
+  [[nodiscard]] bool has_cold_started(TurbineId turbine) const;
+
   // `annotate` may add to each result what the link cannot know.
   void set_annotator(std::function<void(Result&)> annotate) { annotate_ = std::move(annotate); }
 
@@ -89,7 +92,7 @@ class Idempotency {
   void bar_at_older_gateways(Hash older_key);
   void send(const KeyedCall& call, const Submission& submission, const Done& done);
   void send_unchecked(const KeyedCall& call, const Submission& submission, const Done& done);
-  void warn_of_unchecked_attempt(const KeyedCall& call, Result& result) const;
+  void warn_of_earlier_attempt(const KeyedCall& call, Result& result) const;
   void keep_answer(const KeyedCall& call, const Result& result);
   void keep_reach(LocalTime now);
   void apply_answer(const LedgerEntry& entry);
@@ -105,6 +108,7 @@ class Idempotency {
   std::map<Hash, LocalTime> unchecked_stops_;  // by key, with when each became known here
   std::size_t answer_bytes_ = 0;
   ClaimReach kept_reach_;
+  std::optional<UtcTime> ledger_began_;  // no key from before then is known
   LocalTime reach_kept_at_ = loop_.now();
 };
 
