@@ -119,22 +119,33 @@ SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
   return has_machines ? SiteKeys::read(file) : SiteKeys::read_or_generate(file);
 }
 
-// The config that the machines were last given, which is the one that most of them have. A machine
-// that has been out of the site for a while has an older copy.
+// The config that the machines were last given. A machine that has been out of the site for a while
+// has an older copy. So it is one that fits the last inventory, or else the one that most have.
 std::optional<ArrayConfig> deployed_config(const fs::path& site,
                                            const std::vector<std::string>& machines) {
-  std::optional<ArrayConfig> deployed;
+  const fs::path inventory_file = site / "inventory.yml";
+  std::error_code absent;
+  const std::string inventory =
+      fs::exists(inventory_file, absent) ? read_text_file(inventory_file) : "";
   std::map<std::string, int> copies;
-  int most = 0;
   for (const std::string& address : machines) {
-    const fs::path file = machine_folder(site, address) / site_config_name;
     try {
-      const std::string text = read_text_file(file);
-      if (++copies[text] <= most) continue;
-      deployed = parse_config(text, file).array;
-      most = copies[text];
+      ++copies[read_text_file(machine_folder(site, address) / site_config_name)];
     } catch (const InputError&) {
-      continue;  // missing or damaged
+      continue;  // missing
+    }
+  }
+  std::optional<ArrayConfig> deployed;
+  std::pair best{false, 0};
+  for (const auto& [text, count] : copies) {
+    try {
+      ArrayConfig config = parse_config(text, site / site_config_name).array;
+      const std::pair rank{inventory_of(plan(config)) == inventory, count};
+      if (rank <= best) continue;
+      deployed = std::move(config);
+      best = rank;
+    } catch (const InputError&) {
+      continue;  // damaged
     }
   }
   return deployed;

@@ -163,6 +163,18 @@ TEST_F(Init, AMachineThatWasReplacedMayLaterReplaceAnother) {
   }
 }
 
+TEST_F(Init, MachinesThatWereReplacedMayComeBackTogetherInOtherPlaces) {
+  SiteConfig site = read_config(site_ / "array.toml");
+  for (const auto& addresses : {std::array{"10.2.0.2", "10.2.0.3", "10.2.0.4"},
+                                std::array{"10.1.0.3", "10.1.0.4", "10.1.0.2"}}) {
+    for (std::size_t each = 0; each < addresses.size(); ++each) {
+      site.array.hosts[each + 1].ports.address = addresses[each];
+    }
+    write_private_file(site_ / "array.toml", to_toml(site));
+    EXPECT_EQ(refusal_of([&] { init_site(site_, std::nullopt); }), "") << addresses[0];
+  }
+}
+
 TEST_F(Init, AConfigFromBeforeAStageIsRefused) {
   const SiteConfig first = read_config(site_ / "array.toml");
   write_private_file(site_ / "array.toml", to_toml({with_stage(first.array, {.new_turbines = 1})}));
