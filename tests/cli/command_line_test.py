@@ -321,8 +321,9 @@ class ForcedColdStart(InAFolder):
 
 
 class ScriptedOrders(InAFolder):
-    def scripted_gateway(self, shown, answer, code):
-        """Its URL, and what is posted to it. It has two turbines, and answers other reads with `shown`."""
+    def scripted_gateway(self, shown, answer, code, added=0):
+        """Its URL, and what is posted to it. It has two turbines, and answers other reads with `shown`.
+        It has `added` more from the first order on."""
         orders, running = [], {"turbines": [{"state": "generating"}] * 2}
 
         class Gateway(BaseHTTPRequestHandler):
@@ -331,7 +332,8 @@ class ScriptedOrders(InAFolder):
 
             def do_POST(self):
                 orders.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
-                self.reply(code, answer)
+                running["turbines"] = [{"state": "generating"}] * (2 + added)
+                self.reply(code, answer(orders[-1]) if callable(answer) else answer)
 
             def reply(self, code, body):
                 self.send_response(code)
@@ -346,8 +348,8 @@ class ScriptedOrders(InAFolder):
         self.addCleanup(server.shutdown)
         return f"http://127.0.0.1:{server.server_port}", orders
 
-    def orders_of(self, line, shown, answer, code, status):
-        url, orders = self.scripted_gateway(shown, answer, code)
+    def orders_of(self, line, shown, answer, code, status, added=0):
+        url, orders = self.scripted_gateway(shown, answer, code, added)
         self.environment["TIDAL_TOKEN"] = "secret"
         self.tidal(f"{line} --gateway {url}", status)
         return orders
@@ -369,6 +371,15 @@ class ScriptedOrders(InAFolder):
             deaf, at_deaf = self.scripted_gateway(shown | {"unheard": [1]}, {"detail": "no"}, 403)
             orders = self.orders_of(f"{line} --gateway {deaf}", shown | {"unheard": [0]}, {"detail": "no"}, 403, 2)
             self.assertEqual((len(at_deaf), len(orders)), (0, 1))
+
+    def test_a_stop_of_all_reaches_a_turbine_that_is_added_meanwhile(self):
+        def saved(order):
+            one = {"outcome": "saved", "revision": 1, "start_cycle": 9}
+            return {"id": order["id"], "results": [one | {"turbine": each} for each in order["turbines"]]}
+
+        shown = {"cycle_us": 10_000, "cycles": [7, 7, 7]}
+        orders = self.orders_of("set --all --stop --json", shown, saved, 200, 0, added=1)
+        self.assertEqual({tuple(order["turbines"]) for order in orders}, {(0, 1), (2,)})
 
     def test_a_rollout_fails_if_a_turbine_that_shows_the_law_has_not_saved_it(self):
         law = {"name": "storm_control", "fingerprint": "1", "held_by": 3, "running": [0], "faulty": []}

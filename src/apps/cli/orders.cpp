@@ -91,17 +91,37 @@ struct SeenFlags {
   }
 };
 
+// Those that a growth has added to "all" since `listed` was taken. The stop is saved by now, so its
+// outcome must be shown even if no gateway answers.
+std::vector<TurbineId> added_since(const std::vector<TurbineId>& listed, const OrderFlags& flags,
+                                   gateway::Client& client) try {
+  std::vector<TurbineId> added;
+  std::ranges::set_difference(flags.turbines(client), listed, std::back_inserter(added));
+  return added;
+} catch (const std::runtime_error&) {
+  return {};
+}
+
 // Exits with 1 unless the change is saved.
 void submit_order(const OrderFlags& flags, const Change& change, const SeenFlags& seen = {}) {
   // A submission finds the best gateway itself, and a stop must not wait for one that hangs.
   gateway::Client client{flags.access()};
-  const std::vector<TurbineId> turbines = flags.turbines(client);
-  gateway::Submission submission{turbines, change};
-  if (seen.revision) submission.seen.assign(turbines.size(), Revision{*seen.revision});
-  if (const auto generation = gateway::generation_from(seen.generation)) {
-    submission.seen_in.assign(turbines.size(), *generation);
+  const auto submit_to = [&](const std::vector<TurbineId>& turbines) {
+    gateway::Submission submission{turbines, change};
+    if (seen.revision) submission.seen.assign(turbines.size(), Revision{*seen.revision});
+    if (const auto generation = gateway::generation_from(seen.generation)) {
+      submission.seen_in.assign(turbines.size(), *generation);
+    }
+    return client.submit(std::move(submission));
+  };
+  const std::vector<TurbineId> listed = flags.turbines(client);
+  gateway::Result result = submit_to(listed);
+  // A new turbine starts if the farm is running, but only once every gateway lists it.
+  if (change.run == false && flags.named_turbines.empty() && result.succeeded()) {
+    if (const auto added = added_since(listed, flags, client); !added.empty()) {
+      std::ranges::copy(submit_to(added).turbines, std::back_inserter(result.turbines));
+    }
   }
-  const gateway::Result result = client.submit(std::move(submission));
   fmt::print("{}",
              flags.json() ? to_json(result) + '\n' : result_page(result, flags.names(client)));
   fail_unless(result.succeeded());

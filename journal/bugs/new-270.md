@@ -1,0 +1,16 @@
+# NEW-270: `tidal set --all --stop` exited with 0, and missed turbines that were added after it had taken their list
+
+**State:** fixed
+
+**Found by:** review, and then shown on real processes.
+
+**Showed:** The list of turbines was held up on its way to the command, while a growth added three. They started, as the farm was still running, and ran on.
+
+**Cause:** The command took the list once, before its order.
+
+**Fix:** It takes the list again once the stop is saved, and stops any turbine that is new. One that was let start before then is in every
+gateway's plan ([NEW-169](new-169.md)), and one that is added later finds the farm stopped. A call over HTTP is for the turbines that its answer lists.
+
+**Test:** `ScriptedOrders.test_a_stop_of_all_reaches_a_turbine_that_is_added_meanwhile`, and `tests/bugs/site/repro/stop_of_all_misses_turbines_added_since_it_took_their_list.py`.
+
+**Cost:** One more read, after the stop. If no gateway answers that, the command reports the turbines of its first list.
