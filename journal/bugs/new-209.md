@@ -13,7 +13,7 @@
 **Test:** `ATrip.CountsAgainstItsLawAfterAMoveButNotAgainstTheNextLaw`, and
 `tests/bugs/site/repro/rollout_forgets_a_trip_once_a_replica_has_moved.py`.
 
-**Cost:** After a move, a trip from before the law counts too. `tidal raise-format` hid a trip in the same way: [NEW-232](new-232.md).
+**Cost:** After a move, a trip from before the law counted too ([NEW-271](new-271.md)). `tidal raise-format` hid a trip in the same way: [NEW-232](new-232.md).
 
 **Attacked:** On real processes. The reported script passes. The trip also still held the rollout up after a takeover followed by a power cut of the
 whole site (one run; an earlier one could not be set up). The two stated costs were only read, and no hand-back was run.

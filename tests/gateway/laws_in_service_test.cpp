@@ -36,6 +36,8 @@ TEST_F(ATrip, CountsAgainstItsLawAfterAMoveButNotAgainstTheNextLaw) {
   EXPECT_THAT(tripped(), testing::ElementsAre(0));
   switch_to(Hash{8});
   EXPECT_THAT(tripped(), testing::IsEmpty());
+  move({0, 1}, 1);
+  EXPECT_THAT(tripped(), testing::IsEmpty());
 }
 
 TEST_F(ATrip, CountsAgainstItsLawAfterTheFormatIsRaised) {

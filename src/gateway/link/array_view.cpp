@@ -168,7 +168,9 @@ void ArrayView::update_decisions(UnitRecord& unit, const Report& report, LocalTi
     unit.membership = report.membership;
     const Configuration& decided = report.configuration;
     const bool is_same_law = decided.law == unit.configuration.law;
-    unit.law_since = is_same_law ? std::min(unit.law_since, decided.since) : decided.since;
+    // A unit dates only its last change. If that was a move, the law is from any time before.
+    const Cycle dated = decided.assignment.since < decided.since ? decided.since : Cycle{};
+    unit.law_since = is_same_law ? std::min(unit.law_since, decided.since) : dated;
     unit.configuration = decided;
     unit.law = report.law;
     unit.law_fault = report.law_fault;

@@ -31,12 +31,9 @@ LawFacts& facts_for(std::vector<LawFacts>& laws, Hash fingerprint) {
   return found != laws.end() ? *found : laws.emplace_back(LawFacts{law_name(fingerprint), text});
 }
 
-// A unit dates only its last change. If that was a move, the trip may be later than the law.
 bool may_have_tripped_under_its_law(const TurbineView& view) {
   const Latch& latch = view.sample.feedback.latch;
-  const Configuration& unit = view.configuration;
-  return latch.is_set() && is_trip(latch.cause) &&
-         (latch.since >= view.law_since || unit.assignment.since >= unit.since);
+  return latch.is_set() && is_trip(latch.cause) && latch.since >= view.law_since;
 }
 
 }  // namespace
