@@ -31,6 +31,9 @@
 #ifndef EXCHANGE /* the step that moves a replica may also admit the spare */
 #define EXCHANGE 0
 #endif
+#ifndef LATE_EXCHANGE /* rules that the code does not have; see README.md */
+#define LATE_EXCHANGE 0
+#endif
 #ifndef ENDORSE /* two members may admit a joining replica without a cycle */
 #define ENDORSE 0
 #endif
@@ -58,6 +61,10 @@ typedef Value {
   bit running_law;
   byte laws; /* a bit for each cycle: the law that ran in it */
 #endif
+#if LATE_EXCHANGE
+  byte exchanged; /* the cycle of the last exchange in its history */
+  byte era; /* and of the last that its holder knows decided */
+#endif
   short history
 }
 #define VACANT 3 /* as an incarnation */
@@ -69,7 +76,12 @@ typedef Value {
 #define through(cycle) ((1 << (cycle) + 1) - 1)
 #define digits_through(value, cycle) (value.history % (1 << 3 * ((cycle) + 1)))
 #define is_cold_started(value) (digit(value, value.cycle) == FORGOTTEN)
-#define outranks(a, b) (a.epoch > b.epoch || a.epoch == b.epoch && a.cycle > b.cycle)
+#define is_newer(a, b) (a.epoch > b.epoch || a.epoch == b.epoch && a.cycle > b.cycle)
+#if LATE_EXCHANGE && !defined(WITHOUT_ERAS)
+#define outranks(a, b) (a.era > b.era || a.era == b.era && is_newer(a, b))
+#else
+#define outranks(a, b) is_newer(a, b)
+#endif
 #define same(a, b) (a.history == b.history && a.members == b.members)
 
 typedef Replica {
@@ -82,6 +94,9 @@ typedef Replica {
 #if ENDORSE
   byte heard; /* as members: its links deliver no frame of an earlier incarnation than these */
   byte endorsed; /* 1 + the replica whose admission both have endorsed at the accepted value */
+#endif
+#if LATE_EXCHANGE
+  byte resigned; /* 1 + the proposal of the exchange that it accepted in spite of a promise */
 #endif
   Value accepted
 }
@@ -376,6 +391,9 @@ inline copy(to, from) {
   to.since = from.since; to.configured_law = from.configured_law;
   to.running_law = from.running_law; to.laws = from.laws
 #endif
+#if LATE_EXCHANGE
+  to.exchanged = from.exchanged; to.era = from.era
+#endif
 }
 
 #define max(a, b) ((a) > (b) -> (a) : (b))
@@ -460,6 +478,19 @@ inline count_endorsement(peer, joiner, n) {
 #define forget_endorsement() skip
 #endif
 
+#if LATE_EXCHANGE
+#define has_resigned me.resigned
+#define awaits_exchange (me.accepted.era != me.accepted.exchanged && \
+                         me.accepted.epoch == this_epoch)
+#define begin_exchange(n) me.accepted.exchanged = n
+#define enter_era() me.accepted.era = me.accepted.exchanged
+#else
+#define has_resigned false
+#define awaits_exchange false
+#define begin_exchange(n) skip
+#define enter_era() skip
+#endif
+
 /* A vote, which may never come, shows the leader that a decided value had these members. */
 #define keeps_members_of(n) (decided[n].cycle && decided[n].members == me.accepted.members && \
                              decided[n].history == digits_through(me.accepted, n))
@@ -467,6 +498,7 @@ inline count_vote(n) {
   d_step {
     !me.joining && !has_committed_members && keeps_members_of(n) ->
     printf("%d learns that cycle %d is decided\n", process, n);
+    enter_era();
     me.admitted = me.accepted.members
   }
 }
@@ -493,7 +525,7 @@ inline withdraw_cold_start() {
 inline accept_proposal(n) {
   d_step {
     n <= CYCLES && proposal(n).sent && !is_past(me, proposal(n).value) &&
-    is_from_a_heard_leader(proposal(n)) &&
+    is_from_a_heard_leader(proposal(n)) && !has_resigned &&
     names(proposal(n).base_members, index, me.incarnation) &&
     (stays(proposal(n).value) || proposal(n).is_exchange && !me.joining) &&
     (!me.joining || admits(proposal(n))) ->
@@ -501,6 +533,7 @@ inline accept_proposal(n) {
     me.promised = this_epoch;
     me.joining = false;
     copy(me.accepted, proposal(n).value);
+    enter_era();
     me.admitted = me.accepted.members;
     forget_endorsement();
     decide(me.accepted);
@@ -519,6 +552,36 @@ inline accept_proposal(n) {
   }
 }
 
+#if LATE_EXCHANGE
+/* The replica that leaves accepts its exchange in spite of a later promise, if it has accepted
+ * nothing later, and takes no further part. */
+inline resign(n) {
+  d_step {
+    n <= CYCLES && proposal(n).sent && proposal(n).is_exchange && !me.joining && !has_resigned &&
+    me.promised > this_epoch && outranks(proposal(n).value, me.accepted) &&
+    names(proposal(n).base_members, index, me.incarnation) && !stays(proposal(n).value) ->
+    printf("%d accepts its exchange in cycle %d of epoch %d late\n", process, n, this_epoch);
+#ifdef WITHOUT_COUNTING
+    copy(scratch, proposal(n).value);
+    decide(scratch);
+#endif
+    me.resigned = this_epoch * CYCLES + n
+  }
+}
+
+/* Only this decides the exchange: until then, its leader may still accept a later epoch's value. */
+inline count_resignation(n) {
+  d_step {
+    n <= CYCLES && replicas[MOVED].resigned == this_epoch * CYCLES + n && !me.joining &&
+    me.promised == this_epoch && me.accepted.epoch == this_epoch && me.accepted.cycle == n ->
+    printf("%d counts the late vote for cycle %d\n", process, n);
+    enter_era();
+    me.admitted = me.accepted.members;
+    decide(me.accepted)
+  }
+}
+#endif
+
 /* A new generation begins after every cycle that a deputy of the old one may still command. */
 #define latest_to_promise (me.joining -> after_first_sample : \
                          (is_cold_started(me.accepted) -> after_cold_start : after_value))
@@ -527,7 +590,7 @@ inline accept_proposal(n) {
  * every joining replica. */
 inline send_promise(candidate) {
   d_step {
-    this_epoch > me.promised && index_of(candidate) == this_epoch % REPLICAS ->
+    this_epoch > me.promised && index_of(candidate) == this_epoch % REPLICAS && !has_resigned ->
     printf("%d promises epoch %d to %d\n", process, this_epoch, candidate);
     me.promised = this_epoch;
     promise(process).sent = true;
@@ -548,7 +611,7 @@ inline send_promise(candidate) {
 /* The end of Paxos phase 1: its own promise and one more make a majority. */
 inline take_lead(from) {
   d_step {
-    this_epoch > me.promised && is_for_me(promise(from)) && !me.joining &&
+    this_epoch > me.promised && is_for_me(promise(from)) && !me.joining && !has_resigned &&
     is_delivered(index_of(from), promise(from).incarnation) &&
     ((!promise(from).joining || can_attest) &&
      names(later_members(promise(from)), index_of(from), promise(from).incarnation) ||
@@ -584,6 +647,7 @@ inline learn_exchange(from) {
     :: else
     fi;
     raise(me.promised, promise(from).accepted.epoch);
+    enter_era();
     me.admitted = me.accepted.members;
     drop_dead_frames()
   }
@@ -645,12 +709,13 @@ inline run_law(value, n) {
     :: EXCHANGE && has_committed_members && has_handed_over && !is_assigned(spare) && \
        may_succeed(spare) && !names(me.accepted.members, MOVED, replicas[spare].incarnation) -> \
        me.accepted.members = with_member(me.accepted.members, MOVED, replicas[spare].incarnation); \
-       proposal(n).is_exchange = true
+       begin_exchange(n); proposal(n).is_exchange = true
 
 /* Paxos phase 2a. Steps to cycle n, or proposes the previous leader's value for it again. */
 inline lead(n) {
   atomic {
-    n <= CYCLES && !me.joining && me.promised == this_epoch &&
+    n <= CYCLES && !me.joining && me.promised == this_epoch && !has_resigned &&
+    !awaits_exchange &&
     (n > me.accepted.cycle ||
      n == me.accepted.cycle && me.accepted.epoch != this_epoch && !is_initial) ->
     proposal(n).members_are_committed = has_committed_members;
@@ -816,6 +881,9 @@ proctype as_owner(byte process, index, this_epoch) {
 #endif
   in_any_cycle(lead)
   in_any_cycle(count_vote)
+#if LATE_EXCHANGE
+  in_any_cycle(count_resignation)
+#endif
   in_any_cycle(accept_command)
 #if HORIZON
   in_any_cycle(extend_horizon)
@@ -835,6 +903,9 @@ proctype as_follower(byte process, index, this_epoch) {
   :: send_promise((REPLICAS + 1))
 #endif
   in_any_cycle(accept_proposal)
+#if LATE_EXCHANGE
+  in_any_cycle(resign)
+#endif
   od
 }
 

@@ -15,9 +15,17 @@ alive. That was 1 of 4,000 runs with both faults aimed at the move.
 to it this looks like a dead leader. Nor may the leader propose the exchange in a later epoch: the third replica might have gone on
 with the new host, and the older value would outrank theirs. It needs a new rule of agreement, and so the models first.
 
-One such rule was thought through, but neither modelled nor built. The leaving replica accepts the exchange in spite of its promise, if it
-has accepted nothing later. The third replica may then hold an undecided value of a later epoch. So a decided exchange would have to outrank
-every value of the configuration before it, whatever the epochs, and a promise would have to say that it is decided.
+One such rule was modelled, as `LATE_EXCHANGE` in `spec/unit.pml`. The leaving replica accepts the exchange in spite of its promise, if it
+has accepted nothing later. A decided exchange outranks every value of the configuration before it, whatever the epochs, and a promise says that it is decided.
+
+- As first stated it is unsafe. Until the leader hears of the late vote, it may accept the third replica's value of a later epoch, and so
+  decide the cycle twice (`WITHOUT_COUNTING`). Without the new ranking it does so even afterwards (`WITHOUT_ERAS`).
+- It holds with three more rules: the late vote decides nothing until the leader counts it, with no later promise of its own; the leaving replica
+  takes no further part; and the leader builds nothing on an undecided exchange, as in the code. The searches had 3 epochs and 3 cycles (1,655,201 states,
+  even without the last rule), 4 and 2 (1,426,274), and 3 and 2 with a restart (1,543,060). Cold starts and deputies were not searched.
+
+It was not built, as it is no small change. It alters how every promise and proposal is ranked, needs a field in both, and a proposal has no spare byte. It also
+opens a new way to stall, which the model does not judge: if the third replica lives and takes over, the leaving one is gone while it is still a member.
 
 **Test:** `tests/bugs/core/repro/death_in_a_takeover_during_a_move.py`, as an expected failure.
 

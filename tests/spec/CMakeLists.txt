@@ -88,6 +88,11 @@ model_check(OnlyACandidateMayBeExchanged breaks ${exchanging} WITHOUT_FRESH_SUCC
 model_check(TheSearchReachesAnExchangeWithoutOneReplica breaks ${exchanging}
             NEVER=spare_serves_without_replica_1)
 
+set(late_exchange EPOCHS=3 CYCLES=2 RESTARTS=0 SPARES=1 EXCHANGE LATE_EXCHANGE)
+model_check(ALateExchangeKeepsOneHistory holds ${late_exchange})
+model_check(ALateExchangeMustBeCounted breaks ${late_exchange} WITHOUT_COUNTING)
+model_check(ALateExchangeMustOutrankLaterEpochs breaks ${late_exchange} WITHOUT_ERAS)
+
 set(laws EPOCHS=2 CYCLES=3 RESTARTS=0 HORIZON=2 LAWS)
 model_check(DeputiesAgreeAcrossAChangeOfLaw holds ${laws})
 model_check(ALawMustWaitForTheStartLead breaks ${laws} WITHOUT_LAW_LEAD)
