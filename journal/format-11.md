@@ -86,7 +86,8 @@ Format 11 was mended once more after 8d53ff1d, before any release: heartbeats ha
 knows one more condition ([NEW-44](bugs/new-44.md)). So that commit cannot run beside a later one in format 11, though stores are as
 they were. After 6e06aa6a it was mended again: the turbine's feedback and both stores have a new field each
 ([NEW-55](bugs/new-55.md), [NEW-116](bugs/new-116.md)), and a move voids an order to drain ([NEW-150](bugs/new-150.md)). So a later build refuses to start on
-disks that those two commits wrote in format 11. Heartbeats then got one more field ([NEW-242](bugs/new-242.md)), with no change to the stores. Format 10, which the
+disks that those two commits wrote in format 11. Heartbeats and confirmations of locks then got a field each
+([NEW-242](bugs/new-242.md), [NEW-266](bugs/new-266.md)), with no change to the stores. Format 10, which the
 last release speaks, is unchanged.
 
 ## Seeds

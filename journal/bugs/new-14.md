@@ -11,8 +11,8 @@ what was left of [CORE-12](core-12.md).
 **Cause:** Such disks start the unit in format 10, whose state has no hold.
 
 **Fix:** The cold start itself waits, blocked as `locks_unconfirmed`. A gateway that has every entry sends the
-missing locks ahead and then confirms, so they are decided in the first cycle. If that request is lost,
-they are [restored at once](new-13.md). A unit that hears a gateway of the older build does not wait, since that
+missing locks ahead and then confirms, so they are decided in the first cycle. The confirmation
+carries that request too ([NEW-266](new-266.md)). A unit that hears a gateway of the older build does not wait, since that
 would never confirm.
 
 **Test:** `AMixedUnit.InFormat10ColdStartsOnlyOnceAGatewayHasConfirmedItsLocks`,

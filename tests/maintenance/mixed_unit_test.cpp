@@ -82,6 +82,25 @@ TEST_F(AMixedUnit, InFormat10ColdStartsOnlyOnceAGatewayHasConfirmedItsLocks) {
   EXPECT_EQ(format(), older.newest);
 }
 
+TEST_F(AMixedUnit, InFormat10GetsItsLocksWithTheirConfirmationIfTheirOwnFrameIsLost) {
+  restart_all(false, {older, older, older});
+  rig.hold_for_locks();
+  gateway.set_confirms_at_once(false);
+  restart_all(true, {newer, newer, newer});
+  Change lock{.run = false};
+  lock.lock.value.push_back(LockId{7});
+  for (const bool is_late : {true, false}) {
+    gateway.send_unawaited(Rig::unit, lock, now());
+    while (gateway.transmit(now())) {
+    }
+    if (is_late) run(1s);
+    gateway.confirm_locks(Rig::unit, {}, now());
+    run(1s);
+    EXPECT_EQ(view().reintegrated_replicas, is_late ? 0 : 3);
+  }
+  EXPECT_TRUE(view().newest.locks.value.is_locked());
+}
+
 TEST_F(AMixedUnit, InFormat10AwaitsItsLocksEvenIfItsColdStartIsForced) {
   restart_all(false, {older, older, older});
   rig.hold_for_locks();

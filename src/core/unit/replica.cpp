@@ -430,16 +430,22 @@ void Replica::on_drain_order(const DrainOrder& order, Cycle now) {
 }
 
 void Replica::on_gateway_frame(const Delivery& frame, Cycle now) {
+  const auto take = [&](const Request& request) {
+    const StateMachine& machine = context_.agreement.machine();
+    const bool is_taken = is_valid(request.change, machine.ratings, machine.laws);
+    if (is_taken) requests_.receive(request, frame.from, now);
+    return is_taken;
+  };
   const Overloaded dispatch{
-      [&](const Request& request) {
-        const StateMachine& machine = context_.agreement.machine();
-        if (is_valid(request.change, machine.ratings, machine.laws)) {
-          requests_.receive(request, frame.from, now);
-        }
-      },
+      [&](const Request& request) { take(request); },
       [&](const ExportAllowance& lease) { leader_.on_allowance(lease.allowance, now); },
       [&](const LocksConfirmed& locks) {
         leader_.on_locks_confirmed(locks.generation);
+        if (const std::optional<Request>& lacking = locks.lacking) {
+          const bool is_timely =
+              now + limits::watchdog_cycles < lacking->expiry && is_within_reach(*lacking, now);
+          if (!is_timely || !take(*lacking)) return;
+        }
         cold_start_.on_locks_confirmed(now);
       },
       [&](const DrainOrder& order) { on_drain_order(order, now); },

@@ -284,6 +284,7 @@ struct ForceColdStart {
 struct LocksConfirmed {
   static constexpr Format new_in = 11;
   GenerationId generation{};
+  std::optional<Request> lacking;  // but for these, which a unit in format 10 must decide first
 };
 
 // `wanted.since` names the configuration that its sender saw. So like a DrainOrder it does nothing

@@ -221,7 +221,11 @@ void Gateway::confirm_locks(TurbineId turbine, GenerationId generation, LocalTim
   const TurbineView view = view_.turbine(turbine, now);
   const bool can_save_share = view.blocked_by != ColdStartBlock::locks_unconfirmed;
   if (can_save_share && export_controller_.shares().lacks_share(view)) return;
-  send_to_unit(turbine, LocksConfirmed{generation});
+  LocksConfirmed confirmed{generation};
+  const auto ahead = unawaited_.extract(turbine);
+  if (ahead && view.blocked_by == ColdStartBlock::locks_unconfirmed)
+    confirmed.lacking = ahead.mapped();
+  send_to_unit(turbine, confirmed);
 }
 
 void Gateway::control_export(LocalTime now) {
@@ -237,7 +241,7 @@ bool Gateway::is_blocked_at(TurbineId turbine, Version seen, LocalTime now) cons
 
 void Gateway::send_unawaited(TurbineId turbine, const Change& change, LocalTime now) {
   const Cycle expiry = view_.turbine(turbine, now).cycle + lifetime_cycles;
-  send_to_unit(turbine, Request{new_id(), expiry, change});
+  send_to_unit(turbine, unawaited_[turbine] = Request{new_id(), expiry, change});
 }
 
 LocalTime Gateway::advance(LocalTime now) {

@@ -89,7 +89,7 @@ class Gateway {
   void bar_starts(std::function<bool(TurbineId)> is_barred) { is_barred_ = std::move(is_barred); }
 
   // Sends a request once, even to a unit that is not deciding, and ignores the answers. It waits in
-  // the replicas' queues until it expires.
+  // the replicas' queues until it expires. A confirmation of locks that follows carries it too.
   void send_unawaited(TurbineId turbine, const Change& change, LocalTime now);
 
   // These take engineers' orders and give their results. `advance` carries the orders out.
@@ -211,6 +211,7 @@ class Gateway {
   std::set<std::pair<LocalTime, SubrequestKey>> timers_;  // one entry for each subrequest
   std::deque<Outgoing> outbox_;
   std::map<NodeId, LocalTime> not_answering_;  // with when each was last asked
+  std::map<TurbineId, Request> unawaited_;     // the last, until a confirmation has followed it
   std::vector<Finished> finished_;
 };
 

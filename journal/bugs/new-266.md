@@ -1,0 +1,16 @@
+# NEW-266: In format 10 a locked turbine started from old disks, if the frame with its locks was lost but their confirmation was not
+
+**State:** fixed
+
+**Found by:** a tester of the promises.
+
+**Showed:** The hosts and the plant came back with disks from before the locks. Most of the gateways' frames were lost, and then all. Locked turbines made
+up to 995 kW, which breaks P8.
+
+**Cause:** [NEW-14](new-14.md) sent the missing locks and their confirmation in two frames, and the second alone let the unit cold-start.
+
+**Fix:** The confirmation carries the request for the locks. A replica ignores it unless that request can still be decided in the first cycle.
+
+**Test:** `AMixedUnit.InFormat10GetsItsLocksWithTheirConfirmationIfTheirOwnFrameIsLost`, and `tests/bugs/promises/repro/locked_turbine_starts_in_format_10_if_a_frame_is_lost.py`.
+
+**Cost:** A field in `LocksConfirmed`, which only format 11 has. An engineer's confirmation that waits half a second for the audit trail must be given again.
