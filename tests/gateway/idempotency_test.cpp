@@ -346,7 +346,10 @@ TEST_F(IdempotencyKeys, AStopSaysThatItMayBeTheSecondAfterAnUncheckedOneThatHadN
 class AStopAfterAColdStart : public IdempotencyKeys {
  protected:
   std::string detail_of_stop(TurbineId turbine) {
-    machines[0].array.for_unit(0, [](auto& each) { each.report.newest.unique_through = {{{1}}}; });
+    machines[0].array.for_unit(0, [](auto& each) {
+      each.report.newest.version.generation = Cycle{900};
+      each.report.newest.unique_through = {Revision{1}};
+    });
     pass(600ms);
     const Pending stop = post(0, {{"turbines", {turbine}}, {"run", false}});
     answer(0, turbine, Outcome::on_disk);
