@@ -50,6 +50,24 @@ describe("maintenance locks", () => {
     assert.equal((await statusOf(2)).run, false);
   });
 
+  it("are not removed by a dialog that shows an earlier one", async () => {
+    const erin = await loggedInPage("erin", "turbine/0");
+    const olga = await loggedInPage("olga", "turbine/0");
+    await lock(olga, "oil change");
+    await button(erin, "Remove the lock of olga").click();
+    await erin.getByLabel("Why you remove").fill("she has gone home");
+    await button(olga, "Remove the lock of olga").click();
+    await button(olga.getByRole("dialog"), "Unlock").click();
+    await locks(olga).getByText("oil change").waitFor({ state: "detached" });
+    await button(olga, "Lock").click();
+    await olga.getByLabel("Reason").fill("divers");
+    await button(olga.getByRole("dialog"), "Lock").click();
+    await locks(olga).getByText("divers").waitFor();
+    await button(erin.getByRole("dialog"), "Unlock").click();
+    await erin.getByText("has locked it again meanwhile").waitFor();
+    assert.equal((await statusOf(0)).locks?.[0]?.reason, "divers");
+  });
+
   it("are removed at a gateway that takes no known stops with an unlock", async () => {
     const olga = await loggedInPage("olga", "turbine/1");
     await lock(olga, "blade inspection");

@@ -13,7 +13,7 @@ turbine generated for 4 s, until its lock was restored.
 
 **Test:** `UnreadLocks.*`.
 
-**Cost:** A lone gateway whose disk cannot be read must be trusted first. On a hung disk that failed: [NEW-230](new-230.md).
+**Cost:** A lone gateway whose disk cannot be read must be trusted first. On a hung disk that fails: [NEW-230](new-230.md).
 
 **Attacked:** On real processes at 28b0cccb the fix's script passed. Confirmation still worked with the peer dead, paused, cut off, or on a hung or
 unreadable disk, with one or two of three gateways away, at a running gateway with a full or hung disk, after a start on an empty or slow disk, and

@@ -41,6 +41,13 @@ class Accounts : public Site {
   }
 };
 
+TEST_F(Accounts, ATokenThatIsGivenForItsIdStaysOutOfTheTrail) {
+  const std::string secret = engineers_session();
+  EXPECT_EQ(call(0, "DELETE", "tokens/" + secret).status, 404);
+  ASSERT_TRUE(until([&] { return trail(0, "outcome=refused").size() == 1; }));
+  EXPECT_EQ(trail(0, "outcome=refused")[0]["subject"], "DELETE /api/v1/tokens/{id}");
+}
+
 TEST_F(Accounts, EveryReadIsAsDescribed) {
   pass(2s);
   for (const Route& route : machines[0].api->routes()) {

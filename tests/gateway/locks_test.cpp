@@ -1039,7 +1039,7 @@ TEST_F(UnreadLocks, AreNotConfirmedByAnEngineerWhileTheDiskIsSlowToOpen) {
   machines[0].hung_workers = 0;
 }
 
-TEST_F(UnreadLocks, AreConfirmedByAnEngineerWhoTrustsAGatewayWhoseDiskHangs) {
+TEST_F(UnreadLocks, AreNotConfirmedByAnEngineerWhoTrustsAGatewayThatIsStillOpeningItsDisk) {
   kill(1);
   kill(0);
   std::filesystem::remove(folder(0) / "accounts.db");
@@ -1049,11 +1049,11 @@ TEST_F(UnreadLocks, AreConfirmedByAnEngineerWhoTrustsAGatewayWhoseDiskHangs) {
     cold_start({1000});
     const auto trusted = begin(site_token, "trust", Json::object());
     serve(6s);
-    EXPECT_EQ(trusted->status, 200);
+    EXPECT_NE(trusted->status, 200);
     begin(site_token, "confirm-locks",
           {{"turbines", {1}}, {"reason", "checked"}, {"if_generation", generation()}});
     serve(3s);
-    EXPECT_TRUE(is_confirmed());
+    EXPECT_FALSE(is_confirmed());
   });
   machines[0].hung_workers = 0;
 }
@@ -1392,6 +1392,39 @@ TEST_F(MaintenanceLocks, AreNotTakenFromACopyThatWasSentOnAndIsPastItsLastCycle)
   EXPECT_TRUE(locks(0).empty());
   EXPECT_EQ(status_of("unless_hung=1&", now + 500), 200);
   EXPECT_EQ(status_of("", now - 1), 200);
+}
+
+TEST_F(MaintenanceLocks, AreNotTakenFromSuchACopyByAGatewayThatHasNotHeardItsFirstTurbine) {
+  const std::int64_t now = call(0, "GET", "cycles").body["cycles"][1];
+  for (const int gateway : {0, 1}) kill(gateway);
+  for (Machine& machine : machines) {
+    machine.array.take_stage({.new_turbines = 1});
+    machine.array.for_unit(2, [](ScriptedArray::Replica& it) { it.reports = false; });
+  }
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  pass(1s);
+  const std::string path = fmt::format("lock?unless_hung=1&last_cycle={}", now - 1);
+  EXPECT_EQ(post(site_token, path, {{"turbines", {2, 1}}, {"reason", "divers"}}).status, 409);
+  EXPECT_FALSE(holds("site token"));
+}
+
+TEST_F(MaintenanceLocks, StayRemovedThoughAFirstCopyWentToAGatewayThatWasCutOff) {
+  cut(0, 1);
+  const auto first = begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}});
+  pass(4s);
+  ASSERT_EQ(first->body["results"][0]["outcome"], "unknown");
+  machines[0].array.for_unit(1, [](ScriptedArray::Replica& it) { it.requests.clear(); });
+  machines[0].is_paused = true;
+  lock(olga, "divers", 1);
+  pass(200ms);
+  EXPECT_EQ(post(olga, "unlock", one, 1).status, 200);
+  pass(200ms);
+  machines[0].is_paused = false;
+  heal();
+  serve(7s);
+  cold_start({1000});
+  serve(8s);
+  EXPECT_FALSE(holds("olga"));
 }
 
 TEST_F(MaintenanceLocks, AreNotConfirmedByAnOrderThatWaitedInAGatewayThatHung) {

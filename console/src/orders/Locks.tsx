@@ -59,9 +59,18 @@ function confirmLock(id: number) {
 
 const isMine = (lock: Lock) => lock.holder === (identity.value?.holder ?? identity.value?.name);
 
-/** It names the known stops, so that it removes no later lock if it is held up on its way. */
-async function removeLock(id: number, holder: string, reason: unknown) {
+/**
+ * It removes only the lock that was shown. That is looked up after the known stops, which keep it
+ * from removing a later one.
+ */
+async function removeLock(id: number, shown: Lock, reason: unknown) {
+  const { holder } = shown;
   const { known_stops } = await get<GetBody<"/api/v1/cycles">>("/cycles");
+  const { locks } = await get<Schema<"Turbine">>(`/turbines/${id}`);
+  const held = locks?.find((lock) => lock.holder === holder) ?? shown;
+  if (held.since_utc_ms !== shown.since_utc_ms || held.reason !== shown.reason) {
+    throw new Problem(409, `${holder} has locked it again meanwhile. Look at that lock first`);
+  }
   const post = (named: object) =>
     callOnce("/unlock", {
       method: "POST",
@@ -90,7 +99,7 @@ function confirmUnlock(id: number, lock: Lock) {
   ask(`Unlock ${turbinesInBrief([id])}?`, fields, "Unlock", (form) => {
     void attempt(
       `The lock of ${holder} is removed`,
-      removeLock(id, holder, form.get("reason") ?? undefined),
+      removeLock(id, lock, form.get("reason") ?? undefined),
     );
   });
 }

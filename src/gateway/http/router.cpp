@@ -17,6 +17,7 @@ constexpr Duration usual_serving_time = 1s;
 constexpr std::size_t longest_recorded_path = 100;
 constexpr Duration end_of_a_burst = 2s;
 constexpr std::size_t most_counted_callers = 100;  // the rest share one count
+constexpr std::size_t shortest_secret = 32;
 
 std::string secret_in(std::string_view authorization) {
   constexpr std::string_view scheme = "Bearer ";
@@ -196,7 +197,12 @@ void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
   const HttpRequest& request = call.request;
   exchange.required_role = route.required_role;
   if (route.method != "GET") {
-    const std::string_view path = path_of(request.target).substr(0, longest_recorded_path);
+    // A token may be given for its id, and every viewer reads the trail.
+    const bool may_hold_secret = std::ranges::any_of(
+        call.path, [](const auto& named) { return named.second.size() >= shortest_secret; });
+    const std::string_view path = may_hold_secret
+                                      ? std::string_view{route.path}
+                                      : path_of(request.target).substr(0, longest_recorded_path);
     exchange.unaudited = {.action = action_of(route),
                           .subject = fmt::format("{} {}", route.method, path),
                           .who = call.caller.name.empty() ? "a stranger" : call.caller.name,

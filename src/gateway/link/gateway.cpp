@@ -587,6 +587,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
     return Reason::no_majority;
   }
   if (view.cycle == Cycle{}) return Reason::unheard;
+  if (is_past_last_cycle(submission, now)) return Reason::expired;
   // A frame to an older build would drop the lock, and leave a plain stop that passed for one.
   if ((is_lock(change) || is_unlock(change)) && view.configuration.format < 10) {
     return view.configuration.format == 0 ? Reason::unheard : Reason::old_format;
@@ -606,6 +607,14 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   if (!change.release_stop) return Reason::none;
   return check_restart(*change.release_stop, view,
                        undoable_stops(pending, subrequest.position).latched);
+}
+
+// The other units stand in for one that is unheard.
+bool Gateway::is_past_last_cycle(const Submission& submission, LocalTime now) const {
+  if (!submission.last_cycle) return false;
+  const TurbineId first = submission.turbines.front();
+  const Cycle own = view_.turbine(first, now).cycle;
+  return (own != Cycle{} ? own : view_.cycles(now)[first]) > *submission.last_cycle;
 }
 
 bool Gateway::is_barred_start(TurbineId turbine, const Change& change) const {

@@ -68,6 +68,8 @@ class Gateway {
   // Whether every turbine that the submission names has too many requests waiting to take another.
   [[nodiscard]] bool has_no_room_for(const Submission& submission) const;
 
+  [[nodiscard]] bool is_past_last_cycle(const Submission& submission, LocalTime now) const;
+
   // Sends an engineer's order to force a cold start, once. False unless the unit's cold start is
   // blocked and `seen` is the newest version that its replicas report.
   bool force_cold_start(TurbineId turbine, Version seen, LocalTime now);

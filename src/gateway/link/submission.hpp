@@ -68,6 +68,8 @@ struct Submission {
   bool is_overdue = false;
   // Its sender turns to another gateway if this one hangs, so not even a stop applies if overdue.
   bool is_sent_on = false;
+  // Of one that is sent on: it has expired once the first of `turbines` is past this.
+  std::optional<Cycle> last_cycle;
   // If set, it says whether its sender has given it up, once that is known. It is then overdue.
   std::function<std::optional<bool>()> is_given_up;
 };

@@ -356,6 +356,15 @@ bool LockTable::was_removed(LockEntryRef ref, const OpenEntry& entry,
          was_unlocked_since(ref.turbine, entry, generation_of(newest));
 }
 
+// Such as the first copy of a lock that was saved through another gateway, and removed there. The
+// unit has forgotten nothing since it was asked for. If it arrives yet, it gets a new entry.
+bool LockTable::is_spare_copy(LockEntryRef ref, const OpenEntry& entry,
+                              const VersionedSetpoints& newest) const {
+  return entry.held_at == Revision{} && entry.generation == generation_of(newest) &&
+         entry.generation.id != GenerationId{} && entry.arrived + settling_time <= loop_.now() &&
+         last_unlocks_.contains({ref.turbine, entry.id, entry.generation});
+}
+
 void LockTable::reconcile(const ArrayView& array) {
   const LocalTime now = loop_.now();
   std::vector<LockEntryRef> removed;
@@ -372,7 +381,7 @@ void LockTable::reconcile(const ArrayView& array) {
       entry.note_held(view.newest, now);
       continue;
     }
-    if (was_removed(ref, entry, view.newest)) {
+    if (was_removed(ref, entry, view.newest) || is_spare_copy(ref, entry, view.newest)) {
       removed.push_back(ref);
     } else if (was_held(ref, entry, view.newest)) {
       // A restored lock may have displaced it. Once there is room, only the ledger can show that.

@@ -13,7 +13,8 @@
 // the revision at which the unit is known to have held its lock there:
 //
 //   the same generation, and it was held      an unlock has removed it, so the entry is ended
-//   the same generation, and it was not       the unit has not taken it
+//   the same generation, and it was not       the unit has not taken it; the entry is ended once it
+//                                             has settled, if its holder has unlocked there
 //   any other generation                      it is *lost*, and must be restored, unless it was
 //                                             held there and an unlock in this one is on record, or
 //                                             the unit's lineage shows that it had the lock
@@ -176,11 +177,13 @@ class LockTable {
   [[nodiscard]] bool was_unlocked(TurbineId turbine, const OpenEntry& entry) const;
   [[nodiscard]] bool was_unlocked_since(TurbineId turbine, const OpenEntry& entry,
                                         Generation current) const;
-  // These two are for an entry whose holder a deciding unit lacks.
+  // These three are for an entry whose holder a deciding unit lacks.
   [[nodiscard]] bool was_held(LockEntryRef ref, const OpenEntry& entry,
                               const VersionedSetpoints& newest) const;
   [[nodiscard]] bool was_removed(LockEntryRef ref, const OpenEntry& entry,
                                  const VersionedSetpoints& newest) const;
+  [[nodiscard]] bool is_spare_copy(LockEntryRef ref, const OpenEntry& entry,
+                                   const VersionedSetpoints& newest) const;
   // From the newest open entry that has a reason. Without one there is only the holder's name.
   [[nodiscard]] LockDetails details_of(TurbineId turbine, LockId id) const;
   [[nodiscard]] auto entries_at(TurbineId turbine) const;

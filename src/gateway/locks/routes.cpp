@@ -167,6 +167,11 @@ void LockRoutes::note_beginning(LockCall& call) const {
 // The lock is requested even if no disk took its entry: a failing gateway must still stop a
 // turbine.
 void LockRoutes::lock(LockCall call) {
+  // Or a crash could leave its entry open.
+  if (dispatcher_.is_past_last_cycle(call.submission)) {
+    call.result = unsent(call.submission, RequestOutcome::refused, Reason::expired);
+    return conclude(std::move(call));
+  }
   note_beginning(call);
   std::vector<LockPosition> asked;
   for (const auto& [turbine, generation] : call.asked_in) asked.push_back({turbine, generation});

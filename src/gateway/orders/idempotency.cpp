@@ -93,10 +93,7 @@ void Dispatcher::date(Submission& submission, const Call& call) const {
   if (is_stop(change)) {
     submission.is_sent_on = call.text("unless_hung").has_value();
     const std::optional<std::int64_t> last = call.number("last_cycle");
-    if (!submission.is_sent_on || !last) return;
-    submission.is_given_up = [this, last = *last, first = submission.turbines.front()] {
-      return std::cmp_greater(gateway_.view().turbine(first, loop_.now()).cycle.value, last);
-    };
+    if (submission.is_sent_on && last) submission.last_cycle = {static_cast<std::uint64_t>(*last)};
   } else if ((would_start(change) || is_unlock(change)) && submission.known_stops.empty()) {
     submission.is_given_up = call.request.has_sender_left;
     if (submission.is_given_up) submission.is_given_up();  // so that it is known sooner

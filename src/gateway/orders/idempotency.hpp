@@ -36,6 +36,10 @@ class Dispatcher {
   // As far as this gateway has heard, and not counting the unit's first start.
   [[nodiscard]] bool has_cold_started(TurbineId turbine) const;
 
+  [[nodiscard]] bool is_past_last_cycle(const Submission& submission) const {
+    return gateway_.is_past_last_cycle(submission, loop_.now());
+  }
+
   // `annotate` may add to each result what the link cannot know.
   void set_annotator(std::function<void(Result&)> annotate) { annotate_ = std::move(annotate); }
 

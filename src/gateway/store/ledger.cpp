@@ -134,22 +134,6 @@ void Ledger::advance() {
   if (status_.is_ready()) status_.update(held_);
   settle();
   finish_fetches();
-  if (persister_.is_hung()) grant_trust();
-}
-
-// An empty read waits until the file has been opened, which would otherwise undo the trust. A disk
-// that hangs is not waited for. If it wakes and the file opens, the trust ends.
-void Ledger::trust(std::function<void()> trusted) {
-  awaiting_trust_.push_back(std::move(trusted));
-  const auto grant = [this](const auto&...) { grant_trust(); };
-  persister_.read([](LedgerFile&) {}, grant, grant);
-}
-
-void Ledger::grant_trust() {
-  for (const auto& trusted : std::exchange(awaiting_trust_, {})) {
-    status_.assume_current();
-    trusted();
-  }
 }
 
 std::string Ledger::answer(std::string_view message) {

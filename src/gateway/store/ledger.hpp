@@ -107,9 +107,6 @@ class Ledger {
   // Asks the others, and says later whether this copy now holds all that was saved before the call.
   void fetch_saved(std::function<void(bool)> fetched);
 
-  // Takes this copy for current, on an engineer's word, and says when it has.
-  void trust(std::function<void()> trusted);
-
   // This gateway counts as connected to itself.
   [[nodiscard]] bool is_connected(std::uint16_t gateway) const;
 
@@ -163,7 +160,6 @@ class Ledger {
   void recover_orphans();
   void settle();
   void finish_fetches();
-  void grant_trust();
   [[nodiscard]] LedgerReceipt receipt_for(EntryRef ref) const;
   [[nodiscard]] bool is_worth_waiting(const Waiter& waiter, LedgerReceipt receipt) const;
 
@@ -179,7 +175,6 @@ class Ledger {
   std::vector<LogSegment> orphans_;
   std::vector<Waiter> waiters_;
   std::vector<Fetch> fetches_;
-  std::vector<std::function<void()>> awaiting_trust_;
   LedgerPersister persister_;
   std::vector<LedgerPeer> peers_ = make_peers();
   ReplicationStatus status_{loop_, peers_, persister_};

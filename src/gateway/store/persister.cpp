@@ -84,8 +84,8 @@ bool LedgerPersister::holds(const VersionVector& versions) const {
   return health_ == FileHealth::intact && !needs_opening_ && synced_.dominates(versions);
 }
 
-bool LedgerPersister::is_hung() const {
-  return working_since_ && loop_.now() - *working_since_ > hung_after;
+bool LedgerPersister::is_failing() const {
+  return has_failed_ || (working_since_ && loop_.now() - *working_since_ > hung_after);
 }
 
 bool LedgerPersister::is_behind() const { return unwritten_bytes_ > most_unwritten_bytes / 4; }

@@ -60,8 +60,7 @@ class LedgerPersister {
   [[nodiscard]] bool needs_opening() const { return needs_opening_; }
   // Whether all these entries are synced, to a file that has been scrubbed and found intact.
   [[nodiscard]] bool holds(const VersionVector& versions) const;
-  [[nodiscard]] bool is_failing() const { return has_failed_ || is_hung(); }
-  [[nodiscard]] bool is_hung() const;
+  [[nodiscard]] bool is_failing() const;
   [[nodiscard]] bool is_behind() const;  // so peers should send it only new entries
   [[nodiscard]] std::size_t backlog() const { return reads_.size() + worker_.backlog(); }
 

@@ -170,9 +170,12 @@ void LedgerRoutes::trust_disk(const Call& call) {
   require_site_token(call);
   const auto untrusted = std::make_shared<std::size_t>(ledgers_.all().size());
   for (const Ledgers::Named& one : ledgers_.all()) {
-    one.ledger.trust([untrusted, respond = call.respond] {
+    const auto trust = [&ledger = one.ledger, untrusted, respond = call.respond](const auto&...) {
+      ledger.status().assume_current();
       if (--*untrusted == 0) respond(json_response(R"({"ledger":"current"})"));
-    });
+    };
+    // An empty read waits until the file has been opened, which would otherwise undo the trust.
+    one.ledger.persister().read([](LedgerFile&) {}, trust, trust);
   }
 }
 

@@ -1,0 +1,18 @@
+# NEW-282: A lock that `tidal lock` repeated, and `tidal unlock` removed, comes back at the next power cut
+
+**State:** fixed
+
+**Found by:** the promise check.
+
+**Showed:** One gateway was cut off with the first copy. The lock was saved and removed through the other. After a later power cut, with every disk
+kept, the turbine was locked again. That breaks L2, on the safe side.
+
+**Cause:** The first copy left an entry with no outcome, which no unlock elsewhere could end.
+
+**Fix:** Such an entry is ended once it is 5 s old, if the unit still decides in the same generation without that holder, and an unlock of
+theirs in that generation is on record. Until then, and in format 10, the ledger still errs towards a lock.
+
+**Test:** `MaintenanceLocks.StayRemovedThoughAFirstCopyWentToAGatewayThatWasCutOff`, and
+`tests/bugs/promises/repro/lock_that_the_command_line_repeated_returns_after_a_power_cut.py`.
+
+**Cost:** none

@@ -1,0 +1,16 @@
+# NEW-290: The console's Unlock dialog shows one lock and removes its holder's later one
+
+**State:** fixed
+
+**Found by:** a tester of the clients and connectors.
+
+**Showed:** While an engineer's dialog showed "oil change", its holder unlocked, and locked again for divers. The confirmation removed that lock.
+
+**Cause:** The console read the known stops only after the confirmation, and never compared the lock with the one shown.
+
+**Fix:** After the known stops it reads the lock. If its date or reason has changed, it says so and sends nothing.
+
+**Test:** "are not removed by a dialog that shows an earlier one" in `console/test/locks.test.ts`, and
+`tests/bugs/promises/repro/console_removes_a_lock_that_it_did_not_show.py`.
+
+**Cost:** One more read for each unlock.

@@ -1,0 +1,15 @@
+# NEW-291: A token that is given in place of its id is written to the audit trail
+
+**State:** fixed
+
+**Found by:** a tester of the clients and connectors.
+
+**Showed:** A call to revoke a token by its secret was refused. A viewer read the secret from the trail, and used it as an engineer. That breaks C9.
+
+**Cause:** The entry of a refused call had its path as it came.
+
+**Fix:** If a name in the path has 32 bytes or more, the entry has the route's pattern in its place.
+
+**Test:** `Accounts.ATokenThatIsGivenForItsIdStaysOutOfTheTrail`, and `tests/bugs/promises/repro/token_given_for_its_id_is_published_in_the_trail.py`.
+
+**Cost:** Such an entry does not name an account whose name is that long. Entries that were written before stay as they are.
