@@ -89,8 +89,8 @@ CycleSet holes_in(const CycleTrail& trail, std::int64_t longest, bool begins_lat
 RunInfo close_window(RunInfo run, const EvidenceReader& reader, TurbineId turbines) {
   ServicePeriod all;
   if (!run.judged_from || !run.judged_until) {
-    reader.read(turbines, service_period_of, [&](TurbineId /*turbine*/, const ServicePeriod& one) {
-      all.commanded = std::max(all.commanded, one.commanded);
+    reader.read(turbines, service_period_of, [&](TurbineId turbine, const ServicePeriod& one) {
+      if (!is_added(run, turbine)) all.commanded = std::max(all.commanded, one.commanded);
       if (one.ends) all.ends = std::min(*one.ends, all.ends.value_or(*one.ends));
     });
   }

@@ -1,0 +1,39 @@
+// Which turbines, and which cycles, are judged in the records of a running array.
+#include "check/scripted_unit.hpp"
+
+namespace tidal::lab {
+namespace {
+
+class AServiceRun : public ScriptedUnit {
+ protected:
+  AServiceRun() {
+    info.kind = RunKind::service;
+    info.judged_from.reset();
+  }
+
+  // Its records begin in a stop that an earlier run has left.
+  void begin_in_a_stop() {
+    latch(StopCause::watchdog);
+    entries.clear();
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) start(index);
+    cold_start({});
+    serve(100);
+  }
+};
+
+TEST_F(AServiceRun, IsJudgedFromBeforeATurbineWasAdded) {
+  serve(200);
+  const Cycle first = report().figures.first_cycle;
+  Evidence evidence;
+  for (Entry entry : entries) {
+    evidence.add(entry);
+    entry.node.unit = 1;
+    if (entry.at > now() - 1s) evidence.add(entry);
+  }
+  info.phases.resize(2);
+  info.added_turbines = 1;
+  EXPECT_EQ(check(info, evidence, summing).figures.first_cycle, first);
+}
+
+}  // namespace
+}  // namespace tidal::lab
