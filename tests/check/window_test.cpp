@@ -35,5 +35,15 @@ TEST_F(AServiceRun, IsJudgedFromBeforeATurbineWasAdded) {
   EXPECT_EQ(check(info, evidence, summing).figures.first_cycle, first);
 }
 
+TEST_F(AServiceRun, NeedsNoRecordsOfALastTurbineThatIsRetired) {
+  serve(100);
+  info.phases.resize(2);
+  EXPECT_FALSE(report().passed());
+  info.retired_turbines[1] = {};
+  EXPECT_THAT(report().missing_evidence, testing::IsEmpty());
+  info.kind = RunKind::drill;
+  EXPECT_FALSE(report().passed());
+}
+
 }  // namespace
 }  // namespace tidal::lab

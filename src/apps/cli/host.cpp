@@ -193,7 +193,11 @@ class RunningShare {
         write_keyring(std::filesystem::path{folder} / "keyring", launch_.keyring);
         write_private_file(std::filesystem::path{folder} / site_config_name, config_text_);
       }
-      write_run_info(launch_.run, describe_run("tidal host", RunKind::site, launch_.schedule));
+      RunInfo info = describe_run("tidal host", RunKind::site, launch_.schedule);
+      for (const TurbineId turbine : launch_.schedule.config.retired_turbines) {
+        info.retired_turbines[turbine] = os::true_now();
+      }
+      write_run_info(launch_.run, info);
     } catch (const InputError& error) {
       log_line(error.what());  // a full disk must stop no turbine
     }

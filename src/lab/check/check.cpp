@@ -145,12 +145,22 @@ void check_export_limit(RunReport& report) {
   findings.add_to(report);
 }
 
+// Records do not show how many turbines there are, and a retired one leaves none in a later run.
+bool has_every_turbine(const RunInfo& run, const Evidence& evidence) {
+  std::size_t counted = evidence.units.size();
+  while (!run.is_experiment() && counted < run.turbines() &&
+         run.retired_turbines.contains(static_cast<TurbineId>(counted))) {
+    ++counted;
+  }
+  return !evidence.units.empty() && counted == run.turbines();
+}
+
 RunReport open_report(const RunInfo& run, const Evidence& evidence) {
   RunReport report{.run = run, .missing_evidence = evidence.losses.damage};
   if (run.records_dropped > 0) {
     report.missing_evidence.push_back(fmt::format("{} records were dropped", run.records_dropped));
   }
-  if (run.turbines() == 0 || evidence.units.size() != run.turbines()) {
+  if (!has_every_turbine(run, evidence)) {
     report.missing_evidence.push_back(fmt::format("the run had {} turbines, and the records {}",
                                                   run.turbines(), evidence.units.size()));
   }

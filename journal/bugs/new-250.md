@@ -1,0 +1,19 @@
+# NEW-250: `tidal check` failed sound runs for lack of a retired turbine's records
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools.
+
+**Showed:** Once the last turbine was retired, every later run of `tidal up` failed: "the run had 4 turbines, and the records 3". A site's
+records failed after any retirement.
+
+**Cause:** The count of turbines included retired ones. And `tidal host` did not write which are retired.
+
+**Fix:** It writes that. Outside a drill or a simulation, retired turbines at the end of the numbers need no records, like those among the
+others.
+
+**Test:** `AServiceRun.NeedsNoRecordsOfALastTurbineThatIsRetired`,
+`tests/bugs/promises/repro/check_fails_every_run_after_the_last_turbine_is_retired.py` and
+`tests/bugs/site/repro/check_fails_a_sites_records_after_a_retirement.py`.
+
+**Cost:** None.
