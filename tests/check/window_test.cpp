@@ -45,5 +45,18 @@ TEST_F(AServiceRun, NeedsNoRecordsOfALastTurbineThatIsRetired) {
   EXPECT_FALSE(report().passed());
 }
 
+TEST_F(AServiceRun, ThatBeginsInALatchedStopLacksNoEvidenceAndCountsTheStop) {
+  begin_in_a_stop();
+  for (const RunKind kind : {RunKind::service, RunKind::site}) {
+    info.kind = kind;
+    EXPECT_THAT(report().missing_evidence, testing::IsEmpty());
+    EXPECT_EQ(report().figures.latched_stops, 1);
+  }
+  std::erase_if(entries, [](const Entry& entry) {
+    return std::holds_alternative<CommandRecord>(entry.record);
+  });
+  EXPECT_FALSE(report().missing_evidence.empty());
+}
+
 }  // namespace
 }  // namespace tidal::lab

@@ -50,11 +50,7 @@ void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
   if (run.info.is_experiment()) look_for_early_end(run, findings);
   if (boost::icl::is_empty(run.window))
     findings.add_missing_evidence("no complete cycle lies in the window");
-  // A stop that a turbine starts with cannot be lifted while it is locked.
-  const bool starts_locked =
-      !evidence.samples.empty() && evidence.samples.front().locks.value.is_locked();
-  const auto is_command = starts_locked ? is_timely_majority : is_accepted_control;
-  if (!run.begins_late && std::ranges::none_of(evidence.commands, is_command)) {
+  if (!run.begins_late && first_command(evidence) == nullptr) {
     findings.add_missing_evidence("it was never commanded");
   }
   if (evidence.samples.empty()) findings.add_missing_evidence("no samples");

@@ -20,8 +20,7 @@ struct ServicePeriod {
 
 ServicePeriod service_period_of(TurbineId /*turbine*/, const UnitEvidence& unit) {
   ServicePeriod period;
-  const auto first = std::ranges::find_if(unit.commands, is_accepted_control);
-  if (first != unit.commands.end()) period.commanded = first->at;
+  if (const auto* first = first_command(unit)) period.commanded = first->at;
   if (!unit.samples.empty()) period.ends = unit.samples.back().at - ragged_end;
   return period;
 }
@@ -86,6 +85,15 @@ CycleSet holes_in(const CycleTrail& trail, std::int64_t longest, bool begins_lat
 
 }  // namespace
 
+const Recorded<CommandRecord>* first_command(const UnitEvidence& unit) {
+  const bool starts_stopped =
+      !unit.samples.empty() && (unit.samples.front().locks.value.is_locked() ||
+                                unit.samples.front().latched_stop != Cycle{});
+  const auto first = std::ranges::find_if(
+      unit.commands, starts_stopped ? is_timely_majority : is_accepted_control);
+  return first == unit.commands.end() ? nullptr : &*first;
+}
+
 RunInfo close_window(RunInfo run, const EvidenceReader& reader, TurbineId turbines) {
   ServicePeriod all;
   if (!run.judged_from || !run.judged_until) {
@@ -149,8 +157,8 @@ CycleWindows cycle_windows(const RunInfo& run, std::vector<CycleRange> own_windo
 }
 
 CycleRange site_window(const UnitEvidence& evidence, const Timing& timing) {
-  const auto first = std::ranges::find_if(evidence.commands, is_accepted_control);
-  if (first == evidence.commands.end() || evidence.samples.empty()) return {};
+  const auto* first = first_command(evidence);
+  if (first == nullptr || evidence.samples.empty()) return {};
   const Cycle last = evidence.samples.back().cycle;
   return {number_of(first->cycle), number_of(last) - ragged_end / timing.cycle};
 }

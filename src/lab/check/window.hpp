@@ -6,6 +6,11 @@
 
 namespace tidal::lab {
 
+// With which a turbine's service begins. Null if there is none. A turbine that starts with a lock
+// or a latched stop may obey no command until a person comes, so there any timely majority's
+// counts.
+const Recorded<CommandRecord>* first_command(const UnitEvidence& unit);
+
 // Fills in whichever end was left open, and starts no earlier than the records are complete.
 RunInfo close_window(RunInfo run, const EvidenceReader& reader, TurbineId turbines);
 

@@ -1,0 +1,17 @@
+# NEW-251: `tidal check` failed a sound run that began with a latched stop from the run before
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools.
+
+**Showed:** "Evidence is missing; turbine 1: it was never commanded", though a majority's command had reached it in every cycle.
+
+**Cause:** A command that the latch refused counted as the first only at a turbine that started locked.
+
+**Fix:** It also counts at one that starts in a latched stop. The window begins there too, so that stop is counted, and a later restart hides
+nothing before it.
+
+**Test:** `AServiceRun.ThatBeginsInALatchedStopLacksNoEvidenceAndCountsTheStop`, and
+`tests/bugs/promises/repro/check_fails_a_run_that_begins_with_a_latched_stop.py`.
+
+**Cost:** None.
