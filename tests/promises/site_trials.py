@@ -288,14 +288,16 @@ async def a_spare_waits_and_leaves_a_drained_host_alone(t):
         await t.reboot(list(site.address))
 
 
-@trial("P12 G3 A4", hosts=9, spares=1, zones=3, spare_after_s=2)
+@trial("P12 G3 A4", hosts=9, spares=2, zones=3, spare_after_s=2)
 async def a_lost_zone_stops_no_turbine_and_raises_one_alarm(t):
     await asyncio.sleep(1)
     zone = t.draw.randrange(3)
-    await t.site.kill(*t.site.hosts[zone::3])
+    # The spares, hosts 9 and 10, are in zones 0 and 1. So whichever zone is lost, a spare lives.
+    await t.site.kill(*(f"h{host}" for host in range(zone, 11, 3)))
     await asyncio.sleep(6)
     await demand_running(t, range(8), f"the loss of zone {zone}")
-    t.demand(not (spare := (await t.must("/hosts"))["hosts"][9])["standing_in_for"], f"the spare is {spare}")
+    spares = (await t.must("/hosts"))["hosts"][9:]
+    t.demand(not any(spare["standing_in_for"] for spare in spares), f"the spares are {spares}")
     t.demand((kinds := [one["kind"] for one in await t.alarms()]) == ["zone_lost"], f"one lost zone raises {kinds}")
 
 
