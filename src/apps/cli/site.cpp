@@ -182,6 +182,8 @@ void write_keys(const std::filesystem::path& site, bool rotate) {
   const bool is_new = !std::filesystem::exists(site / "machines");
   SiteKeys keys = is_new ? SiteKeys::read_or_generate(file) : SiteKeys::read(file);
   if (rotate) {
+    // Machines refuse a keyring that skips a step, so one too many must be easy to take back.
+    keys.write(file.string() + ".earlier");
     keys.rotate();
     keys.write(file);  // first, so that no keyring holds a key that a crash could lose
   }
