@@ -155,7 +155,10 @@ Json values_in_force(gateway::Client& client, Json& laws) {
     const bool is_known = shown.value("formation", 0UL) != 0 && !shown.contains("hold") &&
                           !shown.contains("awaits_locks");
     if (!is_known || !parameters.at(turbine).contains("parameters")) continue;
-    values["parameters"]["parameters"] = parameters[turbine]["parameters"];
+    for (const char* part : {"parameters", "kept_parameters"}) {
+      if (parameters[turbine].contains(part))
+        values[part]["parameters"] = parameters[turbine][part];
+    }
     gateway::for_each_setpoint(
         [&](const char* name, auto... /*rest*/) { values["setpoints"][name] = shown.at(name); });
   }
@@ -241,10 +244,12 @@ class ValueRestore {
   void run() {
     restore_locks(client_, locks_, counts_);
     restore_setpoints(/*running=*/false);
+    restore_kept_parameters();
     restore_laws();
-    for (const auto& [values, turbines] : differing("parameters")) submit(values, turbines);
+    restore_parameters();
     restore_setpoints(/*running=*/true);
     confirm_the_rest();
+    leave_out_what_was_misread();
     counts_.turbines = wanted_.size() - counts_.left_out.size();
   }
 
@@ -302,6 +307,53 @@ class ValueRestore {
     for (const auto& [values, turbines] : groups) submit(values, turbines);
   }
 
+  // The first reading may have lacked a change that another gateway had just saved. This one comes
+  // after a change of its own at each turbine, and so lacks none from before.
+  void leave_out_what_was_misread() {
+    Json laws;
+    const Json values = values_in_force(client_, laws);
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      if (values.at(turbine).empty() || present_[turbine].empty()) continue;
+      const auto is_misread = [&](const auto& part) {
+        return present_[turbine].value(part.key(), Json{}) == part.value() &&
+               values[turbine].value(part.key(), Json{}) != part.value();
+      };
+      const auto parts = wanted_[turbine].items();
+      const bool has_other_law = turbine < wanted_laws_.size() && !wanted_[turbine].empty() &&
+                                 present_laws_[turbine] == wanted_laws_[turbine] &&
+                                 laws[turbine] != wanted_laws_[turbine];
+      if (has_other_law || std::any_of(parts.begin(), parts.end(), is_misread)) {
+        counts_.left_out.insert(turbine);
+      }
+    }
+  }
+
+  // A unit takes them only while it runs a law of their family, as a new one most likely does. If
+  // that fails it keeps its law, so that a repeat can try again.
+  void restore_kept_parameters() {
+    for (const auto& [values, turbines] : differing("kept_parameters")) {
+      submit(values, turbines);
+      for (const TurbineId turbine : turbines) {
+        if (!counts_.left_out.contains(turbine)) continue;
+        fmt::print(
+            stderr,
+            "Not restored: turbine {} must run its earlier law to be given that law's parameters\n",
+            turbine);
+        wanted_[turbine].erase("parameters");
+      }
+    }
+  }
+
+  // Where another family's are kept, the law runs on its defaults, and to set those would drop the
+  // others.
+  void restore_parameters() {
+    for (auto [values, turbines] : differing("parameters")) {
+      std::erase_if(turbines,
+                    [&](TurbineId id) { return wanted_[id].contains("kept_parameters"); });
+      if (!turbines.empty() && !values.at("parameters").empty()) submit(values, turbines);
+    }
+  }
+
   void restore_laws() {
     Groups groups;
     for (TurbineId turbine = 0; turbine < static_cast<TurbineId>(wanted_laws_.size()); ++turbine) {
@@ -314,7 +366,9 @@ class ValueRestore {
       const gateway::Reply reply =
           client_.reconfigure(gateway::law_switch_path, to_json(gateway::LawSwitch{turbines, law}));
       // Parameters are shown for the law that runs, so what was read of them no longer counts.
-      for (const TurbineId turbine : turbines) present_[turbine]["parameters"] = nullptr;
+      for (const TurbineId turbine : turbines) {
+        present_[turbine]["parameters"] = present_[turbine]["kept_parameters"] = nullptr;
+      }
       if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::ok) continue;
       fmt::print(stderr, "Not restored: {}\n", gateway::detail_of(reply.body));
       counts_.left_out.insert(turbines.begin(), turbines.end());

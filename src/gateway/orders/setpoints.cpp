@@ -155,8 +155,14 @@ std::string law_json(const ArrayView& array, LocalTime now) {
     if (law == nullptr) continue;
     ++running[law];
     entry["law"] = law->name;
-    entry["parameters"] =
-        parameters_json(*law, view.newest.setpoints, [](std::size_t /*position*/) { return true; });
+    const Setpoints& setpoints = view.newest.setpoints;
+    const auto all = [](std::size_t /*position*/) { return true; };
+    entry["parameters"] = parameters_json(*law, setpoints, all);
+    if (setpoints.tuning == Tuning{} || setpoints.tuned_for == law->family_id) continue;
+    const auto earlier = std::ranges::find_if(laws, [&](const InstalledLaw& each) {
+      return each.takes(setpoints.tuning, setpoints.tuned_for);
+    });
+    if (earlier != laws.end()) entry["kept_parameters"] = parameters_json(*earlier, setpoints, all);
   }
   if (running.empty()) running[&laws.front()] = 0;
   body["law"] =

@@ -8,6 +8,7 @@
 
 #include "config/config.hpp"
 #include "core/schedule/array_config.hpp"
+#include "gateway/http/server.hpp"
 #include "site/machines.hpp"
 #include "site/secrets.hpp"
 #include "system/harness/launcher.hpp"
@@ -329,6 +330,40 @@ TEST_F(Accounts, OnlyTlsIsServedOffLoopback) {
   RunningTidal bare{host_command(machine / "array.toml", "--gateway", 0)};
   EXPECT_EQ(bare.end_with(0), 2);
   EXPECT_THAT(bare.output(), HasSubstr("needs TLS"));
+}
+
+// The order comes between the restore's reading and its first change, as one does that another
+// gateway has only just saved.
+TEST_F(Accounts, ARestoreDoesNotSucceedOverAChangeThatItHadNotSeen) {
+  const std::string backup = folder_ / "backup";
+  start(folder_ / "run");
+  tidal({"set", "--turbine", "1", "--stop"});
+  tidal({"backup", backup});
+  bool has_started = false;
+  boost::asio::io_context io;
+  const gateway::HttpServer proxy{
+      io, "127.0.0.1", 0, [&](const auto& request, const auto& respond) {
+        gateway::Client client{access_.only(access_.gateways.front())};
+        if (request.method == "POST" && !std::exchange(has_started, true)) {
+          EXPECT_TRUE(client.submit({{1}, {.run = true}}).succeeded());
+        }
+        const gateway::Reply reply = client.send(request.method, request.target, request.body);
+        respond(gateway::json_response(reply.body, gateway::HttpStatus{reply.status}));
+      }};
+  const std::jthread serving{[&](const std::stop_token& stop) {
+    const std::stop_callback end{stop, [&] { io.stop(); }};
+    io.run();
+  }};
+  const Arguments restore{"restore",
+                          backup,
+                          "--setpoints",
+                          "--gateway",
+                          "http://127.0.0.1:" + std::to_string(proxy.port()),
+                          "--token-file",
+                          folder_ / "run" / "gateway.token"};
+  EXPECT_THAT(run_tidal(restore, 1), HasSubstr("Left out: turbines 1."));
+  run_tidal(restore);
+  EXPECT_EQ(get("/api/v1/turbines/1")["run"], false);
 }
 
 }  // namespace

@@ -103,6 +103,24 @@ TEST_F(ALawThatTrips, ReachesOneTurbineHoweverOftenItIsRolledOut) {
   EXPECT_TRUE(turbine_shows(0, "/stop/cause", "overspeed"));
 }
 
+TEST_F(ALawThatTrips, LeavesTheEarlierLawsParametersInABackup) {
+  const std::string backup = folder_ / "backup";
+  const auto shown = [&] { return get("/api/v1/parameters")["turbines"][0]; };
+  start(folder_ / "old");
+  tidal({"parameters", "set", "cut_out_mm_s=2200", "--all"});
+  tidal({"law", "rollout", "tripping", "--turbine", "0", "--untested"});
+  tidal({"backup", backup});
+  array_.reset();
+
+  start(folder_ / "new");
+  for (int run = 0; run < 2; ++run) {
+    tidal({"restore", backup, "--setpoints"});
+    ASSERT_TRUE(eventually([&] { return shown()["law"] == "tripping"; }));
+  }
+  tidal({"law", "rollout", "pitch_and_brake", "--turbine", "0", "--untested"});
+  EXPECT_EQ(shown()["parameters"]["cut_out_mm_s"], 2200);
+}
+
 class OwnLaw : public LocalArray {
  protected:
   OwnLaw() { program_ = "own_law/tidal"; }

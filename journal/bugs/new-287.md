@@ -1,0 +1,19 @@
+# NEW-287: A backup lacked the parameters that a turbine had kept from a law of another family
+
+**State:** fixed
+
+**Found by:** a tester of the operator's tools.
+
+**Showed:** After a total loss and a restore, the switch back gave a cut-out of 3000 in place of 2200. And the first restore of a law without
+parameters exited with 1.
+
+**Cause:** A gateway showed only the running law's parameters. The restore sent those even if there were none.
+
+**Fix:** `/api/v1/parameters` also has `kept_parameters`. A restore sets them before it switches the law, and then leaves that law's defaults
+alone.
+
+**Test:** `ALawThatTrips.LeavesTheEarlierLawsParametersInABackup`, and
+`tests/bugs/site/repro/backup_lacks_the_parameters_of_the_law_to_go_back_to.py`.
+
+**Cost:** A turbine that lacks them and runs no law of their family is left out, until an engineer has switched it. A backup through a gateway of
+the previous release lacks them.
