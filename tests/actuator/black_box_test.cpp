@@ -76,6 +76,17 @@ TEST_F(BlackBoxTest, LeavesOutCyclesThatTheTurbineSleptThrough) {
   EXPECT_EQ(run(300), expected);
 }
 
+TEST_F(BlackBoxTest, KeepsEightStopsThatNoReplicaHasHeard) {
+  run(500);
+  for (int stops = 0; stops < 8; ++stops) {
+    stop();
+    run(150);
+    latch = {};
+    run(51);
+  }
+  EXPECT_EQ(run(8 * 201), span(1400, 1400 + 8 * 201 - 1));
+}
+
 TEST_F(BlackBoxTest, LosesNothingOfStopsThatComeOneUponAnother) {
   run(500);
   std::set<std::uint64_t> sent;

@@ -1,10 +1,14 @@
 #include "core/actuator/black_box.hpp"
 
+#include <algorithm>
+
 namespace tidal {
 namespace {
 
-// Room for two stops, since a restart may fail at once.
-constexpr std::int64_t max_kept = 2 * (2 * limits::recorded_cycles + 1);
+// Room for several stops, since restarts may fail one after another while no replica passes it on.
+constexpr std::int64_t entries_per_stop = 2 * limits::recorded_cycles + 1;
+constexpr std::int64_t max_kept = 8 * entries_per_stop;
+constexpr std::int64_t shortest_round = 2 * entries_per_stop;
 constexpr std::int64_t rounds_after_restart = 3;
 
 }  // namespace
@@ -23,7 +27,8 @@ void BlackBox::record(const BlackBoxEntry& entry) {
   if (cycle <= keep_until_) keep(entry);
   recent_[cycle.value % recent_.size()] = entry;
 
-  if (latch.needs_restart()) repeat_until_ = cycle + rounds_after_restart * max_kept;
+  const std::int64_t round = std::max<std::int64_t>(std::ssize(kept_), shortest_round);
+  if (latch.needs_restart()) repeat_until_ = cycle + rounds_after_restart * round;
   if (cycle > repeat_until_) kept_.clear();
 }
 
