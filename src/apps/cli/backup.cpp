@@ -443,6 +443,21 @@ void wait_until_on_disk(gateway::Client& client, const std::string& ledger,
   }
 }
 
+// The others get restored entries only with their next round of anti-entropy.
+void wait_for_every_disk(const gateway::Access& access,
+                         const std::map<std::string, gateway::VersionVector>& restored) {
+  for (const std::string& url : access.gateways) {
+    try {
+      gateway::Client one{access.only(url)};
+      for (const auto& [ledger, versions] : restored) wait_until_on_disk(one, ledger, versions);
+    } catch (const std::runtime_error& error) {
+      clear_progress();
+      fmt::print(stderr, "{} may not have the restored entries yet, so keep the backup: {}\n", url,
+                 error.what());
+    }
+  }
+}
+
 struct BackupFlags {
   GatewayFlags gateway;
   std::string file;
@@ -536,11 +551,11 @@ void keep_later_entries(gateway::Client& client, const gateway::BackupHistory& h
 
 // Export orders rank by the cycle in which they were given, and a total loss may take the cycles
 // back. So the backup's orders could displace any other, and are left out if there is one.
-void restore_ledgers(gateway::Client& client, const std::string& file,
+void restore_ledgers(gateway::Client& client, const BackupFlags& flags,
                      const gateway::BackupHistory& history, BackupCounts& counts) {
   keep_later_entries(client, history);
   std::map<std::string, gateway::VersionVector> restored;
-  read_backup(file, "restoring", [&](const Json& line) {
+  read_backup(flags.file, "restoring", [&](const Json& line) {
     if (!line.contains("ledger")) return;
     gateway::LogSegment segment = line.at("stretch");
     if (line["ledger"] == "accounts") history.drop_past(segment);
@@ -554,6 +569,7 @@ void restore_ledgers(gateway::Client& client, const std::string& file,
     counts.entries += segment.rows.size();
   });
   for (const auto& [ledger, versions] : restored) wait_until_on_disk(client, ledger, versions);
+  wait_for_every_disk(flags.gateway.access(), restored);
 }
 
 bool restore(const BackupFlags& flags) {
@@ -576,7 +592,7 @@ bool restore(const BackupFlags& flags) {
   check_rights(client, flags);
   try {
     if (values) values->run();
-    if (flags.ledgers) restore_ledgers(client, flags.file, history, counts);
+    if (flags.ledgers) restore_ledgers(client, flags, history, counts);
   } catch (const InputError& error) {  // which would promise that nothing has changed
     throw std::runtime_error(fmt::format("the restore is incomplete; repeat it: {}", error.what()));
   }

@@ -130,6 +130,10 @@ TEST_F(Accounts, ABackupIsRestoredIntoAnEmptySite) {
   EXPECT_EQ(get("/api/v1/turbines/1")["power_limit_w"], 500'000);
 
   tidal({"restore", backup, "--setpoints", "--ledgers"});
+  for (const int gateway : {0, 1}) {
+    EXPECT_NE(ask(gateway, access_.token, "/api/v1/accounts").body.find("\"ada\""),
+              std::string::npos);
+  }
   EXPECT_TRUE(eventually([&] {
     const Json turbine = get("/api/v1/turbines/1");
     return turbine["power_limit_w"] == 7'000 && turbine["run"] == false &&
