@@ -83,6 +83,16 @@ TEST_F(EventExtraction, HasNoTotalsWhileATurbineIsUnheard) {
   EXPECT_TRUE(has_totals_with_one(TurbineState::no_samples));
 }
 
+TEST_F(EventExtraction, RecordsOneRestartOfAStopThatNoSnapshotHeld) {
+  Report report{.cycle = clocks().cycle};
+  report.sample.cycle = report.cycle;
+  report.sample.feedback.latch = {report.cycle - 20, StopCause::watchdog};
+  extractor.observe(Rig::unit, report);
+  run(2s);
+  EXPECT_EQ(events("stop").size(), 1U);
+  EXPECT_EQ(events("restart").size(), 1U);
+}
+
 TEST_F(EventExtraction, DatesATakeoverToItsCycle) {
   run(30ms);
   const CommandRecord before = rig.last_obeyed();

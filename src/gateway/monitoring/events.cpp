@@ -182,6 +182,8 @@ void EventExtractor::observe(TurbineId turbine, const Report& report) {
 void EventExtractor::observe_latch(TurbineId turbine, const Latch& latch) {
   if (latch.needs_restart() && stops_seen_.emplace(turbine, latch.since).second) {
     batch_.stops.emplace_back(turbine, latch);
+    Cycle& reported = newest_stops_[turbine].reported;
+    reported = std::max(reported, latch.since);
   }
 }
 
@@ -199,6 +201,9 @@ HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
       compare(id, last_measured_[id], turbine);
       compare(id, last_measured_[id].configuration, turbine.configuration);
     }
+    if (is_restart_unseen(id, turbine.sample)) {
+      batch_.events.push_back({id, "restart", turbine.sample.cycle, nlohmann::json::object()});
+    }
     last_measured_[id] = turbine;
   }
   if (snapshot.clocks.local >= forget_at_) {
@@ -207,6 +212,18 @@ HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
     entries_seen_.clear();
   }
   return std::exchange(batch_, {});
+}
+
+// `compare` finds the restart of a stop that a snapshot has held. One from before the first
+// snapshot has no date.
+bool EventExtractor::is_restart_unseen(TurbineId id, const Sample& sample) {
+  auto& [reported, settled] = newest_stops_[id];
+  const TurbineView& before = last_measured_[id];
+  const bool is_unseen = before.is_measured() && !before.sample.feedback.latch.needs_restart();
+  if (is_unseen && (reported <= settled || sample.feedback.accepted_cycle <= reported))
+    return false;
+  settled = std::max(settled, sample.cycle);
+  return is_unseen && sample.feedback.latch.since != reported;
 }
 
 void EventExtractor::compare(TurbineId id, const TurbineView& before, const TurbineView& after) {

@@ -6,6 +6,7 @@
 // over.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <set>
@@ -74,7 +75,16 @@ class EventExtractor {
   void compare(TurbineId id, const TurbineView& before, const TurbineView& after);
   void compare(TurbineId id, const Configuration& before, const Configuration& after);
 
+  // A stop may come and go between two snapshots, and be known only from reports.
+  struct NewestStops {
+    Cycle reported;
+    Cycle settled;  // up to here, a snapshot has held each stop or its restart is recorded
+  };
+
+  bool is_restart_unseen(TurbineId id, const Sample& sample);
+
   HistoryBatch batch_;
+  std::map<TurbineId, NewestStops> newest_stops_;
   std::vector<TurbineView> last_measured_;
 
   // Turbines repeat these for as long as they are stopped.
