@@ -2,9 +2,14 @@
 
 import asyncio
 import contextlib
+import os
 import resource
+import subprocess
+import sys
+import tempfile
 
 from backup_trials import back_up
+from faults import STALL_DETECTOR
 from lab import PLANT, TIDAL, CannotSetUp, now, outcome, until
 from trial import PASSWORD, holders, told, trial
 
@@ -313,16 +318,34 @@ async def the_doctor_is_harmless_in_service(t):
         await demand_running(t, range(4, 8), "the doctor")
 
 
+@contextlib.contextmanager
+def watching_for_stalls():
+    """Gives a function that says whether a core has stalled meanwhile."""
+    with tempfile.TemporaryFile() as stalls:
+        detectors = [subprocess.Popen([sys.executable, "-c", STALL_DETECTOR, str(core)], stdout=stalls) for core in os.sched_getaffinity(0)]
+        try:
+            yield lambda: os.fstat(stalls.fileno()).st_size > 0
+        finally:
+            for detector in detectors:
+                detector.kill()
+                detector.wait()
+
+
 @trial("G4")
 async def a_drain_misses_no_cycle(t):
     """Only the units that the host leads are judged, and only if the others missed nothing: else the machine stalled."""
     is_judged = False
     for host in t.draw.sample(range(4), 4) * 2:
         before = await t.missed_cycles()
-        for verb in "drain", "undrain":
-            await t.command(verb, host)
+        with watching_for_stalls() as has_stalled:
+            await asyncio.sleep(0.3)
+            await t.command("drain", host)
+            t.demand(not (shown := (await t.must("/hosts"))["hosts"][host])["leading"], f"as a drain ends the host is {shown}")
             shown = (await t.settled(0)) and (await t.must("/hosts"))["hosts"][host]
-            t.demand(verb == "undrain" or not shown["leading"], f"after a drain the host is {shown}")
+            # A drained replica leads again if both others miss their turn.
+            t.demand(not shown["leading"] or has_stalled(), f"after a drain, and with no stall, the host is {shown}")
+        await t.command("undrain", host)
+        await t.settled(0)
         missed = {turbine for turbine, count in enumerate(await t.missed_cycles()) if count != before[turbine]}
         if missed <= {unit["turbine"] for unit in t.site.plan["units"] if unit["hosts"][0] == host}:
             is_judged = True
