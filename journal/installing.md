@@ -62,4 +62,5 @@ for up to 49 ms. That fits the earlier misses that hit several turbines at once,
 `LimitMEMLOCK` were checked only by `systemd-analyze verify`. The units refused to start, as they should; the rehearsal
 then ran them at ordinary priority and a cycle of 50 ms. Its kernel has no netem, so the doctor's advice for a slow
 network was tested only on made-up measurements, against the planner. No machine was rebooted, and the playbooks have
-never met more than six.
+never met more than six. The rehearsal has not been run since the playbooks were last changed; of those changes, only
+`deploy/check-upgrade` and `deploy/check-rotation` have tried some, with scripts in place of the machines.

@@ -11,7 +11,8 @@
 **Fix:** The procedure has the missing step. `tidal init` names each former gateway, and prints the command that stops and disables it. It stays out of the
 inventory, since it is usually dead, and would fail every playbook. A gateway that nobody ends is like a stolen one, and the manual now says so.
 
-**Test:** `Init.NamesAGatewayThatAnEditLeavesOutOfTheInventory`. The printed command was not run under systemd.
+**Test:** `Init.NamesAGatewayThatAnEditLeavesOutOfTheInventory`. The printed command was run with stand-ins for `ssh`, `sudo` and the stop, on a tree
+in which `systemctl --root` had enabled a gateway and a host. It disabled the gateway alone. It was not run under systemd.
 
 **Cost:** `tidal init --json` has a new key, `former_gateways`.
 
