@@ -199,6 +199,7 @@ class StageRollout {
     }
     if (next.schedule.config.turbines > present.schedule.config.turbines) require_one_format();
     require_idle_spares(next.schedule.config);
+    await("checking", [&] { return units_unable_to_move(next.schedule); });
     const std::vector<TurbineId> retiring = last_stage(next.schedule.config).retired_turbines;
     for (const TurbineId turbine : retiring) remove(folder_.note_of_silence(turbine));
     stop(retiring);
@@ -231,6 +232,25 @@ class StageRollout {
       const auto reason = gateway::unfinished_upgrade(gateway::fetch_fleet(client));
       if (reason) throw std::runtime_error(*reason);
     }
+  }
+
+  // A stage cannot be taken back, and a unit that decides nothing would never let it finish.
+  [[nodiscard]] Remainder units_unable_to_move(const Schedule& next) const {
+    const auto moves = [](const ReplicaPlan& replica) { return replica.previous.has_value(); };
+    std::vector<TurbineId> turbines = next.config.turbines_in_service();
+    std::erase_if(turbines, [&](TurbineId id) {
+      return std::ranges::none_of(next.units[id].replicas, moves);
+    });
+    for (const std::string& url : access_.gateways) {
+      if (turbines.empty()) break;
+      Client client{access_.only(url)};
+      const Json rows = turbine_rows(client);
+      std::erase_if(turbines, [&](TurbineId id) { return rows.at(id).at("whole_replicas") != 0; });
+    }
+    if (turbines.empty()) return {};
+    return {turbines.size(), fmt::format("a replica of turbine {} must move, but its unit is not "
+                                         "deciding; mend or retire that turbine first",
+                                         turbines.front())};
   }
 
   static std::vector<HostId> retiring_spares(const ArrayConfig& config) {

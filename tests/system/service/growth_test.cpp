@@ -178,6 +178,21 @@ TEST_F(Growth, ATurbineThatSendsNoSamplesIsRetiredButNotOneWhoseUnitIsUnheard) {
   EXPECT_TRUE(becomes("retired"));
 }
 
+TEST_F(Growth, AStageIsNotBegunWhileAUnitThatMustMoveDecidesNothing) {
+  start(folder_ / "run");
+  const std::string config = read_text_file(run_ / up_config_name);
+  const auto signal_plant = [&](int number) {
+    for (const auto& [title, pid] : array_->children()) {
+      if (title.starts_with("plant")) ::kill(pid, number);
+    }
+  };
+  signal_plant(SIGSTOP);
+  ASSERT_TRUE(eventually([&] { return get("/api/v1/summary").at("whole_replicas") == 0; }));
+  EXPECT_THAT(tidal({"grow", "--hosts", "6", "--timeout", "1s"}, 1), HasSubstr("mend or retire"));
+  EXPECT_EQ(read_text_file(run_ / up_config_name), config);
+  signal_plant(SIGCONT);
+}
+
 TEST_F(Growth, APlanThatDoesNotVerifyChangesNothing) {
   start(folder_ / "run");
   const std::string config = read_text_file(run_ / up_config_name);
