@@ -135,9 +135,10 @@ TEST_F(TheHistory, IsDatedRightlyOnceAClockThatWasWrongSinceTheRestartIsCorrecte
 }
 
 TEST_F(TheHistory, DoesNotMoveAStopOfTheDowntimeWhenTheClockIsCorrected) {
-  for (const auto error : {24h, -24h}) {
+  for (const auto& [error, before_stop] :
+       {std::pair{24h, 20s}, {-24h, 20s}, {24h, 7200s}, {-24h, 7200s}}) {
     record(3s, 100);
-    pass(20s);
+    pass(before_stop);
     const ClockReadings stopped = now;
     pass(20s);
     now.utc += error;
@@ -188,24 +189,6 @@ TEST_F(TheHistory, DatesAStopBetweenABlackoutAndItsOwnLaterStart) {
     record(3s, 200);
     EXPECT_EQ(history->stop(40, stopped.cycle, now)["utc_ms"], milliseconds_of(stopped.utc));
     EXPECT_EQ(history->time_of(before.cycle, now)["utc_ms"], milliseconds_of(before.utc));
-  }
-}
-
-TEST_F(TheHistory, DatesAStopLateInALongDowntimeOnceTheClockIsCorrected) {
-  for (const auto error : {24h, -24h}) {
-    record(3s, 100);
-    pass(2h);
-    const ClockReadings stopped = now;
-    pass(20s);
-    now.utc += error;
-    restart();
-    history->record({.clocks = now,
-                     .readings = std::vector(42, no_readings),
-                     .stops = {{40, {stopped.cycle, StopCause::overspeed}}}});
-    record(3s, 200);
-    now.utc -= error;
-    record(3s, 300);
-    EXPECT_EQ(history->stop(40, stopped.cycle, now)["utc_ms"], milliseconds_of(stopped.utc));
   }
 }
 
