@@ -24,6 +24,7 @@ class LimitedFarm {
     GroundState state;
     FarmOutput output;
     bool reports = true;
+    bool listens = true;
 
     Setpoints& setpoints() { return state.setpoint_state.in_force.setpoints; }
   };
@@ -115,11 +116,12 @@ class LimitedFarm {
 
   void obey(const gateway::ExportController::Actions& actions) {
     for (const auto& [id, message] : actions.allowances) {
-      grant(turbines[id].state, message.allowance);
+      if (turbines[id].listens) grant(turbines[id].state, message.allowance);
     }
     if (!actions.shares) return;
     gateway::Result result;
     for (const TurbineId id : actions.shares->turbines) {
+      if (!turbines[id].listens) continue;
       Orders& orders = turbines[id].state.setpoint_state.in_force;
       orders = with(orders, actions.shares->change);
       turbines[id].state.setpoint_state.export_order = actions.shares->change.export_order;
@@ -330,6 +332,21 @@ TEST(ExportControl, CountsSilentTurbinesAtTheirCaps) {
   farm.run(30s);
   EXPECT_EQ(farm.status().silent, 2);
   expect_within_band(farm);
+}
+
+// The silent turbine has the share of the second order, which is the newest for less than a round.
+TEST(ExportControl, CountsASilentTurbineAtTheShareOfAnOrderThatWasReplacedAtOnce) {
+  LimitedFarm farm{6, SeaProfile::flood};
+  farm.limit(0.3, 1'000'000'000);
+  farm.run(5s);
+  farm.turbines[0].reports = farm.turbines[0].listens = false;
+  farm.run(1s);
+  farm.order(0.9, std::nullopt);
+  farm.turbines[0].setpoints().export_share_w = {447'750};
+  farm.limit(0.3);
+  farm.run(45s);
+  EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5);
+  EXPECT_EQ(farm.status().lacking, std::vector<TurbineId>{0});
 }
 
 TEST(ExportControl, FollowsTheRampDownAndUpAndOff) {

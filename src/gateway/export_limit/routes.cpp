@@ -218,6 +218,9 @@ void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, con
 void ExportRoutes::apply_order(const LedgerEntry& entry) {
   orders_.add(entry);
   const std::optional<LedgerEntry>& newest = orders_.entry();
+  if (!newest || newest->stamp != entry.stamp) {
+    controller_.note_order(array_, order_of(entry), loop_.now());
+  }
   if (!newest || (newest_ && newest_->stamp == newest->stamp)) return;
   newest_ = newest;
   controller_.follow(array_, order_of(*newest), loop_.now());

@@ -118,6 +118,10 @@ std::optional<bool> is_unbroken(const LimitOrder& order, const ArrayView& array,
   return verdict;
 }
 
+bool is_behind(const TurbineView& turbine, const LimitOrder& order) {
+  return turbine.newest.export_order.value < ordinal_at(turbine, order.ordinal);
+}
+
 // A limit that is lifted with no ramp leaves these, until another allowance replaces them.
 bool has_hold(const TurbineView& turbine) {
   return turbine.is_measured() &&
@@ -183,11 +187,23 @@ void ExportController::note_ordinal(ExportOrder ordinal, LocalTime at) {
 
 void ExportController::follow(const ArrayView& array, LimitOrder order, LocalTime now) {
   note_ordinal(order.ordinal, now);
+  note_order(array, order, now);
   order_ = std::move(order);
   shares_ = {order_, array, now};
   has_order_ = true;
   has_ramp_ended_ = has_granted_ = awaits_shares_ = false;
   if (!allocator_) acts_from_ = now + period(array) * (renewed_within_periods + gateway_);
+}
+
+void ExportController::note_order(const ArrayView& array, const LimitOrder& order, LocalTime now) {
+  const std::int32_t share_w =
+      share_of(order, array.turbines(), array.ratings()).value_or(array.ratings().power_w);
+  unseen_.resize(array.turbines());
+  for (TurbineId id = 0; id < array.turbines(); ++id) {
+    // A unit refuses the share of an older order than its own.
+    if (order.ordinal < array.turbine(id, now).newest.export_order.value) continue;
+    unseen_[id].share_w = std::max(unseen_[id].share_w, share_w);
+  }
 }
 
 void ExportController::insist(LocalTime now) {
@@ -268,7 +284,9 @@ void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbine
   }
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     UnseenCaps& caps = unseen_[id];
-    caps.share_w = turbines[id].is_measured() ? 0 : std::max(caps.share_w, share_w);
+    const bool is_heard = turbines[id].is_measured() || turbines[id].has_setpoints;
+    if (is_heard && !is_behind(turbines[id], order_)) caps.share_w = 0;
+    if (!turbines[id].is_measured()) caps.share_w = std::max(caps.share_w, share_w);
     if (turbines[id].is_measured() || !rivals_w) continue;
     caps.allowance_w = std::max(*rivals_w, now < caps.allowance_until ? caps.allowance_w : 0);
     caps.allowance_until = now + period(array) * periods_per_lease;
@@ -364,7 +382,9 @@ ExportStatus ExportController::status(const ArrayView& array, LocalTime now) con
   for (const TurbineId id : in_service) {
     const VersionedSetpoints& saved = turbines[id].newest;
     if (!turbines[id].is_measured()) ++status.silent;
-    if (saved.setpoints.export_share_w.value != share ||
+    const bool may_have_higher = share && id < unseen_.size() && unseen_[id].share_w > *share;
+    const bool is_in_doubt = is_unheard(id) && (may_have_higher || is_behind(turbines[id], order_));
+    if (saved.setpoints.export_share_w.value != share || is_in_doubt ||
         saved.export_order.value > order_.ordinal || (status.unheard > 0 && is_unheard(id))) {
       status.lacking.push_back(id);
     }

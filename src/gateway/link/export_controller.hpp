@@ -73,6 +73,9 @@ class ExportController {
   // Takes the newest order in the ledger. Until there is one, this raises no turbine's cap.
   void follow(const ArrayView& array, LimitOrder order, LocalTime now);
 
+  // Takes any other order in the ledger. A turbine that is not heard may still have its share.
+  void note_order(const ArrayView& array, const LimitOrder& order, LocalTime now);
+
   // For the gateway that took that order from an operator, once it is safe in the ledger.
   void insist(LocalTime now);
   [[nodiscard]] const ShareWriter& shares() const { return shares_; }
@@ -100,7 +103,7 @@ class ExportController {
 
   // What a turbine may have been given that its reports have not shown.
   struct UnseenCaps {
-    std::int32_t share_w = 0;  // the highest of the orders since it was last heard
+    std::int32_t share_w = 0;  // the highest of the orders since it last showed the newest
     std::int32_t allowance_w = 0;
     LocalTime allowance_until = LocalTime::min();
   };
