@@ -289,6 +289,27 @@ TEST_F(ExportRoutesTest, DoesNotPlayARampAgainWhenItsCyclesComeRound) {
   EXPECT_EQ(status(0)["target_w"], 500'000);
 }
 
+TEST_F(ExportRoutesTest, EndsARisingRampOnlyOnceEveryWitnessIsHeardToHaveRestarted) {
+  produce(240'000);
+  limit_to_half();
+  pass(2s);
+  for_replicas(0, [](auto& it) { it.requests.clear(); });
+  order({{"limit_w", 900'000}, {"ramp_w_s", 1'000}});
+  save_share(0);
+  save_share(1);
+  pass(1s);
+  const auto restart = [](auto& it) { it.report.newest.version.generation = {900}; };
+  machines[0].array.for_unit(0, restart);
+  for (const bool reports : {false, true}) {
+    machines[0].array.for_unit(1, [=](auto& it) { it.reports = reports; });
+    pass(2s);
+    EXPECT_EQ(status(0)["state"], "ramping") << reports;
+  }
+  machines[0].array.for_unit(1, restart);
+  pass(2s);
+  EXPECT_EQ(status(0)["target_w"], 900'000);
+}
+
 TEST_F(ExportRoutesTest, ShowsNoLimitAndNoOutputOnceItHearsNoTurbine) {
   produce(240'000);
   limit_to_half();

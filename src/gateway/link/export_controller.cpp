@@ -118,6 +118,21 @@ std::optional<bool> is_unbroken(const LimitOrder& order, const ArrayView& array,
   return verdict;
 }
 
+// To end a rising ramp lets the farm give more, so that takes the word of every witness in service.
+std::optional<bool> is_ramp_unbroken(const LimitOrder& order, const ArrayView& array,
+                                     LocalTime now) {
+  const auto is_unheard = [&](const RampWitness& witness) {
+    return witness.turbine < array.turbines() && !array.numbers().is_retired(witness.turbine) &&
+           !has_known_format(array.turbine(witness.turbine, now));
+  };
+  const std::optional<bool> verdict = is_unbroken(order, array, now);
+  const bool rises = !order.limit_w || *order.limit_w > order.from_w;
+  if (verdict == false && rises && std::ranges::any_of(order.witnesses, is_unheard)) {
+    return std::nullopt;
+  }
+  return verdict;
+}
+
 bool is_behind(const TurbineView& turbine, const LimitOrder& order) {
   return turbine.newest.export_order.value < ordinal_at(turbine, order.ordinal);
 }
@@ -236,11 +251,10 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   round_due_ = now + (array.turbines() <= small_farm_turbines ? period(array) / 2 : period(array));
   const std::vector<TurbineView> turbines = turbines_at(array, now);
   note_ordinal(highest_ordinal(turbines), now);
-  const std::optional<bool> unbroken = is_unbroken(order_, array, now);
-  shares_.review(array, turbines, !unbroken.value_or(true), now);
+  shares_.review(array, turbines, !is_unbroken(order_, array, now).value_or(true), now);
   const bool is_known = has_order_ && !shares_.is_superseded();
   const std::optional<std::int64_t> target = is_known ? target_w(array, now) : std::nullopt;
-  if (is_known && target == order_.limit_w && unbroken.has_value()) {
+  if (is_known && target == order_.limit_w && is_ramp_unbroken(order_, array, now).has_value()) {
     has_ramp_ended_ = true;
   }
   note_output(array, turbines, is_known ? target : target_by_caps(turbines), now);
@@ -470,7 +484,7 @@ std::optional<std::int64_t> ExportController::target_w(const ArrayView& array,
   const std::int64_t end_w = order_.limit_w.value_or(rated_w(array));
   const std::int64_t cycles = array.clocks(now, {}).cycle - order_.from_cycle;
   // In doubt, whichever is lower holds.
-  if (!is_unbroken(order_, array, now).value_or(end_w > order_.from_w) ||
+  if (!is_ramp_unbroken(order_, array, now).value_or(end_w > order_.from_w) ||
       cycles < -limits::request_lifetime_cycles) {
     return order_.limit_w;
   }

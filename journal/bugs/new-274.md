@@ -1,0 +1,17 @@
+# NEW-274: A restarted gateway ends a rising export ramp if the first units that it hears have cold-started
+
+**State:** fixed
+
+**Found by:** a tester of the core.
+
+**Showed:** Four units of six cold-started during a ramp of half an hour. A gateway that was restarted later took the ramp as over, and the farm went
+from 0.6 MW to 2.4 MW in 8 s. That breaks X1 and X5.
+
+**Cause:** The ramp ended for good once the witnesses heard so far had all restarted ([FARM-7](farm-7.md)), though the others' reports were yet to come.
+
+**Fix:** A rising ramp ends only when every witness in service is heard to have restarted. Until then it is in doubt, and the lower holds.
+
+**Test:** `ExportRoutesTest.EndsARisingRampOnlyOnceEveryWitnessIsHeardToHaveRestarted`, and
+`tests/bugs/promises/repro/ramp_ends_at_once_at_a_gateway_that_first_hears_a_restarted_unit.py`.
+
+**Cost:** If the whole farm restarts and a witness stays unheard, a rising ramp goes on by the cycle. It is never above the limit.
