@@ -57,6 +57,14 @@ class LimitedFarm {
     return ramp;
   }
 
+  // The others are derated until the limit has settled, and have just been let go.
+  void leave_all_to_the_first(double part_of_rated) {
+    for (TurbineId id = 1; id < turbines.size(); ++id) turbines[id].setpoints().power_limit_w = 0;
+    limit(part_of_rated, 1'000'000'000);
+    run(42s);
+    for (Turbine& turbine : turbines) turbine.setpoints().power_limit_w = reference_model.power_w;
+  }
+
   void run(Duration span) {
     for (; span > 0s; span -= cycle) {
       cycle_ = cycle_ + 1;
@@ -332,6 +340,16 @@ TEST(ExportControl, CountsSilentTurbinesAtTheirCaps) {
   farm.run(30s);
   EXPECT_EQ(farm.status().silent, 2);
   expect_within_band(farm);
+}
+
+TEST(ExportControl, CountsASilentTurbineUntilItHasShedItsLapsedAllowance) {
+  for (const SeaProfile profile : {SeaProfile::flood, SeaProfile::storm}) {
+    LimitedFarm farm{6, profile};
+    farm.leave_all_to_the_first(0.15);
+    farm.turbines[0].reports = farm.turbines[0].listens = false;
+    farm.run(20s);
+    EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5);
+  }
 }
 
 // The silent turbine has the share of the second order, which is the newest for less than a round.

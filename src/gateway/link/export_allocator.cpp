@@ -162,14 +162,13 @@ void share_out(TurbinePlans plans, double budget_w, double target_w, double rate
   raise_to(plans, budget_w, rated_w, &TurbinePlan::unhurried_w);
 }
 
-// The shipped laws approach a new cap at this rate.
+}  // namespace
+
 double power_ramp_w_s(const TurbineView& turbine) {
   constexpr std::size_t index = 3;
   const Parameter& ramp = shipped_parameters[index];
   return 1e3 * ramp.or_default(turbine.newest.setpoints.tuning[index]);
 }
-
-}  // namespace
 
 // A rotor is held back by torque until its blades have turned.
 Duration longest_shedding(std::span<const TurbineView> turbines, const Ratings& ratings) {

@@ -18,6 +18,9 @@ namespace tidal::gateway {
 // The farm aims at this part of its limit. The 10 s mean may be 0.5% over the limit or 2% under it.
 inline constexpr double export_aim = 0.995;
 
+// The shipped laws approach a new cap at this rate, or faster.
+double power_ramp_w_s(const TurbineView& turbine);
+
 // How long the slowest of them may take to come down from rated power.
 Duration longest_shedding(std::span<const TurbineView> turbines, const Ratings& ratings);
 

@@ -259,6 +259,7 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   }
   note_output(array, turbines, is_known ? target : target_by_caps(turbines), now);
   note_unseen_caps(array, turbines, now);
+  note_shedding(array, turbines, now);
 
   // This gateway's order may be an old one, so it does not begin until the units bear it out.
   const bool may_act = allocator_ || shares_.is_confirmed() || shares_.is_insisting(now);
@@ -304,6 +305,17 @@ void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbine
     if (turbines[id].is_measured() || !rivals_w) continue;
     caps.allowance_w = std::max(*rivals_w, now < caps.allowance_until ? caps.allowance_w : 0);
     caps.allowance_until = now + period(array) * periods_per_lease;
+  }
+}
+
+// When a silent turbine's cap falls, its output follows by so much in each round.
+void ExportController::note_shedding(const ArrayView& array, Turbines turbines, LocalTime now) {
+  for (TurbineId id = 0; id < array.turbines(); ++id) {
+    double& output_w = unseen_[id].output_w;
+    const double shed_w = power_ramp_w_s(turbines[id]) * in_s(round_due_ - now);
+    output_w = turbines[id].is_measured()
+                   ? turbines[id].sample.sensors.power_w
+                   : std::max<double>(output_w - shed_w, highest_cap_w(array, turbines, id, now));
   }
 }
 
@@ -449,21 +461,26 @@ std::vector<TurbineView> ExportController::turbines_at(const ArrayView& array, L
   return turbines;
 }
 
-// The most that the turbines which are not measured may be producing. Any allowance that has not
-// lapsed may be in force, or else the share.
+// The most that the turbines which are not measured may be producing.
 std::int64_t ExportController::silent_w(const ArrayView& array, Turbines turbines,
                                         LocalTime now) const {
   std::int64_t sum_w = 0;
   for (const TurbineId id : array.numbers().in_service()) {
-    const TurbineView& turbine = turbines[id];
-    if (turbine.is_measured()) continue;
-    const UnseenCaps unseen = id < unseen_.size() ? unseen_[id] : UnseenCaps{};
-    sum_w +=
-        std::max({turbine.newest.setpoints.export_share_w.value.value_or(array.ratings().power_w),
-                  turbine.allowance.value_or(Allowance{}).power_w, unseen.share_w,
-                  now <= unseen.allowance_until ? unseen.allowance_w : 0});
+    if (turbines[id].is_measured()) continue;
+    sum_w += std::max(highest_cap_w(array, turbines, id, now),
+                      id < unseen_.size() ? rounded(unseen_[id].output_w) : 0);
   }
   return sum_w;
+}
+
+// Any allowance that has not lapsed may be in force, or else the share.
+std::int32_t ExportController::highest_cap_w(const ArrayView& array, Turbines turbines,
+                                             TurbineId id, LocalTime now) const {
+  const TurbineView& turbine = turbines[id];
+  const UnseenCaps unseen = id < unseen_.size() ? unseen_[id] : UnseenCaps{};
+  return std::max({turbine.newest.setpoints.export_share_w.value.value_or(array.ratings().power_w),
+                   turbine.allowance.value_or(Allowance{}).power_w, unseen.share_w,
+                   now <= unseen.allowance_until ? unseen.allowance_w : 0});
 }
 
 std::int64_t ExportController::rated_w(const ArrayView& array) {

@@ -106,6 +106,7 @@ class ExportController {
     std::int32_t share_w = 0;  // the highest of the orders since it last showed the newest
     std::int32_t allowance_w = 0;
     LocalTime allowance_until = LocalTime::min();
+    double output_w = 0;  // the most that it may give, as it takes time to shed
   };
 
   struct QueuedAllowance {
@@ -119,6 +120,7 @@ class ExportController {
   void note_output(const ArrayView& array, Turbines turbines, std::optional<std::int64_t> target_w,
                    LocalTime now);
   void note_unseen_caps(const ArrayView& array, Turbines turbines, LocalTime now);
+  void note_shedding(const ArrayView& array, Turbines turbines, LocalTime now);
   bool take_turn(const ArrayView& array, Turbines turbines, LocalTime now);
   bool hears_more_than_rival(const ArrayView& array, Turbines turbines, LocalTime now);
   void grant(const ArrayView& array, Turbines turbines, std::int64_t target_w, LocalTime now);
@@ -127,6 +129,8 @@ class ExportController {
   [[nodiscard]] static std::vector<TurbineView> turbines_at(const ArrayView& array, LocalTime now);
   [[nodiscard]] std::int64_t silent_w(const ArrayView& array, Turbines turbines,
                                       LocalTime now) const;
+  [[nodiscard]] std::int32_t highest_cap_w(const ArrayView& array, Turbines turbines, TurbineId id,
+                                           LocalTime now) const;
   [[nodiscard]] static std::int64_t rated_w(const ArrayView& array);
   [[nodiscard]] std::int64_t ramp_w_s(const ArrayView& array) const;
   [[nodiscard]] std::optional<std::int64_t> target_w(const ArrayView& array, LocalTime now) const;

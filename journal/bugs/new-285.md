@@ -1,0 +1,16 @@
+# NEW-285: The export limit is exceeded while a silent turbine sheds its lapsed allowance
+
+**State:** fixed
+
+**Found by:** a tester of the core.
+
+**Showed:** One turbine gave the whole limit, and was cut from the gateways as five others were let go. The 10 s mean was 4.5% over. That breaks X1.
+
+**Cause:** A silent turbine was counted at its share from the moment that its allowance lapsed, when it only begins to shed.
+
+**Fix:** What it is counted at falls no faster than its own power ramp, from its last output or its highest cap.
+
+**Test:** `ExportControl.CountsASilentTurbineUntilItHasShedItsLapsedAllowance`, and
+`tests/bugs/promises/repro/limit_exceeded_while_a_silent_turbine_sheds_its_lapsed_allowance.py`.
+
+**Cost:** The others get a silent turbine's room up to 3.3 s later with the default ramp.
