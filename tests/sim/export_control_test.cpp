@@ -352,6 +352,15 @@ TEST(ExportControl, CountsASilentTurbineUntilItHasShedItsLapsedAllowance) {
   }
 }
 
+TEST(ExportControl, KeepsRoomForTheSharesOfTurbinesThatItHearsButCannotReach) {
+  LimitedFarm farm{6, SeaProfile::flood};
+  farm.leave_all_to_the_first(0.15);
+  for (TurbineId id = 1; id < 6; ++id) farm.turbines[id].listens = false;
+  farm.run(30s);
+  EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5);
+  EXPECT_GT(farm.status().output_w, 441'000);
+}
+
 // The silent turbine has the share of the second order, which is the newest for less than a round.
 TEST(ExportControl, CountsASilentTurbineAtTheShareOfAnOrderThatWasReplacedAtOnce) {
   LimitedFarm farm{6, SeaProfile::flood};

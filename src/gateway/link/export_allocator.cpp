@@ -90,6 +90,17 @@ TurbinePlan plan_for(const TurbineView& turbine, double trend_w, double last_w, 
   return plan;
 }
 
+// A turbine that allowances do not reach may rise to its share, whatever the others are giving.
+double unchecked_rise_w(const TurbineView& turbine) {
+  using enum TurbineState;
+  const Setpoints& setpoints = turbine.newest.setpoints;
+  const std::optional<std::int32_t> share_w = setpoints.export_share_w.value;
+  const bool may_rise =
+      turbine.state == generating || turbine.state == starting || turbine.state == parked;
+  if (turbine.allowance || !share_w || !may_rise) return 0;
+  return std::max(std::min(*share_w, setpoints.power_limit_w) - power_of(turbine), 0.0);
+}
+
 double sum_over(TurbinePlans plans, auto figure) {
   double sum_w = 0;
   for (const TurbinePlan& plan : plans) sum_w += std::invoke(figure, plan);
@@ -186,6 +197,7 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
   last_rounds_.resize(turbines.size());
   std::vector<TurbinePlan> plans(turbines.size());
   double output_w = 0;
+  double reserved_w = silent_w;
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
     const std::optional<LastRound> last = std::exchange(last_rounds_[id], std::nullopt);
@@ -203,9 +215,10 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
         plan_for(turbine, trend_w, before.allowance_w, rounds_over == most_rounds_over, rated_w);
     last_rounds_[id] = {power_w, cap_w, rounds_over};
     output_w += power_w;
+    reserved_w += unchecked_rise_w(turbine);
   }
 
-  const double aim_w = target_w * export_aim - silent_w;
+  const double aim_w = target_w * export_aim - reserved_w;
   trim_w_ = std::clamp(trim_w_ + trim_gain * (aim_w - output_w), least_trim * target_w,
                        most_trim * target_w);
   share_out(plans, aim_w + trim_w_, target_w, rated_w);
