@@ -1,0 +1,16 @@
+# NEW-277: Beside a turbine of format 10 that has lost its disk, a unit may stay blocked, and cannot be forced
+
+**State:** open, not reached
+
+**Found by:** a tester of the operator's tools.
+
+**Showed:** The plant ran the previous release, and lost its disk in a power cut. One unit's hosts booted three seconds late. With all three replicas up, it was blocked as
+`replica_missing`, and `tidal force-cold-start` failed. The turbine stays stopped, and nothing saved is lost.
+
+**Cause:** The unit must leap past the cycles on its disks ([CORE-1](core-1.md)), and such a turbine drops that frame. The replicas step back to its time, and try again.
+
+**Fix:** None was tried. With the plant on this release, the unit leaps and starts.
+
+**Test:** `tests/bugs/site/repro/unit_cannot_leap_beside_a_turbine_of_format_10.py`, as an expected failure. It needs the previous release as `OLD_TIDAL`.
+
+**Cost:** none
