@@ -1,4 +1,4 @@
-# KNOWN-5, NEW-212: A bare keyed stop applies twice if a gateway cannot check the key and the unit does not remember it
+# KNOWN-5, NEW-212, NEW-297: A bare keyed stop applies twice if a gateway cannot check the key and the unit does not remember it
 
 **State:** open, tried
 
@@ -32,6 +32,10 @@ disks (NEW-212, `tests/bugs/promises/repro/keyed_stop_applies_twice_with_no_warn
 and for an hour from then a stop at a unit that has cold-started says that it may be the second (`AStopAfterAColdStart.*`). So does one after a
 power cut in the first hour of a site, or of this release. Gateways that have all gone back to older disks cannot know it, and still give no warning. Counting a bare stop
 as a use of its key would show that, but would then bar every keyed start for an hour.
+
+Nor is there a warning after such a loss at a unit that has never cold-started, and has forgotten the stop for 16 later ones or with three new disks (NEW-297,
+`tests/bugs/promises/repro/keyed_stop_applies_twice_with_no_warning_at_a_unit_that_never_cold_started.py`). The fix takes such a unit for one at a new site.
+To warn there too, the ledger would have to note whether the site was new when it began. That was not built.
 
 A second stop has no full fix. With the only gateway that knows the key away, and the unit's memory
 of it gone, a repeat and a new stop look alike to all that are left. So either some repeats apply, or

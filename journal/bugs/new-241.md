@@ -14,5 +14,5 @@ then it keeps the stop without offering it. If it is in step with its unit, and 
 
 **Test:** `AUnit.TakesNoReleaseFromTheTurbineThatItNeverOrdered`, and `tests/bugs/promises/repro/latched_stop_is_cancelled_by_a_release_from_an_abandoned_history.py`.
 
-**Cost:** The turbine obeys the two or three commands that the replica needs to get in step, and the stop has a new first cycle. If the unit
+**Cost:** The turbine obeys the two or three commands that the replica needs to get in step, and more if it is cut off ([NEW-298](new-298.md)). The stop has a new first cycle. If the unit
 itself has lost the later release, an old stop on a replica's disk comes back, and needs a restart.
