@@ -8,10 +8,13 @@
 from 0.6 MW to 2.4 MW in 8 s. That breaks X1 and X5.
 
 **Cause:** The ramp ended for good once the witnesses heard so far had all restarted ([FARM-7](farm-7.md)), though the others' reports were yet to come.
+The cycle of the first few units did the same, where the units were an hour apart ([NEW-272](new-272.md)).
 
 **Fix:** A rising ramp ends only when every witness in service is heard to have restarted. Until then it is in doubt, and the lower holds.
+And a ramp is over for good only once it has seemed so for 2 s.
 
-**Test:** `ExportRoutesTest.EndsARisingRampOnlyOnceEveryWitnessIsHeardToHaveRestarted`, and
+**Test:** `ExportRoutesTest.EndsARisingRampOnlyOnceEveryWitnessIsHeardToHaveRestarted`, `DoesNotEndARampForGoodOnAPassingViewOfTheCycle`,
+`tests/bugs/promises/repro/ramp_ends_at_once_after_a_partial_power_cut.py`, and
 `tests/bugs/promises/repro/ramp_ends_at_once_at_a_gateway_that_first_hears_a_restarted_unit.py`.
 
 **Cost:** If the whole farm restarts and a witness stays unheard, a rising ramp goes on by the cycle. It is never above the limit.

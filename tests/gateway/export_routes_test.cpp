@@ -58,6 +58,17 @@ class ExportRoutesTest : public Site {
     for (const TurbineId id : every_turbine(2)) machines[gateway].array.for_unit(id, change);
   }
 
+  void begin_slow_rise() {
+    produce(240'000);
+    limit_to_half();
+    pass(2s);
+    for_replicas(0, [](auto& it) { it.requests.clear(); });
+    order({{"limit_w", 900'000}, {"ramp_w_s", 1'000}});
+    save_share(0);
+    save_share(1);
+    pass(1s);
+  }
+
   // Through gateway 1, which waited for so long before it read the order.
   std::shared_ptr<Answered> order_at_other(const Json& body, Duration waited = 0s) {
     return ask(1, {.method = "POST",
@@ -290,14 +301,7 @@ TEST_F(ExportRoutesTest, DoesNotPlayARampAgainWhenItsCyclesComeRound) {
 }
 
 TEST_F(ExportRoutesTest, EndsARisingRampOnlyOnceEveryWitnessIsHeardToHaveRestarted) {
-  produce(240'000);
-  limit_to_half();
-  pass(2s);
-  for_replicas(0, [](auto& it) { it.requests.clear(); });
-  order({{"limit_w", 900'000}, {"ramp_w_s", 1'000}});
-  save_share(0);
-  save_share(1);
-  pass(1s);
+  begin_slow_rise();
   const auto restart = [](auto& it) { it.report.newest.version.generation = {900}; };
   machines[0].array.for_unit(0, restart);
   for (const bool reports : {false, true}) {
@@ -308,6 +312,16 @@ TEST_F(ExportRoutesTest, EndsARisingRampOnlyOnceEveryWitnessIsHeardToHaveRestart
   machines[0].array.for_unit(1, restart);
   pass(2s);
   EXPECT_EQ(status(0)["target_w"], 900'000);
+}
+
+// Units can be an hour apart, and then the cycle depends on which of them a gateway hears first.
+TEST_F(ExportRoutesTest, DoesNotEndARampForGoodOnAPassingViewOfTheCycle) {
+  begin_slow_rise();
+  for (const int offset_cycles : {360'000, 0}) {
+    for_replicas(0, [=](auto& it) { it.offset_cycles = offset_cycles; });
+    pass(500ms);
+  }
+  EXPECT_EQ(status(0)["state"], "ramping");
 }
 
 TEST_F(ExportRoutesTest, ShowsNoLimitAndNoOutputOnceItHearsNoTurbine) {

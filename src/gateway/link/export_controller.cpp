@@ -32,6 +32,10 @@ constexpr std::int64_t full_ramp_s = 30;
 // So many units' generations go with an order.
 constexpr std::size_t most_witnesses = 8;
 
+// A gateway's first reports may be from units whose cycles are far from the others'. So a ramp is
+// over for good only once it has seemed so for this long.
+constexpr Duration ramp_end_delay = 2s;
+
 // If taking over did not reach the turbines either, the gateways must not keep swapping.
 constexpr Duration overtaking_period = 30s;
 
@@ -207,6 +211,7 @@ void ExportController::follow(const ArrayView& array, LimitOrder order, LocalTim
   shares_ = {order_, array, now};
   has_order_ = true;
   has_ramp_ended_ = has_granted_ = awaits_shares_ = false;
+  at_limit_since_.reset();
   if (!allocator_) acts_from_ = now + period(array) * (renewed_within_periods + gateway_);
 }
 
@@ -255,7 +260,10 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   const bool is_known = has_order_ && !shares_.is_superseded();
   const std::optional<std::int64_t> target = is_known ? target_w(array, now) : std::nullopt;
   if (is_known && target == order_.limit_w && is_ramp_unbroken(order_, array, now).has_value()) {
-    has_ramp_ended_ = true;
+    if (!at_limit_since_) at_limit_since_ = now;
+    if (now - *at_limit_since_ >= ramp_end_delay) has_ramp_ended_ = true;
+  } else {
+    at_limit_since_.reset();
   }
   note_output(array, turbines, is_known ? target : target_by_caps(turbines), now);
   note_unseen_caps(array, turbines, now);

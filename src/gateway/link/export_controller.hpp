@@ -145,6 +145,7 @@ class ExportController {
   bool has_order_ = false;
   LimitOrder order_;
   bool has_ramp_ended_ = false;
+  std::optional<LocalTime> at_limit_since_;  // as the ramp was seen in every round since
   ShareWriter shares_;
   bool awaits_shares_ = false;  // the present order's, and not an earlier one's
   bool is_writing_ = false;
