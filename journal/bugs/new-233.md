@@ -1,6 +1,6 @@
 # NEW-233: A law rollout forgets a trip from before the raise of the format, at a gateway that has started since
 
-**State:** open, tried
+**State:** open, not reached
 
 **Found by:** review
 

@@ -1,6 +1,6 @@
 # NEW-237: In an upgrade, a keyed stop with a limit applies twice at the older gateway if the site token uses the same key after it
 
-**State:** open, tried
+**State:** open, not reached
 
 **Found by:** review
 

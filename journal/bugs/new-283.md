@@ -1,6 +1,6 @@
 # NEW-283: Reports that the network has held up are shown as current
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** the promise check.
 
@@ -9,8 +9,10 @@ generating, with values 52 ms old, 5 s after a saved stop. That breaks S1 and S3
 
 **Cause:** A report is dated by its arrival. A prompt replica overrules a slow one, which does not help when all three are late.
 
-**Fix:** None. Each frame echoes one of the gateway's own, which could bound its age. A mistake there would make every turbine stale.
+**Fix:** Each frame echoes one of the gateway's own, which gives a round trip. A report whose round trip is 40 cycles or more is not shown. From half
+of that on, the gateway sends a new frame to echo, so neither drift nor one slow frame of its own makes a unit stale. A shorter delay is [NEW-296](new-296.md).
 
-**Test:** `tests/bugs/promises/repro/late_reports_are_shown_as_current.py`, as an expected failure.
+**Test:** `TheView.TakesNoReportThatTheNetworkHasHeldUp…`, `TheView.TakesReportsAgainAfterASlowFrameOfItsOwn`, and
+`tests/bugs/promises/repro/late_reports_are_shown_as_current.py`.
 
-**Cost:** None.
+**Cost:** A gateway whose round trip to a unit takes 40 cycles shows it as unheard, also if only the way there is slow. Hardly any order would arrive in time on such a link.

@@ -77,6 +77,33 @@ TEST_F(TheView, ShowsNoMeasurementsOnceReportsStop) {
   EXPECT_EQ(gateway.view().summary(now).power_w, 0);
 }
 
+TEST_F(TheView, TakesNoReportThatTheNetworkHasHeldUpAndRecoversOnceTheyArePrompt) {
+  for (const int sent_meanwhile : {0, 20}) {
+    Replica& sender = replica(0, 0);
+    const Bytes sealed = sender.endpoint.seal(NodeId::gateway(0), sender.report, now).bytes;
+    const std::vector held_up(sealed.begin(), sealed.end());
+    for_unit(0, [](Replica& each) { each.reports = false; });
+    for (int count = 0; count < sent_meanwhile; ++count) gateway.confirm_locks(0, {}, now);
+    run(5s);
+    gateway.receive(held_up, now);
+    EXPECT_EQ(view(0).condition, Condition::stale) << sent_meanwhile;
+    for_unit(0, [](Replica& each) { each.reports = true; });
+    run(warm_up);
+    EXPECT_EQ(view(0).condition, Condition::commanded);
+  }
+}
+
+TEST_F(TheView, TakesReportsAgainAfterASlowFrameOfItsOwn) {
+  gateway.confirm_locks(0, {}, now);
+  while (const auto datagram = gateway.transmit(now - 1s)) {
+    replica(0, datagram->to.index).endpoint.open(datagram->bytes, now);
+  }
+  for (int look = 0; look < 20; ++look) {
+    run(50ms);
+    EXPECT_EQ(view(0).condition, Condition::commanded);
+  }
+}
+
 TEST_F(TheView, ShowsNoMeasurementsWhenFreshReportsCarryOldSamples) {
   for_unit(0, [](Replica& one) { one.decides = one.receives_samples = false; });
   run(400ms);

@@ -194,6 +194,8 @@ bool Endpoint::shares_a_zone(Instance peer, Instance other) const {
     const LocalTime sent = link->sent_at[header.echoed_sequence % link->sent_at.size()];
     delivery_.round_trip = arrived - sent - header.held;
   }
+  const LocalTime oldest_known = link->sent_at[(link->sent + 1) % link->sent_at.size()];
+  delivery_.least_round_trip = delivery_.round_trip.value_or(arrived - oldest_known - header.held);
   return &delivery_;
 }
 

@@ -87,6 +87,7 @@ struct Delivery {
   Incarnation incarnation{};
   Stamp stamp;
   std::optional<Duration> round_trip;  // excludes `held`; negative if either clock has jumped
+  Duration least_round_trip{};  // the same, or a lower bound if the echoed frame is forgotten
   Duration held{};
   bool overtaken = false;  // a later frame of the sender's has been delivered already
   Formats formats;         // that the sender speaks

@@ -135,6 +135,18 @@ void Gateway::relink(const GatewayNodeConfig& node_config) {
   view_.follow({node_config.turbines, node_config.retired_turbines, node_config.first_stage});
 }
 
+// False if the network may have held the frame up for so long that it is stale. Its round trip may
+// also be off because the echoed frame was slow, or is so old that the two clocks have drifted. So
+// the sender is given a new one to echo.
+bool Gateway::check_delay(const Delivery& delivery) {
+  const Duration trip = delivery.least_round_trip;
+  const bool is_prompt = trip < view_.stale_after();
+  if (!is_prompt || (delivery.round_trip && abs(trip) > view_.stale_after() / 2)) {
+    outbox_.push_back({delivery.from, TimeOnly{}});
+  }
+  return is_prompt;
+}
+
 void Gateway::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* delivery = endpoint_.open(bytes, arrived);
   if (delivery == nullptr || !delivery->from.is_replica()) return;
@@ -144,8 +156,10 @@ void Gateway::receive(Bytes bytes, LocalTime arrived) {
   if (const auto* saved = std::get_if<SavedStop>(&delivery->message)) {
     observe_stop(*saved);
   } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
-    view_.observe(delivery->from, *report, arrived);
+    const bool is_prompt = check_delay(*delivery);
+    if (is_prompt) view_.observe(delivery->from, *report, arrived);
     observe_stop(report->saved_stop);
+    if (!is_prompt) return;
     const bool is_blocked = report->blocked_by == ColdStartBlock::locks_unconfirmed;
     if (confirms_at_once_ && (report->awaits_locks.value || is_blocked)) {
       confirm_locks(delivery->from.unit, report->newest.generation_id.value, arrived);

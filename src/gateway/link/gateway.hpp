@@ -156,13 +156,14 @@ class Gateway {
 
   struct Outgoing {
     NodeId to;
-    std::variant<Request, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
+    std::variant<Request, TimeOnly, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
                  LocksConfirmed>
         message;
   };
 
   void send_to_unit(TurbineId turbine, const auto& message);
   [[nodiscard]] Format format_of_array(LocalTime now) const;
+  bool check_delay(const Delivery& delivery);
   void control_export(LocalTime now);
   void count(NodeId replica, const Answer& answer, LocalTime now);
   void conclude(Subrequests::iterator entry, const TurbineResult& result, LocalTime now);
