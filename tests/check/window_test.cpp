@@ -45,6 +45,22 @@ TEST_F(AServiceRun, NeedsNoRecordsOfALastTurbineThatIsRetired) {
   EXPECT_FALSE(report().passed());
 }
 
+TEST_F(AServiceRun, NeedsTheRecordsOfALastTurbineThatWasRetiredDuringIt) {
+  serve(100);
+  info.phases.resize(2);
+  info.retired_turbines[1] = now() - 500ms;
+  EXPECT_FALSE(report().passed());
+}
+
+TEST_F(AServiceRun, MayBeginInALatchedStopThatAnExperimentMayNot) {
+  begin_in_a_stop();
+  for (const RunKind kind : {RunKind::drill, RunKind::simulation}) {
+    info.kind = kind;
+    EXPECT_THAT(report().missing_evidence,
+                testing::Contains(testing::HasSubstr("never commanded")));
+  }
+}
+
 TEST_F(AServiceRun, ThatBeginsInALatchedStopLacksNoEvidenceAndCountsTheStop) {
   begin_in_a_stop();
   for (const RunKind kind : {RunKind::service, RunKind::site}) {

@@ -45,12 +45,21 @@ void look_for_early_end(const UnitRun& run, Findings& findings) {
   }
 }
 
+// No earlier run has left a stop to an experiment, so there only a lock excuses obeying nothing.
+bool was_commanded(const UnitRun& run) {
+  const UnitEvidence& evidence = run.evidence;
+  const bool starts_locked =
+      !evidence.samples.empty() && evidence.samples.front().locks.value.is_locked();
+  if (starts_locked || !run.info.is_experiment()) return first_command(evidence) != nullptr;
+  return std::ranges::any_of(evidence.commands, is_accepted_control);
+}
+
 void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
   const UnitEvidence& evidence = run.evidence;
   if (run.info.is_experiment()) look_for_early_end(run, findings);
   if (boost::icl::is_empty(run.window))
     findings.add_missing_evidence("no complete cycle lies in the window");
-  if (!run.begins_late && first_command(evidence) == nullptr) {
+  if (!run.begins_late && !was_commanded(run)) {
     findings.add_missing_evidence("it was never commanded");
   }
   if (evidence.samples.empty()) findings.add_missing_evidence("no samples");
@@ -142,12 +151,15 @@ void check_export_limit(RunReport& report) {
 }
 
 // Records do not show how many turbines there are, and a retired one leaves none in a later run.
+// A site's machines do not record when it was retired.
 bool has_every_turbine(const RunInfo& run, const Evidence& evidence) {
+  const auto may_have_left_none = [&](std::size_t turbine) {
+    const auto retired = run.retired_turbines.find(static_cast<TurbineId>(turbine));
+    return !run.is_experiment() && retired != run.retired_turbines.end() &&
+           (run.kind == RunKind::site || retired->second <= run.judged_from);
+  };
   std::size_t counted = evidence.units.size();
-  while (!run.is_experiment() && counted < run.turbines() &&
-         run.retired_turbines.contains(static_cast<TurbineId>(counted))) {
-    ++counted;
-  }
+  while (counted < run.turbines() && may_have_left_none(counted)) ++counted;
   return !evidence.units.empty() && counted == run.turbines();
 }
 
