@@ -334,7 +334,7 @@ def watching_for_stalls():
 @trial("G4")
 async def a_drain_misses_no_cycle(t):
     """Only the units that the host leads are judged, and only if the others missed nothing: else the machine stalled."""
-    is_judged = False
+    is_judged, unproven = False, set(range(4))
     for host in t.draw.sample(range(4), 4) * 2:
         before = await t.missed_cycles()
         with watching_for_stalls() as has_stalled:
@@ -344,6 +344,8 @@ async def a_drain_misses_no_cycle(t):
             shown = (await t.settled(0)) and (await t.must("/hosts"))["hosts"][host]
             # A drained replica leads again if both others miss their turn.
             t.demand(not shown["leading"] or has_stalled(), f"after a drain, and with no stall, the host is {shown}")
+        if not shown["leading"]:
+            unproven.discard(host)
         await t.command("undrain", host)
         await t.settled(0)
         missed = {turbine for turbine, count in enumerate(await t.missed_cycles()) if count != before[turbine]}
@@ -352,6 +354,8 @@ async def a_drain_misses_no_cycle(t):
             t.demand(not missed, f"a drain of host {host} cost the turbines {missed} cycles")
     if not is_judged:
         raise CannotSetUp("the machine stalled during every drain")
+    if unproven:
+        raise CannotSetUp(f"the hosts {unproven} led again after each of their drains, but the machine stalled each time")
 
 
 @trial("G13")
