@@ -325,5 +325,26 @@ Someone who wrote none of these changes read them and the seed's trace, and ran 
 | The narrowing of NEW-223's rule, fc66e1ef | The first stop must have latched before the second | Sound. It only narrows |
 | `KeysInAnUpgrade.LookUsed…` | A loop moved into the fixture | As strict |
 
-One later edit had no second reader. `cli.ChoiceOfGateway` hung in the sanitized build, where the allocator reads the clock and libfaketime
+One later edit was read only afterwards, below. `cli.ChoiceOfGateway` hung in the sanitized build, where the allocator reads the clock and libfaketime
 allocates. `tidal --version` hung so in 40 starts of 40, and in none once the allocator was told not to. The test's demands are unchanged.
+
+## After dc4cf219, and three edits before it
+
+Someone who wrote none of these changes read them. What is in bold was mended and run, and nobody else has read that.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Checker, [NEW-249](bugs/new-249.md) | The window does not wait for added turbines | Stricter. It only begins earlier |
+| Checker, [NEW-250](bugs/new-250.md) | Retired turbines at the end of the numbers need no records | The old rule failed sound runs. **Was too wide:** a run of `tidal up` passed with no record of a turbine that had served in it. That fails again, and a test shows it. In a site's records it still passes, since they do not say when a turbine was retired |
+| Checker, [NEW-251](bugs/new-251.md) | A turbine that starts in a latched stop counts as commanded | Right for an array in service. **Was too wide:** a drill or a simulation passed whose turbine was latched from start to end. Those have the old rule again, and a test |
+| The trial of a lost zone, [NEW-240](bugs/new-240.md) | Kills the zone's spare too, and has a second | Sound. The old one left zone 0 a live host. For each of the three zones it holds, and catches a spare that is made to stand in |
+| The trial of a drain, [NEW-257](bugs/new-257.md) | Asks at once, and a stall excuses the later reading | It catches a drained replica that is made to take the lead back. **Was too wide:** with a stall in every drain, that bug held. The trial is now not set up unless each host stays out of the lead once. A single return during a stall is still excused |
+| `TheTrail.ListsWhatAGatewayDid…`, [NEW-216](bugs/new-216.md) | The file is hidden while the gateway starts | As strict. The old case has a test of its own, and both planted bugs are caught |
+| The gateways' fixture | A starting gateway waits 30 s for its trail, not 0.2 s | No demand changed. No test of that fixture reaches the limit of 0.2 s |
+| `Alarms.AShelvingThatRanOut…`, [NEW-261](bugs/new-261.md) | Demands each end, where it counted events | Stricter. The old one demanded the bug. It still fails if a shelving that ran out resumes |
+| Script of [NEW-288](bugs/new-288.md) | Takes the step back, as the manual now says | Sound, by reading. Either failure now shows the bug, where it took both. It shows that the slip can be mended, not that it is harmless |
+| `UnreadLocks.AreNotConfirmedByAnEngineerUntil…`, 0131efd7 | Demands a 503, not `unknown` | Sound, and nothing may be confirmed, as before. The 503 now hides the guard of [NEW-229](bugs/new-229.md) from this test, but `…WhileTheDiskIsSlowToOpen` fails without it. **That is now a planted bug** |
+| `cli.ChoiceOfGateway`, 6a37d911 | The sanitizer's allocator does not give memory back on a timer | As strict, by reading. The option turns no check off. The sanitized build was not run |
+| `console_webhook_client.mjs`, dc4cf219 | Moved | The same bytes. The script of NEW-164 finds it, and passes |
+| Other tests and fixtures, `spec/unit.pml`, `deploy/check-*` | Gain cases, demands and arguments, or share a set-up | The same demands or more, by reading. The model's new rules are all behind `LATE_EXCHANGE` |
+| `tests/maintenance/formats.txt` | Format 11's frames are pinned anew | Format 10's pins are unchanged |

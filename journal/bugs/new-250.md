@@ -10,7 +10,7 @@ records failed after any retirement.
 **Cause:** The count of turbines included retired ones. And `tidal host` did not write which are retired.
 
 **Fix:** It writes that. Outside a drill or a simulation, retired turbines at the end of the numbers need no records, like those among the
-others.
+others. Under `tidal up`, that holds only for one that was retired before the run.
 
 **Test:** `AServiceRun.NeedsNoRecordsOfALastTurbineThatIsRetired`,
 `tests/bugs/promises/repro/check_fails_every_run_after_the_last_turbine_is_retired.py` and

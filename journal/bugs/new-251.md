@@ -9,7 +9,7 @@
 **Cause:** A command that the latch refused counted as the first only at a turbine that started locked.
 
 **Fix:** It also counts at one that starts in a latched stop. The window begins there too, so that stop is counted, and a later restart hides
-nothing before it.
+nothing before it. In a drill or a simulation, such a turbine must still obey a command.
 
 **Test:** `AServiceRun.ThatBeginsInALatchedStopLacksNoEvidenceAndCountsTheStop`, and
 `tests/bugs/promises/repro/check_fails_a_run_that_begins_with_a_latched_stop.py`.

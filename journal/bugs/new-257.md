@@ -9,6 +9,7 @@
 **Cause:** The trial was wrong, not the system. A drained replica leads if no other can, and exit 0 is true only of its moment.
 
 **Fix:** The trial asks at once, with no excuse. It asks again later as before, and excuses that only if a stall detector has seen a stall.
+If that excuses every drain of a host, the trial is not set up.
 
 **Test:** `a_drain_misses_no_cycle` in `tests/promises/site_trials.py`.
 
