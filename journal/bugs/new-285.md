@@ -8,7 +8,7 @@
 
 **Cause:** A silent turbine was counted at its share from the moment that its allowance lapsed, when it only begins to shed.
 
-**Fix:** What it is counted at falls no faster than its own power ramp, from its last output or its highest cap.
+**Fix:** What it is counted at falls no faster than it sheds, from its last output or its highest cap.
 
 **Test:** `ExportControl.CountsASilentTurbineUntilItHasShedItsLapsedAllowance`, and
 `tests/bugs/promises/repro/limit_exceeded_while_a_silent_turbine_sheds_its_lapsed_allowance.py`.

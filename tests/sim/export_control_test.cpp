@@ -352,6 +352,20 @@ TEST(ExportControl, CountsASilentTurbineUntilItHasShedItsLapsedAllowance) {
   }
 }
 
+TEST(ExportControl, GivesAwayASilentTurbinesRoomAsFastAsItShedsWhateverItsOwnRamp) {
+  const auto under_percent = [](std::uint16_t ramp_kw_s) {
+    LimitedFarm farm{6, SeaProfile::flood};
+    farm.leave_all_to_the_first(0.15);
+    farm.turbines[0].setpoints().tuning[ramp_parameter] = ramp_kw_s;
+    farm.run(200ms);
+    farm.turbines[0].reports = farm.turbines[0].listens = false;
+    farm.run(20s);
+    EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5);
+    return farm.errors().under_percent.value();
+  };
+  EXPECT_NEAR(under_percent(10), under_percent(150), 0.1);
+}
+
 TEST(ExportControl, KeepsRoomForTheSharesOfTurbinesThatItHearsButCannotReach) {
   LimitedFarm farm{6, SeaProfile::flood};
   farm.leave_all_to_the_first(0.15);

@@ -137,6 +137,12 @@ std::optional<bool> is_ramp_unbroken(const LimitOrder& order, const ArrayView& a
   return verdict;
 }
 
+// From format 11 the law is told its cap, and sheds down to that at the default ramp.
+double shedding_w_s(TurbineView turbine) {
+  if (turbine.configuration.format >= 11) turbine.newest.setpoints.tuning = {};
+  return power_ramp_w_s(turbine);
+}
+
 bool is_behind(const TurbineView& turbine, const LimitOrder& order) {
   return turbine.newest.export_order.value < ordinal_at(turbine, order.ordinal);
 }
@@ -320,7 +326,7 @@ void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbine
 void ExportController::note_shedding(const ArrayView& array, Turbines turbines, LocalTime now) {
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     double& output_w = unseen_[id].output_w;
-    const double shed_w = power_ramp_w_s(turbines[id]) * in_s(round_due_ - now);
+    const double shed_w = shedding_w_s(turbines[id]) * in_s(round_due_ - now);
     output_w = turbines[id].is_measured()
                    ? turbines[id].sample.sensors.power_w
                    : std::max<double>(output_w - shed_w, highest_cap_w(array, turbines, id, now));
