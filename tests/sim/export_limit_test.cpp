@@ -190,6 +190,17 @@ TEST(ExportLimit, IsTakenOverByAGatewayThatHearsMoreOfTheFarm) {
   EXPECT_THAT(granting_gateways(run), ElementsAre(0, 1));
 }
 
+TEST(ExportLimit, HoldsWhenTheGatewayThatTakesOverHasNotHeardTheTurbineThatGivesMost) {
+  const auto run = play(R"(
+      {at_s = 0.5, do = "curtail", percent = 0, for_ms = 32000, target = ["turbine:0", "turbine:1", "turbine:2"]},
+      {at_s = 1, do = "export_limit", mw = 0.45, ramp_mw_min = 600},
+      {at_s = 10, do = "cut", target = "unit:3", from = "gateway:1"},
+      {at_s = 34, do = "kill", target = "gateway:0"})",
+                        {.turbines = 4, .hosts = 4, .duration_s = 50, .setpoints_per_s = 0});
+  EXPECT_LE(run.report.figures.export_over_percent_max.value_or(100), 0.5);
+  EXPECT_GT(output_from(run, 48s).first, 0.44);
+}
+
 TEST(ExportLimit, HoldsWhenDeratesAreLiftedAsTheLastGatewayFails) {
   const auto run = play(R"(
       {at_s = 0.5, do = "curtail", percent = 0, for_ms = 32000, target = ["turbine:0", "turbine:1", "turbine:2"]},

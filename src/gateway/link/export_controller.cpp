@@ -311,6 +311,12 @@ void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbine
     if (turbine.allowance->priority % limits::gateways == gateway_) continue;
     rivals_w = std::max(rivals_w.value_or(0), turbine.allowance->power_w);
   }
+  if (rivals_w && !allocator_) {
+    // It may also have given one of them all that the others leave of the target.
+    const std::int64_t left_w = target_w(array, now).value_or(0) - output_of(turbines);
+    rivals_w = std::max(*rivals_w, static_cast<std::int32_t>(std::clamp<std::int64_t>(
+                                       left_w, 0, array.ratings().power_w)));
+  }
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     UnseenCaps& caps = unseen_[id];
     const bool is_heard = turbines[id].is_measured() || turbines[id].has_setpoints;
