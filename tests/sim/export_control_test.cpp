@@ -364,6 +364,7 @@ TEST(ExportControl, GivesAwayASilentTurbinesRoomAsFastAsItShedsWhateverItsOwnRam
     return farm.errors().under_percent.value();
   };
   EXPECT_NEAR(under_percent(10), under_percent(150), 0.1);
+  EXPECT_LT(under_percent(150), 4);
 }
 
 TEST(ExportControl, KeepsRoomForTheSharesOfTurbinesThatItHearsButCannotReach) {
