@@ -9,8 +9,8 @@ kept, the turbine was locked again. That breaks L2, on the safe side.
 
 **Cause:** The first copy left an entry with no outcome, which no unlock elsewhere could end.
 
-**Fix:** Such an entry is ended once it is 5 s old, if the unit still decides in the same generation without that holder, and an unlock of
-theirs in that generation is on record. Until then, and in format 10, the ledger still errs towards a lock.
+**Fix:** The entry of such a first copy is ended once it is 5 s old, if the unit still decides in the same generation without that holder, and an unlock of
+theirs in that generation is on record. Until then, and in format 10, the ledger still errs towards a lock ([NEW-306](new-306.md)).
 
 **Test:** `MaintenanceLocks.StayRemovedThoughAFirstCopyWentToAGatewayThatWasCutOff`, and
 `tests/bugs/promises/repro/lock_that_the_command_line_repeated_returns_after_a_power_cut.py`.

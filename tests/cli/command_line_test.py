@@ -381,6 +381,17 @@ class ScriptedOrders(InAFolder):
         orders = self.orders_of("set --all --stop --json", shown, saved, 200, 0, added=1)
         self.assertEqual({tuple(order["turbines"]) for order in orders}, {(0, 1), (2,)})
 
+    def test_a_lock_is_repeated_at_the_gateway_that_hears_the_turbine_which_it_missed(self):
+        def half(heard):
+            saved = {"turbine": heard, "outcome": "saved", "revision": 1, "start_cycle": 9}
+            missed = {"turbine": 1 - heard, "outcome": "unknown", "reason": "no_answer"}
+            answer = {"id": "00000000000000a1", "holder": "olga", "results": [missed, saved] if heard else [saved, missed]}
+            return {"cycle_us": 10_000, "cycles": [7, 7], "unheard": [1 - heard]}, answer, 504
+
+        first, at_first = self.scripted_gateway(*half(0))
+        at_second = self.orders_of(f"lock --reason divers --all --gateway {first}", *half(1), 0)
+        self.assertEqual((len(at_first), len(at_second)), (1, 1))
+
     def test_a_rollout_fails_if_a_turbine_that_shows_the_law_has_not_saved_it(self):
         law = {"name": "storm_control", "fingerprint": "1", "held_by": 3, "running": [0], "faulty": []}
         ratings = "power_w speed_urad_s lowest_speed_urad_s torque_nm pitch_rate_deg_s gear_ratio"

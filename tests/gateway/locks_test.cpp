@@ -1408,9 +1408,23 @@ TEST_F(MaintenanceLocks, AreNotTakenFromSuchACopyByAGatewayThatHasNotHeardItsFir
   EXPECT_FALSE(holds("site token"));
 }
 
+TEST_F(MaintenanceLocks, KeepTheirEntryWhileAGatewayHangsWithThemThoughTheirHolderOnceUnlocked) {
+  lock(olga, "oil change");
+  pass(200ms);
+  EXPECT_EQ(post(olga, "unlock", one).status, 200);
+  pass(200ms);
+  begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}});
+  pass(100ms);
+  machines[0].is_paused = true;
+  pass(7s);
+  cold_start({1000});
+  pass(500ms);
+  EXPECT_EQ(call(1, "GET", "turbines/1").body["locks"][0]["reason"], "divers");
+}
+
 TEST_F(MaintenanceLocks, StayRemovedThoughAFirstCopyWentToAGatewayThatWasCutOff) {
   cut(0, 1);
-  const auto first = begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}});
+  const auto first = begin(olga, "lock?unless_hung=1", {{"turbines", {1}}, {"reason", "divers"}});
   pass(4s);
   ASSERT_EQ(first->body["results"][0]["outcome"], "unknown");
   machines[0].array.for_unit(1, [](ScriptedArray::Replica& it) { it.requests.clear(); });

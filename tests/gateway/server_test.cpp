@@ -435,6 +435,28 @@ TEST(Tls, ARequestThatWaitedForItsHandshakeIsNoOlderThanItsConnection) {
   EXPECT_LT(*arrived, after + 1ms);
 }
 
+TEST(Tls, ARequestShowsThatItsSenderHasBegunToClose) {
+  const ScratchFolder site;
+  issue_certificate(site.path(), {"127.0.0.1"}, site.path());
+  asio::io_context io;
+  SenderCheck has_left;
+  const auto note = [&](const HttpRequest& request, const Respond& /*respond*/) {
+    has_left = request.has_sender_left;
+  };
+  const HttpServer server{io, "127.0.0.1", 0, note, {}, site / "gateway.pem"};
+  asio::ssl::context tls{asio::ssl::context::tlsv13_client};
+  asio::ssl::stream<tcp::socket> client{io, tls};
+  client.next_layer().connect({asio::ip::address_v4::loopback(), server.port()});
+  client.async_handshake(asio::ssl::stream_base::client, [&client](auto /*error*/) {
+    asio::write(client, asio::buffer(std::string_view{"GET / HTTP/1.1\r\n\r\n"}));
+  });
+  while (!has_left || !has_left().has_value()) io.run_for(1ms);
+  EXPECT_EQ(has_left(), false);
+  client.async_shutdown([](auto /*error*/) {});
+  for (int turns = 0; turns < 1000 && has_left() != true; ++turns) io.run_for(5ms);
+  EXPECT_EQ(has_left(), true);
+}
+
 TEST(Tls, IsTakenOnlyFromTheSitesAuthorityAndForTheRightName) {
   const ScratchFolder site;
   const ScratchFolder other;

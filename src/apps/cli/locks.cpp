@@ -50,7 +50,7 @@ void warn_about_lock(const Json& answer, const SiteNames& names) {
                               : "is not known to be locked, and may run";
     fmt::print(stderr, "Warning: turbine {} {}.\n", names.turbine(entry.at("turbine")), warning);
   }
-  if (answer.at("record").at("outcome") != "saved") {
+  if (answer.contains("record") && answer["record"].at("outcome") != "saved") {
     fmt::print(stderr, "Warning: who and why are not on two gateways' disks yet.\n");
   }
 }
@@ -100,9 +100,15 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   Json body{{"turbines", turbines}};
   if (flags.reason) body["reason"] = *flags.reason;
   if (flags.holder) body["holder"] = *flags.holder;
+  std::vector<TurbineId> unsaved = turbines;
   const auto post_lock = [&](const std::string& path, bool chooses_anew) {
-    if (chooses_anew) client.prefer_best_informed(turbines);
-    return client.send("POST", path, text_of(body));
+    if (chooses_anew) client.prefer_best_informed(unsaved);
+    gateway::Reply answer = client.send("POST", path, text_of(body));
+    const gateway::Result told = gateway::result_from(answer.body).value_or(gateway::Result{});
+    for (const gateway::TurbineResult& one : told.turbines) {
+      if (one.outcome == RequestOutcome::saved) std::erase(unsaved, one.turbine);
+    }
+    return answer;
   };
   client.prefer_best_informed(turbines);
   const gateway::Reply reply =

@@ -64,6 +64,14 @@ bool holds_bytes(SecureStream& stream) {
          BIO_ctrl_pending(SSL_get_rbio(stream.native_handle())) > 0;
 }
 
+// A TLS client closes with a record, and sends no FIN until that is answered. Unread, it cannot be
+// told from a further request.
+bool may_be_closing(StampedStream& /*stream*/) { return false; }
+bool may_be_closing(SecureStream& stream) {
+  error_code error;
+  return holds_bytes(stream) || stream.next_layer().socket().available(error) > 0;
+}
+
 asio::ssl::context tls_context(const std::filesystem::path& certificate) try {
   asio::ssl::context context{asio::ssl::context::tlsv13_server};
   context.use_certificate_chain_file(certificate);
@@ -224,11 +232,12 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
           get_lowest_layer(stream).arrival_of_request(buffer.size() > 0 || holds_bytes(stream));
       HttpRequest request = request_of(message, registration.address(), arrived);
       // A route may keep the check for longer than the connection lasts.
-      const auto socket = std::make_shared<tcp::socket*>(&get_lowest_layer(stream).socket());
-      request.has_sender_left = [awaited = std::weak_ptr{socket},
+      const auto connection = std::make_shared<Stream*>(&stream);
+      request.has_sender_left = [awaited = std::weak_ptr{connection},
                                  watch = os::SenderWatch{}]() mutable {
         const auto open = awaited.lock();
-        return open ? watch.has_left((*open)->native_handle()) : true;
+        if (!open || may_be_closing(**open)) return std::optional{true};
+        return watch.has_left(get_lowest_layer(**open).socket().native_handle());
       };
       response = co_await answer(std::move(request));
     }

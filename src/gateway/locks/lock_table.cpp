@@ -154,6 +154,7 @@ std::vector<LockEntryRef> LockTable::open(std::span<const LockPosition> position
     body.update({{"holder", details.holder}, {"reason", details.reason}});
     if (details.since_utc_ms) body["since_utc_ms"] = *details.since_utc_ms;
     if (details.may_be_old) body["may_be_old"] = true;
+    if (details.is_sent_on) body["sent_on"] = true;
     const bool is_last = refs.size() + row.size() == positions.size();
     const LamportStamp stamp =
         ledger_.append("lock", body, forever, is_last ? settled : nullptr, peer_timeout).stamp;
@@ -175,7 +176,8 @@ void LockTable::replace(std::span<const LockEntryRef> earlier,
     if (outcome == by_turbine.end() || entry == open_.end()) continue;
     if (outcome->second.revision != Revision{} ||
         (entry->second.held_at == Revision{} &&
-         entry->second.generation == outcome->second.generation)) {
+         entry->second.generation == outcome->second.generation &&
+         (entry->second.details.is_sent_on || !details.is_sent_on))) {
       replaced.push_back(ref);
     }
   }
@@ -212,7 +214,7 @@ void LockTable::record_removals(LockId id, std::span<const LockPosition> locks) 
 void LockTable::apply_lock(const LedgerEntry& entry) {
   const LockDetails details{entry.body.at("holder"), entry.body.at("reason"),
                             entry.body.value("since_utc_ms", milliseconds_of(entry.at)),
-                            entry.body.value("may_be_old", false)};
+                            entry.body.value("may_be_old", false), entry.body.value("sent_on", false)};
   const LockId id = lock_id_of(details.holder);
   if (!details.holder.starts_with(unknown_holder_prefix)) holders_.emplace(id, details.holder);
   for (const auto& [turbine, generation, revision, last_lock, decided] : positions_in(entry.body)) {
@@ -356,11 +358,11 @@ bool LockTable::was_removed(LockEntryRef ref, const OpenEntry& entry,
          was_unlocked_since(ref.turbine, entry, generation_of(newest));
 }
 
-// Such as the first copy of a lock that was saved through another gateway, and removed there. The
-// unit has forgotten nothing since it was asked for. If it arrives yet, it gets a new entry.
+// The first copy of a lock that was saved through another gateway, and removed there. The unit has
+// forgotten nothing since it was asked for. Any other lock may yet be sent, and needs its entry.
 bool LockTable::is_spare_copy(LockEntryRef ref, const OpenEntry& entry,
                               const VersionedSetpoints& newest) const {
-  return entry.held_at == Revision{} && entry.generation == generation_of(newest) &&
+  return entry.details.is_sent_on && entry.held_at == Revision{} && entry.generation == generation_of(newest) &&
          entry.generation.id != GenerationId{} && entry.arrived + settling_time <= loop_.now() &&
          last_unlocks_.contains({ref.turbine, entry.id, entry.generation});
 }
@@ -566,7 +568,7 @@ Json LockTable::json(TurbineId turbine, const TurbineView& view) const {
 std::string LockTable::describe(TurbineId turbine, const std::set<LockId>& ids) const {
   std::vector<std::string> parts;
   for (const LockId id : ids) {
-    const auto [holder, reason, since, may_be_old] = details_of(turbine, id);
+    const auto [holder, reason, since, may_be_old, is_sent_on] = details_of(turbine, id);
     parts.push_back(reason.empty() ? holder : fmt::format("{} ({})", holder, reason));
   }
   std::ranges::sort(parts);

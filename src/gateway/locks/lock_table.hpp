@@ -14,7 +14,7 @@
 //
 //   the same generation, and it was held      an unlock has removed it, so the entry is ended
 //   the same generation, and it was not       the unit has not taken it; the entry is ended once it
-//                                             has settled, if its holder has unlocked there
+//                                             never can, if its holder has unlocked there
 //   any other generation                      it is *lost*, and must be restored, unless it was
 //                                             held there and an unlock in this one is on record, or
 //                                             the unit's lineage shows that it had the lock
@@ -38,6 +38,8 @@ struct LockDetails {
   std::optional<std::int64_t> since_utc_ms;
   // It was only seen before a cold start was confirmed, so old disks may have brought it back.
   bool may_be_old = false;
+  // Its request is dropped if its gateway hangs, so it cannot apply once its entry has settled.
+  bool is_sent_on = false;
 
   friend bool operator==(const LockDetails&, const LockDetails&) = default;
 };

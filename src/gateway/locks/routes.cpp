@@ -134,6 +134,7 @@ void LockRoutes::post_lock(const Call& call) {
   if (!details.since_utc_ms) details.since_utc_ms = milliseconds_of(loop_.utc());
   submission.change.lock.value.push_back(lock_id_of(details.holder));
   dispatcher_.date(submission, call);
+  details.is_sent_on = submission.is_sent_on;
 
   call.audit({.action = "lock",
               .turbines = submission.turbines,

@@ -1,0 +1,15 @@
+# NEW-304: A start or an unlock whose sender has closed its TLS connection still undoes a later stop or lock
+
+**State:** fixed
+
+**Found by:** a tester of a fix.
+
+**Showed:** As in [NEW-231](new-231.md), over TLS, with a client that closes as Python's asyncio does. The stopped turbine ran.
+
+**Cause:** Such a client sends a closing record, and no FIN until that is answered. The gateway looked only for the FIN.
+
+**Fix:** Over TLS, anything that follows the order before its answer counts as a close.
+
+**Test:** `Tls.ARequestShowsThatItsSenderHasBegunToClose`, and `tests/bugs/promises/repro/start_abandoned_with_a_tls_close_undoes_a_later_stop.py`, also with `--unlock`.
+
+**Cost:** Over TLS, a start or an unlock that another request follows at once needs `known_stops`.
