@@ -4,13 +4,13 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (13)
+## Open: tried, and not fixed in full (19)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
 
 **Orders and their answers**
-- A bare keyed stop applies twice if a gateway cannot check the key and the unit does not remember it ([KNOWN-5, NEW-212](known-5.md))
+- A bare keyed stop applies twice if a gateway cannot check the key and the unit does not remember it ([KNOWN-5, NEW-212, NEW-297](known-5.md))
 
 **The export limit, alarms and energy**
 - A farm that is let go from far below its export limit is more than 2% under it for ten seconds ([FARM-8](farm-8.md))
@@ -20,8 +20,14 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 **Found since the audit**
 - When the units come back with older disks, their lower export limit holds until the limit is set again ([NEW-135](new-135.md))
+- An unlock over HTTP without `known_stops` that is held up in the network removes its holder's later lock ([NEW-161](new-161.md))
 - A gateway that has missed an unlock, and cannot hear the unit, still lists the lock ([NEW-201](new-201.md))
 - Locks cannot be confirmed while the only gateway that is up has started on a hung disk ([NEW-230](new-230.md))
+- A gateway that is given the older build after the raise still serves if the config has no `site_id`, and its export orders fail ([NEW-234](new-234.md))
+- The trail lists an order too early if its gateway's clock is behind, and that gateway dies before it can read its disk ([NEW-259](new-259.md))
+- After more than eight latched stops in quick succession, part of the first ones' recordings is lost ([NEW-263](new-263.md))
+- With a plant's disk from a history that was given up, a latched turbine runs while the only replica that saw the stop is cut off from its peers ([NEW-298](new-298.md))
+- A lock that `tidal lock` repeated returns after its unlock, if the unit cold-starts before the first gateway is back ([NEW-306](new-306.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
@@ -29,16 +35,22 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Open: not reached (5)
+## Open: not reached (11)
 
 **Found since the audit**
-- An unlock over HTTP without `known_stops` that is held up in the network removes its holder's later lock ([NEW-161](new-161.md))
-- An OPC UA lock that was removed comes back if a proxy has held a copy ([NEW-215](new-215.md))
-- The trail lists a starting gateway's order too early if that gateway dies, and at an older gateway ([NEW-216](new-216.md))
-- An old acknowledgement covers a later fault if the only gateway that saw all well had not raised the alarm, and restarts ([NEW-217](new-217.md))
-- A keyed change that was refused applies at its repeat if every gateway has lost its disk ([NEW-218](new-218.md))
+- A law rollout forgets a trip from before the raise of the format, at a gateway that has started since ([NEW-233](new-233.md))
+- In an upgrade, a keyed stop with a limit applies twice at the older gateway if the site token uses the same key after it ([NEW-237](new-237.md))
+- Former hosts cold-start without the spares that hold a saved stop, if every witness of the moves has lost its disk ([NEW-252](new-252.md))
+- With slow disks at every gateway, a power cut takes more than 20 ms of the audit trail ([NEW-268](new-268.md))
+- After a power cut that one plant outlives, the units may stay an hour apart, and share no start cycle ([NEW-272](new-272.md))
+- Beside a turbine of format 10 that has lost its disk, a unit may stay blocked, and cannot be forced ([NEW-277](new-277.md))
+- In format 10 a gateway that has missed a higher export order lowers the shares again, until the limit is set anew ([NEW-293](new-293.md))
+- Among three gateways, a saved logbook entry gets another id, date and place when its unsaved first copy turns up ([NEW-294](new-294.md))
+- A turbine that falls silent during a stage holds that stage up until it is repaired ([NEW-295](new-295.md))
+- A report that was held up for less than 40 cycles is shown for 40 cycles more ([NEW-296](new-296.md))
+- A rising export ramp ends at once if its eight witnesses cold-start while other units run on ([NEW-309](new-309.md))
 
-## Fixed (354)
+## Fixed (413)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -321,6 +333,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - The console's test on a phone can see the page move by one pixel ([NEW-21](new-21.md))
 - The trail has a gateway's stop of an added turbine as done, though the unit refused it ([NEW-213](new-213.md))
 - A gateway that wakes raises an alarm for a fault that was brief ([NEW-214](new-214.md))
+- An OPC UA lock that was removed comes back if a proxy has held a copy ([NEW-215](new-215.md))
+- The trail lists a starting gateway's order too early if that gateway dies, and at an older gateway ([NEW-216](new-216.md))
+- An old acknowledgement covers a later fault if the only gateway that saw all well had not raised the alarm, and restarts ([NEW-217](new-217.md))
+- A keyed change that was refused applied at its repeat if every gateway had lost its disk ([NEW-218](new-218.md))
 - A power cut soon after a machine's first start can take all that it has saved ([NEW-22](new-22.md))
 - If a host has lost its disk too, a keyed call just after the cold start lets a repeat apply twice ([NEW-220](new-220.md))
 - A gateway that was down when a fault began, and starts on a slow disk, makes a second alarm of it ([NEW-221](new-221.md))
@@ -333,12 +349,67 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - An unlock says "it is not locked" of a saved lock that has yet to be restored ([NEW-228](new-228.md))
 - `confirm-locks` at a gateway that is still reading its disk lets a locked turbine generate ([NEW-229](new-229.md))
 - A gateway that crashed calls entries synced that are only in the page cache ([NEW-23](new-23.md))
+- An order to run that its sender gave up starts a stopped turbine when a link heals ([NEW-231, NEW-273](new-231.md))
+- A law rollout forgot the trip that held it up once the format was raised ([NEW-232](new-232.md))
+- A silent turbine that is being retired runs on past a stop of all, if gateways share machines with its plant and hosts ([NEW-235](new-235.md))
+- In an upgrade, a keyed stop with a limit applies twice if another token has used its key at the older gateway ([NEW-236](new-236.md))
+- `tidal upgrade` restarts nothing, and says that it is done, if only the supervisor has changed ([NEW-238](new-238.md))
+- A growth or retirement that moves replicas also hands back all that spares hold ([NEW-239](new-239.md))
 - New turbines run without a share of the export limit ([NEW-24, NEW-25, NEW-30](new-24.md))
+- The trial of a lost zone left zone 0's spare running, and called A4 broken for one seed in three ([NEW-240](new-240.md))
+- A plant's disk from a history that was given up cancelled a newer latched stop ([NEW-241](new-241.md))
+- A keyed change applied twice if its replicas had had new disks, and every gateway then lost its own ([NEW-242](new-242.md))
+- An acknowledgement that is restored from a backup covers a later fault ([NEW-243, NEW-276](new-243.md))
+- A gateway that restarts makes a second alarm of frequent stops ([NEW-244](new-244.md))
+- A gateway that starts alone on an empty disk says that the webhook is off ([NEW-245](new-245.md))
+- Modbus writes that get exception 1, 2, 3 or 6 are not in the audit trail ([NEW-246](new-246.md))
+- A third gateway that is cut off hides others' tokens from a new engineer ([NEW-247](new-247.md))
+- The newest point of a coarse history is briefly a gap ([NEW-248, NEW-255](new-248.md))
+- After a growth, `tidal check` left out all that came before it ([NEW-249](new-249.md))
+- `tidal check` failed sound runs for lack of a retired turbine's records ([NEW-250](new-250.md))
+- `tidal check` failed a sound run that began with a latched stop from the run before ([NEW-251](new-251.md))
+- A gateway that starts later than the array after a power cut dates stops an hour ahead ([NEW-253](new-253.md))
+- A gateway that has not heard the array since the array's restart ends every shelving ([NEW-254](new-254.md))
+- A site's own law cannot be put in the package ([NEW-256](new-256.md))
+- The trial of a drain called G4 broken when the machine had stalled ([NEW-257](new-257.md))
+- On a real Ethernet, one host that loses power stops its turbines ([NEW-258](new-258.md))
 - A power cut at the gateways loses the energy of a turbine's first half minute ([NEW-26](new-26.md))
+- `tidal lock` never tries the gateway that reaches the turbine, if another hears as many units ([NEW-260](new-260.md))
+- A power cut of more than an hour lengthens a shelving ([NEW-261](new-261.md))
+- The audit trail never counts the end of a burst of refusals, or counts it against the next caller ([NEW-262](new-262.md))
+- `tidal unlock` fails at a gateway of the previous release ([NEW-264](new-264.md))
+- During a growth, OPC UA and `tidal locks` say that a locked new turbine is not locked ([NEW-265](new-265.md))
+- In format 10 a locked turbine started from old disks, if the frame with its locks was lost but their confirmation was not ([NEW-266](new-266.md))
+- OPC UA refuses an order to run that follows the client's own unlock ([NEW-267](new-267.md))
+- `tidal init` believed machines that had left the site, if they outnumbered the rest ([NEW-269](new-269.md))
 - A stop that the command line issues again sets its other values without their condition ([NEW-27](new-27.md))
+- `tidal set --all --stop` exited with 0, and missed turbines that were added after it had taken their list ([NEW-270](new-270.md))
+- After a move, an old trip barred the way back to a good law ([NEW-271](new-271.md))
+- A restarted gateway ends a rising export ramp if the first units that it hears have cold-started ([NEW-274](new-274.md))
+- `plant_lost` stays active for ever once all of that plant's turbines are retired ([NEW-275](new-275.md))
+- History lacks a restart that promptly follows the unit's return ([NEW-278](new-278.md))
+- The export limit is exceeded when a gateway hears units that it cannot reach ([NEW-279](new-279.md))
 - A restore after a total loss displaces an export limit that was set since ([NEW-28](new-28.md))
+- `tidal account trust` at a gateway with a slow disk lets a locked turbine generate ([NEW-280](new-280.md))
+- A gateway that has just started takes a lock's copy that is past its last cycle ([NEW-281](new-281.md))
+- A lock that `tidal lock` repeated, and `tidal unlock` removed, comes back at the next power cut ([NEW-282](new-282.md))
+- Reports that the network has held up are shown as current ([NEW-283](new-283.md))
+- `tidal restore --ledgers` exits with 0 while only one gateway has what it restored ([NEW-284](new-284.md))
+- The export limit is exceeded while a silent turbine sheds its lapsed allowance ([NEW-285](new-285.md))
+- A restore exited with 0 and left a turbine running, whose start had just been saved at another gateway ([NEW-286](new-286.md))
+- A backup lacked the parameters that a turbine had kept from a law of another family ([NEW-287](new-287.md))
+- One `tidal keys rotate` too many could not be taken back ([NEW-288](new-288.md))
+- A gateway that was away during a higher order holds the farm over the limit while a turbine is silent ([NEW-289](new-289.md))
 - With three gateways and one link cut, alarms are raised and cleared without end ([NEW-29](new-29.md))
+- The console's Unlock dialog shows one lock and removes its holder's later one ([NEW-290](new-290.md))
+- A token that is given in place of its id is written to the audit trail ([NEW-291](new-291.md))
+- A stage that must move a silent turbine's replica is begun, and then bars every other stage ([NEW-292](new-292.md))
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
+- The entry of a lock that a paused gateway has yet to send is ended, and old disks then lose the lock ([NEW-303](new-303.md))
+- A start or an unlock whose sender has closed its TLS connection still undoes a later stop or lock ([NEW-304](new-304.md))
+- `tidal lock` of several turbines repeats at the same gateway, and leaves one unlocked ([NEW-305](new-305.md))
+- The export limit is exceeded when the gateway that takes over has not heard a turbine with a high allowance ([NEW-307](new-307.md))
+- A silent turbine with a slow power ramp holds the farm far under its limit ([NEW-308](new-308.md))
 - A gateway that starts with a wrong clock loses the energy of its downtime ([NEW-31](new-31.md))
 - The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
