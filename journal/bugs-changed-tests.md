@@ -349,3 +349,4 @@ Someone who wrote none of these changes read them. What is in bold was mended an
 | Other tests and fixtures, `spec/unit.pml`, `deploy/check-*` | Gain cases, demands and arguments, or share a set-up | The same demands or more, by reading. The model's new rules are all behind `LATE_EXCHANGE` |
 | `tests/maintenance/formats.txt` | Format 11's frames are pinned anew | Format 10's pins are unchanged |
 | `ExportControl.GivesAwayASilentTurbinesRoom…`, [NEW-308](bugs/new-308.md) | A new test. Its draft allowed 2% under the limit, and failed at 3.4%. It then compared two ramps | X2 excepts silent turbines, so 2% is not promised. But two equally deep dips passed. **It now also demands less than 4%**, a bound taken from that measurement, which a dip of 67% with both ramps fails |
+| `MaintenanceLocks.StayRemovedThoughAFirstCopy…`, [NEW-303](bugs/new-303.md) | Its first copy carries `unless_hung` | Narrower, and left so. The old demand made a lock get lost, and `tidal lock` and the OPC UA bridge send that flag. A first copy without it can again bring a removed lock back after a power cut, which errs towards a stop. Read, and not run |
