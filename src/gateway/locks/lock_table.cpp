@@ -214,7 +214,8 @@ void LockTable::record_removals(LockId id, std::span<const LockPosition> locks) 
 void LockTable::apply_lock(const LedgerEntry& entry) {
   const LockDetails details{entry.body.at("holder"), entry.body.at("reason"),
                             entry.body.value("since_utc_ms", milliseconds_of(entry.at)),
-                            entry.body.value("may_be_old", false), entry.body.value("sent_on", false)};
+                            entry.body.value("may_be_old", false),
+                            entry.body.value("sent_on", false)};
   const LockId id = lock_id_of(details.holder);
   if (!details.holder.starts_with(unknown_holder_prefix)) holders_.emplace(id, details.holder);
   for (const auto& [turbine, generation, revision, last_lock, decided] : positions_in(entry.body)) {
@@ -362,8 +363,9 @@ bool LockTable::was_removed(LockEntryRef ref, const OpenEntry& entry,
 // forgotten nothing since it was asked for. Any other lock may yet be sent, and needs its entry.
 bool LockTable::is_spare_copy(LockEntryRef ref, const OpenEntry& entry,
                               const VersionedSetpoints& newest) const {
-  return entry.details.is_sent_on && entry.held_at == Revision{} && entry.generation == generation_of(newest) &&
-         entry.generation.id != GenerationId{} && entry.arrived + settling_time <= loop_.now() &&
+  return entry.details.is_sent_on && entry.held_at == Revision{} &&
+         entry.generation == generation_of(newest) && entry.generation.id != GenerationId{} &&
+         entry.arrived + settling_time <= loop_.now() &&
          last_unlocks_.contains({ref.turbine, entry.id, entry.generation});
 }
 
