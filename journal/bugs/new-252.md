@@ -1,19 +1,20 @@
 # NEW-252: Former hosts cold-start without the spares that hold a saved stop, if every witness of the moves has lost its disk
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a tester of the core.
 
 **Showed:** Two hosts died in turn, the second with its disk, and two spares took over. A stop was saved. A power cut then took the disks of the third host and of
 the plant, and the two repaired hosts booted six seconds before the spares. The turbine ran at revision 0, and the spares removed their stores. That breaks P3 and P11.
 
-**Cause:** A move is saved by the two replicas that stay and by the turbine, and all three copies of the first were lost. The gateways keep assignments only in
+**Cause:** A move is saved by the two replicas that stay and by the turbine, and all three copies of the first were lost. The gateways kept assignments only in
 memory ([CORE-13](core-13.md)). The spares' own came too late, as a unit that is deciding outdates a rival ([CORE-14](core-14.md)).
 
-**Fix:** None was built. The gateways could save each assignment and teach it after their restart. That loses the race if the hosts boot first, and an old
-ledger would teach an assignment from a history that was given up. Or they could confirm no locks for a unit that has gone back to other hosts. That keeps the turbine
-stopped, but needs an engineer after a restore too. Until then, start the spares with the other hosts.
+**Fix:** The ledger has the assignment of each unit that has moved. The gateways do not end the hold of a unit that has cold-started with an older one, or with
+two other hosts. They order it to stop, the status says `on_former_hosts`, and only an engineer can confirm it. A spare moves a store aside instead of removing it.
 
-**Test:** `tests/bugs/promises/repro/former_hosts_cold_start_without_two_spares_that_have_a_stop.py`, as an expected failure.
+**Test:** `AUnitThatHasMoved.*`, and `tests/bugs/promises/repro/former_hosts_cold_start_without_two_spares_that_have_a_stop.py`.
 
-**Cost:** none
+**Cost:** An engineer is also needed after disks from before a move are put back, or if a cold start follows two moves that no gateway saw. No frame or store changes.
+The former hosts still cold-start, so the unit lacks any other lost setpoints until they are given again. Nothing reads the store that is set aside.
+A unit in format 10 has no hold, and is not protected. Nor is one whose moves no gateway has on its disk.

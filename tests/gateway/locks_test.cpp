@@ -562,6 +562,72 @@ TEST_F(MaintenanceLocks, DoNotDelayTheStopOfATurbineThatIsAddedToAStoppedFarm) {
   EXPECT_THAT(array.replica(2, 0).confirmations, IsEmpty());
 }
 
+class AUnitThatHasMoved : public MaintenanceLocks {
+ protected:
+  static constexpr Assignment planned{.hosts = {0, 1, 2}};
+  static constexpr Assignment on_one_spare{{500}, {3, 1, 2}};
+  static constexpr Assignment on_two_spares{{600}, {3, 4, 2}};
+
+  void assign(const Assignment& assignment, bool is_saved = true) {
+    report(1, [&](Report& it) {
+      it.configuration.assignment = assignment;
+      it.configuration_saved = is_saved;
+    });
+    pass(500ms);
+  }
+
+  bool starts_after_power_cut_with(const Assignment& assignment) {
+    for (const int gateway : {0, 1}) kill(gateway);
+    cold_start(machines[0].array.cycle());
+    report(1, [](Report& it) { it.newest.setpoints.run = true; });
+    assign(assignment);
+    for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+    wait_until_caught_up();
+    serve(2s);
+    return is_confirmed();
+  }
+};
+
+TEST_F(AUnitThatHasMoved, WaitsForAnEngineerIfItStartsOnItsFormerHosts) {
+  assign(on_two_spares);
+  ASSERT_FALSE(starts_after_power_cut_with(planned));
+  const Json turbine = call(1, "GET", "turbines/1").body;
+  EXPECT_EQ(turbine.value("on_former_hosts", false), true);
+  EXPECT_EQ(turbine["run"], false);
+  EXPECT_THAT(turbine_page(turbine.dump(), {}), HasSubstr("may have lost a saved stop"));
+
+  begin(site_token, "confirm-locks",
+        {{"turbines", {1}}, {"reason", "set again"}, {"if_generation", generation()}});
+  serve(1s);
+  EXPECT_TRUE(is_confirmed());
+  pass(500ms);
+  EXPECT_TRUE(starts_after_power_cut_with(planned));
+  EXPECT_FALSE(call(1, "GET", "turbines/1").body.contains("on_former_hosts"));
+}
+
+TEST_F(AUnitThatHasMoved, WaitsThoughItHasOutdatedTheSparesBeforeAnyGatewayStarted) {
+  assign(on_two_spares);
+  EXPECT_FALSE(starts_after_power_cut_with({{700}, planned.hosts}));
+}
+
+TEST_F(AUnitThatHasMoved, KeepsWaitingAfterAnotherMoveAndAnotherPowerCut) {
+  assign(on_one_spare);
+  EXPECT_FALSE(starts_after_power_cut_with(planned));
+  EXPECT_FALSE(starts_after_power_cut_with({{700}, on_one_spare.hosts}));
+}
+
+TEST_F(AUnitThatHasMoved, NeedsNoEngineerOnItsLastHostsOrOneMoveFurther) {
+  assign(on_one_spare);
+  EXPECT_TRUE(starts_after_power_cut_with(on_one_spare));
+  EXPECT_TRUE(starts_after_power_cut_with(on_two_spares));
+  EXPECT_TRUE(unit().newest.setpoints.run);
+}
+
+TEST_F(AUnitThatHasMoved, NeedsNoEngineerIfThePowerCutUndidAnUnsavedMove) {
+  assign(on_one_spare, /*is_saved=*/false);
+  EXPECT_TRUE(starts_after_power_cut_with(planned));
+}
+
 TEST_F(MaintenanceLocks, AreNotConfirmedAtAnAddedTurbineOfAStoppedFarmAfterItsSecondColdStart) {
   post(olga, "setpoints", {{"turbines", {0, 1}}, {"run", false}});
   for (const int gateway : {0, 1}) kill(gateway);

@@ -118,12 +118,21 @@ export function Locks({ id, unit }: { id: number; unit: Resource<Schema<"Turbine
           theirs. If the limit is unknown, set it again.
         </p>
       )}
-      {unit.value?.awaits_locks && !unit.value.awaits_export_limit && (
+      {unit.value?.on_former_hosts && (
         <p>
-          It stays stopped after its cold start until every gateway has told of its locks. Bring
-          back the one that is away, or have an engineer use <code>tidal confirm-locks</code>.
+          Its unit has started without the hosts that it last ran on, and may have lost a saved stop
+          or other setpoints. Give those again, and then have an engineer use{" "}
+          <code>tidal confirm-locks</code>.
         </p>
       )}
+      {unit.value?.awaits_locks &&
+        !unit.value.awaits_export_limit &&
+        !unit.value.on_former_hosts && (
+          <p>
+            It stays stopped after its cold start until every gateway has told of its locks. Bring
+            back the one that is away, or have an engineer use <code>tidal confirm-locks</code>.
+          </p>
+        )}
       {unit.value && locks.length === 0 && <p class="muted">{isKnown ? "None" : "Not known"}</p>}
       {locks.length > 0 && (
         <>

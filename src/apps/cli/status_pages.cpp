@@ -30,6 +30,7 @@ std::string state_remark(const Json& turbine) {
                ? fmt::format("last heard {} s ago", scaled(turbine, "age_ms", 1e3, 1))
                : "never heard";
   }
+  if (turbine.contains("on_former_hosts")) return "kept stopped, as it may have lost setpoints";
   if (turbine.contains("awaits_export_limit")) return "kept stopped for the export limit";
   if (turbine.contains("awaits_locks")) return "kept stopped until its locks are confirmed";
   if (!turbine.value("run", true)) return "ordered to stop";
@@ -183,11 +184,34 @@ std::string advice_on_awaited_locks() {
       "A turbine that lists more than six locks waits until enough of them are removed.\n");
 }
 
+std::string advice_on_former_hosts() {
+  return pasteable(
+      "A unit that has started without the hosts that it last ran on may have lost a saved stop\n"
+      "or other setpoints. Give those again, and then have an engineer use\n"
+      "`tidal confirm-locks`.\n");
+}
+
 std::string advice_on_awaited_share() {
   return pasteable(
       "A turbine stays stopped until it has its share of the export limit, and the older ones\n"
       "have theirs. See `tidal export-limit`: if that is unknown, set the limit again. If it is\n"
       "not in force, bring back or retire the turbines that lack their shares.\n");
+}
+
+// For the turbines that await their locks, and would do so even with every gateway up.
+std::string other_reasons_to_wait(const Json& turbines) {
+  const auto count = [&](const char* key) {
+    return std::count_if(turbines.begin(), turbines.end(),
+                         [&](const Json& turbine) { return turbine.contains(key); });
+  };
+  std::string text;
+  if (const auto unshared = count("awaits_export_limit"); unshared > 0) {
+    text += fmt::format("{} awaiting the export limit. {}", unshared, advice_on_awaited_share());
+  }
+  if (const auto gone_back = count("on_former_hosts"); gone_back > 0) {
+    text += fmt::format("{} on former hosts. {}", gone_back, advice_on_former_hosts());
+  }
+  return text;
 }
 
 std::string event_text(const Json& event, const SiteNames& names) {
@@ -281,12 +305,7 @@ std::string array_page(std::string_view json, const SiteNames& names) {
   if (const int awaiting = states.value("awaiting_locks", 0); awaiting > 0) {
     text += fmt::format("{} awaiting locks. {}", awaiting, advice_on_awaited_locks());
   }
-  const auto unshared = std::count_if(turbines.begin(), turbines.end(), [](const Json& turbine) {
-    return turbine.contains("awaits_export_limit");
-  });
-  if (unshared > 0) {
-    text += fmt::format("{} awaiting the export limit. {}", unshared, advice_on_awaited_share());
-  }
+  text += other_reasons_to_wait(turbines);
   const auto unsaved = std::count_if(turbines.begin(), turbines.end(), [](const Json& turbine) {
     return turbine.contains("disk_failing");
   });
@@ -335,7 +354,9 @@ std::string turbine_page(std::string_view json, const SiteNames& names) {
       "replica  {:>{}}  role            epoch   decided  hash              clock us  build\n",
       "host", column_width("host", names.hosts));
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica, names);
-  if (turbine.contains("awaits_export_limit")) {
+  if (turbine.contains("on_former_hosts")) {
+    text += '\n' + advice_on_former_hosts();
+  } else if (turbine.contains("awaits_export_limit")) {
     text += '\n' + advice_on_awaited_share();
   } else if (turbine.contains("awaits_locks")) {
     text += '\n' + advice_on_awaited_locks();

@@ -265,6 +265,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   view.has_setpoints = view.condition != Condition::stale && has_setpoints(unit, now);
   view.awaits_locks = unit.awaits_locks && is_reporting_decisions(unit, now);
   view.awaits_export_limit = view.awaits_locks && unit.awaits_export_limit;
+  view.is_on_former_hosts = view.awaits_locks && unit.is_on_former_hosts;
   // The law knows nothing of a safe stop, and keeps trying to start a braked rotor.
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);

@@ -145,6 +145,7 @@ struct TurbineView {
   bool has_setpoints = false;
   bool awaits_locks = false;         // see gateway/locks/restorer.hpp
   bool awaits_export_limit = false;  // it awaits its locks, and the limit has no room for it yet
+  bool is_on_former_hosts = false;   // likewise, and see gateway/locks/last_hosts.hpp
   bool stops_often = false;          // as far as this gateway has observed
   ColdStartBlock blocked_by = ColdStartBlock::none;
   // The newest setpoints among the replicas that a forced cold start would use now.
@@ -233,6 +234,9 @@ class ArrayView {
   void set_awaits_export_limit(TurbineId turbine, bool awaits) {
     units_[turbine].awaits_export_limit = awaits;
   }
+  void set_on_former_hosts(TurbineId turbine, bool is_on) {
+    units_[turbine].is_on_former_hosts = is_on;
+  }
 
   // Grows whenever any turbine's newest setpoints change.
   [[nodiscard]] std::uint64_t setpoint_updates() const { return setpoint_updates_; }
@@ -301,6 +305,7 @@ class ArrayView {
     std::optional<LocalTime> newest_reported;  // when a deciding replica last reported as much
     bool awaits_locks = false;
     bool awaits_export_limit = false;
+    bool is_on_former_hosts = false;
     Sample sample;
     LocalTime sample_taken;
     std::optional<std::uint32_t> released_stops;  // in the last sample that was current

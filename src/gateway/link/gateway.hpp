@@ -79,7 +79,10 @@ class Gateway {
   // not while it lacks its share of the export limit, since no gateway may live to give it that.
   void confirm_locks(TurbineId turbine, GenerationId generation, LocalTime now);
 
-  // So that the status can name this reason for such a hold.
+  // So that the status can name these reasons for such a hold.
+  void set_on_former_hosts(TurbineId turbine, bool is_on) {
+    view_.set_on_former_hosts(turbine, is_on);
+  }
   void set_awaits_export_limit(TurbineId turbine, bool awaits) {
     view_.set_awaits_export_limit(turbine, awaits);
   }

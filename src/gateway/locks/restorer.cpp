@@ -103,11 +103,15 @@ void LockRestorer::advance() {
   stop_new_units_of_older_builds();
   record_first_starts();
   record_plan();
+  last_hosts_.record(array_, loop_.now());
   for (const TurbineId turbine : table_.turbines_with_open_locks()) {
     if (turbine < array_.turbines()) restore(turbine);
   }
   for (const auto& [turbine, wait] : waits_) {
     gateway_.set_awaits_export_limit(turbine, awaits_export_limit(turbine, wait));
+    const bool has_gone_back = is_on_former_hosts(turbine);
+    gateway_.set_on_former_hosts(turbine, has_gone_back);
+    if (has_gone_back && has_every_entry(wait)) last_hosts_.record_as_left_out(turbine);
     confirm(turbine, wait);
   }
   confirm_blocked_units();
@@ -255,10 +259,31 @@ void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
   // An engineer vouches for gateways that are away, and not for what this one has yet to read.
   const bool is_vouched_for = is_ordered(wait) && !ledger_.status().may_lack_own_entries();
   if (!has_every_entry(wait) && !is_vouched_for) return;
+  if (is_on_former_hosts(turbine)) {
+    if (view_of(turbine).newest.setpoints.run) return replace_lost_stop(turbine);
+    if (!is_ordered(wait)) return;
+  }
   if (!is_in_every_plan(turbine, wait)) return;
   if (!table_.lost_locks(turbine, view_of(turbine)).empty()) return;
   if (awaits_export_limit(turbine, wait)) return;
   gateway_.confirm_locks(turbine, wait.generation.id, loop_.now());
+}
+
+bool LockRestorer::is_on_former_hosts(TurbineId turbine) const {
+  return last_hosts_.are_left_out(turbine, view_of(turbine).configuration.assignment);
+}
+
+// No order to run is taken during the hold, so this one is from the old disks. An engineer who
+// confirms all turbines for another reason must not put it in force.
+void LockRestorer::replace_lost_stop(TurbineId turbine) {
+  const TurbineView view = view_of(turbine);
+  if (view.reintegrated_replicas < 2 || !restoring_.insert(turbine).second) return;
+  if (!std::exchange(waits_.at(turbine).is_stop_audited, true)) {
+    trail_.record(stop_by_gateway(turbine),
+                  {AuditOutcome::done, "sent, as its unit has started on its former hosts"});
+  }
+  dispatcher_.submit(restoration(turbine, {.run = false}, view),
+                     [this, turbine](const Result& /*result*/) { restoring_.erase(turbine); });
 }
 
 bool LockRestorer::awaits_export_limit(TurbineId turbine, const Wait& wait) const {

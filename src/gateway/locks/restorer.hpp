@@ -5,13 +5,15 @@
 // entry may be at one gateway alone, and nothing shows what a gateway that is away has. So a
 // gateway confirms only when it holds all that every other gateway held after that cold start, and
 // the unit has each lock that it had lost. Otherwise the turbine waits, without a limit, for the
-// other gateway or for an engineer's order.
+// other gateway or for an engineer's order. One whose unit has started without the hosts that it
+// last ran on is ordered to stop, and always waits for that order.
 //
 // A turbine that a stage has just added waits likewise. If the farm is stopped, it is stopped too
 // before it is confirmed. Nor is it confirmed before the export limit has room for it. The ledger
 // says which have been let start, since a unit that has had no order cannot.
 #pragma once
 
+#include "gateway/locks/last_hosts.hpp"
 #include "gateway/locks/recorder.hpp"
 #include "gateway/orders/routes.hpp"
 
@@ -55,7 +57,8 @@ class LockRestorer {
     LocalTime first_seen;
     LocalTime ordered_until = LocalTime::min();
     bool has_had_an_order =
-        false;  // to run or to stop, as it has refused the stop of a new turbine
+        false;                     // to run or to stop, as it has refused the stop of a new turbine
+    bool is_stop_audited = false;  // that replaces one which former hosts may lack
   };
 
   struct Order {
@@ -80,6 +83,8 @@ class LockRestorer {
   [[nodiscard]] bool knows_format_of_farm(TurbineId turbine) const;
   [[nodiscard]] bool is_new_and_too_old(TurbineId turbine) const;
   void confirm(TurbineId turbine, const Wait& wait);
+  [[nodiscard]] bool is_on_former_hosts(TurbineId turbine) const;
+  void replace_lost_stop(TurbineId turbine);
   void restore(TurbineId turbine);
   bool follow_farm(TurbineId turbine);
   void stop_unless_ordered(TurbineId turbine);
@@ -109,6 +114,7 @@ class LockRestorer {
   Ledger& ledger_;
   LockTable& table_;
   LockRecorder recorder_{array_, table_};
+  LastHosts last_hosts_{ledger_};
   const ArrayConfig& config_;
   std::map<TurbineId, Wait> waits_;
   std::map<TurbineId, Wait> blocked_;  // units in format 10, before their cold start

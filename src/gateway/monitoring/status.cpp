@@ -81,6 +81,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
   }
   if (view.awaits_locks) text += R"(,"awaits_locks":true)";
   if (view.awaits_export_limit) text += R"(,"awaits_export_limit":true)";
+  if (view.is_on_former_hosts) text += R"(,"on_former_hosts":true)";
   if (const Format format = view.configuration.format) put(text, R"(,"format":{})", format);
   if (view.is_measured()) put_measurements(text, view.sample);
   if (view.law != Hash{}) put(text, R"(,"law":"{}")", law_name(view.law));

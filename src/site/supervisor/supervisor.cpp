@@ -33,6 +33,18 @@ std::vector<HostId> spares_of(const LaunchPlan& launch) {
   return spares;
 }
 
+// The store of a replica that a spare gives up may be the last copy of its unit's setpoints
+// (gateway/locks/last_hosts.hpp). So the latest is kept, where no replica will read it. If a folder
+// can be neither moved nor removed, its replica is merely tried again at the next start.
+void set_aside(const std::filesystem::path& folder) {
+  const std::filesystem::path kept = folder.parent_path() / "released" / folder.filename();
+  std::error_code ignored;
+  create_directory(kept.parent_path(), ignored);
+  remove_all(kept, ignored);
+  rename(folder, kept, ignored);
+  remove_all(folder, ignored);
+}
+
 // Plans for every node that may ever run here, so that a spare has nothing to plan when needed.
 CorePlan cores_for(const LaunchPlan& launch) {
   std::set<NodeId> nodes;
@@ -177,9 +189,7 @@ struct Supervisor::SupervisorState {
       }
       run(controller_spec({replica, spare}, launch));
     }
-    // If a folder cannot be removed, its replica is merely tried again at the next start.
-    std::error_code ignored;
-    for (const auto& folder : folders) remove_all(folder, ignored);
+    for (const auto& folder : folders) set_aside(folder);
   }
 
   void require_ready(const std::vector<ProcessSpec>& specs, const LaunchPlan& next) const {

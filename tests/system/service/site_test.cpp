@@ -485,6 +485,9 @@ TEST_F(SiteWithASpare, ItKeepsItsReplicasThroughARestartAndGivesThemUpWhenTheyAr
   EXPECT_TRUE(is_served_by(0));
   EXPECT_TRUE(eventually([&] { return folders_on_the_spare() == 0; }));
   EXPECT_THAT(hosts_.at(spare).children(), testing::IsEmpty());
+  const fs::recursive_directory_iterator released{host_folder(spare) / "data/released"};
+  const auto is_store = [](const fs::path& each) { return each.filename() == "store"; };
+  EXPECT_EQ(std::ranges::count_if(released, is_store), 2);
   expect_the_setpoint();
   const nlohmann::json findings = findings_of(beside_spare);
   EXPECT_THAT(findings.at("peers").at("seen"), HasSubstr("5 of 5 answer"));
