@@ -69,3 +69,6 @@ On real processes. In 25 random rounds, with neither gateway able to check keys,
 host was paused or dead, and repeated after a start, mostly after all three hosts had restarted in turn. Each key made one revision, and no repeat
 undid the start or was refused. After a power cut that takes both gateways' disks, a repeated bare stop applies again without the documented warning
 (NEW-212, since fixed).
+
+On real processes at 854f2ecb the fix's script passed: the repeat warned that it may be the second. There was no warning at a unit that had never
+cold-started, and had forgotten the stop for 16 later ones or with three new disks (NEW-297, 4 of 4). The end of the hour was not tried.

@@ -19,3 +19,9 @@ copy of a lock" in `opcua/test/orders.test.js`, and `tests/bugs/promises/repro/l
 
 **Cost:** One more read for each `tidal lock`. On a link that takes over 2 s, the bridge's stop arrives only as the last resort, and is answered `BadTimeout`.
 A gateway of the previous release ignores the last cycle.
+
+**Attacked:** On real processes at 47259838 the fix's script passed, a late copy left no lock with the peer dead, paused or cut off or with both disks
+hung (also after a power cut), and the bridge's Lock, Unlock, Run and stop were Good with either gateway paused or both disks hung. It broke where the
+gateway has not heard the first turbine (NEW-281): a proxy's copy of `tidal lock`, 10 s past its last cycle, locked the turbine again at a gateway
+that had just restarted, in 5 of 6 runs. A hand-made late copy also returned at the next power cut, if its gateway had died while serving it. Just
+after a cold start the bridge's last cycle is too old for a moment, and a stop was answered BadTimeout.

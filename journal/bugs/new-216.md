@@ -18,3 +18,6 @@ stamp from the start.
 `tests/bugs/cases.tsv`. The second needs `OLD_TIDAL`.
 
 **Cost:** A gateway's start waits up to 0.2 s for its disk. One that cannot even read it by then is [NEW-259](new-259.md).
+
+**Attacked:** On real processes at 2e333eb9 a gateway was restarted with 30 s syncs, with its clock an hour back, and with both (two hours). Each time
+a stop was saved 0.15 s after the start, and the other gateway listed the entries in their true order. It held; I did not try a disk whose reads hang.

@@ -17,3 +17,6 @@ clear ends nothing and counts only for its writer, which after a restart does wh
 
 **Cost:** One event for each such gateway and occurrence, which changes nothing at the previous release. If that gateway stays away, no
 other can tell the two faults apart by its word.
+
+**Attacked:** On real processes at 2e333eb9, one gateway raised a replica's alarm, which was acknowledged, and was then cut from that unit. The other
+saw all well, was killed, and came back to a second fault. Both then listed a new, unacknowledged alarm. It held in the one run that set this up.

@@ -20,3 +20,8 @@ A stop with values is counted too, but its expiry is told at once, so that it ca
 
 **Cost:** In format 11, such a refusal waits for one write, and is `unknown` if no replica can save. The hour of `key_unchecked` after the loss of
 every gateway's disk now follows a refusal too. No frame or store changed.
+
+**Attacked:** On real processes at 854f2ecb the fix's script passed. The repeat of a refused keyed limit was key_unchecked after both gateways lost
+their disks, also after a power cut, three new host disks in turn, three power cuts with one new disk each, and an upgrade from the previous release
+with the format raised. New keys were still taken after a refusal, at both gateways and after a power cut. Before the format is raised the repeat
+still applies (one run), as the fix is only for format 11; docs/api.md does not say so there.

@@ -18,3 +18,9 @@ generated ([NEW-280](new-280.md)). That is worse, so it was undone.
 `tests/bugs/promises/repro/locks_cannot_be_confirmed_at_a_gateway_that_starts_on_a_hung_disk.py`, as an expected failure.
 
 **Cost:** none
+
+**Attacked:** On real processes at 47259838 a lone gateway on a hung disk could be trusted and confirmed the locks, the command went on to a healthy
+peer, a lock held by the unit still refused a start, and the export limit showed `unknown` and kept its shares. One regression, NEW-280: trust no
+longer waits for a disk that is only slow (2 s syncs), so after trust and confirm-locks on older host disks a locked turbine generated for 10 s,
+though the gateway's own disk had the lock; the parent commit passes. Such a trusted gateway also answers 401 to saved tokens, and gives an empty
+logbook and account list with 200. I did not run three gateways, backups or format 10.

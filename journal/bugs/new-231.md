@@ -18,3 +18,12 @@ the two scripts in `tests/bugs/cases.tsv`, also with `--modbus` and `--unlock`.
 
 **Cost:** Such an order waits that long, unless its audit entry takes longer.
 A client that closes its sending half before the answer must give `known_stops` to start or unlock. Stops, locks and limits are not affected.
+
+**Attacked:** On real processes at 47259838 the fix does not hold for a connection that has been used (NEW-273): after five polls, an abandoned order
+to run over HTTP or Modbus started the stopped turbine, and an abandoned unlock removed the later lock, in 7 of 7 runs. It held on a fresh connection.
+From a client that half-closes, a stop, a limit, a lock, and a start or unlock with `known_stops` were saved, a plain start or unlock was refused, and
+the previous release's command line could still lock, unlock and start. I did not run TLS, restarts, or a link with delay (this kernel has no netem).
+
+A tester ran the fix's script in its three modes, which held, and 211 races of a plain start (HTTP, Modbus) or unlock against a stop or lock sent 0 to
+6 ms later at either gateway; none undid the later order. Over TLS from another machine, a sender that closes its socket is refused too. One that
+closes with close_notify only, as Python's asyncio does, still has its start or unlock applied (NEW-304).

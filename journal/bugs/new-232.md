@@ -15,3 +15,6 @@
 
 **Cost:** A gateway that has missed both a switch and the switch back counts a trip between them against the first law. One that starts after the
 raise lacks the date: [NEW-233](new-233.md).
+
+**Attacked:** On real processes at 854f2ecb the fix's script passed. With no raise, a trip still held the rollout up after a takeover, a hand-back and
+a power cut, with the gateways left running or restarted too. No other variant with a raise was run.

@@ -17,3 +17,6 @@ which every new site has. The manual now has an upgraded site add one after the 
 Its control has a `site_id`.
 
 **Cost:** None.
+
+**Attacked:** On real processes at 854f2ecb, with the previous release, the script still shows the open bug. With a site_id, as the manual now says,
+the older gateway refused to start.

@@ -16,3 +16,6 @@ plant woke, a stop of all at that gateway exited with 0, and the turbine gave 50
 
 **Cost:** Up to two more rounds of reloads. Gateways that each share a machine with a plant still reload together; no site with two of those was
 tried.
+
+**Attacked:** On real processes at 854f2ecb the fix's script passed. No variant was run, and a site with two gateways that each share a plant's
+machine was not tried.

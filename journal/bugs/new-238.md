@@ -14,3 +14,7 @@
 
 **Cost:** Both are linked again after any such change. A new version of a library that only `tidal` links changes no id, and takes
 `--even-if-current`.
+
+**Attacked:** On real processes at 854f2ecb, with a second build that differed in one message of the supervisor, the fix's script passed: all five
+machines were restarted. The ids of the controller and the gateway changed with that edit, and came back when it was undone. The plant's id did not
+change.

@@ -14,3 +14,7 @@ not say so. The manual says that nothing is handed back by itself.
 **Test:** `AReconfiguration.WithinAStageLeavesOtherReplicasOnTheirSpares`, and `tests/bugs/site/repro/growth_hands_back_what_a_spare_holds.py`.
 
 **Cost:** A gateway of the previous release ignores the query, and hands back as before. The stages of a drill or a simulation still hand back.
+
+**Attacked:** On real processes at 854f2ecb the fix's script passed. With a spare holding a host's five replicas, a growth with --worst-pair left all
+five there, and the retirement of that host itself, dead or returned, emptied the spare. A retirement of a turbine also finished, and every turbine in
+service had three whole replicas afterwards. A gateway of the previous release was not tried.

@@ -14,3 +14,5 @@ stands in.
 **Test:** `a_lost_zone_stops_no_turbine_and_raises_one_alarm` in `tests/promises/site_trials.py`.
 
 **Cost:** None.
+
+**Attacked:** At 854f2ecb the changed trial was run once on real processes, with seed 7, and held (17 demands). Which zone it drew was not checked.

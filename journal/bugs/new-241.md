@@ -16,3 +16,8 @@ then it keeps the stop without offering it. If it is in step with its unit, and 
 
 **Cost:** The turbine obeys the two or three commands that the replica needs to get in step, and more if it is cut off ([NEW-298](new-298.md)). The stop has a new first cycle. If the unit
 itself has lost the later release, an old stop on a replica's disk comes back, and needs a restart.
+
+**Attacked:** On real processes at 854f2ecb the fix's script passed, and the stop also held if the whole unit had a copy of it. After two stops were
+released, a replica's disk with the first brought none back, with its host restarted, the plant too, or the power cut (five variants). If the replica
+that saw the stop stays cut off from its peers, the turbine generates until it rejoins (NEW-298, 3 of 3). With the abandoned plant disk, the next
+power cut holds the unit as setpoints_lost, which is safe.

@@ -15,3 +15,8 @@ The keyed stops are still each replica's own. One that the unit has forgotten is
 **Test:** `AUnit.KeepsTheLastUseOfAKeyThoughEachReplicaHasHadANewDisk`, and `tests/bugs/promises/repro/keyed_order_applies_twice_if_its_replicas_have_had_new_disks.py`.
 
 **Cost:** A field in format 11's heartbeat. In a unit that has ever taken a key, about twenty more datagrams when a replica returns or is deposed.
+
+**Attacked:** On real processes at 854f2ecb the fix's script passed. The repeat did not apply after each host had a new disk with 30% of its peers'
+frames lost, after three power cuts with one new disk each, or after each host in turn was replaced by a spare and handed back to an empty disk. In
+format 10, on a site upgraded from the previous release, a power cut and the loss of both gateways' disks still let it apply again, as the use is
+saved only in format 11.

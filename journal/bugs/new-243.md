@@ -17,3 +17,7 @@ the gateways.
 
 **Cost:** A fault that has stood throughout keeps the second alarm that the emptied gateways raised for it, which needs an
 acknowledgement of its own.
+
+**Attacked:** On real processes at 2e333eb9 I restored a backup with an active, acknowledged alarm. Into intact gateways it changed nothing. After
+every disk of the site was lost and a new fault stood at a lower cycle, the fault was unacknowledged at both gateways after each of two restores,
+though the first gave it a new id. It held (one run).

@@ -14,3 +14,6 @@ and raised again. That broke A4.
 **Test:** `Alarms.FrequentStopsStayOneAlarmThroughARestartOfTheGateways`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** A restart holds up that alarm's return to normal by up to ten minutes.
+
+**Attacked:** I ran only the fix's own script on real processes at 2e333eb9, once, and it passed. I read the change and found no way to break it. I
+did not wait ten minutes to see the alarm end.

@@ -16,3 +16,6 @@ token.
 
 **Cost:** At a gateway that has started alone, the webhook can be read, changed or tested only after `tidal account trust`. It still
 sends by the settings on its disk.
+
+**Attacked:** On real processes at 2e333eb9 the fix's script passed. With the site token, a gateway that restarted alone answered 503 for the webhook,
+and one whose peer died later still answered 200. It held.

@@ -15,3 +15,7 @@ calls.
 in `tests/bugs/cases.tsv`.
 
 **Cost:** A client that keeps sending such writes adds an entry a second.
+
+**Attacked:** On real processes at 2e333eb9, five kinds of malformed or misaddressed writes by functions 6 and 16 each got one entry. During a flood
+of 11,800 refused writes from twelve addresses, ten Modbus stops were saved within 50 ms each, and every refusal was counted. Writes by functions 5,
+15, 22 and 23 get exception 1 and no entry (NEW-302).

@@ -15,3 +15,6 @@ tokens.
 
 **Cost:** Among three gateways or more, one that is cut off lists tokens only for engineers. Anybody can still revoke her own there by
 its id.
+
+**Attacked:** I ran the fix's own script on real processes at 2e333eb9, once, and it passed. With the site token, a gateway whose peer had died still
+listed the tokens. I tried nothing else.

@@ -13,3 +13,6 @@
 **Test:** `TheHistory.ShowsNoCoarseStepBeforeItsMeanIsWritten`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** That second.
+
+**Attacked:** I ran only the fix's own script on real processes at 2e333eb9, once: the newest point was null in 0 of 120 answers. I read the change
+and found no way to break it.

@@ -13,3 +13,5 @@
 **Test:** `AServiceRun.IsJudgedFromBeforeATurbineWasAdded`, and `tests/bugs/promises/repro/check_forgets_all_before_a_growth.py`.
 
 **Cost:** None.
+
+**Attacked:** On real processes at 854f2ecb the fix's script passed. No variant was run.

@@ -17,3 +17,5 @@ others. Under `tidal up`, that holds only for one that was retired before the ru
 `tests/bugs/site/repro/check_fails_a_sites_records_after_a_retirement.py`.
 
 **Cost:** None.
+
+**Attacked:** On real processes at 854f2ecb both of the fix's scripts passed. No variant was run.

@@ -17,3 +17,5 @@ counting on would date it later than that anchor.
 
 **Cost:** None. Of an earlier cycle, a gateway cannot know on which side of the leap it was, and counts on as before. So does one whose
 wall clock is behind as it starts.
+
+**Attacked:** I ran only the fix's own script on real processes at 2e333eb9, once, and it passed. I read the change and tried no variant.

@@ -16,3 +16,6 @@ had gone back.
 
 **Cost:** A gateway that hears no unit answers 503 to an order to shelve, as one that had never heard any did. After such a leap it
 shows the alarm as not shelved until it hears the array.
+
+**Attacked:** On real processes at 2e333eb9 the fix's script passed. With the hosts and plant dead a shelving got 503, and with only the plant dead it
+got 200. An earlier shelving outlived the array's restart, an hour shorter as documented. It held.

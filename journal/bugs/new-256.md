@@ -13,3 +13,5 @@
 **Test:** `tests/bugs/site/repro/package_cannot_hold_a_sites_own_law.py`.
 
 **Cost:** None.
+
+**Attacked:** At 854f2ecb the fix's script passed: the package held the site's own law. It was not installed, and no variant was run.

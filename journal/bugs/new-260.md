@@ -15,3 +15,7 @@ could have locked it. That breaks T4.
 `tests/bugs/promises/repro/command_line_does_not_try_the_gateway_that_hears_the_turbine.py`.
 
 **Cost:** One more read for each.
+
+**Attacked:** A tester ran the fix's script, which held, and `tidal lock` and `unlock` with the first gateway's machine without power, which took
+under 0.3 s. With two turbines named, each reached by one gateway, the lock's repeat goes to the same gateway and the second turbine is never locked
+(NEW-305).

@@ -15,3 +15,7 @@ was over already.
 **Test:** `AlarmTable.AShelvingIsNotStretchedByABlackout`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** A gateway that starts with its clock ahead shortens shelvings by as much.
+
+**Attacked:** On real processes at 2e333eb9 a shelving of 24 h went through power cuts that ended 5 h and 12 h after it, one with a single gateway
+back first, and then a gateway's restart. Its end stayed within a minute of the promised one at both gateways, and it was over after a cut that ended
+at 25 h. It held (one run).

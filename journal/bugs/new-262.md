@@ -14,3 +14,6 @@ broke C5.
 **Test:** `TwoGateways.CountTheEndOfABurstOfRefusalsAgainstItsOwnCaller`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** Beyond 100 callers at once, the rest share one count. A count is lost if its gateway ends before it is written.
+
+**Attacked:** On real processes at 2e333eb9, twelve addresses sent about 985 refused Modbus writes each, and the trail accounted for each address's
+exact number. A failed login in the middle of that flood was listed within about a second. It held; I did not try over 100 callers.

@@ -17,3 +17,6 @@ series.
 as an expected failure.
 
 **Cost:** A turbine reserves four times the memory for it. With eight stops kept, a round takes 16 s.
+
+**Attacked:** On real processes at 2e333eb9, four turbines had series of 3, 4, 5 and 8 latched stops, 0.3 to 3 s apart. All 20 recordings had their
+201 cycles at the gateway that I asked. I did not try more than eight, which is known to stay open.

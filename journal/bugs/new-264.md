@@ -14,3 +14,6 @@
 `tests/bugs/promises/repro/unlock_fails_at_a_gateway_of_the_previous_release.py`, which needs `OLD_TIDAL`.
 
 **Cost:** At such a gateway an unlock is dated by its arrival, as it was in that release.
+
+**Attacked:** A tester ran the fix's script against the real previous release: `tidal lock` and `unlock` worked with no gateway upgraded, and with
+one. The console's and the OPC UA bridge's fallbacks were only read. Nothing was found.

@@ -14,3 +14,6 @@ unlocks.
 **Test:** "lets an order to run follow its own unlock" in `opcua/test/orders.test.js`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** One more call to the gateway before an unlock is answered.
+
+**Attacked:** On real processes at 2e333eb9, 30 rounds of Lock, Unlock and Run through the bridge were all Good. With either gateway paused, Unlock,
+Run, a stop and Lock were Good too, the first after 1.1 s and the rest within 0.1 s. It held.

@@ -13,3 +13,5 @@
 **Test:** `Init.MachinesThatWereReplacedMayComeBackTogetherInOtherPlaces`, and `tests/bugs/site/repro/init_believes_stale_machines_that_outnumber_the_rest.py`.
 
 **Cost:** none
+
+**Attacked:** At 854f2ecb the fix's script passed with the real `tidal init`. No variant was run; the change was only read.

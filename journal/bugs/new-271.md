@@ -15,3 +15,7 @@
 
 **Cost:** A gateway that has started since the move cannot know that date. It says that the law may have tripped the turbine, and the rollout goes on once
 that turbine is restarted or left out.
+
+**Attacked:** On real processes at 854f2ecb the fix's script passed. The way back also stayed open after a takeover, a hand-back and a power cut of
+the hosts and the plant. A trip under the new law still held the rollout up after the same steps, with the gateways left running or restarted too (one
+run each).

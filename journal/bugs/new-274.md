@@ -18,3 +18,8 @@ And a ramp is over for good only once it has seemed so for 2 s.
 `tests/bugs/promises/repro/ramp_ends_at_once_at_a_gateway_that_first_hears_a_restarted_unit.py`.
 
 **Cost:** If the whole farm restarts and a witness stays unheard, a rising ramp goes on by the cycle. It is never above the limit.
+
+**Attacked:** On real processes at 2e333eb9 the fix's script held through 15 restarts of a gateway. With nine turbines, a rising ramp still ended at
+once when its eight witnesses cold-started and the ninth unit ran on (NEW-309, 2 of 2). That needs a fault that picks out the witnesses. At 48398405,
+with the second part of the fix, its script for a partial power cut passed. A ramp that had just ended was not played again when the array at once
+came back from old disks (one run each).

@@ -14,3 +14,6 @@ no restart, in 9 of 24.
 **Test:** `EventExtraction.RecordsOneRestartOfAStopThatNoSnapshotHeld`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** Such a restart is dated when the gateway learns of the stop, which can be a second or two late.
+
+**Attacked:** On real processes at 2e333eb9, four turbines had 20 latched stops in quick series, each restarted as soon as possible. Both gateways'
+histories had exactly one restart after each stop, with none missing or doubled. It held (one run).

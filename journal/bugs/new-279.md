@@ -15,3 +15,6 @@ mean was 2.6% over. That breaks X1.
 `tests/bugs/promises/repro/limit_exceeded_when_a_gateway_hears_units_that_it_cannot_reach.py`.
 
 **Cost:** What such a turbine cannot use of its share is not given to another, as with a silent one.
+
+**Attacked:** On real processes at 2e333eb9 the fix's script held with one gateway dead (-1.1%). It also held (-0.6%) when one turbine that the acting
+gateway could not reach was let go through the other gateway. Each was one run.

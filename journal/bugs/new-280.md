@@ -15,3 +15,6 @@ A turbine whose lock was on that disk generated for 10 s.
 `tests/bugs/promises/repro/trust_of_a_slow_disk_lets_a_locked_turbine_start.py`.
 
 **Cost:** NEW-230 stays open.
+
+**Attacked:** A tester ran the fix's script (syncs of 2 s), and again with syncs of 6 s. The locked turbine never started and the token never got 401.
+At 6 s `account trust` timed out as unknown, `confirm-locks` was refused and the turbine went on awaiting its locks, which is the open NEW-230.

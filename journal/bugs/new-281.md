@@ -13,3 +13,7 @@
 **Test:** `MaintenanceLocks.AreNotTakenFromSuchACopy…`, and `tests/bugs/promises/repro/locks_late_copy_applies_at_a_gateway_that_is_starting.py`.
 
 **Cost:** none
+
+**Attacked:** A tester ran the fix's script, and sent locks with a last cycle from one before to 50 after the present, and with extreme values. Late
+copies also went to a restarted gateway that heard only the other unit, and to one that heard none. Every refused lock stayed absent, also after the
+heal and a power cut, and every saved one was listed.

@@ -16,3 +16,8 @@ theirs in that generation is on record. Until then, and in format 10, the ledger
 `tests/bugs/promises/repro/lock_that_the_command_line_repeated_returns_after_a_power_cut.py`.
 
 **Cost:** none
+
+**Attacked:** A tester ran the fix's script and eight variants on real processes. The lock stayed removed when the first gateway crashed or was cut
+from the hosts only; a later lock survived old disks after a relock, with slow gateway disks, and with a dead and a deaf gateway. But any earlier
+unlock by the holder now ends the entry of a lock that a paused gateway has yet to send, so a saved lock was lost with old disks (NEW-303, a
+regression). And the removed lock still returns if the unit cold-starts before the cut heals (NEW-306).

@@ -15,3 +15,7 @@ accounts were gone at both.
 `tests/bugs/cases.tsv`.
 
 **Cost:** A restore takes up to a quarter of a second longer, and more if a gateway hangs. With a warning it still exits with 0.
+
+**Attacked:** On real processes at 2e333eb9, a restore with --dir survived the immediate loss of the first gateway's disk in 7 of 7 turns. With the
+other gateway dead, cut off or paused it warned, after 0, 10 and 35 s. With --gateway URL it exits with 0 and no warning, and the entries were lost in
+9 of 9 turns (NEW-301).

@@ -14,3 +14,7 @@
 `tests/bugs/promises/repro/limit_exceeded_while_a_silent_turbine_sheds_its_lapsed_allowance.py`.
 
 **Cost:** The others get a silent turbine's room up to 3.3 s later with the default ramp.
+
+**Attacked:** On real processes at 2e333eb9 the fix's script held with only the acting gateway cut (-0.4%). The farm went 9 to 18% over its limit when
+the gateway that took over had not heard the turbine with the high allowance (NEW-307, 4 of 4). With a power ramp of 10 kW/s the fix holds the farm
+56% under its limit (NEW-308). Both were fixed later in the day: see NEW-307.md and NEW-308.md.

@@ -17,3 +17,7 @@ alone.
 
 **Cost:** A turbine that lacks them and runs no law of their family is left out, until an engineer has switched it. A backup through a gateway of
 the previous release lacks them.
+
+**Attacked:** On real processes at 854f2ecb the fix's script passed. The kept parameters came back when the turbine had since been switched back and
+tuned, and the restore exited with 1, as documented, when it ran the other law again. If the backup had that earlier law's defaults, the restore exits
+with 0 and leaves later values in place (NEW-299, 3 of 3).

@@ -15,3 +15,7 @@ itself: to it, that looks the same as a retired keyring.
 **Test:** `deploy/check-rotation`, and `tests/bugs/site/repro/repeated_step_ends_every_rotation.py`.
 
 **Cost:** The slip itself is not prevented, and only one step can be taken back. The site's folder keeps the retired key until the next rotation.
+
+**Attacked:** On real processes at 854f2ecb the fix's script passed. A step too many was made and taken back as the manual says at four successive
+steps of rotation; each time every machine then reloaded, a rebooted host rejoined and all turbines generated. It also worked on a site half upgraded
+from the previous release. site.key.earlier has mode 0600.

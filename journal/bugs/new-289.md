@@ -17,3 +17,6 @@ is lacking if it has not shown the newest order, or may have a higher share.
 `tests/bugs/promises/repro/limit_exceeded_by_a_gateway_that_missed_a_higher_share.py`.
 
 **Cost:** An order that repeats the limit raises `export_not_in_force` for a turbine that is unheard.
+
+**Attacked:** I ran only the fix's own script on real processes at 2e333eb9, once: the mean was 0.5% under the limit, and the silent turbine was shown
+as lacking. I read the change for restarts and format 10, and found no way to break it.

@@ -14,3 +14,8 @@
 `tests/bugs/promises/repro/console_removes_a_lock_that_it_did_not_show.py`.
 
 **Cost:** One more read for each unlock.
+
+**Attacked:** A tester ran the fix's script in a real browser, and four variants through the other gateway. The console refused after a new lock with
+the same reason, after a second lock with no unlock between, and after an unlock and lock while the gateways were apart. It removed the lock only when
+the holder locked again without unlocking while the gateways were apart, so that its own gateway still showed the old reason; that was seen once and
+not filed.

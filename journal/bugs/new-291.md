@@ -13,3 +13,7 @@
 **Test:** `Accounts.ATokenThatIsGivenForItsIdStaysOutOfTheTrail`, and `tests/bugs/promises/repro/token_given_for_its_id_is_published_in_the_trail.py`.
 
 **Cost:** Such an entry does not name an account whose name is that long. Entries that were written before stay as they are.
+
+**Attacked:** A tester gave a token, and the site token, as the path's name in every changing route that has one, in nine spellings, as the site token
+and as a viewer. It was also given as a login, token and account name, as an idempotency key, and to `tidal token revoke` and `account remove`. None
+of the 82 entries that a viewer could then read held either secret.

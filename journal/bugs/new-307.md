@@ -15,3 +15,7 @@ over. That breaks X1.
 `tests/bugs/promises/repro/limit_exceeded_when_the_gateway_that_takes_over_does_not_hear_the_giver.py`.
 
 **Cost:** With several turbines unheard, the farm dips for up to 5 s after a takeover.
+
+**Attacked:** On real processes at c2712472 both forms of the report's script held (-0.5% and -0.7%). It also held with three gateways, and with the
+acting gateway paused for 3 s and not killed. A standby that had just restarted kept the farm 65% under the limit, which fits its counting a turbine
+that it has never heard at rated power. Each was one run.

@@ -14,3 +14,6 @@
 `tests/bugs/promises/repro/farm_stays_far_under_its_limit_for_a_silent_turbine_with_a_slow_ramp.py`.
 
 **Cost:** None.
+
+**Attacked:** I ran only the report's script on real processes at c2712472, once: the mean was 0.5% under the limit, where it had been 56% under. I
+did not try format 10.
