@@ -257,6 +257,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
     view.configured[index] = view.reintegrated[index] && report.configuration_saved &&
                              report.configuration == view.configuration;
     view.blocked_by = std::max(view.blocked_by, report.blocked_by);
+    view.cannot_leap |= report.turbine_format != 0 && report.turbine_format < Leap::new_in;
   }
   view.best_available = best_available(unit, now);
   // A joining replica that is cut off may still report a block that the others have overcome.

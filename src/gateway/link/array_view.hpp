@@ -148,6 +148,7 @@ struct TurbineView {
   bool is_on_former_hosts = false;   // likewise, and see gateway/locks/last_hosts.hpp
   bool stops_often = false;          // as far as this gateway has observed
   ColdStartBlock blocked_by = ColdStartBlock::none;
+  bool cannot_leap = false;  // its interface is too old to follow a Leap
   // The newest setpoints among the replicas that a forced cold start would use now.
   VersionedSetpoints best_available;
   Drain drain;              // as last decided; it stays while the drained replica is down

@@ -91,6 +91,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
   if (view.mode) put(text, R"(,"mode":"{}")", name_of(*view.mode));
   if (view.blocked_by != ColdStartBlock::none) {
     put(text, R"(,"hold":{{"reason":"{}")", name_of(view.blocked_by));
+    if (view.cannot_leap) text += R"(,"cannot_leap":true)";
     put_setpoints(text, view.best_available);
     text += '}';
   }
