@@ -95,6 +95,10 @@ TurbineResult with_values(TurbineResult stop, const TurbineResult& values) {
   return stop;
 }
 
+Reason reason_against_locks_in(Format format) {
+  return format == 0 ? Reason::unheard : Reason::old_format;
+}
+
 }  // namespace
 
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
@@ -604,7 +608,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   if (is_past_last_cycle(submission, now)) return Reason::expired;
   // A frame to an older build would drop the lock, and leave a plain stop that passed for one.
   if ((is_lock(change) || is_unlock(change)) && view.configuration.format < 10) {
-    return view.configuration.format == 0 ? Reason::unheard : Reason::old_format;
+    return reason_against_locks_in(view.configuration.format);
   }
   if (is_barred_start(turbine, change)) return Reason::locked;
   if (subrequest.expiry > view.cycle + 2 * limits::request_lifetime_cycles) {

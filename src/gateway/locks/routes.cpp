@@ -133,7 +133,7 @@ void LockRoutes::post_lock(const Call& call) {
   require_distinct(details.holder, submission.turbines);
   if (!details.since_utc_ms) details.since_utc_ms = milliseconds_of(loop_.utc());
   submission.change.lock.value.push_back(lock_id_of(details.holder));
-  dispatcher_.date(submission, call);
+  Dispatcher::date(submission, call);
   details.is_sent_on = submission.is_sent_on;
 
   call.audit({.action = "lock",
@@ -212,7 +212,7 @@ void LockRoutes::post_unlock(const Call& call) {
   }
   require_distinct(holder, submission.turbines);
   submission.change.unlock = {lock_id_of(holder)};
-  dispatcher_.date(submission, call);
+  Dispatcher::date(submission, call);
 
   call.audit({.action = "unlock",
               .turbines = submission.turbines,

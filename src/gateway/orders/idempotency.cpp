@@ -87,7 +87,7 @@ ClaimReach reach_from(const Json& list) {
 
 // A request that the network has held up may be far older than its arrival. That matters if it
 // undoes whichever stops it finds. So such a one needs a sender who still awaits the answer.
-void Dispatcher::date(Submission& submission, const Call& call) const {
+void Dispatcher::date(Submission& submission, const Call& call) {
   submission.arrived = call.request.arrived.value_or(call.now);
   const Change& change = submission.change;
   if (is_stop(change)) {

@@ -24,7 +24,7 @@ class Dispatcher {
   Dispatcher(Gateway& gateway, const EventLoop& loop) : gateway_(gateway), loop_(loop) {}
 
   // Notes in a submission, which is otherwise complete, what the call shows of its age.
-  void date(Submission& submission, const Call& call) const;
+  static void date(Submission& submission, const Call& call);
 
   // `done` is called once, from a later `advance`.
   void submit(Submission submission, Done done);

@@ -124,7 +124,7 @@ Submission OrderRoutes::submission_in(const Call& call, const Parse& parse) cons
 }
 
 void OrderRoutes::post_order(const std::string& action, Submission submission, const Call& call) {
-  dispatcher_.date(submission, call);
+  Dispatcher::date(submission, call);
   const std::optional<KeyedCall> keyed = keyed_call_of(call, submission);
   // This comes before the audit trail, which records only a few such refusals a second, and before
   // the key is claimed, which would fix an expiry that a later attempt could not meet.
