@@ -15,6 +15,6 @@ two other hosts. They order it to stop, the status says `on_former_hosts`, and o
 
 **Test:** `AUnitThatHasMoved.*`, and `tests/bugs/promises/repro/former_hosts_cold_start_without_two_spares_that_have_a_stop.py`.
 
-**Cost:** An engineer is also needed after disks from before a move are put back, if a force gives up a move, or if a cold start follows two moves that no gateway saw. No frame or store changes.
+**Cost:** An engineer is also needed after disks from before a move are put back, if a force gives up a move, or if a cold start follows two moves that no gateway saw. So do two moves during a hold ([NEW-314](new-314.md)). No frame or store changes.
 The former hosts still cold-start, so the unit lacks any other lost setpoints until they are given again. Nothing reads the store that is set aside.
 A unit in format 10 has no hold, and is not protected. Nor is one whose moves no gateway has on its disk.
