@@ -169,6 +169,11 @@ TEST_F(ModbusDevice, AuditsEachWriteThatItRefusesItselfAndNoRead) {
                                    "scada (Modbus); ; exception 3"));
 }
 
+TEST_F(ModbusDevice, AuditsWritesByFunctionsThatItLacks) {
+  for (const auto function : Frame{5, 15, 22, 23, 1}) ask(frame_of(function, {117, 0}), device);
+  EXPECT_EQ(audited, std::vector<std::string>(4, "scada (Modbus); ; exception 1"));
+}
+
 TEST_F(ModbusDevice, ConfirmsAWriteOnlyOnceItIsSaved) {
   const Frame request = frame_of(write_one, {140, 3000});
   ask(request, device);

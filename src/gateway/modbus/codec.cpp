@@ -32,7 +32,10 @@ std::size_t frame_bytes(std::span<const std::uint8_t, prefix_bytes> prefix) {
 bool is_write(const Frame& request) {
   const int function = request[function_at];
   return function == MODBUS_FC_WRITE_SINGLE_REGISTER ||
-         function == MODBUS_FC_WRITE_MULTIPLE_REGISTERS;
+         function == MODBUS_FC_WRITE_MULTIPLE_REGISTERS ||
+         function == MODBUS_FC_WRITE_SINGLE_COIL || function == MODBUS_FC_WRITE_MULTIPLE_COILS ||
+         function == MODBUS_FC_MASK_WRITE_REGISTER ||
+         function == MODBUS_FC_WRITE_AND_READ_REGISTERS;
 }
 
 Codec::Codec() : context_(modbus_new_tcp("127.0.0.1", 0), modbus_free) {
