@@ -392,6 +392,12 @@ class ScriptedOrders(InAFolder):
         at_second = self.orders_of(f"lock --reason divers --all --gateway {first}", *half(1), 0)
         self.assertEqual((len(at_first), len(at_second)), (1, 1))
 
+    def test_a_lock_of_all_fails_if_a_turbine_is_added_meanwhile(self):
+        results = [{"turbine": each, "outcome": "saved", "revision": 1, "start_cycle": 9, "confirmed": True} for each in (0, 1)]
+        answer = {"id": "0123456789abcdef", "results": results, "holder": "ada", "record": {"outcome": "saved"}}
+        for added in 0, 1:
+            self.orders_of("lock --all --reason divers --json", {"cycle_us": 10_000, "cycles": [7, 7]}, answer, 200, added, added)
+
     def test_a_rollout_fails_if_a_turbine_that_shows_the_law_has_not_saved_it(self):
         law = {"name": "storm_control", "fingerprint": "1", "held_by": 3, "running": [0], "faulty": []}
         ratings = "power_w speed_urad_s lowest_speed_urad_s torque_nm pitch_rate_deg_s gear_ratio"

@@ -76,6 +76,11 @@ struct OrderFlags : GatewayFlags {
   // Those that were named, or else all in service. Throws InputError if one does not exist.
   [[nodiscard]] std::vector<TurbineId> turbines(gateway::Client& client) const;
 
+  // Those that a growth has added to "all" since `listed` was taken. An order is saved by now, and
+  // its outcome must be shown, so this gives none if no gateway answers.
+  [[nodiscard]] std::vector<TurbineId> added_since(const std::vector<TurbineId>& listed,
+                                                   gateway::Client& client) const;
+
   // What to call turbines in the answer. One who types numbers reads numbers.
   [[nodiscard]] SiteNames names(gateway::Client& client) const;
 };

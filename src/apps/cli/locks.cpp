@@ -93,6 +93,16 @@ std::optional<Cycle> last_cycle_for_lock(gateway::Client& client, TurbineId turb
   return cycles->by_turbine[turbine] + longest_way / cycles->length;
 }
 
+// A growth may have added turbines, and started them, since "all" was listed.
+void require_none_added(const OrderFlags& flags, gateway::Client& client,
+                        const std::vector<TurbineId>& listed) {
+  const std::vector<TurbineId> added = flags.added_since(listed, client);
+  if (added.empty()) return;
+  throw std::runtime_error(
+      fmt::format("turbines {} were added meanwhile, and are NOT locked; give the command again",
+                  selection_text(added, {})));
+}
+
 // Exits with 1 unless it is saved.
 void send_lock_order(const LockFlags& flags, bool is_locking) {
   gateway::Client client = flags.order.connect();
@@ -142,6 +152,7 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   (void)std::fflush(stdout);
   if (is_locking) warn_about_lock(answer, names);
   fail_unless(result->succeeded());
+  if (is_locking) require_none_added(flags.order, client, turbines);
 }
 
 void add_lock_command(CLI::App& app) {

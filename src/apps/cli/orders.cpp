@@ -91,17 +91,6 @@ struct SeenFlags {
   }
 };
 
-// Those that a growth has added to "all" since `listed` was taken. The stop is saved by now, so its
-// outcome must be shown even if no gateway answers.
-std::vector<TurbineId> added_since(const std::vector<TurbineId>& listed, const OrderFlags& flags,
-                                   gateway::Client& client) try {
-  std::vector<TurbineId> added;
-  std::ranges::set_difference(flags.turbines(client), listed, std::back_inserter(added));
-  return added;
-} catch (const std::runtime_error&) {
-  return {};
-}
-
 // Exits with 1 unless the change is saved.
 void submit_order(const OrderFlags& flags, const Change& change, const SeenFlags& seen = {}) {
   // A submission finds the best gateway itself, and a stop must not wait for one that hangs.
@@ -117,8 +106,8 @@ void submit_order(const OrderFlags& flags, const Change& change, const SeenFlags
   const std::vector<TurbineId> listed = flags.turbines(client);
   gateway::Result result = submit_to(listed);
   // A new turbine starts if the farm is running, but only once every gateway lists it.
-  if (change.run == false && flags.named_turbines.empty() && result.succeeded()) {
-    if (const auto added = added_since(listed, flags, client); !added.empty()) {
+  if (change.run == false && result.succeeded()) {
+    if (const auto added = flags.added_since(listed, client); !added.empty()) {
       std::ranges::copy(submit_to(added).turbines, std::back_inserter(result.turbines));
     }
   }
