@@ -357,6 +357,18 @@ TEST_F(TwoGateways, HoldUpNoStopAndNoOtherOrderForLongWhileADiskHangs) {
     order(0, {{"turbines", {1}}, {"run", false}});
     EXPECT_EQ(machines[0].array.replica(1, 0).requests.back().change.run, false);
   });
+TEST_F(TwoGateways, SayWhatEveryDiskHasOnlyOnceItHas) {
+  const auto is_everywhere = [&] {
+    return call(0, "GET", "ledgers/accounts?everywhere=1").body ==
+           call(0, "GET", "ledgers/accounts").body;
+  };
+  EXPECT_TRUE(until(is_everywhere));
+  block(0, 1);
+  ask(0, {"POST", "/api/v1/logbook", {{"Authorization", "Bearer secret"}}, R"({"text":"a"})"});
+  pass(100ms);
+  EXPECT_FALSE(is_everywhere());
+  heal();
+  EXPECT_TRUE(until(is_everywhere));
 }
 
 TEST_F(TwoGateways, KeepTheTraceOfAnOrderWhoseGatewayIsLostAsItSendsIt) {

@@ -433,29 +433,35 @@ void copy_ledger(gateway::Client& client, const char* ledger, const LineSink& pu
 }
 
 void wait_until_on_disk(gateway::Client& client, const std::string& ledger,
-                        const gateway::VersionVector& versions) {
-  for (int retries = 0; !send_with_retries(client, "GET", ledger_path(ledger))
+                        const gateway::VersionVector& versions, const char* query = "") {
+  for (int retries = 0; !send_with_retries(client, "GET", ledger_path(ledger) + query)
                              .get<gateway::VersionVector>()
                              .dominates(versions);) {
-    if (++retries > backup_retries)
-      throw std::runtime_error("the gateway's disk has not taken them");
+    if (++retries > backup_retries) throw std::runtime_error("a gateway's disk has not taken them");
     std::this_thread::sleep_for(backup_retry_period);
   }
 }
 
-// The others get restored entries only with their next round of anti-entropy.
-void wait_for_every_disk(const gateway::Access& access,
+// The others get restored entries only with their next round of anti-entropy. The caller may
+// have named only some gateways, and the rest are then asked after through those.
+void wait_for_every_disk(gateway::Client& client, const gateway::Access& access,
                          const std::map<std::string, gateway::VersionVector>& restored) {
-  for (const std::string& url : access.gateways) {
+  const auto wait_at = [&](gateway::Client& one, const std::string& who, const char* query) {
     try {
-      gateway::Client one{access.only(url)};
-      for (const auto& [ledger, versions] : restored) wait_until_on_disk(one, ledger, versions);
+      for (const auto& [ledger, versions] : restored)
+        wait_until_on_disk(one, ledger, versions, query);
     } catch (const std::runtime_error& error) {
       clear_progress();
-      fmt::print(stderr, "{} may not have the restored entries yet, so keep the backup: {}\n", url,
+      fmt::print(stderr, "{} may not have the restored entries yet, so keep the backup: {}\n", who,
                  error.what());
     }
+  };
+  const Json all = send_with_retries(client, "GET", "/api/v1/gateways")["gateways"];
+  for (const std::string& url : access.gateways) {
+    gateway::Client one{access.only(url)};
+    wait_at(one, url, "");
   }
+  if (all.size() > access.gateways.size()) wait_at(client, "Another gateway", "?everywhere=1");
 }
 
 struct BackupFlags {
@@ -569,7 +575,7 @@ void restore_ledgers(gateway::Client& client, const BackupFlags& flags,
     counts.entries += segment.rows.size();
   });
   for (const auto& [ledger, versions] : restored) wait_until_on_disk(client, ledger, versions);
-  wait_for_every_disk(flags.gateway.access(), restored);
+  wait_for_every_disk(client, flags.gateway.access(), restored);
 }
 
 bool restore(const BackupFlags& flags) {

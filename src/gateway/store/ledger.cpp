@@ -227,6 +227,17 @@ bool Ledger::survives_crash(EntryRef ref) const {
          });
 }
 
+VersionVector Ledger::synced_everywhere() const {
+  VersionVector versions = persister_.synced();
+  for (auto& [log, last] : versions.by_log) {
+    for (const LedgerPeer& peer : peers_) {
+      last = peer.is_connected() ? std::min(last, peer.progress().synced.of(log)) : 0;
+      if (last == 0) break;
+    }
+  }
+  return versions;
+}
+
 bool Ledger::has_sent_entries_since(LocalTime time) const {
   return std::ranges::any_of(
       peers_, [&](const LedgerPeer& peer) { return peer.entries_sent_at() >= time; });

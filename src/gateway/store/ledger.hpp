@@ -134,6 +134,9 @@ class Ledger {
     return persister_.synced().of(own_log_.id()) >= own_log_.last_number();
   }
 
+  // What every gateway's disk has, as far as they have said.
+  [[nodiscard]] VersionVector synced_everywhere() const;
+
   [[nodiscard]] std::uint16_t own_gateway() const { return setup_.gateway; }
   [[nodiscard]] std::uint16_t gateways() const { return setup_.gateways; }
   [[nodiscard]] ReplicationStatus& status() { return status_; }

@@ -193,6 +193,9 @@ void LedgerRoutes::get_audit(const Call& call) {
 }
 
 void LedgerRoutes::get_segment(const Call& call) {
+  if (call.text("everywhere")) {
+    return call.respond(json_response(Json(ledger_in(call).synced_everywhere()).dump()));
+  }
   answer_from_file(
       ledger_in(call), call,
       [log = call.number("life"), after = call.number("after").value_or(0)](LedgerFile& file) {

@@ -19,6 +19,28 @@ namespace {
 using Json = nlohmann::json;
 using testing::HasSubstr;
 
+// Stands in for a gateway. `serve` runs on another thread.
+class GatewayProxy {
+ public:
+  explicit GatewayProxy(const std::function<gateway::Reply(const gateway::HttpRequest&)>& serve)
+      : server_{io_, "127.0.0.1", 0, [serve](const auto& request, const auto& respond) {
+                  const gateway::Reply reply = serve(request);
+                  respond(gateway::json_response(reply.body, gateway::HttpStatus{reply.status}));
+                }} {}
+
+  [[nodiscard]] std::string url() const {
+    return "http://127.0.0.1:" + std::to_string(server_.port());
+  }
+
+ private:
+  boost::asio::io_context io_;
+  gateway::HttpServer server_;
+  std::jthread serving_{[this](const std::stop_token& stop) {
+    const std::stop_callback end{stop, [this] { io_.stop(); }};
+    io_.run();
+  }};
+};
+
 class Accounts : public LocalArray {
  protected:
   Accounts() {
@@ -28,6 +50,17 @@ class Accounts : public LocalArray {
 
   [[nodiscard]] gateway::Reply ask(int gateway, const std::string& token, const char* path) const {
     return gateway::Client{{{access_.gateways.at(gateway)}, token}}.get(path);
+  }
+
+  [[nodiscard]] gateway::Reply pass_on(int gateway, const gateway::HttpRequest& request) const {
+    return gateway::Client{access_.only(access_.gateways.at(gateway))}.send(
+        request.method, request.target, request.body);
+  }
+
+  [[nodiscard]] Arguments through(const std::vector<std::string>& urls, Arguments arguments) const {
+    for (const std::string& url : urls) arguments.insert(arguments.end(), {"--gateway", url});
+    arguments.insert(arguments.end(), {"--token-file", run_ / "gateway.token"});
+    return arguments;
   }
 
   const std::string password_file = folder_ / "password";
@@ -344,30 +377,40 @@ TEST_F(Accounts, ARestoreDoesNotSucceedOverAChangeThatItHadNotSeen) {
   tidal({"set", "--turbine", "1", "--stop"});
   tidal({"backup", backup});
   bool has_started = false;
-  boost::asio::io_context io;
-  const gateway::HttpServer proxy{
-      io, "127.0.0.1", 0, [&](const auto& request, const auto& respond) {
-        gateway::Client client{access_.only(access_.gateways.front())};
-        if (request.method == "POST" && !std::exchange(has_started, true)) {
-          EXPECT_TRUE(client.submit({{1}, {.run = true}}).succeeded());
-        }
-        const gateway::Reply reply = client.send(request.method, request.target, request.body);
-        respond(gateway::json_response(reply.body, gateway::HttpStatus{reply.status}));
-      }};
-  const std::jthread serving{[&](const std::stop_token& stop) {
-    const std::stop_callback end{stop, [&] { io.stop(); }};
-    io.run();
+  const GatewayProxy proxy{[&](const gateway::HttpRequest& request) {
+    if (request.method == "POST" && !std::exchange(has_started, true)) {
+      gateway::Client client{access_.only(access_.gateways.front())};
+      EXPECT_TRUE(client.submit({{1}, {.run = true}}).succeeded());
+    }
+    return pass_on(0, request);
   }};
-  const Arguments restore{"restore",
-                          backup,
-                          "--setpoints",
-                          "--gateway",
-                          "http://127.0.0.1:" + std::to_string(proxy.port()),
-                          "--token-file",
-                          folder_ / "run" / "gateway.token"};
+  const Arguments restore = through({proxy.url()}, {"restore", backup, "--setpoints"});
   EXPECT_THAT(run_tidal(restore, 1), HasSubstr("Left out: turbines 1."));
   run_tidal(restore);
   EXPECT_EQ(get("/api/v1/turbines/1")["run"], false);
+}
+
+// The proxy says of the second gateway's disk that it has nothing, the first three times.
+TEST_F(Accounts, ARestoreWaitsForTheDiskOfEveryGatewayWhetherNamedOrNot) {
+  const std::string backup = folder_ / "backup";
+  start(folder_ / "run");
+  tidal({"backup", backup});
+  for (const bool is_named : {true, false}) {
+    std::atomic<int> asked = 0;
+    const GatewayProxy proxy{[&](const gateway::HttpRequest& request) {
+      gateway::Reply reply = pass_on(is_named ? 1 : 0, request);
+      const char* query = is_named ? "ledgers/audit" : "ledgers/audit?everywhere=1";
+      if (request.method == "GET" && request.target.ends_with(query) && ++asked <= 3)
+        reply.body = R"({"by_life":[]})";
+      // So that the restore itself goes through the first gateway.
+      if (is_named && request.target.find("ledgers/") == std::string::npos) reply.status = 503;
+      return reply;
+    }};
+    std::vector urls{proxy.url()};
+    if (is_named) urls.insert(urls.begin(), access_.gateways[0]);
+    run_tidal(through(urls, {"restore", backup, "--ledgers"}));
+    EXPECT_GT(asked, 3) << is_named;
+  }
 }
 
 }  // namespace

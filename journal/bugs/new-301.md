@@ -1,0 +1,16 @@
+# NEW-301: With `--gateway URL`, a restore exited with 0 while only that gateway had what it restored
+
+**State:** fixed
+
+**Found by:** a tester of the gateways.
+
+**Showed:** That gateway lost its disk at once, and the restored token was gone at both. It was left of [NEW-284](new-284.md).
+
+**Cause:** The restore waited only for the gateways that were named.
+
+**Fix:** If there are more, it asks a named one what every disk has, and waits for that. It sends the token to no other address.
+
+**Test:** `Accounts.ARestoreWaitsForTheDiskOfEveryGatewayWhetherNamedOrNot`, `TwoGateways.SayWhatEveryDiskHasOnlyOnceItHas`, and
+its script in `tests/bugs/cases.tsv`.
+
+**Cost:** With a gateway down, the warning comes after 10 s. A gateway of the previous release answers only for its own disk.
