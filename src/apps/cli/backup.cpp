@@ -495,11 +495,20 @@ void require_own_backup(const BackupFlags& flags, const Json& line) {
                   flags.file, theirs, own));
 }
 
+// A gateway may not have heard of a change that another has just saved. But a report that took long
+// on its way is not taken, and one that was taken shows only for as long again.
+void wait_out_older_reports(gateway::Client& client) {
+  const auto cycles =
+      gateway::cycles_from(send_with_retries(client, "GET", "/api/v1/cycles").dump());
+  if (cycles) std::this_thread::sleep_for(2 * gateway::stale_cycles * cycles->length);
+}
+
 // Both return false if a turbine was left out.
 bool back_up(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   std::filesystem::path file = flags.file;
   BackupCounts counts;
+  wait_out_older_reports(client);
   Json laws;
   Json values = values_in_force(client, laws);
   const std::optional<Json> known_locks = locks_in_force(client);

@@ -7,9 +7,6 @@
 namespace tidal::gateway {
 namespace {
 
-// So three reports may be lost.
-constexpr std::int64_t stale_cycles = 4 * limits::report_period_cycles;
-
 // A silent unit's cycle is extrapolated by this gateway's clock, which after this long may be five
 // cycles out.
 constexpr std::int64_t longest_extrapolation_cycles = 6000;

@@ -26,6 +26,10 @@
 
 namespace tidal::gateway {
 
+// A report is shown for this long, so three may be lost. One whose round trip was longer is not
+// taken.
+inline constexpr std::int64_t stale_cycles = 4 * limits::report_period_cycles;
+
 // A gateway's three clocks, read together. They map cycles to UTC to within about one cycle. The
 // wall clock can be stepped either way at any moment, so UTC is only for display: ordering and
 // timeouts use `local` within a gateway, and `cycle` between gateways.

@@ -413,5 +413,24 @@ TEST_F(Accounts, ARestoreWaitsForTheDiskOfEveryGatewayWhetherNamedOrNot) {
   }
 }
 
+// The proxy shows the status from before the stop for as long as a gateway may.
+TEST_F(Accounts, ABackupHasAChangeThatItsGatewayHadYetToHearOf) {
+  const std::string backup = folder_ / "backup";
+  start(folder_ / "run");
+  const gateway::Reply before = ask(0, access_.token, "/api/v1/status");
+  tidal({"set", "--turbine", "1", "--stop"});
+  std::optional<std::chrono::steady_clock::time_point> began;
+  const GatewayProxy proxy{[&](const gateway::HttpRequest& request) {
+    const auto now = std::chrono::steady_clock::now();
+    began = began.value_or(now);
+    return request.target == "/api/v1/status" && now < *began + 790ms ? before
+                                                                      : pass_on(0, request);
+  }};
+  run_tidal(through({proxy.url()}, {"backup", backup}));
+  Json values;
+  std::ifstream{backup} >> values;
+  EXPECT_EQ(values["turbines"][1]["setpoints"]["run"], false);
+}
+
 }  // namespace
 }  // namespace tidal
