@@ -9,7 +9,7 @@
 **Cause:** The command took the list once, before its order.
 
 **Fix:** It takes the list again once the stop is saved, and stops any turbine that is new. One that was let start before then is in every
-gateway's plan ([NEW-169](new-169.md)), and one that is added later finds the farm stopped. A call over HTTP is for the turbines that its answer lists.
+gateway's plan ([NEW-169](new-169.md)), and one that is added later finds the farm stopped. For a call over HTTP, see [NEW-311](new-311.md).
 
 **Test:** `ScriptedOrders.test_a_stop_of_all_reaches_a_turbine_that_is_added_meanwhile`, and `tests/bugs/site/repro/stop_of_all_misses_turbines_added_since_it_took_their_list.py`.
 

@@ -415,6 +415,20 @@ TEST_F(IdempotencyKeys, ARepeatIsNotRefusedByAGatewayThatHasYetToLearnOfNewTurbi
   EXPECT_EQ(await(post(1, all)).status, 503);
 }
 
+TEST_F(IdempotencyKeys, AStopOfAllDoesNotSucceedWithoutATurbineThatWasAddedMeanwhile) {
+  const Json all{{"turbines", "all"}, {"run", false}};
+  const Pending order = post(0, all);
+  ASSERT_TRUE(comes_to_send(0, 1));
+  machines[0].array.take_stage({.new_turbines = 1});
+  for (TurbineId turbine = 0; turbine < 2; ++turbine) answer(0, turbine, Outcome::on_disk);
+  const Json results = await(order).body["results"];
+  EXPECT_EQ(order->status, 409);
+  ASSERT_EQ(results.size(), 3);
+  EXPECT_EQ(results[0]["outcome"], "saved");
+  EXPECT_EQ(results[2]["outcome"], "refused");
+  EXPECT_EQ(await(post(0, all)).body, order->body);
+}
+
 TEST_F(IdempotencyKeys, AClaimThatHasExpiredIsNotTakenForALostOneAfterAPowerCut) {
   const Cycle used = machines[0].array.cycle();
   const Pending order = post(0, first);

@@ -1,5 +1,7 @@
 #include "gateway/orders/idempotency.hpp"
 
+#include <set>
+
 #include "core/unit/interlock.hpp"
 
 #include <utility>
@@ -83,6 +85,21 @@ ClaimReach reach_from(const Json& list) {
   return reach;
 }
 
+// A growth may have added and started some since the first attempt of a stop of all. One that this
+// gateway does not know of yet cannot have started, and will find the farm stopped.
+void add_turbines_missed(Result& result, const TurbineNumbers& numbers) {
+  std::set<TurbineId> listed;
+  for (const TurbineResult& one : result.turbines) listed.insert(one.turbine);
+  for (const TurbineId turbine : numbers.in_service()) {
+    if (listed.contains(turbine)) continue;
+    result.turbines.push_back(
+        {.turbine = turbine,
+         .outcome = RequestOutcome::refused,
+         .reason = Reason::conflict,
+         .detail = "it was added after this stop was first given, and may run; give a new stop"});
+  }
+}
+
 }  // namespace
 
 // A request that the network has held up may be far older than its arrival. That matters if it
@@ -109,6 +126,12 @@ void Dispatcher::submit(Submission submission, Done done) {
       return;
     }
     submission.is_overdue = *is_given_up || has_waited_too_long(submission.arrived);
+  }
+  if (submission.is_for_all && submission.change.run == false) {
+    done = [this, done](Result result) {
+      add_turbines_missed(result, gateway_.view().numbers());
+      done(std::move(result));
+    };
   }
   waiting_.emplace(gateway_.submit(std::move(submission), loop_.now()), std::move(done));
 }
