@@ -1,6 +1,6 @@
 # NEW-294: Among three gateways, a saved logbook entry gets another id, date and place when its unsaved first copy turns up
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a tester of the clients.
 
@@ -9,8 +9,11 @@ the entry got the id, date and place of that first copy. Its text stayed, and th
 
 **Cause:** Of two copies the one with the lower stamp counts, and no entry says whether it was ever saved.
 
-**Fix:** None. Letting the later copy count would change a saved first one instead.
+**Fix:** Once its copy is saved, a gateway fetches what the others have saved, and notes in the ledger which copy it shows. It answers `saved`
+when that note is. A copy with such a note counts before any without. [NEW-313](new-313.md) is what is left.
 
-**Test:** `tests/bugs/promises/repro/saved_logbook_entry_changes_when_its_first_copy_arrives.py`, as an expected failure.
+**Test:** `TheLogbookOfThree.KeepsASavedRepeatThoughItsUnsavedFirstCopyTurnsUp`,
+`TheLogbook.KeepsASavedRepeatThoughItsFirstCopyWasHeldUpByAOneWayCut`, and its script in `tests/bugs/cases.tsv`.
 
-**Cost:** None.
+**Cost:** An entry waits for a second sync. A new kind of ledger entry, which the previous release passes on and ignores, so that one still shows
+the first copy.

@@ -115,6 +115,55 @@ TEST_F(TheLogbook, KeepsAnEntryAsItWasThoughALoneGatewayThatLostItGetsItsRepeat)
   EXPECT_EQ(call(1, "GET", "logbook").body, before);
 }
 
+class TheLogbookOfThree : public Site {
+ protected:
+  TheLogbookOfThree() : Site(3) {}
+};
+
+TEST_F(TheLogbookOfThree, KeepsASavedRepeatThoughItsUnsavedFirstCopyTurnsUp) {
+  const Json note{{"text", "Divers are out"}, {"key", "k"}};
+  for (const int other : {1, 2}) block(0, other);
+  pass(2s);
+  ASSERT_EQ(call(0, "POST", "logbook", note).body["outcome"], "one_copy");
+  kill(0);
+  call(1, "POST", "logbook", {{"text", "Another"}});
+  ASSERT_EQ(call(1, "POST", "logbook", note).body["outcome"], "saved");
+  const Json before = call(1, "GET", "logbook").body["entries"];
+  heal();
+  start(0);
+  pass(3s);
+  for (const int gateway : {0, 1, 2})
+    EXPECT_EQ(call(gateway, "GET", "logbook").body["entries"], before);
+  kill(1);
+  start(1);
+  EXPECT_EQ(call(1, "GET", "logbook").body["entries"], before);
+}
+
+TEST_F(TheLogbookOfThree, KeepsASavedFirstCopyThoughAGatewayThatLackedItGetsItsRepeat) {
+  const Json note{{"text", "Divers are out"}, {"key", "k"}};
+  for (const int other : {0, 1}) cut(2, other);
+  const Json first = call(0, "POST", "logbook", note).body;
+  ASSERT_EQ(first["outcome"], "saved");
+  call(2, "POST", "logbook", note);
+  heal();
+  pass(3s);
+  EXPECT_EQ(call(2, "POST", "logbook", note).body["id"], first["id"]);
+  EXPECT_THAT(call(2, "GET", "logbook").body["entries"], SizeIs(1));
+}
+
+TEST_F(TheLogbook, KeepsASavedRepeatThoughItsFirstCopyWasHeldUpByAOneWayCut) {
+  const Json note{{"text", "Divers are out"}, {"key", "k"}};
+  block(0, 1);
+  pass(2s);
+  ASSERT_EQ(call(0, "POST", "logbook", note).body["outcome"], "one_copy");
+  const Json repeat = call(1, "POST", "logbook", note).body;
+  ASSERT_EQ(repeat["outcome"], "saved");
+  heal();
+  pass(3s);
+  for (const int gateway : {0, 1})
+    EXPECT_EQ(call(gateway, "GET", "logbook").body["entries"][0]["id"], repeat["id"]);
+}
+
 TEST_F(TheLogbook, AndTheWebhookAreNotGivenAsEmptyByAGatewayThatCannotReadItsDisk) {
   call(0, "POST", "logbook", {{"text", "Divers are down"}});
   for (const int gateway : {0, 1}) kill(gateway);

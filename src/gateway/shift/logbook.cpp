@@ -13,6 +13,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr const char* ledger_kind = "logbook";
+constexpr const char* choice_kind = "logbook_choice";
 constexpr std::size_t longest_text = 2'000;
 constexpr std::size_t longest_key = 64;
 
@@ -49,6 +50,7 @@ LamportStamp before_in(const Call& call) {
 LogbookRoutes::LogbookRoutes(Router& router, Ledger& ledger, const ArrayConfig& config)
     : ledger_(ledger), config_(config) {
   ledger.subscribe(ledger_kind, std::bind_front(&LogbookRoutes::apply, this));
+  ledger.subscribe(choice_kind, std::bind_front(&LogbookRoutes::apply_choice, this));
   router.add("GET", "/api/v1/logbook", AccessRole::view, &LogbookRoutes::get_entries, this);
   router.add("POST", "/api/v1/logbook", AccessRole::operate, &LogbookRoutes::post_entry, this);
 }
@@ -57,11 +59,28 @@ void LogbookRoutes::apply(const LedgerEntry& entry) {
   const Json& body = entry.body;
   LogbookEntry read{entry.at, body.at("author"), body.at("text")};
   if (body.contains("turbine")) read.turbine = body["turbine"].get<TurbineId>();
-  LamportStamp& first =
-      first_by_digest_.try_emplace(digest_of(body.dump()), entry.stamp).first->second;
-  if (first < entry.stamp) return;
-  entries_.erase(std::exchange(first, entry.stamp));
-  entries_.emplace(entry.stamp, std::move(read));
+  Copies& copies = copies_by_digest_[digest_of(body.dump())];
+  copies.by_stamp.emplace(entry.stamp, std::move(read));
+  show_one_of(copies);
+}
+
+void LogbookRoutes::apply_choice(const LedgerEntry& entry) {
+  const Json& body = entry.body;
+  Copies& copies = copies_by_digest_[body.at("digest")];
+  copies.chosen.insert({body.at("tick"), body.at("log")});
+  if (!copies.by_stamp.empty()) show_one_of(copies);
+}
+
+// A choice may arrive before its copy.
+LamportStamp LogbookRoutes::Copies::shown() const {
+  const auto first =
+      std::ranges::find_if(chosen, [&](LamportStamp stamp) { return by_stamp.contains(stamp); });
+  return first != chosen.end() ? *first : by_stamp.begin()->first;
+}
+
+void LogbookRoutes::show_one_of(const Copies& copies) {
+  for (const auto& [stamp, copy] : copies.by_stamp) entries_.erase(stamp);
+  entries_.emplace(copies.shown(), &copies.by_stamp.at(copies.shown()));
 }
 
 void LogbookRoutes::get_entries(const Call& call) const {
@@ -84,8 +103,8 @@ void LogbookRoutes::get_entries(const Call& call) const {
   bool has_more = false;
   for (auto each = newest; each != entries_.rend() && !has_more; ++each) {
     const auto& [stamp, entry] = *each;
-    if (turbine && entry.turbine != turbine) continue;
-    if (!is_found_in(entry.text) && !is_found_in(entry.author)) continue;
+    if (turbine && entry->turbine != turbine) continue;
+    if (!is_found_in(entry->text) && !is_found_in(entry->author)) continue;
     has_more = found.size() == limit;
     if (!has_more) found.push_back(describe(stamp));
   }
@@ -116,16 +135,31 @@ void LogbookRoutes::post_entry(const Call& call) {
   }
   call.audit(std::move(event),
              [this, body, respond = call.respond](const AuditLog::Conclude& conclude) {
-               ledger_.append(ledger_kind, body, forever, [=, this](LedgerReceipt receipt) {
+               save(body, [=, this](LedgerReceipt receipt) {
                  conclude({receipt.saved ? AuditOutcome::saved : AuditOutcome::done});
-                 const Json entry = describe(first_by_digest_.at(digest_of(body.dump())));
+                 const Json entry = describe(copies_by_digest_.at(digest_of(body.dump())).shown());
                  respond(json_response(with_receipt(entry, receipt).dump(), HttpStatus::created));
                });
              });
 }
 
+// An earlier copy that was never saved may turn up at any time. So the copy that shows is chosen
+// for good before the answer. An earlier one that was saved must be here by then, or it would lose.
+void LogbookRoutes::save(const Json& body, const Ledger::Settled& settled) {
+  const auto choose = [=, this, digest = digest_of(body.dump())] {
+    const LamportStamp shown = copies_by_digest_.at(digest).shown();
+    const Json choice{{"digest", digest}, {"tick", shown.tick}, {"log", shown.log}};
+    ledger_.append(choice_kind, choice, forever, settled);
+  };
+  ledger_.append(ledger_kind, body, forever, [=, this](LedgerReceipt receipt) {
+    if (!receipt.saved) return settled(receipt);
+    if (!ledger_.may_be_left_out()) return choose();
+    ledger_.fetch_saved([=](bool holds_all) { holds_all ? choose() : settled(receipt); });
+  });
+}
+
 Json LogbookRoutes::describe(LamportStamp stamp) const {
-  const LogbookEntry& entry = entries_.at(stamp);
+  const LogbookEntry& entry = *entries_.at(stamp);
   Json json{{"id", fmt::format("{}.{}", stamp.tick, stamp.log)},
             {"utc_ms", milliseconds_of(entry.at)},
             {"author", entry.author},

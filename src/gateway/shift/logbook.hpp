@@ -2,6 +2,8 @@
 // They are in the ledger, so every gateway has them all, in the same order.
 #pragma once
 
+#include <set>
+
 #include "gateway/http/router.hpp"
 #include "gateway/store/ledger.hpp"
 
@@ -19,16 +21,27 @@ class LogbookRoutes {
     std::optional<TurbineId> turbine;
   };
 
+  // A call that was sent again is in the ledger twice, with the same body. One copy shows: the
+  // first that was chosen for an answer of `saved`, or else the first of all.
+  struct Copies {
+    std::map<LamportStamp, LogbookEntry> by_stamp;
+    std::set<LamportStamp> chosen;
+
+    [[nodiscard]] LamportStamp shown() const;
+  };
+
   void apply(const LedgerEntry& entry);
+  void apply_choice(const LedgerEntry& entry);
+  void show_one_of(const Copies& copies);
+  void save(const nlohmann::json& body, const Ledger::Settled& settled);
   void get_entries(const Call& call) const;
   void post_entry(const Call& call);
   [[nodiscard]] nlohmann::json describe(LamportStamp stamp) const;
 
   Ledger& ledger_;
   const ArrayConfig& config_;
-  std::map<LamportStamp, LogbookEntry> entries_;
-  // A call that was sent again is in the ledger twice, with the same body. Only the first shows.
-  std::map<std::string, LamportStamp> first_by_digest_;
+  std::map<std::string, Copies> copies_by_digest_;
+  std::map<LamportStamp, const LogbookEntry*> entries_;  // the copies that show
   RateLimiter writes_by_author_{60, 10s};  // since every entry is kept for good, and in memory
 };
 
