@@ -1,6 +1,6 @@
 # NEW-268: With slow disks at every gateway, a power cut takes more than 20 ms of the audit trail
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** the promise check.
 
@@ -10,9 +10,13 @@ and in no entry. That breaks C5.
 **Cause:** An order is sent once another gateway has its entry in memory, and its answer does not wait for the trail. Up to two syncs'
 worth of entries are then on no disk.
 
-**Fix:** None. A stop must be made with no disk (C8), so for a stop there can be none. Other orders could wait for a sync, which would
-put the gateways' slowest moments in front of every setpoint.
+**Fix:** In part. Once a gateway's own sync has taken 0.1 s, its answer to a setpoint, curtailment, restart or change of parameters waits until any
+disk has the entry, for a second at most. That leaves a stop, which must be made with no disk (C8); an order in the first 0.1 s of the first slow sync;
+disks that take longer than that second;
+a repeat that is answered as before; and an order that was never answered. It also leaves Modbus, where a stop
+may be queued behind such an answer. To hold every order back until a sync would put the gateways' slowest moments in front of every setpoint.
 
-**Test:** `tests/bugs/promises/repro/outcome_of_a_saved_order_is_lost_with_slow_disks.py`, as an expected failure.
+**Test:** `TwoGateways.AnswerAllButAStopOnlyOnceADiskThatIsKnownToBeSlowHasItsEntry`. What is left is in
+`tests/bugs/promises/repro/outcome_of_a_saved_order_is_lost_with_slow_disks.py`, as an expected failure.
 
-**Cost:** None.
+**Cost:** With a slow disk an answer comes up to a second later. The order takes effect as soon as before.

@@ -357,6 +357,45 @@ TEST_F(TwoGateways, HoldUpNoStopAndNoOtherOrderForLongWhileADiskHangs) {
     order(0, {{"turbines", {1}}, {"run", false}});
     EXPECT_EQ(machines[0].array.replica(1, 0).requests.back().change.run, false);
   });
+}
+
+TEST_F(TwoGateways, AnswerAllButAStopOnlyOnceADiskThatIsKnownToBeSlowHasItsEntry) {
+  const auto decided = [&](const Json& body, std::optional<Caller> caller = {}) {
+    HttpRequest request{
+        "POST", "/api/v1/setpoints", {{"Authorization", "Bearer secret"}}, body.dump()};
+    request.caller = std::move(caller);
+    const auto answered = ask(0, request);
+    pass(10ms);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      machines[0].array.answer({1, index}, Outcome::on_disk, Revision{5});
+    }
+    pass(3ms);
+    return answered;
+  };
+  const Json limit{{"turbines", {1}}, {"power_limit_w", 1}};
+  kill(1);
+  pass(100ms);
+  std::shared_ptr<Answered> held;
+  machines[0].hung_workers = 1;
+  Database{folder(0) / "audit.db", {}}.transaction([&] {
+    EXPECT_EQ(decided(limit)->status, 200);
+    pass(100ms);
+    EXPECT_EQ(decided({{"turbines", {1}}, {"run", false}})->status, 200);
+    EXPECT_EQ(decided(limit, Caller{.name = "scada (Modbus)", .role = AccessRole::operate})->status,
+              200);
+    held = decided(limit);
+    pass(900ms);
+    EXPECT_EQ(held->status, 0);
+    pass(200ms);
+    EXPECT_EQ(held->status, 200);
+    held = decided(limit);
+    EXPECT_EQ(held->status, 0);
+  });
+  machines[0].hung_workers = 0;
+  pass(30ms);
+  EXPECT_EQ(held->status, 200);
+}
+
 TEST_F(TwoGateways, SayWhatEveryDiskHasOnlyOnceItHas) {
   const auto is_everywhere = [&] {
     return call(0, "GET", "ledgers/accounts?everywhere=1").body ==

@@ -53,6 +53,8 @@ struct AuditResult {
   Cycle cycle;                     // from which it holds; zero for the array's present one
   nlohmann::json before;           // replaces that of the event, if it is known only now
   std::function<void()> on_saved;  // for a caller who waits until the entire entry is saved
+  // Called at once, unless the disk is known to be slow. Then it waits for any disk, within bounds.
+  std::function<void()> on_logged;
 };
 
 // Where calls are audited. store/audit_trail.hpp implements it.

@@ -133,15 +133,24 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
     const RequestOutcome outcome = keyed ? RequestOutcome::unknown : RequestOutcome::refused;
     return answer(call.respond, unsent(submission, outcome, Reason::busy));
   }
+  // Over Modbus, which names its own caller, a stop may be queued behind this order's answer.
+  const bool may_await_trail = !is_stop(submission.change) && !call.request.caller;
   call.audit(audit_event_of(action, submission, gateway_.view(), call.now),
-             std::bind_front(&OrderRoutes::carry_out, this, submission, keyed, call.respond));
+             std::bind_front(&OrderRoutes::carry_out, this, submission, keyed, may_await_trail,
+                             call.respond));
 }
 
 void OrderRoutes::carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
-                            const Respond& respond, const AuditLog::Conclude& conclude) {
-  const auto done = [this, respond, conclude](const Result& result) {
-    answer(respond, result);
-    conclude(audit_result_of(result));
+                            bool may_await_trail, const Respond& respond,
+                            const AuditLog::Conclude& conclude) {
+  const auto done = [=, this](const Result& result) {
+    AuditResult audited = audit_result_of(result);
+    if (may_await_trail && audited.outcome != AuditOutcome::refused) {
+      audited.on_logged = [this, respond, result] { answer(respond, result); };
+    } else {
+      answer(respond, result);
+    }
+    conclude(audited);
   };
   if (!keyed) return dispatcher_.submit(submission, done);
 

@@ -43,7 +43,7 @@ class OrderRoutes {
   [[nodiscard]] Submission submission_in(const Call& call, const Parse& parse) const;
   void post_order(const std::string& action, Submission submission, const Call& call);
   void carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
-                 const Respond& respond, const AuditLog::Conclude& conclude);
+                 bool may_await_trail, const Respond& respond, const AuditLog::Conclude& conclude);
   void answer(const Respond& respond, const Result& result);
   void post_forced_cold_start(const Call& call);
 

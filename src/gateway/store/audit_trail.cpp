@@ -10,6 +10,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration longest_wait = 5ms;
+constexpr Duration longest_wait_for_slow_disks = 1s;
 
 std::string_view name_of(AuditOutcome outcome) {
   return name_among(outcome, "begun", "saved", "done", "partial", "refused", "unknown");
@@ -147,7 +148,13 @@ void AuditTrail::act_on_first() {
   first.act([this, ref = first.ref](const AuditResult& result) {
     Json body = body_of(result);
     if (ledger_.own_log() != ref.stamp.log) body[events_log] = ref.stamp.log;
-    ledger_.append_linked(ref, "conclusion", body, forever, when_saved(result));
+    const Ledger::EntryRef end =
+        ledger_.append_linked(ref, "conclusion", body, forever, when_saved(result));
+    if (!result.on_logged) return;
+    if (!ledger_.persister().is_slow()) return result.on_logged();
+    ledger_.await_one_disk(
+        end, [on_logged = result.on_logged](LedgerReceipt) { on_logged(); },
+        longest_wait_for_slow_disks);
   });
 }
 

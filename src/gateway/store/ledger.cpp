@@ -51,10 +51,18 @@ void Ledger::await_every_disk(EntryRef ref, Settled settled, Duration timeout) {
   waiters_.push_back({ref, loop_.now() + timeout, std::move(settled), true});
 }
 
-void Ledger::append_linked(EntryRef earlier, std::string kind, const nlohmann::json& body,
-                           Duration keep, Settled settled) {
+void Ledger::await_one_disk(EntryRef ref, Settled settled, Duration timeout) {
+  waiters_.push_back({.ref = ref,
+                      .deadline = loop_.now() + timeout,
+                      .settled = std::move(settled),
+                      .awaits_one_disk = true});
+}
+
+Ledger::EntryRef Ledger::append_linked(EntryRef earlier, std::string kind,
+                                       const nlohmann::json& body, Duration keep, Settled settled) {
   const EntryRef ref = write(earlier, std::move(kind), body, keep);
   if (settled) waiters_.push_back({ref, loop_.now() + usual_timeout, std::move(settled)});
+  return ref;
 }
 
 Ledger::EntryRef Ledger::write(EntryRef ref, std::string kind, const nlohmann::json& body,
@@ -209,6 +217,7 @@ LedgerReceipt Ledger::receipt_for(EntryRef ref) const {
 
 // Whether a connected gateway has yet to get the entry, or a disk that is needed may still sync it.
 bool Ledger::is_worth_waiting(const Waiter& waiter, LedgerReceipt receipt) const {
+  if (waiter.awaits_one_disk && receipt.copies > 0) return false;
   const EntryRef ref = waiter.ref;
   const bool needs_disks = !receipt.saved || waiter.awaits_every_disk;
   const auto is_lacking_from = [&](VersionVector LedgerProgress::*versions) {

@@ -82,11 +82,14 @@ class Ledger {
                   Duration timeout = usual_timeout);
 
   // An entry with the stamp and time of an earlier one, so that the file has them side by side.
-  void append_linked(EntryRef earlier, std::string kind, const nlohmann::json& body, Duration keep,
-                     Settled settled);
+  EntryRef append_linked(EntryRef earlier, std::string kind, const nlohmann::json& body,
+                         Duration keep, Settled settled);
 
   // As `settled` above, but it also waits for the disk of every connected gateway.
   void await_every_disk(EntryRef ref, Settled settled, Duration timeout);
+
+  // As `settled` above, but any one disk is enough.
+  void await_one_disk(EntryRef ref, Settled settled, Duration timeout);
 
   // Entries from another gateway or a backup. False if earlier ones are missing.
   bool take(LogSegment segment);
@@ -148,6 +151,7 @@ class Ledger {
     LocalTime deadline;
     Settled settled;
     bool awaits_every_disk = false;
+    bool awaits_one_disk = false;
   };
 
   struct Fetch {

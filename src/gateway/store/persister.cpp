@@ -13,6 +13,7 @@ constexpr Duration retry_period = 1s;
 constexpr Duration prune_period = 1s;
 constexpr Duration scrub_period = 24h;
 constexpr Duration rescrub_period = 10s;
+constexpr Duration slow_after = 100ms;
 constexpr Duration hung_after = 5s;
 constexpr std::size_t most_unwritten_bytes = std::size_t{64} << 20U;
 
@@ -88,6 +89,11 @@ bool LedgerPersister::is_failing() const {
   return has_failed_ || (working_since_ && loop_.now() - *working_since_ > hung_after);
 }
 
+bool LedgerPersister::is_slow() const {
+  const Duration so_far = loop_.now() - working_since_.value_or(loop_.now());
+  return !is_failing() && std::max(last_write_took_, so_far) >= slow_after;
+}
+
 bool LedgerPersister::is_behind() const { return unwritten_bytes_ > most_unwritten_bytes / 4; }
 
 void LedgerPersister::open() {
@@ -135,7 +141,8 @@ void LedgerPersister::write() {
   const auto batch = std::make_shared<std::vector<LogSegment>>(std::exchange(unwritten_, {}));
   const std::size_t bytes = std::exchange(unwritten_bytes_, 0);
   being_written_ = batch;
-  const auto written = [this, batch] {
+  const auto written = [this, batch, began = loop_.now()] {
+    last_write_took_ = loop_.now() - began;
     being_written_.reset();
     working_since_.reset();
     has_failed_ = false;

@@ -61,6 +61,7 @@ class LedgerPersister {
   // Whether all these entries are synced, to a file that has been scrubbed and found intact.
   [[nodiscard]] bool holds(const VersionVector& versions) const;
   [[nodiscard]] bool is_failing() const;
+  [[nodiscard]] bool is_slow() const;    // it works, but its last write or this one has been long
   [[nodiscard]] bool is_behind() const;  // so peers should send it only new entries
   [[nodiscard]] std::size_t backlog() const { return reads_.size() + worker_.backlog(); }
 
@@ -107,6 +108,7 @@ class LedgerPersister {
   // These wait until `unwritten_` has gone to the worker.
   std::vector<std::function<void()>> reads_;
   std::optional<LocalTime> working_since_;
+  Duration last_write_took_{};
   LocalTime next_write_;
   LocalTime next_prune_;
   bool has_failed_ = false;
