@@ -16,6 +16,6 @@ counting on would date it later than that anchor.
 `TheHistory.DoesNotMoveAStopOfTheDowntimeWhenTheClockIsCorrected`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** None. Of an earlier cycle, a gateway cannot know on which side of the leap it was, and counts on as before. So does one whose
-wall clock is behind as it starts.
+wall clock is behind as it starts ([NEW-312](new-312.md)).
 
 **Attacked:** I ran only the fix's own script on real processes at 2e333eb9, once, and it passed. I read the change and tried no variant.
