@@ -350,3 +350,7 @@ Someone who wrote none of these changes read them. What is in bold was mended an
 | `tests/maintenance/formats.txt` | Format 11's frames are pinned anew | Format 10's pins are unchanged |
 | `ExportControl.GivesAwayASilentTurbinesRoom…`, [NEW-308](bugs/new-308.md) | A new test. Its draft allowed 2% under the limit, and failed at 3.4%. It then compared two ramps | X2 excepts silent turbines, so 2% is not promised. But two equally deep dips passed. **It now also demands less than 4%**, a bound taken from that measurement, which a dip of 67% with both ramps fails |
 | `MaintenanceLocks.StayRemovedThoughAFirstCopy…`, [NEW-303](bugs/new-303.md) | Its first copy carries `unless_hung` | Narrower, and left so. The old demand made a lock get lost, and `tidal lock` and the OPC UA bridge send that flag. A first copy without it can again bring a removed lock back after a power cut, which errs towards a stop. Read, and not run |
+
+A further reader went through that reader's own edits to the checker, the trial of a drain and NEW-308's test, and through one comparison in
+`opcua/test/orders.test.js`. Each is at least as strict as before. The trial of a drain may now end as not set up on a machine that stalls.
+Nobody else read the move of a proxy into a class of its own in `accounts_test.cpp`, which changed no assertion.

@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (19)
+## Open: tried, and not fixed in full (22)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
@@ -26,8 +26,11 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A gateway that is given the older build after the raise still serves if the config has no `site_id`, and its export orders fail ([NEW-234](new-234.md))
 - The trail lists an order too early if its gateway's clock is behind, and that gateway dies before it can read its disk ([NEW-259](new-259.md))
 - After more than eight latched stops in quick succession, part of the first ones' recordings is lost ([NEW-263](new-263.md))
+- With slow disks at every gateway, a power cut takes more than 20 ms of the audit trail ([NEW-268](new-268.md))
+- Beside a turbine of format 10 that has lost its disk, a unit may stay blocked, and cannot be forced ([NEW-277](new-277.md))
 - With a plant's disk from a history that was given up, a latched turbine runs while the only replica that saw the stop is cut off from its peers ([NEW-298](new-298.md))
 - A lock that `tidal lock` repeated returns after its unlock, if the unit cold-starts before the first gateway is back ([NEW-306](new-306.md))
+- A logbook entry that is saved twice, by gateways that do not know of each other's copy, keeps only one id and date ([NEW-313](new-313.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
@@ -40,17 +43,17 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 **Found since the audit**
 - A law rollout forgets a trip from before the raise of the format, at a gateway that has started since ([NEW-233](new-233.md))
 - In an upgrade, a keyed stop with a limit applies twice at the older gateway if the site token uses the same key after it ([NEW-237](new-237.md))
-- Former hosts cold-start without the spares that hold a saved stop, if every witness of the moves has lost its disk ([NEW-252](new-252.md))
-- With slow disks at every gateway, a power cut takes more than 20 ms of the audit trail ([NEW-268](new-268.md))
 - After a power cut that one plant outlives, the units may stay an hour apart, and share no start cycle ([NEW-272](new-272.md))
-- Beside a turbine of format 10 that has lost its disk, a unit may stay blocked, and cannot be forced ([NEW-277](new-277.md))
 - In format 10 a gateway that has missed a higher export order lowers the shares again, until the limit is set anew ([NEW-293](new-293.md))
-- Among three gateways, a saved logbook entry gets another id, date and place when its unsaved first copy turns up ([NEW-294](new-294.md))
 - A turbine that falls silent during a stage holds that stage up until it is repaired ([NEW-295](new-295.md))
 - A report that was held up for less than 40 cycles is shown for 40 cycles more ([NEW-296](new-296.md))
+- A restore exits with 0 and leaves a later cut-out in place, if the backup had the defaults of the law to go back to ([NEW-299](new-299.md))
 - A rising export ramp ends at once if its eight witnesses cold-start while other units run on ([NEW-309](new-309.md))
+- A gateway that starts late after a power cut may still misdate a stop from before its start ([NEW-312](new-312.md))
+- Two moves while a turbine awaits its locks are taken for a start on former hosts, so it is stopped and held though no disk was lost ([NEW-314](new-314.md))
+- A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
 
-## Fixed (413)
+## Fixed (420)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -368,6 +371,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - After a growth, `tidal check` left out all that came before it ([NEW-249](new-249.md))
 - `tidal check` failed sound runs for lack of a retired turbine's records ([NEW-250](new-250.md))
 - `tidal check` failed a sound run that began with a latched stop from the run before ([NEW-251](new-251.md))
+- Former hosts cold-start without the spares that hold a saved stop, if every witness of the moves has lost its disk ([NEW-252](new-252.md))
 - A gateway that starts later than the array after a power cut dates stops an hour ahead ([NEW-253](new-253.md))
 - A gateway that has not heard the array since the array's restart ends every shelving ([NEW-254](new-254.md))
 - A site's own law cannot be put in the package ([NEW-256](new-256.md))
@@ -404,13 +408,19 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - The console's Unlock dialog shows one lock and removes its holder's later one ([NEW-290](new-290.md))
 - A token that is given in place of its id is written to the audit trail ([NEW-291](new-291.md))
 - A stage that must move a silent turbine's replica is begun, and then bars every other stage ([NEW-292](new-292.md))
+- Among three gateways, a saved logbook entry gets another id, date and place when its unsaved first copy turns up ([NEW-294](new-294.md))
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
+- `tidal lock --all` exited with 0, and missed turbines that were added after it had taken their list ([NEW-300](new-300.md))
+- With `--gateway URL`, a restore exited with 0 while only that gateway had what it restored ([NEW-301](new-301.md))
+- Modbus writes by functions 5, 15, 22 and 23 were not in the audit trail ([NEW-302](new-302.md))
 - The entry of a lock that a paused gateway has yet to send is ended, and old disks then lose the lock ([NEW-303](new-303.md))
 - A start or an unlock whose sender has closed its TLS connection still undoes a later stop or lock ([NEW-304](new-304.md))
 - `tidal lock` of several turbines repeats at the same gateway, and leaves one unlocked ([NEW-305](new-305.md))
 - The export limit is exceeded when the gateway that takes over has not heard a turbine with a high allowance ([NEW-307](new-307.md))
 - A silent turbine with a slow power ramp holds the farm far under its limit ([NEW-308](new-308.md))
 - A gateway that starts with a wrong clock loses the energy of its downtime ([NEW-31](new-31.md))
+- A backup lacked a change that had just been saved at another gateway ([NEW-310](new-310.md))
+- A stop of `"all"` over HTTP got 200 while turbines that a growth had added ran on ([NEW-311](new-311.md))
 - The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))

@@ -20,3 +20,6 @@ may be queued behind such an answer. To hold every order back until a sync would
 `tests/bugs/promises/repro/outcome_of_a_saved_order_is_lost_with_slow_disks.py`, as an expected failure.
 
 **Cost:** With a slow disk an answer comes up to a second later. The order takes effect as soon as before.
+
+**Attacked:** With one to three real gateways whose syncs took 0.4 and 1.2 s, `tidal set` still exited with 0, in at most 1.2 s, and stops were
+answered within 0.05 s. No power was cut, so whether the entry survives was not tried.

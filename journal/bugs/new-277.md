@@ -17,3 +17,6 @@ And such a turbine steps only to two synchronized replicas, which they cannot pr
 For the reason, `EveryScreen.SaysThatAnOlderTurbineMayBeWhatBlocksAColdStart`.
 
 **Cost:** none
+
+**Attacked:** Run on real processes with the previous release's plant. The blocked unit's status had `cannot_leap`, and `tidal status --turbine` said
+to upgrade the interface. Once that was done, the unit started with its saved limit and no force.

@@ -16,3 +16,7 @@ of that on, the gateway sends a new frame to echo, so neither drift nor one slow
 `tests/bugs/promises/repro/late_reports_are_shown_as_current.py`.
 
 **Cost:** A gateway whose round trip to a unit takes 40 cycles shows it as unheard, also if only the way there is slow. Hardly any order would arrive in time on such a link.
+
+**Attacked:** Its script passed. A real gateway was paused for 0.3 to 3 s, cut off in each direction in turn, and had its hosts rebooted. It showed no
+unit as unheard while only its own frames were lost, or from 0.3 s after a pause or a healed cut. A steady delay was not tried, as `tc` could not set
+up its queues here.

@@ -14,3 +14,8 @@ retired either, as another stage was in progress. That breaks G5.
 **Test:** `Growth.AStageIsNotBegunWhileAUnitThatMustMoveDecidesNothing`, and `tests/bugs/site/repro/silent_turbine_wedges_a_stage_for_good.py`.
 
 **Cost:** One more read of the status for each stage that moves replicas.
+
+**Attacked:** On a real site, a dead host was retired beside a retired, a locked, a stopped and a latched turbine, and the new check did not object.
+With two silent turbines, a host's retirement was refused with the config unchanged. So was the retirement of one of them, as it would have moved a
+replica of the other, which could be retired first. With the first gateway deaf a stage began, stopped, and was finished by a repeat after the cut had
+healed.

@@ -17,3 +17,7 @@ when that note is. A copy with such a note counts before any without. [NEW-313](
 
 **Cost:** An entry waits for a second sync. A new kind of ledger entry, which the previous release passes on and ignores, so that one still shows
 the first copy.
+
+**Attacked:** Its script failed on the build before the fix, and passed with it. With one, two and three gateways, syncs of up to 1.2 s, and one
+gateway down, an entry and its repeat got one id and the same outcome as before. The answer takes twice as long with slow disks (2.5 s at 1.2 s a
+sync).

@@ -14,3 +14,6 @@ on older disks. The turbine generated with no lock.
 **Test:** `MaintenanceLocks.KeepTheirEntryWhileAGatewayHangsWithThem…`, and `tests/bugs/promises/repro/lock_of_a_paused_gateway_is_ended_as_a_spare_copy.py`.
 
 **Cost:** Such an entry has one more field, which the previous release ignores.
+
+**Attacked:** Its script passed on real processes. With `unless_hung` on the same lock, the gateway that had been paused for 7 s refused it as
+`expired`, so the entry that may be ended was not that of a saved lock. The rest was only read.

@@ -13,3 +13,7 @@
 **Test:** `Tls.ARequestShowsThatItsSenderHasBegunToClose`, and `tests/bugs/promises/repro/start_abandoned_with_a_tls_close_undoes_a_later_stop.py`, also with `--unlock`.
 
 **Cost:** Over TLS, a start or an unlock that another request follows at once needs `known_stops`.
+
+**Attacked:** Its script passed, also with `--unlock`. About 330 plain starts and unlocks went over TLS from Python (new, kept and chunked
+connections), curl (also with `Expect: 100-continue`), Node and the command line. One unlock got a 409 on a loaded machine, as did the start after it,
+and the reason was not recorded. That did not recur in 132 further pairs from the same client.

@@ -14,3 +14,6 @@
 `tests/bugs/promises/repro/lock_of_two_turbines_never_tries_the_gateway_that_hears_the_second.py`.
 
 **Cost:** none
+
+**Attacked:** Its script passed on real processes: one `tidal lock --all` locked both turbines, each through its own gateway. The change was otherwise
+only read, and three gateways were not tried.

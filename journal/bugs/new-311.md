@@ -15,3 +15,6 @@ of has not started ([NEW-169](new-169.md)), and finds the farm stopped. It does 
 **Test:** `IdempotencyKeys.AStopOfAllDoesNotSucceedWithoutATurbineThatWasAddedMeanwhile`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** Such a stop does not get 200, even if the new turbines stand still.
+
+**Attacked:** Its script passed on real processes. With one, two and three gateways, a retired turbine and slow disks, a stop of all still got 200,
+also when repeated under its key.

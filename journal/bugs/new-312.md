@@ -1,6 +1,6 @@
 # NEW-312: A gateway that starts late after a power cut may still misdate a stop from before its start
 
-**State:** open, tried
+**State:** open, not reached
 
 **Found by:** review of [NEW-253](new-253.md).
 
