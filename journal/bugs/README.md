@@ -38,7 +38,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Open: not reached (11)
+## Open: not reached (12)
 
 **Found since the audit**
 - A law rollout forgets a trip from before the raise of the format, at a gateway that has started since ([NEW-233](new-233.md))
@@ -52,6 +52,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A gateway that starts late after a power cut may still misdate a stop from before its start ([NEW-312](new-312.md))
 - Two moves while a turbine awaits its locks are taken for a start on former hosts, so it is stopped and held though no disk was lost ([NEW-314](new-314.md))
 - A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
+- Energy that was shown is lost if a power cut takes the gateways' last writes and the plant's meter goes back too ([NEW-316](new-316.md))
 
 ## Fixed (420)
 

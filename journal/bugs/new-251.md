@@ -15,3 +15,5 @@ nothing before it. In a drill or a simulation, such a turbine must still obey a 
 `tests/bugs/promises/repro/check_fails_a_run_that_begins_with_a_latched_stop.py`.
 
 **Cost:** None.
+
+**Attacked:** A tester read the change and reran its script on real processes, and tried no variant.

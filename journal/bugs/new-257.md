@@ -14,3 +14,5 @@ If that excuses every drain of a host, the trial is not set up.
 **Test:** `a_drain_misses_no_cycle` in `tests/promises/site_trials.py`.
 
 **Cost:** None.
+
+**Attacked:** Two readers checked the new trial, and no tester ran it.

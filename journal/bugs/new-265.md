@@ -15,3 +15,5 @@ and Good, and `tidal locks` said that no turbine was locked. The turbine stayed 
 a frame lacks" in `opcua/test/orders.test.js`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** `tidal locks` exits with 1 at such a gateway until it is reloaded.
+
+**Attacked:** A tester read the change and reran its script on real processes, and tried no variant.

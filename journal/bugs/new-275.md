@@ -13,3 +13,5 @@
 **Test:** `Alarms.APlantWhoseTurbinesAreAllRetiredIsNotLost`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** None.
+
+**Attacked:** A tester read the change and reran its script on real processes, and tried no variant.

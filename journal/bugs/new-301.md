@@ -14,3 +14,6 @@
 its script in `tests/bugs/cases.tsv`.
 
 **Cost:** With a gateway down, the warning comes after 10 s. A gateway of the previous release answers only for its own disk.
+
+**Attacked:** On real processes at 1eb32099 the fix's script and its control passed, 5 turns each. With the restore sent to gateway 1 instead, whose
+disk was then lost at once, the token survived at both in 3 of 3 turns. The warning for an unnamed gateway that is down was only read.

@@ -13,3 +13,7 @@
 **Test:** `ModbusDevice.AuditsWritesByFunctionsThatItLacks`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** None. Their entries name no register.
+
+**Attacked:** On real processes at 1eb32099 the fix's script and its control passed. Four malformed writes (functions 5, 15 and 23 cut short, and 22
+with 200 bytes of junk) each got exception 1, and the trail had four entries. Function 21 (write file record) is still not counted as a write; that
+was only read.

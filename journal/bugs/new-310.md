@@ -14,3 +14,6 @@ after it began, or else the turbine is left out.
 **Test:** `Accounts.ABackupHasAChangeThatItsGatewayHadYetToHearOf`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** A backup takes 0.8 s longer.
+
+**Attacked:** On real processes at 1eb32099 the fix's script and its control passed: none of 25 backups lacked the limit in either. With each order
+given to all three turbines through the other gateway, 12 of 12 backups exited with 0 and had all three limits. Lost or late reports were not tried.
