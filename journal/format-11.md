@@ -79,6 +79,19 @@ Steal raises the CPU time, and the older build met more of it. Between runs with
 take about 10% more CPU, and 8% more memory. While leaders are killed, a setpoint takes about 7 ms longer. The 13
 and the 175 were not traced. For the time to start, see [CORE-12](bugs/core-12.md).
 
+Later, e275f5e0 against c8dc40f6, in the same way, with `calm.toml` alone. **The newer build's third run broke P4**, once, while the machine
+withheld CPU ([NOISE-3](bugs/noise-3.md)). The other five runs kept every promise.
+
+| | Before | After |
+|---|---|---|
+| Controller cores | 7.26, 6.73, 7.15 | 7.35, 7.02, 8.00 |
+| Plant cores | 1.54, 1.44, 1.54 | 1.47, 1.43, 1.69 |
+| Gateway cores | 0.78, 0.71, 0.76 | 0.83, 0.78, 0.89 |
+| Unserved per million | 19.6, 0, 0 | 0, 0, 942 |
+| Setpoint in effect, p99, ms | 44.2, 43.6, 44.2 | 45.0, 44.2, 47.2 |
+| Memory of a controller, KiB | 272, 271, 272 | 304, 304, 314 |
+| Steal, s | 8.6, 1.4, 23.2 | 1.6, 1.3, 35.6 |
+
 Format 9 is no longer spoken, so a site must have raised its format to 10 before it upgrades. Most
 fixes in the unit take effect only once the format has been raised to 11.
 

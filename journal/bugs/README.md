@@ -54,7 +54,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
 - Energy that was shown is lost if a power cut takes the gateways' last writes and the plant's meter goes back too ([NEW-316](new-316.md))
 
-## Fixed (420)
+## Fixed (421)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -422,6 +422,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A gateway that starts with a wrong clock loses the energy of its downtime ([NEW-31](new-31.md))
 - A backup lacked a change that had just been saved at another gateway ([NEW-310](new-310.md))
 - A stop of `"all"` over HTTP got 200 while turbines that a growth had added ran on ([NEW-311](new-311.md))
+- A lock or stop of all exited with 0 though it could not tell whether turbines had been added ([NEW-317](new-317.md))
 - The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))

@@ -13,7 +13,7 @@ gateway's plan ([NEW-169](new-169.md)), and one that is added later finds the fa
 
 **Test:** `ScriptedOrders.test_a_stop_of_all_reaches_a_turbine_that_is_added_meanwhile`, and `tests/bugs/site/repro/stop_of_all_misses_turbines_added_since_it_took_their_list.py`.
 
-**Cost:** One more read, after the stop. If no gateway answers that, the command reports the turbines of its first list.
+**Cost:** One more read, after the stop. If no gateway answers that, see [NEW-317](new-317.md).
 
 **Attacked:** On real processes at 854f2ecb the fix's script passed. In 24 growths with a stop of all at a random moment, each stop exited with 0 and
 no turbine ran on. `tidal lock --all` still has the old gap (NEW-300, 3 of 3). The failure of the second read was only read.

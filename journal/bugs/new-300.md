@@ -12,8 +12,8 @@
 
 **Test:** `ScriptedOrders.test_a_lock_of_all_fails_if_a_turbine_is_added_meanwhile`, and its script in `tests/bugs/cases.tsv`.
 
-**Cost:** One more read. If no gateway answers that, the command reports the turbines of its first list.
+**Cost:** One more read. If no gateway answers that, see [NEW-317](new-317.md).
 
 **Attacked:** On real processes at 1eb32099 the fix's script passed (the lock exits with 1), and so did its control. With a proxy that also cuts the
 second read of the list, the lock exited with 0 and no warning while the three added turbines ran, in 3 of 3 runs; with the growth before the lock,
-none ran. That is the cost that the record names, so it was not filed as new.
+none ran. That is [NEW-317](new-317.md).

@@ -323,16 +323,18 @@ class ForcedColdStart(InAFolder):
 class ScriptedOrders(InAFolder):
     def scripted_gateway(self, shown, answer, code, added=0):
         """Its URL, and what is posted to it. It has two turbines, and answers other reads with `shown`.
-        It has `added` more from the first order on."""
+        It has `added` more from the first order on, or fails to list them if that is None."""
         orders, running = [], {"turbines": [{"state": "generating"}] * 2}
 
         class Gateway(BaseHTTPRequestHandler):
             def do_GET(self):
+                if orders and added is None:
+                    return self.reply(502, {"detail": "no gateway answers"})
                 self.reply(200, running if self.path == "/api/v1/status" else shown)
 
             def do_POST(self):
                 orders.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
-                running["turbines"] = [{"state": "generating"}] * (2 + added)
+                running["turbines"] = [{"state": "generating"}] * (2 + (added or 0))
                 self.reply(code, answer(orders[-1]) if callable(answer) else answer)
 
             def reply(self, code, body):
@@ -397,6 +399,20 @@ class ScriptedOrders(InAFolder):
         answer = {"id": "0123456789abcdef", "results": results, "holder": "ada", "record": {"outcome": "saved"}}
         for added in 0, 1:
             self.orders_of("lock --all --reason divers --json", {"cycle_us": 10_000, "cycles": [7, 7]}, answer, 200, added, added)
+
+    def test_a_stop_or_lock_of_all_shows_its_outcome_and_fails_if_the_turbines_cannot_be_listed_again(self):
+        def saved(order):
+            one = {"outcome": "saved", "revision": 1, "start_cycle": 9, "confirmed": True}
+            results = [one | {"turbine": each} for each in order["turbines"]]
+            return {"id": order.get("id", "0123456789abcdef"), "results": results, "holder": "ada", "record": {"outcome": "saved"}}
+
+        self.environment["TIDAL_TOKEN"] = "secret"
+        for line in "set --stop", "lock --reason divers":
+            for turbines, status in ("--all", 1), ("--turbine 0-1", 0):
+                url, _ = self.scripted_gateway({"cycle_us": 10_000, "cycles": [7, 7]}, saved, 200, added=None)
+                done = self.tidal(f"{line} {turbines} --json --gateway {url}", status)
+                self.assertEqual([each["outcome"] for each in json.loads(done.stdout)["results"]], ["saved"] * 2)
+                self.assertEqual("unknown whether" in done.stderr, status == 1)
 
     def test_a_rollout_fails_if_a_turbine_that_shows_the_law_has_not_saved_it(self):
         law = {"name": "storm_control", "fingerprint": "1", "held_by": 3, "running": [0], "faulty": []}

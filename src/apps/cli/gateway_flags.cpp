@@ -218,14 +218,14 @@ std::vector<TurbineId> OrderFlags::turbines(gateway::Client& client) const {
                                 : selected_turbines(named_turbines, client);
 }
 
-std::vector<TurbineId> OrderFlags::added_since(const std::vector<TurbineId>& listed,
-                                               gateway::Client& client) const try {
+std::optional<std::vector<TurbineId>> OrderFlags::added_since(const std::vector<TurbineId>& listed,
+                                                              gateway::Client& client) const try {
   std::vector<TurbineId> added;
   if (named_turbines.empty())
     std::ranges::set_difference(turbines(client), listed, std::back_inserter(added));
   return added;
 } catch (const std::runtime_error&) {
-  return {};
+  return std::nullopt;
 }
 
 SiteNames OrderFlags::names(gateway::Client& client) const {

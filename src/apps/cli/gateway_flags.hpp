@@ -76,10 +76,13 @@ struct OrderFlags : GatewayFlags {
   // Those that were named, or else all in service. Throws InputError if one does not exist.
   [[nodiscard]] std::vector<TurbineId> turbines(gateway::Client& client) const;
 
-  // Those that a growth has added to "all" since `listed` was taken. An order is saved by now, and
-  // its outcome must be shown, so this gives none if no gateway answers.
-  [[nodiscard]] std::vector<TurbineId> added_since(const std::vector<TurbineId>& listed,
-                                                   gateway::Client& client) const;
+  // Those that a growth has added to "all" since `listed` was taken, or nothing if no gateway says.
+  // An order is saved by now, so show its outcome, and then fail with `additions_are_unknown`.
+  [[nodiscard]] std::optional<std::vector<TurbineId>> added_since(
+      const std::vector<TurbineId>& listed, gateway::Client& client) const;
+  static constexpr const char* additions_are_unknown =
+      "no gateway listed the turbines again, so it is unknown whether any were added meanwhile and "
+      "still run; give the command again";
 
   // What to call turbines in the answer. One who types numbers reads numbers.
   [[nodiscard]] SiteNames names(gateway::Client& client) const;

@@ -96,11 +96,12 @@ std::optional<Cycle> last_cycle_for_lock(gateway::Client& client, TurbineId turb
 // A growth may have added turbines, and started them, since "all" was listed.
 void require_none_added(const OrderFlags& flags, gateway::Client& client,
                         const std::vector<TurbineId>& listed) {
-  const std::vector<TurbineId> added = flags.added_since(listed, client);
-  if (added.empty()) return;
+  const auto added = flags.added_since(listed, client);
+  if (!added) throw std::runtime_error(OrderFlags::additions_are_unknown);
+  if (added->empty()) return;
   throw std::runtime_error(
       fmt::format("turbines {} were added meanwhile, and are NOT locked; give the command again",
-                  selection_text(added, {})));
+                  selection_text(*added, {})));
 }
 
 // Exits with 1 unless it is saved.

@@ -106,14 +106,15 @@ void submit_order(const OrderFlags& flags, const Change& change, const SeenFlags
   const std::vector<TurbineId> listed = flags.turbines(client);
   gateway::Result result = submit_to(listed);
   // A new turbine starts if the farm is running, but only once every gateway lists it.
-  if (change.run == false && result.succeeded()) {
-    if (const auto added = flags.added_since(listed, client); !added.empty()) {
-      std::ranges::copy(submit_to(added).turbines, std::back_inserter(result.turbines));
-    }
+  const bool is_saved_stop = change.run == false && result.succeeded();
+  const auto added = is_saved_stop ? flags.added_since(listed, client) : std::vector<TurbineId>{};
+  if (added && !added->empty()) {
+    std::ranges::copy(submit_to(*added).turbines, std::back_inserter(result.turbines));
   }
   fmt::print("{}",
              flags.json() ? to_json(result) + '\n' : result_page(result, flags.names(client)));
   fail_unless(result.succeeded());
+  if (!added) throw std::runtime_error(OrderFlags::additions_are_unknown);
 }
 
 Ratings fetch_ratings(const GatewayFlags& flags) {

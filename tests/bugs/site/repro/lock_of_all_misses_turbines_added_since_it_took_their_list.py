@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """`tidal lock --all` asks a gateway for the turbines, and the answer is held up in the network while `tidal grow` adds
-three. The lock must then leave no turbine running, or not exit with 0. With --control it is given after the growth."""
+three. The lock must then leave no turbine running, or not exit with 0. With --control it is given after the growth.
+With --cut the proxy also drops the list that is asked for after the lock."""
 import contextlib, socket, subprocess, sys, threading
 from site_rig import *
 
@@ -10,15 +11,19 @@ GATEWAY = ("gateway", 0)
 def case():
     site = Site(turbines=3, hosts=3, gateways=1)
     site.start()
-    has_list, may_go_on = threading.Event(), threading.Event()
+    has_list, may_go_on, has_locked = threading.Event(), threading.Event(), threading.Event()
     proxy = socket.create_server((site.address[GATEWAY], 8099))
 
     def relay(source, sink):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 20):
                 if b'"whole_replicas"' in data:
+                    if "--cut" in sys.argv and has_locked.is_set():
+                        return sink.shutdown(socket.SHUT_RDWR)
                     has_list.set()
                     may_go_on.wait()
+                if data.startswith(b"POST"):
+                    has_locked.set()
                 sink.sendall(data)
 
     def serve():
