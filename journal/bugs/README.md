@@ -413,7 +413,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
 - `tidal lock --all` exited with 0, and missed turbines that were added after it had taken their list ([NEW-300](new-300.md))
 - With `--gateway URL`, a restore exited with 0 while only that gateway had what it restored ([NEW-301](new-301.md))
-- Modbus writes by functions 5, 15, 22 and 23 were not in the audit trail ([NEW-302](new-302.md))
+- Modbus writes by functions 5, 15, 21, 22 and 23 were not in the audit trail ([NEW-302](new-302.md))
 - The entry of a lock that a paused gateway has yet to send is ended, and old disks then lose the lock ([NEW-303](new-303.md))
 - A start or an unlock whose sender has closed its TLS connection still undoes a later stop or lock ([NEW-304](new-304.md))
 - `tidal lock` of several turbines repeats at the same gateway, and leaves one unlocked ([NEW-305](new-305.md))

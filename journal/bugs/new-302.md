@@ -1,4 +1,4 @@
-# NEW-302: Modbus writes by functions 5, 15, 22 and 23 were not in the audit trail
+# NEW-302: Modbus writes by functions 5, 15, 21, 22 and 23 were not in the audit trail
 
 **State:** fixed
 
@@ -8,12 +8,12 @@
 
 **Cause:** Only the two functions that Tidal serves counted as writes.
 
-**Fix:** These four count too.
+**Fix:** These five count too. The first fix missed function 21.
 
 **Test:** `ModbusDevice.AuditsWritesByFunctionsThatItLacks`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** None. Their entries name no register.
 
 **Attacked:** On real processes at 1eb32099 the fix's script and its control passed. Four malformed writes (functions 5, 15 and 23 cut short, and 22
-with 200 bytes of junk) each got exception 1, and the trail had four entries. Function 21 (write file record) is still not counted as a write; that
-was only read.
+with 200 bytes of junk) each got exception 1, and the trail had four entries. Function 21 (write file record) was still not counted as a write, and
+was added afterwards, to the fix, the test and the script.

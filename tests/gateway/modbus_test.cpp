@@ -170,8 +170,8 @@ TEST_F(ModbusDevice, AuditsEachWriteThatItRefusesItselfAndNoRead) {
 }
 
 TEST_F(ModbusDevice, AuditsWritesByFunctionsThatItLacks) {
-  for (const auto function : Frame{5, 15, 22, 23, 1}) ask(frame_of(function, {117, 0}), device);
-  EXPECT_EQ(audited, std::vector<std::string>(4, "scada (Modbus); ; exception 1"));
+  for (const auto function : Frame{5, 15, 21, 22, 23, 1}) ask(frame_of(function, {117, 0}), device);
+  EXPECT_EQ(audited, std::vector<std::string>(5, "scada (Modbus); ; exception 1"));
 }
 
 TEST_F(ModbusDevice, ConfirmsAWriteOnlyOnceItIsSaved) {

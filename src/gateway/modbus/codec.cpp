@@ -30,8 +30,9 @@ std::size_t frame_bytes(std::span<const std::uint8_t, prefix_bytes> prefix) {
 }
 
 bool is_write(const Frame& request) {
+  constexpr int write_file_record = 21;  // libmodbus has no name for it
   const int function = request[function_at];
-  return function == MODBUS_FC_WRITE_SINGLE_REGISTER ||
+  return function == MODBUS_FC_WRITE_SINGLE_REGISTER || function == write_file_record ||
          function == MODBUS_FC_WRITE_MULTIPLE_REGISTERS ||
          function == MODBUS_FC_WRITE_SINGLE_COIL || function == MODBUS_FC_WRITE_MULTIPLE_COILS ||
          function == MODBUS_FC_MASK_WRITE_REGISTER ||
