@@ -38,7 +38,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Open: not reached (12)
+## Open: not reached (11)
 
 **Found since the audit**
 - A law rollout forgets a trip from before the raise of the format, at a gateway that has started since ([NEW-233](new-233.md))
@@ -50,11 +50,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A restore exits with 0 and leaves a later cut-out in place, if the backup had the defaults of the law to go back to ([NEW-299](new-299.md))
 - A rising export ramp ends at once if its eight witnesses cold-start while other units run on ([NEW-309](new-309.md))
 - A gateway that starts late after a power cut may still misdate a stop from before its start ([NEW-312](new-312.md))
-- Two moves while a turbine awaits its locks are taken for a start on former hosts, so it is stopped and held though no disk was lost ([NEW-314](new-314.md))
 - A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
 - Energy that was shown is lost if a power cut takes the gateways' last writes and the plant's meter goes back too ([NEW-316](new-316.md))
 
-## Fixed (421)
+## Fixed (422)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -422,6 +421,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A gateway that starts with a wrong clock loses the energy of its downtime ([NEW-31](new-31.md))
 - A backup lacked a change that had just been saved at another gateway ([NEW-310](new-310.md))
 - A stop of `"all"` over HTTP got 200 while turbines that a growth had added ran on ([NEW-311](new-311.md))
+- Two moves while a turbine awaits its locks are taken for a start on former hosts, so it is stopped and held though no disk was lost ([NEW-314](new-314.md))
 - A lock or stop of all exited with 0 though it could not tell whether turbines had been added ([NEW-317](new-317.md))
 - The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))

@@ -15,12 +15,12 @@ two other hosts. They order it to stop, the status says `on_former_hosts`, and o
 
 **Test:** `AUnitThatHasMoved.*`, and `tests/bugs/promises/repro/former_hosts_cold_start_without_two_spares_that_have_a_stop.py`.
 
-**Cost:** An engineer is also needed after disks from before a move are put back, if a force gives up a move, or if a cold start follows two moves that no gateway saw. So do two moves during a hold ([NEW-314](new-314.md)). No frame or store changes.
+**Cost:** An engineer is also needed after disks from before a move are put back, if a force gives up a move, or if a cold start follows two moves that no gateway saw. No frame or store changes.
 The former hosts still cold-start, so the unit lacks any other lost setpoints until they are given again. Nothing reads the store that is set aside.
 A unit in format 10 has no hold, and is not protected. Nor is one whose moves no gateway has on its disk.
 
 **Attacked:** On real processes, no turbine was wrongly stopped or held in 60 power cuts during takeovers and hand-backs (syncs of 0 to 0.4 s, a host
 booting late), or in 12 more that were aimed at the middle of a move. Nor was one after a growth, two retirements, moves that one gateway missed, a
 rollback to the previous release and a raise, or a restore after a total loss. When only the gateways kept their disks, it held the turbines as
-designed, and `tidal confirm-locks` freed them for good. But two moves while a turbine awaits its locks are taken for former hosts, with every disk
-kept (NEW-314).
+designed, and `tidal confirm-locks` freed them for good. But two moves while a turbine awaits its locks were taken for former hosts, with every disk
+kept ([NEW-314](new-314.md)).

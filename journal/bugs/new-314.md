@@ -1,6 +1,6 @@
 # NEW-314: Two moves while a turbine awaits its locks are taken for a start on former hosts, so it is stopped and held though no disk was lost
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a tester of the fix of [NEW-252](new-252.md), which caused it.
 
@@ -9,10 +9,12 @@ gateways replaced the saved order to run with a stop, and held the turbine as `o
 
 **Cause:** The ledger records no assignment of a held unit, and the gateways judge its present one, not the one that its generation began with.
 
-**Fix:** None was built. To remember the first assignment in memory would not do, as the gateway that returns has not seen it. To record a held unit's moves
-would let a gateway with an old ledger overwrite the record that NEW-252 needs. The ledger must have the assignment that each generation began with.
-Until then, hand replicas back only once the turbines no longer await their locks.
+**Fix:** The ledger has the assignments that each held generation was seen with, apart from the record of NEW-252, which a gateway with an old ledger
+thus cannot overwrite. A generation is judged by its first assignment, and the next one against its last. So a move during a hold no longer hides a start on
+former hosts either, and a start on hosts that the unit left during a hold is found.
 
-**Test:** `tests/bugs/promises/repro/moves_during_a_hold_are_taken_for_former_hosts.py`, as an expected failure.
+**Test:** `AUnitThatHasMoved.NeedsNoEngineerAfterTwoMovesWhileItIsHeld` and the four after it, and
+`tests/bugs/promises/repro/moves_during_a_hold_are_taken_for_former_hosts.py`.
 
-**Cost:** none
+**Cost:** A unit that has ever moved adds about two ledger rows at each gateway for each cold start, of which one is of a new kind that the previous release ignores.
+Two moves that no gateway saw still need an engineer.

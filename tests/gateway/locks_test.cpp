@@ -586,7 +586,62 @@ class AUnitThatHasMoved : public MaintenanceLocks {
     serve(2s);
     return is_confirmed();
   }
+
+  // It cold-starts with the first of these. Gateway 1 stays away, so it is held through the rest.
+  void move_while_held(std::initializer_list<Assignment> assignments) {
+    for (const int gateway : {0, 1}) kill(gateway);
+    cold_start(machines[0].array.cycle());
+    report(1, [](Report& it) { it.newest.setpoints.run = true; });
+    assign(*assignments.begin());
+    start(0, /*waits=*/false);
+    pass(6s);
+    for (const Assignment& each : assignments) assign(each);
+    ASSERT_FALSE(is_confirmed());
+  }
+
+  bool starts_once_both_gateways_are_up() {
+    start(1, /*waits=*/false);
+    wait_until_caught_up();
+    serve(2s);
+    return is_confirmed();
+  }
+
+  static constexpr Assignment one_handed_back{{700}, {0, 4, 2}};
+  static constexpr Assignment both_handed_back{{800}, planned.hosts};
 };
+
+TEST_F(AUnitThatHasMoved, NeedsNoEngineerAfterTwoMovesWhileItIsHeld) {
+  assign(on_two_spares);
+  move_while_held({on_two_spares, one_handed_back, both_handed_back});
+  EXPECT_TRUE(starts_once_both_gateways_are_up());
+  EXPECT_TRUE(unit().newest.setpoints.run);
+  EXPECT_TRUE(starts_after_power_cut_with(both_handed_back));
+}
+
+TEST_F(AUnitThatHasMoved, NeedsNoEngineerAfterAPowerCutThatFollowsSuchMoves) {
+  assign(on_two_spares);
+  move_while_held({on_two_spares, one_handed_back, both_handed_back});
+  EXPECT_TRUE(starts_after_power_cut_with(both_handed_back));
+}
+
+TEST_F(AUnitThatHasMoved, WaitsIfItStartsOnTheHostsThatItLeftWhileItWasHeld) {
+  move_while_held({planned, on_one_spare, on_two_spares});
+  EXPECT_FALSE(starts_after_power_cut_with(planned));
+}
+
+TEST_F(AUnitThatHasMoved, WaitsThoughItHasMovedFromItsFormerHostsToItsLastWhileHeld) {
+  assign(on_one_spare);
+  move_while_held({planned, {{700}, on_one_spare.hosts}});
+  EXPECT_FALSE(starts_once_both_gateways_are_up());
+}
+
+TEST_F(AUnitThatHasMoved, WaitsThoughTheGatewayThatSawItHeldHadMissedItsEarlierMoves) {
+  kill(0);
+  assign(on_two_spares);
+  start(0, /*waits=*/false);
+  move_while_held({{{700}, planned.hosts}, {{800}, on_one_spare.hosts}});
+  EXPECT_FALSE(starts_after_power_cut_with({{800}, on_one_spare.hosts}));
+}
 
 TEST_F(AUnitThatHasMoved, WaitsForAnEngineerIfItStartsOnItsFormerHosts) {
   assign(on_two_spares);

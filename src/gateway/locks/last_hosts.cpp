@@ -16,53 +16,128 @@ Json row_of(TurbineId turbine, const Assignment& assignment) {
   return {turbine, assignment.since.value, assignment.hosts};
 }
 
+Assignment assignment_in(const Json& row) { return {{row.at(1)}, row.at(2).get<UnitHosts>()}; }
+
+// The date alone would not do, as a unit outdates any later assignment that it hears of. One move
+// that no gateway saw is no loss, since two of the last hosts have taken part.
+bool leaves_out(const Assignment& began_with, const std::optional<Assignment>& last) {
+  if (!last) return false;
+  int moved = 0;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (began_with.hosts[index] != last->hosts[index]) ++moved;
+  }
+  return moved > 1 || (moved == 1 && began_with.since < last->since);
+}
+
+// Just after a cold start, a view may have the configuration of one generation and the setpoints
+// of another.
+bool is_of_one_generation(const ArrayView& array, TurbineId turbine, const TurbineView& view) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& received = array.replica(turbine, index);
+    if (view.configured[index] && received &&
+        generation_of(received->report.newest) != generation_of(view.newest)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 LastHosts::LastHosts(Ledger& ledger) : ledger_(ledger) {
   ledger.subscribe("last_hosts", [this](const LedgerEntry& entry) {
     for (const Json& row : entry.body.at("units")) {
-      const Assignment assignment{{row.at(1)}, row.at(2).get<UnitHosts>()};
-      KnownAssignment& known = known_[row.at(0)];
-      if (entry.stamp > known.stamp) known = {entry.stamp, assignment};
+      std::optional<KnownAssignment>& known = units_[row.at(0)].known;
+      if (!known || entry.stamp > known->stamp) known = {entry.stamp, assignment_in(row)};
     }
   });
+  ledger.subscribe("held_hosts", std::bind_front(&LastHosts::apply_held, this));
+}
+
+// Within one generation, the dates of assignments only rise.
+void LastHosts::apply_held(const LedgerEntry& entry) {
+  for (const Json& row : entry.body.at("units")) {
+    const Assignment seen = assignment_in(row);
+    const HeldGeneration alone{entry.stamp, seen, seen};
+    HeldGeneration& held =
+        units_[row.at(0)].held.try_emplace(row.at(3).get<GenerationId>(), alone).first->second;
+    held.stamp = std::max(held.stamp, entry.stamp);
+    if (seen.since < held.first.since) held.first = seen;
+    if (seen.since > held.last.since) held.last = seen;
+  }
+}
+
+std::vector<LastHosts::HeldGeneration> LastHosts::UnitEntries::held_since(
+    GenerationId but_for) const {
+  std::vector<HeldGeneration> since;
+  for (const auto& [id, each] : held) {
+    if (id != but_for && (!known || each.stamp > known->stamp)) since.push_back(each);
+  }
+  std::ranges::sort(since, {}, &HeldGeneration::stamp);
+  return since;
+}
+
+// A unit that has never moved costs no entry.
+bool LastHosts::UnitEntries::is_news_when_held(const TurbineView& view) const {
+  const Cycle since = view.configuration.assignment.since;
+  const auto seen = held.find(view.newest.generation_id.value);
+  if (seen == held.end()) return since != Cycle{} || known || !held.empty();
+  return since < seen->second.first.since || since > seen->second.last.since;
+}
+
+bool LastHosts::UnitEntries::is_news_when_let_run(const Assignment& assignment) const {
+  return (known ? assignment != known->assignment : assignment.since != Cycle{}) ||
+         !held_since().empty();
 }
 
 void LastHosts::record(const ArrayView& array, LocalTime now) {
   if (!ledger_.status().is_ready()) return;
-  Json units = Json::array();
+  Json held = Json::array();
+  Json let_run = Json::array();
   for (const TurbineId turbine : array.numbers().in_service()) {
     const TurbineView view = array.turbine(turbine, now);
     // A power cut may undo a move that is not on two disks yet.
-    if (view.awaits_locks || std::ranges::count(view.configured, true) < 2) continue;
+    if (std::ranges::count(view.configured, true) < 2) continue;
     const Assignment& assignment = view.configuration.assignment;
-    const auto known = known_.find(turbine);
-    const bool is_news = known == known_.end() ? assignment.since != Cycle{}
-                                               : assignment != known->second.assignment;
-    if (is_news && units.size() < units_per_entry) units.push_back(row_of(turbine, assignment));
+    const UnitEntries& unit = units_[turbine];
+    if (!view.awaits_locks) {
+      if (unit.is_news_when_let_run(assignment) && let_run.size() < units_per_entry) {
+        let_run.push_back(row_of(turbine, assignment));
+      }
+    } else if (unit.is_news_when_held(view) && is_of_one_generation(array, turbine, view) &&
+               held.size() < units_per_entry) {
+      held.emplace_back(row_of(turbine, assignment)).push_back(view.newest.generation_id.value);
+    }
   }
-  if (!units.empty()) append(units);
+  append("held_hosts", held);
+  append("last_hosts", let_run);
 }
 
-// The date alone would not do, as a unit outdates any later assignment that it hears of. One move
-// that no gateway saw is no loss, since two of the last hosts have taken part.
-bool LastHosts::are_left_out(TurbineId turbine, const Assignment& assignment) const {
-  const auto known = known_.find(turbine);
-  if (known == known_.end()) return false;
-  const Assignment& last = known->second.assignment;
-  int moved = 0;
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    if (assignment.hosts[index] != last.hosts[index]) ++moved;
+bool LastHosts::are_left_out(TurbineId turbine, const TurbineView& view) const {
+  const auto found = units_.find(turbine);
+  if (found == units_.end()) return false;
+  const UnitEntries& unit = found->second;
+  const GenerationId present = view.newest.generation_id.value;
+  std::optional<Assignment> last;
+  if (unit.known) last = unit.known->assignment;
+  for (const HeldGeneration& earlier : unit.held_since(present)) {
+    if (leaves_out(earlier.first, last)) return true;
+    last = earlier.last;
   }
-  return moved > 1 || (moved == 1 && assignment.since < last.since);
+  const Assignment& now = view.configuration.assignment;
+  const auto seen = unit.held.find(present);
+  const bool has_moved = seen != unit.held.end() && seen->second.first.since < now.since;
+  return leaves_out(has_moved ? seen->second.first : now, last);
 }
 
 void LastHosts::record_as_left_out(TurbineId turbine) {
-  if (known_[turbine].assignment != on_no_host) append(Json::array({row_of(turbine, on_no_host)}));
+  const std::optional<KnownAssignment>& known = units_[turbine].known;
+  if (known && known->assignment == on_no_host) return;
+  append("last_hosts", Json::array({row_of(turbine, on_no_host)}));
 }
 
-void LastHosts::append(const Json& units) {
-  ledger_.append("last_hosts", {{"units", units}}, forever);
+void LastHosts::append(const char* kind, const Json& units) {
+  if (!units.empty()) ledger_.append(kind, {{"units", units}}, forever);
 }
 
 }  // namespace tidal::gateway

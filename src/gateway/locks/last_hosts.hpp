@@ -4,6 +4,11 @@
 // of a move is lost, those are former hosts, and a saved stop may be on none of them. The unit
 // cannot tell. So the ledger has one more copy of its assignment, and the gateways do not end the
 // hold of a unit that has gone back from that.
+//
+// A unit may also move while it is held. That must not replace the record, since the gateway that
+// sees it may lack an entry by which the unit is on former hosts. So for each held generation the
+// ledger has the assignments that it was seen with. A generation is judged by its first, and if
+// that passes, the next one is judged against its last.
 #pragma once
 
 #include "gateway/link/array_view.hpp"
@@ -17,11 +22,11 @@ class LastHosts {
   LastHosts(const LastHosts&) = delete;
   LastHosts& operator=(const LastHosts&) = delete;
 
-  // Saves the assignments of the units that are not held, where those have changed.
+  // Saves the assignments of the units, where those have changed.
   void record(const ArrayView& array, LocalTime now);
 
-  // Whether a unit that has cold-started with this assignment may lack what its last hosts saved.
-  [[nodiscard]] bool are_left_out(TurbineId turbine, const Assignment& assignment) const;
+  // Whether a unit that is held after a cold start may lack what its last hosts saved.
+  [[nodiscard]] bool are_left_out(TurbineId turbine, const TurbineView& view) const;
 
   // From now on `are_left_out` holds for any assignment, until the unit has been let run. A later
   // move would otherwise hide the loss, though it brings no setpoints back.
@@ -33,10 +38,27 @@ class LastHosts {
     Assignment assignment;
   };
 
-  void append(const nlohmann::json& units);
+  struct HeldGeneration {
+    LamportStamp stamp;  // of its newest entry
+    Assignment first;
+    Assignment last;
+  };
+
+  struct UnitEntries {
+    std::optional<KnownAssignment> known;
+    std::map<GenerationId, HeldGeneration> held;
+
+    // Those that are newer than `known`, oldest first.
+    [[nodiscard]] std::vector<HeldGeneration> held_since(GenerationId but_for = {}) const;
+    [[nodiscard]] bool is_news_when_held(const TurbineView& view) const;
+    [[nodiscard]] bool is_news_when_let_run(const Assignment& assignment) const;
+  };
+
+  void apply_held(const LedgerEntry& entry);
+  void append(const char* kind, const nlohmann::json& units);
 
   Ledger& ledger_;
-  std::map<TurbineId, KnownAssignment> known_;
+  std::map<TurbineId, UnitEntries> units_;
 };
 
 }  // namespace tidal::gateway

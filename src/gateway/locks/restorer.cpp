@@ -270,7 +270,7 @@ void LockRestorer::confirm(TurbineId turbine, const Wait& wait) {
 }
 
 bool LockRestorer::is_on_former_hosts(TurbineId turbine) const {
-  return last_hosts_.are_left_out(turbine, view_of(turbine).configuration.assignment);
+  return last_hosts_.are_left_out(turbine, view_of(turbine));
 }
 
 // No order to run is taken during the hold, so this one is from the old disks. An engineer who
