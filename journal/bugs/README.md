@@ -28,9 +28,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - After more than eight latched stops in quick succession, part of the first ones' recordings is lost ([NEW-263](new-263.md))
 - With slow disks at every gateway, a power cut takes more than 20 ms of the audit trail ([NEW-268](new-268.md))
 - Beside a turbine of format 10 that has lost its disk, a unit may stay blocked, and cannot be forced ([NEW-277](new-277.md))
-- With a plant's disk from a history that was given up, a latched turbine runs while the only replica that saw the stop is cut off from its peers ([NEW-298](new-298.md))
 - A lock that `tidal lock` repeated returns after its unlock, if the unit cold-starts before the first gateway is back ([NEW-306](new-306.md))
 - A logbook entry that is saved twice, by gateways that do not know of each other's copy, keeps only one id and date ([NEW-313](new-313.md))
+- With a plant's disk from a history that was given up, a latched turbine runs on if the only replica that saw the stop returns late, and cut off ([NEW-321](new-321.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
@@ -53,7 +53,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
 - Energy that was shown is lost if a power cut takes the gateways' last writes and the plant's meter goes back too ([NEW-316](new-316.md))
 
-## Fixed (422)
+## Fixed (423)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -409,6 +409,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A token that is given in place of its id is written to the audit trail ([NEW-291](new-291.md))
 - A stage that must move a silent turbine's replica is begun, and then bars every other stage ([NEW-292](new-292.md))
 - Among three gateways, a saved logbook entry gets another id, date and place when its unsaved first copy turns up ([NEW-294](new-294.md))
+- With a plant's disk from a history that was given up, a latched turbine ran while the only replica that saw the stop was cut off from its peers ([NEW-298](new-298.md))
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
 - `tidal lock --all` exited with 0, and missed turbines that were added after it had taken their list ([NEW-300](new-300.md))
 - With `--gateway URL`, a restore exited with 0 while only that gateway had what it restored ([NEW-301](new-301.md))

@@ -324,6 +324,40 @@ TEST_F(AUnit, TakesNoReleaseFromTheTurbineThatItNeverOrdered) {
   EXPECT_TRUE(is_commanded());
 }
 
+// Replica 2 has a stop on its disk, and the turbine has a later release. Only the others know
+// whether that was ever ordered, and it is cut off from them.
+TEST_F(AUnit, IsStoppedByACutOffReplicaThatCannotCheckAReleaseOnlyIfItsTurbineHasRestarted) {
+  const auto run_cut_off = [this](Duration span, bool is_cut = true) {
+    unit.rig().run(span, [&](Rig::Frame& frame) {
+      Decoder decoder{frame.bytes};
+      Header header;
+      Message message;
+      if (decoder.get(header) && decoder.get(message) && std::holds_alternative<Sample>(message)) {
+        sample = std::get<Sample>(message);
+      }
+      const auto [low, high] = std::minmax(frame.from.index, frame.to.index);
+      return !(is_cut && low < 2 && high == 2);
+    });
+  };
+  const LatchedStop stop{unit.rig().last_obeyed().cycle, StopCause::overspeed};
+  run(1s);
+  restart_replicas(true);
+  unit.rig().restart_turbine(
+      [&](TurbineDiskState& disk) { disk.last_release = {stop.since + 50}; });
+  run_cut_off(8s, false);
+  ASSERT_TRUE(is_commanded());
+
+  unit.rig().disk(2).value().uncopied_stop = {stop};
+  unit.perform(Restart{2});
+  run_cut_off(5s);
+  EXPECT_FALSE(sample.feedback.latch.is_set());
+
+  unit.perform(Restart{turbine_node_index});
+  run_cut_off(5s);
+  EXPECT_EQ(sample.feedback.latch.cause, StopCause::overspeed);
+  EXPECT_EQ(sample.sensors.pitch_mdeg, feathered_mdeg);
+}
+
 // The turbine's disk would have it resume an hour after its last save, but it may have run longer.
 TEST_F(AUnit, KeepsACeilingForATurbineWhoseSavesFail) {
   unit.rig().fail_turbine_saves();

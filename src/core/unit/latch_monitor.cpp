@@ -39,6 +39,7 @@ void LatchMonitor::on_sample(ReplicaContext& replica, Format turbine_format) {
   if (replica.persister.uncopied_stop().since == turbine.last_release.value) {
     replica.persister.persist(LatchedStop{});
   }
+  check_release(replica);
   // This replica's disk may be empty, or from before the format was raised.
   const Format format = std::max(replica.configuration().format, turbine.unit_format.value);
   if (format < LostStop::new_in || is_new_and_unlatched(replica)) return;
@@ -48,6 +49,21 @@ void LatchMonitor::on_sample(ReplicaContext& replica, Format turbine_format) {
   }
   may_have_missed_a_stop_ = !is_new(turbine);
   abstained_cycles_ = 0;
+}
+
+// A restarted turbine's release may be from a disk of another history, which only the unit can
+// tell. One that was running when this replica returned is left alone, or any replica that came
+// back with an old disk could stop it.
+void LatchMonitor::check_release(ReplicaContext& replica) {
+  const LatchedStop saved = replica.persister.uncopied_stop();
+  if (saved == stop_seen(replica)) {
+    unconfirmed_cycles_.reset();
+  } else if (is_new(replica.sample.feedback)) {
+    unconfirmed_cycles_ = 0;
+  } else if (unconfirmed_cycles_ && replica.detector.audible(replica.cycle()) == 0 &&
+             ++*unconfirmed_cycles_ >= cycles_to_hear_peers) {
+    replica.persister.persist(LatchedStop{replica.sample.cycle, saved.cause});
+  }
 }
 
 void LatchMonitor::watch(ReplicaContext& replica) {

@@ -9,8 +9,9 @@
 // It saw a latched stop. It saves that stop, and offers it back in every cycle whose sample lacks
 // one, until the unit has a copy, or the unit or the turbine shows it released. Neither needs a
 // majority. The release of a later stop only suspends the offer, until the unit shows that release
-// too. A member offers the unit's copy as well, to a restarted turbine, which takes the latest stop
-// on offer.
+// too. If the others command a restarted turbine, and this replica cannot hear them to ask, the
+// stop wins. A member offers the unit's copy as well, to a restarted turbine, which takes the
+// latest stop on offer.
 //
 // It cannot tell, because it was asleep when the turbine fell silent, or the last sample showed a
 // stop that had yet to latch. It then abstains until the turbine is commanded or stopped. If a
@@ -20,6 +21,8 @@
 // It saw the turbine run and then fall silent, or has itself restarted since. That is what a crash
 // of the plant or a power cut looks like, and after those the turbine must run again.
 #pragma once
+
+#include <optional>
 
 #include "core/unit/context.hpp"
 
@@ -38,14 +41,20 @@ class LatchMonitor {
  private:
   // Ample for two other replicas to take over and command the turbine.
   static constexpr int cycles_to_ask_for_stop = 20;
+  // Ample to hear peers that are commanding the turbine, unless the link to them is cut.
+  static constexpr int cycles_to_hear_peers = 20;
 
   [[nodiscard]] bool is_new_and_unlatched(const ReplicaContext& replica) const;
+  void check_release(ReplicaContext& replica);
   void answer_sample(ReplicaContext& replica);
 
   bool may_have_missed_a_stop_ = false;  // since the last sample of a turbine that had run
   bool turbine_takes_stops_back_ = false;
   int abstained_cycles_ = 0;
   Cycle answered_;  // the last sample
+  // Set from when a restarted turbine's release suspends the offer: the samples since its first
+  // command in which no peer was heard.
+  std::optional<int> unconfirmed_cycles_;
 };
 
 }  // namespace tidal

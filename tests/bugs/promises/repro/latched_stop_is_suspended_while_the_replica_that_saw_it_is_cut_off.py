@@ -17,7 +17,7 @@ async def cut_power(site, disks):
     await site.up()
 
 
-async def main(folder):
+async def main(folder, witness_is_late=False):
     site = await Site(folder, turbines=1, hosts=3).up()
 
     async def runs():
@@ -45,10 +45,16 @@ async def main(folder):
         await site.kill(PLANT)
         site.write_disks({PLANT_NODE: {}} if IS_CONTROL else abandoned)
     with site.cut(site.udp(["h0"], far), site.udp(far, ["h0"])):
+        if witness_is_late:
+            await site.kill("h0")
         site.start(PLANT)
+        if witness_is_late:
+            await need(runs, "the other two to command the turbine")
+            site.start("h0")
         await asyncio.sleep(10)
         row = await site.row(0)
     return "stop" not in row, f"10 s after the plant's restart the turbine is {row['state']}, at {row.get('power_w')} W"
 
 
-run(main)
+if __name__ == "__main__":
+    run(main)
