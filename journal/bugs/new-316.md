@@ -1,6 +1,6 @@
 # NEW-316: Energy that was shown is lost if a power cut takes the gateways' last writes and the plant's meter goes back too
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** the promise check.
 

@@ -1,5 +1,8 @@
 // Energy, availability and losses, from the readings of simulated turbines to the report.
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "core/base/random.hpp"
 #include "core/control/arithmetic.hpp"
@@ -683,6 +686,43 @@ TEST_F(EnergyReport, AgreesWithTheMetersAcrossAGatewaysCrash) {
   EXPECT_GT(restarted["gap_energy_kwh"], meters_kwh() / 4);
   EXPECT_NEAR(restarted["gap_s"].get<double>() - gap_before_s, 2 * 10.5, 2);
   EXPECT_EQ(steady["gap_s"], gap_before_s);
+}
+
+// A meter may go back in a power cut, and then nothing brings back what the file has lost.
+TEST_F(EnergyReport, IsShownOnlyOnceItIsSynced) {
+  produce_for(2s);
+  std::filesystem::rename(folder(0) / "energy.db-wal", folder(0) / "aside");
+  produce_for(1s);
+  EXPECT_EQ(call(0, "GET", "report").status, 503);
+  std::filesystem::rename(folder(0) / "aside", folder(0) / "energy.db-wal");
+  EXPECT_EQ(call(0, "GET", "report").status, 200);
+}
+
+// The sync hangs as it opens a pipe that has taken the name of the write-ahead log.
+TEST_F(EnergyReport, ASyncThatHangsCostsOnlyTheReportsThatWaitForIt) {
+  produce_for(2s);
+  const Json gap_before_s = report(0)["gap_s"];
+  const std::filesystem::path log = folder(0) / "energy.db-wal";
+  std::filesystem::rename(log, folder(0) / "aside");
+  ASSERT_EQ(::mkfifo(log.c_str(), 0600), 0);
+  machines[0].hung_workers = 1;
+  const auto ask_for_report = [&] {
+    return ask(0, {"GET", "/api/v1/report", {{"Authorization", "Bearer secret"}}});
+  };
+  const auto first = ask_for_report();
+  while (first->status == 0) produce_for(100ms);
+  EXPECT_EQ(first->status, 503);
+  EXPECT_EQ(call(0, "GET", "summary").status, 200);
+
+  const auto second = ask_for_report();
+  std::filesystem::rename(log, folder(0) / "pipe");
+  std::filesystem::rename(folder(0) / "aside", log);
+  const int pipe = ::open((folder(0) / "pipe").c_str(), O_RDWR | O_CLOEXEC);
+  machines[0].hung_workers = 0;
+  EXPECT_TRUE(until([&] { return second->status != 0; }));
+  ::close(pipe);
+  EXPECT_EQ(second->status, 200);
+  EXPECT_EQ(second->body["gap_s"], gap_before_s);
 }
 
 TEST_F(EnergyReport, IntegratesPowerWhereThereIsNoMeter) {

@@ -2,8 +2,8 @@
 //
 // A turbine's last meter reading is saved in the same transaction as the totals that it led to. So
 // whatever a crash or a power cut takes from the file, the next reading brings back its energy, and
-// none is counted twice. Only a turbine's first reading is synced, as nothing would bring that
-// back.
+// none is counted twice. Only a turbine's first reading is synced here, as nothing would bring that
+// back. A meter can go back too, so the recorder also syncs whatever a report is to show.
 //
 // The totals hold what was observed. A gap is kept as its two readings, since another gateway's
 // spans may yet split it (spans.hpp), and its energy is spread over its time only when it is read.
@@ -56,6 +56,9 @@ class EnergyLog {
       : file_(std::move(file)), rules_(rules) {}
 
   void record(const ReadingsByTurbine& readings, UtcTime now);
+
+  // Returns once all that was recorded or merged would survive a power cut. Any thread may call it.
+  void sync() const { Database::sync(file_); }
 
   // Of the periods that start in [from, to).
   std::vector<EnergyRow> rows(PeriodLength length, UtcTime from, UtcTime to,

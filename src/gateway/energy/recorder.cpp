@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration reading_period = 100ms;
 constexpr Duration write_period = 1s;
+constexpr Duration longest_sync_wait = 8s;
 
 // A wall clock that has moved by more than this has been stepped, and may be stepped back.
 constexpr Duration least_step = 1s;
@@ -19,13 +20,17 @@ EnergyRecorder::EnergyRecorder(const ArrayView& array, EventLoop& loop,
       longest_observed_(2 * array.stale_after() + reading_period),
       log_(folder.empty() ? folder : folder / "energy.db",
            {array.ratings(), array.cycle_length(), longest_observed_}),
-      worker_(loop) {}
+      worker_(loop),
+      syncer_(loop) {}
 
 void EnergyRecorder::advance() {
   const LocalTime now = loop_.now();
   if (now < reading_due_) return;
   reading_due_ = now + reading_period;
 
+  while (!waiters_.empty() && now >= waiters_.front().deadline) {
+    take_waiter().failed("its disk is too slow");
+  }
   follow_wall_clock(now);
   note_retirements();
   const ClockReadings clocks{
@@ -68,6 +73,38 @@ void EnergyRecorder::write() {
                 if (!std::exchange(is_failing_, true))
                   log_error("the energy log is failing: " + why);
               });
+}
+
+void EnergyRecorder::after_sync(std::function<void()> synced, Worker::Failed failed) {
+  waiters_.push_back(
+      {syncs_begun_ + 1, loop_.now() + longest_sync_wait, std::move(synced), std::move(failed)});
+  start_sync();
+}
+
+void EnergyRecorder::start_sync() {
+  if (waiters_.empty() || std::exchange(is_syncing_, true)) return;
+  ++syncs_begun_;
+  syncer_.run([this] { log_.sync(); }, [this] { end_sync(std::nullopt); },
+              [this](const std::string& why) { end_sync(why); });
+}
+
+void EnergyRecorder::end_sync(const std::optional<std::string>& failure) {
+  while (!waiters_.empty() && waiters_.front().sync <= syncs_begun_) {
+    const SyncWaiter waiter = take_waiter();
+    if (failure) {
+      waiter.failed(*failure);
+    } else {
+      waiter.synced();
+    }
+  }
+  is_syncing_ = false;
+  start_sync();
+}
+
+EnergyRecorder::SyncWaiter EnergyRecorder::take_waiter() {
+  SyncWaiter waiter = std::move(waiters_.front());
+  waiters_.pop_front();
+  return waiter;
 }
 
 }  // namespace tidal::gateway

@@ -1,5 +1,6 @@
 // Reads every turbine ten times a second, and keeps the energy log on a thread of its own, so that
-// a slow or broken disk costs a gap and nothing else.
+// a slow or broken disk costs a gap and nothing else. The syncs that readers ask for have a second
+// thread, so that they hold up no write.
 #pragma once
 
 #include "gateway/energy/energy_log.hpp"
@@ -25,7 +26,9 @@ class EnergyRecorder {
   [[nodiscard]] UtcTime utc() const { return utc_of(loop_.now()); }
 
   // Readers may fill only half of the queue, so that they cannot cause a gap.
-  [[nodiscard]] bool has_room() const { return worker_.backlog() < most_jobs / 2; }
+  [[nodiscard]] bool has_room() const {
+    return worker_.backlog() < most_jobs / 2 && waiters_.size() < most_jobs / 2;
+  }
 
   // Like Worker::run, for a job that takes the log. It finds every reading so far in there.
   void with_log(auto job, auto done, Worker::Failed failed) {
@@ -34,8 +37,19 @@ class EnergyRecorder {
                 std::move(failed));
   }
 
+  // Calls `synced` once all that finished jobs have read would survive a power cut, or `failed` if
+  // the disk fails or takes too long. All who ask during one sync share the next.
+  void after_sync(std::function<void()> synced, Worker::Failed failed);
+
  private:
   static constexpr std::size_t most_jobs = 200;
+
+  struct SyncWaiter {
+    std::uint64_t sync = 0;  // the number of the first that begins after it asked
+    LocalTime deadline;
+    std::function<void()> synced;
+    Worker::Failed failed;
+  };
 
   [[nodiscard]] UtcTime utc_of(LocalTime time) const {
     return agreed_utc_ + std::chrono::floor<UtcTime::duration>(time - agreed_at_);
@@ -43,6 +57,9 @@ class EnergyRecorder {
   void follow_wall_clock(LocalTime now);
   void note_retirements();
   void write();
+  void start_sync();
+  void end_sync(const std::optional<std::string>& failure);
+  SyncWaiter take_waiter();
 
   const ArrayView& array_;
   EventLoop& loop_;
@@ -57,8 +74,12 @@ class EnergyRecorder {
   LocalTime reading_due_;
   LocalTime write_due_;
   bool is_failing_ = false;
+  std::deque<SyncWaiter> waiters_;  // oldest first
+  std::uint64_t syncs_begun_ = 0;
+  bool is_syncing_ = false;
   EnergyLog log_;
   Worker worker_;
+  Worker syncer_;
 };
 
 }  // namespace tidal::gateway

@@ -46,11 +46,15 @@ void EnergyRoutes::get_report(const Call& call) {
     if (format == "json") return json_response(report.dump());
     return text_response("text/csv", energy_csv(report[by == "time" ? "steps" : "turbines"]));
   };
-  recorder_.with_log(write, call.respond, [respond = call.respond](const std::string& why) {
+  const auto refuse = [respond = call.respond](const std::string& why) {
     respond(
         problem_response(HttpStatus::service_unavailable,
                          fmt::format("cannot read the energy log ({}); try another gateway", why)));
-  });
+  };
+  const auto show = [this, respond = call.respond, refuse](const HttpResponse& response) {
+    recorder_.after_sync([respond, response] { respond(response); }, refuse);
+  };
+  recorder_.with_log(write, show, refuse);
 }
 
 }  // namespace tidal::gateway

@@ -71,13 +71,13 @@ void Database::transaction(const std::function<void()>& work) {
 
 // Syncing the write-ahead log is enough, since SQLite syncs whatever it moves out of there. Closing
 // a descriptor drops the process's locks on that file, but SQLite holds none on the log.
-void Database::sync() {
-  if (file_.empty()) return;
-  const int log = ::open((file_.string() + "-wal").c_str(), O_RDONLY | O_CLOEXEC);
+void Database::sync(const std::filesystem::path& file) {
+  if (file.empty()) return;
+  const int log = ::open((file.string() + "-wal").c_str(), O_RDONLY | O_CLOEXEC);
   const bool synced = log >= 0 && ::fdatasync(log) == 0;
   const std::string why = std::generic_category().message(errno);
   if (log >= 0) ::close(log);
-  if (!synced) throw DiskError(fmt::format("{}: {}", file_.string(), why), false);
+  if (!synced) throw DiskError(fmt::format("{}: {}", file.string(), why), false);
 }
 
 void Database::read(sqlite3_stmt* row, int column, std::string& cell) {

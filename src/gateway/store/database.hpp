@@ -74,7 +74,9 @@ class Database {
   void transaction(const std::function<void()>& work);
 
   // Returns once all that any connection has committed to the file would survive a power cut.
-  void sync();
+  void sync() { sync(file_); }
+  // The same from any thread, while some connection has the file open.
+  static void sync(const std::filesystem::path& file);
 
  private:
   using Binding =
