@@ -1,6 +1,6 @@
 # NEW-309: A rising export ramp ends at once if its eight witnesses cold-start while other units run on
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a tester of the core.
 

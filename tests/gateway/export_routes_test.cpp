@@ -314,6 +314,50 @@ TEST_F(ExportRoutesTest, EndsARisingRampOnlyOnceEveryWitnessIsHeardToHaveRestart
   EXPECT_EQ(status(0)["target_w"], 900'000);
 }
 
+// Of nine turbines the first eight are witnesses.
+class ARisingRampOfNine : public ExportRoutesTest {
+ protected:
+  ARisingRampOfNine() {
+    for (const int gateway : {0, 1}) kill(gateway);
+    for (Machine& machine : machines) {
+      machine.array.take_stage({.new_turbines = 7});
+      for (const TurbineId id : every_turbine(9)) {
+        machine.array.configure(id, {.format = newest_format});
+      }
+    }
+    for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+    pass(2s);
+    order({{"limit_w", 500'000}, {"ramp_w_s", 1'000'000'000}});
+    pass(1s);
+    order({{"limit_w", 4'000'000}, {"ramp_w_s", 1'000}});
+    pass(1s);
+  }
+
+  void cold_start(const std::vector<TurbineId>& turbines, Cycle cycle) {
+    for (const TurbineId id : turbines) {
+      machines[0].array.for_unit(id,
+                                 [=](auto& it) { it.report.newest.version.generation = cycle; });
+    }
+    pass(3s);
+  }
+};
+
+TEST_F(ARisingRampOfNine, GoesOnWhileAUnitThatIsNoWitnessMayHaveRunOn) {
+  cold_start(every_turbine(8), machines[0].array.cycle());
+  for (const bool reports : {false, true}) {
+    machines[0].array.for_unit(8, [=](auto& it) { it.reports = reports; });
+    pass(3s);
+    EXPECT_EQ(status(0)["state"], "ramping") << reports;
+  }
+  cold_start({8}, machines[0].array.cycle());
+  EXPECT_EQ(status(0)["target_w"], 4'000'000);
+}
+
+TEST_F(ARisingRampOfNine, EndsIfAllTheUnitsRestartInCyclesFromBeforeIt) {
+  cold_start(every_turbine(9), {900});
+  EXPECT_EQ(status(0)["target_w"], 4'000'000);
+}
+
 // Units can be an hour apart, and then the cycle depends on which of them a gateway hears first.
 TEST_F(ExportRoutesTest, DoesNotEndARampForGoodOnAPassingViewOfTheCycle) {
   begin_slow_rise();

@@ -122,7 +122,22 @@ std::optional<bool> is_unbroken(const LimitOrder& order, const ArrayView& array,
   return verdict;
 }
 
-// To end a rising ramp lets the farm give more, so that takes the word of every witness in service.
+// For witnesses that have all restarted: whether another unit has run since before the order, or is
+// not heard. If a witness restarted in a cycle before the order, cycles have gone back, and then
+// the start of a generation shows nothing.
+bool may_another_have_run_on(const LimitOrder& order, const ArrayView& array, LocalTime now) {
+  bool may_have = false;
+  for (const TurbineId id : array.numbers().in_service()) {
+    if (id >= order.numbered) break;
+    const TurbineView turbine = array.turbine(id, now);
+    if (has_known_format(turbine) && turbine.newest.version.generation > order.from_cycle) continue;
+    if (std::ranges::count(order.witnesses, id, &RampWitness::turbine) > 0) return false;
+    may_have = true;
+  }
+  return may_have;
+}
+
+// To end a rising ramp lets the farm give more, so that takes the word of every unit in service.
 std::optional<bool> is_ramp_unbroken(const LimitOrder& order, const ArrayView& array,
                                      LocalTime now) {
   const auto is_unheard = [&](const RampWitness& witness) {
@@ -131,10 +146,10 @@ std::optional<bool> is_ramp_unbroken(const LimitOrder& order, const ArrayView& a
   };
   const std::optional<bool> verdict = is_unbroken(order, array, now);
   const bool rises = !order.limit_w || *order.limit_w > order.from_w;
-  if (verdict == false && rises && std::ranges::any_of(order.witnesses, is_unheard)) {
-    return std::nullopt;
-  }
-  return verdict;
+  if (verdict != false || !rises) return verdict;
+  const bool is_in_doubt = std::ranges::any_of(order.witnesses, is_unheard) ||
+                           may_another_have_run_on(order, array, now);
+  return is_in_doubt ? std::nullopt : verdict;
 }
 
 // From format 11 the law is told its cap, and sheds down to that at the default ramp.
