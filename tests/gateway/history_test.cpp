@@ -25,6 +25,7 @@ class TheHistory : public testing::Test {
     for (; span > 0s; span -= 1s) {
       HistoryBatch batch{now, std::vector(42, no_readings), std::exchange(events, {})};
       batch.readings.back() = {0, 0, 0, power_w};
+      batch.last_cold_start = last_cold_start;
       pass(1s);
       history->record(batch);
     }
@@ -45,6 +46,7 @@ class TheHistory : public testing::Test {
   std::optional<History> history{file};
   ClockReadings now{{}, UtcTime{1'800'000'000s}, {1000}, 10ms};
   std::vector<TurbineEvent> events;
+  Cycle last_cold_start;
 };
 
 TEST_F(TheHistory, SurvivesARestartAndShowsItAsAGap) {
@@ -190,6 +192,69 @@ TEST_F(TheHistory, DatesAStopBetweenABlackoutAndItsOwnLaterStart) {
     EXPECT_EQ(history->stop(40, stopped.cycle, now)["utc_ms"], milliseconds_of(stopped.utc));
     EXPECT_EQ(history->time_of(before.cycle, now)["utc_ms"], milliseconds_of(before.utc));
   }
+}
+
+class ALateGateway : public TheHistory {
+ protected:
+  // The stop is dated by the gateway's clock, both while that is wrong and once it is corrected.
+  void expect_stop_dated(std::chrono::seconds delay, std::chrono::seconds error) {
+    SCOPED_TRACE(testing::Message() << delay.count() << " s late, " << error.count() << " s wrong");
+    const ClockReadings stopped = now;
+    pass(delay);
+    now.utc += error;
+    restart();
+    history->record({.clocks = now,
+                     .readings = std::vector(42, no_readings),
+                     .stops = {{40, {stopped.cycle, StopCause::overspeed}}},
+                     .last_cold_start = last_cold_start});
+    for (const std::chrono::seconds left : {error, 0s}) {
+      record(3s, 200);
+      const std::int64_t utc_ms = milliseconds_of(stopped.utc + left);
+      EXPECT_EQ(history->stop(40, stopped.cycle, now)["utc_ms"], utc_ms);
+      EXPECT_EQ(history->time_of(stopped.cycle, now)["utc_ms"], utc_ms);
+      now.utc -= left;
+    }
+  }
+};
+
+TEST_F(ALateGateway, DatesAStopFromAfterABlackoutWhateverItsClockAndHoweverLate) {
+  for (const std::chrono::seconds error : {0s, -60s, 60s, -86'400s, 86'400s}) {
+    for (const std::chrono::seconds delay : {5s, 2'400s, 36'000s}) {
+      for (const std::chrono::seconds blackout : {10s, 10'800s}) {
+        record(3s, 100);
+        const ClockReadings before = now;
+        record(3s, 100);
+        const Cycle last = now.cycle;
+        pass(blackout);
+        now.cycle = last + 360'000;
+        last_cold_start = now.cycle + 100;
+        pass(10s);
+        expect_stop_dated(delay, error);
+        EXPECT_EQ(history->time_of(before.cycle, now)["utc_ms"], milliseconds_of(before.utc));
+      }
+    }
+  }
+}
+
+TEST_F(ALateGateway, DatesAStopFromJustBeforeItsStartThoughItKnowsOfNoColdStart) {
+  for (const std::int64_t leap_cycles : {0, 360'000}) {
+    record(3s, 100);
+    now.cycle = now.cycle + leap_cycles;
+    pass(30s);
+    expect_stop_dated(5s, -60s);
+  }
+}
+
+TEST_F(ALateGateway, StillDatesAStopFromBeforeTheBlackoutByItsLastRun) {
+  record(3s, 100);
+  pass(10min);
+  const ClockReadings stopped = now;
+  pass(2h);
+  last_cold_start = stopped.cycle + 360'000;
+  now.cycle = last_cold_start + 1'000;
+  restart();
+  record(3s, 200);
+  EXPECT_EQ(history->time_of(stopped.cycle, now)["utc_ms"], milliseconds_of(stopped.utc));
 }
 
 TEST_F(TheHistory, GoesOnOnceAFullDiskHasRoom) {

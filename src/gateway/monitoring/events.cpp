@@ -194,6 +194,9 @@ HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
   for (TurbineId id = 0; id < static_cast<TurbineId>(snapshot.turbines.size()); ++id) {
     const TurbineView& turbine = snapshot.turbines[id];
     batch_.readings.push_back(readings_of(turbine));
+    if (leader_of(turbine)) {
+      batch_.last_cold_start = std::max(batch_.last_cold_start, turbine.newest.version.generation);
+    }
     if (!turbine.is_measured() || turbine.sample.feedback.accepted_cycle == Cycle{}) continue;
     // A ride-through is recorded once it is over, so that its missed cycles are one event.
     if (turbine.sample.feedback.latch.recoverable) continue;

@@ -61,6 +61,7 @@ struct HistoryBatch {
   std::vector<TurbineEvent> events;
   std::vector<std::pair<TurbineId, Latch>> stops;  // that needed a restart, however briefly
   std::vector<std::pair<TurbineId, BlackBoxEntry>> black_box;
+  Cycle last_cold_start;  // of any unit that is deciding
 };
 
 class EventExtractor {

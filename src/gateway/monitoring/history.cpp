@@ -86,7 +86,7 @@ void History::write(std::vector<HistoryBatch> batches) {
   Timeline& timeline = open(now).timeline;
   timeline.revise_downtime(now);
   database.transaction([&] {
-    timeline.record(now);
+    timeline.record(now, batches.back().last_cold_start);
     std::vector<std::vector<Readings>> snapshots;
     for (HistoryBatch& batch : batches) {
       snapshots.push_back(std::move(batch.readings));

@@ -29,6 +29,11 @@ void move_rows(Database& database, const char* table, std::int64_t after, std::i
   database.execute(update, by - aside, aside / 2);
 }
 
+auto newest_anchor(Database& database) {
+  return database.query<std::uint64_t, std::int64_t>(
+      "SELECT cycle, at FROM anchors ORDER BY rowid DESC LIMIT 1");
+}
+
 }  // namespace
 
 Timeline::Timeline(Database& database, const ClockReadings& now) : database_(database) {
@@ -41,6 +46,12 @@ Timeline::Timeline(Database& database, const ClockReadings& now) : database_(dat
     time = HistoryTime{last} + downtime;
   }
   ahead_of_local_ = time - present(now);
+  if (!restart_) return;
+  for (const auto& [cycle, at] : newest_anchor(database)) {
+    restart_->first_missed = Cycle{cycle};
+    restart_->last_seen_cycle =
+        Cycle{cycle} + (restart_->last_seen - HistoryTime{at}) / now.cycle_length;
+  }
 }
 
 // A downtime below zero means that the clock was just as wrong before the restart.
@@ -56,60 +67,87 @@ void Timeline::revise_downtime(const ClockReadings& now) {
   database_.transaction([&] {
     const auto last_second = std::chrono::floor<std::chrono::seconds>(restart_->last_seen);
     move_rows(database_, "trends", last_second.count(), shift.count());
-    const auto move = [&](const char* table, std::string_view which) {
-      move_rows(database_, table, restart_->last_seen.count(), HistoryTime{shift}.count(), which);
+    // Of what happened while the gateway was down, that stays which was dated by the cycles from
+    // before. What was counted back moves, though it may have been dated before `last_seen`.
+    const auto move = [&](const char* table, const char* cycle, Cycle last_to_stay) {
+      move_rows(database_, table, INT64_MIN, HistoryTime{shift}.count(),
+                fmt::format(
+                    "(at > {1} AND {0} NOT BETWEEN {2} AND {3} OR {0} > {4} AND {0} <= {5})", cycle,
+                    restart_->last_seen.count(), restart_->first_missed.value, last_to_stay.value,
+                    std::max(restart_->last_missed, restart_->last_seen_cycle).value,
+                    restart_->first_heard_cycle.value));
     };
-    // What happened while the gateway was down was dated by the cycles from before, and stays.
-    const std::string was_up = fmt::format("NOT BETWEEN {} AND {}", restart_->first_missed.value,
-                                           restart_->last_missed.value);
-    move("events", "cycle " + was_up);
-    move("stops", "since " + was_up);
-    for (const char* table : {"anchors", "last_seen"}) move(table, "true");
+    move("events", "cycle", restart_->last_missed);
+    move("stops", "since", restart_->last_missed);
+    move("anchors", "cycle", Cycle{});
+    move_rows(database_, "last_seen", restart_->last_seen.count(), HistoryTime{shift}.count());
   });
   restart_->downtime += shift;
   ahead_of_local_ += shift;
 }
 
-void Timeline::record(const ClockReadings& now) {
+void Timeline::record(const ClockReadings& now, Cycle last_cold_start) {
   database_.execute("INSERT OR REPLACE INTO last_seen (rowid, at, utc) VALUES (1, ?, ?)",
                     present(now).count(), milliseconds_of(now.utc));
   if (now.cycle == Cycle{}) return;
-  const auto newest = database_.query<std::uint64_t, std::int64_t>(
-      "SELECT cycle, at FROM anchors ORDER BY rowid DESC LIMIT 1");
-  for (const auto& [cycle, at] : newest) {
+  for (const auto& [cycle, at] : newest_anchor(database_)) {
     const Cycle expected = Cycle{cycle} + (present(now) - HistoryTime{at}) / now.cycle_length;
     const std::int64_t drift_cycles = std::abs(now.cycle - expected);
     if (restart_ && !std::exchange(restart_->has_seen_cycles, true)) {
-      restart_->first_missed = Cycle{cycle};
-      restart_->last_missed = now.cycle - std::min(recent / now.cycle_length, now.cycle - Cycle{});
-      restart_->last_missed = std::min(
-          restart_->last_missed, last_counted_on({Cycle{cycle}, HistoryTime{at}},
-                                                 {now.cycle, present(now)}, now.cycle_length));
       // Cycles that ran on meanwhile confirm the downtime.
-      if (drift_cycles <= 2 * least_downtime / now.cycle_length) restart_.reset();
+      if (drift_cycles <= 2 * least_downtime / now.cycle_length) {
+        restart_.reset();
+      } else {
+        note_missed_cycles({Cycle{cycle}, HistoryTime{at}}, now, last_cold_start);
+      }
     }
     if (drift_cycles <= tolerated_drift_cycles) return;
   }
   if (restart_) restart_->has_seen_cycles = true;
-  database_.execute("INSERT INTO anchors VALUES (?, ?)", now.cycle.value, present(now).count());
+  add({now.cycle, present(now)});
+}
+
+void Timeline::add(Anchor anchor) {
+  database_.execute("INSERT INTO anchors VALUES (?, ?)", anchor.cycle.value, anchor.at.count());
+}
+
+// Units cold-start after a blackout, so any leap was before the last cold start. That is anchored,
+// and so is the end of the last run, whose cycles must not be counted back from it.
+void Timeline::note_missed_cycles(Anchor from, const ClockReadings& now, Cycle last_cold_start) {
+  Anchor next{now.cycle, present(now)};
+  if (last_cold_start - restart_->last_seen_cycle >= least_leap / now.cycle_length &&
+      last_cold_start < now.cycle) {
+    from = {restart_->last_seen_cycle, restart_->last_seen};
+    next = {last_cold_start, next.at - std::chrono::round<HistoryTime>(
+                                           now.cycle_length * (now.cycle - last_cold_start))};
+    add(from);
+    add(next);
+  }
+  restart_->first_missed = from.cycle;
+  restart_->last_missed =
+      std::min(now.cycle - std::min(recent / now.cycle_length, now.cycle - Cycle{}),
+               last_counted_on(from, next, now.cycle_length));
+  restart_->first_heard_cycle = now.cycle;
 }
 
 HistoryTime Timeline::present(const ClockReadings& now) const {
   return std::chrono::floor<HistoryTime>(now.local.time_since_epoch()) + ahead_of_local_;
 }
 
-// Cycles may have leapt between two anchors. One that is less than a leap before the second, or
-// that the first would date after the second, is from after any leap. But none is counted back to
-// before this gateway last ran, which would show that its downtime was misjudged.
+// Cycles may have leapt between two anchors. One that is less than a leap before the second is from
+// after any leap. So is one that the first would date after the second, unless counting it back
+// would date it before this gateway last ran, which shows that its downtime was misjudged.
 Cycle Timeline::last_counted_on(Anchor from, Anchor next, Duration cycle_length) const {
   const std::int64_t between = next.cycle - from.cycle;
-  if (between < least_leap / cycle_length) return next.cycle;
-  std::int64_t counted_back =
-      std::max(least_leap / cycle_length, between - (next.at - from.at) / cycle_length);
-  if (restart_ && next.at > restart_->last_seen) {
-    counted_back = std::min(counted_back, (next.at - restart_->last_seen) / cycle_length);
+  std::int64_t near = between < least_leap / cycle_length ? 0 : least_leap / cycle_length;
+  std::int64_t late = near == 0 ? 0 : between - (next.at - from.at) / cycle_length;
+  if (restart_ && from.cycle == restart_->first_missed) {
+    const std::int64_t since_last_run = (next.at - restart_->last_seen) / cycle_length;
+    const std::int64_t unseen = next.cycle - restart_->last_seen_cycle;
+    near = std::max(std::min(near, since_last_run), std::min(unseen, least_leap / cycle_length));
+    late = std::min(late, since_last_run);
   }
-  return next.cycle - std::min(counted_back, between);
+  return next.cycle - std::max<std::int64_t>(std::min(std::max(near, late), between), 0);
 }
 
 HistoryTime Timeline::of(Cycle cycle, const ClockReadings& now) const {

@@ -25,8 +25,8 @@ class Timeline {
   // If the wall clock now gives another downtime, moves all that was recorded since the restart.
   void revise_downtime(const ClockReadings& now);
 
-  // Records how the three clocks relate.
-  void record(const ClockReadings& now);
+  // Records how the three clocks relate. Cycles have not leapt since `last_cold_start`.
+  void record(const ClockReadings& now, Cycle last_cold_start);
 
   [[nodiscard]] HistoryTime present(const ClockReadings& now) const;
   [[nodiscard]] HistoryTime of(UtcTime utc, const ClockReadings& now) const {
@@ -47,6 +47,8 @@ class Timeline {
     bool has_seen_cycles = false;
     Cycle first_missed;  // these two bound the cycles that the last anchor before it dates
     Cycle last_missed;
+    Cycle last_seen_cycle;    // by that anchor
+    Cycle first_heard_cycle;  // after it
   };
 
   struct Anchor {
@@ -54,6 +56,8 @@ class Timeline {
     HistoryTime at;
   };
 
+  void add(Anchor anchor);
+  void note_missed_cycles(Anchor from, const ClockReadings& now, Cycle last_cold_start);
   [[nodiscard]] Cycle last_counted_on(Anchor from, Anchor next, Duration cycle_length) const;
 
   Database& database_;
