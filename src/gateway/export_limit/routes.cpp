@@ -195,6 +195,8 @@ void ExportRoutes::post_order(const Call& call) {
     return Json{{"export_limit_w", or_null(limit)}, {"ramp_w_s", ramp}};
   };
   const bool is_known = before.state != ExportState::unknown;
+  last_taken_ = order->ordinal;
+  logs_of_peers_ = ledger_.logs_of_peers();
   ++auditing_;
   call.audit({.action = "export_limit",
               .subject = "array",
@@ -231,6 +233,9 @@ bool ExportRoutes::is_newest(ExportOrder ordinal) const {
 }
 
 void ExportRoutes::advance() {
+  if (last_taken_ != ExportOrder{}) {
+    controller_.note_newest_until(last_taken_, ledger_.holds_all_written_until(logs_of_peers_));
+  }
   if (open_.empty()) return;
   for (OpenOrder& order : std::exchange(open_, {})) {
     if (is_newest(order.ordinal) && controller_.shares().is_insisting(loop_.now())) {

@@ -79,6 +79,8 @@ class ExportRoutes {
   std::optional<LedgerEntry> newest_;  // the one that is followed
   int auditing_ = 0;                   // orders that were taken, and are not in the ledger yet
   std::vector<OpenOrder> open_;
+  ExportOrder last_taken_;            // by this gateway, since it started
+  std::vector<LogId> logs_of_peers_;  // at that time
 };
 
 }  // namespace tidal::gateway

@@ -233,12 +233,14 @@ void ExportController::follow(const ArrayView& array, LimitOrder order, LocalTim
   has_order_ = true;
   has_ramp_ended_ = has_granted_ = awaits_shares_ = false;
   at_limit_since_.reset();
+  newest_until_.reset();
   if (!allocator_) acts_from_ = now + period(array) * (renewed_within_periods + gateway_);
 }
 
 void ExportController::note_order(const ArrayView& array, const LimitOrder& order, LocalTime now) {
   const std::int32_t share_w =
       share_of(order, array.turbines(), array.ratings()).value_or(array.ratings().power_w);
+  known_shares_w_.insert(share_w);
   unseen_.resize(array.turbines());
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     // A unit refuses the share of an older order than its own.
@@ -251,6 +253,10 @@ void ExportController::insist(LocalTime now) {
   shares_.insist(now);
   acts_from_ = now;
   if (!allocator_) round_due_ = now;
+}
+
+void ExportController::note_newest_until(ExportOrder taken, std::optional<LocalTime> until) {
+  if (taken == order_.ordinal) newest_until_ = until;
 }
 
 ExportController::Actions ExportController::advance(const ArrayView& array, LocalTime now) {
@@ -277,6 +283,7 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   round_due_ = now + (array.turbines() <= small_farm_turbines ? period(array) / 2 : period(array));
   const std::vector<TurbineView> turbines = turbines_at(array, now);
   note_ordinal(highest_ordinal(turbines), now);
+  shares_.reclaim(turbines, known_shares_w_, newest_until_, now);
   shares_.review(array, turbines, !is_unbroken(order_, array, now).value_or(true), now);
   const bool is_known = has_order_ && !shares_.is_superseded();
   const std::optional<std::int64_t> target = is_known ? target_w(array, now) : std::nullopt;

@@ -14,6 +14,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "gateway/link/export_allocator.hpp"
@@ -78,6 +79,8 @@ class ExportController {
 
   // For the gateway that took that order from an operator, once it is safe in the ledger.
   void insist(LocalTime now);
+  // For that gateway too: it has been given every order that anyone took since, up to `until`.
+  void note_newest_until(ExportOrder taken, std::optional<LocalTime> until);
   [[nodiscard]] const ShareWriter& shares() const { return shares_; }
   [[nodiscard]] Duration ramp_left(const ArrayView& array, LocalTime now) const;
 
@@ -146,6 +149,8 @@ class ExportController {
   LimitOrder order_;
   bool has_ramp_ended_ = false;
   std::optional<LocalTime> at_limit_since_;  // as the ramp was seen in every round since
+  std::set<std::int32_t> known_shares_w_;    // of every order in the ledger
+  std::optional<LocalTime> newest_until_;    // the order is known to have been the newest
   ShareWriter shares_;
   bool awaits_shares_ = false;  // the present order's, and not an earlier one's
   bool is_writing_ = false;

@@ -1,6 +1,7 @@
 #include "gateway/link/export_shares.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "gateway/link/export_allocator.hpp"
 
@@ -129,6 +130,26 @@ bool ShareWriter::awaits(std::size_t id, LocalTime now) const {
   return now < insists_until_ && !shares_[id].is_saved;
 }
 
+void ShareWriter::reclaim(std::span<const TurbineView> turbines,
+                          const std::set<std::int32_t>& known_shares_w,
+                          std::optional<LocalTime> newest_until, LocalTime now) {
+  shares_.resize(turbines.size());
+  reclaims_.resize(turbines.size());
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    const TurbineView& turbine = turbines[id];
+    Reclaim& reclaim = reclaims_[id];
+    reclaim.is_due = false;
+    if (!can_be_written(turbine) || ordinal_at(turbine, order_.ordinal) != ExportOrder{}) continue;
+    if (awaits(id, now)) reclaim.ordered_in = generation_of(turbine.newest);
+    const std::int32_t present_w = share_w_of(turbine.newest);
+    if (present_w >= share_w() || !known_shares_w.contains(present_w)) continue;
+    if (reclaim.ordered_in != generation_of(turbine.newest)) continue;
+    const Revision revision = turbine.newest.version.revision;
+    if (std::exchange(reclaim.lowered_at, revision) != revision) reclaim.seen = now;
+    reclaim.is_due = newest_until > reclaim.seen;
+  }
+}
+
 // Without ordinals, an order is in doubt while most turbines have lower shares than it gives them.
 // So is one from before the units restarted: if cycles went back, a later order has a lower
 // ordinal.
@@ -138,6 +159,7 @@ void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> tu
   ratings_ = array.ratings();
   cycle_length_ = array.cycle_length();
   shares_.resize(turbines.size());
+  reclaims_.resize(turbines.size());
   std::size_t heard = 0;
   std::size_t lower = 0;
   std::size_t lower_by_order = 0;
@@ -148,7 +170,7 @@ void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> tu
     ++heard;
     const bool is_numbered = ordinal_at(turbine, order_.ordinal) != ExportOrder{};
     if (share_w_of(turbine.newest) >= share_w()) continue;
-    if (!is_numbered) ++lower;
+    if (!is_numbered && !reclaims_[id].is_due) ++lower;
     const ExportOrder ordinal = turbine.newest.export_order.value;
     if (ordinal != ExportOrder{} && ordinal != order_.ordinal) ++lower_by_order;
   }
@@ -188,7 +210,9 @@ Submission ShareWriter::unnumbered_writes(std::span<const TurbineView> turbines,
     const std::int32_t present_w = share_w_of(turbine.newest);
     if (!awaits(id, now) && (present_w == share_w() || now < repair_due_)) continue;
     std::optional<Revision> seen = turbine.newest.version.revision;
-    if (!awaits(id, now) && present_w < share_w()) seen = shares_[id].ordered_at;
+    if (!awaits(id, now) && present_w < share_w()) {
+      seen = reclaims_[id].is_due ? reclaims_[id].lowered_at : shares_[id].ordered_at;
+    }
     if (!seen) continue;
     submission.turbines.push_back(static_cast<TurbineId>(id));
     submission.seen.push_back(*seen);

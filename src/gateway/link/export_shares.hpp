@@ -7,9 +7,11 @@
 //
 // A unit in format 10 keeps no ordinal, so nobody can tell which order its share came from. Any
 // gateway may lower that share, but only the one that took the order from an operator raises it.
+// That one raises it again if it can prove that the order which lowered it was an older one.
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -67,6 +69,11 @@ class ShareWriter {
   [[nodiscard]] bool is_insisting(LocalTime now) const;
   [[nodiscard]] std::vector<TurbineId> unsaved() const;
 
+  // For that gateway, in format 10, before a review. If no newer order existed when a share was
+  // seen to have been lowered to that of a known order, it is written again at that revision.
+  void reclaim(std::span<const TurbineView> turbines, const std::set<std::int32_t>& known_shares_w,
+               std::optional<LocalTime> newest_until, LocalTime now);
+
   // Compares the shares with the order. `has_restarted` says that the units have, since it was
   // given.
   void review(const ArrayView& array, std::span<const TurbineView> turbines, bool has_restarted,
@@ -89,6 +96,14 @@ class ShareWriter {
     std::optional<Revision> ordered_at;  // in format 10: its revision when this gateway insisted
   };
 
+  // In format 10.
+  struct Reclaim {
+    std::optional<Generation> ordered_in;  // after a cold start, ordinals may have gone back
+    std::optional<Revision> lowered_at;
+    LocalTime seen;  // at that revision
+    bool is_due = false;
+  };
+
   [[nodiscard]] std::int32_t share_w() const;
   [[nodiscard]] bool awaits(std::size_t id, LocalTime now) const;
   [[nodiscard]] Submission numbered_writes(std::span<const TurbineView> turbines,
@@ -102,6 +117,7 @@ class ShareWriter {
   Ratings ratings_;
   Duration cycle_length_{};
   std::vector<ShareState> shares_;  // by turbine
+  std::vector<Reclaim> reclaims_;   // likewise
   LocalTime repair_due_ = LocalTime::min();
   LocalTime written_by_ = LocalTime::min();  // if its gateway could write it at all
   LocalTime insists_until_ = LocalTime::min();

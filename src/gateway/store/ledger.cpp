@@ -156,7 +156,8 @@ std::string Ledger::answer(std::string_view message) {
                           .is_unread = !status_.has_read_file(),
                           .tick = clock_.reading(),
                           .is_partial = status_.is_partial(),
-                          .format = setup_.format};
+                          .format = setup_.format,
+                          .own_log = own_log_.id()};
   for (LogSegment& segment : push->segments) {
     const LogId log = segment.log;
     take(std::move(segment));
@@ -268,6 +269,19 @@ nlohmann::json Ledger::with_gaps_named(nlohmann::json list) const {
 Format Ledger::format_of(std::uint16_t gateway) const {
   const auto peer = std::ranges::find(peers_, gateway, &LedgerPeer::gateway);
   return peer == peers_.end() ? setup_.format : peer->progress().format;
+}
+
+std::vector<LogId> Ledger::logs_of_peers() const {
+  std::vector<LogId> logs;
+  logs.reserve(peers_.size());
+  for (const LedgerPeer& peer : peers_) logs.push_back(peer.progress().own_log);
+  return logs;
+}
+
+// A gateway begins a new log whenever it starts, or loses an entry of its own.
+std::optional<LocalTime> Ledger::holds_all_written_until(const std::vector<LogId>& logs) const {
+  if (logs != logs_of_peers() || std::ranges::count(logs, LogId{}) > 0) return std::nullopt;
+  return status_.caught_up_at();
 }
 
 bool Ledger::is_connected(std::uint16_t gateway) const {

@@ -24,7 +24,7 @@ void from_json(const nlohmann::json& json, LedgerPush& push) {
           json.value("is_starting", false)};
 }
 
-// Older builds ignore the last four keys, and do not send them.
+// Older builds ignore the last five keys, and do not send them.
 void to_json(nlohmann::json& json, const LedgerProgress& progress) {
   json = {{"held", progress.held},
           {"synced", progress.synced},
@@ -34,6 +34,7 @@ void to_json(nlohmann::json& json, const LedgerProgress& progress) {
   if (progress.tick != 0) json["tick"] = progress.tick;
   if (progress.is_partial) json["is_partial"] = true;
   if (progress.format != 0) json["format"] = progress.format;
+  if (progress.own_log != 0) json["own_log"] = progress.own_log;
 }
 
 void from_json(const nlohmann::json& json, LedgerProgress& progress) {
@@ -44,7 +45,8 @@ void from_json(const nlohmann::json& json, LedgerProgress& progress) {
               json.value("is_unread", false),
               json.value("tick", std::int64_t{}),
               json.value("is_partial", false),
-              json.value("format", Format{})};
+              json.value("format", Format{}),
+              json.value("own_log", LogId{})};
 }
 
 void LedgerPeer::advance(bool awaits_sync, bool is_starting) {

@@ -43,6 +43,7 @@ struct LedgerProgress {
   std::int64_t tick = 0;    // the reading of its TickClock
   bool is_partial = false;  // it may have lost an entry that only an unheard gateway still has
   Format format = 0;        // the newest that its build speaks; zero from a build that does not say
+  LogId own_log = 0;        // in which it writes; zero likewise
 };
 
 void to_json(nlohmann::json& json, const LedgerPush& push);
