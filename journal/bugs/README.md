@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (22)
+## Open: tried, and not fixed in full (23)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
@@ -31,6 +31,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A lock that `tidal lock` repeated returns after its unlock, if the unit cold-starts before the first gateway is back ([NEW-306](new-306.md))
 - A logbook entry that is saved twice, by gateways that do not know of each other's copy, keeps only one id and date ([NEW-313](new-313.md))
 - With a plant's disk from a history that was given up, a latched turbine runs on if the only replica that saw the stop returns late, and cut off ([NEW-321](new-321.md))
+- A gateway may misdate a stop that it missed, if the site blacked out before it and a unit cold-started long after it ([NEW-328](new-328.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
@@ -38,22 +39,18 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Open: not reached (11)
+## Open: not reached (7)
 
 **Found since the audit**
 - A law rollout forgets a trip from before the raise of the format, at a gateway that has started since ([NEW-233](new-233.md))
 - In an upgrade, a keyed stop with a limit applies twice at the older gateway if the site token uses the same key after it ([NEW-237](new-237.md))
 - After a power cut that one plant outlives, the units may stay an hour apart, and share no start cycle ([NEW-272](new-272.md))
-- In format 10 a gateway that has missed a higher export order lowers the shares again, until the limit is set anew ([NEW-293](new-293.md))
 - A turbine that falls silent during a stage holds that stage up until it is repaired ([NEW-295](new-295.md))
 - A report that was held up for less than 40 cycles is shown for 40 cycles more ([NEW-296](new-296.md))
 - A restore exits with 0 and leaves a later cut-out in place, if the backup had the defaults of the law to go back to ([NEW-299](new-299.md))
-- A rising export ramp ends at once if its eight witnesses cold-start while other units run on ([NEW-309](new-309.md))
-- A gateway that starts late after a power cut may still misdate a stop from before its start ([NEW-312](new-312.md))
 - A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
-- Energy that was shown is lost if a power cut takes the gateways' last writes and the plant's meter goes back too ([NEW-316](new-316.md))
 
-## Fixed (423)
+## Fixed (427)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -408,6 +405,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - The console's Unlock dialog shows one lock and removes its holder's later one ([NEW-290](new-290.md))
 - A token that is given in place of its id is written to the audit trail ([NEW-291](new-291.md))
 - A stage that must move a silent turbine's replica is begun, and then bars every other stage ([NEW-292](new-292.md))
+- In format 10 a gateway that has missed a higher export order lowers the shares again, until the limit is set anew ([NEW-293](new-293.md))
 - Among three gateways, a saved logbook entry gets another id, date and place when its unsaved first copy turns up ([NEW-294](new-294.md))
 - With a plant's disk from a history that was given up, a latched turbine ran while the only replica that saw the stop was cut off from its peers ([NEW-298](new-298.md))
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
@@ -419,10 +417,13 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - `tidal lock` of several turbines repeats at the same gateway, and leaves one unlocked ([NEW-305](new-305.md))
 - The export limit is exceeded when the gateway that takes over has not heard a turbine with a high allowance ([NEW-307](new-307.md))
 - A silent turbine with a slow power ramp holds the farm far under its limit ([NEW-308](new-308.md))
+- A rising export ramp ends at once if its eight witnesses cold-start while other units run on ([NEW-309](new-309.md))
 - A gateway that starts with a wrong clock loses the energy of its downtime ([NEW-31](new-31.md))
 - A backup lacked a change that had just been saved at another gateway ([NEW-310](new-310.md))
 - A stop of `"all"` over HTTP got 200 while turbines that a growth had added ran on ([NEW-311](new-311.md))
+- A gateway that starts late after a power cut may still misdate a stop from before its start ([NEW-312](new-312.md))
 - Two moves while a turbine awaits its locks are taken for a start on former hosts, so it is stopped and held though no disk was lost ([NEW-314](new-314.md))
+- Energy that was shown is lost if a power cut takes the gateways' last writes and the plant's meter goes back too ([NEW-316](new-316.md))
 - A lock or stop of all exited with 0 though it could not tell whether turbines had been added ([NEW-317](new-317.md))
 - The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))

@@ -15,7 +15,7 @@ counting on would date it later than that anchor.
 **Test:** `TheHistory.DatesAStopBetweenABlackoutAndItsOwnLaterStart`,
 `TheHistory.DoesNotMoveAStopOfTheDowntimeWhenTheClockIsCorrected`, and its script in `tests/bugs/cases.tsv`.
 
-**Cost:** None. Of an earlier cycle, a gateway cannot know on which side of the leap it was, and counts on as before. So does one whose
-wall clock is behind as it starts ([NEW-312](new-312.md)).
+**Cost:** None. Of an earlier cycle, a gateway cannot know on which side of the leap it was, and counts on as before.
+[NEW-312](new-312.md) narrowed that.
 
 **Attacked:** I ran only the fix's own script on real processes at 2e333eb9, once, and it passed. I read the change and tried no variant.

@@ -1,6 +1,6 @@
 # NEW-293: In format 10 a gateway that has missed a higher export order lowers the shares again, until the limit is set anew
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** the promise check.
 
@@ -9,9 +9,14 @@ one, and the limit was `unknown`. That breaks X3 and X4, on the low side. In for
 
 **Cause:** A share in format 10 has no ordinal ([FARM-2](farm-2.md)). So any gateway may lower it to its own order's, and it is raised only once.
 
-**Fix:** None. The gateway with the newer order cannot tell this from a still newer, lower order that it lacks. Writing an order again on the ledger's
-word alone has raised a farm to a replaced limit before ([NEW-149](new-149.md)), which is worse. Set the limit again, or finish the upgrade.
+**Fix:** The gateway that took the order raises a share again once it can prove that no newer order lowered it. Each gateway now tells the others the
+id of its own log, which is new whenever it starts or loses an entry. The proof is that every other gateway has the log that it had when the order was
+taken, and has been caught up with since the lower share was seen. So no order can have been lost, as one was in [NEW-151](new-149.md). The share must
+also be that of a known order, the unit must not have cold-started, and the write is conditional on the revision that was seen.
 
-**Test:** `tests/bugs/promises/repro/older_export_order_displaces_shares_in_format_10.py`, as an expected failure.
+**Test:** `SharesLoweredInFormat10.AreRaisedAgainOnceNoNewerOrderCanExist`, four more of that suite in which nothing may be raised, and
+`tests/bugs/promises/repro/older_export_order_displaces_shares_in_format_10.py`.
 
-**Cost:** None.
+**Cost:** One more key in the gateways' replies, which older builds ignore. The lower shares hold while the gateways are apart. They stay if a gateway
+has restarted since the order, or runs the older build: a newer, lower order may then have been lost, and would look the same. The limit is then
+`unknown`, and must be set again.

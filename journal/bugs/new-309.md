@@ -8,8 +8,12 @@
 
 **Cause:** An order names the generations of only eight units ([FARM-7](farm-7.md)), which stand for the whole farm.
 
-**Fix:** None was tried. In 14 plans, no loss of two or three hosts restarts every witness and spares another unit.
+**Fix:** A rising ramp goes on while any other unit is unheard, or has a generation that began before the order. That is not asked if a witness
+restarted in a cycle before the order, as cycles have then gone back. To name every unit instead would add 11 kB to each order at 400 turbines, for
+good.
 
-**Test:** `tests/bugs/promises/repro/rising_ramp_ends_though_a_unit_that_is_no_witness_ran_on.py`, as an expected failure.
+**Test:** `ARisingRampOfNine.GoesOnWhileAUnitThatIsNoWitnessMayHaveRunOn`, `ARisingRampOfNine.EndsIfAllTheUnitsRestartInCyclesFromBeforeIt`, and
+`tests/bugs/promises/repro/rising_ramp_ends_though_a_unit_that_is_no_witness_ran_on.py`.
 
-**Cost:** None.
+**Cost:** After a restart of the whole farm, a rising ramp goes on by the cycle while any unit is unheard. By reading, it also does if cycles went
+back and all eight witnesses, but not every unit, restarted after the order's cycle had come again. It is never above the limit.

@@ -1,6 +1,6 @@
 # NEW-312: A gateway that starts late after a power cut may still misdate a stop from before its start
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** review of [NEW-253](new-253.md).
 
@@ -10,9 +10,12 @@ ahead. By reading, a gateway with a right clock may do so for a stop from more t
 **Cause:** The gateway did not see where the cycles leapt. It counts a cycle back from its start only if that must be right, and never to before its own
 last run, which by a clock that is behind was a moment ago.
 
-**Fix:** None beyond that of NEW-253. To count back further would misdate the stops from before the leap. It would take the other gateways' anchors,
-which they do not share.
+**Fix:** Units cold-start after a blackout, so no leap is later than the newest generation of a unit that decides. A gateway that starts anchors that
+cycle too. A cycle that it did not see, and that is less than 25 minutes before an anchor, is counted back whatever its wall clock says. What was
+counted back moves when the clock is corrected.
 
-**Test:** `tests/bugs/promises/repro/stop_is_misdated_by_a_late_gateway_whose_clock_is_behind.py`, as an expected failure.
+**Test:** `ALateGateway.DatesAStopFromAfterABlackoutWhateverItsClockAndHoweverLate`,
+`ALateGateway.DatesAStopFromJustBeforeItsStartThoughItKnowsOfNoColdStart`, `ALateGateway.StillDatesAStopFromBeforeTheBlackoutByItsLastRun`, and
+`tests/bugs/promises/repro/stop_is_misdated_by_a_late_gateway_whose_clock_is_behind.py`.
 
-**Cost:** None.
+**Cost:** None. Cycles from well before the last cold start may still be misdated ([NEW-328](new-328.md)).

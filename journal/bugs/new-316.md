@@ -9,8 +9,11 @@
 **Cause:** A gateway syncs only a turbine's first reading, and relies on the meter to bring the rest back. On a real machine the kernel's writeback should
 bound the loss at about 30 s.
 
-**Fix:** None. Each reading would have to be synced before it is shown.
+**Fix:** A report is answered only after a sync that began once it had been read. The syncs have a thread of their own, so a slow one holds up no
+reading, and all reports that wait share the next. If it fails, or takes more than 8 s, the answer is 503.
 
-**Test:** `tests/bugs/promises/repro/shown_energy_is_lost_if_a_power_cut_sets_the_meter_back.py`, as an expected failure.
+**Test:** `EnergyReport.IsShownOnlyOnceItIsSynced`, `EnergyReport.ASyncThatHangsCostsOnlyTheReportsThatWaitForIt`, and
+`tests/bugs/promises/repro/shown_energy_is_lost_if_a_power_cut_sets_the_meter_back.py`.
 
-**Cost:** None.
+**Cost:** At most one sync of the write-ahead log for each report, whatever the number of turbines, and none while nobody asks. It was not timed at
+400 turbines. Energy that no report has shown still waits for the kernel's writeback.

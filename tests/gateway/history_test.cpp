@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -255,6 +256,24 @@ TEST_F(ALateGateway, StillDatesAStopFromBeforeTheBlackoutByItsLastRun) {
   restart();
   record(3s, 200);
   EXPECT_EQ(history->time_of(stopped.cycle, now)["utc_ms"], milliseconds_of(stopped.utc));
+}
+
+// An expected failure: journal/bugs/new-328.md.
+TEST_F(ALateGateway, IsKnownToMisdateAStopBetweenTwoBlackouts) {
+  const auto black_out = [&](std::chrono::seconds span) {
+    last_cold_start = now.cycle + 360'000;
+    pass(span);
+    now.cycle = last_cold_start;
+    pass(1h);
+  };
+  record(3s, 100);
+  black_out(3h);
+  const ClockReadings stopped = now;
+  black_out(30min);
+  restart();
+  record(3s, 200);
+  const Json dated_ms = history->time_of(stopped.cycle, now)["utc_ms"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dated_ms, milliseconds_of(stopped.utc)), "dated_ms");
 }
 
 TEST_F(TheHistory, GoesOnOnceAFullDiskHasRoom) {
