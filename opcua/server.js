@@ -235,6 +235,8 @@ export async function serve(settings, trust) {
   const farm = new Farm(server.engine.addressSpace, frame, { period_ms, give });
   server.engine.write = ({ session }, writes) =>
     Promise.all(writes.map((write) => farm.write(session, write)));
+  const read = server.engine.read.bind(server.engine);
+  server.engine.read = (...request) => stream.catchUp().then(() => read(...request));
   await callAtOnce(server.engine);
   await follow(stream, farm, gateways, token);
 

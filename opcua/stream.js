@@ -3,7 +3,7 @@
 // Frames that queued up on the way arrive in a burst, and would pass for live. So, as in the
 // console, a connection's first frame is dated by the request, and the others by the first.
 import { EventEmitter } from "node:events";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
 import { log } from "./messages.js";
 
 const next_gateway_after_ms = 500;
@@ -38,13 +38,26 @@ export class LiveStream extends EventEmitter {
     this.#token = token;
   }
 
+  get #isOverdue() {
+    return performance.now() - this.#written_ms > stale_after_ms;
+  }
+
+  #checkAge() {
+    if (!this.#isOverdue) return;
+    this.#written_ms = undefined;
+    log("no gateway sends live data, so every value is now Bad");
+    this.emit("stale");
+  }
+
+  /** A request that waited out a pause comes before the next check, so await this to answer it. */
+  async catchUp() {
+    if (!this.#isOverdue) return;
+    for (let turn = 0; turn < 2; ++turn) await nextTurn(); // so that every socket is read
+    this.#checkAge();
+  }
+
   async run() {
-    checkOften(() => {
-      if (!(performance.now() - this.#written_ms > stale_after_ms)) return;
-      this.#written_ms = undefined;
-      log("no gateway sends live data, so every value is now Bad");
-      this.emit("stale");
-    });
+    checkOften(() => this.#checkAge());
     for (; ; await sleep(tick_ms)) {
       const [url] = this.#gateways.urls;
       const problem = await this.#follow(url);

@@ -50,7 +50,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A restore exits with 0 and leaves a later cut-out in place, if the backup had the defaults of the law to go back to ([NEW-299](new-299.md))
 - A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
 
-## Fixed (427)
+## Fixed (430)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -425,6 +425,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - Two moves while a turbine awaits its locks are taken for a start on former hosts, so it is stopped and held though no disk was lost ([NEW-314](new-314.md))
 - Energy that was shown is lost if a power cut takes the gateways' last writes and the plant's meter goes back too ([NEW-316](new-316.md))
 - A lock or stop of all exited with 0 though it could not tell whether turbines had been added ([NEW-317](new-317.md))
+- The command line could not stop or lock a turbine while the name of any one gateway was not found ([NEW-322](new-322.md))
+- An OPC UA bridge that woke from a pause gave old values as Good ([NEW-323](new-323.md))
+- A call that was refused as too large, or for a bad escape in its path, was not in the audit trail ([NEW-325](new-325.md))
 - The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))

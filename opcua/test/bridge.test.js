@@ -6,6 +6,7 @@ import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as ua from "node-opcua";
 import { statusOf } from "../orders.js";
 import { turbineTags } from "../tags.js";
@@ -400,6 +401,20 @@ describe("the OPC UA bridge", () => {
     });
     await untilShown("Turbine/0/PowerLimit", 201);
     await untilHealthy();
+  });
+
+  it("gives Bad to a Read that has waited out its own pause, with no newer frame", async () => {
+    const node = { nodeId: as.vic.id("Turbine/0/PowerLimit"), attributeId: ua.AttributeIds.Value };
+    bridge.child.kill("SIGSTOP");
+    await whilePaused("tidal-gateway", async () => {
+      await sleep(1200);
+      const answer = as.vic.read(node);
+      await sleep(100);
+      bridge.child.kill("SIGCONT");
+      assert.equal((await answer).statusCode.name, "BadNoCommunication");
+    });
+    await untilHealthy();
+    await untilShown("Turbine/0/PowerLimit", 201);
   });
 
   it("marks a silent turbine Bad, and restarts it after its safe stop", async () => {

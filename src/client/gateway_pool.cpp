@@ -86,7 +86,8 @@ struct ClientConnection {
 // The open connections to one gateway: as many as there have lately been calls in flight.
 class ConnectionPool {
  public:
-  // Throws InputError unless `url` is like http[s]://HOST:PORT and the host is known.
+  // Throws InputError unless `url` is like http[s]://HOST:PORT. A machine's name may die with it,
+  // so a host that is not found only fails each attempt.
   ConnectionPool(asio::any_io_executor executor, std::string url, const Access& access)
       : executor_(std::move(executor)),
         url_(std::move(url)),
@@ -98,10 +99,11 @@ class ConnectionPool {
     boost::system::error_code unknown;
     const std::size_t colon = host_.rfind(':');
     const std::string name = host_.substr(0, colon);
-    if (colon != std::string::npos) {
+    const bool has_both = colon != std::string::npos && colon > 0 && colon + 1 < host_.size();
+    if (has_both) {
       addresses_ = tcp::resolver{executor_}.resolve(name, host_.substr(colon + 1), unknown);
     }
-    if (addresses_.empty()) {
+    if (!has_both || unknown == asio::error::service_not_found) {
       throw InputError(
           fmt::format("cannot find gateway \"{}\"; write it as http[s]://HOST:PORT", url_));
     }
@@ -111,6 +113,8 @@ class ConnectionPool {
   // One attempt.
   asio::awaitable<Reply> exchange(std::string method, std::string path, std::string body,
                                   Duration timeout) {
+    if (addresses_.empty())
+      co_return Reply{.body = fmt::format("{}: its name was not found", url_)};
     constexpr unsigned http_1_1 = 11;
     http::request<http::string_body> request{http::string_to_verb(method), path, http_1_1};
     request.set(http::field::host, host_);

@@ -139,6 +139,19 @@ TEST(TheServer, AnswersWhatItHasTakenAfterItIsClosed) {
   EXPECT_TRUE(gateway.close());
 }
 
+// No resolver is asked for a name with an empty label.
+TEST(TheClient, PassesOverAGatewayWhoseNameIsNotFound) {
+  const std::string nameless = "http://no..name:8080";
+  FakeGateway working;
+  EXPECT_TRUE((Client{{{nameless, working.url()}, "secret"}}.submit(stop).succeeded()));
+  const Reply reply = Client{{{nameless}, "secret"}}.send("POST", "/", "{}");
+  EXPECT_THAT(reply.body, HasSubstr("its name was not found"));
+  EXPECT_FALSE(reply.may_have_been_read);
+  for (const char* url : {"http://127.0.0.1", "http://127.0.0.1:", "http://127.0.0.1:no_port"}) {
+    EXPECT_THROW((Client{{{url, working.url()}, "secret"}}), InputError) << url;
+  }
+}
+
 TEST(TheClient, RetriesElsewhereUnderTheSameIdAndExpiry) {
   FakeGateway hanging{FakeGateway::Manner::hangs};
   FakeGateway working;

@@ -431,6 +431,20 @@ TEST_F(TwoGateways, AuditRefusalsButCannotBeFloodedWithThem) {
   EXPECT_THAT(entries[0].value("detail", ""), testing::HasSubstr("80 refusals before"));
 }
 
+TEST_F(TwoGateways, AuditACallThatIsTooLargeOrWronglyEncoded) {
+  HttpRequest large{"POST",
+                    "/api/v1/accounts",
+                    {{"Authorization", std::string{"Bearer "} + site_token}},
+                    R"({"name": "sam", "role": "viewer", "password": "slack water at noon"})"};
+  large.too_large = "a body may have 9 bytes";
+  EXPECT_EQ(ask(0, large)->status, 413);
+  EXPECT_EQ(call(0, "DELETE", "accounts/sam%").status, 400);
+  const Json entries = trail(0, "action=accounts");
+  ASSERT_EQ(entries.size(), 2);
+  for (const Json& entry : entries) EXPECT_EQ(entry["outcome"], "refused");
+  EXPECT_EQ(entries[1]["detail"], large.too_large);
+}
+
 TEST_F(TwoGateways, CountTheEndOfABurstOfRefusalsAgainstItsOwnCaller) {
   for (int attempt = 0; attempt < 100; ++attempt) call(0, "POST", "curtail", {}, "wrong");
   const std::string flooder = std::exchange(client_address, "192.0.2.8");

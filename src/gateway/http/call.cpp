@@ -108,12 +108,16 @@ std::optional<UrlParameters> match(std::string_view pattern, std::string_view pa
     const std::string_view wanted = take_until('/', pattern);
     const std::string_view given = take_until('/', path);
     if (wanted.starts_with('{')) {
-      parameters.emplace(wanted.substr(1, wanted.size() - 2), decoded(given));
+      parameters.emplace(wanted.substr(1, wanted.size() - 2), given);
     } else if (wanted != given) {
       return std::nullopt;
     }
   }
   return pattern.empty() && path.empty() ? std::optional{parameters} : std::nullopt;
+}
+
+void decode(UrlParameters& parameters) {
+  for (auto& [name, value] : parameters) value = decoded(value);
 }
 
 }  // namespace tidal::gateway

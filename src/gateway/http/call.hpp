@@ -132,8 +132,8 @@ std::string_view path_of(std::string_view target);
 // Throws InputError if the query is wrongly encoded.
 UrlParameters query_of(std::string_view target);
 
-// If `path` fits `pattern`, its segments that stand for the pattern's {names}. Throws InputError if
-// one is wrongly encoded.
+// If `path` fits `pattern`, its segments that stand for the pattern's {names}, still encoded.
 std::optional<UrlParameters> match(std::string_view pattern, std::string_view path);
+void decode(UrlParameters& parameters);  // throws InputError if one is wrongly encoded
 
 }  // namespace tidal::gateway

@@ -112,6 +112,7 @@ struct HttpRequest {
   std::optional<Caller> caller;      // only in a call that the gateway makes itself, for Modbus
   std::optional<LocalTime> arrived;  // a lower bound; none if it came through no socket
   SenderCheck has_sender_left;       // empty likewise
+  std::string too_large;             // if the server has refused it for its size, what it said
 };
 
 struct HttpResponse {

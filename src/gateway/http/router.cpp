@@ -208,6 +208,8 @@ void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
                           .who = call.caller.name.empty() ? "a stranger" : call.caller.name,
                           .from = exchange.from};
   }
+  if (!request.too_large.empty()) throw HttpError(HttpStatus::content_too_large, request.too_large);
+  decode(call.path);
   origins_.admit(request);
   authorize(call, exchange);
   call.query = query_of(request.target);

@@ -227,6 +227,11 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
     HttpResponse response;
     if (error) {
       response = response_to_malformed(error, limits_);
+      if (error == http::error::body_limit && on_too_large_) {
+        HttpRequest request = request_of(message, registration.address(), {});
+        request.too_large = detail_of(*response.body);
+        on_too_large_(request);
+      }
     } else {
       const LocalTime arrived =
           get_lowest_layer(stream).arrival_of_request(buffer.size() > 0 || holds_bytes(stream));

@@ -33,6 +33,11 @@ class HttpServer {
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
 
+  // For the audit trail: `listener` is given each request that is refused for its body's size.
+  void tell_of_too_large(std::function<void(const HttpRequest&)> listener) {
+    on_too_large_ = std::move(listener);
+  }
+
   // Takes no more connections, and ends each that it has after its next response.
   void close() { acceptor_.close(); }
 
@@ -51,6 +56,7 @@ class HttpServer {
   boost::asio::ip::tcp::acceptor acceptor_;
   std::optional<boost::asio::ssl::context> tls_;
   Handler handler_;
+  std::function<void(const HttpRequest&)> on_too_large_;
   HttpLimits limits_;
   ConnectionLimiter limiter_;
   std::size_t unanswered_ = 0;

@@ -62,6 +62,8 @@ class GatewayServer : public EventLoop {
               advance();
             },
             {}, args.certificate) {
+    server_.tell_of_too_large(
+        [this](const HttpRequest& request) { api_.handle(request, [](const HttpResponse&) {}); });
     serve_modbus(args.schedule.config.gateways.at(args.index).modbus);
     probe_idle_hosts(args.schedule);
   }
