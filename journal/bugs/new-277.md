@@ -14,7 +14,7 @@ Two ways to start it were weighed, and not built. A force that skips the leap wo
 And such a turbine steps only to two synchronized replicas, which they cannot prove themselves to be after a leap without it. That needs a third proof for the clocks.
 
 **Test:** `tests/bugs/site/repro/unit_cannot_leap_beside_a_turbine_of_format_10.py`, as an expected failure. It needs the previous release as `OLD_TIDAL`.
-For the reason, `EveryScreen.SaysThatAnOlderTurbineMayBeWhatBlocksAColdStart`.
+For the reason, `EveryScreen.SaysThatAnOlderTurbineMayBeWhatBlocksAColdStart`, which fails without it.
 
 **Cost:** none
 

@@ -1,6 +1,6 @@
 # NEW-296: A report that was held up for less than 40 cycles is shown for 40 cycles more
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** the promise check.
 
@@ -9,9 +9,11 @@ That breaks S1 and S3, by 40 cycles at most. It is left of [NEW-283](new-283.md)
 
 **Cause:** A report that is taken is dated by its arrival.
 
-**Fix:** None beyond that one. A round trip does not say which way was slow. Dated by the whole of it, a latched stop could seem to have been known
-before a restart that in fact came first, and that restart would release it.
+**Fix:** A report or an answer has two dates. The earliest at which it may have been sent, by its whole round trip, decides how long it is shown and gives its age.
+Its arrival still decides which stops were known before an order, so that a restart cannot release a stop that came after it. If the echoed frame is forgotten,
+the sender's clock dates it from its last frame. An echo that is a second old is renewed once its round trip is a cycle off, so drift adds one cycle at most.
 
-**Test:** `tests/bugs/promises/repro/slightly_late_reports_are_shown_for_too_long.py`, as an expected failure.
+**Test:** `ALateFrame.*`, `TheView.LeavesNoGapAndSoonHasTrueAges…`, and `tests/bugs/promises/repro/slightly_late_reports_are_shown_for_too_long.py`.
 
-**Cost:** None.
+**Cost:** A slow link rides out fewer lost reports, and one whose round trip takes over 30 cycles shows its replicas as unheard part of the time. Where it takes over
+one cycle, a gateway sends each replica one more small frame a second. A frame is dated too late only if its echo is forgotten and its sender has just restarted or stepped its clock.

@@ -93,6 +93,81 @@ TEST_F(TheView, TakesNoReportThatTheNetworkHasHeldUpAndRecoversOnceTheyArePrompt
   }
 }
 
+class ALateFrame : public TheView {
+ protected:
+  std::vector<std::byte> seal(const Message& message) {
+    const Stamp stamp{ArrayTime{} + now.time_since_epoch(), ClockState::synchronized};
+    const Bytes sealed = replica(0, 0).endpoint.seal(NodeId::gateway(0), message, now, stamp).bytes;
+    return {sealed.begin(), sealed.end()};
+  }
+
+  // It is the last that the unit gets through, and is held up for 300 ms.
+  void deliver_late(const Message& message, int sent_meanwhile = 0) {
+    for_unit(0, [](Replica& each) { each.reports = false; });
+    gateway.receive(seal(replica(0, 0).report), now);
+    run(10ms);
+    const auto held_up = seal(message);
+    for (int count = 0; count < sent_meanwhile; ++count) gateway.confirm_locks(0, {}, now + 299ms);
+    now += 300ms;
+    deliver();
+    gateway.receive(held_up, now);
+  }
+
+  Report next_report() {
+    Report report = replica(0, 0).report;
+    report.cycle = report.sample.cycle = report.decided = cycle() + 1;
+    return report;
+  }
+
+  void expect_nothing_shown_after(Duration span) {
+    EXPECT_TRUE(view(0).has_setpoints);
+    run(span);
+    EXPECT_FALSE(view(0).has_setpoints);
+    EXPECT_FALSE(view(0).is_measured());
+  }
+};
+
+TEST_F(ALateFrame, IsShownForFortyCyclesFromWhenItWasSent) {
+  deliver_late(next_report());
+  EXPECT_EQ(view(0).age, 300ms);
+  expect_nothing_shown_after(100ms);
+}
+
+TEST_F(ALateFrame, IsDatedThoughTheGatewayHasForgottenTheFrameThatItEchoes) {
+  deliver_late(next_report(), 20);
+  expect_nothing_shown_after(101ms);
+}
+
+TEST_F(ALateFrame, KeepsNoSetpointsCurrentIfItIsAnAnswer) {
+  deliver_late(Answer{.outcome = Outcome::on_disk, .newest = replica(0, 0).report.newest});
+  replica(0, 1).report.role = Role::joining;
+  replica(0, 1).receives_samples = false;
+  replica(0, 1).reports = true;
+  expect_nothing_shown_after(100ms);
+}
+
+TEST_F(ALateFrame, DoesNotMakeItsStopSeemKnownBeforeItArrived) {
+  Report report = next_report();
+  report.sample.feedback.latch = {cycle(), StopCause::no_majority};
+  deliver_late(report);
+  EXPECT_EQ(gateway.view().known_stops(0, now - 1ms).latched, Cycle{});
+  EXPECT_EQ(gateway.view().known_stops(0, now).latched, report.sample.feedback.latch.since);
+}
+
+TEST_F(TheView, LeavesNoGapAndSoonHasTrueAgesAfterASomewhatSlowFrameOfItsOwn) {
+  for (const Duration delay : {150ms, 350ms}) {
+    gateway.confirm_locks(0, {}, now);
+    while (const auto datagram = gateway.transmit(now - delay)) {
+      replica(0, datagram->to.index).endpoint.open(datagram->bytes, now);
+    }
+    for (int look = 0; look < 150; ++look) {
+      run(10ms);
+      ASSERT_EQ(view(0).reintegrated_replicas, 3);
+    }
+    EXPECT_LE(view(0).age, 100ms);
+  }
+}
+
 TEST_F(TheView, TakesReportsAgainAfterASlowFrameOfItsOwn) {
   gateway.confirm_locks(0, {}, now);
   while (const auto datagram = gateway.transmit(now - 1s)) {

@@ -90,18 +90,19 @@ void ArrayView::follow(TurbineNumbers numbers) {
   ++setpoint_updates_;
 }
 
-void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived) {
+void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived, Duration delay) {
   UnitRecord& unit = units_[replica.unit];
   update_majority(unit, report, arrived);
-  unit.replicas[replica.index] = ReceivedReport{report, arrived};
+  const ReceivedReport& received =
+      unit.replicas[replica.index].emplace(ReceivedReport{report, arrived, arrived - delay});
   const bool tells_cycle =
       is_deciding(report) || (report.synchronized && !is_reporting_decisions(unit, arrived));
   if (tells_cycle && !is_overtaken(unit, report, arrived)) {
     unit.cycle = report.cycle;
     unit.cycle_reported = arrived;
   }
-  observe(replica.unit, report.newest, arrived, is_deciding(report));
-  update_sample(unit, report, arrived);
+  observe(replica.unit, report.newest, arrived, is_deciding(report), delay);
+  update_sample(unit, received);
   if (is_deciding(report)) update_decisions(unit, report, arrived);
 }
 
@@ -135,7 +136,8 @@ void ArrayView::update_majority(UnitRecord& unit, const Report& report, LocalTim
 // Cycle numbers restart if the plant loses its disk. So here and in update_decisions, a lower cycle
 // replaces a higher one once no replica has reported the higher for a while. And a replica that has
 // run on from before may hold a higher one, which is old however far it is from its clock.
-void ArrayView::update_sample(UnitRecord& unit, const Report& report, LocalTime arrived) const {
+void ArrayView::update_sample(UnitRecord& unit, const ReceivedReport& received) const {
+  const auto& [report, arrived, sent] = received;
   const std::int64_t behind = report.cycle == Cycle{} ? 0 : report.cycle - report.sample.cycle;
   const std::int64_t waited =
       behind < -stale_cycles ? stale_cycles : std::clamp<std::int64_t>(behind, 0, stale_cycles);
@@ -143,7 +145,10 @@ void ArrayView::update_sample(UnitRecord& unit, const Report& report, LocalTime 
   if (!is_newer && arrived - unit.sample_taken < stale_after()) return;
   unit.sample = report.sample;
   unit.stops.observe(report.sample.feedback.latch, arrived);
-  unit.sample_taken = arrived - cycle_length_ * waited;
+  const LocalTime taken = sent - cycle_length_ * waited;
+  // A slow link to one replica must not make a later sample seem older than the one before.
+  const bool follows_last = is_newer && unit.sample_taken <= arrived - cycle_length_ * waited;
+  unit.sample_taken = follows_last ? std::max(taken, unit.sample_taken) : taken;
   if (report.sample.cycle != Cycle{} && waited < stale_cycles) update_releases(unit, arrived);
 }
 
@@ -182,7 +187,7 @@ void ArrayView::update_decisions(UnitRecord& unit, const Report& report, LocalTi
 // Versions rise within a generation, but a cold start from old disks can begin at any. So whatever
 // the deciding replicas report replaces a version that none of them has reported for a while.
 void ArrayView::observe(TurbineId turbine, const VersionedSetpoints& versioned, LocalTime arrived,
-                        bool is_deciding) {
+                        bool is_deciding, Duration delay) {
   UnitRecord& unit = units_[turbine];
   const bool is_same = generation_of(versioned) == generation_of(unit.newest);
   const bool is_outdated =
@@ -192,6 +197,8 @@ void ArrayView::observe(TurbineId turbine, const VersionedSetpoints& versioned, 
   const bool replaces =
       is_higher ? is_same || is_deciding || is_outdated : may_go_back && is_deciding && is_outdated;
   if (is_deciding && (replaces || (is_same && versioned.version == unit.newest.version))) {
+    const LocalTime sent = arrived - delay;
+    unit.newest_sent = is_same && unit.newest_reported ? std::max(unit.newest_sent, sent) : sent;
     unit.newest_reported = arrived;
   }
   if (!replaces) return;
@@ -204,7 +211,7 @@ void ArrayView::observe(TurbineId turbine, const VersionedSetpoints& versioned, 
 
 // Two members are a majority, so nothing can have been decided without one of them.
 bool ArrayView::has_setpoints(const UnitRecord& unit, LocalTime now) const {
-  if (unit.newest_reported && now - *unit.newest_reported < stale_after()) return true;
+  if (unit.newest_reported && now - unit.newest_sent < stale_after()) return true;
   const auto members = std::ranges::count_if(unit.replicas, [&](const auto& received) {
     return is_fresh(received, now) && received->report.role != Role::joining &&
            generation_of(received->report.newest) == generation_of(unit.newest);
@@ -245,7 +252,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<ReceivedReport>& received = unit.replicas[index];
     if (!received) continue;
-    view.age = std::clamp(now - received->arrived, 0ns, view.age.value_or(Duration::max()));
+    view.age = std::clamp(now - received->sent, 0ns, view.age.value_or(Duration::max()));
     if (!is_fresh(received, now)) continue;
     const Report& report = received->report;
     view.reintegrated[index] = report.reintegrated && is_deciding(report);
@@ -330,7 +337,7 @@ Summary ArrayView::summary(LocalTime now) const {
 }
 
 bool ArrayView::is_fresh(const std::optional<ReceivedReport>& received, LocalTime now) const {
-  return received && now - received->arrived < stale_after();
+  return received && now - received->sent < stale_after();
 }
 
 bool ArrayView::is_refused_for_its_law(TurbineId turbine, ReplicaIndex index, LocalTime now) const {

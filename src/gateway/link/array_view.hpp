@@ -26,8 +26,8 @@
 
 namespace tidal::gateway {
 
-// A report is shown for this long, so three may be lost. One whose round trip was longer is not
-// taken.
+// A report is shown for this long after it may have been sent, so on a fast link three may be lost.
+// One whose round trip was longer is not taken.
 inline constexpr std::int64_t stale_cycles = 4 * limits::report_period_cycles;
 
 // A gateway's three clocks, read together. They map cycles to UTC to within about one cycle. The
@@ -83,6 +83,7 @@ inline Generation generation_of(const VersionedSetpoints& versioned) {
 struct ReceivedReport {
   Report report;
   LocalTime arrived;
+  LocalTime sent;  // at the earliest; see send_times.hpp
 };
 
 enum class Condition : std::uint8_t {
@@ -228,10 +229,11 @@ class ArrayView {
   // Adopts a new plan's turbines, and forgets everything about the retired ones.
   void follow(TurbineNumbers numbers);
 
-  void observe(NodeId replica, const Report& report, LocalTime arrived);
+  // `delay` is how long it may have been on its way.
+  void observe(NodeId replica, const Report& report, LocalTime arrived, Duration delay = {});
   // `is_deciding` is false if the sender may have them only from its disk, which may be of any age.
   void observe(TurbineId turbine, const VersionedSetpoints& versioned, LocalTime arrived,
-               bool is_deciding = true);
+               bool is_deciding = true, Duration delay = {});
   void observe(NodeId replica, SavedStop saved, LocalTime arrived) {
     units_[replica.unit].stops.observe(replica.index, saved.stop, arrived);
   }
@@ -308,11 +310,12 @@ class ArrayView {
     LocalTime membership_reported;
     VersionedSetpoints newest;
     std::optional<LocalTime> newest_reported;  // when a deciding replica last reported as much
+    LocalTime newest_sent;  // how early the latest such report may have been sent
     bool awaits_locks = false;
     bool awaits_export_limit = false;
     bool is_on_former_hosts = false;
     Sample sample;
-    LocalTime sample_taken;
+    LocalTime sample_taken;                       // at the earliest
     std::optional<std::uint32_t> released_stops;  // in the last sample that was current
     // When the latest ride-throughs were reported, oldest first.
     std::array<std::optional<LocalTime>, frequent_stops_count> release_times;
@@ -324,7 +327,7 @@ class ArrayView {
   [[nodiscard]] bool is_overtaken(const UnitRecord& unit, const Report& report,
                                   LocalTime arrived) const;
   void update_majority(UnitRecord& unit, const Report& report, LocalTime arrived) const;
-  void update_sample(UnitRecord& unit, const Report& report, LocalTime arrived) const;
+  void update_sample(UnitRecord& unit, const ReceivedReport& received) const;
   static void update_releases(UnitRecord& unit, LocalTime arrived);
   void update_decisions(UnitRecord& unit, const Report& report, LocalTime arrived) const;
 

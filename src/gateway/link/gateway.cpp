@@ -13,6 +13,7 @@ namespace tidal::gateway {
 namespace {
 
 constexpr std::int64_t resend_cycles = 3;
+constexpr std::int64_t old_echo_cycles = 10 * limits::report_period_cycles;
 // For a first report, which takes two report periods.
 constexpr std::int64_t first_report_wait_cycles = 100;
 constexpr std::int64_t least_wait_cycles = 15;  // for answers, however late a retry comes
@@ -141,11 +142,14 @@ void Gateway::relink(const GatewayNodeConfig& node_config) {
 
 // False if the network may have held the frame up for so long that it is stale. Its round trip may
 // also be off because the echoed frame was slow, or is so old that the two clocks have drifted. So
-// the sender is given a new one to echo.
-bool Gateway::check_delay(const Delivery& delivery) {
+// the sender is given a new one to echo. A small error gets one only now and then, as it may be
+// the link's true delay.
+bool Gateway::check_delay(const Delivery& delivery, Duration delay) {
   const Duration trip = delivery.least_round_trip;
-  const bool is_prompt = trip < view_.stale_after();
-  if (!is_prompt || (delivery.round_trip && abs(trip) > view_.stale_after() / 2)) {
+  const bool is_prompt = std::max(trip, delay) < view_.stale_after();
+  const Duration tolerated =
+      delivery.held > cycles(old_echo_cycles) ? cycles(1) : view_.stale_after() / 2;
+  if (!is_prompt || (delivery.round_trip && abs(trip) > tolerated)) {
     outbox_.push_back({delivery.from, TimeOnly{}});
   }
   return is_prompt;
@@ -160,8 +164,9 @@ void Gateway::receive(Bytes bytes, LocalTime arrived) {
   if (const auto* saved = std::get_if<SavedStop>(&delivery->message)) {
     observe_stop(*saved);
   } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
-    const bool is_prompt = check_delay(*delivery);
-    if (is_prompt) view_.observe(delivery->from, *report, arrived);
+    const Duration delay = arrived - send_times_.note(*delivery, arrived);
+    const bool is_prompt = check_delay(*delivery, delay);
+    if (is_prompt) view_.observe(delivery->from, *report, arrived, delay);
     observe_stop(report->saved_stop);
     if (!is_prompt) return;
     const bool is_blocked = report->blocked_by == ColdStartBlock::locks_unconfirmed;
@@ -170,8 +175,8 @@ void Gateway::receive(Bytes bytes, LocalTime arrived) {
     }
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
-    view_.observe(delivery->from.unit, answer->newest, arrived,
-                  answer->outcome == Outcome::on_disk);
+    view_.observe(delivery->from.unit, answer->newest, arrived, answer->outcome == Outcome::on_disk,
+                  arrived - send_times_.note(*delivery, arrived));
     not_answering_.erase(delivery->from);
     count(delivery->from, *answer, arrived);
   }

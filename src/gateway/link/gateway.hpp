@@ -22,6 +22,7 @@
 #include "gateway/link/drainer.hpp"
 #include "gateway/link/export_controller.hpp"
 #include "gateway/link/reconfigurer.hpp"
+#include "gateway/link/send_times.hpp"
 #include "gateway/link/submission.hpp"
 
 namespace tidal::gateway {
@@ -166,7 +167,7 @@ class Gateway {
 
   void send_to_unit(TurbineId turbine, const auto& message);
   [[nodiscard]] Format format_of_array(LocalTime now) const;
-  bool check_delay(const Delivery& delivery);
+  bool check_delay(const Delivery& delivery, Duration delay);
   void control_export(LocalTime now);
   void count(NodeId replica, const Answer& answer, LocalTime now);
   void conclude(Subrequests::iterator entry, const TurbineResult& result, LocalTime now);
@@ -199,6 +200,7 @@ class Gateway {
   [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
 
   Endpoint endpoint_;
+  SendTimes send_times_;
   ArrayView view_;
   Drainer drainer_;
   Reconfigurer reconfigurer_;

@@ -225,7 +225,7 @@ std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedu
         replica_hosts[index], !is_fresh);
     put(text, R"(,"planned_host":{})", schedule.planned({turbine, index}).host);
     put(text, R"(,"drained":{})", view.drain.replica == index);
-    if (received) put(text, R"(,"age_ms":{})", std::max(now - received->arrived, 0ns) / 1ms);
+    if (received) put(text, R"(,"age_ms":{})", std::max(now - received->sent, 0ns) / 1ms);
     if (received && is_fresh) put_report(text, received->report);
     if (is_fresh && array.is_refused_for_its_law(turbine, index, now)) {
       text += R"(,"refused":"other_law")";
