@@ -1,6 +1,6 @@
-# NEW-272: After a power cut that one plant outlives, the units may stay an hour apart, and share no start cycle
+# NEW-272: After a power cut that one plant outlives, a change for all starts early at the units that are an hour behind, and does not say so
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a tester of the core.
 
@@ -9,8 +9,14 @@ with no alarm. A change for all that named its start cycle started at once at th
 
 **Cause:** A replica that hears only its turbine for three seconds takes that turbine's time, which after a restart is an hour ahead. Nothing steps whole units together afterwards.
 
-**Fix:** None was tried. Units that are about to cold-start could leap to the latest time that their distant peers show.
+The gateway sent no start cycle to a unit that was far behind, and called a result late only if its number was higher.
 
-**Test:** `tests/bugs/promises/repro/units_stay_an_hour_apart_after_a_partial_power_cut.py`, as an expected failure.
+**Fix:** To a unit that is over 100 cycles from the common start, the gateway gives the cycle of its own that follows that moment. Its result says `late`, with that cycle.
+The units' numbers still stay apart, which [promises.md](../../docs/promises.md) allows. Two ways to join them were weighed, and not built. A lone replica that
+waited for another would leave its turbine without samples, which may show the only copy of a lock. And a leap to the latest distant peer would trust one unsynchronized clock,
+would miss the units that start first, and after [CORE-1](core-1.md) would draw sound units away from the array.
 
-**Cost:** none
+**Test:** `AChangeForSeveralTurbines.StartsJustAfterTheMomentNamed…`, and `tests/bugs/promises/repro/units_stay_an_hour_apart_after_a_partial_power_cut.py`.
+
+**Cost:** Such a unit starts up to about three cycles after the others, and `late` may come with a lower number than was named.
+One that is behind by less than 100 cycles may still start early, as O4 allows.

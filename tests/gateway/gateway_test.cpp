@@ -4,6 +4,7 @@
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/link/gateway.hpp"
 #include "gateway/link/key_table.hpp"
+#include "gateway/orders/json.hpp"
 #include "gateway/scripted_array.hpp"
 
 namespace tidal::gateway {
@@ -478,6 +479,32 @@ TEST(AChangeForSeveralTurbines, KeepsNoUnitWaitingLongForItsStartCycle) {
     EXPECT_LE(behind.start - (behind.expiry - lifetime_cycles), 19) << lag;
     const Cycle named = array.replica(0, 0).requests.at(0).start;
     EXPECT_EQ(behind.start, named <= behind.expiry ? named : Cycle{}) << lag;
+  }
+}
+
+TEST(AChangeForSeveralTurbines, StartsJustAfterTheMomentNamedAtUnitsThatAreAnHourApartAndSaysSo) {
+  for (const std::int64_t offset : {-360'000, 360'000}) {
+    ScriptedArray array{3};
+    for (const TurbineId turbine : every_turbine(3)) {
+      const std::int64_t own = 400'000 + (turbine == 2 ? offset : 0);
+      array.for_unit(turbine, [own](auto& one) { one.offset_cycles = own; });
+    }
+    array.run(ScriptedArray::warm_up);
+    const Cycle named = array.view(0).cycle + 30;
+    array.gateway.submit({.turbines = {0, 1, 2}, .change = less_power, .start = named}, array.now);
+    array.run(1ms);
+    EXPECT_EQ(array.replica(0, 0).requests.at(0).start, named);
+    EXPECT_EQ(array.replica(2, 0).requests.at(0).start, named + offset + 2);
+    for (const TurbineId turbine : every_turbine(3)) {
+      const Cycle start = array.replica(turbine, 0).requests.at(0).start;
+      for (ReplicaIndex index = 0; index < 2; ++index) {
+        array.answer({turbine, index}, Outcome::on_disk, Revision{5}, start);
+      }
+    }
+    const Result sent = array.gateway.take_finished().at(0).result;
+    const Result read = result_from(to_json(sent)).value();
+    EXPECT_FALSE(read.is_late(read.turbines[0]));
+    EXPECT_TRUE(read.is_late(read.turbines[2])) << offset;
   }
 }
 

@@ -414,9 +414,23 @@ void Gateway::choose_start(PendingSubmission& pending, LocalTime now) const {
   if (submission.turbines.size() == 1 && submission.start == Cycle{}) return;
   const std::vector<Cycle> cycles = view_.cycles(now);
   pending.result.start = start_for(submission, cycles);
+  const Cycle common = common_cycle(submission, cycles);
   // A client's guess of the cycle may be a little ahead of this gateway's.
-  pending.starts_too_far =
-      pending.result.start > common_cycle(submission, cycles) + (furthest_start_cycles + 2);
+  pending.starts_too_far = pending.result.start > common + (furthest_start_cycles + 2);
+  const bool is_to_come = pending.result.start > common && !pending.starts_too_far;
+  pending.start_due = now + view_.cycle_length() * (is_to_come ? pending.result.start - common : 0);
+}
+
+// To a unit that is far from the others the common cycle means nothing, so it is given the one of
+// its own that follows that moment. Two cycles cover its phase and the error in a guess of its
+// cycle. One that is a little behind may let the request expire before the start cycle.
+Cycle Gateway::start_at(const PendingSubmission& pending, Cycle own, Cycle expiry,
+                        LocalTime now) const {
+  const Cycle common = pending.result.start;
+  if (pending.start_due > now && std::abs(common - own) > far_apart_cycles) {
+    return own + ((pending.start_due - now) / cycles(1) + 2);
+  }
+  return common <= std::max(own + lifetime_cycles, expiry) ? common : Cycle{};
 }
 
 // An expiry that is chosen after a hang does not count it. A label's is chosen before, unless it is
@@ -474,6 +488,8 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   }
   subrequest.is_in_two = is_sent_in_two(pending.submission, subrequest);
   subrequest.request = request_for(pending, subrequest, view);
+  subrequest.request->start = start_at(pending, view.cycle, subrequest.expiry, now);
+  subrequest.is_far_behind = pending.result.start > view.cycle + far_apart_cycles;
   subrequest.request->known_stop = undoable_stops(pending, subrequest.position).saved;
   // A replica with a slow disk can still answer for as long as it keeps the receipt.
   const Cycle last_answer =
@@ -506,11 +522,6 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
                              const TurbineView& view) {
   Request request{pending.result.id, subrequest.expiry, pending.submission.change};
   if (subrequest.reissued_as != RequestId{}) request.id = subrequest.reissued_as;
-  // A unit whose clocks have jumped may be so far behind that the request would expire before the
-  // start cycle.
-  if (pending.result.start <= std::max(view.cycle + lifetime_cycles, request.expiry)) {
-    request.start = pending.result.start;
-  }
   if (!pending.submission.seen.empty()) request.seen = pending.submission.seen[subrequest.position];
   if (!pending.submission.seen_in.empty()) {
     request.seen_in = {pending.submission.seen_in[subrequest.position]};
@@ -568,6 +579,7 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
   result.turbine = turbine;
   result.expiry = is_unclaimed(pending.submission, subrequest.expiry) ? Cycle{} : subrequest.expiry;
   result.reissued_as = subrequest.reissued_as;
+  result.is_far_behind = subrequest.is_far_behind && result.outcome == RequestOutcome::saved;
   // A retry may get the answer to an earlier attempt, which found another stop latched.
   result.released_stop = pending.submission.change.release_stop.value_or(Cycle{});
   if (subrequest.request && is_first_attempt(pending.submission)) {

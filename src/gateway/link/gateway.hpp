@@ -135,6 +135,7 @@ class Gateway {
     std::size_t unfinished = 0;
     bool has_start = false;  // the common start cycle has been chosen
     bool starts_too_far = false;
+    LocalTime start_due;  // when most of its units reach the common start cycle
   };
 
   // One turbine's share of a submission.
@@ -152,6 +153,7 @@ class Gateway {
     bool is_in_two = false;       // its stop is sent alone, and its other values after that
     bool is_asking = false;       // whether the unit remembers this keyed stop
     bool has_left_label = false;  // it is a stop whose key could not be checked
+    bool is_far_behind = false;   // see TurbineResult
     std::optional<TurbineResult> saved_stop;  // while the values that came with it follow
   };
 
@@ -185,6 +187,8 @@ class Gateway {
   void begin(Subrequests::iterator entry, LocalTime now);
   [[nodiscard]] KnownStops undoable_stops(const PendingSubmission& pending,
                                           std::size_t position) const;
+  [[nodiscard]] Cycle start_at(const PendingSubmission& pending, Cycle own, Cycle expiry,
+                               LocalTime now) const;
   static Request request_for(const PendingSubmission& pending, const Subrequest& subrequest,
                              const TurbineView& view);
   void send_request(Subrequests::iterator entry, LocalTime now);

@@ -28,6 +28,10 @@ inline constexpr std::int64_t in_step_cycles = 10;
 
 inline constexpr std::int64_t furthest_start_cycles = lifetime_cycles - in_step_cycles;
 
+// A unit whose cycle is further than this from a common start counts from another origin, as after
+// a power cut that only some turbines have outlived.
+inline constexpr std::int64_t far_apart_cycles = 100;
+
 // As Change::release_stop: whichever stop the gateway sees latched at each turbine.
 inline constexpr Cycle the_latched_stop{};
 
@@ -121,6 +125,8 @@ struct TurbineResult {
   bool is_unsent = false;
   // It was refused as locked, but the gateway knows of no holder, as when it awaits its locks.
   bool has_no_holder = false;
+  // Its unit is so far behind that it started after the common start, though at a lower number.
+  bool is_far_behind = false;
 
   [[nodiscard]] bool has_expired() const {
     return outcome == RequestOutcome::refused && reason == Reason::expired;
@@ -150,7 +156,7 @@ struct Result {
   std::optional<TrueTime> written;      // known to a client that made only one attempt
 
   [[nodiscard]] bool is_late(const TurbineResult& one) const {
-    return start != Cycle{} && one.start > start;
+    return start != Cycle{} && (one.start > start || one.is_far_behind);
   }
 
   [[nodiscard]] std::size_t count(RequestOutcome outcome) const;

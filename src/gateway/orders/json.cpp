@@ -303,7 +303,10 @@ std::optional<Result> result_from(std::string_view json) try {
   const OrderedJson body = OrderedJson::parse(json);
   Result result{.id = request_id_from(body.at("id").get<std::string>()).value_or(RequestId{}),
                 .start = {body.value("start_cycle", std::uint64_t{0})}};
-  for (const OrderedJson& entry : body.at("results")) result.turbines.push_back(from_entry(entry));
+  for (const OrderedJson& entry : body.at("results")) {
+    TurbineResult& one = result.turbines.emplace_back(from_entry(entry));
+    one.is_far_behind = entry.value("late", false) && one.start < result.start;
+  }
   return result;
 } catch (const OrderedJson::exception&) {
   return std::nullopt;
