@@ -39,18 +39,16 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Open: not reached (7)
+## Open: not reached (5)
 
 **Found since the audit**
 - A law rollout forgets a trip from before the raise of the format, at a gateway that has started since ([NEW-233](new-233.md))
 - In an upgrade, a keyed stop with a limit applies twice at the older gateway if the site token uses the same key after it ([NEW-237](new-237.md))
-- After a power cut that one plant outlives, the units may stay an hour apart, and share no start cycle ([NEW-272](new-272.md))
 - A turbine that falls silent during a stage holds that stage up until it is repaired ([NEW-295](new-295.md))
-- A report that was held up for less than 40 cycles is shown for 40 cycles more ([NEW-296](new-296.md))
 - A restore exits with 0 and leaves a later cut-out in place, if the backup had the defaults of the law to go back to ([NEW-299](new-299.md))
 - A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
 
-## Fixed (430)
+## Fixed (434)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -386,6 +384,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A stop that the command line issues again sets its other values without their condition ([NEW-27](new-27.md))
 - `tidal set --all --stop` exited with 0, and missed turbines that were added after it had taken their list ([NEW-270](new-270.md))
 - After a move, an old trip barred the way back to a good law ([NEW-271](new-271.md))
+- After a power cut that one plant outlives, a change for all starts early at the units that are an hour behind, and does not say so ([NEW-272](new-272.md))
 - A restarted gateway ends a rising export ramp if the first units that it hears have cold-started ([NEW-274](new-274.md))
 - `plant_lost` stays active for ever once all of that plant's turbines are retired ([NEW-275](new-275.md))
 - History lacks a restart that promptly follows the unit's return ([NEW-278](new-278.md))
@@ -407,6 +406,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A stage that must move a silent turbine's replica is begun, and then bars every other stage ([NEW-292](new-292.md))
 - In format 10 a gateway that has missed a higher export order lowers the shares again, until the limit is set anew ([NEW-293](new-293.md))
 - Among three gateways, a saved logbook entry gets another id, date and place when its unsaved first copy turns up ([NEW-294](new-294.md))
+- A report that was held up for less than 40 cycles is shown for 40 cycles more ([NEW-296](new-296.md))
 - With a plant's disk from a history that was given up, a latched turbine ran while the only replica that saw the stop was cut off from its peers ([NEW-298](new-298.md))
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
 - `tidal lock --all` exited with 0, and missed turbines that were added after it had taken their list ([NEW-300](new-300.md))
@@ -428,6 +428,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - The command line could not stop or lock a turbine while the name of any one gateway was not found ([NEW-322](new-322.md))
 - An OPC UA bridge that woke from a pause gave old values as Good ([NEW-323](new-323.md))
 - A call that was refused as too large, or for a bad escape in its path, was not in the audit trail ([NEW-325](new-325.md))
+- One unit that cannot move ties up every other spare, and the next dead host gets none ([NEW-326](new-326.md))
+- A spare that is cut off with its zone is used up as the zone's switch comes back ([NEW-327](new-327.md))
 - The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))

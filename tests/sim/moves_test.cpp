@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/schedule/plan.hpp"
 #include "lab/check/host_history.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "sim/play.hpp"
@@ -110,6 +111,36 @@ TEST(Spares, NoneIsUsedForTheZoneThatItBootsWith) {
                {at_s = 0.5, do = "kill", target = ["host:3", "host:6"], for_ms = 4800}])",
                                        "test"));
   EXPECT_EQ(run.report.figures.moves, 0);
+}
+
+TEST(Spares, NoneIsUsedForTheZoneThatItIsCutOffWith) {
+  const auto run = play(parse_scenario(R"(
+      name = "test"
+      duration_s = 9
+      array = { turbines = 9, hosts = 9, zones = 3, spares = 1, spare_after_s = 2 }
+      event = [{at_s = 2.5, do = "cut", target = ["host:0", "host:3"], for_ms = 3000},
+               {at_s = 2.5, do = "cut", target = "host:9", for_ms = 3500},
+               {at_s = 2.5, do = "cut", target = "host:6", for_ms = 4400}])",
+                                       "test"));
+  EXPECT_EQ(run.report.figures.moves, 0);
+}
+
+TEST(Spares, TheSecondIsNotTiedUpByAUnitThatCannotMove) {
+  const Schedule schedule = plan(with_loopback_spares(loopback_config(5, 5), 2));
+  std::set<HostId> others{0, 1, 2, 3, 4};
+  for (const ReplicaPlan& replica : schedule.units[0].replicas) others.erase(replica.host);
+  const auto run =
+      play(parse_scenario(fmt::format(R"(
+      name = "test"
+      duration_s = 13
+      array = {{ turbines = 5, hosts = 5, spares = 2, spare_after_s = 1 }}
+      event = [{{at_s = 0.5, do = "cut", target = "turbine:0"}},
+               {{at_s = 1, do = "kill", target = "host:{}"}},
+               {{at_s = 7, do = "kill", target = "host:{}"}}])",
+                                      schedule.units[0].replicas[0].host, *others.begin()),
+                          "test"));
+  EXPECT_EQ(moves_to(5, run), 2);
+  EXPECT_EQ(moves_to(6, run), 3);
 }
 
 TEST(Spares, OneTakesOverAHostThatDoesNotReturnWithItsZone) {

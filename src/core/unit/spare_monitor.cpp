@@ -15,6 +15,13 @@ constexpr Duration delay_per_spare = 400ms;
 // assigned.
 constexpr Duration candidacy = 2s;
 
+// A silence is first reported after this long at most, with a challenge and a lost report or two.
+constexpr std::int64_t first_report_cycles =
+    limits::missing_after_cycles + 4 * limits::report_period_cycles;
+
+// A unit moves its replica within a second or so, if it can at all.
+constexpr Duration longest_fruitless_candidacy = 4s;
+
 // More than this are more likely a fault of the network or the power, which no spare can cure.
 constexpr std::ptrdiff_t most_dead_hosts = 2;
 
@@ -77,7 +84,9 @@ LocalTime SpareMonitor::advance(LocalTime now) {
 
   const std::map<HostId, HostEvidence> hosts = assess_hosts();
   if (is_wide_outage(hosts)) wide_outage_seen_ = now;
+  time_silences(hosts, now);
   if (const std::optional<HostId> dead = choose(hosts, now)) {
+    if (!replacing_) chosen_at_[*dead] = now;
     replacing_ = dead;
     for (const NodeId replica : hosts.at(*dead).overdue) candidates_[replica] = now + candidacy;
   }
@@ -186,16 +195,51 @@ bool SpareMonitor::is_wide_outage(const std::map<HostId, HostEvidence>& hosts) c
          });
 }
 
-// A spare has room for one host's replicas. Half of them must be silent. The hosts of a wide outage
-// return one by one, so the wait begins anew when that ends.
+// A healthy site sends an idle spare nothing. So it cannot tell whether it was cut off, and has
+// missed a wide outage. It therefore counts only the silence that it has been told of all along.
+void SpareMonitor::time_silences(const std::map<HostId, HostEvidence>& hosts, LocalTime now) {
+  std::map<HostId, LocalTime> silent;
+  for (const auto& [host, state] : hosts) {
+    if (state.silent_replicas == 0) continue;
+    const LocalTime began = now - first_report_cycles * config_.cycle_length;
+    silent[host] = silent_since_.try_emplace(host, began).first->second;
+  }
+  silent_since_ = std::move(silent);
+}
+
+// Half of its replicas must be silent. The hosts of a wide outage return one by one, so the wait
+// begins anew when that ends.
+bool SpareMonitor::is_to_be_replaced(HostId host, const HostEvidence& state, LocalTime now) const {
+  if (abs(now - wide_outage_seen_) < state.delay) return false;
+  const bool is_dead = 2 * state.silent_replicas >= state.replicas && !state.overdue.empty();
+  return is_dead && !state.drained && abs(now - silent_since_.at(host)) >= state.delay;
+}
+
+// Whether no unit has taken a candidate, though they have had the time.
+bool SpareMonitor::has_offered_in_vain(LocalTime now) const {
+  const auto is_assigned = [&](NodeId replica) { return host_of(replica) == config_.host; };
+  const auto chosen = chosen_at_.find(replacing_.value_or(no_host));
+  return unheard_.empty() && std::ranges::none_of(replicas_, is_assigned) &&
+         (chosen == chosen_at_.end() || abs(now - chosen->second) >= longest_fruitless_candidacy);
+}
+
+// A spare has room for one host's replicas. But a unit may be unable to move its own, and must not
+// keep the spare from another host. Those candidates are then left to lapse, and the host that has
+// waited longest for a turn is next.
 std::optional<HostId> SpareMonitor::choose(const std::map<HostId, HostEvidence>& hosts,
                                            LocalTime now) const {
+  std::vector<HostId> dead;
   for (const auto& [host, state] : hosts) {
-    if (abs(now - wide_outage_seen_) < state.delay) continue;
-    const bool is_dead = 2 * state.silent_replicas >= state.replicas && !state.overdue.empty();
-    if (is_dead && !state.drained && replacing_.value_or(host) == host) return host;
+    if (is_to_be_replaced(host, state, now)) dead.push_back(host);
   }
-  return std::nullopt;
+  if (dead.empty()) return std::nullopt;
+  if (!replacing_) {
+    return std::ranges::min(dead, {}, [&](HostId host) {
+      return chosen_at_.contains(host) ? chosen_at_.at(host) : LocalTime::min();
+    });
+  }
+  const bool gives_way = dead.size() > 1 && has_offered_in_vain(now);
+  return !gives_way && std::ranges::count(dead, *replacing_) > 0 ? replacing_ : std::nullopt;
 }
 
 }  // namespace tidal

@@ -68,6 +68,9 @@ class SpareMonitor {
   [[nodiscard]] std::map<HostId, HostEvidence> assess_hosts() const;
   void assess(NodeId replica, HostEvidence& state) const;
   [[nodiscard]] bool is_wide_outage(const std::map<HostId, HostEvidence>& hosts) const;
+  void time_silences(const std::map<HostId, HostEvidence>& hosts, LocalTime now);
+  [[nodiscard]] bool is_to_be_replaced(HostId host, const HostEvidence& state, LocalTime now) const;
+  [[nodiscard]] bool has_offered_in_vain(LocalTime now) const;
   [[nodiscard]] std::optional<HostId> choose(const std::map<HostId, HostEvidence>& hosts,
                                              LocalTime now) const;
 
@@ -80,6 +83,8 @@ class SpareMonitor {
   std::map<NodeId, LocalTime> candidates_;  // until when
   std::set<NodeId> unheard_;                // of those on disk
   LocalTime wide_outage_seen_;  // last, or its own start, which may have been the end of one
+  std::map<HostId, LocalTime> silent_since_;  // as far as reports have shown without a break
+  std::map<HostId, LocalTime> chosen_at_;     // when it last began to offer itself for each
   std::optional<HostId> replacing_;
   std::set<NodeId> replicas_;
 };

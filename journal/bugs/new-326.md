@@ -1,0 +1,16 @@
+# NEW-326: One unit that cannot move ties up every other spare, and the next dead host gets none
+
+**State:** fixed
+
+**Found by:** a tester of the core.
+
+**Showed:** A turbine's cable was broken, so its replica stayed on a dead host when the first spare took the rest. The second spare then never took over
+another dead host, and three sound units stayed on two replicas. That breaks G3.
+
+**Cause:** Every idle spare started a candidate for the replica that was left, and a mere candidate bound it to that host for good.
+
+**Fix:** A spare that has been assigned nothing after 4 s lets its candidates lapse if another host is due, and turns to the host that has waited longest for a turn.
+
+**Test:** `Spares.TheSecondIsNotTiedUpByAUnitThatCannotMove`, and `tests/bugs/promises/repro/silent_turbine_ties_up_the_second_spare.py`.
+
+**Cost:** That host gets its spare 2 to 6 s later than it would otherwise. The host with the replica that is left still counts as dead towards a wide outage.
