@@ -73,6 +73,10 @@ bool try_to_bind(const Descriptor& socket, Address address) {
 void bind_to(const Descriptor& socket, Address address) {
   if (!socket.is_open()) fail_to("open a socket", raise_limits);
   if (try_to_bind(socket, address)) return;
+  if (errno == EADDRNOTAVAIL) {
+    throw AddressMissing("cannot listen on " + to_string(address) +
+                         ": this machine lacks that address; give it that, or correct the config");
+  }
   fail_to("listen on " + to_string(address),
           errno == EADDRINUSE ? "stop what is using it, or give the config another port"
                               : "give the config an address and port that this machine may use");

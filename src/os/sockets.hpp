@@ -11,6 +11,7 @@
 #include <span>
 
 #include "core/base/codec.hpp"
+#include "core/base/errors.hpp"
 #include "core/base/limits.hpp"
 #include "core/base/time.hpp"
 #include "core/schedule/schedule.hpp"
@@ -21,6 +22,12 @@ namespace tidal::os {
 inline sockaddr_in to_socket_address(Address address) {
   return {.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.ip)}};
 }
+
+// The machine does not have that address, though it may get it later.
+class AddressMissing : public InputError {
+ public:
+  using InputError::InputError;
+};
 
 bool try_to_bind(const Descriptor& socket, Address address);
 

@@ -11,6 +11,7 @@
 #include "config/toml_table.hpp"
 #include "core/schedule/stage.hpp"
 #include "os/clocks.hpp"
+#include "os/sockets.hpp"
 #include "os/system.hpp"
 #include "record/run_info.hpp"
 #include "site/keys.hpp"
@@ -213,6 +214,14 @@ class RunningShare {
   bool has_logged_mismatch_ = false;
 };
 
+// A machine may boot before its network is up, and a service that exits with 2 is not started
+// again.
+bool run_share(const ShareOptions& options) try {
+  return RunningShare{options}.run();
+} catch (const os::AddressMissing& error) {
+  throw std::runtime_error(error.what());
+}
+
 }  // namespace
 
 void add_host_command(CLI::App& app) {
@@ -232,12 +241,13 @@ void add_host_command(CLI::App& app) {
   command->footer(
       "Example: tidal host --config /etc/tidal/array.toml --host 7\n\n"
       "SIGHUP makes it read its config and keyring again. Exits with 1 if its peers have other "
-      "keys or another schedule, and with 2 for a fault in its own files or rights.");
+      "keys or another schedule, or it lacks its address, and with 2 for a fault in its own files "
+      "or rights.");
   command->callback([options] {
     os::catch_termination();
     os::catch_reload();
     options->share.hosts = options->hosts.among(hosts_of(read_config(options->config)));
-    if (!RunningShare{*options}.run()) throw CLI::RuntimeError(2);
+    if (!run_share(*options)) throw CLI::RuntimeError(2);
   });
 }
 

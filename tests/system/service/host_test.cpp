@@ -323,6 +323,20 @@ TEST_F(Host, APortInUseGivesOneMessageThatNamesIt) {
   EXPECT_EQ(output.find("cannot"), output.rfind("cannot"));
 }
 
+// After status 2, systemd would leave it down for good.
+TEST_F(Host, AMachineThatLacksItsAddressExitsSoThatItIsStartedAgain) {
+  ArrayConfig config = lease_.config();
+  config.hosts[0].ports.address = "198.51.100.1";
+  config.plants[0].ports.address = "198.51.100.2";
+  config.gateways[0].ports.address = "198.51.100.3";
+  write_private_file(folder_ / "array.toml", to_toml({config}));
+  for (const char* part : {"--host", "--plant", "--gateway"}) {
+    RunningTidal machine{share(part, 0)};
+    EXPECT_EQ(machine.end_with(0), 1) << part;
+    EXPECT_THAT(machine.output(), HasSubstr("cannot listen on 198.51.100."));
+  }
+}
+
 TEST_F(Host, AHostThatTheConfigLacksIsRefused) {
   RunningTidal host{share("--host", 3)};
   EXPECT_EQ(host.end_with(0), 2);
