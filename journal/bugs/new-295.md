@@ -1,6 +1,6 @@
 # NEW-295: A turbine that falls silent during a stage holds that stage up until it is repaired
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a tester of the operator's tools.
 
@@ -9,8 +9,11 @@ begin, not even that turbine's retirement. The other turbines run on, and nothin
 
 **Cause:** A unit without samples decides nothing, and a stage can be neither changed nor taken back.
 
-**Fix:** None. A retirement would have to join the stage in progress, and so change a plan that some machines have already taken.
+**Fix:** `tidal retire --turbine` is let through during a stage if all the turbines that it names are silent. It moves every other replica, checks
+that its own stage can begin, finishes the first stage without those units, and then retires them in a stage of its own. A turbine that comes back
+before that is moved and locked like any other.
 
-**Test:** `tests/bugs/site/repro/turbine_that_falls_silent_wedges_a_stage.py`, as an expected failure.
+**Test:** `Growth.ATurbineThatFallsSilentDuringAStageCanBeRetired`, and `tests/bugs/site/repro/turbine_that_falls_silent_wedges_a_stage.py`.
 
-**Cost:** None.
+**Cost:** Between the two stages such a unit lacks the replicas that have not moved. If the command dies just then, it must be repeated. A stage still
+waits for a silent turbine that is not to be retired.

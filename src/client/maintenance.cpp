@@ -53,14 +53,15 @@ std::string builds_of(const HostFacts& host) {
   return host.builds.empty() ? "unheard" : fmt::to_string(fmt::join(host.builds, " "));
 }
 
-std::size_t units_yet_to_move(const Reply& reply, const Schedule& schedule) {
+std::size_t units_yet_to_move(const Reply& reply, const Schedule& schedule,
+                              const std::set<TurbineId>& given_up) {
   const auto answer = nlohmann::json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
   std::set<TurbineId> reached;
   if (answer.contains("reached")) answer["reached"].get_to(reached);
   const auto moves = [](const ReplicaPlan& replica) { return replica.previous.has_value(); };
   return std::ranges::count_if(schedule.config.turbines_in_service(), [&](TurbineId turbine) {
     return std::ranges::any_of(schedule.units[turbine].replicas, moves) &&
-           !reached.contains(turbine);
+           !reached.contains(turbine) && !given_up.contains(turbine);
   });
 }
 

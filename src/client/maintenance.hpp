@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "client/client.hpp"
 #include "gateway/maintenance/fleet.hpp"
@@ -27,7 +28,8 @@ std::string builds_of(const HostFacts& host);
 
 // How many units must still move a replica, after this reply to an order to move. Only the
 // moves of the stage in progress count, because other replicas may have to stay on a spare.
-std::size_t units_yet_to_move(const Reply& reply, const Schedule& schedule);
+std::size_t units_yet_to_move(const Reply& reply, const Schedule& schedule,
+                              const std::set<TurbineId>& given_up = {});
 
 // Prints one line of a procedure's progress.
 void print_step(std::string_view event, std::string_view detail);

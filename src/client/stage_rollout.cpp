@@ -206,13 +206,31 @@ class StageRollout {
     write_private_file(folder_.config_file(), next.text);
   }
 
+  // A gateway that does not answer shows no silence.
+  [[nodiscard]] bool is_silent(TurbineId turbine) try {
+    const gateway::Reply reply = client_.get(gateway::turbine_path(turbine));
+    const Json shown = Json::parse(gateway::body_of(reply));
+    return shown.value("condition", "") == "silent" && is_silent_to_a_majority(shown);
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+
+  // A unit without samples moves no replica, so its stage could never finish. If the `next` stage
+  // retires its turbine, it is left where it is. Everything else is seen to first, since such a
+  // unit loses the replicas that have not moved.
+  void finish_without_silent(const PlannedConfig& stuck, const PlannedConfig& finished,
+                             const PlannedConfig& next) {
+    to_be_retired_ = last_stage(next.schedule.config).retired_turbines;
+    carry_out(stuck.schedule);
+    await("checking", [&] { return units_unable_to_move(next.schedule); });
+    await("moving replicas", [&] { return move_some(stuck.schedule); });
+    write_private_file(folder_.config_file(), finished.text);
+    distribute(finished.schedule, "its final keys");
+  }
+
   void finish(PlannedConfig plan) {
     if (plan.schedule.config.stage_in_progress) {
-      // Anything may have happened since an earlier run began the stage.
-      stop(last_stage(plan.schedule.config).retired_turbines);
-      withdraw_spares(plan.schedule.config);
-      distribute(plan.schedule, "the new plan");
-      move_replicas(plan.schedule);
+      carry_out(plan.schedule);
       plan = {with_stage_finished(plan.text), folder_.config_file()};
       write_private_file(folder_.config_file(), plan.text);
     }
@@ -226,6 +244,14 @@ class StageRollout {
   }
 
  private:
+  // Anything may have happened since an earlier run began the stage.
+  void carry_out(const Schedule& schedule) {
+    stop(last_stage(schedule.config).retired_turbines);
+    withdraw_spares(schedule.config);
+    distribute(schedule, "the new plan");
+    move_replicas(schedule);
+  }
+
   void require_one_format() const {
     for (const std::string& url : access_.gateways) {
       Client client{access_.only(url)};
@@ -269,7 +295,9 @@ class StageRollout {
       Client client{access_.only(url)};
       const Json rows = turbine_rows(client);
       std::vector<TurbineId> turbines = config.turbines_in_service();
-      std::erase_if(turbines, [&](TurbineId id) { return rows.at(id).at("whole_replicas") != 0; });
+      std::erase_if(turbines, [&](TurbineId id) {
+        return rows.at(id).at("whole_replicas") != 0 || std::ranges::count(to_be_retired_, id) > 0;
+      });
       if (turbines.empty()) {
         fleets.push_back(gateway::fetch_fleet(client));
       } else {
@@ -397,7 +425,10 @@ class StageRollout {
   Remainder move_some(const Schedule& schedule) {
     take_lead_from_hosts_left_behind();
     const gateway::Reply reply = client_.move_replicas_of_stage();
-    return {gateway::units_yet_to_move(reply, schedule), gateway::detail_of(reply.body)};
+    std::vector<TurbineId> left = to_be_retired_;
+    std::erase_if(left, [&](TurbineId id) { return !is_silent(id); });
+    return {gateway::units_yet_to_move(reply, schedule, {left.begin(), left.end()}),
+            gateway::detail_of(reply.body)};
   }
 
   [[nodiscard]] Remainder gateways_behind(const Schedule& schedule) const {
@@ -460,9 +491,19 @@ class StageRollout {
   Duration timeout_;
   gateway::Access access_;
   Client client_;
-  std::vector<TurbineId> stopped_;   // by this run
-  std::vector<HostId> left_behind_;  // retired hosts that did not take the new plan
+  std::vector<TurbineId> stopped_;        // by this run
+  std::vector<TurbineId> to_be_retired_;  // by the stage after the one in progress
+  std::vector<HostId> left_behind_;       // retired hosts that did not take the new plan
 };
+
+bool retires_only_silent_turbines(Stage stage, const SiteFolder& folder,
+                                  const StageOptions& options) {
+  const std::vector<TurbineId> turbines = std::exchange(stage.retired_turbines, {});
+  stage.worst_pair = 0;
+  if (turbines.empty() || !stage.is_empty()) return false;
+  StageRollout rollout{folder, options};
+  return std::ranges::all_of(turbines, [&](TurbineId id) { return rollout.is_silent(id); });
+}
 
 // Returns whether the step succeeded, and otherwise prints why not.
 bool attempt(const std::function<void()>& step, std::string_view state) {
@@ -559,14 +600,18 @@ std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config,
 
 bool roll_out_stage(const StageRequest& request, const StageOptions& options) {
   const SiteFolder folder{options};
-  const PlannedConfig present{read_text_file(folder.config_file()), folder.config_file()};
-  const ArrayConfig& config = present.schedule.config;
-  const std::optional<Stage> stage = stage_for(request, config);
-  if (stage && config.stage_in_progress) {
+  const PlannedConfig found{read_text_file(folder.config_file()), folder.config_file()};
+  const std::optional<Stage> stage = stage_for(request, found.schedule.config);
+  const bool is_behind_another = stage && found.schedule.config.stage_in_progress;
+  if (is_behind_another && !retires_only_silent_turbines(*stage, folder, options)) {
     throw InputError(
         "another stage is in progress; to finish it, run `tidal grow` with no size, and the same "
         "--reload");
   }
+  const PlannedConfig present =
+      is_behind_another ? PlannedConfig{with_stage_finished(found.text), folder.config_file()}
+                        : found;
+  const ArrayConfig& config = present.schedule.config;
   const PlannedConfig next =
       stage ? PlannedConfig{present.text + last_stage_toml(with_stage(config, *stage)),
                             folder.config_file()}
@@ -577,6 +622,10 @@ bool roll_out_stage(const StageRequest& request, const StageOptions& options) {
   if (options.only_check || next.schedule.config.earlier_stages.empty()) return true;
 
   StageRollout rollout{folder, options};
+  if (is_behind_another && !attempt([&] { rollout.finish_without_silent(found, present, next); },
+                                    "The array runs on.")) {
+    return false;
+  }
   if (stage && !attempt([&] { rollout.begin(present, next); }, "The config is unchanged.")) {
     return false;
   }

@@ -8,6 +8,7 @@
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
 #include "site/init.hpp"
 #include "site/keys.hpp"
@@ -191,6 +192,34 @@ TEST_F(Growth, AStageIsNotBegunWhileAUnitThatMustMoveDecidesNothing) {
   EXPECT_THAT(tidal({"grow", "--hosts", "6", "--timeout", "1s"}, 1), HasSubstr("mend or retire"));
   EXPECT_EQ(read_text_file(run_ / up_config_name), config);
   signal_plant(SIGCONT);
+}
+
+TEST_F(Growth, ATurbineThatFallsSilentDuringAStageCanBeRetired) {
+  start(folder_ / "run");
+  tidal({"grow", "--turbines", "4", "--hosts", "6"});
+  const auto signal_first_plant = [&](int number) {
+    for (const auto& [title, pid] : array_->children()) {
+      if (title.starts_with("plant")) return ::kill(pid, number);
+    }
+    return -1;
+  };
+  const fs::path file = run_ / up_config_name;
+  const ArrayConfig config = read_config(file).array;
+  const HostId host = plan(config).planned({0, 0}).host;
+  ASSERT_EQ(signal_first_plant(SIGSTOP), 0);
+  ASSERT_TRUE(eventually([&] {
+    return get("/api/v1/turbines/0").at("state") == "no_samples" &&
+           get("/api/v1/turbines/1").at("state") == "no_samples";
+  }));
+  write_private_file(
+      file, read_text_file(file) + last_stage_toml(with_stage(config, {.retired_hosts = {host}})));
+
+  EXPECT_THAT(tidal({"retire", "--turbine", "2"}, 2), HasSubstr("another stage is in progress"));
+  EXPECT_THAT(tidal({"retire", "--turbine", "0-1"}), HasSubstr("stops by itself"));
+  signal_first_plant(SIGCONT);
+  EXPECT_FALSE(read_config(file).array.stage_in_progress);
+  EXPECT_TRUE(eventually([&] { return get("/api/v1/turbines/0").at("state") == "retired"; }));
+  EXPECT_TRUE(eventually([&] { return get("/api/v1/summary").at("whole_replicas") == 6; }));
 }
 
 TEST_F(Growth, APlanThatDoesNotVerifyChangesNothing) {
