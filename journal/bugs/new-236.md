@@ -14,7 +14,7 @@ differ.
 **Test:** `KeysInAnUpgrade.GetNoSecondClaimIfAnotherTokenHasUsedThemAtAnOlderGateway`, and
 `tests/bugs/promises/repro/keyed_stop_applies_twice_if_another_token_used_its_key_at_the_older_gateway.py` with the previous release.
 
-**Cost:** None. The other claim may still come second: [NEW-237](new-237.md).
+**Cost:** None. For the other claim coming second, see [NEW-237](new-237.md).
 
 **Attacked:** On real processes at 854f2ecb, with the previous release at one gateway, the fix's script passed: the repeat got a 422 and the limit
 stayed. No variant was run; the rest was only read.

@@ -568,6 +568,19 @@ TEST_F(KeysInAnUpgrade, GetNoSecondClaimIfAnotherTokenHasUsedThemAtAnOlderGatewa
   EXPECT_EQ(bodies_under_older_key(), std::set{Hash{5}});
 }
 
+TEST_F(KeysInAnUpgrade, GetNoSecondClaimIfTheSiteTokenUsesThemLater) {
+  post_with_token(first);
+  ASSERT_TRUE(comes_to_send(0, 0));
+  post(1, second);
+  ASSERT_TRUE(comes_to_send(1, 1));
+  pass(100ms);
+  EXPECT_EQ(bodies_under_older_key(), std::set{Hash{}});
+
+  kill(0);
+  start(0);
+  EXPECT_EQ(await(post(0, first)).status, 422) << "this build must still know the claim";
+}
+
 TEST_F(KeysInAnUpgrade, OfABareStopStayUsableAtAnOlderGateway) {
   post_with_token({{"turbines", {0}}, {"run", false}});
   ASSERT_TRUE(comes_to_send(0, 0));

@@ -42,6 +42,9 @@ Hash hash_of_text(std::string_view text) {
 // No request has this. A claim for it is meant for older gateways alone.
 constexpr Hash barring_body{};
 
+// A claim like any other, but older gateways do not read it.
+constexpr const char* hidden_claim_kind = "hidden_claim";
+
 Hash key_of_name(const Call& call) {
   return hash_of_text(call.caller.name + '\n' + std::string{call.header("Idempotency-Key")});
 }
@@ -186,10 +189,9 @@ std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submi
 
 Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatcher& dispatcher)
     : loop_(loop), ledger_(ledger), keys_(std::move(keys)), dispatcher_(dispatcher) {
-  ledger.subscribe("claim", [this](const LedgerEntry& entry) {
-    const KeyClaim claim = claim_from(entry.body);
-    if (claim.body != barring_body) keys_.observe(claim, loop_.now());
-  });
+  for (const char* kind : {"claim", hidden_claim_kind}) {
+    ledger.subscribe(kind, std::bind_front(&Idempotency::apply_claim, this));
+  }
   ledger.subscribe("reach",
                    [this](const LedgerEntry& entry) { keys_.observe(reach_from(entry.body)); });
   ledger.subscribe("answer", std::bind_front(&Idempotency::apply_answer, this));
@@ -225,6 +227,7 @@ void Idempotency::advance() {
 void Idempotency::keep_reach(LocalTime now) {
   if (now - reach_kept_at_ < reach_period) return;
   reach_kept_at_ = now;
+  std::erase_if(barred_, [this](const auto& bar) { return !is_barred(bar.first); });
   if (keys_.reach() == kept_reach_) return;
   kept_reach_ = keys_.reach();
   ledger_.append("reach", json_of(kept_reach_), reach_kept_for);
@@ -260,7 +263,24 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
     waiting_calls_.push_back({call.key, loop_.now(), loop_.now() + timeout, proceed});
     ledger_.start_anti_entropy();
   };
-  ledger_.append("claim", json_of(*claim), key_lifetime, listen, timeout);
+  // The site token's digest is the older one, so its claim may be the second beside a bar.
+  const bool is_hidden =
+      is_barred(call.key) && keys_.may_meet_older_gateway(submission, loop_.now());
+  if (is_hidden) append_bar(call.key);
+  ledger_.append(is_hidden ? hidden_claim_kind : "claim", json_of(*claim), key_lifetime, listen,
+                 timeout);
+}
+
+void Idempotency::apply_claim(const LedgerEntry& entry) {
+  const KeyClaim claim = claim_from(entry.body);
+  const LocalTime now = loop_.now();
+  if (claim.body != barring_body) return keys_.observe(claim, now);
+  barred_[claim.key] = now;
+}
+
+bool Idempotency::is_barred(Hash older_key) const {
+  const auto found = barred_.find(older_key);
+  return found != barred_.end() && loop_.now() - found->second <= key_lifetime;
 }
 
 // An older gateway would take a repeat for new. With this claim it takes the key for used, and
@@ -268,7 +288,10 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
 // and a key that has a claim gets no other. A bare stop gets none, as its repeat must get through
 // if this gateway fails to make it.
 void Idempotency::bar_at_older_gateways(Hash older_key) {
-  if (keys_.is_claimed(older_key)) return;
+  if (!keys_.is_claimed(older_key) || is_barred(older_key)) append_bar(older_key);
+}
+
+void Idempotency::append_bar(Hash older_key) {
   const KeyClaim bar{
       .key = older_key, .body = barring_body, .expiries = {only_ask}, .shared_until = {Cycle{}}};
   ledger_.append("claim", json_of(bar), key_lifetime);

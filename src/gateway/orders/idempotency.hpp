@@ -94,6 +94,9 @@ class Idempotency {
   };
 
   void bar_at_older_gateways(Hash older_key);
+  void append_bar(Hash older_key);
+  [[nodiscard]] bool is_barred(Hash older_key) const;
+  void apply_claim(const LedgerEntry& entry);
   void send(const KeyedCall& call, const Submission& submission, const Done& done);
   void send_unchecked(const KeyedCall& call, const Submission& submission, const Done& done);
   void warn_of_earlier_attempt(const KeyedCall& call, Result& result) const;
@@ -110,6 +113,7 @@ class Idempotency {
   std::map<RequestId, HttpResponse> answers_;
   std::deque<std::pair<LocalTime, RequestId>> answers_by_age_;
   std::map<Hash, LocalTime> unchecked_stops_;  // by key, with when each became known here
+  std::map<Hash, LocalTime> barred_;  // likewise, the keys that are barred at older gateways
   std::size_t answer_bytes_ = 0;
   ClaimReach kept_reach_;
   std::optional<UtcTime> ledger_began_;  // no key from before then is known
