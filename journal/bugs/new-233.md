@@ -1,17 +1,18 @@
 # NEW-233: A law rollout forgets a trip from before the raise of the format, at a gateway that has started since
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** review
 
-**Showed:** A law tripped a turbine in an unfinished upgrade. The format was raised, and the gateways restarted. The repeat of the rollout
-switched a second turbine. It still stops at the next trip.
+**Showed:** A law tripped a turbine in an unfinished upgrade. The format was raised, and the gateways restarted. The repeat of the rollout switched a
+second turbine. It still stops at the next trip.
 
 **Cause:** A unit dates only its last change, and the date of its law was only in the gateways' memory.
 
-**Fix:** None beyond [NEW-232](new-232.md). A date of its own for the law needs room in the proposal, which has none. To count every trip,
-whatever its date, would stop the way back to the old law at the very turbine that has tripped.
+**Fix:** The gateway that raises the format writes each trip that counts against a law into the ledger, with its turbine, law and cycle, before the
+raise and again after it. Such a trip counts at every gateway for as long as that stop and that law last.
 
-**Test:** `tests/bugs/site/repro/rollout_forgets_a_trip_at_a_gateway_that_started_after_the_raise.py`, as an expected failure.
+**Test:** `ATripAtTheRaise.StillCountsAgainstItsLawAtAGatewayThatStartsLater`, and
+`tests/bugs/site/repro/rollout_forgets_a_trip_at_a_gateway_that_started_after_the_raise.py`.
 
-**Cost:** None.
+**Cost:** One or two entries in the ledger, if a turbine has tripped. The date is still lost if every gateway loses its disk.

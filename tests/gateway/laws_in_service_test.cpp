@@ -3,6 +3,7 @@
 
 #include "gateway/maintenance/fleet.hpp"
 #include "gateway/scripted_array.hpp"
+#include "gateway/site.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -52,6 +53,61 @@ TEST_F(ATrip, CountsAgainstItsLawAfterTheFormatIsRaised) {
   raised.format = newest_format;
   configure(0, raised);
   EXPECT_THAT(tripped(), testing::ElementsAre(0));
+}
+
+class ATripAtTheRaise : public Site {
+ protected:
+  void for_each_replica(auto change) {
+    for (Machine& machine : machines) {
+      for (const TurbineId turbine : {TurbineId{0}, TurbineId{1}})
+        machine.array.for_unit(turbine, change);
+    }
+  }
+
+  void configure(Hash law, Format format) {
+    for_each_replica([&](auto& each) {
+      each.report.law = each.report.configuration.law = law;
+      each.report.configuration.format = format;
+      each.report.configuration.since = machines[0].array.cycle();
+      each.report.configuration_saved = true;
+    });
+    pass(500ms);
+  }
+
+  // The rig keeps a gateway's view of the units through a restart, so it is first shown another
+  // law.
+  void restart_under(Hash law) {
+    configure(Hash{99}, newest_format);
+    kill(1);
+    configure(law, newest_format);
+    start(1);
+  }
+
+  std::vector<TurbineId> tripped() {
+    return laws_from(call(1, "GET", "laws").body.dump()).most_used().tripped;
+  }
+};
+
+TEST_F(ATripAtTheRaise, StillCountsAgainstItsLawAtAGatewayThatStartsLater) {
+  for_each_replica([](auto& each) { each.report.build.formats = Formats{}; });
+  configure(Hash{7}, oldest_format);
+  const Latch trip{machines[0].array.cycle(), StopCause::overspeed};
+  for (Machine& machine : machines)
+    machine.array.for_unit(0, [&](auto& each) { each.report.sample.feedback.latch = trip; });
+  pass(1500ms);
+  const auto raise = ask(0, {"POST",
+                             "/api/v1/format",
+                             {{"Authorization", "Bearer secret"}},
+                             Json{{"format", newest_format}}.dump()});
+  ASSERT_TRUE(until([&] { return !machines[0].array.replica(0, 0).wanted.empty(); }))
+      << raise->body;
+  configure(Hash{7}, newest_format);
+  ASSERT_EQ(raise->status, 200);
+
+  restart_under(Hash{7});
+  EXPECT_THAT(tripped(), testing::ElementsAre(0));
+  restart_under(Hash{8});
+  EXPECT_THAT(tripped(), testing::IsEmpty());
 }
 
 }  // namespace

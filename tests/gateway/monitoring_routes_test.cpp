@@ -246,6 +246,16 @@ TEST_F(MonitoringOfASpare, ShowsItIdleAndNoticesItsDeath) {
   EXPECT_THAT(active_host_alarms(), ElementsAre("Host 3: an idle spare is lost"));
 }
 
+TEST_F(MonitoringOfASpare, DoesNotShowItIdleIfItsBuildLacksTheUnitsFormat) {
+  for_unit(0, [](Replica& each) { each.report.configuration.format = newest_format + 1; });
+  pass(20s);
+  EXPECT_EQ(get("cluster")["hosts"][3]["state"], "degraded");
+  EXPECT_THAT(cluster_page(get("cluster").dump()), HasSubstr("spare, cannot stand in"));
+  EXPECT_EQ(get("hosts")["hosts"][3]["lacks_format"], true);
+  EXPECT_EQ(get("hosts")["hosts"][3]["lost"], false) << "an upgrade would skip it";
+  EXPECT_THAT(active_host_alarms(), ElementsAre("Host 3: an idle spare is lost"));
+}
+
 TEST_F(MonitoringOfASpare, DoesNotBlameItWhenThisGatewayIsCutOff) {
   replica(3, NodeId::monitor(3).index).reports = false;
   for (TurbineId id = 0; id < 2; ++id) for_unit(id, [](Replica& each) { each.reports = false; });

@@ -31,8 +31,8 @@ std::string hosts_page(const gateway::Fleet& fleet, const SiteNames& names) {
   std::string page = fmt::format(row, "host", width, "", "replicas", "reintegrated", "leading",
                                  "planned", "build", "");
   for (const gateway::HostFacts& host : fleet.hosts) {
-    const std::string use =
-        gateway::use_of(host.role, host.standing_in_for, host.replaced_by, names);
+    const std::string use = gateway::use_of(host.role, host.standing_in_for, host.replaced_by,
+                                            host.lacks_format, names);
     page += fmt::format(row, names.host(host.host), width, service_of(host), host.replicas,
                         host.whole, host.leading, host.planned_leading, builds_of(host),
                         use.empty() ? "" : "  " + use);

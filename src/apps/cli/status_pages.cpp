@@ -409,9 +409,9 @@ std::string cluster_page(std::string_view json, const SiteNames& names) {
         row, names.host(host.at("host")), width, plain(host, "address"), plain(host, "zone"),
         plain(host, "state"), plain(host, "whole_replicas") + '/' + plain(host, "replicas"),
         plain(host, "leaders"), plain(host, "clock_bound_us"), plain(host, "clock_offset_us"));
-    const std::string use =
-        gateway::use_of(gateway::named(plain(host, "role"), HostRole::active),
-                        host.at("standing_in_for"), host.at("replaced_by"), names);
+    const std::string use = gateway::use_of(gateway::named(plain(host, "role"), HostRole::active),
+                                            host.at("standing_in_for"), host.at("replaced_by"),
+                                            plain(host, "state") == "degraded", names);
     if (!use.empty()) text += "  " + use;
   }
   return text + '\n';

@@ -31,23 +31,26 @@ LawFacts& facts_for(std::vector<LawFacts>& laws, Hash fingerprint) {
   return found != laws.end() ? *found : laws.emplace_back(LawFacts{law_name(fingerprint), text});
 }
 
-bool may_have_tripped_under_its_law(const TurbineView& view) {
+bool may_have_tripped_under_its_law(TurbineId turbine, const TurbineView& view,
+                                    const LawTrips& noted) {
   const Latch& latch = view.sample.feedback.latch;
-  return latch.is_set() && is_trip(latch.cause) && latch.since >= view.law_since;
+  return latch.is_set() && is_trip(latch.cause) &&
+         (latch.since >= view.law_since || noted.contains({turbine, view.law, latch.since}));
 }
 
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, format, laws)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostFacts, host, replicas, whole, drained, leading,
-                                   planned_leading, role, lost, standing_in_for, replaced_by,
-                                   builds)
+// A gateway of the previous release leaves out `lacks_format`.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostFacts, host, replicas, whole, drained, leading,
+                                                planned_leading, role, lost, standing_in_for,
+                                                replaced_by, builds, lacks_format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatFacts, format, units)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts,
                                    laws, formats, turbine_formats)
 
 std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
-                   const std::set<HostId>& replaced_by, const SiteNames& names) {
+                   const std::set<HostId>& replaced_by, bool lacks_format, const SiteNames& names) {
   const auto listed = [&](const std::set<HostId>& hosts) {
     std::string list;
     for (const HostId host : hosts) list += (list.empty() ? "" : ", ") + names.host(host);
@@ -56,6 +59,7 @@ std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
   if (!replaced_by.empty()) return "replaced by host " + listed(replaced_by);
   if (!standing_in_for.empty()) return "spare, standing in for host " + listed(standing_in_for);
   if (role == HostRole::active) return "";
+  if (lacks_format) return "spare, cannot stand in until it is upgraded to the array's format";
   return role == HostRole::spare ? "spare, idle" : "retired";
 }
 
@@ -92,7 +96,8 @@ Fleet fleet_of(const Snapshot& snapshot, const Schedule& schedule, std::uint16_t
                     .role = host.role,
                     .lost = host.state == HostHealth::lost,
                     .standing_in_for = host.standing_in_for,
-                    .replaced_by = host.replaced_by};
+                    .replaced_by = host.replaced_by,
+                    .lacks_format = host.lacks_format()};
     for (const Build& build : host.builds) facts.builds.insert(os::name_of(build));
     fleet.hosts.push_back(std::move(facts));
   }
@@ -108,7 +113,18 @@ const LawFacts& LawsInService::most_used() const {
                                    [](const LawFacts& law) { return law.running.size(); });
 }
 
-LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config, LocalTime now) {
+LawTrips trips_under_laws(const ArrayView& array, LocalTime now) {
+  LawTrips trips;
+  for (const TurbineId turbine : array.numbers().in_service()) {
+    const TurbineView view = array.turbine(turbine, now);
+    if (!may_have_tripped_under_its_law(turbine, view, {})) continue;
+    trips.emplace(turbine, view.law, view.sample.feedback.latch.since);
+  }
+  return trips;
+}
+
+LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config, LocalTime now,
+                              const LawTrips& noted) {
   LawsInService service{{}, array.numbers().in_service().size(), config.timing, config.ratings};
   for (const InstalledLaw& law : os::installed_laws()) facts_for(service.laws, law.fingerprint);
   for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
@@ -117,7 +133,7 @@ LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config,
     LawFacts& facts = facts_for(service.laws, view.law);
     facts.running.push_back(turbine);
     if (view.law_fault != LawFault::none) facts.faulty.push_back(turbine);
-    if (may_have_tripped_under_its_law(view)) facts.tripped.push_back(turbine);
+    if (may_have_tripped_under_its_law(turbine, view, noted)) facts.tripped.push_back(turbine);
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       const std::optional<ReceivedReport>& received = array.replica(turbine, index);
       if (!received || !array.is_fresh(received, now)) continue;

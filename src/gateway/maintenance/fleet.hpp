@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "config/site_names.hpp"
@@ -36,6 +37,7 @@ struct HostFacts {
   std::set<HostId> standing_in_for;
   std::set<HostId> replaced_by;
   std::set<std::string> builds;  // of the replicas that report
+  bool lacks_format = false;     // it is a spare that runs, with a build that the units refuse
 
   [[nodiscard]] bool is_reintegrated() const { return whole == replicas && !lost; }
 
@@ -45,7 +47,7 @@ struct HostFacts {
 
 // Like "spare, standing in for host 7". Empty for a host that is in its planned use.
 std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
-                   const std::set<HostId>& replaced_by, const SiteNames& names);
+                   const std::set<HostId>& replaced_by, bool lacks_format, const SiteNames& names);
 
 struct FormatFacts {
   Format format = 0;
@@ -95,7 +97,15 @@ struct LawsInService {
   [[nodiscard]] const LawFacts& most_used() const;
 };
 
-LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config, LocalTime now);
+// Each is a turbine, its law, and the cycle of a trip under that law.
+using LawTrips = std::set<std::tuple<TurbineId, Hash, Cycle>>;
+
+// As far as the dates in this gateway's memory show.
+LawTrips trips_under_laws(const ArrayView& array, LocalTime now);
+
+// The `noted` trips count too, whatever the dates.
+LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config, LocalTime now,
+                              const LawTrips& noted = {});
 std::string to_json(const LawsInService& service);
 LawsInService laws_from(std::string_view json);  // throws InputError
 

@@ -18,6 +18,8 @@ namespace {
 // Every open call costs work until it ends, and an engineer needs only one at a time.
 constexpr std::size_t most_open_calls = 16;
 
+constexpr const char* law_trips_kind = "law_trips";
+
 // A unit that failed may be part of the way there, and the last order may still reach it.
 AuditOutcome outcome_of(const ReconfigurationResult& result) {
   return result.failures.empty() ? AuditOutcome::saved : AuditOutcome::unknown;
@@ -73,6 +75,11 @@ MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const Eve
       ledger_(ledger),
       own_index_(own_index) {
   using Self = MaintenanceRoutes;
+  ledger.subscribe(law_trips_kind, [this](const LedgerEntry& entry) {
+    for (const nlohmann::json& trip : entry.body.at("trips")) {
+      noted_trips_.emplace(trip.at(0).get<TurbineId>(), trip.at(1).get<Hash>(), Cycle{trip.at(2)});
+    }
+  });
   router.add("GET", "/api/v1/hosts", AccessRole::view, &Self::get_hosts, this);
   router.add({"POST", "/api/v1/hosts/{host}/drain", AccessRole::engineer,
               std::bind_front(&Self::set_drained, this, true)});
@@ -182,8 +189,8 @@ void MaintenanceRoutes::move_replicas(const Call& call) {
 }
 
 void MaintenanceRoutes::get_laws(const Call& call) const {
-  call.respond(
-      json_response(to_json(laws_in_service(array_, monitoring_.schedule().config, call.now))));
+  call.respond(json_response(
+      to_json(laws_in_service(array_, monitoring_.schedule().config, call.now, noted_trips_))));
 }
 
 void MaintenanceRoutes::switch_law(const Call& call) {
@@ -214,6 +221,17 @@ void MaintenanceRoutes::raise_format(const Call& call) {
                .after = {{"format", *format}}},
               {fmt::format("are in format {}", *format)},
               lowest_format(array_, now) < *format ? *format : Format{});
+}
+
+// A unit dates only its last change. So after a raise, a gateway that starts could not tell that an
+// earlier trip came under the present law.
+void MaintenanceRoutes::note_trips() {
+  nlohmann::json trips;
+  for (const auto& trip : trips_under_laws(array_, loop_.now())) {
+    const auto& [turbine, law, cycle] = trip;
+    if (!noted_trips_.contains(trip)) trips.push_back({turbine, law, cycle.value});
+  }
+  if (!trips.empty()) ledger_.append(law_trips_kind, {{"trips", trips}}, forever);
 }
 
 // Nothing keeps an older gateway from serving after the raise, and the units would then drop its
@@ -264,8 +282,10 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
       conclude({AuditOutcome::refused, why});
       return respond(problem_response(HttpStatus::conflict, why));
     }
+    if (format != 0) note_trips();
     const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
-    reconfigurations_[ticket] = [this, words, respond, conclude](const auto& result) {
+    reconfigurations_[ticket] = [this, words, format, respond, conclude](const auto& result) {
+      if (format != 0) note_trips();
       const MaintenanceAnswer answer = answer_for(result, words, monitoring_.names());
       conclude({outcome_of(result), answer.detail});
       respond(json_response(answer.json, answer.status));

@@ -7,6 +7,7 @@
 #include "gateway/http/router.hpp"
 #include "gateway/link/gateway.hpp"
 #include "gateway/maintenance/answers.hpp"
+#include "gateway/maintenance/fleet.hpp"
 #include "gateway/monitoring/monitoring.hpp"
 #include "gateway/orders/idempotency.hpp"
 
@@ -43,6 +44,7 @@ class MaintenanceRoutes {
   void get_laws(const Call& call) const;
   void switch_law(const Call& call);
   void raise_format(const Call& call);
+  void note_trips();
 
   // Call::audit, unless the request has waited through a hang of this gateway.
   void audit_unless_stale(const Call& call, AuditEvent event, const AuditLog::Act& act) const;
@@ -59,6 +61,7 @@ class MaintenanceRoutes {
   const Dispatcher& dispatcher_;
   Ledger& ledger_;
   std::uint16_t own_index_;
+  LawTrips noted_trips_;
   std::vector<GatewayCheck> gateway_checks_;
   std::map<Ticket, std::function<void(const DrainResult&)>> drains_;
   std::map<Ticket, std::function<void(const ReconfigurationResult&)>> reconfigurations_;

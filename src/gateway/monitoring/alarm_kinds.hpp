@@ -105,7 +105,8 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "Repair the host, and move its replicas back. Until then that spare is not free for another."},
     {AlarmKind::spare_lost, "spare_lost", Subject::host, Priority::low, 10s,
      "an idle spare is lost",
-     "Restore the spare. No turbine needs it now, but it could not stand in for a dead host."},
+     "Restore the spare, or upgrade it if it runs. No turbine needs it now, but it could not stand "
+     "in for a dead host."},
     {AlarmKind::webhook_failing, "webhook_failing", Subject::array, Priority::medium, 30s,
      "the webhook is failing",
      "Tell whoever is on call by other means. Its panel, or `tidal webhook`, says why."},

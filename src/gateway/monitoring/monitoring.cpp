@@ -55,6 +55,17 @@ Snapshot Monitoring::snapshot() const {
   Snapshot snapshot = take_snapshot(
       gateway_.view(), schedule_, now, loop_.utc(),
       [&](Instance instance) { return gateway_.is_reachable(instance, now); }, is_running_);
+  // A spare that was off during the raise of the format may return with the earlier build.
+  for (const Location& spare : schedule_.spares) {
+    HostSnapshot& host = snapshot.hosts[spare.host];
+    if (!host.is_idle_spare() || host.state != HostHealth::up) continue;
+    const Instance monitor = schedule_.planned(NodeId::monitor(spare.host));
+    const auto would_refuse_it = [&](const TurbineView& turbine) {
+      const Format format = turbine.configuration.format;
+      return format != 0 && !gateway_.speaks(monitor, format);
+    };
+    if (std::ranges::any_of(snapshot.turbines, would_refuse_it)) host.state = HostHealth::degraded;
+  }
   snapshot.export_limit = gateway_.export_controller().status(gateway_.view(), now);
   return snapshot;
 }

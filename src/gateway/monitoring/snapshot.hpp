@@ -50,6 +50,11 @@ struct HostSnapshot {
   HostHealth state = HostHealth::unknown;
 
   [[nodiscard]] bool is_idle_spare() const { return role == HostRole::spare && replicas.empty(); }
+
+  // It runs, but no unit in the array's format would take it.
+  [[nodiscard]] bool lacks_format() const {
+    return is_idle_spare() && state == HostHealth::degraded;
+  }
 };
 
 struct Snapshot {
