@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (23)
+## Open: tried, and not fixed in full (24)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
@@ -32,6 +32,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A logbook entry that is saved twice, by gateways that do not know of each other's copy, keeps only one id and date ([NEW-313](new-313.md))
 - With a plant's disk from a history that was given up, a latched turbine runs on if the only replica that saw the stop returns late, and cut off ([NEW-321](new-321.md))
 - A gateway may misdate a stop that it missed, if the site blacked out before it and a unit cold-started long after it ([NEW-328](new-328.md))
+- A restore puts back an export limit that was lifted in format 10, if the gateways have lost their disks ([NEW-335](new-335.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
@@ -39,16 +40,12 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Open: not reached (5)
+## Open: not reached (1)
 
 **Found since the audit**
-- A law rollout forgets a trip from before the raise of the format, at a gateway that has started since ([NEW-233](new-233.md))
-- In an upgrade, a keyed stop with a limit applies twice at the older gateway if the site token uses the same key after it ([NEW-237](new-237.md))
-- A turbine that falls silent during a stage holds that stage up until it is repaired ([NEW-295](new-295.md))
-- A restore exits with 0 and leaves a later cut-out in place, if the backup had the defaults of the law to go back to ([NEW-299](new-299.md))
 - A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
 
-## Fixed (434)
+## Fixed (441)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -349,8 +346,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A gateway that crashed calls entries synced that are only in the page cache ([NEW-23](new-23.md))
 - An order to run that its sender gave up starts a stopped turbine when a link heals ([NEW-231, NEW-273](new-231.md))
 - A law rollout forgot the trip that held it up once the format was raised ([NEW-232](new-232.md))
+- A law rollout forgets a trip from before the raise of the format, at a gateway that has started since ([NEW-233](new-233.md))
 - A silent turbine that is being retired runs on past a stop of all, if gateways share machines with its plant and hosts ([NEW-235](new-235.md))
 - In an upgrade, a keyed stop with a limit applies twice if another token has used its key at the older gateway ([NEW-236](new-236.md))
+- In an upgrade, a keyed stop with a limit applies twice at the older gateway if the site token uses the same key after it ([NEW-237](new-237.md))
 - `tidal upgrade` restarts nothing, and says that it is done, if only the supervisor has changed ([NEW-238](new-238.md))
 - A growth or retirement that moves replicas also hands back all that spares hold ([NEW-239](new-239.md))
 - New turbines run without a share of the export limit ([NEW-24, NEW-25, NEW-30](new-24.md))
@@ -406,8 +405,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A stage that must move a silent turbine's replica is begun, and then bars every other stage ([NEW-292](new-292.md))
 - In format 10 a gateway that has missed a higher export order lowers the shares again, until the limit is set anew ([NEW-293](new-293.md))
 - Among three gateways, a saved logbook entry gets another id, date and place when its unsaved first copy turns up ([NEW-294](new-294.md))
+- A turbine that falls silent during a stage holds that stage up until it is repaired ([NEW-295](new-295.md))
 - A report that was held up for less than 40 cycles is shown for 40 cycles more ([NEW-296](new-296.md))
 - With a plant's disk from a history that was given up, a latched turbine ran while the only replica that saw the stop was cut off from its peers ([NEW-298](new-298.md))
+- A restore exits with 0 and leaves a later cut-out in place, if the backup had the defaults of the law to go back to ([NEW-299](new-299.md))
 - A deputy runs a turbine that has lost its stop with its disk ([NEW-3](new-3.md))
 - `tidal lock --all` exited with 0, and missed turbines that were added after it had taken their list ([NEW-300](new-300.md))
 - With `--gateway URL`, a restore exited with 0 while only that gateway had what it restored ([NEW-301](new-301.md))
@@ -431,6 +432,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - One unit that cannot move ties up every other spare, and the next dead host gets none ([NEW-326](new-326.md))
 - A spare that is cut off with its zone is used up as the zone's switch comes back ([NEW-327](new-327.md))
 - The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
+- A machine that boots before it has its address stays down ([NEW-332](new-332.md))
+- A spare that returns with the previous build after the raise is shown as idle, though no unit would take it ([NEW-333](new-333.md))
+- A restore replaces an export limit that was set since in format 10, if the gateways have lost their disks ([NEW-334](new-334.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))
 - A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))

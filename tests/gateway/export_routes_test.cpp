@@ -683,6 +683,22 @@ TEST_F(ExportLimitOfAGrowingFarm, HoldsNoTurbineBackWhereThereIsNone) {
   EXPECT_TRUE(until([&] { return is_let_start(); }));
 }
 
+TEST(ABackupsExportOrder, DoesNotExplainAShareOfAnotherSizeThatNamesNoOrder) {
+  const nlohmann::json order{{"limit_w", 600'000}, {"ramp_w_s", 0},   {"from_w", 0},
+                             {"from_cycle", 0},    {"in_service", 2}, {"numbered", 2}};
+  KnownExportOrders orders;
+  orders.add({7, 0, 1, {{1, 1, 1, 1LL << 42U, "export_limit", order.dump()}}});
+  const Ratings ratings{.power_w = 500'000};
+  const auto explains = [&](std::int64_t limit_w) {
+    const auto share_w = share_of({.limit_w = limit_w, .in_service = 2, .numbered = 2}, 2, ratings);
+    return orders.explains_shares(
+        {{{"turbine", 0}}, {{"turbine", 1}, {"export_share_w", share_w.value_or(0)}}}, ratings);
+  };
+  EXPECT_TRUE(explains(600'000));
+  EXPECT_FALSE(explains(300'000));
+  EXPECT_FALSE(explains(900'000));
+}
+
 TEST(ExportOrdinal, PutsTheLowerOfTwoSimultaneousLimitsFirstAndIsUnique) {
   EXPECT_GT(ordinal_for(Cycle{7}, 0.2, 0), ordinal_for(Cycle{7}, 0.3, 3));
   EXPECT_GT(ordinal_for(Cycle{8}, 1, 0), ordinal_for(Cycle{7}, 0, 3));

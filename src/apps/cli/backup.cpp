@@ -138,6 +138,12 @@ Json send_with_retries(gateway::Client& client, const std::string& method, const
   }
 }
 
+Ratings ratings_of(gateway::Client& client) {
+  return gateway::summary_from(send_with_retries(client, "GET", gateway::summary_path).dump())
+      .value_or(gateway::Summary{})
+      .ratings;
+}
+
 std::string ledger_path(std::string_view name) { return fmt::format("/api/v1/ledgers/{}", name); }
 
 // For each turbine {"setpoints": ..., "parameters": ...}, or null if they are not known. A
@@ -224,10 +230,7 @@ class ValueRestore {
         wanted_(line.at("turbines")),
         wanted_laws_(line.value("laws", Json::array())),
         locks_(line.value("locks", Json::array())),
-        ratings_(
-            gateway::summary_from(send_with_retries(client, "GET", gateway::summary_path).dump())
-                .value_or(gateway::Summary{})
-                .ratings) {
+        ratings_(ratings_of(client)) {
     present_ = values_in_force(client, present_laws_);
     if (present_.size() < wanted_.size()) {
       throw InputError(fmt::format("the backup is of {} turbines, and this array has {}",
@@ -244,6 +247,7 @@ class ValueRestore {
   void run() {
     restore_locks(client_, locks_, counts_);
     restore_setpoints(/*running=*/false);
+    drop_later_parameters();
     restore_kept_parameters();
     restore_laws();
     restore_parameters();
@@ -325,21 +329,65 @@ class ValueRestore {
       if (has_other_law || std::any_of(parts.begin(), parts.end(), is_misread)) {
         counts_.left_out.insert(turbine);
       }
+      if (wanted_[turbine].contains("setpoints") && !wanted_[turbine].contains("kept_parameters") &&
+          !parameters_in(values[turbine], "kept_parameters").empty()) {
+        fmt::print(stderr,
+                   "Turbine {} keeps another law's parameters, which this backup does not show\n",
+                   turbine);
+      }
     }
+  }
+
+  static Json parameters_in(const Json& values, const char* part) {
+    return values.contains(part) ? values[part].at("parameters") : Json{};
+  }
+
+  // Where the backup kept no parameters, every other law must be back on its defaults. To set the
+  // law's own parameters does that. For a law that has none, the defaults are set before the
+  // switch.
+  void drop_later_parameters() {
+    const Json listed = send_with_retries(client_, "GET", "/api/v1/parameters").at("parameters");
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      Json& wanted = wanted_[turbine];
+      Json& present = present_[turbine];
+      if (parameters_in(wanted, "kept_parameters") != Json::object() || present.empty()) continue;
+      const Json kept = parameters_in(present, "kept_parameters");
+      if (!parameters_in(wanted, "parameters").empty()) {
+        if (kept != Json::object()) present.erase("parameters");
+        continue;
+      }
+      const Json own = parameters_in(present, "parameters");
+      Json defaults = own;
+      for (const Json& each : listed) {
+        const std::string name = each.at("name");
+        if (own.contains(name)) defaults[name] = each.at("default");
+      }
+      if (own == defaults && kept.empty()) continue;
+      if (own.empty()) {
+        leave_out_with_its_law(turbine);
+      } else {
+        wanted["kept_parameters"]["parameters"] = defaults;
+      }
+    }
+  }
+
+  void leave_out_with_its_law(TurbineId turbine) {
+    fmt::print(
+        stderr,
+        "Not restored: turbine {} must run its earlier law to be given that law's parameters\n",
+        turbine);
+    counts_.left_out.insert(turbine);
+    wanted_[turbine].erase("parameters");
   }
 
   // A unit takes them only while it runs a law of their family, as a new one most likely does. If
   // that fails it keeps its law, so that a repeat can try again.
   void restore_kept_parameters() {
     for (const auto& [values, turbines] : differing("kept_parameters")) {
+      if (values.at("parameters").empty()) continue;
       submit(values, turbines);
       for (const TurbineId turbine : turbines) {
-        if (!counts_.left_out.contains(turbine)) continue;
-        fmt::print(
-            stderr,
-            "Not restored: turbine {} must run its earlier law to be given that law's parameters\n",
-            turbine);
-        wanted_[turbine].erase("parameters");
+        if (counts_.left_out.contains(turbine)) leave_out_with_its_law(turbine);
       }
     }
   }
@@ -348,8 +396,9 @@ class ValueRestore {
   // others.
   void restore_parameters() {
     for (auto [values, turbines] : differing("parameters")) {
-      std::erase_if(turbines,
-                    [&](TurbineId id) { return wanted_[id].contains("kept_parameters"); });
+      std::erase_if(turbines, [&](TurbineId id) {
+        return !parameters_in(wanted_[id], "kept_parameters").empty();
+      });
       if (!turbines.empty() && !values.at("parameters").empty()) submit(values, turbines);
     }
   }
@@ -564,6 +613,15 @@ void keep_later_entries(gateway::Client& client, const gateway::BackupHistory& h
   wait_until_on_disk(client, "accounts", {{{repeats.log, repeats.through}}});
 }
 
+bool has_later_export_order(gateway::Client& client, const gateway::KnownExportOrders& in_backup) {
+  const Json limit = send_with_retries(client, "GET", gateway::export_limit_path);
+  if (!in_backup.includes(limit)) return true;
+  return !gateway::names_export_order(limit) &&
+         !in_backup.explains_shares(
+             send_with_retries(client, "GET", gateway::status_path).at("turbines"),
+             ratings_of(client));
+}
+
 // Export orders rank by the cycle in which they were given, and a total loss may take the cycles
 // back. So the backup's orders could displace any other, and are left out if there is one.
 void restore_ledgers(gateway::Client& client, const BackupFlags& flags,
@@ -575,7 +633,7 @@ void restore_ledgers(gateway::Client& client, const BackupFlags& flags,
     gateway::LogSegment segment = line.at("stretch");
     if (line["ledger"] == "accounts") history.drop_past(segment);
     if (std::ranges::any_of(segment.rows, gateway::is_export_order) &&
-        !history.orders().includes(send_with_retries(client, "GET", gateway::export_limit_path))) {
+        has_later_export_order(client, history.orders())) {
       std::erase_if(segment.rows, gateway::is_export_order);
       counts.keeps_export_limit = true;
     }

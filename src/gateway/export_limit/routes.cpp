@@ -107,6 +107,8 @@ std::string export_order_json(std::optional<std::int64_t> limit_w,
 
 bool is_export_order(const LedgerRow& row) { return row.kind == order_kind; }
 
+bool names_export_order(const Json& status) { return status.value("order", no_entry) != no_entry; }
+
 void NewestOrder::add(const LedgerEntry& entry) {
   const auto rank = [](const LedgerEntry& each) { return std::pair{ordinal_of(each), each.stamp}; };
   const bool is_numbered = ordinal_of(entry) != ExportOrder{};
@@ -146,6 +148,17 @@ bool KnownExportOrders::includes(const Json& status) const {
            (name.starts_with(entry) && ordinals_.contains(name.substr(entry.size())));
   };
   return is_named(no_entry) || std::ranges::any_of(entries_, is_named);
+}
+
+bool KnownExportOrders::explains_shares(const Json& turbines, const Ratings& ratings) const {
+  const std::optional<LedgerEntry>& newest = newest_.entry();
+  const std::optional<std::int32_t> share_w =
+      newest ? share_of(order_of(*newest), static_cast<TurbineId>(turbines.size()), ratings)
+             : std::nullopt;
+  return std::all_of(turbines.begin(), turbines.end(), [&](const Json& turbine) {
+    return !turbine.contains("export_share_w") ||
+           turbine["export_share_w"].get<std::int32_t>() == share_w;
+  });
 }
 
 ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& loop, Ledger& ledger)

@@ -19,6 +19,9 @@ std::string export_order_json(std::optional<std::int64_t> limit_w,
 
 bool is_export_order(const LedgerRow& row);
 
+// Whether a gateway's status names any order, in its ledger or at the units.
+bool names_export_order(const nlohmann::json& status);
+
 // Finds the order that counts, whichever way round the entries come.
 class NewestOrder {
  public:
@@ -38,6 +41,10 @@ class KnownExportOrders {
 
   // Whether a gateway's status names no other order, in its ledger or at the units.
   [[nodiscard]] bool includes(const nlohmann::json& status) const;
+
+  // Whether no turbine in these rows of the status has a share that the order which counts would
+  // not give it. A share that was saved in format 10 names no order, so only its size can tell.
+  [[nodiscard]] bool explains_shares(const nlohmann::json& turbines, const Ratings& ratings) const;
 
   // Removes every order but the one that counts.
   void drop_replaced(LogSegment& segment) const;

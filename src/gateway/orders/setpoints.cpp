@@ -24,6 +24,19 @@ Json parameters_json(const InstalledLaw& law, const Setpoints& setpoints, auto i
   return values;
 }
 
+// Empty if every law of another family would run on its defaults. None if that cannot be told.
+std::optional<Json> kept_parameters(const InstalledLaw& running, const Setpoints& setpoints) {
+  if (setpoints.tuning == Tuning{} || setpoints.tuned_for == running.family_id)
+    return Json::object();
+  const auto all = [](std::size_t /*position*/) { return true; };
+  for (const InstalledLaw& earlier : os::installed_laws()) {
+    if (!earlier.takes(setpoints.tuning, setpoints.tuned_for)) continue;
+    const Json kept = parameters_json(earlier, setpoints, all);
+    return kept == parameters_json(earlier, Setpoints{}, all) ? Json::object() : kept;
+  }
+  return std::nullopt;
+}
+
 Change tuning_for(const InstalledLaw& law, const Json& parameters) {
   Fields fields{parameters.dump()};
   Change change{.tuned_for = law.family_id};
@@ -158,11 +171,7 @@ std::string law_json(const ArrayView& array, LocalTime now) {
     const Setpoints& setpoints = view.newest.setpoints;
     const auto all = [](std::size_t /*position*/) { return true; };
     entry["parameters"] = parameters_json(*law, setpoints, all);
-    if (setpoints.tuning == Tuning{} || setpoints.tuned_for == law->family_id) continue;
-    const auto earlier = std::ranges::find_if(laws, [&](const InstalledLaw& each) {
-      return each.takes(setpoints.tuning, setpoints.tuned_for);
-    });
-    if (earlier != laws.end()) entry["kept_parameters"] = parameters_json(*earlier, setpoints, all);
+    if (const auto kept = kept_parameters(*law, setpoints)) entry["kept_parameters"] = *kept;
   }
   if (running.empty()) running[&laws.front()] = 0;
   body["law"] =

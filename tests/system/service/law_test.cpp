@@ -121,6 +121,31 @@ TEST_F(ALawThatTrips, LeavesTheEarlierLawsParametersInABackup) {
   EXPECT_EQ(shown()["parameters"]["cut_out_mm_s"], 2200);
 }
 
+TEST_F(ALawThatTrips, IsRestoredWithTheDefaultsOfTheEarlierLawIfTheBackupHadThose) {
+  const std::string backup = folder_ / "backup";
+  const auto shown = [&] { return get("/api/v1/parameters")["turbines"][0]; };
+  const auto switch_to = [&](const char* law) {
+    tidal({"law", "rollout", law, "--turbine", "0", "--untested"});
+  };
+  start(folder_ / "run");
+  tidal({"set", "--all", "--stop"});
+  const auto defaults = shown()["parameters"];
+  switch_to("tripping");
+  tidal({"backup", backup});
+  switch_to("pitch_and_brake");
+  tidal({"parameters", "set", "cut_out_mm_s=2900", "--all"});
+  switch_to("tripping");
+  EXPECT_THAT(tidal({"restore", backup, "--setpoints"}, 1), HasSubstr("must run its earlier law"));
+
+  switch_to("pitch_and_brake");
+  for (int run = 0; run < 2; ++run) {
+    tidal({"restore", backup, "--setpoints"});
+    ASSERT_TRUE(eventually([&] { return shown()["law"] == "tripping"; }));
+  }
+  switch_to("pitch_and_brake");
+  EXPECT_EQ(shown()["parameters"], defaults);
+}
+
 class OwnLaw : public LocalArray {
  protected:
   OwnLaw() { program_ = "own_law/tidal"; }
