@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (24)
+## Open: tried, and not fixed in full (25)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
@@ -30,6 +30,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - Beside a turbine of format 10 that has lost its disk, a unit may stay blocked, and cannot be forced ([NEW-277](new-277.md))
 - A lock that `tidal lock` repeated returns after its unlock, if the unit cold-starts before the first gateway is back ([NEW-306](new-306.md))
 - A logbook entry that is saved twice, by gateways that do not know of each other's copy, keeps only one id and date ([NEW-313](new-313.md))
+- A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
 - With a plant's disk from a history that was given up, a latched turbine runs on if the only replica that saw the stop returns late, and cut off ([NEW-321](new-321.md))
 - A gateway may misdate a stop that it missed, if the site blacked out before it and a unit cold-started long after it ([NEW-328](new-328.md))
 - A restore puts back an export limit that was lifted in format 10, if the gateways have lost their disks ([NEW-335](new-335.md))
@@ -40,10 +41,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A name that an engineer gives shares its lock with another of the same hash, at a gateway that knows only one of them ([NEW-64](new-64.md))
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 
-## Open: not reached (1)
-
-**Found since the audit**
-- A removed lock returns from a gateway that missed its outcome, if the other loses its disk in a power cut ([NEW-315](new-315.md))
+## Open: not reached (0)
 
 ## Fixed (441)
 

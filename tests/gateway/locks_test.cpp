@@ -1445,6 +1445,25 @@ TEST_F(MaintenanceLocks, AreRestoredToDisksFromBetweenAnUnlockAndTheNextLock) {
   EXPECT_TRUE(holds("olga")) << "gateway 1 has only the first entry, but saw the second lock";
 }
 
+// A lock after the entry, whose holder is gone, looks like the entry's own. See NEW-315.
+TEST_F(MaintenanceLocks, AreRestoredFromTheirFirstEntryThoughAnotherCameAndWentAheadOfThem) {
+  const auto answered = begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}});
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+  kill(1);
+  report(1, [&](Report& it) {
+    it.newest.version.revision = {3};
+    it.newest.lock_lineage.value.push_back({it.newest.generation_id.value, 2});
+  });
+  const VersionedSetpoints before_hers = unit().newest;
+  ASSERT_TRUE(decide_until([&] { return answered->status == 200; }));
+  kill(0);
+  remove_all(folder(0));
+  cold_start_from({1000}, before_hers);
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  serve_until_confirmed();
+  EXPECT_TRUE(holds("olga"));
+}
+
 TEST_F(MaintenanceLocks, KeepTheirReasonThoughAGatewayThatWasApartHasRecordedThemToo) {
   cut(0, 1);
   lock(olga, "divers");
