@@ -43,7 +43,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 ## Open: not reached (0)
 
-## Fixed (441)
+## Fixed (444)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -430,10 +430,13 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - One unit that cannot move ties up every other spare, and the next dead host gets none ([NEW-326](new-326.md))
 - A spare that is cut off with its zone is used up as the zone's switch comes back ([NEW-327](new-327.md))
 - The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
+- A lock of `"all"` over HTTP, and a Modbus stop of the array, succeeded while a turbine that a growth had added ran ([NEW-331](new-331.md))
 - A machine that boots before it has its address stays down ([NEW-332](new-332.md))
 - A spare that returns with the previous build after the raise is shown as idle, though no unit would take it ([NEW-333](new-333.md))
 - A restore replaces an export limit that was set since in format 10, if the gateways have lost their disks ([NEW-334](new-334.md))
+- The command line exited with 2, for bad input, when a gateway said to try again shortly ([NEW-338](new-338.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
+- Modbus never freed a connection that its master had closed, so live masters were cut off and a stop was lost ([NEW-343](new-343.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))
 - A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
 - A revision from before every disk was emptied counts again after the next cold start ([NEW-37](new-37.md))

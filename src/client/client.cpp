@@ -88,7 +88,9 @@ std::string body_of(Reply reply) {
   if (is_from_older_build(reply)) {
     throw std::runtime_error("the gateways that answer are of a build without this; upgrade them");
   }
-  if (status == HttpStatus::service_unavailable) throw std::runtime_error(detail_of(reply.body));
+  if (status == HttpStatus::too_many_requests || status >= HttpStatus::service_unavailable) {
+    throw std::runtime_error(detail_of(reply.body));
+  }
   throw InputError(detail_of(reply.body));
 }
 

@@ -414,6 +414,10 @@ class ScriptedOrders(InAFolder):
                 self.assertEqual([each["outcome"] for each in json.loads(done.stdout)["results"]], ["saved"] * 2)
                 self.assertEqual("unknown whether" in done.stderr, status == 1)
 
+    def test_a_refusal_that_will_pass_and_an_unknown_outcome_are_not_called_bad_input(self):
+        for code, status in (400, 2), (429, 1), (504, 1):
+            self.orders_of("logbook add words", {}, {"detail": "no"}, code, status)
+
     def test_a_rollout_fails_if_a_turbine_that_shows_the_law_has_not_saved_it(self):
         law = {"name": "storm_control", "fingerprint": "1", "held_by": 3, "running": [0], "faulty": []}
         ratings = "power_w speed_urad_s lowest_speed_urad_s torque_nm pitch_rate_deg_s gear_ratio"

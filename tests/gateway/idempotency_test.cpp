@@ -402,10 +402,6 @@ TEST_F(IdempotencyKeys, ARepeatForAllGetsTheFirstAnswerThoughATurbineWasRetired)
 
 TEST_F(IdempotencyKeys, ARepeatIsNotRefusedByAGatewayThatHasYetToLearnOfNewTurbines) {
   machines[0].array.take_stage({.new_turbines = 1});
-  Schedule grown = machines[0].array.schedule;
-  grown.gateways.resize(2);
-  grown.config.gateways.resize(2, grown.config.gateways.front());
-  machines[0].api->follow(grown);
   pass(600ms);
   const Json all{{"turbines", "all"}, {"power_limit_w", 5}};
   const Pending order = post(0, all);

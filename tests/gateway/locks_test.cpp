@@ -477,6 +477,18 @@ TEST_F(MaintenanceLocks, AreNotSaidToBeRefusedWhileAnotherGatewayMayYetRestoreTh
   EXPECT_EQ(lock(olga, "divers").body["results"][0]["outcome"], "refused") << "it was never sent";
 }
 
+TEST_F(MaintenanceLocks, OfAllDoNotSucceedWithoutATurbineThatWasAddedMeanwhile) {
+  const auto order = begin(olga, "lock", {{"turbines", "all"}, {"reason", "divers"}});
+  ASSERT_TRUE(until([&] { return !requests(0, 0).empty() && !requests(0, 1).empty(); }));
+  machines[0].array.take_stage({.new_turbines = 1});
+  for (const TurbineId turbine : every_turbine(2)) decide(0, turbine);
+  ASSERT_TRUE(until([&] { return order->status != 0; }));
+  EXPECT_EQ(order->status, 409);
+  ASSERT_EQ(order->body["results"].size(), 3);
+  EXPECT_EQ(order->body["results"][1]["outcome"], "saved");
+  EXPECT_EQ(order->body["results"][2]["outcome"], "refused");
+}
+
 class LocksAtThreeGateways : public MaintenanceLocks {
  protected:
   LocksAtThreeGateways() : MaintenanceLocks(3) {}

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
@@ -206,6 +207,7 @@ TEST_F(ModbusDevice, MakesOneStopOfTheManyThatAClientHasOpen) {
   const auto note = [&](Frame given) { replies.push_back(std::move(given)); };
   for (int count = 0; count < 100; ++count) device.handle(stop_all, "10.0.0.9", now, now, note);
   ASSERT_EQ(calls.size(), 2);
+  EXPECT_THAT(calls[0].body, testing::HasSubstr(R"("turbines":"all")"));
 
   // A stop that began before they came does not answer those that wait.
   const auto conclude_newest = [&] {
@@ -286,6 +288,16 @@ TEST_F(ModbusServer, EvictsIdleClientsAndKeepsAnActiveOne) {
   EXPECT_TRUE(is_served(new_client));
   EXPECT_TRUE(is_served(poller));
   EXPECT_FALSE(receives_feedback(idle_clients.front()));
+}
+
+TEST_F(ModbusServer, FreesEachConnectionThatItsMasterHasEnded) {
+  for (const bool asks_first : {false, true, true, true}) {
+    auto master = connect();
+    ASSERT_TRUE(!asks_first || is_served(master));
+    master.shutdown(asio::socket_base::shutdown_send);
+    pollfd end{master.native_handle(), POLLRDHUP};
+    ASSERT_EQ(::poll(&end, 1, 20'000), 1);
+  }
 }
 
 TEST_F(ModbusServer, HangsUpOnAnotherProtocol) {

@@ -14,11 +14,16 @@ Site::Site(std::uint16_t gateways) : machines(gateways) {
   }
 }
 
-void Site::start(int gateway, bool waits) {
-  Machine& machine = machines.at(gateway);
+Schedule Site::take_schedule(Machine& machine) const {
+  machine.planned_turbines = machine.array.gateway.view().turbines();
   Schedule schedule = machine.array.schedule;
   schedule.gateways.resize(machines.size());
   schedule.config.gateways.resize(machines.size(), schedule.config.gateways.front());
+  return schedule;
+}
+
+void Site::start(int gateway, bool waits) {
+  Machine& machine = machines.at(gateway);
   const auto transport = [this, gateway, log = machine.incarnations](int to, std::string message,
                                                                      auto replied) {
     in_flight_.push_back({gateway, log, to, machines[0].array.now + peer_timeout,
@@ -28,7 +33,7 @@ void Site::start(int gateway, bool waits) {
   machine.api.emplace(
       machine.array.gateway, machine.loop,
       ApiSetup{.index = static_cast<std::uint16_t>(gateway),
-               .schedule = schedule,
+               .schedule = take_schedule(machine),
                .token = site_token,
                .folder = folder(gateway),
                .transport = transport,
@@ -115,6 +120,10 @@ Site::Json Site::trail(int gateway, const std::string& query) {
 
 void Site::step() {
   for (Machine& machine : machines) {
+    // A reload gives both halves of a gateway the new plan, and the API indexes one by the other.
+    if (machine.api && machine.planned_turbines != machine.array.gateway.view().turbines()) {
+      machine.api->follow(take_schedule(machine), {});
+    }
     if (machine.api && !machine.is_paused) {
       machine.loop.wait_for_workers(machine.hung_workers);
       machine.loop.turn();

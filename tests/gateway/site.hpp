@@ -30,6 +30,7 @@ class Site : public testing::Test {
     ScriptedArray array;
     ManualLoop loop{array.now};
     std::optional<Api> api;
+    std::size_t planned_turbines = 0;  // in the schedule that `api` has
     int incarnations = 0;
     bool is_paused = false;
     bool names_its_format = true;  // to other gateways, which the build of format 10 does not
@@ -76,6 +77,7 @@ class Site : public testing::Test {
     std::function<void(const std::string&)> replied;
   };
 
+  Schedule take_schedule(Machine& machine) const;
   void step();
   void deliver(PeerMessage pending);
 

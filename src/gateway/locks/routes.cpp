@@ -118,6 +118,7 @@ void LockRoutes::get_locks(const Call& call) const {
 void LockRoutes::post_lock(const Call& call) {
   refuse_idempotency_key(call);
   Fields fields{call.request.body};
+  const bool is_for_all = fields.has("turbines", "all");
   Submission submission{take_turbines(fields, array_.numbers()), {.run = false}};
   const std::string own = credentials_.holder_of(call.caller);
   LockDetails details{take_line(fields, "holder", longest_holder).value_or(own),
@@ -141,7 +142,7 @@ void LockRoutes::post_lock(const Call& call) {
               .after = {{"holder", details.holder}, {"reason", details.reason}},
               .is_stop = true},
              [=, this, respond = call.respond](const AuditLog::Conclude& conclude) {
-               lock({submission, details, respond, conclude});
+               lock({submission, details, respond, conclude, is_for_all});
              });
 }
 
@@ -321,6 +322,7 @@ void LockRoutes::conclude(LockCall call) {
     }
   }
 
+  if (call.is_lock_of_all) add_turbines_missed(call.result, array_.numbers());
   AuditResult audited = audit_result_of(call.result);
   audited.before = {};  // which are setpoints
   call.conclude(audited);

@@ -25,6 +25,7 @@ class LockRoutes {
     LockDetails details;
     Respond respond;
     AuditLog::Conclude conclude;
+    bool is_lock_of_all = false;
     std::map<TurbineId, Generation> asked_in;
     std::vector<LockEntryRef> earlier;     // the holder's entries when it was asked for
     std::vector<LockPosition> held;        // and the revisions of those, for an unlock

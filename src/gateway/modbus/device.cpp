@@ -11,6 +11,13 @@
 namespace tidal::gateway::modbus {
 namespace {
 
+// So that a stop of the array fails if a growth adds a turbine meanwhile.
+std::string for_all(const Submission& stop) {
+  auto body = nlohmann::json::parse(to_json(stop));
+  body["turbines"] = "all";
+  return body.dump();
+}
+
 // Totals visit every turbine, so readers share them for half a report period.
 constexpr Duration totals_lifetime = 50ms;
 
@@ -121,7 +128,7 @@ void Device::write(const Frame& request, const Query& query, HttpRequest call, L
                               *change};
   call.method = "POST";
   call.target = change->release_stop ? "/api/v1/restart" : "/api/v1/setpoints";
-  call.body = to_json(submission);
+  call.body = ref->owner || change->run != false ? to_json(submission) : for_all(submission);
   call.caller = Caller{writer_ + " (Modbus)", AccessRole::operate};
   const auto done = [=, this, &last, number = last.number](const HttpResponse& response) {
     const Result result = result_from(*response.body).value_or(Result{});

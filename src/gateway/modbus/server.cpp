@@ -126,6 +126,7 @@ asio::awaitable<void> Server::read_requests(Link link) {
     std::array<std::uint8_t, 1> first{};
     co_await socket.async_receive(asio::buffer(first), Socket::message_peek, noting(error));
     link->is_between_requests = false;
+    if (error) break;  // the end of a stream is signalled once, so another read would wait for ever
     Frame request = co_await read_frame(socket, link->arrival);
     if (request.empty() || !socket.is_open()) break;
     const LocalTime arrived = local(link->arrival.of_request(socket.native_handle(), false));

@@ -88,6 +88,8 @@ ClaimReach reach_from(const Json& list) {
   return reach;
 }
 
+}  // namespace
+
 // A growth may have added and started some since the first attempt of a stop of all. One that this
 // gateway does not know of yet cannot have started, and will find the farm stopped.
 void add_turbines_missed(Result& result, const TurbineNumbers& numbers) {
@@ -99,11 +101,9 @@ void add_turbines_missed(Result& result, const TurbineNumbers& numbers) {
         {.turbine = turbine,
          .outcome = RequestOutcome::refused,
          .reason = Reason::conflict,
-         .detail = "it was added after this stop was first given, and may run; give a new stop"});
+         .detail = "it was added after this order was first given, and may run; give a new one"});
   }
 }
-
-}  // namespace
 
 // A request that the network has held up may be far older than its arrival. That matters if it
 // undoes whichever stops it finds. So such a one needs a sender who still awaits the answer.

@@ -62,6 +62,9 @@ struct KeyedCall {
   std::optional<Hash> older_key;  // where a gateway of the older build has another digest for it
 };
 
+// For a stop or lock of "all": lists as refused each turbine in service that `result` lacks.
+void add_turbines_missed(Result& result, const TurbineNumbers& numbers);
+
 // Both give none if the call has no such header, and throw InputError for a bad one.
 std::optional<Hash> key_of(const Call& call);
 std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission);
