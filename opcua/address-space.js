@@ -187,8 +187,10 @@ export class Farm {
       if (!this.#turbineOf.has(object) || ![object, object.typeDefinitionObj].includes(parent)) {
         return { statusCode: StatusCodes.BadMethodInvalid };
       }
-      const turbines = this.#addressed(this.#turbineOf.get(object));
-      const order = call(turbines, ...inputs.map(({ value }) => value));
+      const turbine = this.#turbineOf.get(object);
+      const order = call(this.#addressed(turbine), ...inputs.map(({ value }) => value));
+      const isForAll = turbine === undefined && order.body.turbines;
+      if (isForAll) order.farmSize = this.#frame.turbines.state.length;
       return { statusCode: await this.#give(session, order) };
     });
   }

@@ -62,15 +62,16 @@ class KnownOrders {
   stops = [];
   exportLabel;
   #gateways;
-  #token;
+  #tokens;
   #url;
   #clock;
   #current = Promise.resolve();
   #next;
 
-  constructor(gateways, token) {
+  /** `tokens()` lists those to read with. The first that has not ended is used. */
+  constructor(gateways, tokens) {
     this.#gateways = gateways;
-    this.#token = token;
+    this.#tokens = tokens;
   }
 
   /** Resolves after a call that began later than now. Calls go one at a time, and are shared. */
@@ -91,12 +92,21 @@ class KnownOrders {
   }
 
   async #fetch() {
-    const get = (path) => this.#gateways.callAt(this.#url, path, { token: this.#token });
-    const [cycles, limit] = await Promise.all([get("/cycles"), get("/export-limit")]);
+    const [cycles, limit] = await Promise.all([this.#get("/cycles"), this.#get("/export-limit")]);
     await nextTurn(); // an order that is already in a socket came before this answer
     this.stops = cycles.body.known_stops ?? this.stops;
     if (cycles.body.cycle_us) this.#clock = { ...cycles.body, read_ms: performance.now() };
     if (limit.status === 200) this.exportLabel = { if_order: limit.body.order };
+  }
+
+  async #get(path) {
+    const url = this.#url;
+    let reply;
+    for (const token of this.#tokens()) {
+      reply = await this.#gateways.callAt(url, path, { token });
+      if (reply.status !== 401) break;
+    }
+    return reply;
   }
 }
 
@@ -130,9 +140,9 @@ class SessionStops {
   #turns = new Map(); // by path and turbines
   #unsent = new Map(); // the answer to come, by the whole order
 
-  give({ path, body }, send) {
+  give({ path, body, farmSize }, send) {
     const kind = `${path} ${body.turbines}`;
-    const whole = JSON.stringify([path, body]);
+    const whole = JSON.stringify([path, body, farmSize]);
     if (this.#unsent.has(whole)) return this.#unsent.get(whole);
     if (!this.#turns.has(kind)) this.#turns.set(kind, new Turns(most_stops_alike));
     let isSent = false;
@@ -155,10 +165,10 @@ export class Orders {
   #stopsByUser = new WeakMap();
   #socketsRead_ms = performance.now();
 
-  /** `token` is the bridge's own, which only reads. */
-  constructor(gateways, token) {
+  /** `token` is the bridge's own, which only reads. If it ends, `sessionTokens()` stand in. */
+  constructor(gateways, token, sessionTokens = () => []) {
     this.#gateways = gateways;
-    this.#known = new KnownOrders(gateways, token);
+    this.#known = new KnownOrders(gateways, () => [token, ...sessionTokens()]);
     // If the bridge was paused, an order may have lain in its socket since the last of these.
     const noteRead = () => (this.#socketsRead_ms = performance.now());
     setInterval(() => setImmediate(noteRead), tick_ms).unref();
@@ -172,7 +182,8 @@ export class Orders {
   /**
    * An order is `{path, body, expires, isStop, isUnlock, namesPrevious}`, and must be given as soon
    * as it is received. A session's orders for one turbine are sent one after another, but a stop
-   * passes all that are not stops.
+   * passes all that are not stops. An order for the whole farm also has `farmSize`: how many turbines
+   * there were, retired or not, in the frame from which it lists them. That frame may be old.
    */
   async give(user, order) {
     // JSON would turn NaN into null, which means "no limit".
@@ -211,11 +222,14 @@ export class Orders {
   async #sendStop(user, order) {
     let status;
     const mayHaveHung = [];
+    const body = order.farmSize ? { ...order.body, turbines: "all" } : order.body;
     for (const url of this.#gateways.urls) {
       const last = this.#known.cycleAfter(longest_way_ms, order.body.turbines[0]);
       const path = `${order.path}?unless_hung=1${last ? `&last_cycle=${last}` : ""}`;
-      const reply = await this.#post(url, user, { ...order, path });
-      const attempt = statusOf(reply);
+      const reply = await this.#post(url, user, { path, body });
+      let attempt = statusOf(reply);
+      if (attempt.isGood() && (await this.#lacksTurbines(url, user, order, reply)))
+        attempt = unknown;
       if (mayBeDropped(reply)) mayHaveHung.push(url);
       if (attempt.isGood()) {
         await this.learnStops(url); // so that an order which follows the answer can lift it
@@ -225,8 +239,18 @@ export class Orders {
       if (attempt === StatusCodes.BadUserAccessDenied) break;
     }
     // No gateway has saved it, and a late stop is better than none.
-    for (const url of mayHaveHung) void this.#post(url, user, { ...order, mayArriveLate: true });
+    const lastResort = { path: order.path, body, mayArriveLate: true };
+    for (const url of mayHaveHung) void this.#post(url, user, lastResort);
     return mayHaveHung.length > 0 ? unknown : status;
+  }
+
+  /** A gateway's "all" leaves out the turbines that are retired, but also any that its plan lacks. */
+  async #lacksTurbines(url, user, { body, farmSize }, reply) {
+    if (!farmSize) return false;
+    const stopped = new Set(reply.body.results?.map(({ turbine }) => turbine));
+    if (body.turbines.every((turbine) => stopped.has(turbine))) return false;
+    const plan = await this.#gateways.callAt(url, "/cycles", { token: user.token });
+    return !(plan.body.cycles?.length >= farmSize);
   }
 
   #sendInTurn(user, order, receipt) {
@@ -242,6 +266,10 @@ export class Orders {
       const reply = await this.#gateways.callAt(url, "/cycles", { token: user.token });
       if (reply.status === 401) return statusOf(reply);
       if (!reply.body.cycles?.some(Boolean)) continue;
+      if (reply.body.cycles.length > order.farmSize) {
+        log(`${order.path} by ${user.name}: not sent, as the farm has grown since the last frame`);
+        return StatusCodes.BadNoCommunication;
+      }
       const label = order.namesPrevious
         ? receipt.exportLabel
         : labelFor(order, receipt, reply.body.cycles);

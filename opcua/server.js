@@ -228,9 +228,10 @@ export async function serve(settings, trust) {
   const stream = new LiveStream(gateways, token);
   stream.run();
   const [frame, url] = await once(stream, "frame");
-  const orders = new Orders(gateways, token);
+  const orders = new Orders(gateways, token, () => users.tokens);
   await orders.learnStops(url);
   stream.on("frame", (_, url) => orders.learnStops(url));
+  stream.on("refused", (url) => users.tokens.length > 0 && orders.learnStops(url));
   const give = (session, order) => orders.give(users.of(session), order);
   const farm = new Farm(server.engine.addressSpace, frame, { period_ms, give });
   server.engine.write = ({ session }, writes) =>

@@ -25,7 +25,10 @@ async function* newestEvents(response) {
 /** Sockets are read before each check, so that our own busy spell is not taken for silence. */
 const checkOften = (check) => setInterval(() => setImmediate(check), tick_ms);
 
-/** Emits "frame" with each frame and its gateway's URL, and "stale" once when they cease. */
+/**
+ * Emits "frame" with each frame and its gateway's URL, and "stale" once when they cease. While the
+ * token is refused it emits "refused" with the URL, about as often as frames would come.
+ */
 export class LiveStream extends EventEmitter {
   #gateways;
   #token;
@@ -92,7 +95,10 @@ export class LiveStream extends EventEmitter {
     this.#leaveIfAnotherHearsMore(url, connection);
     try {
       const response = await this.#gateways.open(url, "/stream", { token: this.#token, signal });
-      if (response.statusCode === 401) return "it refuses the bridge's token";
+      if (response.statusCode === 401) {
+        this.emit("refused", url);
+        return "it refuses the bridge's token";
+      }
       if (response.statusCode !== 200) return `it answers ${response.statusCode}`;
       for await (const data of newestEvents(response)) {
         const frame = JSON.parse(data);

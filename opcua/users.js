@@ -27,6 +27,10 @@ export class Users {
     return this.#bySession.get(session);
   }
 
+  get tokens() {
+    return [...this.#bySession.values()].map(({ token }) => token);
+  }
+
   /** A status code. A client that reconnects activates its session again, and keeps its login. */
   async logIn(session, name, password) {
     const known = this.of(session);

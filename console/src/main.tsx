@@ -4,8 +4,10 @@ import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import { fetchGateways, token } from "./api/gateways";
 import { turbineCount, watchUntil } from "./api/live";
 import { fetchNames } from "./api/names";
-import { checkSession, identity } from "./api/session";
+import { checkSession, identity, may } from "./api/session";
 import { go, route, selection, useShortcut } from "./navigation";
+import { Changes } from "./orders/Changes";
+import { OnlyStop } from "./orders/Operate";
 import { AccountsPage } from "./pages/AccountsPage";
 import { AlarmsPage } from "./pages/AlarmsPage";
 import { ArrayPage } from "./pages/ArrayPage";
@@ -19,11 +21,14 @@ import { StopPage } from "./pages/StopPage";
 import { TurbinePage } from "./pages/TurbinePage";
 import { ask, dismissAll, Prompts } from "./parts/Dialog";
 import { turbineIn, TurbineInput } from "./parts/Field";
+import { Guard } from "./parts/Guard";
 
 const session_period_ms = 10_000;
 
+const turbineOfPage = (named: string | undefined) => Number(named ?? [...selection.value][0] ?? 0);
+
 function turbinePage(named: string | undefined) {
-  const id = Number(named ?? [...selection.value][0] ?? 0);
+  const id = turbineOfPage(named);
   const exists = Number.isInteger(id) && id >= 0 && id < turbineCount.value;
   // The key keeps what was typed for one turbine from being sent to the next.
   return exists ? <TurbinePage key={id} id={id} /> : <p class="empty">There is no such turbine.</p>;
@@ -77,13 +82,27 @@ function Console() {
   useShortcut("?", showHelp);
   useShortcut("g", askForTurbine);
 
+  const onlyStop = may("operator") && (
+    <>
+      <OnlyStop turbine={page === "turbine" ? turbineOfPage(subject) : undefined} />
+      <Guard name="The list of changes">
+        <Changes />
+      </Guard>
+    </>
+  );
   return (
     <>
-      <Banner page={page === "stop" ? "alarms" : page} />
+      <Guard name="The banner">
+        <Banner page={page === "stop" ? "alarms" : page} />
+      </Guard>
       <main ref={main} tabIndex={-1}>
-        {isReady ? pages[page]!(subject) : <p class="empty">Waiting for a gateway…</p>}
+        <Guard name="This page" instead={onlyStop}>
+          {isReady ? pages[page]!(subject) : <p class="empty">Waiting for a gateway…</p>}
+        </Guard>
       </main>
-      <Prompts />
+      <Guard name="A dialog" beforeRetry={dismissAll}>
+        <Prompts />
+      </Guard>
     </>
   );
 }

@@ -43,7 +43,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 ## Open: not reached (0)
 
-## Fixed (444)
+## Fixed (449)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -429,14 +429,19 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A call that was refused as too large, or for a bad escape in its path, was not in the audit trail ([NEW-325](new-325.md))
 - One unit that cannot move ties up every other spare, and the next dead host gets none ([NEW-326](new-326.md))
 - A spare that is cut off with its zone is used up as the zone's switch comes back ([NEW-327](new-327.md))
+- OPC UA's Stop of the farm was Good while turbines ran that were added since the bridge's last frame ([NEW-329](new-329.md))
 - The checker counted one failure where a replica's clock failed while its turbine's was still twice the bound away ([NEW-33](new-33.md))
+- The console could not move to another gateway, nor send it a stop, if `http_name` had a capital letter ([NEW-330](new-330.md))
 - A lock of `"all"` over HTTP, and a Modbus stop of the array, succeeded while a turbine that a growth had added ran ([NEW-331](new-331.md))
 - A machine that boots before it has its address stays down ([NEW-332](new-332.md))
 - A spare that returns with the previous build after the raise is shown as idle, though no unit would take it ([NEW-333](new-333.md))
 - A restore replaces an export limit that was set since in format 10, if the gateways have lost their disks ([NEW-334](new-334.md))
+- At an `http_name` without TLS, opening the Logbook blanked the console for good, Stop included ([NEW-337](new-337.md))
 - The command line exited with 2, for bad input, when a gateway said to try again shortly ([NEW-338](new-338.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 - Modbus never freed a connection that its master had closed, so live masters were cut off and a stop was lost ([NEW-343](new-343.md))
+- A stop from the console waited behind "Acknowledge all shown" if no other gateway answered ([NEW-345](new-345.md))
+- Once the OPC UA bridge's token had ended, a Run after any stop was refused, and so was a second export limit ([NEW-346](new-346.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))
 - A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
 - A revision from before every disk was emptied counts again after the next cold start ([NEW-37](new-37.md))

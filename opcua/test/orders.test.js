@@ -215,6 +215,59 @@ it("names a last cycle in each copy of a lock but those that are its last resort
   assert.deepEqual(posts, ["/lock?unless_hung=1&last_cycle=1250", "/lock"]);
 });
 
+/** Calls a method of a farm whose last frame had two turbines. `plans` has each gateway's turbines. */
+async function callOfFarm(test, method, plans, retired = []) {
+  test.mock.method(performance, "now", () => 0);
+  const posts = [];
+  const callAt = async (url, path, { body }) => {
+    const plan = [...Array(plans[url]).keys()];
+    if (!body)
+      return { status: 200, body: path === "/cycles" ? { cycles: plan.map(() => 9) } : {} };
+    posts.push(`${url} ${body.turbines}`);
+    const turbines = body.turbines === "all" ? plan : body.turbines;
+    const inService = turbines.filter((turbine) => !retired.includes(turbine));
+    return { status: 200, body: { results: inService.map((turbine) => ({ turbine })) } };
+  };
+  const orders = new Orders({ urls: Object.keys(plans), callAt });
+  const order = { ...farmMethods[method].call([0, 1]), farmSize: 2 };
+  return [(await orders.give({ queues: new Map() }, order)).name, ...posts];
+}
+
+it("stops the farm as its gateway lists it, which may have grown or shrunk", async (test) => {
+  assert.deepEqual(await callOfFarm(test, "Stop", { first: 4 }), ["Good", "first all"]);
+  assert.deepEqual(await callOfFarm(test, "Stop", { first: 2 }, [1]), ["Good", "first all"]);
+});
+
+it("does not take the farm for stopped by a gateway that lacks some of it", async (test) => {
+  const lacking = { first: 1 };
+  assert.deepEqual(await callOfFarm(test, "Stop", lacking), ["BadTimeout", "first all"]);
+  const tried = ["first all", "second all"];
+  assert.deepEqual(await callOfFarm(test, "Stop", { ...lacking, second: 2 }), ["Good", ...tried]);
+});
+
+it("restarts no farm that has grown since the last frame", async (test) => {
+  assert.deepEqual(await callOfFarm(test, "Restart", { first: 2 }), ["Good", "first 0,1"]);
+  assert.deepEqual(await callOfFarm(test, "Restart", { first: 4 }), ["BadNoCommunication"]);
+});
+
+it("learns of stops and export orders under a session's login once its token has ended", async (test) => {
+  test.mock.method(performance, "now", () => 0);
+  const gateways = new HeldGateways();
+  const callAt = gateways.callAt.bind(gateways);
+  gateways.callAt = async (url, path, request) =>
+    request.token === "valid" ? callAt(url, path, request) : { status: 401, body: {} };
+  const orders = new Orders(gateways, "ended", () => ["removed", "valid"]);
+  const give = (order) => orders.give({ token: "valid", queues: new Map() }, order);
+  const stopped = give(stop);
+  gateways.stop = "2:0";
+  (await gateways.next()).answer();
+  await stopped;
+  give(run);
+  assert.deepEqual((await gateways.next()).body.known_stops, ["2:0"]);
+  give(farmMethods.LiftExportLimit.call());
+  assert.equal((await gateways.next()).body.if_order, "7-1");
+});
+
 /** How the connection of an order that is given up ends, at a gateway that never answers. */
 async function endOfOrder(scheme, options) {
   const server = createServer().listen(0, "127.0.0.1");

@@ -432,5 +432,24 @@ TEST_F(Accounts, OnlyTheGatewaysOwnPagesMayCall) {
   EXPECT_EQ(from_page("GET", "", "127.0.0.1.evil.example").status, 421);
 }
 
+TEST(Origins, AGatewaysNameIsTheSameInAnyCase) {
+  std::vector<GatewayConfig> gateways(2);
+  gateways[0].http_name = "GW0.Plant.example";
+  gateways[1].http_name = "GW1.Plant.example";
+  for (const auto& [address, scheme] : {std::pair{"127.0.0.1", "http"}, {"10.0.8.1", "https"}}) {
+    for (GatewayConfig& gateway : gateways) {
+      gateway.http_address = address;
+      gateway.http_port = 8080;
+    }
+    const Origins origins{gateways, 0};
+    const std::string sibling = std::string{scheme} + "://gw1.plant.example:8080";
+    const HttpRequest from_browser{
+        "OPTIONS", "/", {{"Origin", sibling}, {"Host", "gw0.plant.example:8080"}}};
+    EXPECT_NO_THROW(origins.admit(from_browser));
+    EXPECT_EQ(header_in(origins.headers_for(from_browser), "Access-Control-Allow-Origin"), sibling);
+    EXPECT_NO_THROW(origins.admit({"GET", "/", {{"Host", "GW0.Plant.example:8080"}}}));
+  }
+}
+
 }  // namespace
 }  // namespace tidal::gateway

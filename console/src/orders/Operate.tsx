@@ -5,7 +5,7 @@ import { poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
 import { ratings, stopCauses, type Turbine } from "../api/turbines";
 import { turbinesInBrief } from "../format";
-import { useShortcut } from "../navigation";
+import { selectAll, selection, useShortcut } from "../navigation";
 import { attempt, confirm, pageStop } from "../parts/Dialog";
 import { ExportShare } from "./ExportLimit";
 import { restart, stop } from "./orders";
@@ -50,6 +50,22 @@ function useStopEverywhere(ids: readonly number[]) {
         : undefined;
     return () => (pageStop.value = undefined);
   }, [`${ids}`]);
+}
+
+/** Stands in for a page that has failed, so it depends on as little as it can. */
+export function OnlyStop({ turbine }: { turbine?: number }) {
+  const ids = turbine === undefined ? [...selection.value].sort((a, b) => a - b) : [turbine];
+  useStopEverywhere(ids);
+  return (
+    <div class="operate">
+      <div class="buttons">
+        {turbine === undefined && <button onClick={selectAll}>Select all</button>}
+        <button class="primary" disabled={ids.length === 0} onClick={() => stop(ids)}>
+          {pageStop.value?.label ?? "Stop"}
+        </button>
+      </div>
+    </div>
+  );
 }
 
 export function Operate({ chosen }: { chosen: readonly Turbine[] }) {

@@ -1,7 +1,7 @@
 // Alarms, to acknowledge, shelve and search; and the recordings of safe stops.
 import { useComputed } from "@preact/signals";
 import { useState } from "preact/hooks";
-import { callAny, callOnce, query, type GetBody, type Schema } from "../api/gateways";
+import { callAny, callOnce, query, token, type GetBody, type Schema } from "../api/gateways";
 import { newest } from "../api/live";
 import { hostName, turbineName } from "../api/names";
 import { slow_poll_ms, useResource } from "../api/resource";
@@ -36,9 +36,23 @@ function post(alarm: Alarm, action: string, body?: object) {
   return call(`/alarms/${encodeURIComponent(alarm.id)}/${action}`, { method: "POST", body });
 }
 
+// A browser has six connections to a gateway, and an acknowledgement may hold one for seconds while
+// it waits for a second disk. So only two are under way at once, or a stop would queue behind them.
+const lanes: Promise<unknown>[] = [Promise.resolve(), Promise.resolve()];
+
+function acknowledgeInTurn(alarm: Alarm) {
+  const session = token.value;
+  const answered = lanes.shift()!.then(() => {
+    if (token.value !== session) throw new Error("A session ended with alarms yet to acknowledge");
+    return post(alarm, "acknowledge");
+  });
+  lanes.push(answered.catch(() => {}));
+  return answered;
+}
+
 function acknowledge(alarms: readonly Alarm[]) {
   if (alarms.length === 0) return;
-  const calls = Promise.all(alarms.map((alarm) => post(alarm, "acknowledge")));
+  const calls = Promise.all(alarms.map(acknowledgeInTurn));
   void attempt(
     `${count(alarms.length, "alarm")} acknowledged`,
     calls.then(([first]) => first!),

@@ -1,6 +1,6 @@
 // What one shift leaves for the next.
 import { useRef, useState } from "preact/hooks";
-import { callAny, query, type GetBody, type Schema } from "../api/gateways";
+import { callAny, query, randomId, type GetBody, type Schema } from "../api/gateways";
 import { turbineName } from "../api/names";
 import { slow_poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
@@ -63,7 +63,7 @@ export function LogbookPage() {
 
 /** The text stays until a gateway has taken it, and its key makes sending it again harmless. */
 function NewEntry() {
-  const key = useRef(crypto.randomUUID());
+  const key = useRef(randomId());
   async function submit(event: SubmitEvent) {
     event.preventDefault();
     const form = event.currentTarget as HTMLFormElement;
@@ -74,7 +74,7 @@ function NewEntry() {
       key: key.current,
     };
     if (!(await attempt("Written", callAny("/logbook", { method: "POST", body })))) return;
-    key.current = crypto.randomUUID();
+    key.current = randomId();
     form.reset();
   }
   return (

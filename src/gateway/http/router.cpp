@@ -51,10 +51,11 @@ HttpResponse response_to_other_method(std::string_view method,
 
 }  // namespace
 
+// A browser writes a name in small letters, however it is configured.
 Origins::Origins(const std::vector<GatewayConfig>& gateways, std::uint16_t own_index)
     : has_tls_(needs_tls(gateways.at(own_index))), own_name_(http_host_of(gateways.at(own_index))) {
   for (const GatewayConfig& gateway : gateways) {
-    const std::string url = url_of(gateway);
+    const std::string url = boost::to_lower_copy(url_of(gateway));
     const std::string_view usual_port = needs_tls(gateway) ? ":443" : ":80";  // which is left out
     origins_.insert(
         url.substr(0, url.size() - (url.ends_with(usual_port) ? usual_port.size() : 0)));
@@ -70,7 +71,8 @@ Origins::Origins(const std::vector<GatewayConfig>& gateways, std::uint16_t own_i
 void Origins::admit(const HttpRequest& request) const {
   const std::string_view host = header_in(request.headers, "Host");
   const std::string_view name = host.substr(0, host.rfind(':'));
-  if (!has_tls_ && !host.empty() && name != own_name_ && name != "localhost" && !parse_ip(name)) {
+  const bool is_own_name = boost::iequals(name, own_name_) || name == "localhost";
+  if (!has_tls_ && !host.empty() && !is_own_name && !parse_ip(name)) {
     throw HttpError(HttpStatus::misdirected_request,
                     fmt::format("this gateway is {}; for another name, set http_name", own_name_));
   }
