@@ -43,7 +43,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 ## Open: not reached (0)
 
-## Fixed (449)
+## Fixed (451)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -424,6 +424,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - Two moves while a turbine awaits its locks are taken for a start on former hosts, so it is stopped and held though no disk was lost ([NEW-314](new-314.md))
 - Energy that was shown is lost if a power cut takes the gateways' last writes and the plant's meter goes back too ([NEW-316](new-316.md))
 - A lock or stop of all exited with 0 though it could not tell whether turbines had been added ([NEW-317](new-317.md))
+- A backup lacks storm_control's own parameter while the turbine runs pitch_and_brake ([NEW-318](new-318.md))
+- A rollout goes on after its law has ended the first turbine's controllers ([NEW-319](new-319.md))
 - The command line could not stop or lock a turbine while the name of any one gateway was not found ([NEW-322](new-322.md))
 - An OPC UA bridge that woke from a pause gave old values as Good ([NEW-323](new-323.md))
 - A call that was refused as too large, or for a bad escape in its path, was not in the audit trail ([NEW-325](new-325.md))

@@ -39,6 +39,8 @@ using LineSink = std::function<void(const Json&)>;
 constexpr Duration backup_retry_period = 100ms;
 constexpr int backup_retries = 100;
 
+constexpr std::array parameter_parts{"parameters", "kept_parameters", "unused_parameters"};
+
 // Quoting at most doubles this, which then still fits a request's body.
 constexpr std::size_t piece_bytes = 120 * 1024;
 
@@ -161,7 +163,7 @@ Json values_in_force(gateway::Client& client, Json& laws) {
     const bool is_known = shown.value("formation", 0UL) != 0 && !shown.contains("hold") &&
                           !shown.contains("awaits_locks");
     if (!is_known || !parameters.at(turbine).contains("parameters")) continue;
-    for (const char* part : {"parameters", "kept_parameters"}) {
+    for (const char* part : parameter_parts) {
       if (parameters[turbine].contains(part))
         values[part]["parameters"] = parameters[turbine][part];
     }
@@ -248,6 +250,7 @@ class ValueRestore {
     restore_locks(client_, locks_, counts_);
     restore_setpoints(/*running=*/false);
     drop_later_parameters();
+    restore_unused_parameters();
     restore_kept_parameters();
     restore_laws();
     restore_parameters();
@@ -329,6 +332,10 @@ class ValueRestore {
       if (has_other_law || std::any_of(parts.begin(), parts.end(), is_misread)) {
         counts_.left_out.insert(turbine);
       }
+      if (!counts_.left_out.contains(turbine) &&
+          !has_unused_parameters_of(wanted_[turbine], values[turbine])) {
+        leave_out_with_its_law(turbine);
+      }
       if (wanted_[turbine].contains("setpoints") && !wanted_[turbine].contains("kept_parameters") &&
           !parameters_in(values[turbine], "kept_parameters").empty()) {
         fmt::print(stderr,
@@ -339,7 +346,8 @@ class ValueRestore {
   }
 
   static Json parameters_in(const Json& values, const char* part) {
-    return values.contains(part) ? values[part].at("parameters") : Json{};
+    return values.contains(part) && !values[part].is_null() ? values[part].at("parameters")
+                                                            : Json{};
   }
 
   // Where the backup kept no parameters, every other law must be back on its defaults. To set the
@@ -369,6 +377,49 @@ class ValueRestore {
         wanted["kept_parameters"]["parameters"] = defaults;
       }
     }
+  }
+
+  // A unit takes only the parameters of the law that it runs. So those that the backup's law lacks
+  // are set before the switch, if they can be. That law runs without them, so they hold up no
+  // start.
+  void restore_unused_parameters() {
+    const Json listed = send_with_retries(client_, "GET", "/api/v1/parameters").at("parameters");
+    Groups groups;
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      const Json unused = parameters_in(wanted_[turbine], "unused_parameters");
+      const Json used = parameters_in(wanted_[turbine], "parameters");
+      const Json own = parameters_in(present_[turbine], "parameters");
+      const bool is_same_family = !used.empty() && own.contains(used.begin().key());
+      if (unused.is_null() || !is_same_family) continue;
+      Json change;
+      for (const Json& each : listed) {
+        const std::string name = each.at("name");
+        if (!own.contains(name) || used.contains(name)) continue;
+        const Json value = unused.value(name, each.at("default"));
+        if (value != own[name]) change["parameters"][name] = value;
+      }
+      if (!change.empty()) groups[change].push_back(turbine);
+    }
+    for (const auto& [values, turbines] : groups) submit(values, turbines);
+  }
+
+  // The reading may still be of the law before the switch, and so have them in any part.
+  static bool has_unused_parameters_of(const Json& wanted, const Json& values) {
+    const Json unused = parameters_in(wanted, "unused_parameters");
+    if (unused.is_null() || !values.contains("unused_parameters")) return true;
+    Json all = Json::object();
+    for (const char* part : parameter_parts) {
+      if (values.contains(part)) all.update(parameters_in(values, part));
+    }
+    for (const auto& [name, value] : unused.items()) {
+      if (all.value(name, Json{}) != value) return false;
+    }
+    const Json present = parameters_in(values, "unused_parameters");
+    const auto names = present.items();
+    return std::all_of(names.begin(), names.end(), [&](const auto& each) {
+      return unused.contains(each.key()) ||
+             parameters_in(wanted, "parameters").contains(each.key());
+    });
   }
 
   void leave_out_with_its_law(TurbineId turbine) {
@@ -416,7 +467,7 @@ class ValueRestore {
           client_.reconfigure(gateway::law_switch_path, to_json(gateway::LawSwitch{turbines, law}));
       // Parameters are shown for the law that runs, so what was read of them no longer counts.
       for (const TurbineId turbine : turbines) {
-        present_[turbine]["parameters"] = present_[turbine]["kept_parameters"] = nullptr;
+        for (const char* part : parameter_parts) present_[turbine][part] = nullptr;
       }
       if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::ok) continue;
       fmt::print(stderr, "Not restored: {}\n", gateway::detail_of(reply.body));

@@ -13,6 +13,7 @@
 #include "config/config.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/maintenance/fleet.hpp"
+#include "gateway/monitoring/status.hpp"
 #include "lab/sim/law_trial.hpp"
 #include "os/law_guard.hpp"
 #include "record/run_info.hpp"
@@ -78,16 +79,51 @@ std::optional<std::string> confirm_saved(gateway::Client& client, const std::str
   return std::nullopt;
 }
 
+nlohmann::json turbine_rows(gateway::Client& client) {
+  return nlohmann::json::parse(body_of(client.get(gateway::status_path))).at("turbines");
+}
+
+// A law that ends its controllers leaves nobody to report a fault. A unit that is only silent is
+// given the time in which a stop may still ride through.
+std::optional<std::string> outage_among(gateway::Client& client, const gateway::LawSwitch& batch,
+                                        const nlohmann::json& before) {
+  constexpr Duration poll_period = 100ms;
+  for (Duration waited{};; waited += poll_period, std::this_thread::sleep_for(poll_period)) {
+    const nlohmann::json rows = turbine_rows(client);
+    std::vector<TurbineId> out = batch.turbines;
+    std::erase_if(out, [&](TurbineId id) {
+      const nlohmann::json& row = rows.at(id);
+      const auto is_new = [&](const char* key) {
+        return row.contains(key) && row[key] != before.at(id).value(key, nlohmann::json{});
+      };
+      const bool has_cold_started = before.at(id).contains("formation") && is_new("formation");
+      return row.at("whole_replicas") != 0 && row.at("state") != "riding_through" &&
+             !is_new("stop") && !has_cold_started;
+    });
+    if (out.empty()) return std::nullopt;
+    const auto is_latched = [&](TurbineId id) { return rows.at(id).at("state") == "safe_stop"; };
+    if (waited < 2 * limits::longest_ride_through && !std::ranges::all_of(out, is_latched))
+      continue;
+    return pasteable(
+        fmt::format("turbine {0} has stopped or fallen silent since it was given {1}; see `tidal "
+                    "status --turbine {0}` before you go on",
+                    selection_text(out, {}), batch.law));
+  }
+}
+
 std::optional<std::string> switch_batch(gateway::Client& client, const gateway::LawSwitch& batch,
                                         const std::set<TurbineId>& watched, Duration cycle,
                                         const std::function<void()>& show_wait) {
   show_wait();
+  const nlohmann::json before = turbine_rows(client);
   if (auto failure = order_switch(client, batch)) return failure;
   show_wait();
   std::this_thread::sleep_for(cycle * watch_cycles);
-  return fault_of(client,
-                  find_law(gateway::laws_from(body_of(client.get(gateway::laws_path))), batch.law),
-                  watched);
+  const std::optional<std::string> outage = outage_among(client, batch, before);
+  const std::optional<std::string> fault = fault_of(
+      client, find_law(gateway::laws_from(body_of(client.get(gateway::laws_path))), batch.law),
+      watched);
+  return fault ? fault : outage;
 }
 
 std::string laws_page(std::string_view laws_json, const SiteNames& names) {
@@ -107,7 +143,7 @@ std::string laws_page(std::string_view laws_json, const SiteNames& names) {
 }
 
 // Switches one turbine, then ever larger batches, and watches each batch for a moment. It stops at
-// the first batch in which a unit does not switch, finds the law faulty or trips. Turbines that run
+// the first batch in which a unit does not switch, finds the law faulty or stops. Turbines that run
 // the law already are only asked, at the end, whether they have saved it. So an interrupted rollout
 // is simply run again. It switches none while the law is faulty anywhere.
 bool roll_out_law(gateway::Client& client, const std::string& law, std::vector<TurbineId> left,

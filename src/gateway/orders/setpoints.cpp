@@ -37,6 +37,20 @@ std::optional<Json> kept_parameters(const InstalledLaw& running, const Setpoints
   return std::nullopt;
 }
 
+// Those that only another law of the running one's family has, as far as they are not its defaults.
+Json unused_parameters(const InstalledLaw& running, const Setpoints& setpoints) {
+  const Tuning tuning = setpoints.tuning_for(running.family_id);
+  for (const InstalledLaw& other : os::installed_laws()) {
+    if (other.family_id != running.family_id || !other.takes(tuning, other.family_id)) continue;
+    return parameters_json(other, setpoints, [&](std::size_t position) {
+      const Parameter& parameter = other.parameters[position];
+      return position >= running.parameters.size() &&
+             parameter.or_default(tuning[position]) != parameter.default_value;
+    });
+  }
+  return Json::object();
+}
+
 Change tuning_for(const InstalledLaw& law, const Json& parameters) {
   Fields fields{parameters.dump()};
   Change change{.tuned_for = law.family_id};
@@ -171,6 +185,7 @@ std::string law_json(const ArrayView& array, LocalTime now) {
     const Setpoints& setpoints = view.newest.setpoints;
     const auto all = [](std::size_t /*position*/) { return true; };
     entry["parameters"] = parameters_json(*law, setpoints, all);
+    entry["unused_parameters"] = unused_parameters(*law, setpoints);
     if (const auto kept = kept_parameters(*law, setpoints)) entry["kept_parameters"] = *kept;
   }
   if (running.empty()) running[&laws.front()] = 0;

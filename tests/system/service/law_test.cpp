@@ -45,6 +45,56 @@ TEST_F(LawRollout, GoesToOneTurbineThenToAllAndBackWithTheirParameters) {
   EXPECT_THAT(tidal({"law", "rollout", "none", "--all"}, 2), HasSubstr("choose from pitch_and"));
 }
 
+// The rollout is held while the controllers are, so that they fail within its watch.
+TEST_F(LawRollout, StopsAtATurbineWhoseControllersFailUnderTheNewLaw) {
+  start(folder_.path());
+  const auto signal_unit = [&](int number) {
+    for (const auto& [title, pid] : array_->children()) {
+      if (title.starts_with("turbine 0 ")) ::kill(pid, number);
+    }
+  };
+  RunningTidal rollout{{"law", "rollout", "storm_control", "--all", "--untested", "--dir", run_}};
+  ASSERT_TRUE(eventually([&] { return rollout.output().find("1 of 1") != std::string::npos; }));
+  rollout.signal(SIGSTOP);
+  signal_unit(SIGSTOP);
+  EXPECT_TRUE(turbine_shows(0, "/state", "unheard"));
+  rollout.signal(SIGCONT);
+  EXPECT_EQ(rollout.end_with(0), 1);
+  EXPECT_THAT(rollout.output(), HasSubstr("turbine 0 has stopped or fallen silent"));
+  EXPECT_EQ(get("/api/v1/turbines/1")["law"], "pitch_and_brake");
+  signal_unit(SIGCONT);
+}
+
+TEST_F(LawRollout, LeavesAParameterThatOnlyTheEarlierLawHasInABackup) {
+  const std::string backup = folder_ / "backup";
+  const std::string untuned = folder_ / "untuned";
+  const auto derating = [&] {
+    return get("/api/v1/parameters")["turbines"][0]["parameters"]["derating_from_mm_s"];
+  };
+  const auto switch_to = [&](const char* law) {
+    tidal({"law", "rollout", law, "--turbine", "0", "--untested"});
+  };
+  start(folder_ / "run");
+  tidal({"backup", untuned});
+  switch_to("storm_control");
+  const nlohmann::json by_default = derating();
+  tidal({"parameters", "set", "derating_from_mm_s=2200", "--turbine", "0"});
+  switch_to("pitch_and_brake");
+  tidal({"backup", backup});
+  tidal({"restore", backup, "--setpoints"});
+
+  for (const auto& [file, value] :
+       {std::pair{untuned, by_default}, std::pair{backup, nlohmann::json(2200)}}) {
+    EXPECT_THAT(tidal({"restore", file, "--setpoints"}, 1), HasSubstr("must run its earlier law"));
+    switch_to("storm_control");
+    tidal({"restore", file, "--setpoints"});
+    EXPECT_TRUE(turbine_shows(0, "/law", "pitch_and_brake"));
+    switch_to("storm_control");
+    EXPECT_EQ(derating(), value);
+    switch_to("pitch_and_brake");
+  }
+}
+
 struct FaultyLawCase {
   std::string law;
   std::string shown;
