@@ -17,3 +17,6 @@ before that is moved and locked like any other.
 
 **Cost:** Between the two stages such a unit lacks the replicas that have not moved. If the command dies just then, it must be repeated. A stage still
 waits for a silent turbine that is not to be retired.
+
+On real processes the command was killed between the stages, and the cable then mended. With one or two replicas unmoved, the unit came back whole, with
+its saved stop. With all three it was blocked, as having lost its setpoints, and the turbine stood still.
