@@ -1019,6 +1019,67 @@ TEST_F(MaintenanceLocks, OfAnOlderBuildAreRestoredAsSoonAsTheGatewaysHaveCaughtU
   EXPECT_TRUE(holds("olga"));
 }
 
+// An older gateway takes Olga's lock, and its entry arrives after her unlock through a newer one.
+class LateEntryOfAnOlderBuild : public MaintenanceLocks {
+ protected:
+  LateEntryOfAnOlderBuild() {
+    report(1, [](Report& it) {
+      it.configuration.format = 10;
+      it.newest.generation_id = {};
+    });
+    pass(200ms);
+    before_lock = machines[0].array.cycle();
+    lock_without_entry("olga");
+    pass(1s);
+    EXPECT_EQ(post(olga, "unlock", one).status, 200);
+    pass(1s);
+  }
+
+  void deliver(Cycle asked) {
+    const Json old{
+        {"turbines", {1}}, {"holder", "olga"}, {"reason", "divers"}, {"cycle", asked.value}};
+    const LedgerRow row{1, 1, 1, INT64_C(1) << 45U, "lock", old.dump()};
+    ASSERT_EQ(call(0, "POST", "ledgers/accounts", LogSegment{7, 0, 1, {row}}).status, 200);
+    serve(8s);
+  }
+
+  Cycle before_lock;
+};
+
+TEST_F(LateEntryOfAnOlderBuild, DoesNotBringBackItsLock) {
+  deliver(before_lock);
+  EXPECT_FALSE(holds("olga"));
+  for (const int gateway : {0, 1}) EXPECT_THAT(locks(gateway), IsEmpty());
+}
+
+TEST_F(LateEntryOfAnOlderBuild, IsRestoredIfItIsDatedAfterTheUnlock) {
+  deliver(machines[0].array.cycle());
+  EXPECT_TRUE(holds("olga"));
+}
+
+// That gateway may have hung with a second lock, and sent it just before the power was cut.
+TEST_F(LateEntryOfAnOlderBuild, IsKeptForAColdStartFromOldDisks) {
+  deliver(before_lock);
+  ASSERT_FALSE(holds("olga"));
+  report(1, [](Report& it) { it.newest = {.version = {{900}, {1}}}; });
+  serve(2s);
+  EXPECT_TRUE(holds("olga"));
+}
+
+TEST_F(MaintenanceLocks, AreSaidToBeUnknownInTheStatusUntilAColdStartIsConfirmed) {
+  const auto row = [&] { return call(0, "GET", "status").body["turbines"][1]; };
+  EXPECT_FALSE(row().contains("locks_unknown"));
+  kill(1);
+  cold_start({1000});
+  pass(500ms);
+  EXPECT_EQ(row()["locks_unknown"], true);
+  EXPECT_EQ(call(0, "GET", "turbines/1").body["locks_unknown"], true);
+  start(1, /*waits=*/false);
+  serve_until_confirmed();
+  pass(500ms);
+  EXPECT_FALSE(row().contains("locks_unknown"));
+}
+
 TEST_F(MaintenanceLocks, AreSentAheadOfAColdStartInFormat10OnceEveryGatewayIsBack) {
   lock(olga, "divers");
   pass(200ms);

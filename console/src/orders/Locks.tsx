@@ -106,7 +106,8 @@ function confirmUnlock(id: number, lock: Lock) {
 
 export function Locks({ id, unit }: { id: number; unit: Resource<Schema<"Turbine">> }) {
   const locks = unit.value?.locks ?? [];
-  const isKnown = unit.value?.revision !== undefined && !unit.value.awaits_locks;
+  const isKnown =
+    unit.value?.revision !== undefined && !unit.value.awaits_locks && !unit.value.locks_unknown;
   const tools = may("operator") && !locks.some(isMine) && (
     <button onClick={() => confirmLock(id)}>Lock</button>
   );

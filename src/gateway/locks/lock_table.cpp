@@ -109,6 +109,7 @@ void LockTable::OpenEntry::note_held(const VersionedSetpoints& newest, LocalTime
     held_at = newest.version.revision;
   }
   generation = generation_of(newest);
+  asked_at = {};
   settled_by = std::min(settled_by, now);
   if (asked_in == GenerationId{} || newest.lock_lineage.value.empty()) return;
   const LockRevision last = newest.lock_lineage.value.back();
@@ -124,6 +125,7 @@ void LockTable::OpenEntry::note_held(const VersionedSetpoints& newest, LocalTime
 // It then counts as lost, whatever the unit descends from.
 void LockTable::OpenEntry::note_displaced() {
   generation = {};
+  asked_at = {};
   taken_by.reset();
   asked_in = {};
 }
@@ -230,6 +232,7 @@ void LockTable::apply_lock(const LedgerEntry& entry) {
                      revision == Revision{} ? generation.id : GenerationId{}};
     const LockEntryRef ref{turbine, entry.stamp};
     opened.arrived = loop_.now();
+    opened.asked_at = {entry.body.value("cycle", std::uint64_t{0})};
     opened.is_in_backlog =
         entry.stamp.log != ledger_.own_log() && ledger_.status().is_receiving_backlog();
     if (displaced_.contains(ref)) opened.note_displaced();
@@ -340,6 +343,18 @@ bool LockTable::was_unlocked_since(TurbineId turbine, const OpenEntry& entry,
                                   entry.generation != current;
   return was_held_elsewhere && current.id != GenerationId{} && entry.settled_by <= loop_.now() &&
          last_unlocks_.contains({turbine, entry.id, current});
+}
+
+// An older build's entry that is dated in the unit's present generation, before its holder's unlock
+// there. The unit has forgotten nothing since that unlock, so it has not lost the lock. But the
+// entry stays open, as its gateway may have hung with the request and may yet send it.
+bool LockTable::predates_unlock(TurbineId turbine, const OpenEntry& entry,
+                                const VersionedSetpoints& newest) const {
+  const auto unlock = last_unlocks_.find({turbine, entry.id, generation_of(newest)});
+  if (unlock == last_unlocks_.end() || newest.version.revision < unlock->second) return false;
+  const Cycle decided = unlocked_in_.at({turbine, entry.id});
+  return newest.version.generation < entry.asked_at && entry.asked_at < decided &&
+         decided <= newest.locks.value.changed;
 }
 
 bool LockTable::was_held(LockEntryRef ref, const OpenEntry& entry,
@@ -463,6 +478,7 @@ std::set<LockId> LockTable::lost_locks(TurbineId turbine, const TurbineView& vie
     if (!is_other || entry.settled_by > by || view.newest.locks.value.holds(entry.id)) continue;
     // `reconcile` ends such an entry, but only in its next turn.
     if (view.reintegrated_replicas > 0 && was_removed(ref, entry, view.newest)) continue;
+    if (view.reintegrated_replicas > 0 && predates_unlock(turbine, entry, view.newest)) continue;
     ids.insert(entry.id);
   }
   return ids;

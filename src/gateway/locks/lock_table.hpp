@@ -148,6 +148,8 @@ class LockTable {
     LocalTime arrived;
     // It came in a backlog whose rest, with any ending, has yet to come.
     bool is_in_backlog = false;
+    // All that an older build says of its position. It is dropped once the lock is seen held.
+    Cycle asked_at{};
 
     void note_held(const VersionedSetpoints& newest, LocalTime now);
     void note_displaced();
@@ -179,6 +181,8 @@ class LockTable {
   [[nodiscard]] bool was_unlocked(TurbineId turbine, const OpenEntry& entry) const;
   [[nodiscard]] bool was_unlocked_since(TurbineId turbine, const OpenEntry& entry,
                                         Generation current) const;
+  [[nodiscard]] bool predates_unlock(TurbineId turbine, const OpenEntry& entry,
+                                     const VersionedSetpoints& newest) const;
   // These three are for an entry whose holder a deciding unit lacks.
   [[nodiscard]] bool was_held(LockEntryRef ref, const OpenEntry& entry,
                               const VersionedSetpoints& newest) const;

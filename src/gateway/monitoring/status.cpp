@@ -60,6 +60,16 @@ std::string export_json(const ExportStatus& status) {
                      text(status.limit_w), text(status.target_w));
 }
 
+void put_waits(std::string& text, TurbineId turbine, const TurbineView& view,
+               const LockTable* locks) {
+  if (view.awaits_locks) text += R"(,"awaits_locks":true)";
+  if (view.awaits_locks || (locks != nullptr && !locks->doubtful_locks(turbine, view).empty())) {
+    text += R"(,"locks_unknown":true)";
+  }
+  if (view.awaits_export_limit) text += R"(,"awaits_export_limit":true)";
+  if (view.is_on_former_hosts) text += R"(,"on_former_hosts":true)";
+}
+
 // Leaves the object open.
 void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
                  const LockTable* locks) {
@@ -79,9 +89,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
     if (const auto share_w = export_share_of(view)) put(text, R"(,"export_share_w":{})", *share_w);
     if (const auto cap_w = export_cap_of(view)) put(text, R"(,"export_cap_w":{})", *cap_w);
   }
-  if (view.awaits_locks) text += R"(,"awaits_locks":true)";
-  if (view.awaits_export_limit) text += R"(,"awaits_export_limit":true)";
-  if (view.is_on_former_hosts) text += R"(,"on_former_hosts":true)";
+  put_waits(text, turbine, view, locks);
   if (const Format format = view.configuration.format) put(text, R"(,"format":{})", format);
   if (view.is_measured()) put_measurements(text, view.sample);
   if (view.law != Hash{}) put(text, R"(,"law":"{}")", law_name(view.law));
