@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <tuple>
 #include <utility>
 
 #include "config/config.hpp"
@@ -109,38 +110,54 @@ void write_gateway_files(const fs::path& site, const ArrayConfig& config) {
   write_private_file(site / "access.json", access.dump(2) + '\n');
 }
 
-// Once machines have keyrings, a lost site key must not be regenerated: new machines would get keys
-// that the others do not accept.
-SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
-  const bool has_machines = std::ranges::any_of(
-      machine_addresses(config),
-      [&](const std::string& address) { return fs::exists(machine_folder(site, address)); });
-  const fs::path file = site / site_key_file_name;
-  return has_machines ? SiteKeys::read(file) : SiteKeys::read_or_generate(file);
+// Every address that has a folder, whether or not the config still names it.
+std::vector<std::string> addresses_with_folders(const fs::path& site) {
+  std::vector<std::string> addresses;
+  std::error_code absent;
+  for (const auto& entry : fs::directory_iterator{site / "machines", absent}) {
+    if (entry.is_directory()) addresses.push_back(entry.path().filename());
+  }
+  return addresses;
 }
 
-// The config that the machines were last given. A machine that has been out of the site for a while
-// has an older copy. So it is one that fits the last inventory, or else the one that most have.
-std::optional<ArrayConfig> deployed_config(const fs::path& site,
-                                           const std::vector<std::string>& machines) {
-  const fs::path inventory_file = site / "inventory.yml";
-  std::error_code absent;
-  const std::string inventory =
-      fs::exists(inventory_file, absent) ? read_text_file(inventory_file) : "";
+// Each config that these machines' folders have, and how many have it.
+std::map<std::string, int> copies_at(const fs::path& site,
+                                     const std::vector<std::string>& addresses) {
   std::map<std::string, int> copies;
-  for (const std::string& address : machines) {
+  for (const std::string& address : addresses) {
     try {
       ++copies[read_text_file(machine_folder(site, address) / site_config_name)];
     } catch (const InputError&) {
       continue;  // missing
     }
   }
+  return copies;
+}
+
+// Once machines have keyrings, a lost site key must not be regenerated: new machines would get keys
+// that the others do not accept.
+SiteKeys site_keys_of(const fs::path& site) {
+  const bool has_machines = !addresses_with_folders(site).empty();
+  const fs::path file = site / site_key_file_name;
+  return has_machines ? SiteKeys::read(file) : SiteKeys::read_or_generate(file);
+}
+
+// The config that the machines were last given. A machine that has been out of the site for a while
+// has an older copy. So it is one that fits the last inventory, or else the one that most of
+// `machines` have. An edit may have changed every address, so the folders of others count too.
+std::optional<ArrayConfig> deployed_config(const fs::path& site,
+                                           const std::vector<std::string>& machines) {
+  const fs::path inventory_file = site / "inventory.yml";
+  std::error_code absent;
+  const std::string inventory =
+      fs::exists(inventory_file, absent) ? read_text_file(inventory_file) : "";
+  std::map<std::string, int> of_machines = copies_at(site, machines);
   std::optional<ArrayConfig> deployed;
-  std::pair best{false, 0};
-  for (const auto& [text, count] : copies) {
+  std::tuple best{false, 0, 0};
+  for (const auto& [text, count] : copies_at(site, addresses_with_folders(site))) {
     try {
       ArrayConfig config = parse_config(text, site / site_config_name).array;
-      const std::pair rank{inventory_of(plan(config)) == inventory, count};
+      const std::tuple rank{inventory_of(plan(config)) == inventory, of_machines[text], count};
       if (rank <= best) continue;
       deployed = std::move(config);
       best = rank;
@@ -191,6 +208,16 @@ bool takes_a_stop(const ArrayConfig& deployed, const ArrayConfig& config) {
   }
 }
 
+bool has_same_links(const std::string& copy, const ArrayConfig& config) {
+  try {
+    const ArrayConfig other = parse_config(copy).array;
+    return config_version(other) == config_version(config) && keeps_placement(other, config) &&
+           other.gateways.size() == config.gateways.size();
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 std::uint32_t random_site_id() {
@@ -225,6 +252,17 @@ std::string commented_config(const NewSite& new_site) {
   return text.substr(1);
 }
 
+void require_same_links_in_copies(const fs::path& site, const ArrayConfig& config) {
+  for (const auto& [text, count] : copies_at(site, machine_addresses(config))) {
+    if (has_same_links(text, config)) continue;
+    throw InputError(fmt::format(
+        "{0} has a stage or an edit that the machines' folders lack, so new keyrings would not fit "
+        "them; finish a stage by running `tidal grow` with no size, and the same --reload, or "
+        "hand out an edit with `tidal init {1}`",
+        (site / site_config_name).string(), site.string()));
+  }
+}
+
 WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_site) {
   const fs::path file = site / site_config_name;
   if (std::error_code absent; fs::exists(file, absent) == new_site.has_value()) {
@@ -254,7 +292,7 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
     require_same_numbers("host", deployed->hosts, schedule.config.hosts);
     require_same_numbers("plant", deployed->plants, schedule.config.plants);
   }
-  write_keyrings(site, schedule, site_keys_of(site, schedule.config));
+  write_keyrings(site, schedule, site_keys_of(site));
   written.schedule_changed = deployed && takes_a_stop(*deployed, schedule.config);
   if (deployed) written.former_gateways = former_gateways(*deployed, schedule.config);
   for (const std::string& address : written.machines) {

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "core/base/ids.hpp"
+#include "core/schedule/array_config.hpp"
 
 namespace tidal {
 
@@ -44,5 +45,9 @@ struct WrittenSite {
 // With `new_site`, creates a site. Without, updates an existing site's folders from its config. No
 // secret is ever replaced. Throws InputError.
 WrittenSite init_site(const std::filesystem::path& site, const std::optional<NewSite>& new_site);
+
+// A keyring is handed out with the config that lies beside it, and a machine cannot start unless
+// the two fit. Throws InputError if one that is made for `config` might not.
+void require_same_links_in_copies(const std::filesystem::path& site, const ArrayConfig& config);
 
 }  // namespace tidal

@@ -581,6 +581,22 @@ class Terminal(InAFolder):
         pasted = self.run_here(["sh", "-c", re.search("`(.*)`", said)[1]])
         self.assertIn("Step 2 of 3", pasted.stdout, pasted.stderr)
 
+    def test_no_keyring_is_written_beside_a_config_that_it_may_not_fit(self):
+        self.make_site()
+        site = self.folder / "site"
+
+        def keys():
+            return [file.read_bytes() for file in (site / "site.key", *site.glob("machines/*/keyring"))]
+
+        before = keys()
+        with open(site / "array.toml", "a") as config:
+            config.write("\n[[stage]]\nturbines = 20\nin_progress = true\n")
+        for line in ("keys rotate --dir site", "keys write --dir site"):
+            self.assertIn("tidal grow", self.tidal(line, status=2).stderr)
+            self.assertEqual(keys(), before)
+        self.tidal("init site")
+        self.tidal("keys rotate --dir site")
+
 
 if __name__ == "__main__":
     unittest.main()

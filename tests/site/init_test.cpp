@@ -113,6 +113,29 @@ TEST_F(Init, AnEditThatPlacesReplicasAnewIsRefusedUnlessTheMachinesHaveNoConfig)
   EXPECT_FALSE(init_site(site_, std::nullopt).schedule_changed);
 }
 
+TEST_F(Init, AnEditThatChangesEveryAddressIsCheckedLikeAnyOther) {
+  SiteConfig moved = read_config(site_ / "array.toml");
+  for (HostConfig& host : moved.array.hosts) host.ports.address.replace(0, 4, "10.2");
+  for (PlantConfig& plant : moved.array.plants) plant.ports.address.replace(0, 4, "10.2");
+  for (GatewayConfig& gateway : moved.array.gateways) gateway.ports.address.replace(0, 4, "10.2");
+  const auto refusal_of_config = [&](const SiteConfig& config) {
+    write_private_file(site_ / "array.toml", to_toml(config));
+    return refusal_of([&] { init_site(site_, std::nullopt); });
+  };
+  SiteConfig larger = moved;
+  ++larger.array.turbines;
+  ASSERT_THAT(refusal_of_config(larger), HasSubstr("`tidal grow`"));
+
+  fs::rename(site_ / "site.key", site_ / "lost");
+  EXPECT_THAT(refusal_of_config(moved), HasSubstr("restore it"));
+  fs::rename(site_ / "lost", site_ / "site.key");
+  EXPECT_EQ(refusal_of_config(moved), "");
+
+  // The folders of the former addresses stay, and do not hide a later stage.
+  EXPECT_EQ(refusal_of_config({with_stage(moved.array, {.new_turbines = 1})}), "");
+  EXPECT_THAT(refusal_of_config(moved), HasSubstr("or stages"));
+}
+
 TEST_F(Init, AMachineMayBeReplacedButNotGivenAnothersNumber) {
   SiteConfig site = read_config(site_ / "array.toml");
   site.array = with_stage(site.array, {.new_turbines = 1, .new_plants = {{{"10.1.0.8", 22'000}}}});

@@ -177,6 +177,7 @@ Schedule site_schedule(const std::filesystem::path& site) {
 
 void write_keys(const std::filesystem::path& site, bool rotate) {
   const Schedule schedule = site_schedule(site);
+  require_same_links_in_copies(site, schedule.config);
   const std::filesystem::path file = site / site_key_file_name;
   // A site whose key has been lost must not be given another by accident.
   const bool is_new = !std::filesystem::exists(site / "machines");
