@@ -50,7 +50,7 @@ keys and its port. Deleting that line withdraws them. Machines one step apart wo
 which all must switch.
 
 - **Order matters once.** A unit that hears no other clock for 3 s after its turbine starts keeps a time of its own. So
-  hosts reload before plants.
+  hosts reload before plants. No order does that if several machines each have both ([NEW-342](bugs/new-342.md)).
 - **A plant gains no turbine.** Its threads, its records and the size of its store are fixed when it starts. A stage's
   turbines get a process of their own, which changes none of that.
 - **A retired turbine keeps its entry** in every list, as `retired`. Scripts and the console index those lists by

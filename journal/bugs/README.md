@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](../../tests/bugs/README.md).
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (25)
+## Open: tried, and not fixed in full (26)
 
 **Control, stops and locks**
 - A latched stop that no replica could see is lost, if the plant loses it too ([KNOWN-3, CORE-10](known-3.md))
@@ -34,6 +34,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - With a plant's disk from a history that was given up, a latched turbine runs on if the only replica that saw the stop returns late, and cut off ([NEW-321](new-321.md))
 - A gateway may misdate a stop that it missed, if the site blacked out before it and a unit cold-started long after it ([NEW-328](new-328.md))
 - A restore puts back an export limit that was lifted in format 10, if the gateways have lost their disks ([NEW-335](new-335.md))
+- A lock that was taken at an older gateway, and removed at a newer one that was cut off from it, returns at the next cold start ([NEW-348](new-348.md))
 - A gateway that missed both a lock's restoration and its unlock restores it again while the other is out of reach ([NEW-41](new-41.md))
 - A host that dies in mid-takeover, in the very cycle of a move, puts a turbine out until an engineer comes ([NEW-43](new-43.md))
 - A removed lock returns if the record of its unlock is lost, and the unit's lineage does not reach back to it ([NEW-46](new-46.md))
@@ -43,7 +44,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 ## Open: not reached (0)
 
-## Fixed (451)
+## Fixed (456)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -440,10 +441,15 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A restore replaces an export limit that was set since in format 10, if the gateways have lost their disks ([NEW-334](new-334.md))
 - At an `http_name` without TLS, opening the Logbook blanked the console for good, Stop included ([NEW-337](new-337.md))
 - The command line exited with 2, for bad input, when a gateway said to try again shortly ([NEW-338](new-338.md))
+- A gateway that starts on a slow disk shows a turbine as not locked, though the ledgers have its lock ([NEW-339](new-339.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
+- `tidal init` takes an edit that places every replica anew, if the same edit changes every address ([NEW-340](new-340.md))
+- After a growth on machines that each have a host and a plant, a change for all starts an hour of cycles apart, and does not say so ([NEW-342](new-342.md))
 - Modbus never freed a connection that its master had closed, so live masters were cut off and a stop was lost ([NEW-343](new-343.md))
+- In an upgrade, a lock that was taken at the older gateway and removed at the newer returns when their link heals ([NEW-344](new-344.md))
 - A stop from the console waited behind "Acknowledge all shown" if no other gateway answered ([NEW-345](new-345.md))
 - Once the OPC UA bridge's token had ended, a Run after any stop was refused, and so was a second export limit ([NEW-346](new-346.md))
+- After a stage is killed early, `tidal keys rotate` writes keyrings with which no host can start ([NEW-347](new-347.md))
 - After a site has gone back to old or empty disks, one disk from before that undoes a saved stop ([NEW-35](new-35.md))
 - A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
 - A revision from before every disk was emptied counts again after the next cold start ([NEW-37](new-37.md))
