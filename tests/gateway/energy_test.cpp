@@ -548,6 +548,20 @@ TEST_F(EnergyOnDisk, APeriodInWhichThePlantRestartedReachesANewDisk) {
   EXPECT_EQ(report(own, midnight + 5h), report(other, midnight + 5h));
 }
 
+// After a period's end, old disks take the cycles and the meter back by a minute.
+TEST_F(EnergyOnDisk, NothingIsCountedTwiceWhenCyclesComeAgain) {
+  for (EnergyLog* log : {&own, &other}) {
+    observe(*log, 4h, 5h + 30s);
+    EnergyReading again = reading_at(5h - 30s, 1 + 400'000L * (7'200 - 30));
+    again.at = midnight + 5h + 40s;
+    again.follows_restart = true;
+    log->record({{0, {again}}}, again.at);
+  }
+  const double before_kwh = kwh(own);
+  exchange(5h);
+  for (EnergyLog* log : {&own, &other}) EXPECT_EQ(kwh(*log), before_kwh);
+}
+
 // The gateways miss random times and have wrong clocks. Each must still end at the meter's total.
 TEST(EnergyOfTwoGateways, AlwaysSumsToTheMeter) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {

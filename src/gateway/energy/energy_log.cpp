@@ -487,8 +487,8 @@ void EnergyLog::extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime 
   const bool is_new = last.try_emplace(turbine, LastReading{theirs.from}).second;
   if (is_new) save_reading("first_readings", turbine, theirs.from);
   LastReading& newest = last.at(turbine);
-  if (is_new ||
-      (precedes(newest.reading, theirs.to, rules_) && newest.reading.cycle <= theirs.to.cycle)) {
+  if (is_new || (precedes(newest.reading, theirs.to, rules_) &&
+                 newest.reading.cycle <= theirs.to.cycle && !may_precede_repeated_cycles(theirs))) {
     save(gap_between(turbine, newest.reading, theirs.to, rules_));
     save_reading("meters", turbine, theirs.to);
     newest = {theirs.to};
@@ -506,6 +506,17 @@ void EnergyLog::extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime 
     save(gap_between(turbine, from, first, rules_));
     save_reading("first_readings", turbine, from);
   }
+}
+
+// Cycles went back at about its end, so a higher cycle does not make it the later. To
+// leave it out loses no energy, as the next reading of the meter covers it.
+bool EnergyLog::may_precede_repeated_cycles(const EnergySpan& theirs) {
+  const std::int64_t end_ms = milliseconds_of(theirs.to.at);
+  const std::int64_t skew_ms = tolerated_skew / 1ms;
+  return !select_spans(open(), SpanTable::gaps,
+                       "turbine = ? AND to_ms BETWEEN ? AND ? AND to_cycle < from_cycle",
+                       theirs.turbine, end_ms - skew_ms, end_ms + skew_ms)
+              .empty();
 }
 
 void EnergyLog::fill_gaps(const EnergySpan& theirs) {

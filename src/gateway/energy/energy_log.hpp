@@ -106,6 +106,7 @@ class EnergyLog {
   void save(const EnergySpan& span);
   void save_reading(std::string_view table, TurbineId turbine, const EnergyReading& reading);
   void extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime now);
+  bool may_precede_repeated_cycles(const EnergySpan& theirs);
   void fill_gaps(const EnergySpan& theirs);
   void prune(UtcTime now);
 
