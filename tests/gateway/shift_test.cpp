@@ -415,6 +415,20 @@ TEST_F(TheWebhook, DropsWhatWaitsWhenItIsTurnedOff) {
   EXPECT_THAT(received, SizeIs(1));
 }
 
+TEST_F(TheWebhook, IsNotFailingBecauseOfAnAttemptWhoseMessageWasDropped) {
+  turn_on();
+  PostEnded end_attempt;
+  on_webhook_post = [&](int, const OutgoingPost&, const PostEnded& ended) { end_attempt = ended; };
+  stop(0);
+  pass(9s);
+  ASSERT_TRUE(end_attempt);
+  call(0, "DELETE", "webhook");
+  turn_on();
+  end_attempt("no answer");
+  pass(1s);
+  for (const int gateway : {0, 1}) EXPECT_EQ(status(gateway)["state"], "on");
+}
+
 TEST_F(TheWebhook, RefusesBadSettingsAndShowsViewersNoSecret) {
   turn_on();
   for (const Json& body :

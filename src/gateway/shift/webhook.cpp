@@ -88,6 +88,7 @@ Webhook::Webhook(EventLoop& loop, Ledger& ledger, Monitoring& monitoring, std::u
 void Webhook::apply_settings(const LedgerEntry& entry) {
   const Json& body = entry.body;
   if (body.at("url").get<std::string>().empty()) turned_off_ = std::max(turned_off_, entry.stamp);
+  forget_failures_of_dropped();
   if (entry.stamp <= settings_stamp_) return;
   settings_ = {body.at("url"), body.at("secret"), body.at("priority")};
   since_ = UtcTime{1ms * body.at("since_utc_ms").get<std::int64_t>()};
@@ -101,6 +102,7 @@ void Webhook::apply_message(const LedgerEntry& entry) {
   WebhookMessage& message = messages_[entry.body.at("id")];
   if (!message.is_delivered && entry.stamp > message.stamp) {
     message = {loop_.now(), entry.stamp, entry.body.at("body"), entry.body.at("alarms")};
+    forget_failures_of_dropped();
   }
   give_turn(entry.stamp, entry.body.at("gateway"));
 }
@@ -120,6 +122,7 @@ void Webhook::apply_attempt(const LedgerEntry& entry) {
   } else if (entry.stamp > failures_after_ && !messages_[id].is_delivered) {
     failures_[entry.stamp] = {
         id, {{"utc_ms", milliseconds_of(entry.at)}, {"gateway", gateway}, {"why", failure}}};
+    forget_failures_of_dropped();
   }
 }
 
@@ -138,6 +141,16 @@ void Webhook::give_turn(LamportStamp stamp, int gateway) {
 void Webhook::forget_failures(LamportStamp until) {
   failures_after_ = std::max(failures_after_, until);
   failures_.erase(failures_.begin(), failures_.upper_bound(failures_after_));
+}
+
+// An attempt may end after its message was dropped, and no retry would then end the failure. The
+// entries may come in any order.
+void Webhook::forget_failures_of_dropped() {
+  std::erase_if(failures_, [&](const auto& one) {
+    const auto message = messages_.find(one.second.message);
+    return message != messages_.end() && message->second.stamp != LamportStamp{} &&
+           message->second.stamp < turned_off_;
+  });
 }
 
 // Only one message is undelivered at a time, so all that is raised during an outage makes one more.

@@ -71,6 +71,7 @@ class Webhook {
   void apply_handled(const LedgerEntry& entry);
   void give_turn(LamportStamp stamp, int gateway);
   void forget_failures(LamportStamp until);
+  void forget_failures_of_dropped();
 
   void find_unsent();
   void compose();
