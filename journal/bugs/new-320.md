@@ -10,7 +10,8 @@ both gateways showed 37.7. That breaks E1.
 **Cause:** Readings that are close by both clocks are ordered by their cycles. So another gateway's span from before the power cut was taken for later
 than the newest reading, and the meter's whole difference was booked again.
 
-**Fix:** A span does not extend the log if the log shows that cycles went back within a minute of its end.
+**Fix:** A span does not extend the log if the log shows that cycles went back within a minute of its end. Nor does it fill the gap in which they
+went back if it lies beside that by both clocks, which the unit test showed to add energy too.
 
 **Test:** `EnergyOnDisk.NothingIsCountedTwiceWhenCyclesComeAgain`, and
 `tests/bugs/promises/repro/energy_is_counted_twice_when_cycle_numbers_come_again.py`.

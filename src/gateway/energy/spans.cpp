@@ -26,6 +26,12 @@ std::int64_t energy_within(const EnergySpan& span, const EnergyReading& from,
   return span.totals().scaled(std::clamp(share, 0.0, 1.0)).energy_j;
 }
 
+// By both clocks. Where cycles went back, `precedes` may compare readings from either side of that.
+bool lies_beside(const EnergySpan& gap, const EnergySpan& other) {
+  return (other.to.at <= gap.from.at && other.to.cycle <= gap.from.cycle) ||
+         (gap.to.at <= other.from.at && gap.to.cycle <= other.from.cycle);
+}
+
 // A gateway with a wrong clock may have put a span into the gap that is really from another time.
 bool lies_within(const EnergySpan& gap, const EnergySpan& part, std::span<const EnergySpan> pieces,
                  const Ratings& ratings) {
@@ -71,6 +77,7 @@ bool precedes(const EnergyReading& one, const EnergyReading& other, const Accoun
 std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
                               const AccountingRules& rules) {
   if (gap.to.at < gap.from.at || other.to.at < other.from.at) return {};
+  if (gap.to.cycle < gap.from.cycle && lies_beside(gap, other)) return {};
   const bool starts_later = precedes(gap.from, other.from, rules);
   const bool ends_earlier = precedes(other.to, gap.to, rules);
   EnergyReading from = starts_later ? other.from : gap.from;
