@@ -44,7 +44,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 ## Open: not reached (0)
 
-## Fixed (456)
+## Fixed (460)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -427,8 +427,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A lock or stop of all exited with 0 though it could not tell whether turbines had been added ([NEW-317](new-317.md))
 - A backup lacks storm_control's own parameter while the turbine runs pitch_and_brake ([NEW-318](new-318.md))
 - A rollout goes on after its law has ended the first turbine's controllers ([NEW-319](new-319.md))
+- Energy is counted twice if cycle numbers come again just after a period's end ([NEW-320](new-320.md))
 - The command line could not stop or lock a turbine while the name of any one gateway was not found ([NEW-322](new-322.md))
 - An OPC UA bridge that woke from a pause gave old values as Good ([NEW-323](new-323.md))
+- A webhook that is turned off and set anew during an attempt is shown as failing for good ([NEW-324](new-324.md))
 - A call that was refused as too large, or for a bad escape in its path, was not in the audit trail ([NEW-325](new-325.md))
 - One unit that cannot move ties up every other spare, and the next dead host gets none ([NEW-326](new-326.md))
 - A spare that is cut off with its zone is used up as the zone's switch comes back ([NEW-327](new-327.md))
@@ -439,11 +441,13 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A machine that boots before it has its address stays down ([NEW-332](new-332.md))
 - A spare that returns with the previous build after the raise is shown as idle, though no unit would take it ([NEW-333](new-333.md))
 - A restore replaces an export limit that was set since in format 10, if the gateways have lost their disks ([NEW-334](new-334.md))
+- A higher export limit that is ordered before the units' cold start is abandoned, with no disk lost ([NEW-336](new-336.md))
 - At an `http_name` without TLS, opening the Logbook blanked the console for good, Stop included ([NEW-337](new-337.md))
 - The command line exited with 2, for bad input, when a gateway said to try again shortly ([NEW-338](new-338.md))
 - A gateway that starts on a slow disk shows a turbine as not locked, though the ledgers have its lock ([NEW-339](new-339.md))
 - One gateway's late restoration of a lock undoes its holder's saved unlock ([NEW-34](new-34.md))
 - `tidal init` takes an edit that places every replica anew, if the same edit changes every address ([NEW-340](new-340.md))
+- When the network splits in two, both gateways act, and the farm stays over its export limit with no alarm ([NEW-341](new-341.md))
 - After a growth on machines that each have a host and a plant, a change for all starts an hour of cycles apart, and does not say so ([NEW-342](new-342.md))
 - Modbus never freed a connection that its master had closed, so live masters were cut off and a stop was lost ([NEW-343](new-343.md))
 - In an upgrade, a lock that was taken at the older gateway and removed at the newer returns when their link heals ([NEW-344](new-344.md))

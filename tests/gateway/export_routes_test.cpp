@@ -280,6 +280,46 @@ TEST_F(ExportRoutesTest, RaisesNoShareThatOlderDisksHaveBroughtBack) {
   EXPECT_EQ(status(0)["state"], "unknown");
 }
 
+class AHigherOrderBeforeAColdStart : public ExportRoutesTest {
+ protected:
+  AHigherOrderBeforeAColdStart() {
+    limit_to_half();
+    pass(2s);
+    const auto answer = order({{"limit_w", 800'000}});
+    pass(8s);
+    EXPECT_EQ(answer->status, 504);
+  }
+
+  void cold_start() {
+    for (const int gateway : {0, 1}) {
+      for_replicas(gateway, [](auto& it) { it.report.newest.version.generation = {900}; });
+    }
+    pass(6s);
+    for_replicas(0, [](auto& it) { it.requests.clear(); });
+  }
+};
+
+TEST_F(AHigherOrderBeforeAColdStart, ComesIntoForceAfterIt) {
+  cold_start();
+  save_share(0);
+  save_share(1);
+  pass(1s);
+  for (const int gateway : {0, 1}) {
+    EXPECT_EQ(status(gateway)["limit_w"], 800'000);
+    EXPECT_EQ(status(gateway)["in_force"], true);
+  }
+}
+
+TEST_F(AHigherOrderBeforeAColdStart, RaisesNothingIfANewerMayHaveBeenLost) {
+  kill(1);
+  remove_all(folder(1));
+  start(1);
+  cold_start();
+  pass(4s);
+  EXPECT_THAT(requests(0), testing::IsEmpty());
+  EXPECT_EQ(status(0)["state"], "unknown");
+}
+
 // Gateway 1 has missed a higher order, and has lowered the shares to those of the one before.
 class SharesLoweredInFormat10 : public ExportRoutesTest {
  protected:

@@ -184,6 +184,18 @@ TEST(ExportLimit, HoldsWhenTheActingGatewayIsCutFromSomeUnits) {
   }
 }
 
+// Each gateway measures all but one turbine, and hears no unit decide that the other does.
+TEST(ExportLimit, HoldsWhenTheNetworkSplitsInTwo) {
+  const auto run = play(R"(
+      {at_s = 0.5, do = "curtail", percent = 0, target = ["turbine:1", "turbine:2", "turbine:3", "turbine:5"]},
+      {at_s = 1, do = "export_limit", mw = 0.6, ramp_mw_min = 600},
+      {at_s = 20, do = "cut", target = ["gateway:0", "host:0", "host:2", "host:3", "host:5"], from = ["gateway:1", "host:1", "host:4", "host:6", "host:7"]})",
+                        {.turbines = 8, .hosts = 8, .duration_s = 70, .setpoints_per_s = 0});
+  const auto [lowest_mw, highest_mw] = output_from(run, 25s);
+  EXPECT_LT(highest_mw, 0.603);
+  EXPECT_GT(lowest_mw, 0.58);
+}
+
 TEST(ExportLimit, IsTakenOverByAGatewayThatHearsMoreOfTheFarm) {
   const auto run =
       play_limited(R"({at_s = 3, do = "cut", target = "unit:3", from = "gateway:0"})", 12);

@@ -21,12 +21,6 @@ bool is_deciding(const Report& report) {
          report.cycle + lag_cycles >= report.decided;
 }
 
-bool is_obeyed(const Sample& sample) {
-  const Cycle accepted = sample.feedback.accepted_cycle;
-  return !sample.feedback.latch.is_set() && accepted != Cycle{} &&
-         accepted + lag_cycles >= sample.cycle;
-}
-
 // The first state that applies.
 TurbineState state_of(const TurbineView& view) {
   using enum TurbineState;
@@ -48,6 +42,12 @@ TurbineState state_of(const TurbineView& view) {
 }
 
 }  // namespace
+
+bool is_obeyed(const Sample& sample) {
+  const Cycle accepted = sample.feedback.accepted_cycle;
+  return !sample.feedback.latch.is_set() && accepted != Cycle{} &&
+         accepted + lag_cycles >= sample.cycle;
+}
 
 std::optional<ReplicaIndex> leader_of(const TurbineView& turbine) {
   if (turbine.reintegrated_replicas == 0) return std::nullopt;

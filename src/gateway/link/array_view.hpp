@@ -176,6 +176,9 @@ struct TurbineView {
   }
 };
 
+// Whether the turbine was taking some majority's commands.
+bool is_obeyed(const Sample& sample);
+
 // The leader that the unit has decided on. None while the unit is not deciding.
 std::optional<ReplicaIndex> leader_of(const TurbineView& turbine);
 

@@ -39,6 +39,9 @@ constexpr Duration ramp_end_delay = 2s;
 // If taking over did not reach the turbines either, the gateways must not keep swapping.
 constexpr Duration overtaking_period = 30s;
 
+// Gateways that are in touch catch up with each other several times in this.
+constexpr Duration longest_proof_age = 1s;
+
 constexpr Duration mean_span = 10s;
 constexpr double tolerated_excess = 0.005;
 constexpr double meter_noise = 1e-4;  // of the farm's rated power, for a limit of zero
@@ -173,6 +176,30 @@ bool is_most_silent(const ArrayView& array, std::span<const TurbineView> turbine
          std::ssize(array.numbers().in_service());
 }
 
+// A lone replica passes on its turbine's samples, but not its unit's allowances. So two gateways
+// could each measure most of the farm and not see each other. Of the turbines that may be running,
+// one that acts must hear the decisions of most, or of half and the first.
+bool has_quorum(const ArrayView& array, std::span<const TurbineView> turbines, LocalTime now) {
+  std::int64_t lead = 0;
+  std::optional<bool> has_first;
+  for (const TurbineId id : array.numbers().in_service()) {
+    const TurbineView& turbine = turbines[id];
+    if (turbine.is_measured() && !is_obeyed(turbine.sample)) continue;
+    const bool is_here = turbine.condition == Condition::commanded;
+    const auto is_heard = [&](ReplicaIndex index) {
+      return array.is_fresh(array.replica(id, index), now);
+    };
+    // Any majority would include one of two replicas.
+    if (!is_here &&
+        std::ranges::count(std::array{is_heard(0), is_heard(1), is_heard(2)}, true) > 1) {
+      continue;
+    }
+    lead += is_here ? 1 : -1;
+    if (!has_first) has_first = is_here;
+  }
+  return lead > 0 || (lead == 0 && has_first.value_or(true));
+}
+
 }  // namespace
 
 bool ExportController::is_hearing(const ArrayView& array, LocalTime now) {
@@ -234,6 +261,7 @@ void ExportController::follow(const ArrayView& array, LimitOrder order, LocalTim
   has_ramp_ended_ = has_granted_ = awaits_shares_ = false;
   at_limit_since_.reset();
   newest_until_.reset();
+  has_other_arrived_ = false;
   if (!allocator_) acts_from_ = now + period(array) * (renewed_within_periods + gateway_);
 }
 
@@ -241,6 +269,7 @@ void ExportController::note_order(const ArrayView& array, const LimitOrder& orde
   const std::int32_t share_w =
       share_of(order, array.turbines(), array.ratings()).value_or(array.ratings().power_w);
   known_shares_w_.insert(share_w);
+  has_other_arrived_ = true;
   unseen_.resize(array.turbines());
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     // A unit refuses the share of an older order than its own.
@@ -284,7 +313,9 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   const std::vector<TurbineView> turbines = turbines_at(array, now);
   note_ordinal(highest_ordinal(turbines), now);
   shares_.reclaim(turbines, known_shares_w_, newest_until_, now);
-  shares_.review(array, turbines, !is_unbroken(order_, array, now).value_or(true), now);
+  const bool is_last_given = !has_other_arrived_ && newest_until_ > now - longest_proof_age;
+  shares_.review(array, turbines, !is_unbroken(order_, array, now).value_or(true), is_last_given,
+                 now);
   const bool is_known = has_order_ && !shares_.is_superseded();
   const std::optional<std::int64_t> target = is_known ? target_w(array, now) : std::nullopt;
   if (is_known && target == order_.limit_w && is_ramp_unbroken(order_, array, now).has_value()) {
@@ -373,7 +404,8 @@ bool ExportController::take_turn(const ArrayView& array, Turbines turbines, Loca
   };
   const bool has_rival = std::ranges::any_of(turbines, is_rival);
   const bool overtakes = hears_more_than_rival(array, turbines, now) && has_rival;
-  if (is_most_silent(array, turbines) || (has_rival && !overtakes)) {
+  if (is_most_silent(array, turbines) || !has_quorum(array, turbines, now) ||
+      (has_rival && !overtakes)) {
     acts_from_ = now + period(array) * (1 + gateway_);
     return false;
   }

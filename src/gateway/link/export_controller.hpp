@@ -7,9 +7,9 @@
 // leases lapse. The units then ignore the first, and it stands by as soon as it sees that. None of
 // this needs the gateways to reach each other.
 //
-// Whoever acts counts a turbine that it does not hear at its cap. So if two gateways each hear a
-// different part of the farm, each spends only that part's shares. One that is sure to hear more
-// of the farm than the acting one takes over from it.
+// A gateway acts only while it hears a quorum of the units decide, so any two that act meet at a
+// unit. It counts a turbine that it does not hear at its cap. One that is sure to hear more of the
+// farm than the acting one takes over from it.
 #pragma once
 
 #include <deque>
@@ -148,6 +148,7 @@ class ExportController {
   bool has_order_ = false;
   LimitOrder order_;
   bool has_ramp_ended_ = false;
+  bool has_other_arrived_ = false;           // any order, since this one
   std::optional<LocalTime> at_limit_since_;  // as the ramp was seen in every round since
   std::set<std::int32_t> known_shares_w_;    // of every order in the ledger
   std::optional<LocalTime> newest_until_;    // the order is known to have been the newest

@@ -154,7 +154,7 @@ void ShareWriter::reclaim(std::span<const TurbineView> turbines,
 // So is one from before the units restarted: if cycles went back, a later order has a lower
 // ordinal.
 void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> turbines,
-                         bool has_restarted, LocalTime now) {
+                         bool has_restarted, bool is_last_given, LocalTime now) {
   numbers_ = array.numbers();
   ratings_ = array.ratings();
   cycle_length_ = array.cycle_length();
@@ -171,6 +171,8 @@ void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> tu
     const bool is_numbered = ordinal_at(turbine, order_.ordinal) != ExportOrder{};
     if (share_w_of(turbine.newest) >= share_w()) continue;
     if (!is_numbered && !reclaims_[id].is_due) ++lower;
+    // This one was away when the order was given, and still has the share that it replaced.
+    if (is_last_given && !shares_[id].is_saved) continue;
     const ExportOrder ordinal = turbine.newest.export_order.value;
     if (ordinal != ExportOrder{} && ordinal != order_.ordinal) ++lower_by_order;
   }

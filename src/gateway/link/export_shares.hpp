@@ -75,9 +75,9 @@ class ShareWriter {
                std::optional<LocalTime> newest_until, LocalTime now);
 
   // Compares the shares with the order. `has_restarted` says that the units have, since it was
-  // given.
+  // given, and `is_last_given` that no gateway can have taken another.
   void review(const ArrayView& array, std::span<const TurbineView> turbines, bool has_restarted,
-              LocalTime now);
+              bool is_last_given, LocalTime now);
 
   // What to submit after a review, if anything. Conclude it before asking for more.
   std::optional<Submission> next(std::span<const TurbineView> turbines, LocalTime now);
