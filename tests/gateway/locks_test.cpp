@@ -655,6 +655,18 @@ TEST_F(AUnitThatHasMoved, WaitsThoughTheGatewayThatSawItHeldHadMissedItsEarlierM
   EXPECT_FALSE(starts_after_power_cut_with({{800}, on_one_spare.hosts}));
 }
 
+TEST_F(AUnitThatHasMoved, NeedsNoEngineerThoughAGatewayWithASlowClockAloneSawItsNextHold) {
+  assign(on_one_spare);
+  move_while_held({on_one_spare, both_handed_back});
+  machines[1].loop.step_wall_clock(-1h);
+  kill(0);
+  cold_start(machines[0].array.cycle());
+  pass(500ms);
+  start(1, /*waits=*/false);
+  pass(7s);
+  EXPECT_TRUE(starts_after_power_cut_with(both_handed_back));
+}
+
 TEST_F(AUnitThatHasMoved, WaitsForAnEngineerIfItStartsOnItsFormerHosts) {
   assign(on_two_spares);
   ASSERT_FALSE(starts_after_power_cut_with(planned));

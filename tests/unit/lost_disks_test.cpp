@@ -358,6 +358,37 @@ TEST_F(AUnit, IsStoppedByACutOffReplicaThatCannotCheckAReleaseOnlyIfItsTurbineHa
   EXPECT_EQ(sample.sensors.pitch_mdeg, feathered_mdeg);
 }
 
+TEST_F(AUnit, IsNotStoppedWithAReleasedStopByAReplicaThatWasPausedAsItReturned) {
+  Rig& rig = unit.rig();
+  DiskState old_disk = rig.disk(2).value();
+  for (int count = 0; count < 2; ++count) {
+    const Latch latch = latch_a_stop();
+    if (count == 0) old_disk.uncopied_stop = {{latch.since, latch.cause}};
+    run(2s);
+    order({.release_stop = latch.since});
+    run(2s);
+  }
+  const auto delivers_all = [](const Rig::Frame& /*frame*/) { return true; };
+  cut_power(true);
+  rig.run(8s, delivers_all);
+
+  // This only keeps it from rejoining before the pause.
+  const auto cuts_it_off = [](const Rig::Frame& frame) {
+    const auto [low, high] = std::minmax(frame.from.index, frame.to.index);
+    return !(low < 2 && high == 2);
+  };
+  rig.disk(2) = old_disk;
+  unit.perform(Restart{2});
+  rig.run(1s, cuts_it_off);
+  unit.perform(Restart{turbine_node_index});
+  rig.run(200ms, cuts_it_off);
+  rig.stall(2, 3s);
+  rig.run(5s, delivers_all);
+  const Cycle obeyed = rig.last_obeyed().cycle;
+  rig.run(100ms, delivers_all);
+  EXPECT_GT(rig.last_obeyed().cycle, obeyed);
+}
+
 // The turbine's disk would have it resume an hour after its last save, but it may have run longer.
 TEST_F(AUnit, KeepsACeilingForATurbineWhoseSavesFail) {
   unit.rig().fail_turbine_saves();

@@ -53,7 +53,8 @@ void LatchMonitor::on_sample(ReplicaContext& replica, Format turbine_format) {
 
 // A restarted turbine's release may be from a disk of another history, which only the unit can
 // tell. One that was running when this replica returned is left alone, or any replica that came
-// back with an old disk could stop it.
+// back with an old disk could stop it. A replica that was paused reads many samples in one cycle of
+// its own, in which its peers' frames are not yet recent, so those count once.
 void LatchMonitor::check_release(ReplicaContext& replica) {
   const LatchedStop saved = replica.persister.uncopied_stop();
   if (saved == stop_seen(replica)) {
@@ -61,6 +62,7 @@ void LatchMonitor::check_release(ReplicaContext& replica) {
   } else if (is_new(replica.sample.feedback)) {
     unconfirmed_cycles_ = 0;
   } else if (unconfirmed_cycles_ && replica.detector.audible(replica.cycle()) == 0 &&
+             std::exchange(counted_, replica.cycle()) != replica.cycle() &&
              ++*unconfirmed_cycles_ >= cycles_to_hear_peers) {
     replica.persister.persist(LatchedStop{replica.sample.cycle, saved.cause});
   }

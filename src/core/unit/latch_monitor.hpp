@@ -52,9 +52,10 @@ class LatchMonitor {
   bool turbine_takes_stops_back_ = false;
   int abstained_cycles_ = 0;
   Cycle answered_;  // the last sample
-  // Set from when a restarted turbine's release suspends the offer: the samples since its first
+  // Set from when a restarted turbine's release suspends the offer: the cycles since its first
   // command in which no peer was heard.
   std::optional<int> unconfirmed_cycles_;
+  Cycle counted_;  // the last of those
 };
 
 }  // namespace tidal

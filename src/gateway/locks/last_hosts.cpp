@@ -12,11 +12,13 @@ constexpr std::size_t units_per_entry = 500;
 
 constexpr Assignment on_no_host{.hosts = {no_host, no_host, no_host}};
 
-Json row_of(TurbineId turbine, const Assignment& assignment) {
-  return {turbine, assignment.since.value, assignment.hosts};
+Json row_of(TurbineId turbine, const Assignment& assignment, Cycle began = {}) {
+  return {turbine, assignment.since.value, assignment.hosts, began.value};
 }
 
 Assignment assignment_in(const Json& row) { return {{row.at(1)}, row.at(2).get<UnitHosts>()}; }
+
+Cycle began_in(const Json& row) { return row.size() > 3 ? Cycle{row[3]} : Cycle{}; }
 
 // The date alone would not do, as a unit outdates any later assignment that it hears of. One move
 // that no gateway saw is no loss, since two of the last hosts have taken part.
@@ -48,7 +50,8 @@ LastHosts::LastHosts(Ledger& ledger) : ledger_(ledger) {
   ledger.subscribe("last_hosts", [this](const LedgerEntry& entry) {
     for (const Json& row : entry.body.at("units")) {
       std::optional<KnownAssignment>& known = units_[row.at(0)].known;
-      if (!known || entry.stamp > known->stamp) known = {entry.stamp, assignment_in(row)};
+      if (!known || entry.stamp > known->stamp)
+        known = {entry.stamp, assignment_in(row), began_in(row)};
     }
   });
   ledger.subscribe("held_hosts", std::bind_front(&LastHosts::apply_held, this));
@@ -58,22 +61,26 @@ LastHosts::LastHosts(Ledger& ledger) : ledger_(ledger) {
 void LastHosts::apply_held(const LedgerEntry& entry) {
   for (const Json& row : entry.body.at("units")) {
     const Assignment seen = assignment_in(row);
-    const HeldGeneration alone{entry.stamp, seen, seen};
+    const HeldGeneration alone{entry.stamp, began_in(row), seen, seen};
     HeldGeneration& held =
-        units_[row.at(0)].held.try_emplace(row.at(3).get<GenerationId>(), alone).first->second;
+        units_[row.at(0)].held.try_emplace(row.at(4).get<GenerationId>(), alone).first->second;
     held.stamp = std::max(held.stamp, entry.stamp);
     if (seen.since < held.first.since) held.first = seen;
     if (seen.since > held.last.since) held.last = seen;
   }
 }
 
+// Gateways that have not heard each other stamp by their own wall clocks, so cycles give the order.
 std::vector<LastHosts::HeldGeneration> LastHosts::UnitEntries::held_since(
     GenerationId but_for) const {
   std::vector<HeldGeneration> since;
   for (const auto& [id, each] : held) {
-    if (id != but_for && (!known || each.stamp > known->stamp)) since.push_back(each);
+    const bool is_newer = !known || (each.stamp > known->stamp && each.began > known->began);
+    if (id != but_for && is_newer) since.push_back(each);
   }
-  std::ranges::sort(since, {}, &HeldGeneration::stamp);
+  std::ranges::sort(since, {}, [](const HeldGeneration& it) {
+    return std::pair{it.began, it.stamp};
+  });
   return since;
 }
 
@@ -86,8 +93,9 @@ bool LastHosts::UnitEntries::is_news_when_held(const TurbineView& view) const {
 }
 
 bool LastHosts::UnitEntries::is_news_when_let_run(const Assignment& assignment) const {
-  return (known ? assignment != known->assignment : assignment.since != Cycle{}) ||
-         !held_since().empty();
+  if (!known) return assignment.since != Cycle{} || !held.empty();
+  const auto is_later = [&](const auto& each) { return each.second.stamp > known->stamp; };
+  return assignment != known->assignment || std::ranges::any_of(held, is_later);
 }
 
 void LastHosts::record(const ArrayView& array, LocalTime now) {
@@ -99,14 +107,16 @@ void LastHosts::record(const ArrayView& array, LocalTime now) {
     // A power cut may undo a move that is not on two disks yet.
     if (std::ranges::count(view.configured, true) < 2) continue;
     const Assignment& assignment = view.configuration.assignment;
+    const Cycle began = view.newest.version.generation;
     const UnitEntries& unit = units_[turbine];
     if (!view.awaits_locks) {
       if (unit.is_news_when_let_run(assignment) && let_run.size() < units_per_entry) {
-        let_run.push_back(row_of(turbine, assignment));
+        let_run.push_back(row_of(turbine, assignment, began));
       }
     } else if (unit.is_news_when_held(view) && is_of_one_generation(array, turbine, view) &&
                held.size() < units_per_entry) {
-      held.emplace_back(row_of(turbine, assignment)).push_back(view.newest.generation_id.value);
+      held.emplace_back(row_of(turbine, assignment, began))
+          .push_back(view.newest.generation_id.value);
     }
   }
   append("held_hosts", held);

@@ -36,10 +36,12 @@ class LastHosts {
   struct KnownAssignment {
     LamportStamp stamp;
     Assignment assignment;
+    Cycle began;  // of the generation that had it; zero if that is not on record
   };
 
   struct HeldGeneration {
     LamportStamp stamp;  // of its newest entry
+    Cycle began;
     Assignment first;
     Assignment last;
   };
@@ -49,7 +51,7 @@ class LastHosts {
     std::map<GenerationId, HeldGeneration> held;
 
     // Those that are newer than `known`, oldest first.
-    [[nodiscard]] std::vector<HeldGeneration> held_since(GenerationId but_for = {}) const;
+    [[nodiscard]] std::vector<HeldGeneration> held_since(GenerationId but_for) const;
     [[nodiscard]] bool is_news_when_held(const TurbineView& view) const;
     [[nodiscard]] bool is_news_when_let_run(const Assignment& assignment) const;
   };
