@@ -119,8 +119,10 @@ class Client::Impl {
                    });
   }
 
-  awaitable<Reply> ask(std::string method, std::string path, std::string body) {
+  awaitable<Reply> ask(std::string method, std::string path, std::string body,
+                       Duration least_timeout = {}) {
     CallTimeouts timeouts = hedged(cycles_.cycle_length());
+    timeouts.attempt = std::max(timeouts.attempt, least_timeout);
     if (has_chosen_) timeouts.hedge_delay = hedge_delay_after_choice;
     co_return co_await gateways_.ask(std::move(method), std::move(path), std::move(body), timeouts);
   }
@@ -189,6 +191,10 @@ Client::~Client() = default;
 
 Reply Client::get(std::string path) {
   return impl_->wait_for(impl_->ask("GET", std::move(path), {}));
+}
+
+Reply Client::get_from_disk(std::string path) {
+  return impl_->wait_for(impl_->ask("GET", std::move(path), {}, send_timeout));
 }
 
 Reply Client::post(std::string path, std::string json) {

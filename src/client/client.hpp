@@ -65,6 +65,7 @@ class Client {
 
   // Hedged calls, so `post` is only for what is safe to repeat.
   Reply get(std::string path);
+  Reply get_from_disk(std::string path);  // for an answer that may wait for a slow disk
   Reply post(std::string path, std::string json);
   std::optional<Summary> summary();  // none if no gateway gave one
   std::vector<Latch> latches();      // by turbine; empty if no gateway gave them

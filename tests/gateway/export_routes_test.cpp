@@ -475,6 +475,17 @@ TEST_F(ARisingRampOfNine, GoesOnWhileAUnitThatIsNoWitnessMayHaveRunOn) {
   EXPECT_EQ(status(0)["target_w"], 4'000'000);
 }
 
+TEST_F(ARisingRampOfNine, StaysEndedThoughAGatewayRestartsWhileAUnitIsUnheard) {
+  cold_start(every_turbine(9), machines[0].array.cycle());
+  machines[0].array.for_unit(8, [](auto& it) { it.reports = false; });
+  kill(0);
+  machines[0].array.run(1s);
+  machines[1].array.run(1s);
+  start(0);
+  pass(1s);
+  EXPECT_EQ(status(0)["target_w"], 4'000'000);
+}
+
 TEST_F(ARisingRampOfNine, EndsIfAllTheUnitsRestartInCyclesFromBeforeIt) {
   cold_start(every_turbine(9), {900});
   EXPECT_EQ(status(0)["target_w"], 4'000'000);

@@ -99,6 +99,19 @@ TEST(AClient, AsksTheNextGatewayForWhatOneLacks) {
   EXPECT_EQ(client.get("/at/neither").status, 404);
 }
 
+TEST(AClient, WaitsLongerForAnAnswerFromADisk) {
+  asio::io_context io;
+  const auto synced_at = std::chrono::steady_clock::now() + 6s;  // over two usual attempts
+  const HttpServer slow{io, test_address, 0, [=](const HttpRequest&, const Respond& respond) {
+                          std::this_thread::sleep_until(synced_at);
+                          respond(json_response("{}"));
+                        }};
+  Client client{{{fmt::format("http://{}:{}", test_address, slow.port())}, "token"}};
+  const std::jthread serves{[&] { io.run(); }};
+  EXPECT_EQ(client.get_from_disk("/report").status, 200);
+  io.stop();
+}
+
 TEST(AClient, TakesAChangeToTheNextGatewayOnlyIfTheFirstLacksItsRoute) {
   asio::io_context io;
   const HttpServer older{

@@ -16,6 +16,8 @@ export type GetBody<Path extends keyof paths> = paths[Path] extends {
   : never;
 
 const default_timeout_ms = 3000;
+// A gateway may wait for 8 s until a report is on its disk.
+const report_timeout_ms = 10_000;
 
 export const gateways = signal<readonly string[]>([location.origin]);
 
@@ -86,6 +88,7 @@ export const randomId = () =>
 export function callAt(gateway: string, path: string, call: Call = {}): Promise<Response> {
   const isChange = (call.method ?? "GET") !== "GET";
   const name = isChange ? `${path.includes("?") ? "&" : "?"}call=${randomId()}` : "";
+  const timeout_ms = path.startsWith("/report") ? report_timeout_ms : default_timeout_ms;
   return fetch(`${gateway}/api/v1${path}${name}`, {
     method: call.method,
     body: call.body && JSON.stringify(call.body),
@@ -93,7 +96,7 @@ export function callAt(gateway: string, path: string, call: Call = {}): Promise<
       ...(token.value && { Authorization: `Bearer ${token.value}` }),
       ...(call.body && { "Content-Type": "application/json" }),
     },
-    signal: call.signal ?? AbortSignal.timeout(call.timeout_ms ?? default_timeout_ms),
+    signal: call.signal ?? AbortSignal.timeout(call.timeout_ms ?? timeout_ms),
   });
 }
 

@@ -140,18 +140,20 @@ void add_report_command(CLI::App& app) {
     const auto path_of = [&](TurbineId turbine) {
       return fmt::format("{}&turbine={}", path, turbine);
     };
+    const auto show = [&](const std::string& asked, const TextPage& page) {
+      gateway.print(gateway.connect().get_from_disk(asked), page);
+    };
     if (flags->csv) {
       // A file of CSV has one table.
       if (!flags->turbine.empty())
         path = path_of(only_one(gateway.turbines_in(flags->turbine), "turbine with --csv"));
-      return gateway.get_and_print(path + "&format=csv",
-                                   [](std::string_view csv) { return std::string{csv}; });
+      return show(path + "&format=csv", [](std::string_view csv) { return std::string{csv}; });
     }
     const TextPage page =
         gateway.with_names(flags->by == "turbine" ? energy_by_turbine_page : energy_by_time_page);
-    if (flags->turbine.empty()) return gateway.get_and_print(path, page);
+    if (flags->turbine.empty()) return show(path, page);
     for (const TurbineId turbine : gateway.turbines_in(flags->turbine)) {
-      gateway.get_and_print(path_of(turbine), page);
+      show(path_of(turbine), page);
     }
   });
 }

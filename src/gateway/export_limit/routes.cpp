@@ -8,6 +8,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr const char* order_kind = "export_limit";
+// Or a gateway that restarts would play the ramp again while a unit is unheard.
+constexpr const char* ramp_end_kind = "export_ramp_end";
 
 // An order that has waited longer at a gateway that hung may no longer be what its operator wants.
 constexpr Duration order_lifetime = 2s;
@@ -167,6 +169,7 @@ ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& lo
       loop_(loop),
       ledger_(ledger) {
   ledger.subscribe(order_kind, std::bind_front(&ExportRoutes::apply_order, this));
+  ledger.subscribe(ramp_end_kind, std::bind_front(&ExportRoutes::apply_ramp_end, this));
   router.add({"GET", export_limit_path, AccessRole::view,
               [this](const Call& call) { call.respond(json_response(status_json().dump())); }});
   router.add("POST", export_limit_path, AccessRole::operate, &ExportRoutes::post_order, this)
@@ -239,6 +242,16 @@ void ExportRoutes::apply_order(const LedgerEntry& entry) {
   if (!newest || (newest_ && newest_->stamp == newest->stamp)) return;
   newest_ = newest;
   controller_.follow(array_, order_of(*newest), loop_.now());
+  if (is_ramp_end_recorded()) controller_.end_ramp();
+}
+
+void ExportRoutes::apply_ramp_end(const LedgerEntry& entry) {
+  ended_ramps_.insert(entry.body.at("order").get<std::string>());
+  if (is_ramp_end_recorded()) controller_.end_ramp();
+}
+
+bool ExportRoutes::is_ramp_end_recorded() const {
+  return newest_ && ended_ramps_.contains(name_of_entry(newest_->stamp));
 }
 
 bool ExportRoutes::is_newest(ExportOrder ordinal) const {
@@ -248,6 +261,9 @@ bool ExportRoutes::is_newest(ExportOrder ordinal) const {
 void ExportRoutes::advance() {
   if (last_taken_ != ExportOrder{}) {
     controller_.note_newest_until(last_taken_, ledger_.holds_all_written_until(logs_of_peers_));
+  }
+  if (newest_ && controller_.was_rise_cut_short() && !is_ramp_end_recorded()) {
+    ledger_.append(ramp_end_kind, {{"order", name_of_entry(newest_->stamp)}}, forever);
   }
   if (open_.empty()) return;
   for (OpenOrder& order : std::exchange(open_, {})) {

@@ -74,6 +74,8 @@ class ExportRoutes {
   void carry_out(const LimitOrder& order, const std::string& by, const Respond& respond,
                  const AuditLog::Conclude& conclude);
   void apply_order(const LedgerEntry& entry);
+  void apply_ramp_end(const LedgerEntry& entry);
+  [[nodiscard]] bool is_ramp_end_recorded() const;
   [[nodiscard]] bool is_newest(ExportOrder ordinal) const;
   void answer(const OpenOrder& order) const;
   [[nodiscard]] nlohmann::json status_json() const;
@@ -86,8 +88,9 @@ class ExportRoutes {
   std::optional<LedgerEntry> newest_;  // the one that is followed
   int auditing_ = 0;                   // orders that were taken, and are not in the ledger yet
   std::vector<OpenOrder> open_;
-  ExportOrder last_taken_;            // by this gateway, since it started
-  std::vector<LogId> logs_of_peers_;  // at that time
+  std::set<std::string> ended_ramps_;  // by the names of their orders' entries
+  ExportOrder last_taken_;             // by this gateway, since it started
+  std::vector<LogId> logs_of_peers_;   // at that time
 };
 
 }  // namespace tidal::gateway

@@ -258,7 +258,7 @@ void ExportController::follow(const ArrayView& array, LimitOrder order, LocalTim
   order_ = std::move(order);
   shares_ = {order_, array, now};
   has_order_ = true;
-  has_ramp_ended_ = has_granted_ = awaits_shares_ = false;
+  has_ramp_ended_ = was_rise_cut_short_ = has_granted_ = awaits_shares_ = false;
   at_limit_since_.reset();
   newest_until_.reset();
   has_other_arrived_ = false;
@@ -320,7 +320,9 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   const std::optional<std::int64_t> target = is_known ? target_w(array, now) : std::nullopt;
   if (is_known && target == order_.limit_w && is_ramp_unbroken(order_, array, now).has_value()) {
     if (!at_limit_since_) at_limit_since_ = now;
-    if (now - *at_limit_since_ >= ramp_end_delay) has_ramp_ended_ = true;
+    if (now - *at_limit_since_ >= ramp_end_delay && !std::exchange(has_ramp_ended_, true)) {
+      was_rise_cut_short_ = is_rise_cut_short(array, now);
+    }
   } else {
     at_limit_since_.reset();
   }
@@ -583,6 +585,14 @@ std::optional<std::int64_t> ExportController::target_w(const ArrayView& array,
                          static_cast<double>(std::max<std::int64_t>(cycles, 0));
   if (reach_w >= static_cast<double>(std::abs(end_w - order_.from_w))) return order_.limit_w;
   return order_.from_w + std::llround(end_w > order_.from_w ? reach_w : -reach_w);
+}
+
+bool ExportController::is_rise_cut_short(const ArrayView& array, LocalTime now) const {
+  const std::int64_t rise_w = order_.limit_w.value_or(rated_w(array)) - order_.from_w;
+  const auto cycles = static_cast<double>(array.clocks(now, {}).cycle - order_.from_cycle);
+  const double reach_w = in_s(array.cycle_length()) * static_cast<double>(ramp_w_s(array)) * cycles;
+  return rise_w > 0 && reach_w < static_cast<double>(rise_w) &&
+         is_ramp_unbroken(order_, array, now) == false;
 }
 
 std::int64_t ExportController::period_cycles(const ArrayView& array) {

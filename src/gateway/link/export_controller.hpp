@@ -81,6 +81,10 @@ class ExportController {
   void insist(LocalTime now);
   // For that gateway too: it has been given every order that anyone took since, up to `until`.
   void note_newest_until(ExportOrder taken, std::optional<LocalTime> until);
+  // Every unit has been heard to have restarted before the order's rising ramp had run its time.
+  [[nodiscard]] bool was_rise_cut_short() const { return was_rise_cut_short_; }
+  // The ledger says so of the order that is followed.
+  void end_ramp() { has_ramp_ended_ = true; }
   [[nodiscard]] const ShareWriter& shares() const { return shares_; }
   [[nodiscard]] Duration ramp_left(const ArrayView& array, LocalTime now) const;
 
@@ -137,6 +141,7 @@ class ExportController {
   [[nodiscard]] static std::int64_t rated_w(const ArrayView& array);
   [[nodiscard]] std::int64_t ramp_w_s(const ArrayView& array) const;
   [[nodiscard]] std::optional<std::int64_t> target_w(const ArrayView& array, LocalTime now) const;
+  [[nodiscard]] bool is_rise_cut_short(const ArrayView& array, LocalTime now) const;
   [[nodiscard]] static std::int64_t period_cycles(const ArrayView& array);
   [[nodiscard]] static Duration period(const ArrayView& array) {
     return array.cycle_length() * period_cycles(array);
@@ -148,6 +153,7 @@ class ExportController {
   bool has_order_ = false;
   LimitOrder order_;
   bool has_ramp_ended_ = false;
+  bool was_rise_cut_short_ = false;
   bool has_other_arrived_ = false;           // any order, since this one
   std::optional<LocalTime> at_limit_since_;  // as the ramp was seen in every round since
   std::set<std::int32_t> known_shares_w_;    // of every order in the ledger
