@@ -44,7 +44,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 
 ## Open: not reached (0)
 
-## Fixed (464)
+## Fixed (465)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -459,6 +459,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in [tests/bugs](..
 - A gateway whose wall clock is behind misorders held generations, so a turbine is held as on former hosts with every disk kept ([NEW-350](new-350.md))
 - `tidal report` says that no gateway answers if a sync takes over 2.5 s ([NEW-351](new-351.md))
 - A rising export ramp that has ended is played again when the gateways restart while a unit is unheard ([NEW-352](new-352.md))
+- With a plant's disk from a history that was given up, a latched turbine ran on if the only replica that saw the stop heard just one peer ([NEW-353](new-353.md))
 - A host's death and a missed proposal, in the very cycle of a move, put a turbine out until an engineer comes ([NEW-36](new-36.md))
 - A revision from before every disk was emptied counts again after the next cold start ([NEW-37](new-37.md))
 - A displaced lock is taken for unlocked if the gateways restart before there is room for it ([NEW-38](new-38.md))

@@ -358,6 +358,38 @@ TEST_F(AUnit, IsStoppedByACutOffReplicaThatCannotCheckAReleaseOnlyIfItsTurbineHa
   EXPECT_EQ(sample.sensors.pitch_mdeg, feathered_mdeg);
 }
 
+TEST_F(AUnit, IsStoppedByAReplicaThatCannotCheckAReleaseThoughItHearsAPeer) {
+  const Insider before = unit;
+  for (const int heard : {0, 1}) {
+    unit = before;
+    Rig& rig = unit.rig();
+    const auto hears_one = [heard](const Rig::Frame& frame) {
+      const auto [low, high] = std::minmax(frame.from.index, frame.to.index);
+      return !(low < 2 && high == 2) || frame.from.index == heard;
+    };
+    const LatchedStop stop{rig.last_obeyed().cycle, StopCause::overspeed};
+    run(1s);
+    restart_replicas(true);
+    rig.restart_turbine([&](TurbineDiskState& disk) { disk.last_release = {stop.since + 50}; });
+    rig.run(8s, [](const Rig::Frame& /*frame*/) { return true; });
+    rig.disk(2).value().uncopied_stop = {stop};
+    unit.perform(Restart{2});
+    // Its links come up, but it learns nothing from a proposal.
+    rig.run(1s, [](const Rig::Frame& frame) {
+      Decoder decoder{frame.bytes};
+      Header header;
+      Message message;
+      const bool is_read = decoder.get(header) && decoder.get(message);
+      return frame.to.index != 2 || !is_read || !std::holds_alternative<Proposal>(message);
+    });
+    unit.perform(Restart{turbine_node_index});
+    rig.run(6s, hears_one);
+    const Cycle obeyed = rig.last_obeyed().cycle;
+    rig.run(100ms, hears_one);
+    EXPECT_EQ(rig.last_obeyed().cycle, obeyed) << heard;
+  }
+}
+
 TEST_F(AUnit, IsNotStoppedWithAReleasedStopByAReplicaThatWasPausedAsItReturned) {
   Rig& rig = unit.rig();
   DiskState old_disk = rig.disk(2).value();

@@ -61,10 +61,12 @@ void LatchMonitor::check_release(ReplicaContext& replica) {
     unconfirmed_cycles_.reset();
   } else if (is_new(replica.sample.feedback)) {
     unconfirmed_cycles_ = 0;
-  } else if (unconfirmed_cycles_ && replica.detector.audible(replica.cycle()) == 0 &&
-             std::exchange(counted_, replica.cycle()) != replica.cycle() &&
-             ++*unconfirmed_cycles_ >= cycles_to_hear_peers) {
-    replica.persister.persist(LatchedStop{replica.sample.cycle, saved.cause});
+  } else if (unconfirmed_cycles_ && std::exchange(counted_, replica.cycle()) != replica.cycle()) {
+    const bool hears_a_peer = replica.detector.audible(replica.cycle()) > 0;
+    *unconfirmed_cycles_ += hears_a_peer ? 1 : cycles_to_rejoin / cycles_to_hear_peers;
+    if (*unconfirmed_cycles_ >= cycles_to_rejoin) {
+      replica.persister.persist(LatchedStop{replica.sample.cycle, saved.cause});
+    }
   }
 }
 

@@ -43,6 +43,8 @@ class LatchMonitor {
   static constexpr int cycles_to_ask_for_stop = 20;
   // Ample to hear peers that are commanding the turbine, unless the link to them is cut.
   static constexpr int cycles_to_hear_peers = 20;
+  // Ample to learn from them what the unit has released, unless the link works only in part.
+  static constexpr int cycles_to_rejoin = 200;
 
   [[nodiscard]] bool is_new_and_unlatched(const ReplicaContext& replica) const;
   void check_release(ReplicaContext& replica);
@@ -53,7 +55,7 @@ class LatchMonitor {
   int abstained_cycles_ = 0;
   Cycle answered_;  // the last sample
   // Set from when a restarted turbine's release suspends the offer: the cycles since its first
-  // command in which no peer was heard.
+  // command. One in which no peer was heard counts as several.
   std::optional<int> unconfirmed_cycles_;
   Cycle counted_;  // the last of those
 };
