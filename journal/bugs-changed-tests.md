@@ -354,3 +354,10 @@ Someone who wrote none of these changes read them. What is in bold was mended an
 A further reader went through that reader's own edits to the checker, the trial of a drain and NEW-308's test, and through one comparison in
 `opcua/test/orders.test.js`. Each is at least as strict as before. The trial of a drain may now end as not set up on a machine that stalls.
 Nobody else read the move of a proxy into a class of its own in `accounts_test.cpp`, which changed no assertion.
+
+## After c8dc40f6, with no second reader
+
+- NEW-302's test and script demand function 21 too. NEW-300's script has an optional `--cut`.
+- The gateways' test site gives a grown plan to the API too, as a reload does (NEW-331).
+- NEW-339's script accepts `locks_unknown` in place of the lock, and fails on any one reading with neither.
+- The planted bugs `spare-too-soon` and `a-booting-spare-does-not-wait` each have one more edit, as NEW-327's fix would hide them.

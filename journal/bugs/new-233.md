@@ -16,3 +16,5 @@ raise and again after it. Such a trip counts at every gateway for as long as tha
 `tests/bugs/site/repro/rollout_forgets_a_trip_at_a_gateway_that_started_after_the_raise.py`.
 
 **Cost:** One or two entries in the ledger, if a turbine has tripped. The date is still lost if every gateway loses its disk.
+
+**Attacked:** NOT ATTACKED on real processes: the time ran out. The diff of b932cd56 was read, and showed no fault.

@@ -19,3 +19,5 @@ the bar is renewed. So an older gateway still sees one claim, and refuses both c
 **Cost:** The site token's repeat under such a key gets a 422 from an older gateway, even for a bare stop, as it did in that release. By reading, two
 things are left that only the older build could mend: two callers that claim one key before either claim has reached the other gateway, and its
 forgetting a key an hour after the first claim.
+
+**Attacked:** NOT ATTACKED on real processes: the time ran out. The diff of 56512f55 was read, and showed no fault.

@@ -20,3 +20,8 @@ would miss the units that start first, and after [CORE-1](core-1.md) would draw 
 
 **Cost:** Such a unit starts up to about three cycles after the others, and `late` may come with a lower number than was named.
 One that is behind by less than 100 cycles may still start early, as O4 allows.
+
+**Attacked:** At 60331d5a (fix 17e6d54a), with three of six units an hour behind, changes for all were given with no start cycle and with ones from
+200 cycles past to 45 ahead, plain and under one key at both gateways at once; also a stop, start, restart, parameters, law rollout and lock by the
+command line. Each applied once, the units behind started about two cycles after the moment named and said late, and a start too far ahead was not
+applied. Not tried: a minority that is ahead, units under 100 cycles apart, and faults during the order.

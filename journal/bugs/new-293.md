@@ -20,3 +20,8 @@ also be that of a known order, the unit must not have cold-started, and the writ
 **Cost:** One more key in the gateways' replies, which older builds ignore. The lower shares hold while the gateways are apart. They stay if a gateway
 has restarted since the order, or runs the older build: a newer, lower order may then have been lost, and would look the same. The limit is then
 `unknown`, and must be set again.
+
+**Attacked:** On real processes at aa4c43fa the fix's script passed. In 20 random rounds with two or three gateways, the shares were raised again in
+the 3 with no newer order, and never in the 17 with a newer, lower order of the same share as the old one (link cut one way or both; that gateway
+paused, on a failing disk, or restarted with an empty one). A growth is refused in format 10, so it cannot interfere. A gateway of the previous
+release, and a cold start or a raise of the format meanwhile, were not tried.

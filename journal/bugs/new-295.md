@@ -20,3 +20,8 @@ waits for a silent turbine that is not to be retired.
 
 On real processes the command was killed between the stages, and the cable then mended. With one or two replicas unmoved, the unit came back whole, with
 its saved stop. With all three it was blocked, as having lost its setpoints, and the turbine stood still.
+
+**Attacked:** At 60331d5a (fix b4596ea6), a turbine fell silent while one or two of its hosts were being retired, and was then retired; its cable came
+back between the two stages, and once the command was killed there. Each time it ended retired with the other turbines commanded, though with two
+hosts the command had to be repeated, and after the kill a repeat alone was refused until `tidal grow` had run, as its message says. Not tried: a
+growth as the first stage, several silent turbines, or spares.

@@ -17,3 +17,8 @@ the sender's clock dates it from its last frame. An echo that is a second old is
 
 **Cost:** A slow link rides out fewer lost reports, and one whose round trip takes over 30 cycles shows its replicas as unheard part of the time. Where it takes over
 one cycle, a gateway sends each replica one more small frame a second. A frame is dated too late only if its echo is forgotten and its sender has just restarted or stepped its clock.
+
+**Attacked:** At 60331d5a (fix 18f704a8), a relay delayed one gateway's UDP by round trips of 280 ms (either way, and both), 350 and 380 ms; it was
+also cut off one way while a host restarted, and paused for 0.15 to 1.5 s. No measurement was shown with an age of 400 ms or more, every order over
+the slow link was saved, and the view recovered; at 350 ms only one or two replicas show as whole and at 380 ms the turbine is often unheard, as the
+stated cost says. Not tried: clock steps or drift, the export limit over such a link, and a check of ages against an outside clock.

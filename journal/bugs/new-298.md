@@ -15,3 +15,8 @@ for 20 cycles in which the turbine is commanded, it offers the stop anew. [NEW-3
 `tests/bugs/promises/repro/latched_stop_is_suspended_while_the_replica_that_saw_it_is_cut_off.py`.
 
 **Cost:** The turbine obeys about 20 commands first. And it stops needlessly if it restarts while a replica that has an old stop on its disk hears it, but neither peer.
+
+**Attacked:** On real processes at aa4c43fa the fix's script passed, and the stop also held with the replica cut off in either direction only, or from
+either single peer. It did not hold if no peer hears the replica and it hears just one of them (NEW-353). The stated cost showed, and the fix also
+lets a replica that was only paused, with no link cut, stop a running turbine with a released stop (NEW-349); a plain power cut with such a disk did
+not. Deputies and spares were not tried.

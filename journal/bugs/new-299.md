@@ -18,3 +18,5 @@ status 1.
 
 **Cost:** A turbine that is left out must be switched by an engineer before the repeat. A backup through a gateway of the previous release does not
 tell, so the restore only names each turbine that keeps such parameters. A restore through such a gateway cannot see them.
+
+**Attacked:** NOT ATTACKED on real processes: the time ran out. The diff of 1a5d1b08 was read, and showed no fault.

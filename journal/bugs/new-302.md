@@ -17,3 +17,6 @@
 **Attacked:** On real processes at 1eb32099 the fix's script and its control passed. Four malformed writes (functions 5, 15 and 23 cut short, and 22
 with 200 bytes of junk) each got exception 1, and the trail had four entries. Function 21 (write file record) was still not counted as a write, and
 was added afterwards, to the fix, the test and the script.
+
+Later: For function 21, on real processes at aa4c43fa: the script passed, with exception 1 for all five functions and five entries in the trail.
+Nothing more was tried; the change is one more number in `is_write`.

@@ -17,3 +17,7 @@ good.
 
 **Cost:** After a restart of the whole farm, a rising ramp goes on by the cycle while any unit is unheard. By reading, it also does if cycles went
 back and all eight witnesses, but not every unit, restarted after the order's cycle had come again. It is never above the limit.
+
+**Attacked:** On real processes at aa4c43fa the fix's script passed. The ramp also went on through a restart of both gateways and with a witness's
+disks emptied, and it ended once the ninth unit restarted or the power was cut. But a ramp that has ended is played again if the gateways restart
+while any one unit is unheard, which before took a witness (NEW-352). Cycles that go back, growth and falling ramps were not tried.

@@ -19,3 +19,8 @@ counted back moves when the clock is corrected.
 `tests/bugs/promises/repro/stop_is_misdated_by_a_late_gateway_whose_clock_is_behind.py`.
 
 **Cost:** None. Cycles from well before the last cold start may still be misdated ([NEW-328](new-328.md)).
+
+**Attacked:** On real processes at aa4c43fa the fix's script passed. A late gateway with its clock right, 60 s or two hours behind, or an hour ahead
+(with a power cut; two of these also without) dated a stop from after the cut by its own clock. Once the clock was corrected, and again after a
+restart, it dated that stop, one from before the cut and a cycle of its last run to within 2 s. Only `/time` was read, not the lists of events and
+stops, and no gap was longer than a minute.

@@ -18,3 +18,9 @@ former hosts either, and a start on hosts that the unit left during a hold is fo
 
 **Cost:** A unit that has ever moved adds about two ledger rows at each gateway for each cold start, of which one is of a new kind that the previous release ignores.
 Two moves that no gateway saw still need an engineer.
+
+**Attacked:** On real processes at aa4c43fa the fix's script and that of NEW-252 passed, and no turbine was wrongly held in three random runs (about
+150 steps) of power cuts with one gateway away, takeovers, hand-backs and gateways swapped during holds. But the fix orders held generations by the
+gateways' wall clocks, so one that is behind causes a false hold, which it did not before (NEW-350). With gateways of c8dc40f6 mixed in, one of two
+runs ended in a false hold after two moves in a hold, which looks like that build's own bug and was not traced; the previous release and lost disks
+during a hold were not tried.

@@ -17,3 +17,8 @@ reading, and all reports that wait share the next. If it fails, or takes more th
 
 **Cost:** At most one sync of the write-ahead log for each report, whatever the number of turbines, and none while nobody asks. It was not timed at
 400 turbines. Energy that no report has shown still waits for the kernel's writeback.
+
+**Attacked:** On real processes at aa4c43fa the fix's script passed. In four more power cuts, with 16 readers, syncs of up to 1.2 s, unsynced writes
+lost or torn and the plant on an old disk, neither gateway showed less than it had. With syncs of 30 s, 20 reports each got 503 after 8 s, a stop was
+saved, and reports came back afterwards; but `tidal report` now gives up on syncs of 3 s (NEW-351). 400 turbines, a failing sync and the console were
+not tried.

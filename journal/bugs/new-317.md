@@ -15,3 +15,7 @@ no warning, while those three ran.
 with `--cut`. Both fail without the fix.
 
 **Cost:** A stop or lock of all that is saved exits with 1 if every gateway fails just after it.
+
+**Attacked:** On real processes at aa4c43fa the script of NEW-300 passed, also with `--cut`: the lock showed its outcome, said that additions are
+unknown, and exited with 1. A stop and a lock of all still exited with 0 with one gateway's name not found. A stop of all with the read cut was only
+read.

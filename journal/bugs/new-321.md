@@ -15,3 +15,6 @@ from a long repair to a sound unit can have exactly that state. To stop would le
 **Test:** `tests/bugs/promises/repro/latched_stop_is_suspended_if_its_only_witness_returns_late_and_cut_off.py`, as an expected failure.
 
 **Cost:** None.
+
+**Attacked:** Only read, at aa4c43fa; its script was not run. It is not all that is left of NEW-298: a replica that did see the restart, but hears
+just one peer and is heard by none, also lets the turbine run (NEW-353).

@@ -14,3 +14,7 @@ first gateway was sound. That breaks T4.
 **Test:** `TheClient.PassesOverAGatewayWhoseNameIsNotFound`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** None. Names are still looked up once, at the start, so a name server that does not answer delays each command by its timeout.
+
+**Attacked:** On real processes at aa4c43fa the fix's script passed. With the first gateway's name gone, twelve commands (status, stops, run, lock,
+unlock, export-limit, report, drain, undrain, backup, audit) each exited with 0 within a second; with both gone, each exited with 1 at once and said
+that the name was not found. TLS, a name server that hangs, and long commands such as `upgrade` were not tried.

@@ -13,3 +13,7 @@
 **Test:** "gives Bad to a Read that has waited out its own pause" in `opcua/test/bridge.test.js`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** Two turns of the event loop for such a Read.
+
+**Attacked:** On real processes at aa4c43fa the fix's script passed. After six pauses of 0.4 to 5 s, neither 30 waiting Reads (with and without a
+maxAge) nor a monitored item that was created during the pause gave the old value as Good. With the gateways paused, a Read gave Bad in 6 ms, and Good
+again afterwards. Writes and method calls that wait out a pause were not tried.

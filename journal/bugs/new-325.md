@@ -13,3 +13,8 @@
 **Test:** `TwoGateways.AuditACallThatIsTooLargeOrWronglyEncoded`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** None.
+
+**Attacked:** On real processes at aa4c43fa the fix's script passed. Some 70 more calls (too large by length, chunked or with Expect; five methods;
+bad escapes, bytes that are not UTF-8, unknown paths; with a good, bad or no token) were all answered, and those to a changing route were in the other
+gateway's trail. A token in a path did not reach the trail, an oversized stop was not applied, a key that was refused could be used again, and the
+gateway then stopped cleanly. Floods and TLS were not tried.

@@ -14,3 +14,6 @@ in that time, and was missing when another died. That breaks G3, and is left of 
 **Test:** `Spares.NoneIsUsedForTheZoneThatItIsCutOffWith`, and `tests/bugs/promises/repro/spare_that_is_cut_off_with_its_zone_is_used_up.py`.
 
 **Cost:** A spare that hears none of a dead host's units for 0.4 s begins its wait anew.
+
+**Attacked:** At 60331d5a (fix 45c9cb55), a spare that lost 40% of what the hosts sent it still took over a dead host after 3.3 s with spare_after_s =
+3, and in four runs with two dead hosts none took over early. Not tried: a zone's outage itself, or a spare that is paused again and again.

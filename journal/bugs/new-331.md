@@ -14,3 +14,6 @@
 `tests/bugs/cases.tsv`. The first also showed that the tests' site gave a growth to only half of a gateway, which could read past a table. It now gives it to both.
 
 **Cost:** As in NEW-311.
+
+**Attacked:** At 60331d5a, only for side effects: a Modbus stop of the array was answered normally, applied and audited, and a lock of all succeeded,
+also with a retired turbine. Not tried: the race with a growth itself, or a Modbus stop of the array with a retired turbine.

@@ -15,3 +15,7 @@ for ever. After 32 connections the table was always full.
 **Test:** `ModbusServer.FreesEachConnectionThatItsMasterHasEnded`, and its script in `tests/bugs/cases.tsv`.
 
 **Cost:** None.
+
+**Attacked:** At 60331d5a, Modbus connections were ended by FIN, reset and half-close after nothing, part of a frame, a whole one, 100 pipelined ones
+and junk, with the gateway running and paused (144 connections). None stayed open at the gateway, half-closed masters got all their answers, and a
+stop of the array followed at once by a close was applied. Not tried: over 32 live connections, or a gateway's shutdown.
