@@ -125,6 +125,10 @@ Trials on real processes, by readers who had written none of this, then found te
 | A gateway that was left out took an unlock for a loss, and its confirmation brought the lock back | It drops a holder whose removal it sees |
 | A gateway lost its disk, and withdrew its objection | After a restart, it withdraws none until a confirmation |
 
+Those trials are in `tests/system/trials/wrong_disk*_trials.py`, which CI does not run. Two lock a turbine on the wrong disks through a gateway
+whose clock is an hour behind: `a_lock_on_the_wrong_disks_outlives_a_clock_that_is_behind` and
+`a_lock_at_a_gateway_that_missed_orders_outlives_its_slow_clock`. Both lost the lock at c004ab65. At 3af5e1e7 each ran once, with seed 1 on two cores, and held.
+
 ## What is left
 
 - After two histories, a gateway may be unable to tell whose parameter or law is the later. It objects and overwrites neither, and a
