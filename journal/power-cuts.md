@@ -30,3 +30,11 @@ which tore 218 stores and 563 write-ahead logs.
 **Not covered.** A disk that lies about a sync, or harms bytes that were not written. A file that is written
 twice between syncs keeps only the old and the newest bytes. Idempotency keys, history and energy lose their
 writes too, but this test demands nothing of them. The engineer's folder keeps its power.
+
+## Where cycle numbers resume
+
+A turbine saves its cycle number every second, and after a restart uses none within 1.5 s of that (`core/actuator/cycle_lease.hpp`).
+While its disk is stalled it reports the fault, and its replicas save a cycle for it to resume from. No cold start begins before a
+cycle that is on one of the unit's disks. The replicas also save a cycle that lies ahead, and resume from it if no clock has outlived
+a power cut. Epochs are derived from cycles, so they do not go back either. The actuator refuses one that lies more than a cycle
+ahead, or a replica could raise the fence beyond the reach of later leaders.

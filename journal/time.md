@@ -313,3 +313,11 @@ at its oscillator's rate. That lasts 15 cycles at most. The table is for the sce
 
 With `follower:all` dead (400 turbines, `extremes`, trips of 15 to 20 µs, 15 s, seeds 1 to 3) skew across the array is
 243, 217 and 221 µs.
+
+## What a reading cannot show
+
+A reading's interval allows for the drift of both clocks, for the local clock's own steering, and for any rate that the remote
+clock steers by. It does not allow for a correction that the remote clock makes while none of its frames arrive. Such a correction
+moves that clock by up to 22% of its distance from its unit in each cycle, or by up to half the bound towards its turbine if it
+hears only one synchronized clock. If it has just become unsynchronized, it moves by up to the bound at once. P5 therefore states
+this as a limit. What bounds it is the rule that a replica needs a reading from the last two cycles.
