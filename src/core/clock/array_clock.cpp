@@ -347,6 +347,10 @@ void ArrayClock::start_up(LocalTime now) {
 // One oscillator that runs fast keeps every clock of the array stepping after it. So the timeout
 // runs whether or not they have settled.
 void ArrayClock::follow_latest(LocalTime now) {
+  const auto is_wide = [&](const Reading& reading) { return reading.error > timing_.slot / 4; };
+  const bool reads_array_well = std::ranges::any_of(remotes_, [&](const RemoteClock& remote) {
+    return remote.node.unit != self_.unit && is_usable(remote, now) && !is_wide(*remote.reading);
+  });
   Duration ahead = 0ns;
   Duration sum = 0ns;
   int clocks = 1;  // its own counts too
@@ -354,8 +358,10 @@ void ArrayClock::follow_latest(LocalTime now) {
   for (const RemoteClock& remote : remotes_) {
     if (is_usable(remote, now)) {
       const Reading& reading = *remote.reading;
-      const bool is_wide = reading.error > timing_.slot / 4;
-      if (is_wide && abs(reading.offset) - reading.error <= timing_.clock_bound) {
+      if (is_wide(reading) && reads_array_well) {
+        // Its distant peers would follow each error forward, so it goes only as far as is proved.
+        ahead = std::max(ahead, reading.offset - reading.error);
+      } else if (is_wide(reading) && abs(reading.offset) - reading.error <= timing_.clock_bound) {
         sum += reading.offset;
         ++clocks;
       } else if (reading.offset > reading.error) {

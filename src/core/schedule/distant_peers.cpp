@@ -3,6 +3,10 @@
 // with the same index in the next. Two units that have each lost a replica still have one of those
 // three links, so the graph stays connected. The second tour visits replicas, and makes the graph
 // an expander.
+//
+// Frames to random peers hardly pack, and on a few large hosts they would outnumber all other
+// datagrams while clocks are cold. So there a tour finishes with one host before it goes on to the
+// next. Its frames then stay off the network, and a host's faulty clocks mislead only each other.
 #include "core/schedule/distant_peers.hpp"
 
 #include <algorithm>
@@ -51,6 +55,16 @@ class Tour {
         }
       }
     }
+  }
+
+  void group_by_hosts() {
+    std::ranges::stable_sort(stops_, {}, [this](NodeId first) {
+      std::array<HostId, replicas_per_unit> hosts{};
+      for (ReplicaIndex nth = 0; nth < replicas_per_stop_; ++nth) {
+        hosts[nth] = units_[first.unit].replicas[first.index + nth].host;
+      }
+      return hosts;
+    });
   }
 
   void link_neighbours() {
@@ -123,14 +137,18 @@ class Tour {
 
 }  // namespace
 
-void DistantPeers::link(std::vector<UnitPlan>& units, Random random) {
+void DistantPeers::link(std::vector<UnitPlan>& units, PeersOn peers_on, Random random) {
   for (UnitPlan& unit : units) {
     for (ReplicaPlan& replica : unit.replicas) replica.distant_peers.clear();
   }
   for (const TourStop stop : {TourStop::unit, TourStop::replica}) {
     Tour tour{units, stop, stop == TourStop::unit ? tour_of_units_ : tour_of_replicas_};
     tour.add_units_from(units_known_, random);
-    tour.reduce_conflicts(random);
+    if (peers_on == PeersOn::own_host) {
+      tour.group_by_hosts();
+    } else {
+      tour.reduce_conflicts(random);
+    }
     tour.link_neighbours();
   }
   units_known_ = units.size();

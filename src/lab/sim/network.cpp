@@ -65,8 +65,13 @@ void SimulatedNetwork::send(const Envelope& envelope) {
   const auto& healthy = env_.scenario.network;
   const bool is_turbines = envelope.from.is_turbine() || envelope.to.node.is_turbine();
   const Duration least = healthy.delay + (is_turbines ? healthy.turbine_extra : 0ns);
+  constexpr Duration longest_loopback = 70us;
+  const bool stays_on_host = envelope.from.is_replica() && envelope.to.node.is_replica() &&
+                             envelope.from.unit != envelope.to.node.unit &&
+                             env_.schedule.planned(envelope.from).host == envelope.to.host;
   for (const Duration delay : arrivals) {
-    const Duration trip = least + draw_between(env_.random, 0ns, healthy.jitter) + delay;
+    const Duration wire = least + draw_between(env_.random, 0ns, healthy.jitter);
+    const Duration trip = (stays_on_host ? std::min(wire, longest_loopback) : wire) + delay;
     env_.queue.at(env_.now() + trip, *listener->second, pack(envelope.bytes, to.network).token());
   }
 }

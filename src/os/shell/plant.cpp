@@ -127,7 +127,8 @@ class HostedStation {
       if (turbine->due() <= began) turbine->wake(saver);
     }
     port_.flush();
-    const TrueTime next = end_of_first_group(turbines_, timing_.tick(), &HostedTurbine::due);
+    const Duration window = 3 * timing_.tick();  // the first of the group is then still on time
+    const TrueTime next = end_of_first_group(turbines_, window, &HostedTurbine::due);
     due_ = port_.is_flooded() ? std::min(next, true_now() + timing_.tick()) : next;
   }
 
