@@ -110,6 +110,22 @@ TEST(Plan, GivesEachReplicaFourTimePeersOnFourOtherHosts) {
   }
 }
 
+TEST(Plan, KeepsTheTimeLinksOfASiteWithStationsOffTheNetwork) {
+  ArrayConfig config = loopback_config(1000, 3);
+  config.turbines_per_station = 50;
+  const Schedule schedule = plan(config);
+  int to_other_hosts = 0;
+  for (const UnitPlan& unit : schedule.units) {
+    for (const ReplicaPlan& replica : unit.replicas) {
+      for (const NodeId peer : replica.distant_peers) {
+        to_other_hosts += replica_of(schedule, peer).host == replica.host ? 0 : 1;
+      }
+    }
+  }
+  EXPECT_LT(to_other_hosts, 60);  // of 12,000
+  EXPECT_LE(links_to_furthest_unit(schedule), 6);
+}
+
 TEST(Plan, KeepsEveryUnitOfALargeArrayAFewTimeLinksAway) {
   EXPECT_LE(links_to_furthest_unit(plan(loopback_config(4000, 400))), 6);
 }

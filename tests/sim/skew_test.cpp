@@ -125,6 +125,16 @@ TEST(StartUp, LeavesTheUnitsTogetherOnANetworkWithMuchJitter) {
   EXPECT_LT(play(scenario).report.figures.skew_array_us_p999, 2500);
 }
 
+TEST(StartUp, LeavesStationsTogetherOnANetworkWithMuchJitter) {
+  Scenario scenario = scenario_with("", {.turbines = 100, .setpoints_per_s = 0});
+  scenario.array.hosts = 3;
+  scenario.array.turbines_per_station = 50;
+  scenario.duration = 500ms;
+  scenario.timing.network_delay = scenario.timing.turbine_delay = 2ms;
+  scenario.network = {.delay = 600us, .jitter = 2500us};
+  EXPECT_LT(play(scenario).report.figures.skew_array_us_p999, 2500);
+}
+
 TEST(Outage, AReplicaStaysSynchronizedWhileItsOnlyLivingPeerIsPausedForSixCycles) {
   const sim::Run run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
       {at_s = 0.5, do = "pause", target = "host:1", for_ms = 60, every_s = 0.2013, times = 10})",

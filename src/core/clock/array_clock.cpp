@@ -332,9 +332,13 @@ void ArrayClock::start_up(LocalTime now) {
   const Duration fallback =
       turbine_offset(ClockState::unsynchronized, now).value_or(medians(running).upper);
   const Duration offset = agreeing_pair(running).value_or(fallback);
-  // A clock that has settled among the others knows better than one or two readings.
+  // A clock that has settled among the others knows better than one or two wide readings.
   const bool has_settled = settled_with_all_cycles_ >= settling_cycles / 3;
-  if (!has_settled || abs(offset) > timing_.clock_bound) step(now, offset);
+  const bool is_proved_off = std::ranges::any_of(remotes_, [&](const RemoteClock& remote) {
+    return remote.state != ClockState::cold && is_usable(remote, now) &&
+           abs(remote.reading->offset) > remote.reading->error + timing_.tick();
+  });
+  if (!has_settled || is_proved_off || abs(offset) > timing_.clock_bound) step(now, offset);
   cold_ = false;
 }
 
@@ -348,27 +352,30 @@ void ArrayClock::start_up(LocalTime now) {
 // runs whether or not they have settled.
 void ArrayClock::follow_latest(LocalTime now) {
   const auto is_wide = [&](const Reading& reading) { return reading.error > timing_.slot / 4; };
-  const bool reads_array_well = std::ranges::any_of(remotes_, [&](const RemoteClock& remote) {
-    return remote.node.unit != self_.unit && is_usable(remote, now) && !is_wide(*remote.reading);
-  });
+  int narrow_lead = 0;  // how many more of its distant readings are narrow than wide
+  for (const RemoteClock& remote : remotes_) {
+    if (remote.node.unit == self_.unit || !is_usable(remote, now)) continue;
+    narrow_lead += is_wide(*remote.reading) ? -1 : 1;
+  }
   Duration ahead = 0ns;
   Duration sum = 0ns;
   int clocks = 1;  // its own counts too
   bool reads_all_peers = true;
   for (const RemoteClock& remote : remotes_) {
-    if (is_usable(remote, now)) {
-      const Reading& reading = *remote.reading;
-      if (is_wide(reading) && reads_array_well) {
-        // Its distant peers would follow each error forward, so it goes only as far as is proved.
-        ahead = std::max(ahead, reading.offset - reading.error);
-      } else if (is_wide(reading) && abs(reading.offset) - reading.error <= timing_.clock_bound) {
-        sum += reading.offset;
-        ++clocks;
-      } else if (reading.offset > reading.error) {
-        ahead = std::max(ahead, reading.offset);
-      }
-    } else {
+    if (!is_usable(remote, now)) {
       reads_all_peers = false;
+      continue;
+    }
+    const Reading& reading = *remote.reading;
+    const bool may_be_near = abs(reading.offset) - reading.error <= timing_.clock_bound;
+    if (is_wide(reading) && narrow_lead > 0) {
+      // Its distant peers would follow each error forward, so it goes only as far as is proved.
+      ahead = std::max(ahead, reading.offset - reading.error);
+    } else if ((is_wide(reading) || narrow_lead < 0) && may_be_near) {
+      sum += reading.offset;
+      ++clocks;
+    } else if (reading.offset > reading.error) {
+      ahead = std::max(ahead, reading.offset);
     }
   }
   // To follow the latest of wide readings would be to follow their errors, so those are averaged.
@@ -378,7 +385,7 @@ void ArrayClock::follow_latest(LocalTime now) {
     return;
   }
   ++cycles_with_turbine_;
-  const bool settled = ahead <= timing_.clock_bound;
+  const bool settled = ahead <= std::min(timing_.clock_bound, timing_.slot);
   // A peer that is missing may be the only link to a later clock.
   settled_with_all_cycles_ = settled && reads_all_peers ? settled_with_all_cycles_ + 1 : 0;
   cold_ =
