@@ -14,6 +14,13 @@ many sentences made sense only to someone who knew the bug. The pages were rewri
 
 The console's pictures still showed the three-hop schedule. Taking them needed 32 idle cores, so nobody had. They now come from 60 turbines.
 
+### A second pass
+
+The aim was 22,000 words, half of `793f886a`'s. By `cat README.md docs/*.md | wc -w`, a second pass went from 29,600 to 27,200, of which
+about 2,500 are table bars and other marks. Over half of the saving was in promises.md, whose arguments were also in the architecture and in the
+headers. What remains is mostly procedures, limits and tables of formats that have no other home in the package, so the aim is missed.
+Moving those tables out of docs/ would have met the count, and left a user with as much to read in more places.
+
 ## Links in the package
 
 The package had only docs/, so every link to the journal, the sources or the changelog led nowhere. Shipping all that those
