@@ -21,52 +21,13 @@ constexpr int busiest_refuge_percent = 70;
 // A lane that is later than this is paused, and says nothing about its core's speed.
 constexpr int cycles_to_give_up = 3;
 
-const std::string rule = getenv("RULE") ? getenv("RULE") : "old";
-struct Trace {
-  std::deque<std::tuple<char, long, int, int, int>> rows;
-  void add(char what, TrueTime at, int a, int b, int c) { rows.emplace_back(what, at.time_since_epoch() / 1us, a, b, c); }
-  void write() {
-    if (rows.empty() || !getenv("TRACE")) return;
-    FILE* f = fopen(getenv("TRACE"), "a");
-    for (auto [w, t, a, b, c] : rows) fprintf(f, "%c %ld %d %d %d\n", w, t, a, b, c);
-    fclose(f);
-    rows.clear();
-  }
-} trace;
-
 }  // namespace
-
-void LaneGuardian::ask(os::Core core) {
-  Probe& probe = probes_.at(core);
-  if (!rule.starts_with("probe") || std::exchange(probe.is_out, true)) return;
-  probe.asked = os::true_now();
-  probe.bell.post();
-}
-
-int LaneGuardian::busy_on(os::Core core) const {
-  int busy = 0;
-  for (const auto& [address, other] : lanes_) if (other.core == core && *other.process != 0) busy += other.status->busy_percent;
-  return busy;
-}
 
 void LaneGuardian::watch_lane(Address lane, const os::LaneStatus& status, const SharedPid& process,
                               os::Core home, std::optional<os::Core> fallback) {
   {
     const std::scoped_lock lock{mutex_};
     lanes_[lane] = {&status, &process, home, fallback.value_or(home)};
-    for (const os::Core core : {home, fallback.value_or(home)}) {
-      Probe& probe = probes_[core];
-      if (probe.thread.joinable()) continue;
-      probe.thread = std::jthread{[&probe, core](const std::stop_token& stop) {
-        const std::stop_callback wake{stop, [&] { probe.bell.post(); }};
-        os::raise_to_real_time(os::guardian_priority);
-        os::pin_to(core);
-        while (!stop.stop_requested()) {
-          probe.bell.wait_until();
-          probe.answered = os::true_now();
-        }
-      }};
-    }
   }
   for (int turn = static_cast<int>(threads_.size()); turn < thread_count; ++turn) {
     const os::Core core = own_cores_[own_cores_.size() - 1 - turn % own_cores_.size()];
@@ -94,14 +55,7 @@ void LaneGuardian::run(const std::stop_token& stop, int turn) {
       if (is_to_move(lane, now)) move(lane, lock);
       if (lane.core != lane.home && !lane.is_moving) fetch_new_replica(lane, lock);
     }
-    static TrueTime next;
-    if (now > next) {
-      next = now + 500ms;
-      for (auto& [core, probe] : probes_) trace.add('B', now, core, busy_on(core), 0);
-    }
   }
-  std::unique_lock lock{mutex_};
-  trace.write();
 }
 
 Duration LaneGuardian::lateness_of(const GuardedLane& lane, TrueTime now) {
@@ -110,22 +64,10 @@ Duration LaneGuardian::lateness_of(const GuardedLane& lane, TrueTime now) {
 }
 
 void LaneGuardian::look_at_late_lanes(TrueTime now) {
-  for (auto& [core, probe] : probes_) {
-    if (!probe.is_out) continue;
-    const TrueTime answered = probe.answered;
-    probe.is_out = answered < probe.asked;
-    if ((probe.is_out ? now : answered) - probe.asked < timing_.slot / 4) continue;
-    if (now - probe.withheld_at > timing_.cycle / 2) probe.withheld_since = now;
-    probe.withheld_at = now;
-    trace.add('W', now, core, 0, 0);
-  }
   for (auto& [address, lane] : lanes_) {
     const Duration lateness = lateness_of(lane, now);
     const std::uint64_t turns = lane.status->turns;
-    if (std::exchange(lane.turns, turns) != turns) probes_.at(lane.core).turned_at = lane.turned_at = now;
-    if (lateness >= timing_.slot / 2 && lateness < time_on_fallback) ask(lane.core);
-    if (lane.core != lane.home) ask(lane.home);
-    if (lateness >= 3 * timing_.slot && lateness < 200ms) trace.add('L', now, lane.core, int(lateness / 1us), 0);
+    if (std::exchange(lane.turns, turns) != turns) lane.turned_at = now;
     if (lateness < timing_.slot) continue;
     if (lane.status->shed_units > 0) last_late_on_[lane.core] = now;
     const bool has_just_come = lane.is_moving || now < lane.moved_at + 2 * timing_.slot;
@@ -148,8 +90,6 @@ void LaneGuardian::demote_if_stuck(GuardedReplica& replica, TrueTime now) {
   last_suspect_on_[replica.core] = now;
   const bool is_overwritten = working_on != replica.mailbox->bell;
   if (!is_same && !is_overwritten) return;
-  trace.add('D', now, replica.core, priority, is_same);
-  if (rule == "none") return;
   os::raise_to_real_time(os::overrunning_priority, pid);
   demotions_.push_back({replica, false, pid, priority, now, os::cpu_time_of(pid)});
 }
@@ -180,16 +120,6 @@ bool LaneGuardian::is_to_move(const GuardedLane& lane, TrueTime now) {
   const bool is_away = lane.core != lane.home;
   // A new process has pinned its lane to the home core, and the replicas must follow.
   if (is_away && lane.status->deadline.thread != lane.thread) return true;
-
-  if (rule == "off" || rule == "none") return false;
-  if (rule.starts_with("probe")) {
-    const Probe& here = probes_.at(lane.core);
-    const Probe& there = probes_.at(lane.other_core());
-    if (is_away && now - std::max(there.withheld_at, lane.moved_at) >= 3 * timing_.cycle) return true;
-    if (here.withheld_at != now || lateness_of(lane, now) < timing_.slot || now - there.withheld_at < 3 * timing_.slot || now < lane.moved_at + 2 * timing_.slot) return false;
-    if (is_away || busy_on(lane.other_core()) + lane.status->busy_percent <= 80) return true;
-    return now - here.withheld_since >= timing_.cycle;
-  }
 
   // Nothing shows that a core without lanes has stalled, so a move can lead to one. A lane that has
   // had no turn since then tries its two cores in turn, for twice as long each time.
@@ -240,7 +170,6 @@ void LaneGuardian::fetch_new_replica(GuardedLane& lane, std::unique_lock<std::mu
 
 // The replicas go first, so that the lane finds them there.
 void LaneGuardian::move(GuardedLane& lane, std::unique_lock<std::mutex>& lock) {
-  trace.add('M', os::true_now(), lane.core == lane.home, busy_on(lane.other_core()) + lane.status->busy_percent, os::true_now() - probes_.at(lane.core).turned_at < 3 * timing_.slot);
   const os::Core to = lane.core = lane.other_core();
   const pid_t thread = lane.thread = lane.status->deadline.thread;
   const std::vector<GuardedReplica> replicas = lane.replicas;

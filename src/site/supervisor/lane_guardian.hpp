@@ -80,17 +80,6 @@ class LaneGuardian {
     Duration cpu_time{};  // by then
   };
 
-  struct Probe {
-    os::Semaphore bell;
-    TrueTime asked{};
-    std::atomic<TrueTime> answered{};
-    bool is_out = false;
-    TrueTime withheld_at{}, withheld_since{}, turned_at{};
-    std::jthread thread;
-  };
-  std::map<os::Core, Probe> probes_;
-  void ask(os::Core core);
-  int busy_on(os::Core core) const;
   void run(const std::stop_token& stop, int turn);
   static Duration lateness_of(const GuardedLane& lane, TrueTime now);
   void look_at_late_lanes(TrueTime now);
