@@ -90,7 +90,7 @@ so the guardian overloads it by bringing a third from a core that has stalled. I
 | Latched stops | 43; 1; 1 | 15; 0; 0 |
 
 It is better in each pair, though two of its runs had the quieter machine, and every run still broke P4 and P7. It is taken out again, because it changes how every array
-meets a stall and was tried on this one only. It is the next thing to try for [ROSCO-1](bugs/rosco-1.md).
+meets a stall and was tried on this one only. [A later trace](busy-or-stalled.md) showed that moves are only a part of [ROSCO-1](bugs/rosco-1.md).
 
 ## Who runs first
 
