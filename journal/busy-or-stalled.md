@@ -43,3 +43,16 @@ guardian asks once a millisecond and the thief's period is 500 µs, so each ques
 
 The guardian stays as it is, since each other rule gives up the slow core. Two things are next. A lane could count as stalled only when no lane of its core has had a turn.
 And we do not know why ROSCO's busiest core is so far above the mean, which is about 70%.
+
+## Overload, measured again
+
+These are drills of 3 s at ccd1ebf8, with 200 turbines on three hosts in stations of 10, under `taskset` on five cores of a shared VM. That leaves the lanes three cores, and the
+housekeeping core as a fallback, from which nothing was stolen. Controllers took 2.4 to 2.8 cores, or 2.2 to 2.4 with the leaders dead. Records went to memory, since two earlier tries did not start while the disk was slow.
+Every promise held, no stop latched, and no record was lost.
+
+| Fault | Withheld, s | Three runs | Target |
+|---|---|---|---|
+| All hosts paused for 50 ms | 0; 0.8; 0.1 | the last miss came 2; 212; 5 cycles later; 0; 4; 0 turbines missed any after the tenth | 10: **missed** in one |
+| Every leader killed | 0; 0.2; 0 | no cycle missed | met |
+| 60% of each core stolen for 200 ms | 0; 0; 0 | the last miss came 4; 17; 2 cycles later | 10: **missed** in one |
+| 32% stolen for 2 s, which leaves about 80% of the need | 0.5; 0; 0 | 32; 52; 76% of the turbines missed nothing | 70: **missed** in two |
