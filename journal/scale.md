@@ -78,6 +78,28 @@ the earlier build, and 28,337 and 1,248 with the later. We later found [a cause 
   With a bound of 250 µs, one host dead and another paused for 60 ms, the last replica becomes unsure once in 16 seeds, before
   these changes as after them. It errs to silence, and the unit has no majority then in any case.
 
+## The array's time stays on each host
+
+A replica's four distant peers were on random lanes of other hosts, so their frames hardly packed. A host of 1,000 cold replicas
+sends 133,000 of them a second. With stations, the tours that choose those peers now finish with one host before they go on to the
+next, and under 60 of 12,000 links cross the network. Hosts are still joined by every unit. A site without stations keeps its
+links, because the keyrings that 793f886a stored have keys for no others.
+
+In drills of 200 turbines in stations, datagrams fell from 1.6 to 1.4 a turbine-cycle, loopback included.
+[separate-servers](separate-servers.md) has what it gave where datagrams are costly.
+
+- Narrow and wide readings now meet in one cold clock. It follows the latest of the narrow ones and averaged the wide ones, so
+  each error of an average that pointed forward was copied by the whole host. Once the simulator gave a host a loopback, 60
+  turbines with 2.5 ms of jitter ended their start 2.8 ms apart. A clock now goes by the majority of its distant readings: if
+  those are narrow it takes from a wide one only what that proves, and if they are wide it averages all. Twelve runs of 100
+  turbines, with and without stations, then gave 1.2 to 1.9 ms.
+- In two drills of three on a busy machine, a few units left start-up 3.6 ms behind the rest. A clock counted as settled while
+  it was within the bound of 4 ms, and then kept its own time. It must now be within a slot, and steps if a running clock proves it
+  wrong. Four drills gave 0.14 to 0.17 ms, though on a calmer machine.
+- A station wakes together the turbines that are within 1.5 slots, where it was half a slot. We did not measure that by itself.
+
+We did not give a station one clock. Its turbines would then share a fault, and the design gives each its own.
+
 ## What is left
 
 A wake now costs about 38 µs: 12 in the lane, 9 in the switch, 5 to fetch pages, 4 for the checksum, and 8 for all the protocol.

@@ -254,7 +254,8 @@ bool has_same_links(const std::string& copy, const ArrayConfig& config) {
   try {
     const ArrayConfig other = parse_config(copy).array;
     return config_version(other) == config_version(config) && keeps_placement(other, config) &&
-           other.gateways.size() == config.gateways.size();
+           other.gateways.size() == config.gateways.size() &&
+           (other.turbines_per_station > 1) == (config.turbines_per_station > 1);
   } catch (const InputError&) {
     return false;
   }
