@@ -102,3 +102,22 @@ Each has a directed test in `tests/mutants/mended.toml`, but for 7035790: a plai
 A seed takes 0.5 s of CPU. The profile is flat: SipHash has 16%, and no other function 4%. A build with link-time and profile-guided
 optimization took 7.5 and 7.7 s for 20 seeds, against 7.3 and 7.6 without. GCC found that the profile's source locations did not match,
 so that may show only that link-time optimization gains nothing.
+
+## Failures that are not traced
+
+Seeds 7041600 to 7117999 ran on 022c1c42, before the latest changes to cold clocks. Of these 76,400, 13 failed. We have not read their
+traces, so each may be a known bug, a new one or a false alarm. None has a test of its own. Replay one on that commit with
+`tidal campaign --seeds N..N`.
+
+| Seeds | The complaint |
+|---|---|
+| 7073774 | P8: the unit is released without a lock, though a replica has a copy |
+| 7066612 | P3: the unit is released without a limit, though a gateway has a copy |
+| 7102369 | P3: one order is applied twice |
+| 7046217 | P1: a cycle is sampled after a later one |
+| 7046272, 7101128 | P8: the unit stays held, though its disks have not gone back |
+| 7042784 | P4: a trip with no cause in the samples |
+| 7062333 | P4: 425 cycles missed in a row, with at most one replica lost |
+| 7061717 | a turbine gets no command after the faults have ended |
+| 7108097 | P7: a spare is given a replica that was reintegrated one cycle before |
+| 7047457, 7076231, 7079611 | a stage is not finished |

@@ -86,14 +86,14 @@ next, and under 60 of 12,000 links cross the network. Hosts are still joined by 
 links, because the keyrings that 793f886a stored have keys for no others.
 
 In drills of 200 turbines in stations, datagrams fell from 1.6 to 1.4 a turbine-cycle, loopback included.
-[separate-servers](separate-servers.md) has what it gave where datagrams are costly.
+It has not run on [separate servers](separate-servers.md), so it is only our guess that these frames kept 1,000 turbines from starting there.
 
 - Narrow and wide readings now meet in one cold clock. It follows the latest of the narrow ones and averaged the wide ones, so
   each error of an average that pointed forward was copied by the whole host. Once the simulator gave a host a loopback, 60
   turbines with 2.5 ms of jitter ended their start 2.8 ms apart. A clock now goes by the majority of its distant readings: if
   those are narrow it takes from a wide one only what that proves, and if they are wide it averages all. Twelve runs of 100
   turbines, with and without stations, then gave 1.2 to 1.9 ms.
-- In two drills of three on a busy machine, a few units left start-up 3.6 ms behind the rest. A clock counted as settled while
+- Two drills of three on a busy machine began with a skew of over 3 ms. In the one that we read, a few units were behind the rest. A clock counted as settled while
   it was within the bound of 4 ms, and then kept its own time. It must now be within a slot, and steps if a running clock proves it
   wrong. Four drills gave 0.14 to 0.17 ms, though on a calmer machine.
 - A station wakes together the turbines that are within 1.5 slots, where it was half a slot. We did not measure that by itself.
