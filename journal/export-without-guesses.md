@@ -42,6 +42,22 @@ a power cut before the later one had reached a unit held that unit until someone
 whether all the units had been vouched for when it was given. If so, any higher ordinal is later. Writing the lower share under a
 higher ordinal would have ended every such hold, but one unit that returned with an old limit of zero could then have stopped the farm.
 
+## Two limits that cannot be ordered
+
+A gateway followed the highest ordinal, and doubted it only where a unit's share disagreed. So one gateway could show a limit that another
+doubted ([EXPORT-1](bugs/export-1.md)), and a doubt held turbines until a person came ([EXPORT-2](bugs/export-2.md)). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Every gateway doubts what its ledger cannot order | It ends the wrong answer, and adds holds |
+| A gateway settles the conflict with an order of its own | That could displace an operator's later order |
+| **The lowest limit that nothing has replaced holds, under the highest ordinal** | Gateways with one ledger agree, and no frame changes |
+
+Only orders in the ledger count, so a unit that returns with an old limit of zero still cannot stop the farm. A gateway's old disk can, if
+every order that replaced its limit has been lost. The conflict is then shown. The search through chains of names is gone, but the code
+grew: a share that is known only from a unit still needs the old doubts. And a restore leaves out replaced orders, which broke the
+chain, so the restored order now names the one that the gateways follow.
+
 ## The 18 units of seed 880305
 
 Four more runs of that seed on 793f886a did not show it, and the first run's record is gone. A directed run gives the same picture: a

@@ -1,6 +1,6 @@
 # EXPORT-2: Two export limits in one hold keep turbines held, though no disk has gone back
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** [the campaign](../fresh-seeds.md#a-hold-that-needs-a-person-not-mended), with seed 7028033. Seeds 7502676 and 7505391 end alike.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Neither order names the other. The gateways cannot tell the higher from an order of an abandoned history, so they neither raise the share nor vouch.
 
-**Fix:** None. They could vouch for the lower share, but `AnOrderFromBeforeTheCyclesWentBack.*` demand the hold, which is the safe side.
+**Fix:** As for [EXPORT-1](export-1.md). The gateways write the lower share under the higher ordinal, and then vouch.
 
-**Test:** `tests/system/open_bugs_test.py`.
+**Test:** `ExportRoutesTest.EndsTheHoldThoughGatewaysThatWereCutApartTookOrdersInIt`.
 
 **Cost:** none

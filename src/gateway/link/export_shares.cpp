@@ -13,7 +13,7 @@ SavedShare share_in(const VersionedSetpoints& saved) {
   return {saved.export_order, saved.setpoints.export_share_w.value_or(no_export_share)};
 }
 
-// One order's shares differ while the farm grows, and then the lower is the later.
+// One ordinal's shares fall as the farm grows, or when a lower limit is found to conflict with it.
 bool is_older(SavedShare one, SavedShare other) {
   return std::pair{one.order, other.power_w} < std::pair{other.order, one.power_w};
 }
@@ -114,14 +114,14 @@ void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> tu
     if (lacks_a_vouch || may_be_abandoned) contested.insert(share.order);
     would_raise_a_held_unit |= may_be_held(turbine);
   }
-  const auto may_be_later = [&](ExportOrder other) {
-    return !history.has_replaced(order_.ordinal, other);
-  };
+  const auto may_be_later = [&](ExportOrder other) { return !history.is_replaced(other); };
   if (!may_be_abandoned) lost_ = {};
   may_have_lost_order_ = lost_.power_w < own_share(numbers_.count).power_w &&
                          lost_.order < order_.ordinal && may_be_later(lost_.order);
+  const bool is_undercut =
+      newest_.order != ExportOrder{} && is_older(own_share(numbers_.count), newest_);
   is_superseded_ =
-      may_have_lost_order_ || std::max(newest_.order, highest_ordinal(turbines)) > order_.ordinal ||
+      may_have_lost_order_ || is_undercut || highest_ordinal(turbines) > order_.ordinal ||
       std::ranges::any_of(contested, may_be_later) || (would_raise_a_held_unit && is_one_unheard);
 }
 

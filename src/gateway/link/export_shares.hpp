@@ -1,7 +1,8 @@
 // The saved shares, which keep the farm to its export limit with no gateway alive.
 //
 // Every gateway that knows the order repairs the shares, but its ledger may be out of date. One
-// that has seen a higher ordinal than its own order's is superseded, and only ever lowers a share.
+// that has seen a higher ordinal than its own order's, or a lower share under that ordinal, is
+// superseded, and only ever lowers a share.
 //
 // A cold start may take cycles back, so that a later order gets a lower ordinal. That ends once
 // every gateway has vouched for the unit, because each does so only when the unit has its newest
@@ -29,7 +30,7 @@ ExportOrder highest_ordinal(std::span<const TurbineView> turbines);
 
 class ShareWriter {
  public:
-  // Takes the newest order in the ledger. The gateway that took it from an operator gets the time
+  // Takes the order that holds. The gateway that took it from an operator gets the time
   // to write it before any other tries.
   void follow(LimitOrder order, const ArrayView& array, LocalTime now);
 
