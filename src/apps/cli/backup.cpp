@@ -115,10 +115,19 @@ void read_backup(RereadableFile& file, std::string_view doing, const LineSink& t
                     file.name(), *format));
   }
   file.from_start();
+  // Parsing a line takes longer than using it, so other threads parse the next few meanwhile.
+  constexpr std::size_t most_ahead = 4;
+  std::deque<std::future<Json>> ahead;
   for (std::size_t done = 0; done < lines; ++done) {
-    if (!next_line(stream, line)) throw InputError("cannot read all of " + file.name() + " again");
+    while (ahead.size() < std::min(most_ahead, lines - done)) {
+      if (!next_line(stream, line)) {
+        throw InputError("cannot read all of " + file.name() + " again");
+      }
+      ahead.push_back(std::async(std::launch::async, [line] { return Json::parse(line); }));
+    }
     show_progress(doing, static_cast<double>(done) / static_cast<double>(lines));
-    Json json = Json::parse(line);
+    Json json = ahead.front().get();
+    ahead.pop_front();
     if (is_old) migration::upgrade_backup_line(json);
     take(json);
   }
@@ -655,14 +664,15 @@ void copy_ledger(gateway::Client& client, const char* ledger, const LineSink& pu
   for (const auto& [log, last] : versions.by_log) total += static_cast<double>(last);
   for (const auto& [log, last] : versions.by_log) {
     for (std::int64_t after = 0; after < last;) {
-      const gateway::LogSegment segment = send_with_retries(
+      Json segment = send_with_retries(
           client, "GET", fmt::format("{}?life={}&after={}", ledger_path(ledger), log, after));
-      if (segment.through <= after) throw std::runtime_error("a gateway was lost; try again");
-      put({{"ledger", ledger}, {"stretch", segment}});
-      counts.entries += segment.rows.size();
-      copied += static_cast<double>(segment.through - after);
+      const std::int64_t through = segment.at("through");
+      if (through <= after) throw std::runtime_error("a gateway was lost; try again");
+      counts.entries += segment.at("rows").size();
+      put({{"ledger", ledger}, {"stretch", std::move(segment)}});
+      copied += static_cast<double>(through - after);
       show_progress("copying", copied / total, ledger);
-      after = segment.through;
+      after = through;
     }
   }
 }

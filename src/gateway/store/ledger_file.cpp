@@ -1,5 +1,6 @@
 #include "gateway/store/ledger_file.hpp"
 
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -28,8 +29,9 @@ constexpr std::array<std::string_view, 2> migrations{R"(
 Hash checksum_of(LogId log, int64_t through) { return hash_of(std::array{log, through}); }
 
 Hash checksum_of(LogId log, const LedgerRow& row) {
-  const std::string text = fmt::format("{} {} {} {} {} {} {}", log, row.number, row.tick,
-                                       row.utc_ms, row.expires_utc_ms, row.kind, row.body);
+  const std::string text =
+      fmt::format(FMT_COMPILE("{} {} {} {} {} {} {}"), log, row.number, row.tick, row.utc_ms,
+                  row.expires_utc_ms, row.kind, row.body);
   return hash_bytes(std::as_bytes(std::span{text}));
 }
 
