@@ -32,3 +32,9 @@ the entire log, a file at a time.
 
 Nothing told the operators either, as a supervisor has no link to a gateway. Rather than add one, it sets a flag in each
 node's ring, and the flag is carried by the samples and reports that are sent anyway.
+
+## Records that come faster than the disk takes them
+
+With a quarter of the CPU withheld, one drill lost 850 records. One thread both empties the rings and writes to disk, and we do not
+know whether the disk or the CPU held it up. 0af41561 gives each job a thread. It is not in the tree: it passed the tests near it, but
+has not run under sanitizers or withheld CPU.

@@ -138,3 +138,10 @@ whose clock is an hour behind: `a_lock_on_the_wrong_disks_outlives_a_clock_that_
 - A gateway that missed an export limit on the wrong disks shows the earlier one: [EXPORT-1](bugs/export-1.md).
 - Every gateway must now hear a unit after its cold start. Before, one that heard only the other gateways was enough.
 - `force-cold-start --confirm-locks` is off by default: it saves one command when a gateway is away, which may be the only one that knows of a lock.
+
+## Designs that are written, and not in the tree
+
+| Commit | For | How far it is tested |
+|---|---|---|
+| e613e3dd | HOLD-1 and HOLD-2: histories are ordered by descent, and every answer waits for the witness's file. It changes frames | a draft |
+| 4930942c | EXPORT-1 and EXPORT-2: the lowest of limits that cannot be ordered applies | built, and not fully tested |
