@@ -151,6 +151,7 @@ class MaintenanceLocks : public Site {
   // The unit and its turbine start again from disks that have this state.
   void cold_start_from(SealedState disks) {
     GroundState state{.setpoint_state = {.seal = disks.seal}};
+    descend_from(state.setpoint_state.seal, disks.values.generation_id);
     begin_hold(state.setpoint_state.seal);
     disks.values.version.generation = machines[0].array.cycle();
     disks.values.generation_id = GenerationId{++generations};

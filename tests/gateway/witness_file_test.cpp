@@ -44,8 +44,7 @@ TEST_F(AnOrderJustBeforeAPowerCut, ThatStopsATurbineKeepsOldDisksHeld) {
   EXPECT_TRUE(is_held());
 }
 
-// The open bug HOLD-2. tests/system/open_bugs_test.py runs this, and expects it to fail.
-TEST_F(AnOrderJustBeforeAPowerCut, DISABLED_ThatLowersALimitKeepsOldDisksHeld) {
+TEST_F(AnOrderJustBeforeAPowerCut, ThatLowersALimitKeepsOldDisksHeld) {
   EXPECT_TRUE(objects_after({{"turbines", {1}}, {"power_limit_w", 100'000}}));
   EXPECT_TRUE(is_held());
 }
@@ -73,7 +72,7 @@ TEST_F(AStopsAnswer, WaitsForTheNextReportIfTheSealsAreLost) {
 TEST_F(AStopsAnswer, WaitsHalfASecondForASaveThatNeverEnds) {
   pass(100ms);
   Witness& witness = machines[0].array.gateway.witness();
-  witness.on_latch(0, StopCause::unproven, {}, machines[0].array.now);
+  witness.on_latch(0, StopCause::unproven, {});
   ASSERT_TRUE(witness.next_save());
   EXPECT_THAT(time_to_stop(), testing::AllOf(testing::Ge(500ms), testing::Lt(510ms)));
 }

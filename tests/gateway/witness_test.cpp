@@ -31,7 +31,6 @@ class AWitness : public testing::Test {
   void empty_disk_of(GatewayIndex index) {
     witnesses.at(index) = {index, 2};
     witnesses.at(index).load({});
-    witnesses.at(index).set_utc(UtcTime{1000h}, LocalTime{});
   }
 
   // Each gateway that is up hears the unit, and the unit its testimony, until all is said.
@@ -45,7 +44,7 @@ class AWitness : public testing::Test {
         }
         if (away.contains(index)) continue;
         Witness& witness = witnesses.at(index);
-        if (latch.is_set()) witness.on_latch(0, latch.cause, state().seal, now);
+        if (latch.is_set()) witness.on_latch(0, latch.cause, state().seal);
         witness.on_decided(0, state().sealed());
         witness.on_feedback(0, {.latch = latch, .run = RunId{1}});
         for (ReplicaIndex disk = 0; disk < 2; ++disk) witness.on_saved({0, disk}, state().sealed());
@@ -62,13 +61,14 @@ class AWitness : public testing::Test {
                      .expiry = unit.cycle,
                      .change = change,
                      .known_stop = state().last_stop,
-                     .clock = witnesses[0].clock_for(0, now)},
+                     .clock = witnesses[0].clock_for(0)},
                     unit.cycle);
     ASSERT_NE(state().version.revision, before);
     talk();
   }
 
   void cold_start_from(SetpointState disks) {
+    descend_from(disks.seal, disks.generation_id);
     disks.generation_id = static_cast<GenerationId>(++ids);
     disks.version.generation = unit.cycle;
     disks.configuration.format = newest_format;
@@ -419,7 +419,7 @@ TEST_F(AWitness, ObjectsToALostLatchThoughItFirstHearsTheUnitAfterTheConfirmatio
 TEST_F(AWitness, ObjectsToALostLatchThoughItsEntryIsAsOldAsTheDisks) {
   away = GatewaySet::first(2);
   count_change(state().seal);
-  witnesses[1].on_latch(0, StopCause::no_majority, state().seal, now);
+  witnesses[1].on_latch(0, StopCause::no_majority, state().seal);
   away = {};
   cold_start_from(first_disks);
   ASSERT_TRUE(unit.is_held());
@@ -506,9 +506,9 @@ TEST_F(AWitnessOfAHold, ObjectsToAnotherHistoryThatLacksALatchWhichItSawWhileItO
   cold_start_from(first_disks);
   latch = tripped;
   talk();
-  const std::uint64_t changes = witnesses[0].changes();
+  witnesses[0].save_finished(witnesses[0].next_save().has_value());
   talk();
-  EXPECT_EQ(witnesses[0].changes(), changes) << "it saves the latch only once";
+  EXPECT_TRUE(witnesses[0].has_saved_all()) << "it saves the latch only once";
   put_back_the_other_history();
   EXPECT_TRUE(unit.is_held());
 }
@@ -531,7 +531,6 @@ TEST_F(AWitnessOfAHold, VouchesForAnotherHistoryIfNothingHappenedInTheHold) {
 }
 
 TEST_F(AWitnessOfAHold, HoldsNoTurbineThatWasRestartedWhileItWasLeftOutThoughItsClockIsAhead) {
-  witnesses[0].set_utc(UtcTime{9000h}, now);
   latch = tripped;
   cold_start_from(state());
   away = GatewaySet::first(1);
@@ -598,7 +597,6 @@ TEST_F(AWitness, ObjectsToTheLossOfALockThatAGatewayWithASlowClockGaveToTheWrong
     cold_start_from(state());
     const SetpointState right_disks = state();
     if (!knows_the_right_disks) empty_disk_of(0);
-    witnesses[0].set_utc(UtcTime{1h}, now);
     cold_start_from(first_disks);
     order(lock(knows_the_right_disks ? olga : otto));
     cold_start_from(right_disks);
@@ -660,10 +658,10 @@ TEST_F(AWitness, HasATurbineSwitchedOffWhoseTripCameBackAsUnproven) {
   EXPECT_FALSE(unit.is_held() || state().in_force.setpoints.run);
 }
 
-TEST_F(AWitness, WithASlowClockThatKnowsOnlyTheWrongDisksObjectsToTheLossOfTheirLock) {
+TEST_F(AWitness, ThatKnowsOnlyTheWrongDisksObjectsToTheLossOfTheirLock) {
+  for (int count = 0; count < 20; ++count) count_change(state().seal);
   const SetpointState right_disks = state();
   empty_disk_of(0);
-  witnesses[0].set_utc(UtcTime{1h}, now);
   away = gateway_1;
   cold_start_from({});
   order(lock(olga));
@@ -692,11 +690,11 @@ TEST_F(AWitness, HasItsObjectionSaved) {
   EXPECT_GT(DiskState{state()}.version(), before);
 }
 
-// The open bug HOLD-1. tests/system/open_bugs_test.py runs this, and expects it to fail.
-TEST_F(AWitness, DISABLED_WithASlowClockThatKnowsOnlyTheWrongDisksObjectsToTheLossOfTheirStop) {
+// The right disks have the higher mark, so only their descent shows that they lack the stop.
+TEST_F(AWitness, ThatKnowsOnlyTheWrongDisksObjectsToTheLossOfTheirStop) {
+  for (int count = 0; count < 20; ++count) count_change(state().seal);
   const SetpointState right_disks = state();
   empty_disk_of(0);
-  witnesses[0].set_utc(UtcTime{1h}, now);
   away = gateway_1;
   cold_start_from({});
   order({.run = false});

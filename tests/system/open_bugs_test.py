@@ -98,16 +98,6 @@ CASES = {
         "ExportRoutesTest.DISABLED_EndsTheHold*",
         "the units stay held, though no disk has gone back",
     ),
-    "HOLD-1": disabled_test(
-        "gateway_tests",
-        "AWitness.DISABLED_WithASlowClock*",
-        "the unit is released without its saved stop",
-    ),
-    "HOLD-2": disabled_test(
-        "gateway_tests",
-        "AnOrderJustBeforeAPowerCut.DISABLED_*",
-        "the unit is released without its saved order",
-    ),
     "NOISE-3": overload_outlasts_its_cause,
 }
 

@@ -30,7 +30,6 @@ using Epoch = Ordinal<struct EpochTag>;        // one leader's term
 using Place = Ordinal<struct PlaceTag>;        // counts the entries of one run of a unit's log
 using Revision = Ordinal<struct RevisionTag>;  // counts a turbine's setpoint changes
 using ExportOrder = Ordinal<struct ExportOrderTag>;  // ranks the orders of an export limit
-using Mark = Ordinal<struct MarkTag>;                // see core/unit/seal.hpp
 
 enum class Hash : std::uint64_t {};
 enum class Incarnation : std::uint64_t {};  // one run of one node, drawn at random

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/unit/seal.hpp"
+
 namespace tidal {
 
 void ColdStartTally::add(const DiskReport& report) {
@@ -73,6 +75,7 @@ GroundState ColdStartTally::initial_state(const Configuration& configuration, Ha
   setpoints.version.generation = latest_;
   setpoints.configuration = configuration;
   setpoints.turbine_run.count = 0;
+  descend_from(setpoints.seal, setpoints.generation_id);
   setpoints.generation_id = generation_id_from(unique);
   setpoints.has_restarted = has_run_before_ || best_.version != Version{};
   state.membership.drain = drain_;

@@ -37,10 +37,12 @@ void take_confirmation(Seal& seal, const Testimony& testimony, const Confirmatio
                              witnessed.newly_retuned != 0 ? witnessed.top : witnessed.retuned_by);
   raise_top(seal, testimony.clock);
   if (!confirmation.left_out.contains(testimony.gateway)) settle(seal, testimony.gateway);
+  const bool is_first = seal.spoken_for.empty();
   for (GatewayIndex other = 0; other < testimony.gateways; ++other) {
     if (!seal.owes(other) || witnessed.mark_for(other) <= seal.mark_for(other)) continue;
     seal.owed[other] = witnessed.mark_for(other);
     seal.spoken_for.insert(other);
+    seal.stands_for = is_first ? confirmation.witnessed_in : GenerationId{};
   }
   ++seal.round;  // testimonies that are still on their way were made on what the unit was before
 }
@@ -66,6 +68,7 @@ bool is_due_for_release(const Seal& seal, const Testimony& testimony) {
 void count_revision(Seal& seal, const Request& request) {
   const Change& change = request.change;
   if (!seal.is_held || !change.export_share_w) raise_top(seal, request.clock.value_or(Mark{}));
+  seal.has_taken_orders |= !change.export_share_w;
   if (change.only_in_hold || change.tuning == Tuning{}) return;
   if (seal.retuned == 0) seal.first_retuned = seal.top;
   static_assert(Tuning{}.size() <= 8);
@@ -77,9 +80,15 @@ void count_revision(Seal& seal, const Request& request) {
 
 void count_change(Seal& seal) { raise_top(seal); }
 
+void descend_from(Seal& seal, GenerationId parent) {
+  std::shift_right(seal.ancestors.begin(), seal.ancestors.end(), 1);
+  seal.ancestors.front() = parent;
+}
+
 void begin_hold(Seal& seal) {
   if (!seal.owes_any()) seal.retuned = 0;
   seal.has_switched_law = seal.has_switched_law && seal.owes_any();
+  seal.has_taken_orders = seal.has_taken_orders && seal.owes_any();
   if (std::exchange(seal.newly_retuned, 0) != 0) seal.retuned_by = seal.top;
   for (GatewayIndex each = 0; each < limits::gateways; ++each)
     seal.owed[each] = seal.mark_for(each);

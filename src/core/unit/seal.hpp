@@ -13,9 +13,10 @@
 //  5. An engineer may leave out a gateway that is away. The unit still owes it. If it returns and
 //     objects, the unit is held again.
 //
-// During a hold, each vouch, confirmation and order makes `top` jump to a gateway's UTC. That
-// only keeps the marks of histories that were given up from being used again. A wrong clock causes
-// no hold. spec/witness.cpp searches every state of these rules.
+// No rule reads a wall clock. Two sets of disks may count the same marks, so the seal names the
+// generations that it descends from, and a witness trusts a mark only within those. During a hold,
+// each vouch, confirmation and order also raises `top` past all that its gateway has kept.
+// spec/witness.cpp searches every state of these rules.
 #pragma once
 
 #include <optional>
@@ -30,7 +31,8 @@ void count_revision(Seal& seal, const Request& request);
 // For a new configuration, or run of the turbine.
 void count_change(Seal& seal);
 
-// For a cold start.
+// For a cold start from disks of the generation `parent`.
+void descend_from(Seal& seal, GenerationId parent);
 void begin_hold(Seal& seal);
 
 // Whether the testimony is on this round of this generation, and would change anything.

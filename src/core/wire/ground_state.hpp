@@ -62,13 +62,32 @@ struct GatewaySet {
   friend bool operator==(GatewaySet, GatewaySet) = default;
 };
 
+// Counts what has happened to a unit; see core/unit/seal.hpp. A report has room for only 48 bits of
+// each, which last 8,000 years at 1,000 orders a second.
+struct Mark {
+  std::uint32_t low = 0;
+  std::uint16_t high = 0;
+
+  [[nodiscard]] constexpr std::uint64_t value() const { return std::uint64_t{high} << 32U | low; }
+  friend constexpr bool operator==(Mark, Mark) = default;
+  friend constexpr auto operator<=>(Mark one, Mark other) { return one.value() <=> other.value(); }
+  friend constexpr Mark operator+(Mark from, std::uint64_t steps) {
+    const std::uint64_t sum = from.value() + steps;
+    return {static_cast<std::uint32_t>(sum), static_cast<std::uint16_t>(sum >> 32U)};
+  }
+};
+
 // Lets a gateway tell whether a unit's disks have gone back; see core/unit/seal.hpp.
 struct Seal {
   Mark top;
+  // The generations that this one descends from, newest first. Marks order only one line of
+  // descent.
+  std::array<GenerationId, 4> ancestors{};
   // The gateways that have yet to check a cold start, and for each the top of the oldest such.
   GatewaySet owed_to;
   std::array<Mark, limits::gateways> owed{};
-  GatewaySet spoken_for;  // a confirmation at another gateway has raised what these are owed
+  GatewaySet spoken_for;      // a confirmation at another gateway has raised what these are owed
+  GenerationId stands_for{};  // the generation of the marks that those are owed, if they share one
   // A bit for each parameter that people have set since the oldest cold start that is owed, and the
   // top of the first.
   std::uint8_t retuned = 0;
@@ -76,7 +95,9 @@ struct Seal {
   // Those of them that were set since the last hold began, and a top that all earlier ones precede.
   std::uint8_t newly_retuned = 0;
   Mark retuned_by;
-  bool has_switched_law = false;  // since the oldest cold start that is owed
+  // These two say what has happened since the oldest cold start that is owed.
+  bool has_switched_law = false;
+  bool has_taken_orders = false;
   // The rest is about the last hold, and begins anew with each cold start.
   bool is_held = false;
   std::uint8_t round = 0;  // which each testimony must name
@@ -97,6 +118,7 @@ struct Seal {
 // An engineer's word that the unit may run as it now is.
 struct Confirmation {
   Seal witnessed;  // if the gateway objects; the engineer has retaken what the unit lacked
+  GenerationId witnessed_in{};
   GatewaySet left_out;
   bool has_lost_latch = false;  // the turbine lacks one that the objecting gateway has seen
 };
@@ -107,9 +129,9 @@ struct Testimony {
   std::uint8_t round = 0;
   GatewayIndex gateway = 0;
   GatewayIndex gateways = 0;  // how many the site has
-  Mark clock;
-  bool objects = false;     // or else it vouches, unless this is a confirmation
-  bool keeps_held = false;  // it finds nothing lost, but the turbine lacks its export share
+  Mark clock;                 // a logical one: higher than any mark that the gateway has kept
+  bool objects = false;       // or else it vouches, unless this is a confirmation
+  bool keeps_held = false;    // it finds nothing lost, but the turbine lacks its export share
   std::optional<Confirmation> confirmation;
 };
 
@@ -169,7 +191,7 @@ struct Request {
   std::optional<KeyCheck> key;
   StopId known_stop{};     // saved before the request reached a gateway; the only one it can undo
   GenerationId seen_in{};  // the generation of `seen`, if the sender knows it
-  std::optional<Mark> clock;               // the gateway's UTC, for a unit that is held
+  std::optional<Mark> clock;               // as in a Testimony, for a unit that is held
   Since<rehearsal_format, bool> unused{};  // makes it longer in a rehearsal
 };
 

@@ -313,6 +313,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   // The law knows nothing of a safe stop, and keeps trying to start a braked rotor.
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);
+  view.witnessed_law = unit.witnessed_law;
   view.restarts = unit.restarts;
   if (unit.allowance && view.cycle <= unit.allowance->until) view.allowance = unit.allowance;
   if (unit.allowance && !view.allowance &&

@@ -152,7 +152,8 @@ struct TurbineView {
   Seal seal;                         // as last decided; see core/unit/seal.hpp
   bool awaits_locks = false;         // it is held, and that is current
   bool awaits_export_limit = false;  // it is held, and the limit has no room for it yet
-  bool stops_often = false;          // as far as this gateway has observed
+  Hash witnessed_law{};      // the last reported law that waits for no copy on this gateway's disk
+  bool stops_often = false;  // as far as this gateway has observed
   // Of a stop that this gateway last saw latched, and that has come back as `unproven`.
   std::optional<StopCause> earlier_cause;
   ColdStartBlock blocked_by = ColdStartBlock::none;
@@ -264,6 +265,7 @@ class ArrayView {
   void set_witnessed_cause(TurbineId turbine, StopCause cause) {
     units_[turbine].witnessed_cause = cause;
   }
+  void set_witnessed_law(TurbineId turbine, Hash law) { units_[turbine].witnessed_law = law; }
   void set_awaits_export_limit(TurbineId turbine, bool awaits) {
     units_[turbine].awaits_export_limit = awaits;
   }
@@ -344,6 +346,7 @@ class ArrayView {
     LocalTime newest_sent;  // how early the latest such report may have been sent
     Seal seal;
     bool awaits_export_limit = false;
+    Hash witnessed_law{};
     StopCause witnessed_cause = StopCause::none;
     Sample sample;
     LocalTime sample_taken;                       // at the earliest

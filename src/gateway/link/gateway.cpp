@@ -22,6 +22,7 @@ constexpr std::int64_t first_report_wait_cycles = 100;
 constexpr std::int64_t least_wait_cycles = 15;  // for answers, however late a retry comes
 // Longer than a unit keeps the receipt of a prompt decision.
 constexpr std::int64_t most_wait_cycles = 90;
+constexpr Duration longest_wait_for_the_witness = 1s;
 
 // A safe stop may begin this long after its outage, and an answer may need a resend.
 constexpr std::int64_t ride_through_margin_cycles = limits::late_watchdog_cycles + resend_cycles;
@@ -274,7 +275,7 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   if (report.sample.feedback.latch.needs_restart() &&
       (is_deciding(report) || report.sample.cycle >= view_.turbine(turbine, now).sample.cycle)) {
     witness_.on_latch(turbine, report.sample.feedback.latch.cause,
-                      report.is_seal_saved ? report.seal : Seal{}, now);
+                      report.is_seal_saved ? report.seal : Seal{});
   }
   if (!is_deciding(report)) return;
   const SealedState state{report.seal, report.newest, report.configuration.law,
@@ -283,6 +284,7 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   witness_.on_feedback(turbine, report.sample.feedback);
   view_.set_witnessed_cause(turbine, witness_.entry(turbine).latched);
   if (report.is_seal_saved) witness_.on_saved(replica, state);
+  if (!witness_.awaits_copy(turbine, state.law)) view_.set_witnessed_law(turbine, state.law);
   if (!report.seal.is_held && !report.seal.owes_any()) return;
 
   export_controller_.note_share(witness_.entry(turbine).values, now);
@@ -318,6 +320,10 @@ bool Gateway::is_blocked_at(TurbineId turbine, Version seen, LocalTime now) cons
 }
 
 LocalTime Gateway::advance(LocalTime now) {
+  advanced_at_ = now;
+  for (Unanswered& each : unanswered_) {
+    each.deadline = std::min(each.deadline, now + longest_wait_for_the_witness);
+  }
   for (const auto& [turbine, order] : drainer_.advance(view_, now)) send_to_unit(turbine, order);
   for (const auto& [turbine, order] : reconfigurer_.advance(view_, now))
     send_to_unit(turbine, order);
@@ -366,7 +372,26 @@ bool Gateway::check_that_it_answers(NodeId replica, LocalTime now) {
   return false;
 }
 
-std::vector<Finished> Gateway::take_finished() { return std::exchange(finished_, {}); }
+// Every order's result leaves through here. If it said "saved" before the witness's disk had the
+// order, a power cut and the unit's old disks could undo that unnoticed.
+std::vector<Finished> Gateway::take_finished() {
+  std::vector<Finished> ready;
+  unanswered_.remove_if([&](Unanswered& each) {
+    for (TurbineResult& one : each.finished.result.turbines) {
+      if (one.outcome != RequestOutcome::saved ||
+          !witness_.awaits_copy(one.turbine, one.generation, one.revision)) {
+        continue;
+      }
+      if (advanced_at_ < each.deadline) return false;
+      one.outcome = RequestOutcome::unknown;
+      one.reason = Reason::unwitnessed;
+      one.detail.clear();
+    }
+    ready.push_back(std::move(each.finished));
+    return true;
+  });
+  return ready;
+}
 
 // A retry may be pending here alongside its first attempt, so one answer can count for several
 // subrequests.
@@ -539,8 +564,7 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   subrequest.is_in_two = is_sent_in_two(pending.submission, subrequest);
   subrequest.request = request_for(pending, subrequest, view);
   subrequest.request->start = start_at(pending, view.cycle, subrequest.expiry, now);
-  subrequest.request->clock =
-      witness_.clock_for(pending.submission.turbines[subrequest.position], now);
+  subrequest.request->clock = witness_.clock_for(pending.submission.turbines[subrequest.position]);
   subrequest.is_far_behind = pending.result.start > view.cycle + far_apart_cycles;
   subrequest.request->known_stop = undoable_stops(pending, subrequest.position).saved;
   // A replica with a slow disk can still answer for as long as it keeps the receipt.
@@ -663,7 +687,7 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
     if (ticket == shares_ticket_) {
       export_controller_.conclude(pending.result);
     } else {
-      finished_.push_back({ticket, std::move(pending.result)});
+      unanswered_.push_back({{ticket, std::move(pending.result)}});
     }
     submissions_.erase(ticket);
   }

@@ -14,6 +14,7 @@
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <set>
 #include <vector>
@@ -103,6 +104,8 @@ class Gateway {
   LocalTime advance(LocalTime now);
   std::optional<Datagram> transmit(LocalTime now);
   std::vector<Finished> take_finished();
+  // Whether a result is waiting for the witness to be saved.
+  [[nodiscard]] bool has_unanswered() const { return !unanswered_.empty(); }
 
   [[nodiscard]] const ArrayView& view() const { return view_; }
   // Whether a datagram has come from it lately. Candidates and spares' monitors send no reports, so
@@ -156,6 +159,11 @@ class Gateway {
 
   using SubrequestKey = std::pair<TurbineId, Ticket>;
   using Subrequests = std::map<SubrequestKey, Subrequest>;
+
+  struct Unanswered {
+    Finished finished;
+    LocalTime deadline = LocalTime::max();
+  };
 
   struct Outgoing {
     NodeId to;
@@ -222,7 +230,8 @@ class Gateway {
   std::set<std::pair<LocalTime, SubrequestKey>> timers_;  // one entry for each subrequest
   std::deque<Outgoing> outbox_;
   std::map<NodeId, LocalTime> not_answering_;  // with when each was last asked
-  std::vector<Finished> finished_;
+  std::list<Unanswered> unanswered_;
+  LocalTime advanced_at_;
 };
 
 }  // namespace tidal::gateway

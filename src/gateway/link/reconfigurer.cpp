@@ -54,7 +54,7 @@ bool awaits_witness(const Goal& goal, const Seal& seal) {
 }
 
 bool is_reached(const Goal& goal, const TurbineView& view) {
-  if (awaits_witness(goal, view.seal)) return false;
+  if (awaits_witness(goal, view.seal) || (goal.law && goal.law != view.witnessed_law)) return false;
   const Configuration& now = view.configuration;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<HostId> host = goal.hosts[index];
@@ -74,6 +74,9 @@ GoalFailure failure_of(const Goal& goal, const TurbineView& view) {
     if (index == moving) continue;
     if (moving && index == view.drain.replica) return {goal.turbine, drained, hosts[index]};
     if (!view.healthy[index]) return {goal.turbine, unhealthy, hosts[index]};
+  }
+  if (goal.law == view.configuration.law && goal.law != view.witnessed_law) {
+    return {goal.turbine, interrupted};
   }
   if (!moving) return {goal.turbine, not_ready};
   const HostId target = next.assignment.hosts[*moving];

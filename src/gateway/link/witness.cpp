@@ -1,8 +1,8 @@
 #include "gateway/link/witness.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <functional>
+#include <tuple>
 #include <utility>
 
 #include "core/unit/interlock.hpp"
@@ -94,6 +94,7 @@ bool lacks_an_order(const SealedState& state, const WitnessEntry& entry) {
       state.values.setpoints.run || state.seal.spoken_for.empty() || entry.retuned_at != Mark{};
   return lacks_a_lock(state, entry) || lacks_the_stop(state, entry) ||
          lacks_a_limit(state, entry) || has_higher_share(state.values, entry.values) ||
+         (needs_parameters && entry.law != Hash{} && entry.law != state.law) ||
          (needs_parameters && missing_tuning(state, entry, newer_tuning(state, entry)) != Tuning{});
 }
 
@@ -110,9 +111,7 @@ void add_to(WitnessEntry& entry, const SealedState& state) {
   const bool has_overflowed =
       entry.added.full() && std::ranges::count(entry.added, displaced_holders) > 0;
   if (!has_overflowed) add_holders(entry.added, others);
-  const bool has_taken_an_order = state.values.start > state.values.version.generation;
-  const int objections = std::popcount(state.seal.objected.bits);  // each has raised the top
-  if (state.seal.top > entry.seal.top + objections || has_taken_an_order) {
+  if (state.seal.has_taken_orders) {
     const Mark top = std::max(state.seal.top, entry.seal.top + 1);
     Setpoints& kept = entry.values.setpoints;
     const Setpoints& shown = state.values.setpoints;
@@ -123,18 +122,17 @@ void add_to(WitnessEntry& entry, const SealedState& state) {
     clear(retuned.tuning, ~newer_tuning(state, entry));
     const Setpoints before = std::exchange(kept, with({kept}, retuned).setpoints);
     if (kept != before) entry.retuned_at = std::max(entry.retuned_at, top);
-    entry.added_at = std::max(entry.added_at, top);
+    entry.is_merged = true;
   }
 }
 
-// Only a share that the unit gets while it is behind is new. The one on its old disks is not. A
-// share raises no top in a hold, so the witness dates it.
+// Only a share that the unit gets while it is behind is new. The one on its old disks is not.
 void add_new_share(WitnessEntry& entry, const VersionedSetpoints& before,
-                   const VersionedSetpoints& after, Mark clock) {
+                   const VersionedSetpoints& after) {
   const bool is_new =
       before.generation_id == after.generation_id && before.export_order < after.export_order;
   if (!is_new || !has_higher_share(entry.values, after)) return;
-  entry.added_at = std::max(entry.added_at, clock);
+  entry.is_merged = true;
   entry.values.export_order = after.export_order;
   entry.values.setpoints.export_share_w = after.setpoints.export_share_w;
 }
@@ -167,6 +165,14 @@ bool Witness::lacks_the_latch(const Unit& unit) {
   return unit.entry.latched != StopCause::none && unit.latched == StopCause::none;
 }
 
+// After a confirmation at another gateway, the mark that this one is owed is that gateway's.
+bool Witness::descends_from(const SealedState& state, GenerationId generation) const {
+  const Seal& seal = state.seal;
+  if (generation == GenerationId{} || generation == state.values.generation_id) return true;
+  if (seal.spoken_for.contains(self_)) return generation == seal.stands_for;
+  return std::ranges::count(seal.ancestors, generation) > 0;
+}
+
 bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
   const WitnessEntry& entry = unit.entry;
   const Mark mark = state.seal.mark_for(self_);
@@ -174,13 +180,13 @@ bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
   // from an old disk, and its holders may have unlocked.
   if (entry.is_inherited) return entry.seal.top >= mark && lacks_a_lock(state, entry);
   if (entry.seal.top > mark) return true;
-  // A slow clock gives a lock of a hold too low a top. But any unlock would have a later cycle.
-  const bool predates_locks = state.values.locks.changed < entry.values.locks.changed;
-  if (entry.seal.is_held && predates_locks && lacks_a_lock(state, entry)) return true;
-  // The entry's seal does not count what was added to it. So if disks have gone back, as a
-  // confirmation at another gateway shows too, only the values can tell whether that is lost.
-  if (entry.added_at > mark) return lacks_an_order(state, entry) || lacks_the_latch(unit);
-  return state.seal.spoken_for.contains(self_) && lacks_the_latch(unit);
+  if (!state.seal.owes(self_)) return false;
+  const bool has_the_orders = !entry.is_merged && descends_from(state, entry.generation);
+  const bool has_seen_the_latch = entry.latched_at <= mark &&
+                                  descends_from(state, entry.latched_in) &&
+                                  !state.seal.spoken_for.contains(self_);
+  return (!has_the_orders && lacks_an_order(state, entry)) ||
+         (!has_seen_the_latch && lacks_the_latch(unit));
 }
 
 // While the unit owes this gateway, the entry must stay comparable with the mark that is owed.
@@ -190,35 +196,40 @@ bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
 void Witness::record(Unit& unit, const SealedState& state) {
   WitnessEntry& entry = unit.entry;
   const WitnessEntry before = entry;
+  Copied copied{state.values.generation_id, state.values.version.revision, state.law};
+  const auto take_values = [&] {
+    entry.values = state.values;
+    entry.law = state.law;
+    entry.configured = state.configured;
+    entry.added = {};
+    entry.is_inherited = false;
+    entry.is_merged = state.seal.owes(self_);
+    entry.retuned_at = {};
+  };
   if (is_behind(state, unit)) {
     drop_unlocked(entry, unit.recorded, state.values);
-    add_new_share(entry, unit.recorded, state.values, clock(utc_set_at_));
+    add_new_share(entry, unit.recorded, state.values);
     add_to(entry, state);
   } else if (!state.seal.owes(self_)) {
-    entry = {.seal = state.seal,
-             .values = state.values,
-             .law = state.law,
-             .configured = state.configured,
-             .latched = entry.latched,
-             .added_at = entry.added_at};
+    take_values();
+    entry.seal = state.seal;
+    entry.generation = state.values.generation_id;
     if (has_only_waited(state) && unit.checked_generation == state.values.generation_id) {
       entry.seal.top = std::max(before.seal.top, unit.checked_top);
+      entry.generation = state.seal.ancestors.front();
     }
   } else {
     unit.checked_generation = state.values.generation_id;
     unit.checked_top = state.seal.top;
     // A forgotten objection stands until an engineer comes, and the unit takes orders meanwhile.
     if (state.seal.objected.contains(self_)) {
-      entry = {.seal = entry.seal,
-               .values = state.values,
-               .law = state.law,
-               .configured = state.configured,
-               .latched = entry.latched,
-               .added_at = std::max(entry.added_at, state.seal.top)};
+      take_values();
+    } else {
+      copied = unit.in_memory;
     }
   }
   unit.recorded = state.values;
-  if (entry != before) ++changes_;
+  if (std::exchange(unit.in_memory, copied) != copied || entry != before) ++changes_;
 }
 
 bool Witness::objects(TurbineId turbine) const {
@@ -241,13 +252,12 @@ std::optional<Testimony> Witness::testimony(TurbineId turbine, LocalTime now,
   const Seal& seal = unit.decided.seal;
   if (!seal.is_held && !seal.owes(self_)) return std::nullopt;
   const GenerationId generation = unit.decided.values.generation_id;
-  Testimony testimony{generation, seal.round, self_, gateways_, clock(now)};
+  Testimony testimony{generation, seal.round, self_, gateways_, clock_for(turbine)};
   const std::optional<Order>& order = unit.order;
   if (order && order->generation == generation && order->round == seal.round &&
       now <= order->until && !retaking(turbine)) {
-    testimony.confirmation = {objects(turbine) ? unit.entry.seal : Seal{}, order->left_out,
-                              objects(turbine) && lacks_the_latch(unit)};
-    testimony.clock = std::max(testimony.clock, unit.entry.added_at);
+    testimony.confirmation = {objects(turbine) ? unit.entry.seal : Seal{}, unit.entry.generation,
+                              order->left_out, objects(turbine) && lacks_the_latch(unit)};
   } else if (is_loaded_ && !has_forgotten_its_objection(unit)) {
     testimony.objects = objects(turbine);
     testimony.keeps_held = !testimony.objects && !may_release;
@@ -301,19 +311,20 @@ void Witness::on_feedback(TurbineId turbine, const ActuatorFeedback& feedback) {
 
 // An `unproven` stop may stand for the one before it, whose cause is kept. Any other that is seen
 // on old disks may be later than the entry, and so be missing if the right disks come back.
-void Witness::on_latch(TurbineId turbine, StopCause cause, const Seal& saved, LocalTime now) {
+void Witness::on_latch(TurbineId turbine, StopCause cause, const Seal& saved) {
   if (!is_loaded_) return;
   Unit& unit = at(turbine);
   WitnessEntry& entry = unit.entry;
-  const std::pair before{entry.latched, entry.added_at};
+  const std::tuple before{entry.latched, entry.latched_at, entry.latched_in};
+  if (entry.latched == StopCause::none) entry.latched_in = entry.generation;
   if (cause != StopCause::unproven || entry.latched == StopCause::none) entry.latched = cause;
-  entry.added_at = std::max(entry.added_at, saved.mark_for(self_));
-  const GenerationId generation = unit.decided.values.generation_id;
-  if (cause != StopCause::unproven && objects(turbine) &&
-      std::exchange(unit.latch_dated_in, generation) != generation) {
-    entry.added_at = std::max({entry.added_at, entry.seal.top + 1, clock(now)});
+  entry.latched_at = std::max(entry.latched_at, saved.mark_for(self_));
+  const GenerationId generation = unit.recorded.generation_id;
+  const bool is_checked = !unit.decided.seal.owes(self_);
+  if (generation != GenerationId{} && (cause != StopCause::unproven || is_checked)) {
+    entry.latched_in = generation;
   }
-  if (before != std::pair{entry.latched, entry.added_at}) ++changes_;
+  if (before != std::tuple{entry.latched, entry.latched_at, entry.latched_in}) ++changes_;
 }
 
 // ---- An engineer's confirmation ----
@@ -388,7 +399,7 @@ bool Witness::was_confirmed(TurbineId turbine) const {
          unit.order->round != unit.decided.seal.round && !objects(turbine);
 }
 
-// ---- The disk and the clock ----
+// ---- The disk ----
 
 void Witness::load(const WitnessEntries& entries) {
   units_.resize(std::max(units_.size(), entries.size()));
@@ -402,27 +413,33 @@ std::optional<WitnessEntries> Witness::next_save() {
   if (saving_ || saved_changes_ == changes_) return std::nullopt;
   saving_ = changes_;
   WitnessEntries entries;
-  for (const Unit& unit : units_) entries.push_back(unit.entry);
+  for (Unit& unit : units_) {
+    entries.push_back(unit.entry);
+    unit.being_saved = unit.in_memory;
+  }
   return entries;
 }
 
 void Witness::save_finished(bool synced) {
-  if (synced && saving_) saved_changes_ = *saving_;
+  if (synced && saving_) {
+    saved_changes_ = *saving_;
+    for (Unit& unit : units_) unit.on_disk = unit.being_saved;
+  }
   saving_.reset();
 }
 
-void Witness::set_utc(UtcTime utc, LocalTime now) {
-  utc_set_at_ = now;
-  utc_offset_ = utc.time_since_epoch() - now.time_since_epoch();
+bool Witness::awaits_copy(TurbineId turbine, GenerationId generation, Revision revision) const {
+  const Copied& on_disk = of(turbine).on_disk;
+  return disk_works_ && (on_disk.generation != generation || on_disk.revision < revision);
 }
 
-Mark Witness::clock(LocalTime now) const {
-  if (!utc_offset_) return {};
-  return {static_cast<std::uint64_t>(std::max(now.time_since_epoch() + *utc_offset_, 0ns) / 1us)};
+bool Witness::awaits_copy(TurbineId turbine, Hash law) const {
+  return disk_works_ && of(turbine).on_disk.law != law;
 }
 
-Mark Witness::clock_for(TurbineId turbine, LocalTime now) const {
-  return std::max({clock(now), entry(turbine).seal.top + 1, entry(turbine).added_at + 1});
+Mark Witness::clock_for(TurbineId turbine) const {
+  const WitnessEntry& kept = entry(turbine);
+  return std::max({kept.seal.top, kept.latched_at, kept.retuned_at}) + 1;
 }
 
 Witness::Unit& Witness::at(TurbineId turbine) {

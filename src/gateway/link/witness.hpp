@@ -3,8 +3,12 @@
 // unit's disks. After a cold start it vouches for a unit that is not behind that entry, and objects
 // to one that is. It never changes a unit by itself, and tells other gateways nothing.
 //
-// If no disk of a unit has gone back, the unit is behind no entry, whatever has become of the
-// gateways' disks. So after a power cut the site starts by itself.
+// The rule: a unit has all that an entry has if it descends from the entry's generation, and has
+// reached the entry's mark. With a lower mark it is behind. Any other unit is of a history that
+// cannot be ordered against the entry, and is behind if it lacks anything that the entry has. So
+// after a power cut the site starts by itself, and no wall clock has a say.
+//
+// An order is answered as saved only once this gateway's disk has it too: see `awaits_copy`.
 //
 // This class touches no file and no clock. Its shell loads the entries once, and then saves them:
 //
@@ -32,9 +36,12 @@ struct WitnessEntry {
   // The cause of a stop that the turbine has latched. A unit that has gone back cannot tell that
   // its turbine's proof is from an old disk too (core/actuator/proof.hpp).
   StopCause latched = StopCause::none;
-  // The highest top at which a latch, or an order to a unit that was behind, has been added.
-  Mark added_at;
-  Mark retuned_at;  // likewise, for a parameter that `seal` does not count
+  Mark latched_at;  // the highest mark at which that stop was seen, and in which generation
+  GenerationId latched_in{};
+  GenerationId generation{};  // whose marks `seal` counts
+  // It has orders that `seal` does not count, since a unit took them while it was behind.
+  bool is_merged = false;
+  Mark retuned_at;  // the highest top at which such an order set a parameter
 
   // Those of `added` and of `values`, as a unit would keep them.
   [[nodiscard]] Locks locks() const;
@@ -58,11 +65,10 @@ class Witness {
   std::optional<WitnessEntries> next_save();
   void save_finished(bool synced);
 
-  // These two count the changes of entries. One is on disk once the second has reached the first.
-  [[nodiscard]] std::uint64_t changes() const { return changes_; }
-  [[nodiscard]] std::uint64_t saved_changes() const { return saved_changes_; }
+  // No answer waits for a disk that is absent or has failed: that is the loss of this one copy.
+  void set_disk_works(bool works) { disk_works_ = works; }
 
-  void set_utc(UtcTime utc, LocalTime now);
+  [[nodiscard]] bool has_saved_all() const { return saved_changes_ == changes_; }
 
   // ---- For the link ----
 
@@ -74,16 +80,19 @@ class Witness {
   // The turbine's feedback, from the report that was last given to `on_decided`.
   void on_feedback(TurbineId turbine, const ActuatorFeedback& feedback);
   // A stop that needs a restart, as any replica reports it, and the seal on that replica's disk.
-  void on_latch(TurbineId turbine, StopCause cause, const Seal& saved, LocalTime now);
+  void on_latch(TurbineId turbine, StopCause cause, const Seal& saved);
 
   // What the unit has yet to be told, if anything.
   [[nodiscard]] std::optional<Testimony> testimony(TurbineId turbine, LocalTime now,
                                                    bool may_release = true) const;
 
-  // UTC, as a mark. Zero if the shell has not set it.
-  [[nodiscard]] Mark clock(LocalTime now) const;
-  // The same for an order, which is later than the entry even if UTC is behind.
-  [[nodiscard]] Mark clock_for(TurbineId turbine, LocalTime now) const;
+  // A logical clock: a mark that is higher than any in the entry.
+  [[nodiscard]] Mark clock_for(TurbineId turbine) const;
+
+  // Whether this gateway's disk has yet to get that revision, or that law.
+  [[nodiscard]] bool awaits_copy(TurbineId turbine, GenerationId generation,
+                                 Revision revision) const;
+  [[nodiscard]] bool awaits_copy(TurbineId turbine, Hash law) const;
 
   // ---- For an engineer ----
 
@@ -123,21 +132,30 @@ class Witness {
     LocalTime until;
   };
 
+  // The newest state of a unit that an entry has taken in.
+  struct Copied {
+    GenerationId generation{};
+    Revision revision;
+    Hash law{};
+    friend bool operator==(const Copied&, const Copied&) = default;
+  };
+
   struct Unit {
+    Copied in_memory, being_saved, on_disk;
     WitnessEntry entry;
     SealedState decided;
     std::array<SealedState, replicas_per_unit> disks;
     std::optional<Order> order;
     StopCause latched = StopCause::none;  // as the turbine now shows
-    GenerationId latch_dated_in{};
-    bool has_objected = false;    // since this gateway started
-    VersionedSetpoints recorded;  // the last that two disks had
+    bool has_objected = false;            // since this gateway started
+    VersionedSetpoints recorded;          // the last that two disks had
     // Of the last saved state that owed this gateway and was not behind.
     std::optional<GenerationId> checked_generation;
     Mark checked_top;
   };
 
   [[nodiscard]] static bool lacks_the_latch(const Unit& unit);
+  [[nodiscard]] bool descends_from(const SealedState& state, GenerationId generation) const;
   [[nodiscard]] bool is_behind(const SealedState& state, const Unit& unit) const;
   [[nodiscard]] bool has_forgotten_its_objection(const Unit& unit) const;
   void record(Unit& unit, const SealedState& state);
@@ -151,8 +169,7 @@ class Witness {
   std::uint64_t changes_ = 0;
   std::uint64_t saved_changes_ = 0;
   std::optional<std::uint64_t> saving_;
-  std::optional<Duration> utc_offset_;
-  LocalTime utc_set_at_;
+  bool disk_works_ = false;
 };
 
 }  // namespace tidal::gateway

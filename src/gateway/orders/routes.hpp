@@ -37,9 +37,7 @@ class OrderRoutes {
   using ColdStartHook = std::function<void(AuditEvent by, TurbineId, bool)>;
   void after_forced_cold_start(ColdStartHook confirm) { confirm_cold_start_ = std::move(confirm); }
 
-  // `wait` is given the result of each stop, and calls the function that answers it.
-  using StopHook = std::function<void(const Result&, std::function<void()>)>;
-  void before_answering_stops(StopHook wait) { await_witness_ = std::move(wait); }
+  [[nodiscard]] bool awaits_witness() const { return gateway_.has_unanswered(); }
 
  private:
   using Parse = std::function<Submission(std::string_view body, const TurbineNumbers&)>;
@@ -57,7 +55,6 @@ class OrderRoutes {
   Idempotency idempotency_;
   OutcomeCounts outcomes_{};
   ColdStartHook confirm_cold_start_;
-  StopHook await_witness_;
 };
 
 }  // namespace tidal::gateway

@@ -74,8 +74,6 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       webhook_routes_(router_, webhook_),
       energy_routes_(router_, gateway.view(), loop, energy_),
       demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo) {
-  order_routes_.before_answering_stops(
-      std::bind_front(&WitnessKeeper::await_stop, &witness_keeper_));
   add_metrics_route(router_, monitoring_, order_routes_.outcomes(), gateway.traffic(),
                     gateway.link_counts(), ledgers_, calls_);
   router_.add_fixed("/", AccessRole::none, console_response(setup_.schedule.config));
@@ -105,7 +103,8 @@ void Api::advance() {
   trail_.advance();
   ledgers_.keys().advance();
   order_routes_.advance();
-  witness_keeper_.advance(ledgers_.accounts().status().has_read_file());
+  witness_keeper_.advance(ledgers_.accounts().status().has_read_file(),
+                          order_routes_.awaits_witness());
   lock_routes_.advance();
   confirmations_.advance();
   plans_.advance();
