@@ -143,5 +143,5 @@ whose clock is an hour behind: `a_lock_on_the_wrong_disks_outlives_a_clock_that_
 
 | Commit | For | How far it is tested |
 |---|---|---|
-| e613e3dd | HOLD-1 and HOLD-2: histories are ordered by descent, and every answer waits for the witness's file. It changes frames | a draft |
+| e613e3dd | HOLD-1 and HOLD-2: histories are ordered by descent, and every answer waits for the witness's file. It changes frames | a draft that does not compile, as a Report is 7 bytes too long. It still answers `saved` if the gateway's disk has failed |
 | 4930942c | EXPORT-1 and EXPORT-2: the lowest of limits that cannot be ordered applies | built, and not fully tested |
