@@ -33,8 +33,16 @@ the entire log, a file at a time.
 Nothing told the operators either, as a supervisor has no link to a gateway. Rather than add one, it sets a flag in each
 node's ring, and the flag is carried by the samples and reports that are sent anyway.
 
-## Records that come faster than the disk takes them
+## A writer that falls behind
 
-With a quarter of the CPU withheld, one drill lost 850 records. One thread both empties the rings and writes to disk, and we do not
-know whether the disk or the CPU held it up. 0af41561 gives each job a thread. It is not in the tree: it passed the tests near it, but
-has not run under sanitizers or withheld CPU.
+With a quarter of the CPU withheld, a drill lost 850 records. One ordinary thread both drained the rings and wrote the files, so
+either a slow disk or cores full of real-time work could outlast a ring. We did not find out which it was, and removed both.
+
+| Option | Verdict |
+|---|---|
+| larger rings | no: a ring is resident in its replica, so every replica would pay all the time |
+| the writer at real-time priority | no: it would compress among the replicas, and still wait for its disk |
+| a second thread that only copies, at the replicas' priority, into a backlog of at most 512 KiB a node | kept: that is eight more rings, and takes memory only while the writer is behind |
+
+The first two were not built. The copying thread also distrusts a ring's positions, since a node that overwrote one could
+otherwise have kept it copying for ever.

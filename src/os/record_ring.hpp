@@ -43,7 +43,12 @@ class RecordRing {
   // Moves all waiting records to the end of `records`.
   void drain_into(std::vector<std::byte>& records) {
     const std::uint64_t written = written_.load(std::memory_order_acquire);
-    for (std::uint64_t read = read_.load(std::memory_order_relaxed); read < written;) {
+    std::uint64_t read = read_.load(std::memory_order_relaxed);
+    if (written - read > capacity) {  // a faulty node has overwritten a position
+      ++dropped_;
+      read = written;
+    }
+    while (read < written) {
       const Bytes to_end = Bytes{bytes_}.subspan(read % capacity);
       const Bytes run = to_end.first(std::min(to_end.size(), written - read));
       records.insert(records.end(), run.begin(), run.end());
@@ -53,6 +58,7 @@ class RecordRing {
   }
 
   [[nodiscard]] const std::byte* next_place() const { return &bytes_[written_ % capacity]; }
+  [[nodiscard]] bool is_empty() const { return read_ == written_; }
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
   // Whether this node's records have recently been lost, in the ring or at the disk. The node

@@ -17,6 +17,9 @@ constexpr Duration starting_drain_period = 5ms;  // a drill counts time from the
 // Longer than Prometheus's scrape interval, so that no loss goes unseen.
 constexpr Duration loss_shown_for = 20s;
 
+static_assert(RecordCollector::backlog_bytes <= largest_chunk_bytes / 4,
+              "a chunk must have room for a whole backlog beside what it already holds");
+
 bool shows_service(const Record& record) {
   return std::visit(
       Overloaded{[](const CommandRecord& judged) { return judged.verdict == Verdict::accepted; },
@@ -30,59 +33,39 @@ bool shows_service(const Record& record) {
 Recorder::Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path& run,
                    std::string name, std::optional<std::uint64_t> cap_bytes,
                    std::vector<os::Core> cores, IfUnwritable if_unwritable)
-    : writer_(run, std::move(name), cap_bytes, if_unwritable) {
+    : writer_(run, std::move(name), cap_bytes, if_unwritable),
+      collector_(cores, starting_drain_period) {
   (void)std::signal(SIGXFSZ, SIG_IGN);  // treat a limit on file size like a full disk
   for (const NodeId node : nodes) {
     if (node.is_turbine()) uncommanded_.insert(node);
   }
   thread_ = std::jthread{[this, on = std::move(cores)](const std::stop_token& stop) {
     os::pin_to(on);
+    const RecordCollector::TakeRecords take = std::bind_front(&Recorder::append, this);
     while (!stop.stop_requested()) {
-      drain();
-      os::sleep_until(os::true_now() + (all_commanded_ ? drain_period : starting_drain_period));
+      collector_.await_batches();
+      collector_.take_batches(take);
+      flush();
     }
-    drain();
+    collector_.stop_and_take_rest(take);
+    flush();
   }};
-}
-
-os::MemoryWindow Recorder::add_ring() {
-  const std::scoped_lock lock{mutex_};
-  const os::MemoryWindow window{rings_.size() * os::RecordRing::footprint,
-                                os::RecordRing::footprint};
-  os::reserve_memory(memory_, window.offset + window.bytes);
-  const os::Mapping& mapping = rings_.emplace_back(descriptor(), window);
-  mapping.populate();
-  return window;
-}
-
-std::vector<os::RecordRing*> Recorder::rings() const {
-  const std::scoped_lock lock{mutex_};
-  std::vector<os::RecordRing*> rings;
-  rings.reserve(rings_.size());
-  for (const os::Mapping& mapping : rings_) rings.push_back(&os::RecordRing::in(mapping.bytes()));
-  return rings;
-}
-
-std::uint64_t Recorder::dropped() const {
-  std::uint64_t total = 0;
-  for (const os::RecordRing* ring : rings()) total += ring->dropped();
-  return total;
 }
 
 std::optional<TrueTime> Recorder::all_commanded_at() const {
   return all_commanded_ ? std::optional{last_first_command_} : std::nullopt;
 }
 
-void Recorder::drain() {
+void Recorder::append(Bytes records) {
+  if (!uncommanded_.empty()) look_for_commands(records);
+  writer_.append_encoded(records);
+}
+
+void Recorder::flush() {
   writer_.note_overrun(dropped() - writer_.lost().overrun);
-  for (os::RecordRing* ring : rings()) {
-    drained_.clear();
-    ring->drain_into(drained_);
-    if (!uncommanded_.empty()) look_for_commands(drained_);
-    writer_.append_encoded(drained_);
-  }
   writer_.flush();
   all_commanded_ = uncommanded_.empty();
+  if (all_commanded_) collector_.set_period(drain_period);
   report_losses();
 }
 
@@ -93,7 +76,7 @@ void Recorder::report_losses() {
   if (last_loss_ && os::true_now() > *last_loss_ + loss_shown_for) last_loss_.reset();
   if (last_loss_.has_value() == was_losing) return;
 
-  for (os::RecordRing* ring : rings()) ring->set_losing(!was_losing);
+  collector_.set_losing(!was_losing);
   os::warn(was_losing
                ? fmt::format("records are kept again; {} were lost in all", lost.total())
                : "records are being lost, as their disk is full, failing or slow; control goes on");

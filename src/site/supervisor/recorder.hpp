@@ -1,19 +1,14 @@
-// Owns the record rings of a machine's nodes, and drains them into files on a thread of its own.
-// The rings are in the supervisor's memory, so a node's last records survive when the node is
-// killed.
+// Writes the records of a machine's nodes into files, on a thread of its own. The nodes' rings are
+// in the supervisor's memory, so a node's last records survive when the node is killed.
 #pragma once
 
 #include <atomic>
-#include <deque>
-#include <mutex>
 #include <set>
 #include <thread>
 
-#include "os/realtime.hpp"
-#include "os/record_ring.hpp"
-#include "os/shared_memory.hpp"
 #include "record/first_service.hpp"
 #include "record/record_writer.hpp"
+#include "site/supervisor/record_collector.hpp"
 
 namespace tidal {
 
@@ -28,27 +23,23 @@ class Recorder {
   // starts.
   void await_service() { awaits_service_ = true; }
 
-  // Adds a ring, which is never freed. The window refers to the memory that `descriptor` names.
-  os::MemoryWindow add_ring();
+  os::MemoryWindow add_ring() { return collector_.add_ring(); }
 
   // Drains the rings a last time. Call when every child has ended.
   void finish() { thread_ = {}; }
 
-  [[nodiscard]] int descriptor() const { return memory_.number(); }
-  [[nodiscard]] std::uint64_t dropped() const;
+  [[nodiscard]] int descriptor() const { return collector_.descriptor(); }
+  [[nodiscard]] std::uint64_t dropped() const { return collector_.dropped(); }
   [[nodiscard]] std::optional<TrueTime> all_commanded_at() const;
 
  private:
-  [[nodiscard]] std::vector<os::RecordRing*> rings() const;
-  void drain();
+  void append(Bytes records);
+  void flush();
   void report_losses();
   void look_for_commands(Bytes records);
 
-  os::Descriptor memory_ = os::create_memory(0, "tidal");
-  mutable std::mutex mutex_;  // guards `rings_`; never held while a file is written
-  std::deque<os::Mapping> rings_;
   RecordWriter writer_;
-  std::vector<std::byte> drained_;
+  RecordCollector collector_;
   std::uint64_t lost_seen_ = 0;
   std::optional<TrueTime> last_loss_;  // cleared after `loss_shown_for`
   std::set<NodeId> uncommanded_;
