@@ -175,8 +175,13 @@ def large_farm(setting):
     return judged(setting, "drill", LARGE_FARM, "--duration", setting.duration_s)
 
 
+# By the number of turbines. One machine does not carry 2,000 at the usual cycle.
+WAITS_CYCLE_MS = {24: 10, 2000: 200}
+
+
 def waits(turbines, setting):
-    flags = ["--programs", setting.programs, "--turbines", turbines]
+    cycle_ms = WAITS_CYCLE_MS[turbines]
+    flags = ["--programs", setting.programs, "--turbines", turbines, "--cycle-ms", cycle_ms]
     return json.loads(output_of(sys.executable, "-m", "bench.waits", *flags))
 
 
@@ -272,7 +277,7 @@ PARTS = [
     Part("gateways of 400", "gateways", "tidal", partial(gateways_alone, "scenarios/calm.toml")),
     Part("gateways of 2000", "gateways", "tidal", partial(gateways_alone, LARGE_FARM)),
     Part("large farm", "large-farm", "tidal", large_farm),
-    *(Part(f"waits at {n}", "waits", "tidal", partial(waits, n)) for n in (24, 1000)),
+    *(Part(f"waits at {n}", "waits", "tidal", partial(waits, n)) for n in WAITS_CYCLE_MS),
     *(
         Part(f"{n} watchers", "watchers", "tidal", partial(watched, watchers=n))
         for n in (0, 40, 400)

@@ -83,3 +83,9 @@ hedges if that takes three cycles.
 | `bench/scenarios/dispatch-gateway-dies.toml`, one kill and one hang | 175, 77, 175 | 59, 55, 58 |
 
 So a hang misses 50 ms, by the three cycles that it takes to notice. `make bench BENCH="--parts dispatch gateways large-farm"` measures the full sizes.
+
+## Where the rest goes
+
+Two runs of `022c1c42` at 400 turbines took 0.56 and 0.63 cores, on five overloaded cores, where a gateway batches more. In the
+second, `perf` gave 14% to receiving frames, 14% to the loop's turns, 14% to the workers and their syncs, 11% to `sendmsg`, 11% to
+answering calls and 9% to `epoll_wait`. So no one part, even if it cost nothing, would bring the total to 0.3.

@@ -31,3 +31,28 @@ the last two, but each second's writes would then touch a page for each turbine.
 **Not measured.** A real array of 2,000, even at a 100 ms cycle, took 41 s to start on that machine, and the run was given up.
 So the status, the console, Modbus, OPC UA, a rollout and `tidal check` were timed only at 24 and 150 turbines.
 [Later runs](../docs/performance.md#what-users-wait-for) timed most of them at 1,000.
+
+## 2,000 turbines at a 200 ms cycle
+
+At 1,000 turbines the benchmark's OPC UA client asked for 12,010 variables in one request, and the bridge's stack allows and
+advertises 10,000. The client now splits its request, and got every value of 2,000 turbines.
+
+This is one run of `python3 -m bench.waits --turbines 2000 --cycle-ms 200` with the programs of `022c1c42`. The whole site had five
+cores of a shared machine, whose load passed 1,000. So the figures show that each feature ends, and not how it grows.
+
+| | Seconds |
+|---|---|
+| Start-up, with full stores * | 60 |
+| The status, by HTTP; command line; Modbus | 0.003; 0.093; 0.60 |
+| A day of a turbine's history | 0.54 |
+| A year's report | 2.4 |
+| Searching the whole trail, for a word; a user; a turbine | 6.1; 12; 12 |
+| `tidal curtail` * | 5.2 |
+| A backup *, of which 16 s wait for older reports to lapse | 62 |
+| Restoring setpoints *; ledgers | 64; 28 |
+| A law's rollout *, of which 160 s watch its eight batches | 322 |
+| OPC UA, from the bridge's start to every value | 21 |
+
+Those with a star wait for cycles, which were 20 times as long as usual. The bridge lost its stream while the client subscribed, so
+some values were Bad. The run then failed: the client's order to delete its account waited too long, and was refused. So the
+console's figure was not printed, and `tidal check` did not run.

@@ -125,11 +125,16 @@ export async function subscribeToAll(session, interval_ms, changed) {
     maxNotificationsPerPublish: 0,
     publishingEnabled: true,
   });
-  const group = await subscription.monitorItems(
-    variables.map(({ nodeId }) => ({ nodeId, attributeId: ua.AttributeIds.Value })),
-    { samplingInterval: interval_ms, queueSize: 10 },
-    ua.TimestampsToReturn.Source,
-  );
-  group.on("changed", (_, dataValue, index) => changed(variables[index].nodeId.value, dataValue));
+  // A server refuses a request with more items than it advertises, and the stack splits none.
+  const { maxMonitoredItemsPerCall } = await ua.readOperationLimits(session);
+  for (let first = 0; first < variables.length; first += maxMonitoredItemsPerCall) {
+    const some = variables.slice(first, first + maxMonitoredItemsPerCall);
+    const group = await subscription.monitorItems(
+      some.map(({ nodeId }) => ({ nodeId, attributeId: ua.AttributeIds.Value })),
+      { samplingInterval: interval_ms, queueSize: 10 },
+      ua.TimestampsToReturn.Source,
+    );
+    group.on("changed", (_, dataValue, index) => changed(some[index].nodeId.value, dataValue));
+  }
   return variables.length;
 }
