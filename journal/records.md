@@ -46,3 +46,7 @@ either a slow disk or cores full of real-time work could outlast a ring. We did 
 
 The first two were not built. The copying thread also distrusts a ring's positions, since a node that overwrote one could
 otherwise have kept it copying for ever.
+
+`Recording.*` shows it on a disk that hangs, under sanitizers too. It has not run with CPU withheld, and it cannot help while the
+hypervisor withholds the copying thread's own core. That thread allocates, so a writer that is preempted inside the allocator can
+hold it up, but backlogs grow or shrink only around a time when the writer was behind.

@@ -4,8 +4,8 @@
 // A ring holds a few seconds, and the thread that writes files can be held up for longer: by its
 // disk, or by real-time work that fills its cores. So a thread that does nothing else moves the
 // records into the supervisor's own memory. It has the replicas' priority, so it gets its turn
-// among them and interrupts none, and it shares no lock with the writer. Each node's backlog has
-// its own limit, so a node that floods loses only its own records.
+// among them and interrupts none. Its only lock in common with the writer is the allocator's. Each
+// node's backlog has its own limit, so a node that floods loses only its own records.
 #pragma once
 
 #include <atomic>
