@@ -42,6 +42,33 @@ a power cut before the later one had reached a unit held that unit until someone
 whether all the units had been vouched for when it was given. If so, any higher ordinal is later. Writing the lower share under a
 higher ordinal would have ended every such hold, but one unit that returned with an old limit of zero could then have stopped the farm.
 
+## Two limits that cannot be ordered
+
+A gateway followed the highest ordinal, and doubted it only where a unit's share disagreed. So one gateway could show a limit that another
+doubted ([EXPORT-1](bugs/export-1.md)), and a doubt held turbines until a person came ([EXPORT-2](bugs/export-2.md)). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Every gateway doubts what its ledger cannot order | It ends the wrong answer, and adds holds |
+| A gateway settles the conflict with an order of its own | That could displace an operator's later order |
+| **The lowest limit that nothing has replaced holds, under the highest ordinal** | Gateways with one ledger agree, and no frame changes |
+
+Only orders in the ledger count, so a unit that returns with an old limit of zero still cannot stop the farm. A gateway's old disk can, if
+every order that replaced its limit has been lost. The conflict is then shown. The search through chains of names is gone, but the code
+grew: a share that is known only from a unit still needs the old doubts. And a restore leaves out replaced orders, which broke the
+chain, so the restored order now names the one that the gateways follow.
+
+That rule alone mended four of the five seeds. It had three faults:
+
+- **It was slow.** Seed 7028033 was released 2.4 s after the gateways could hear the unit, and the oracle allows 2. A gateway waits 1.5 s before it
+  writes another's order, so that the one which took it can begin the ramp. But no gateway took the outcome of a conflict, so all of them waited. Now none does.
+- **It brought back old limits.** We had thought only of whole ledgers. One that is catching up gets a log at a time, and may have the first and third
+  of three orders. The first then seemed to stand, so the gateway showed it and would have written its share, which no gateway raises under one ordinal. Now a gateway shows `unknown` while an
+  order is named but missing, and could have replaced the lowest. That ends when it comes, or when every other gateway has been heard to lack it.
+- **It was silent.** A conflict lowers the farm's output on nobody's fresh order, and the alarm that the doubt used to raise was gone. A conflict now raises `export_not_in_force`.
+
+For the second fault, each order could have named the last one of every log instead. That needs no waiting, but grows with every restart of a gateway.
+
 ## The 18 units of seed 880305
 
 Four more runs of that seed on 793f886a did not show it, and the first run's record is gone. A directed run gives the same picture: a

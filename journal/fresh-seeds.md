@@ -71,13 +71,12 @@ In seed 7026020 the turbine woke 8 ms late, 93 ms into a ride-through of 100. Th
 latched. That cost nothing, since three pairs could no longer have come in time. We first eased the checker, but
 `RideThrough.IsOwedToItsLastCycle…` demands that cycle on purpose. Now only the pair that would release the stop is judged too late.
 
-### A hold that needs a person: not mended
+### A hold that needed a person
 
-Seed 7028033 still fails I3 ([EXPORT-2](bugs/export-2.md)). During a hold, two gateways that were cut apart took export limits 73 ms apart, and the site then lost its
-power. The unit had saved the lower one, and the higher one had the higher ordinal. No disk had gone back, but the gateways cannot tell that from an order
-of an abandoned history, so they neither raise the share nor vouch. Seeds 7502676 and 7505391 also end held after two orders within about 0.1 s, beside a slow disk or a cut.
-With one more export order added to its scenario, each of the three passes.
-They could vouch for the lower share, but `tests/gateway/export_routes_test.cpp` demands the hold, which errs to the safe side.
+Seed 7028033 failed I3 ([EXPORT-2](bugs/export-2.md)). During a hold, two gateways that were cut apart took export limits 73 ms apart, and the site then lost its
+power. The unit had saved the lower one, and the higher one had the higher ordinal. No disk had gone back, but the gateways could not tell that from an order
+of an abandoned history, so they neither raised the share nor vouched. Seeds 7046272, 7101128, 7502676 and 7505391 also ended held after two orders within about 0.1 s,
+beside a slow disk or a cut. All five pass now that [the lower limit holds](export-without-guesses.md#two-limits-that-cannot-be-ordered).
 
 ### Cycles that no disk knew of: not mended
 
@@ -115,7 +114,7 @@ traces, so each may be a known bug, a new one or a false alarm. None has a test 
 | 7066612 | P3: the unit is released without a limit, though a gateway has a copy |
 | 7102369 | P3: one order is applied twice |
 | 7046217 | P1: a cycle is sampled after a later one |
-| 7046272, 7101128 | P8: the unit stays held, though its disks have not gone back |
+| 7046272, 7101128 | P8: the unit stays held. Since traced to [EXPORT-2](bugs/export-2.md), and mended |
 | 7042784 | P4: a trip with no cause in the samples |
 | 7062333 | P4: 425 cycles missed in a row, with at most one replica lost |
 | 7061717 | a turbine gets no command after the faults have ended |

@@ -135,7 +135,6 @@ whose clock is an hour behind: `a_lock_on_the_wrong_disks_outlives_a_clock_that_
   confirmation leaves the turbine off.
 - A gateway that knows only the wrong disks dates an order to them by its clock alone: [HOLD-1](bugs/hold-1.md).
 - Orders other than locks and stops, and stops over Modbus, are answered before a gateway has synced its copy: [HOLD-2](bugs/hold-2.md).
-- A gateway that missed an export limit on the wrong disks shows the earlier one: [EXPORT-1](bugs/export-1.md).
 - Every gateway must now hear a unit after its cold start. Before, one that heard only the other gateways was enough.
 - `force-cold-start --confirm-locks` is off by default: it saves one command when a gateway is away, which may be the only one that knows of a lock.
 

@@ -14,14 +14,12 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An order that is saved just before a power cut can be lost with old disks ([HOLD-2](hold-2.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1](rosco-1.md))
 
-## Open: not reached (3)
+## Open: not reached (1)
 
 **Found since the audit**
 - Cycle numbers repeat if a turbine loses its disk while all its replicas are down ([CYCLE-1](cycle-1.md))
-- A gateway that missed an export limit on old disks shows the higher one before it ([EXPORT-1](export-1.md))
-- Two export limits in one hold keep turbines held, though no disk has gone back ([EXPORT-2](export-2.md))
 
-## Fixed (501)
+## Fixed (503)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -189,6 +187,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The README leaves out a worse run ([DOCS-18](docs-18.md))
 
 **Found since the audit**
+- A gateway that missed an export limit on old disks shows the higher one before it ([EXPORT-1](export-1.md))
+- Two export limits in one hold keep turbines held, though no disk has gone back ([EXPORT-2](export-2.md))
 - A large I/O station leaves votes unread ([LANES-1](lanes-1.md))
 - A flood on one of two networks stops turbines ([LANES-2](lanes-2.md))
 - A replica keeps a joiner's priority for good ([LANES-3](lanes-3.md))

@@ -1,6 +1,6 @@
 # EXPORT-1: A gateway that missed an export limit on old disks shows the higher one before it
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** the trial `an_export_limit_set_at_an_objecting_gateway_outlives_the_right_disks`, on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Ordinals come from cycles, which went back with the old disks. So the earlier order has the higher ordinal, and the newer disks have its shares. Only a gateway that witnessed the lower share doubts it.
 
-**Fix:** None. Both ledgers have both orders, so a gateway could doubt any order that has not replaced a lower one. That is untried, and might widen [EXPORT-2](export-2.md).
+**Fix:** Every gateway applies and shows the lowest of the limits that no order has provably replaced, and names the others. See [the decision](../export-without-guesses.md#two-limits-that-cannot-be-ordered).
 
-**Test:** `tests/system/open_bugs_test.py`.
+**Test:** `ExportRoutesTest.ShowsNoEarlierLimitAtAGatewayThatMissedALowerOneOnOldDisks`.
 
 **Cost:** none

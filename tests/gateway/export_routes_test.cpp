@@ -2,6 +2,7 @@
 #include "apps/cli/status_pages.hpp"
 #include "core/unit/seal.hpp"
 #include "core/unit/setpoint_state.hpp"
+#include "gateway/export_limit/routes.hpp"
 #include "gateway/site.hpp"
 
 namespace tidal::gateway {
@@ -111,6 +112,15 @@ class ExportRoutesTest : public Site {
                    .headers = {{"Authorization", "Bearer secret"}},
                    .body = body.dump(),
                    .arrived = machines[1].array.now - waited});
+  }
+
+  void expect_half_in_conflict_with(const Json& limit_w) {
+    for (const int gateway : {0, 1}) {
+      EXPECT_EQ(status(gateway)["limit_w"], 500'000);
+      EXPECT_EQ(status(gateway)["conflicting_limits_w"], Json::array({limit_w}));
+      EXPECT_EQ(status(gateway)["in_force"], true);
+      EXPECT_TRUE(may_vouch(gateway, 0));
+    }
   }
 
   Json status(int gateway) { return call(gateway, "GET", "export-limit").body; }
@@ -298,8 +308,7 @@ TEST_F(ExportRoutesTest, EndsTheHoldAfterOrdersAtGatewaysThatWereCutApart) {
   }
 }
 
-// The open bug EXPORT-2. tests/system/open_bugs_test.py runs this, and expects it to fail.
-TEST_F(ExportRoutesTest, DISABLED_EndsTheHoldThoughGatewaysThatWereCutApartTookOrdersInIt) {
+TEST_F(ExportRoutesTest, EndsTheHoldThoughGatewaysThatWereCutApartTookOrdersInIt) {
   cut(0, 1);
   cold_start_from(on_disk());
   pass(1s);
@@ -318,11 +327,10 @@ TEST_F(ExportRoutesTest, DISABLED_EndsTheHoldThoughGatewaysThatWereCutApartTookO
     if (!requests(id).empty()) save_share(id);
   }
   pass(1s);
-  for (const int gateway : {0, 1}) EXPECT_TRUE(may_vouch(gateway, 0)) << status(gateway);
+  expect_half_in_conflict_with(900'000);
 }
 
-// The open bug EXPORT-1, likewise.
-TEST_F(ExportRoutesTest, DISABLED_ShowsNoEarlierLimitAtAGatewayThatMissedALowerOneOnOldDisks) {
+TEST_F(ExportRoutesTest, ShowsNoEarlierLimitAtAGatewayThatMissedALowerOneOnOldDisks) {
   pass(30s);
   cut(0, 1);
   order_at_other({{"limit_w", 900'000}, {"ramp_w_s", 1'000'000}});
@@ -344,7 +352,90 @@ TEST_F(ExportRoutesTest, DISABLED_ShowsNoEarlierLimitAtAGatewayThatMissedALowerO
   heal();
   start(1);
   pass(4s);
-  EXPECT_NE(status(1)["limit_w"], 900'000) << status(1);
+  for (const int gateway : {0, 1}) {
+    EXPECT_EQ(status(gateway)["limit_w"], 500'000);
+    EXPECT_FALSE(may_vouch(gateway, 0));
+  }
+  for (const TurbineId id : every_turbine(2)) save_share(id);
+  EXPECT_EQ(on_disk().export_order, right_disks.export_order);
+  pass(1s);
+  expect_half_in_conflict_with(900'000);
+}
+
+TEST_F(ExportRoutesTest, DoesNotCallAnOrderSavedThatALowerOneConflictsWith) {
+  cold_start_from(on_disk());
+  pass(1s);
+  cut(0, 1);
+  order({{"limit_w", 500'000}});
+  pass(73ms);
+  const auto higher = order_at_other({{"limit_w", 900'000}});
+  heal();
+  pass(6s);
+  EXPECT_EQ(higher->status, 504);
+  EXPECT_THAT(higher->body.value("detail", ""), HasSubstr("conflicts"));
+}
+
+// Another gateway knows of a conflicting order, which this one lacks.
+TEST_F(ExportRoutesTest, ShowsNoLimitOnceAUnitHasALowerShareUnderItsOrdinal) {
+  limit_to_half();
+  for_replicas(0, [](auto& it) {
+    it.report.newest.version.revision = it.report.newest.version.revision + 1;
+    it.report.newest.setpoints.export_share_w = 100'000;
+  });
+  pass(1s);
+  EXPECT_EQ(status(0)["state"], "unknown");
+}
+
+// A ledger catches up one log at a time. The first and third orders are in one log, and the second,
+// which shows that the first is over, is in another. The units have the third.
+class ALedgerThatLacksAnExportOrder : public ExportRoutesTest {
+ protected:
+  ALedgerThatLacksAnExportOrder() {
+    for (const int gateway : {0, 1}) {
+      for_replicas(gateway, [](auto& it) {
+        it.report.newest.version.revision = {3};
+        it.report.newest.export_order = {3};
+        it.report.newest.setpoints.export_share_w = 447'750;
+      });
+    }
+    cut(0, 1);
+    pass(200ms);
+    receive(/*log=*/7, /*number=*/1, /*ordinal=*/1, /*replaced=*/0, 500'000);
+    receive(/*log=*/7, /*number=*/2, /*ordinal=*/3, /*replaced=*/2, 900'000);
+  }
+
+  void receive(int log, int number, int ordinal, int replaced, int limit_w) {
+    const Json body{
+        {"ordinal", ordinal}, {"limit_w", limit_w}, {"replaces", Json::array({replaced})},
+        {"ramp_w_s", 0},      {"from_w", 0},        {"in_service", 2},
+        {"numbered", 2}};
+    const LogSegment segment{
+        log, number - 1, number, {{number, ordinal, 1, 1LL << 42U, "export_limit", body.dump()}}};
+    ASSERT_EQ(call(0, "POST", "ledgers/accounts", segment).status, 200);
+  }
+};
+
+TEST_F(ALedgerThatLacksAnExportOrder, BringsBackNoLimitThatItMayHaveReplaced) {
+  EXPECT_FALSE(until([&] { return status(0)["state"] != "unknown"; }));
+  EXPECT_THAT(requests(0), testing::IsEmpty());
+  receive(/*log=*/8, /*number=*/1, /*ordinal=*/2, /*replaced=*/1, 700'000);
+  pass(1s);
+  EXPECT_EQ(status(0)["limit_w"], 900'000);
+  EXPECT_EQ(status(0)["in_force"], true);
+}
+
+TEST_F(ALedgerThatLacksAnExportOrder, KeepsToTheLowerLimitIfItComesAndHasNotReplacedThat) {
+  receive(/*log=*/8, /*number=*/1, /*ordinal=*/2, /*replaced=*/0, 700'000);
+  pass(1s);
+  EXPECT_EQ(status(0)["limit_w"], 500'000);
+}
+
+TEST_F(ALedgerThatLacksAnExportOrder, KeepsToTheLowerLimitIfNoGatewayHasIt) {
+  heal();
+  pass(2s);
+  for (const TurbineId id : every_turbine(2)) save_share(id);
+  pass(1s);
+  expect_half_in_conflict_with(900'000);
 }
 
 // Gateway 1 has an order with a higher ordinal, which is older all the same.
@@ -364,19 +455,29 @@ class AnOrderFromBeforeTheCyclesWentBack : public ExportRoutesTest {
 
   void expect_no_lift_on_its_return() {
     limit_to_half();
+    machines[1].array.run(3s);  // a scripted gateway's link outlives it, with its last request
+    forget_requests();
     heal();
     start(1);
-    pass(4s);
-    forget_requests();
-    pass(6s);
-    for (const int gateway : {0, 1}) {
-      EXPECT_THAT(machines[gateway].array.replica(0, 0).requests, testing::IsEmpty());
-      EXPECT_EQ(status(gateway)["state"], "unknown");
-      EXPECT_FALSE(may_vouch(gateway, 0));
+    pass(10s);
+    for (Machine& machine : machines) {
+      for (const Request& request : machine.array.replica(0, 0).requests) {
+        EXPECT_EQ(request.change.export_share_w, 248'750);
+      }
     }
-    limit_to_half();
+    for (const TurbineId id : every_turbine(2)) save_share(id);
     pass(1s);
-    for (const int gateway : {0, 1}) EXPECT_TRUE(may_vouch(gateway, 0));
+    expect_half_in_conflict_with(nullptr);
+
+    forget_requests();
+    order({{"limit_w", 700'000}});
+    for (const TurbineId id : every_turbine(2)) save_share(id);
+    pass(1s);
+    for (const int gateway : {0, 1}) {
+      EXPECT_EQ(status(gateway)["limit_w"], 700'000);
+      EXPECT_FALSE(status(gateway).contains("conflicting_limits_w"));
+      EXPECT_TRUE(may_vouch(gateway, 0));
+    }
   }
 };
 
@@ -402,6 +503,53 @@ TEST_F(AnOrderFromBeforeTheCyclesWentBack, LiftsNoLimitWhenItsDiskComesBackAfter
   }
   pass(1s);
   expect_no_lift_on_its_return();
+}
+
+// Gateway 1 sees the later limit only as the units' shares.
+TEST_F(AnOrderFromBeforeTheCyclesWentBack, LiftsNoLimitThatItsLedgerLacks) {
+  limit_to_half();
+  machines[1].array.run(3s);
+  start(1, /*waits=*/false);
+  for (const bool is_held : {true, false}) {
+    for_replicas(1, [=](auto& it) {
+      it.report.seal.is_held = is_held;
+      if (is_held) return;
+      it.report.newest.version.generation = {901};
+      it.report.newest.generation_id = GenerationId{2};
+    });
+    forget_requests();
+    pass(6s);
+    EXPECT_THAT(machines[1].array.replica(0, 0).requests, testing::IsEmpty());
+    EXPECT_EQ(status(1)["state"], "unknown");
+    EXPECT_FALSE(may_vouch(1, 0));
+  }
+}
+
+TEST_F(AnOrderFromBeforeTheCyclesWentBack, RaisesAnAlarmThoughEveryTurbineHasTheLowerLimit) {
+  limit_to_half();
+  forget_requests();
+  heal();
+  start(1);
+  for (const TurbineId id : every_turbine(2)) save_share(id);
+  pass(12s);
+  expect_half_in_conflict_with(nullptr);
+  EXPECT_THAT(alarms(0), HasSubstr("export_not_in_force"));
+}
+
+TEST_F(AnOrderFromBeforeTheCyclesWentBack, LendsItsRampToNoOtherLimit) {
+  limit_to_half();
+  heal();
+  start(1);
+  pass(10s);
+  for (const TurbineId id : every_turbine(2)) save_share(id);
+  for_replicas(0, [&](auto& it) {
+    it.report.allowance = Allowance{.until = machines[0].array.cycle() + 200,
+                                    .priority = 1'001,
+                                    .order = it.report.newest.export_order,
+                                    .ramp_left_kw = -300};
+  });
+  pass(500ms);
+  EXPECT_EQ(status(0)["target_w"], 500'000);
 }
 
 // The gateways' disks may be old too, and only the unheard unit may have a later, lower order.
@@ -907,6 +1055,47 @@ TEST(ExportOrdinal, PutsTheLowerOfTwoSimultaneousLimitsFirstAndIsUnique) {
   EXPECT_NE(ordinal_for(Cycle{7}, 0.2, 0), ordinal_for(Cycle{7}, 0.2, 1));
 }
 
+TEST(OrderHistory, GivesOneAnswerInWhateverSequenceTheOrdersCome) {
+  const auto order = [](std::uint64_t ordinal, std::int64_t limit_w, std::uint64_t replaced) {
+    return LimitOrder{
+        .ordinal = {ordinal}, .limit_w = limit_w, .replaces = {ExportOrder{replaced}}};
+  };
+  std::array orders{order(1, 10, 0), order(2, 20, 1), order(3, 40, 2), order(4, 30, 1),
+                    order(5, 50, 4)};
+  do {
+    OrderHistory history;
+    for (const LimitOrder& each : orders) history.add(each);
+    EXPECT_EQ(history.lowest().limit_w, 40);
+    EXPECT_THAT(history.conflicting_limits_w(), testing::ElementsAre(50));
+    EXPECT_EQ(history.to_replace({}), (std::vector{ExportOrder{3}, ExportOrder{5}}));
+  } while (std::ranges::next_permutation(orders, {}, &LimitOrder::ordinal).found);
+}
+
+TEST(OrderHistory, BringsBackNoLimitThatAnEarlierReleaseHadReplaced) {
+  OrderHistory history;
+  history.add({.ordinal = {1}, .limit_w = 0});
+  history.add({.ordinal = {2}, .limit_w = 50});
+  EXPECT_EQ(history.lowest().limit_w, 50);
+}
+
+TEST(ExportOrdersOfABackup, KeepAConflictAndReplaceTheOlderOrderAtTheGateways) {
+  using Json = nlohmann::json;
+  LogSegment segment{.log = 7};
+  for (const auto& [ordinal, replaced] : {std::pair{1, 0}, {2, 1}, {3, 2}, {4, 2}}) {
+    const Json body{
+        {"ordinal", ordinal}, {"limit_w", ordinal}, {"replaces", Json::array({replaced})},
+        {"ramp_w_s", 0},      {"from_w", 0},        {"in_service", 2},
+        {"numbered", 2}};
+    segment.rows.push_back({.tick = ordinal, .kind = "export_limit", .body = body.dump()});
+  }
+  KnownExportOrders orders;
+  orders.add(segment);
+  orders.drop_replaced(segment);
+  orders.replace_followed(segment, {{"order", "1-7"}});
+  ASSERT_EQ(segment.rows.size(), 2);
+  EXPECT_EQ(Json::parse(segment.rows[0].body)["replaces"], Json::array({2, 1}));
+}
+
 // An older gateway's orders have no ordinal, so a unit that has been raised would refuse them.
 TEST_F(ExportRoutesTest, KeepsTheFormatFromBeingRaisedUntilEveryGatewayIsKnownToSpeakIt) {
   install_next_build();
@@ -936,8 +1125,7 @@ TEST_F(ExportRoutesTest, KeepsTheOrderOnEachGatewaysDisk) {
   limit_to_half();
   kill(0);
   kill(1);
-  machines[1].array.gateway.export_controller().follow(machines[1].array.gateway.view(), {},
-                                                       machines[1].array.now);
+  machines[1].array.gateway.export_controller() = ExportController{0};
   start(1, /*waits=*/false);
   EXPECT_TRUE(until([&] { return status(1)["limit_w"] == 500'000; }));
   EXPECT_EQ(status(1)["ramp_w_s"], 1'000'000);

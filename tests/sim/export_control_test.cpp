@@ -49,8 +49,8 @@ class LimitedFarm {
   Duration order(std::optional<double> part_of_rated, std::optional<std::int64_t> ramp_w_s) {
     std::optional<std::int64_t> limit_w;
     if (part_of_rated) limit_w = std::llround(*part_of_rated * rated_w());
-    controller_.follow(view_, controller_.order_for(view_, limit_w, ramp_w_s, now(), now()).value(),
-                       now());
+    controller_.add_order(
+        view_, controller_.order_for(view_, limit_w, ramp_w_s, now(), now()).value(), now());
     controller_.insist(now());
     const Duration ramp = controller_.status(view_, now()).ramp_left;
     periods_.push_back({true_now(), true_now() + ramp, limit_w});

@@ -135,6 +135,23 @@ TEST(WholeGateways, AnExportOrderThatOnlyALeftOutGatewayHadComesBackWithIt) {
   }
 }
 
+// Each gateway takes one limit, and they learn of each other's only after the cut. The oracle
+// judges how soon the hold then ends.
+TEST(WholeGateways, ReleaseAUnitWithTheLowerOfTwoExportLimitsFromOneHold) {
+  for (int cut_ms = 5000; cut_ms < 6200; cut_ms += 150) {
+    const auto run = play_whole(fmt::format(R"(
+      {{ at_s = 0.3, do = "cut", target = "gateway:0", from = "gateway:all", for_ms = {} }},
+      {{ at_s = 0.5, do = "kill", target = ["host:all", "plant", "gateway:all"], for_ms = 50 }},
+      {{ at_s = 1.9, do = "export_limit", mw = 0.08, ramp_mw_min = 1000000 }},
+      {{ at_s = 1.97, do = "export_limit", mw = 0.37, ramp_mw_min = 1000000 }},
+      {{ at_s = 2.03, do = "kill", target = "gateway:1", for_ms = 3200 }},
+      {{ at_s = 2.05, do = "kill", target = ["host:all", "plant"], for_ms = 50 }})",
+                                            cut_ms));
+    EXPECT_THAT(run.report.held_turbines, IsEmpty()) << cut_ms;
+    EXPECT_EQ(run.evidence.units.at(0).steps.back().setpoints.export_share_w, 79'600) << cut_ms;
+  }
+}
+
 // The copies are from one orderly stop, so the unit accepts the turbine's old proof.
 TEST(WholeGateways, ALostLatchComesBackAsALatchThatOnlyARestartLifts) {
   const auto stop_at_end = [](std::string_view more) {

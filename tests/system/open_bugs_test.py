@@ -88,16 +88,6 @@ CASES = {
         "APlantThatLosesItsDisk.DISABLED_WhileItsReplicasAreDown*",
         "the turbine's cycles go back",
     ),
-    "EXPORT-1": disabled_test(
-        "gateway_tests",
-        "ExportRoutesTest.DISABLED_ShowsNoEarlierLimit*",
-        "a gateway shows the earlier, higher limit",
-    ),
-    "EXPORT-2": disabled_test(
-        "gateway_tests",
-        "ExportRoutesTest.DISABLED_EndsTheHold*",
-        "the units stay held, though no disk has gone back",
-    ),
     "HOLD-1": disabled_test(
         "gateway_tests",
         "AWitness.DISABLED_WithASlowClock*",

@@ -76,6 +76,9 @@ function remarkOn(status: Status): [string, Severity?] {
   }
   if (state === "unknown") return ["This gateway hears too few turbines to tell", "medium"];
   if (lacking.length > 0) return [`Not in force: ${turbinesInBrief(lacking)}`, "medium"];
+  if (status.conflicting_limits_w) {
+    return ["Orders conflict, so the lowest holds; set it again", "medium"];
+  }
   if (state === "off") return ["The farm may produce all that it can"];
   if (state === "ramping") {
     return [`Ramping: target ${exportMegawatts(target_w!)} MW, ${span(ramp_left_ms)} left`];

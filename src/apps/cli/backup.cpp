@@ -805,10 +805,6 @@ void keep_later_entries(gateway::Client& client, const gateway::BackupHistory& h
   wait_until_on_disk(client, "accounts", {{{repeats.log, repeats.through}}});
 }
 
-bool has_later_export_order(gateway::Client& client, const gateway::KnownExportOrders& in_backup) {
-  return !in_backup.includes(send_with_retries(client, "GET", gateway::export_limit_path));
-}
-
 // Export orders rank by the cycle in which they were given, and a total loss may take the cycles
 // back. So the backup's orders could displace any other, and are left out if there is one.
 void restore_ledgers(gateway::Client& client, const BackupFlags& flags, RereadableFile& file,
@@ -819,10 +815,13 @@ void restore_ledgers(gateway::Client& client, const BackupFlags& flags, Rereadab
     if (!line.contains("ledger")) return;
     gateway::LogSegment segment = line.at("stretch");
     if (line["ledger"] == "accounts") history.drop_past(segment);
-    if (std::ranges::any_of(segment.rows, gateway::is_export_order) &&
-        has_later_export_order(client, history.orders())) {
-      std::erase_if(segment.rows, gateway::is_export_order);
-      counts.keeps_export_limit = true;
+    if (std::ranges::any_of(segment.rows, gateway::is_export_order)) {
+      const Json status = send_with_retries(client, "GET", gateway::export_limit_path);
+      history.orders().replace_followed(segment, status);
+      if (!history.orders().includes(status)) {
+        std::erase_if(segment.rows, gateway::is_export_order);
+        counts.keeps_export_limit = true;
+      }
     }
     restore_segment(client, line["ledger"], segment);
     restored[line["ledger"]].extend(segment);

@@ -41,6 +41,11 @@ std::string export_limit_line(const nlohmann::json& status) {
 std::string export_page(std::string_view json) {
   const auto status = nlohmann::json::parse(json);
   std::string page = fmt::format("limit    {}\n", export_limit_line(status));
+  for (const auto& other : status.value("conflicting_limits_w", nlohmann::json::array())) {
+    page +=
+        fmt::format("CONFLICT {} may have been set later; the lower holds until you set it again\n",
+                    other.is_null() ? "off" : export_mw(other));
+  }
   if (!status["target_w"].is_null()) {
     page += "target   " + export_mw(status["target_w"]);
     if (status["state"] == "ramping") {

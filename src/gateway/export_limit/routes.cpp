@@ -54,23 +54,30 @@ std::string name_of_entry(LamportStamp stamp) {
   return fmt::format("{:x}-{:x}", stamp.tick, stamp.log);
 }
 
-// Entries come in any order.
-bool outranks(const LedgerEntry& entry, const std::optional<LedgerEntry>& other) {
-  return !other ||
-         std::pair{ordinal_of(entry), entry.stamp} > std::pair{ordinal_of(*other), other->stamp};
+// Entries come in any order, and those of format 10 all have one ordinal. False if a later is
+// there.
+bool add_entry(StandingEntries& standing, const LedgerEntry& entry) {
+  const auto [kept, is_new] = standing.emplace(ordinal_of(entry), entry);
+  if (entry.stamp <= kept->second.stamp) return is_new;
+  kept->second = entry;
+  return true;
+}
+
+void keep_standing(StandingEntries& standing, const OrderHistory& history) {
+  std::erase_if(standing, [&](const auto& each) { return !history.stands(each.first); });
 }
 
 std::string name_of_ordinal(ExportOrder ordinal) { return fmt::format("-{:x}", ordinal.value); }
 
 // It also changes with an order that only the units have shown to this gateway.
-std::string name_of_order(const std::optional<LedgerEntry>& entry, const ArrayView& array,
-                          LocalTime now) {
-  std::string name = entry ? name_of_entry(entry->stamp) : no_entry;
+std::string name_of_order(const LedgerEntry* entry, const ArrayView& array, LocalTime now) {
+  std::string name = entry != nullptr ? name_of_entry(entry->stamp) : no_entry;
   ExportOrder highest;
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     highest = std::max(highest, array.turbine(id, now).newest.export_order);
   }
-  if (highest > (entry ? ordinal_of(*entry) : ExportOrder{})) name += name_of_ordinal(highest);
+  if (highest > (entry != nullptr ? ordinal_of(*entry) : ExportOrder{}))
+    name += name_of_ordinal(highest);
   return name;
 }
 
@@ -105,15 +112,18 @@ void KnownExportOrders::add(const LogSegment& segment) {
   for (const LedgerRow& row : segment.rows) {
     if (!is_export_order(row)) continue;
     const LedgerEntry entry{.stamp = {row.tick, segment.log}, .body = Json::parse(row.body)};
-    if (outranks(entry, newest_)) newest_ = entry;
-    entries_.insert(name_of_entry(entry.stamp));
+    if (add_entry(standing_, entry)) history_.add(order_of(entry));
+    keep_standing(standing_, history_);
+    entries_[name_of_entry(entry.stamp)] = ordinal_of(entry);
     ordinals_.insert(name_of_ordinal(ordinal_of(entry)));
   }
 }
 
 void KnownExportOrders::drop_replaced(LogSegment& segment) const {
   std::erase_if(segment.rows, [&](const LedgerRow& row) {
-    return is_export_order(row) && newest_ && newest_->stamp != LamportStamp{row.tick, segment.log};
+    return is_export_order(row) && std::ranges::none_of(standing_, [&](const auto& each) {
+             return each.second.stamp == LamportStamp{row.tick, segment.log};
+           });
   });
 }
 
@@ -123,7 +133,21 @@ bool KnownExportOrders::includes(const Json& status) const {
     return name == entry ||
            (name.starts_with(entry) && ordinals_.contains(name.substr(entry.size())));
   };
-  return is_named(no_entry) || std::ranges::any_of(entries_, is_named);
+  return is_named(no_entry) ||
+         std::ranges::any_of(entries_, is_named, [](const auto& each) { return each.first; });
+}
+
+void KnownExportOrders::replace_followed(LogSegment& segment, const Json& status) const {
+  const std::string name = status.value("order", no_entry);
+  auto followed = entries_.find(name);
+  if (followed == entries_.end()) followed = entries_.find(name.substr(0, name.rfind('-')));
+  if (followed == entries_.end() || history_.stands(followed->second)) return;
+  for (LedgerRow& row : segment.rows) {
+    if (!is_export_order(row)) continue;
+    Json body = Json::parse(row.body);
+    body["replaces"].push_back(followed->second.value);
+    row.body = body.dump();
+  }
 }
 
 ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& loop, Ledger& ledger)
@@ -150,7 +174,7 @@ void ExportRoutes::post_order(const Call& call) {
   if (!seen && !call.header("Idempotency-Key").empty()) {
     reject("if_order", "is needed with an Idempotency-Key, or a repeat could undo a later order");
   }
-  if (seen && (auditing_ > 0 || *seen != name_of_order(newest_, array_, call.now))) {
+  if (seen && (auditing_ > 0 || *seen != name_of_order(followed_entry(), array_, call.now))) {
     throw HttpError(HttpStatus::conflict,
                     "nothing was changed, as someone else changed the export limit first; see what "
                     "is in force");
@@ -192,27 +216,31 @@ void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, con
   --auditing_;
   ledger_.append(order_kind, entry_of(order, by), forever,
                  [=, this, ordinal = order.ordinal](LedgerReceipt receipt) {
-                   if (is_newest(ordinal)) controller_.insist(loop_.now());
+                   if (is_followed(ordinal)) controller_.insist(loop_.now());
                    open_.push_back({ordinal, receipt, respond, conclude});
                  });
 }
 
 void ExportRoutes::apply_order(const LedgerEntry& entry) {
-  if (!outranks(entry, newest_))
-    return controller_.note_order(array_, order_of(entry), loop_.now());
-  newest_ = entry;
-  controller_.follow(array_, order_of(entry), loop_.now());
+  if (add_entry(standing_, entry)) controller_.add_order(array_, order_of(entry), loop_.now());
+  keep_standing(standing_, controller_.history());
 }
 
-bool ExportRoutes::is_newest(ExportOrder ordinal) const {
-  return newest_ && ordinal_of(*newest_) == ordinal && !controller_.shares().is_superseded();
+const LedgerEntry* ExportRoutes::followed_entry() const {
+  const auto found = standing_.find(controller_.followed());
+  return found == standing_.end() ? nullptr : &found->second;
+}
+
+bool ExportRoutes::is_followed(ExportOrder ordinal) const {
+  return controller_.followed() == ordinal && !controller_.shares().is_superseded();
 }
 
 void ExportRoutes::advance() {
   controller_.set_has_read_orders(!ledger_.status().may_lack_own_entries());
+  if (const auto at = ledger_.status().caught_up_at()) controller_.note_caught_up(*at);
   if (open_.empty()) return;
   for (OpenOrder& order : std::exchange(open_, {})) {
-    if (is_newest(order.ordinal) && controller_.shares().is_insisting(loop_.now())) {
+    if (is_followed(order.ordinal) && controller_.shares().is_insisting(loop_.now())) {
       open_.push_back(std::move(order));
     } else {
       answer(order);
@@ -221,9 +249,12 @@ void ExportRoutes::advance() {
 }
 
 void ExportRoutes::answer(const OpenOrder& order) const {
-  if (!is_newest(order.ordinal)) {
+  if (!is_followed(order.ordinal)) {
     // Not a refusal: turbines may have followed it, and the newer one may have kept its ramp.
-    const char* why = "it was taken, but a newer order has replaced this one; see what is in force";
+    const char* why =
+        controller_.history().stands(order.ordinal) && controller_.followed() != order.ordinal
+            ? "it was taken, but another order conflicts with it, and the lower limit holds"
+            : "it was taken, but a newer order has replaced this one; see what is in force";
     order.conclude({AuditOutcome::done, why});
     return order.respond(problem_response(HttpStatus::gateway_timeout, why));
   }
@@ -248,7 +279,7 @@ void ExportRoutes::answer(const OpenOrder& order) const {
 Json ExportRoutes::status_json() const {
   const ExportStatus status = controller_.status(array_, loop_.now());
   Json json{{"state", name_of(status.state)},
-            {"order", name_of_order(newest_, array_, loop_.now())},
+            {"order", name_of_order(followed_entry(), array_, loop_.now())},
             {"limit_w", or_null(status.limit_w)},
             {"target_w", or_null(status.target_w)},
             {"ramp_w_s", status.ramp_w_s},
@@ -262,9 +293,13 @@ Json ExportRoutes::status_json() const {
             {"in_force", status.is_in_force()},
             {"exceeded", status.is_exceeded},
             {"gateway", or_null(status.gateway)}};
-  if (newest_ && status.state != ExportState::unknown) {
-    json["by"] = newest_->body.value("by", "");
-    json["utc_ms"] = milliseconds_of(newest_->at);
+  for (const auto& limit_w : status.conflicting_limits_w) {
+    json["conflicting_limits_w"].push_back(or_null(limit_w));
+  }
+  const LedgerEntry* entry = followed_entry();
+  if (entry != nullptr && status.state != ExportState::unknown) {
+    json["by"] = entry->body.value("by", "");
+    json["utc_ms"] = milliseconds_of(entry->at);
   }
   return json;
 }

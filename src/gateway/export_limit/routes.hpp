@@ -1,8 +1,9 @@
 // The routes that show and set the farm's export limit. An order goes into the ledger, from which
-// every gateway's link/export_controller.hpp takes the newest. Its caller is answered once it is
+// every gateway's link/export_controller.hpp takes it. Its caller is answered once it is
 // safe there, and each turbine has saved its share.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "gateway/http/router.hpp"
@@ -19,6 +20,9 @@ std::string export_order_json(std::optional<std::int64_t> limit_w,
 
 bool is_export_order(const LedgerRow& row);
 
+// The ledger's entries for the orders that stand.
+using StandingEntries = std::map<ExportOrder, LedgerEntry>;
+
 // The orders among some entries of the ledger, such as a backup's.
 class KnownExportOrders {
  public:
@@ -27,12 +31,16 @@ class KnownExportOrders {
   // Whether a gateway's status names no other order, in its ledger or at the units.
   [[nodiscard]] bool includes(const nlohmann::json& status) const;
 
-  // Removes every order but the one that counts.
+  // Removes every order but those that stand.
   void drop_replaced(LogSegment& segment) const;
 
+  // A gateway may follow an order whose successor was dropped. Lets those that are left name it.
+  void replace_followed(LogSegment& segment, const nlohmann::json& status) const;
+
  private:
-  std::optional<LedgerEntry> newest_;
-  std::set<std::string> entries_;
+  OrderHistory history_;
+  StandingEntries standing_;
+  std::map<std::string, ExportOrder> entries_;
   std::set<std::string> ordinals_;
 };
 
@@ -55,7 +63,8 @@ class ExportRoutes {
   void carry_out(const LimitOrder& order, const std::string& by, const Respond& respond,
                  const AuditLog::Conclude& conclude);
   void apply_order(const LedgerEntry& entry);
-  [[nodiscard]] bool is_newest(ExportOrder ordinal) const;
+  [[nodiscard]] const LedgerEntry* followed_entry() const;
+  [[nodiscard]] bool is_followed(ExportOrder ordinal) const;
   void answer(const OpenOrder& order) const;
   [[nodiscard]] nlohmann::json status_json() const;
 
@@ -63,8 +72,8 @@ class ExportRoutes {
   const ArrayView& array_;
   const EventLoop& loop_;
   Ledger& ledger_;
-  std::optional<LedgerEntry> newest_;  // the one that is followed
-  int auditing_ = 0;                   // orders that were taken, and are not in the ledger yet
+  StandingEntries standing_;
+  int auditing_ = 0;  // orders that were taken, and are not in the ledger yet
   std::vector<OpenOrder> open_;
 };
 

@@ -162,7 +162,7 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
                     .limit_w = limit_w,
                     .ramp_w_s = ramp_w_s.value_or(order_.ramp_w_s),
                     .from_w = std::min(old_w, std::max(new_w, output_w)),
-                    .replaces = history_.unreplaced(turbines),
+                    .replaces = history_.to_replace(turbines),
                     .outranks_earlier = all_have_vouched(turbines),
                     .in_service = array.numbers().in_service().size(),
                     .numbered = array.turbines(),
@@ -175,26 +175,34 @@ void ExportController::note_ordinal(ExportOrder ordinal, LocalTime at) {
   highest_since_ = at;
 }
 
-void ExportController::follow(const ArrayView& array, LimitOrder order, LocalTime now) {
+// A turbine that is not heard may have the order's share, even if another has replaced it.
+void ExportController::add_order(const ArrayView& array, const LimitOrder& order, LocalTime now) {
   note_ordinal(order.ordinal, now);
-  note_order(array, order, now);
-  order_ = std::move(order);
-  shares_.follow(order_, array, now);
-  has_order_ = true;
-  ramp_.reset();
-  if (!allocator_) acts_from_ = now + period(array) * (renewed_within_periods + gateway_);
-}
-
-void ExportController::note_order(const ArrayView& array, const LimitOrder& order, LocalTime now) {
   const std::int32_t share_w =
       share_of(order, array.turbines(), array.ratings()).value_or(array.ratings().power_w);
-  history_.add(order);
   unseen_.resize(array.turbines());
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     // A unit refuses the share of an older order than its own.
     if (order.ordinal < array.turbine(id, now).newest.export_order) continue;
     unseen_[id].share_w = std::max(unseen_[id].share_w, share_w);
   }
+
+  history_.add(order);
+  const LimitOrder& lowest = history_.lowest();
+  const bool is_as_before =
+      followed_ == lowest.ordinal && order_.ordinal == history_.last_ordinal();
+  if (is_as_before && order.ordinal != followed_) return;
+  followed_ = lowest.ordinal;
+  order_ = history_.in_force();
+  followed_since_ = now;
+  shares_.follow(history_, array, now);
+  has_order_ = true;
+  ramp_.reset();
+  if (!allocator_) acts_from_ = now + period(array) * (renewed_within_periods + gateway_);
+}
+
+void ExportController::note_caught_up(LocalTime at) {
+  if (at >= followed_since_) shares_.accept_gaps();
 }
 
 void ExportController::insist(LocalTime now) {
@@ -414,6 +422,7 @@ ExportStatus ExportController::status(const ArrayView& array, Turbines turbines,
   }
 
   status.limit_w = order_.limit_w;
+  status.conflicting_limits_w = history_.conflicting_limits_w();
   status.target_w = target_w(array, turbines, now);
   if (!status.target_w) return status;
   const bool has_arrived = *status.target_w == order_.limit_w.value_or(status.rated_w);
@@ -493,6 +502,7 @@ std::int64_t ExportController::ramp_w_s(const ArrayView& array) const {
 // ramp is over. So it is after a cold start, which may have taken the order from the units.
 ExportController::Ramp ExportController::present_ramp(const ArrayView& array, Turbines turbines,
                                                       LocalTime now) const {
+  if (followed_ != order_.ordinal) return {0, now};  // the allowances tell of another limit's ramp
   if (ramp_) return *ramp_;
   const bool is_new = shares_.is_insisting(now);
   std::optional<Ramp> granted;

@@ -37,7 +37,8 @@ constexpr std::string_view name_of(ExportState state) {
 struct ExportStatus {
   ExportState state = ExportState::off;
   std::optional<std::int64_t> limit_w;
-  std::optional<std::int64_t> target_w;  // how far the ramp has come
+  std::vector<std::optional<std::int64_t>> conflicting_limits_w;  // higher, and perhaps later
+  std::optional<std::int64_t> target_w;                           // how far the ramp has come
   std::int64_t ramp_w_s = 0;
   Duration ramp_left{};
   std::int64_t rated_w = 0;              // of the turbines in service
@@ -76,11 +77,14 @@ class ExportController {
                                       std::optional<std::int64_t> ramp_w_s, LocalTime arrived,
                                       LocalTime now);
 
-  // Takes the newest order in the ledger. Until there is one, this raises no turbine's cap.
-  void follow(const ArrayView& array, LimitOrder order, LocalTime now);
-
-  // Takes any other order in the ledger. A turbine that is not heard may still have its share.
-  void note_order(const ArrayView& array, const LimitOrder& order, LocalTime now);
+  // Takes each order in the ledger, in any sequence. Until there is one, no turbine's cap is
+  // raised.
+  void add_order(const ArrayView& array, const LimitOrder& order, LocalTime now);
+  // It has been given every order that any gateway had at that time.
+  void note_caught_up(LocalTime at);
+  [[nodiscard]] const OrderHistory& history() const { return history_; }
+  // The order whose limit holds.
+  [[nodiscard]] ExportOrder followed() const { return followed_; }
 
   // For the gateway that took that order from an operator, once it is safe in the ledger.
   void insist(LocalTime now);
@@ -165,7 +169,9 @@ class ExportController {
   ExportOrder highest_;  // of any order that this gateway has seen or made
   LocalTime highest_since_ = LocalTime::min();
   bool has_order_ = false;
-  LimitOrder order_;
+  ExportOrder followed_;
+  LimitOrder order_;  // that one, under the ledger's highest ordinal
+  LocalTime followed_since_ = LocalTime::min();
   OrderHistory history_;
   bool has_read_orders_ = true;
   ShareWriter shares_;

@@ -59,38 +59,58 @@ std::optional<std::int32_t> share_of(const LimitOrder& order, TurbineId numbered
 }
 
 void OrderHistory::add(const LimitOrder& order) {
-  replaces_[order.ordinal] = order.replaces;
-  given_in_[order.ordinal] = order.given_in;
-  if (order.outranks_earlier) outranking_.insert(order.ordinal);
+  standing_[order.ordinal] = order;
+  added_.insert(order.ordinal);
+  if (!is_replaced(order.ordinal)) unnamed_.insert(order.ordinal);
+  for (const ExportOrder named : order.replaces) {
+    replaced_.insert(named);
+    unnamed_.erase(named);
+  }
+  for (const GenerationId id : order.given_in) {
+    last_given_in_[id] = std::max(last_given_in_[id], order.ordinal);
+  }
+  for (const auto& [ordinal, each] : standing_) {
+    if (is_outranked(each)) replaced_.insert(ordinal);
+  }
+  // An earlier release's orders name none, and must not all come back into force.
+  std::erase_if(standing_, [&, last = last_ordinal()](const auto& each) {
+    return each.first < last && (is_replaced(each.first) || each.second.replaces.empty());
+  });
 }
 
-std::vector<ExportOrder> OrderHistory::unreplaced(std::span<const TurbineView> turbines) const {
-  std::set<ExportOrder> orders;
+bool OrderHistory::is_outranked(const LimitOrder& order) const {
+  const auto has_later = [&](GenerationId id) { return last_given_in_.at(id) > order.ordinal; };
+  return order.outranks_earlier && std::ranges::any_of(order.given_in, has_later);
+}
+
+const LimitOrder& OrderHistory::lowest() const {
+  const auto limit_w = [](const auto& each) { return each.second.limit_w.value_or(INT64_MAX); };
+  return std::ranges::min_element(standing_.rbegin(), standing_.rend(), {}, limit_w)->second;
+}
+
+LimitOrder OrderHistory::in_force() const {
+  LimitOrder order = lowest();
+  order.ordinal = last_ordinal();
+  return order;
+}
+
+std::vector<std::optional<std::int64_t>> OrderHistory::conflicting_limits_w() const {
+  std::vector<std::optional<std::int64_t>> limits_w;
+  for (const auto& [ordinal, order] : standing_) {
+    if (order.limit_w != lowest().limit_w) limits_w.push_back(order.limit_w);
+  }
+  return limits_w;
+}
+
+bool OrderHistory::has_gap_after_lowest() const {
+  return std::any_of(replaced_.upper_bound(lowest().ordinal), replaced_.end(),
+                     [&](ExportOrder named) { return !added_.contains(named); });
+}
+
+std::vector<ExportOrder> OrderHistory::to_replace(std::span<const TurbineView> turbines) const {
+  std::set<ExportOrder> orders = unnamed_;
   for (const TurbineView& turbine : turbines) orders.insert(turbine.newest.export_order);
-  for (const auto& [ordinal, replaced] : replaces_) orders.insert(ordinal);
-  for (const auto& [ordinal, replaced] : replaces_) {
-    for (const ExportOrder each : replaced) orders.erase(each);
-  }
   return {orders.begin(), orders.end()};
-}
-
-bool OrderHistory::are_of_one_history(ExportOrder one, ExportOrder other) const {
-  return given_in_.contains(one) && given_in_.contains(other) &&
-         std::ranges::any_of(given_in_.at(one),
-                             [&](GenerationId id) { return given_in_.at(other).contains(id); });
-}
-
-// An order replaces only lower ordinals, so the search runs downwards.
-bool OrderHistory::has_replaced(ExportOrder later, ExportOrder earlier) const {
-  if (later > earlier && outranking_.contains(earlier) && are_of_one_history(later, earlier)) {
-    return true;
-  }
-  std::set<ExportOrder, std::greater<>> open{later};
-  while (!open.empty() && *open.begin() > earlier) {
-    const auto known = replaces_.find(open.extract(open.begin()).value());
-    if (known != replaces_.end()) open.insert(known->second.begin(), known->second.end());
-  }
-  return open.contains(earlier);
 }
 
 }  // namespace tidal::gateway

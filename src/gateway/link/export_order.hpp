@@ -6,6 +6,9 @@
 // once, or at gateways that were cut apart, do not name each other. So an order also says whether
 // its own ordinal can be trusted. That holds only within one history of the site, and a disk from a
 // history that was given up may come back at any time. So an order names generations of its own.
+//
+// An order stands until another has provably replaced it. If several stand, nothing can tell which
+// was given last, so the lowest limit holds. The next order names them all.
 #pragma once
 
 #include <map>
@@ -52,22 +55,39 @@ bool is_of_present_history(const LimitOrder& order, std::span<const TurbineView>
 std::optional<std::int32_t> share_of(const LimitOrder& order, TurbineId numbered,
                                      const Ratings& ratings);
 
+// Its answers depend only on which orders it has, so gateways with the same ledger agree.
 class OrderHistory {
  public:
   void add(const LimitOrder& order);
 
-  // What a new order replaces: each that is known or at a unit, unless another has replaced it.
-  [[nodiscard]] std::vector<ExportOrder> unreplaced(std::span<const TurbineView> turbines) const;
+  // The standing order with the lowest limit. These three need an order to have been added.
+  [[nodiscard]] const LimitOrder& lowest() const;
+  [[nodiscard]] ExportOrder last_ordinal() const { return standing_.rbegin()->first; }
+  // The lowest under the last ordinal, or units with a conflicting share would refuse it.
+  [[nodiscard]] LimitOrder in_force() const;
 
-  // False if the order with the lower ordinal may be the later one.
-  [[nodiscard]] bool has_replaced(ExportOrder later, ExportOrder earlier) const;
+  // The higher limits that stand beside it.
+  [[nodiscard]] std::vector<std::optional<std::int64_t>> conflicting_limits_w() const;
+
+  // Some order names one that is missing here, and that may have replaced the lowest.
+  [[nodiscard]] bool has_gap_after_lowest() const;
+
+  [[nodiscard]] bool stands(ExportOrder order) const { return standing_.contains(order); }
+
+  // False if that order, which may be known only from a unit's share, may be the latest.
+  [[nodiscard]] bool is_replaced(ExportOrder order) const { return replaced_.contains(order); }
+
+  // What a new order replaces: each that is at a unit, or that no other has named.
+  [[nodiscard]] std::vector<ExportOrder> to_replace(std::span<const TurbineView> turbines) const;
 
  private:
-  [[nodiscard]] bool are_of_one_history(ExportOrder one, ExportOrder other) const;
+  [[nodiscard]] bool is_outranked(const LimitOrder& order) const;
 
-  std::set<ExportOrder> outranking_;  // each has a higher ordinal than any earlier order
-  std::map<ExportOrder, std::vector<ExportOrder>> replaces_;
-  std::map<ExportOrder, Generations> given_in_;
+  std::map<ExportOrder, LimitOrder> standing_;
+  std::set<ExportOrder> added_;
+  std::set<ExportOrder> replaced_;
+  std::set<ExportOrder> unnamed_;
+  std::map<GenerationId, ExportOrder> last_given_in_;
 };
 
 }  // namespace tidal::gateway

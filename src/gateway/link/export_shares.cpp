@@ -13,7 +13,7 @@ SavedShare share_in(const VersionedSetpoints& saved) {
   return {saved.export_order, saved.setpoints.export_share_w.value_or(no_export_share)};
 }
 
-// One order's shares differ while the farm grows, and then the lower is the later.
+// One ordinal's shares fall as the farm grows, or when a lower limit is found to conflict with it.
 bool is_older(SavedShare one, SavedShare other) {
   return std::pair{one.order, other.power_w} < std::pair{other.order, one.power_w};
 }
@@ -38,15 +38,17 @@ ExportOrder highest_ordinal(std::span<const TurbineView> turbines) {
   return highest;
 }
 
-void ShareWriter::follow(LimitOrder order, const ArrayView& array, LocalTime now) {
-  order_ = std::move(order);
+void ShareWriter::follow(const OrderHistory& history, const ArrayView& array, LocalTime now) {
+  order_ = history.in_force();
   numbers_ = array.numbers();
   ratings_ = array.ratings();
   cycle_length_ = array.cycle_length();
   saved_.clear();
-  repair_due_ = now + cycles(repair_period_cycles);
+  const bool has_own_gateway = history.lowest().ordinal == order_.ordinal;
+  repair_due_ = has_own_gateway ? now + cycles(repair_period_cycles) : now;
   insists_until_ = LocalTime::min();
-  is_superseded_ = newest_.order > order_.ordinal;
+  awaits_orders_ = history.has_gap_after_lowest();
+  is_superseded_ = awaits_orders_ || newest_.order > order_.ordinal;
 }
 
 void ShareWriter::insist(LocalTime now) { insists_until_ = now + cycles(insisting_cycles); }
@@ -114,15 +116,17 @@ void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> tu
     if (lacks_a_vouch || may_be_abandoned) contested.insert(share.order);
     would_raise_a_held_unit |= may_be_held(turbine);
   }
-  const auto may_be_later = [&](ExportOrder other) {
-    return !history.has_replaced(order_.ordinal, other);
-  };
+  const auto may_be_later = [&](ExportOrder other) { return !history.is_replaced(other); };
   if (!may_be_abandoned) lost_ = {};
   may_have_lost_order_ = lost_.power_w < own_share(numbers_.count).power_w &&
                          lost_.order < order_.ordinal && may_be_later(lost_.order);
-  is_superseded_ =
-      may_have_lost_order_ || std::max(newest_.order, highest_ordinal(turbines)) > order_.ordinal ||
-      std::ranges::any_of(contested, may_be_later) || (would_raise_a_held_unit && is_one_unheard);
+  awaits_orders_ = awaits_orders_ && history.has_gap_after_lowest();
+  const bool is_undercut =
+      newest_.order != ExportOrder{} && is_older(own_share(numbers_.count), newest_);
+  is_superseded_ = awaits_orders_ || may_have_lost_order_ || is_undercut ||
+                   highest_ordinal(turbines) > order_.ordinal ||
+                   std::ranges::any_of(contested, may_be_later) ||
+                   (would_raise_a_held_unit && is_one_unheard);
 }
 
 // The share of a turbine that is new, or that the order did not count, is taken from the others'.

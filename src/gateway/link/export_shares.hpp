@@ -1,7 +1,9 @@
 // The saved shares, which keep the farm to its export limit with no gateway alive.
 //
 // Every gateway that knows the order repairs the shares, but its ledger may be out of date. One
-// that has seen a higher ordinal than its own order's is superseded, and only ever lowers a share.
+// that has seen a higher ordinal than its own order's, or a lower share under that ordinal, is
+// superseded, and only ever lowers a share. So is one whose ledger has a gap that other gateways
+// may fill, or a limit that was replaced long ago would come back while the ledger catches up.
 //
 // A cold start may take cycles back, so that a later order gets a lower ordinal. That ends once
 // every gateway has vouched for the unit, because each does so only when the unit has its newest
@@ -29,12 +31,15 @@ ExportOrder highest_ordinal(std::span<const TurbineView> turbines);
 
 class ShareWriter {
  public:
-  // Takes the newest order in the ledger. The gateway that took it from an operator gets the time
-  // to write it before any other tries.
-  void follow(LimitOrder order, const ArrayView& array, LocalTime now);
+  // Takes the order that holds. The gateway that took it from an operator gets the time to write it
+  // before any other tries. No gateway took the outcome of a conflict, so that is written at once.
+  void follow(const OrderHistory& history, const ArrayView& array, LocalTime now);
 
-  // For that gateway. For a few seconds it writes every share, until each turbine has said once
-  // that it is saved.
+  // No gateway has the orders that the history lacks, so they are no longer waited for.
+  void accept_gaps() { awaits_orders_ = false; }
+
+  // For the gateway that took the order. For a few seconds it writes every share, until each
+  // turbine has said once that it is saved.
   void insist(LocalTime now);
   [[nodiscard]] bool is_insisting(LocalTime now) const;
   [[nodiscard]] std::vector<TurbineId> unsaved() const;
@@ -76,6 +81,7 @@ class ShareWriter {
   SavedShare newest_;
   SavedShare lost_;  // the lowest, until the order is known to be of the present history
   bool may_have_lost_order_ = false;
+  bool awaits_orders_ = false;  // that may have replaced this one
   LocalTime repair_due_ = LocalTime::min();
   LocalTime insists_until_ = LocalTime::min();
   bool has_heard_first_stage_ = false;

@@ -230,7 +230,9 @@ Evaluation AlarmRules::on_array(AlarmKind kind) const {
     return abnormal_if(std::ranges::any_of(snapshot_.turbines, &TurbineView::awaits_locks));
   }
   const ExportStatus& limit = snapshot_.export_limit;
-  if (kind == AlarmKind::export_exceeded ? limit.is_exceeded : limit.lacking.size() > limit.unheard)
+  const bool may_not_hold =
+      limit.lacking.size() > limit.unheard || !limit.conflicting_limits_w.empty();
+  if (kind == AlarmKind::export_exceeded ? limit.is_exceeded : may_not_hold)
     return Evaluation::abnormal;
   return limit.unheard > 0 ? Evaluation::unknown : Evaluation::normal;
 }

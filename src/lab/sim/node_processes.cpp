@@ -262,11 +262,7 @@ std::optional<Duration> GatewayProcess::set_export_limit(std::optional<std::int6
 
 void GatewayProcess::store(const gateway::LimitOrder& order) {
   if (!export_orders_on_disk_.emplace(order.ordinal, order).second) return;
-  if (order.ordinal == export_orders_on_disk_.rbegin()->first) {
-    gateway_->export_controller().follow(gateway_->view(), order, local_now());
-  } else {
-    gateway_->export_controller().note_order(gateway_->view(), order, local_now());
-  }
+  gateway_->export_controller().add_order(gateway_->view(), order, local_now());
   interrupt();
 }
 
@@ -280,7 +276,7 @@ void GatewayProcess::boot(DiskFate disk) {
   gateway_->witness().load({});
   if (disk == DiskFate::empty) export_orders_on_disk_.clear();
   for (const auto& [ordinal, order] : export_orders_on_disk_) {
-    gateway_->export_controller().follow(gateway_->view(), order, local_now());
+    gateway_->export_controller().add_order(gateway_->view(), order, local_now());
   }
   keys_.emplace(static_cast<std::uint8_t>(id().unit), env().schedule.gateways.size(), view());
   for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->observe(claim, local_now());

@@ -160,13 +160,16 @@ void SimulatedOperators::set_export_limit(std::optional<std::int64_t> limit_w,
 // A model of the ledger: running gateways copy their orders to each other, unless they are cut
 // apart.
 void SimulatedOperators::copy_export_orders() {
-  for (const GatewayProcess& from : gateways_) {
-    for (GatewayProcess& to : gateways_) {
-      if (from.is_running() && to.is_running() &&
-          !env_.network.is_cut(from.instance(), to.instance())) {
-        for (const auto& [ordinal, order] : from.export_orders()) to.store(order);
-      }
+  for (GatewayProcess& to : gateways_) {
+    const auto is_linked = [&](const GatewayProcess& from) {
+      return from.is_running() && to.is_running() &&
+             !env_.network.is_cut(from.instance(), to.instance());
+    };
+    for (const GatewayProcess& from : gateways_) {
+      if (!is_linked(from)) continue;
+      for (const auto& [ordinal, order] : from.export_orders()) to.store(order);
     }
+    if (std::ranges::all_of(gateways_, is_linked)) to.note_all_orders_stored();
   }
 }
 
