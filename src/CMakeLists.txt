@@ -26,16 +26,19 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64) # the host reads that processor's reg
   add_dependencies(tidal_hosted_law tidal-law-host)
 endif()
 tidal_library(shell os/shell tidal_hosted_law)
-tidal_library(site site tidal_os tidal_config nlohmann_json::nlohmann_json OpenSSL::Crypto)
-tidal_embed(site ${PROJECT_SOURCE_DIR}/deploy/array.toml) # which `tidal init` fills in
-tidal_embed(site ${PROJECT_SOURCE_DIR}/deploy/sysctl.conf) # which `tidal doctor` checks
-tidal_library(supervisor site/supervisor tidal_site tidal_record tidal_shell)
 
 # ---- A real turbine's hardware ----
 
 tidal_library(turbine_drivers turbine/drivers tidal_sensors PkgConfig::modbus Threads::Threads ${CMAKE_DL_LIBS})
 tidal_library(turbine_setup turbine/setup tidal_turbine_drivers tidal_config)
 tidal_library(turbine_run turbine/run tidal_turbine_setup tidal_shell)
+
+# ---- A site's machines ----
+
+tidal_library(site site tidal_os tidal_turbine_setup nlohmann_json::nlohmann_json OpenSSL::Crypto)
+tidal_embed(site ${PROJECT_SOURCE_DIR}/deploy/array.toml) # which `tidal init` fills in
+tidal_embed(site ${PROJECT_SOURCE_DIR}/deploy/sysctl.conf) # which `tidal doctor` checks
+tidal_library(supervisor site/supervisor tidal_site tidal_record tidal_shell)
 
 # ---- The gateway ----
 

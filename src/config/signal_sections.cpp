@@ -71,6 +71,15 @@ std::string read_signal_name(TomlTable& section, std::string_view key) {
   return name;
 }
 
+bool spells_unit(std::string_view typed, std::string_view unit) {
+  constexpr auto other_spellings = std::to_array<std::pair<std::string_view, std::string_view>>(
+      {{"kn", "knots"}, {"rpm", "1/min"}, {"deg", "°"}, {"Nm", "N·m"}, {"kNm", "kN·m"}});
+  const std::string word = folded_word(typed);
+  return word == folded(unit) || std::ranges::any_of(other_spellings, [&](const auto& other) {
+           return other.first == unit && word == folded(other.second);
+         });
+}
+
 void read_declared_scale(TomlTable& section, SignalScale& signal) {
   if (!section.has("unit") || !section.has("min") || !section.has("max")) {
     section.refuse("name", fmt::format("is {}, which is not a standard signal: correct it, or "
@@ -86,7 +95,7 @@ void read_declared_scale(TomlTable& section, SignalScale& signal) {
     section.refuse("unit", "must have no comma, quotation mark or line break");
   }
   if (const auto required = required_unit(signal.name)) {
-    if (folded_word(signal.unit) != folded(*required)) {
+    if (!spells_unit(signal.unit, *required)) {
       section.refuse("unit", fmt::format("of {} must be \"{}\": convert it with `scale` in the map",
                                          signal.name, *required));
     }

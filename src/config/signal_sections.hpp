@@ -19,4 +19,7 @@ std::string read_signal_name(TomlTable& section, std::string_view key);
 void read_declared_scale(TomlTable& section, SignalScale& signal);
 void require_a_range(const TomlTable& section, const SignalScale& signal);
 
+// Whether a person who typed this meant that unit, as "°" means "deg".
+bool spells_unit(std::string_view typed, std::string_view unit);
+
 }  // namespace tidal

@@ -19,6 +19,7 @@
 #include "site/idle_hosts.hpp"
 #include "site/kernel_settings.hpp"
 #include "site/keys.hpp"
+#include "site/maps.hpp"
 #include "site/peer_probe.hpp"
 #include "site/secrets.hpp"
 
@@ -167,6 +168,7 @@ Diagnosis examine(const std::filesystem::path& config, Duration span,
   const Schedule schedule = plan(site.array);
   const Share share = share_opened_by(site.files.keyring, schedule);
   const Keyring keyring = read_keyring(site.files.keyring, share, schedule);
+  require_sound_maps(config.parent_path(), schedule, site.is_real, share, MissingMaps::refused);
   std::optional<std::chrono::days> certificate_left;
   std::vector<std::string> urls;
   std::string token;

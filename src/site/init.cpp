@@ -16,6 +16,7 @@
 #include "os/store.hpp"
 #include "site/keys.hpp"
 #include "site/machines.hpp"
+#include "site/maps.hpp"
 #include "site/secrets.hpp"
 
 namespace tidal {
@@ -117,38 +118,6 @@ void write_gateway_files(const fs::path& site, const ArrayConfig& config) {
   const nlohmann::json access{
       {"gateways", gateway_urls(config)}, {"token", token}, {"authority", authority_file_name}};
   write_private_file(site / "access.json", access.dump(2) + '\n');
-}
-
-// A real plant gets its own turbines' maps, and each file beside them that is no map, such as a
-// driver. Returns the real turbines that have no map.
-std::vector<TurbineId> write_maps(const fs::path& site, const Schedule& schedule,
-                                  const std::vector<bool>& is_real) {
-  std::error_code absent;
-  std::vector<fs::path> drivers;
-  for (const auto& entry : fs::directory_iterator{site / maps_folder_name, absent}) {
-    if (entry.is_regular_file() && entry.path().extension() != ".toml") drivers.push_back(entry);
-  }
-  std::vector<TurbineId> missing;
-  std::map<std::string, std::vector<fs::path>> files_at;
-  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
-    const PlantConfig& plant = schedule.config.plants[schedule.units[turbine].plant];
-    if (!is_real[schedule.units[turbine].plant]) continue;
-    if (const fs::path map = map_file_in(site, turbine); is_regular_file(map, absent)) {
-      files_at.try_emplace(plant.ports.address, drivers).first->second.push_back(map);
-    } else {
-      missing.push_back(turbine);
-    }
-  }
-  for (const auto& [address, files] : files_at) {
-    const fs::path folder = machine_folder(site, address) / maps_folder_name;
-    fs::create_directories(folder);
-    for (const fs::path& file : files) {
-      // To overwrite a library in place would crash a program that has loaded it from here.
-      fs::remove(folder / file.filename());
-      fs::copy_file(file, folder / file.filename());
-    }
-  }
-  return missing;
 }
 
 // Every address that has a folder, whether or not the config still names it.
@@ -339,6 +308,8 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
     require_same_numbers("host", deployed->hosts, schedule.config.hosts);
     require_same_numbers("plant", deployed->plants, schedule.config.plants);
   }
+  require_sound_maps(site, schedule, config.is_real, Share::entire(schedule.config),
+                     MissingMaps::allowed);
   write_keyrings(site, schedule, site_keys_of(site));
   written.schedule_changed = deployed && takes_a_stop(*deployed, schedule.config);
   if (deployed) written.former_gateways = former_gateways(*deployed, schedule.config);

@@ -20,6 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
 using ::testing::UnorderedElementsAre;
 
 class Init : public ::testing::Test {
@@ -72,7 +73,7 @@ TEST_F(Init, ARealPlantGetsItsOwnMapsAndNoSimulator) {
 
   fs::create_directory(site / "maps");
   for (const char* name : {"0.toml", "1.toml", "driver.so"})
-    std::ofstream{site / "maps" / name} << name;
+    std::ofstream{site / "maps" / name} << "library.path = 'driver.so'";
   EXPECT_TRUE(init_site(site, std::nullopt).missing_maps.empty());
   EXPECT_THAT(names_in(machine_folder(site, "10.1.0.8") / "maps"),
               UnorderedElementsAre("1.toml", "driver.so"));
@@ -82,6 +83,51 @@ TEST_F(Init, ARealPlantGetsItsOwnMapsAndNoSimulator) {
       read_text_file(site / "array.toml") +
       "[[stage]]\nturbines = 3\n[[stage.plant]]\naddress = '10.1.0.6'\nfirst_port = 22000\n";
   EXPECT_EQ(parse_config(grown).is_real, std::vector<bool>(3, true));
+}
+
+class ARealSite : public ::testing::Test {
+ protected:
+  ARealSite() {
+    init_site(site_, NewSite{.turbines = 2,
+                             .hosts = {"127.3.1.1", "127.3.1.2", "127.3.1.3"},
+                             .plants = {"127.3.1.9"},
+                             .data = "data",
+                             .is_real = true});
+    fs::create_directory(site_ / "maps");
+    std::ofstream{site_ / "maps/0.toml"} << "library = {path = 'a.so', settings = 'north'}";
+    std::ofstream{site_ / "maps/1.toml"} << good_map_;
+    init_site(site_, std::nullopt);
+  }
+
+  const ScratchFolder scratch_;
+  const fs::path site_ = scratch_ / "site";
+  const fs::path plant_ = machine_folder(site_, "127.3.1.9");
+  const std::string good_map_ = "library = {path = 'a.so', settings = 'south'}\n";
+  const std::vector<std::pair<std::string, std::string>> bad_maps_and_messages_{
+      {good_map_ + "garbage", "maps/1.toml:2: not valid TOML"},
+      {good_map_ + "fault = [{name = 'leak'}]", "the site's config must declare"},
+      {good_map_ + "ratings.pitch_rate_deg_s = 5", "other ratings than the site"},
+      {"library = {path = 'a.so', settings = 'north'}", "is the same device as in"}};
+};
+
+TEST_F(ARealSite, HandsOutNoMapThatWouldKeepItsPlantFromStarting) {
+  for (const auto& [map, message] : bad_maps_and_messages_) {
+    std::ofstream{site_ / "maps/1.toml"} << map;
+    EXPECT_THAT([&] { init_site(site_, std::nullopt); },
+                ThrowsMessage<InputError>(HasSubstr(message)));
+    EXPECT_EQ(read_text_file(plant_ / "maps/1.toml"), good_map_);
+  }
+}
+
+TEST_F(ARealSite, HasTheDoctorFindABadOrMissingMap) {
+  const auto doctor = [&] { examine(plant_ / "array.toml", 20ms, {}); };
+  EXPECT_NO_THROW(doctor());
+  for (const auto& [map, message] : bad_maps_and_messages_) {
+    std::ofstream{plant_ / "maps/1.toml"} << map;
+    EXPECT_THAT(doctor, ThrowsMessage<InputError>(HasSubstr(message)));
+  }
+  fs::remove(plant_ / "maps/1.toml");
+  EXPECT_THAT(doctor, ThrowsMessage<InputError>(HasSubstr("maps/1.toml")));
 }
 
 TEST_F(Init, ASiteOnTwoNetworksCanBeReachedOverEither) {

@@ -86,6 +86,17 @@ script_test(system.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad REALT
 script_test(system.RealTurbinesAreDrivenThroughTheirPlcs SIDE_BY_SIDE
             python3 real_turbine_test.py ${tidal})
 
+if(TARGET tidal-law-host)
+  tidal_programs_with_law(signal_laws service/signal_laws/echo.cpp)
+  file(CREATE_LINK ../tidal-turbine ${CMAKE_BINARY_DIR}/signal_laws/tidal-turbine SYMBOLIC)
+  add_library(blade-probe MODULE service/signal_laws/blade_probe.c)
+  target_link_libraries(blade-probe PRIVATE m)
+  set_target_properties(blade-probe PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/signal_laws)
+  add_dependencies(signal_laws blade-probe tidal-turbine)
+  script_test(system.EverySignalPassesBetweenAPlcAndTheLaw SIDE_BY_SIDE
+              python3 all_signals_test.py --tidal ${CMAKE_BINARY_DIR}/signal_laws/tidal)
+endif()
+
 foreach(horizon 0 3)
   script_test(system.TheExampleTurbineIsControlledByARealUnit/horizon_${horizon} SIDE_BY_SIDE
               python3 example_turbine_test.py faults --horizon ${horizon} ${tidal})

@@ -4,12 +4,13 @@ with a rotor behind it (tests/turbine/rotor_plc.py). The steps follow docs/turbi
 
 import argparse
 import re
+import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Sequence
 
 from harness.launcher import (
     PLANT, ROOT, Site, eventually, paused, send_signal, wait_until, wait_until_dead,
@@ -21,6 +22,10 @@ CYCLE_US, EBB_M_S, PITCH_RATE_DEG_S, WAIT_S = 50_000, -1.1, 45, 60
 PATIENT = "stale_after_ms = {}\nstuck_after_ms = 0\n"
 STALLS = "watchdog", "no_majority"  # the stops that a stall can cause
 FAULTS, HEARTBEAT, IS_ALONE, BRAKED_AT_SPEED = 7, 103, 200, 201
+
+
+def sections_in(advice: str) -> list[str]:
+    return re.findall(r"(?m)^(?:\[\[|\w+ = ).*\n", advice)
 
 
 class Device:
@@ -49,20 +54,30 @@ class Device:
 
 
 class RealSite(Site):
-    def __init__(self, tidal: Path, folder: Path) -> None:
+    def __init__(self, tidal: Path, folder: Path, turbines: int, cycle_us: int) -> None:
         super().__init__(
-            tidal, folder, turbines=2, hosts=3, gateways=1, turbines_per_station=2,
+            tidal, folder, turbines, hosts=3, gateways=1, turbines_per_station=turbines,
             subnets=("127.198", "127.199"),
         )
-        self.devices = [Device(), Device()]
-        (self.site / "maps").mkdir()
-        for turbine, device in enumerate(self.devices):
-            (self.site / f"maps/{turbine}.toml").write_text(device.map(stale_after_ms=60_000))
+        self.devices = [Device() for _ in range(turbines)]
         old = text = (self.site / "array.toml").read_text()
-        keys = {"cycle_us": CYCLE_US, "ride_through_ms": 1000, "pitch_rate_deg_s": PITCH_RATE_DEG_S}
+        keys = {"cycle_us": cycle_us, "ride_through_ms": 1000, "pitch_rate_deg_s": PITCH_RATE_DEG_S}
         for key, value in keys.items():
             text = re.sub(rf"(?m)^{key} = \d+", f"{key} = {value}", text)
         self.edit_config(old, text.replace("\n[[plant]]\n", "\n[[plant]]\nreal = true\n"))
+        (self.site / "maps").mkdir()
+        for turbine, device in enumerate(self.devices):
+            (self.site / f"maps/{turbine}.toml").write_text(device.map(stale_after_ms=60_000))
+
+    def declare_signals(self) -> list[str]:
+        """Adds the lines that `tidal init` asks for to the config, and returns them."""
+        refusal = subprocess.run([self.tidal, "init", self.site], capture_output=True, text=True)
+        sections = sections_in(refusal.stderr)
+        assert refusal.returncode == 2 and sections, refusal
+        with (self.site / "array.toml").open("a") as config:
+            config.writelines(sections)
+        self.edit_config()
+        return sections
 
     def status(self, turbine: int) -> dict[str, Any]:
         return self.ask("status", "--turbine", turbine)[1] or {}
@@ -82,9 +97,12 @@ class RealSite(Site):
     def wait_for_stop(self, turbine: int, *causes: str) -> None:
         self.wait_for(causes[0], lambda: self.stop_of(turbine).get("cause") in causes)
 
-    def wait_for_service(self, turbine: int, restarting: str = "") -> None:
-        """Until the device has had ten more demands, and the turbine generates in a later cycle. A
-        stop that a stall of this machine can cause is restarted, and no other but `restarting`."""
+    def wait_for_service(
+        self, turbine: int, restarting: str = "", until: Callable[[], bool] = lambda: True
+    ) -> None:
+        """Until the device has had ten more demands, the turbine generates in a later cycle, and
+        `until` holds. A stop that a stall of this machine can cause is restarted, and no other but
+        `restarting`."""
         device, beats, first = self.devices[turbine], set(), self.status(turbine).get("cycle", 0)
 
         def is_served() -> bool:
@@ -95,21 +113,18 @@ class RealSite(Site):
                 beats.add(device.register(HEARTBEAT))
             is_whole = status.get("condition") == "commanded" and status["whole_replicas"] == 3
             is_new = len(beats) > 10 and status.get("cycle", 0) > first + 10
-            return is_whole and is_new and status["power_w"] > 0
+            return is_whole and is_new and status["power_w"] > 0 and until()
 
         self.wait_for(f"service of turbine {turbine}", is_served)
 
 
 def a_map_with_signals_that_the_site_lacks_is_refused_with_the_remedy(site: RealSite) -> None:
     site.deploy(PLANT)
+    shutil.copytree(site.site / "maps", site.home(PLANT) / "maps")  # as `tidal init` would not
     site.launch(PLANT)
     assert site.services.pop(PLANT).wait(WAIT_S) == 2
     log = site.log(PLANT)
-    sections = re.findall(r"(?m)^(?:\[\[|\w+ = ).*\n", log)
-    assert "maps/0.toml" in log and sections, log
-    with (site.site / "array.toml").open("a") as config:
-        config.writelines(sections)
-    site.edit_config()
+    assert "maps/0.toml" in log and sections_in(log) == site.declare_signals(), log
 
 
 def nothing_moves_until_a_person_says_so(site: RealSite) -> None:
@@ -202,15 +217,17 @@ STEPS = [
 ]
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def run_steps(
+    description: str, steps: Sequence[Callable[[RealSite], None]], turbines: int, cycle_us: int
+) -> None:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--tidal", type=Path, default=ROOT / "build/tidal")
     tidal = parser.parse_args().tidal.resolve()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the site is always stopped
     with tempfile.TemporaryDirectory() as folder:
-        site = RealSite(tidal, Path(folder))
+        site = RealSite(tidal, Path(folder), turbines, cycle_us)
         try:
-            for step in STEPS:
+            for step in steps:
                 print(step.__name__.replace("_", " "), flush=True)
                 step(site)
         finally:
@@ -218,4 +235,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    run_steps(__doc__, STEPS, turbines=2, cycle_us=CYCLE_US)

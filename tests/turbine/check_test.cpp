@@ -74,7 +74,7 @@ TEST(Check, NamesMissingAddressesAFaultAndAnOutputInTheWrongPlace) {
                                 HasSubstr("usually table = \"input\", address = 20")),
                           "map.toml:50: leak is reported by the turbine",
                           StartsWith("map.toml:61: torque_demand is out of range"),
-                          StartsWith("map.toml:3: heartbeat cannot be read back")));
+                          StartsWith("map.toml:7: heartbeat cannot be read back")));
 }
 
 TEST(Check, SaysOnceThatTheDeviceIsDown) {
@@ -96,10 +96,10 @@ TEST(Check, FindsAProgramThatDoesNotRunAndAScanCounterThatIsNotThere) {
   Plc plc;
   plc.ask("count");
   EXPECT_THAT(check(plc.map()).problems,
-              ElementsAre(StartsWith("map.toml:3: the scan counter does not change")));
+              ElementsAre(StartsWith("map.toml:8: the scan counter does not change")));
   plc.ask("remove holding 8");
   EXPECT_THAT(check(plc.map()).problems,
-              ElementsAre(StartsWith("map.toml:3: the scan counter cannot be read")));
+              ElementsAre(StartsWith("map.toml:8: the scan counter cannot be read")));
 }
 
 TEST(Check, PassesAScanEvery20MsButNotOneEverySecond) {

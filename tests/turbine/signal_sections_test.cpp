@@ -49,6 +49,13 @@ TEST(ASitesSignals, MustBeThoseOfTheMap) {
               HasSubstr("the input gear_oil (-5 to 120.5 °C) where"));
 }
 
+TEST(ASitesSignals, TakeTheSpellingsOfAUnitThatTheStandardOnesDo) {
+  EXPECT_EQ(catalog_in("input = [{name = 'pitch_1', unit = '°', min = 0, max = 90},"
+                       "{name = 'root_moment_1', unit = 'kN·m', min = 0, max = 9}]"),
+            catalog_in("input = [{name = 'pitch_1', unit = 'deg', min = 0, max = 90},"
+                       "{name = 'root_moment_1', unit = 'kNm', min = 0, max = 9}]"));
+}
+
 TEST(ASitesSignals, AreRefusedWithTheLineAndTheRemedy) {
   for (const auto& each :
        {std::pair{"input = [{name = 'flow'}]", "which every turbine has"},

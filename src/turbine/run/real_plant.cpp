@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "config/config.hpp"
 #include "os/shell/hosted_turbine.hpp"
 #include "os/system.hpp"
 #include "turbine/run/device_turbine.hpp"
@@ -51,9 +50,9 @@ class LoggedDevice {
 std::vector<TurbineMap> read_maps(const os::PlantArgs& args) {
   std::vector<TurbineMap> maps;
   for (const os::NodeArgs& turbine : args.turbines) {
-    const auto file = map_file_in(args.config_folder, turbine.node_config.self.unit);
-    maps.push_back(parse_turbine_map(read_text_file(file), file));
-    require_fit(maps.back(), turbine.node_config.ratings, args.signals);
+    const NodeConfig& config = turbine.node_config;
+    maps.push_back(
+        read_fitting_map(args.config_folder, config.self.unit, config.ratings, args.signals));
   }
   require_separate_devices(maps);
   return maps;

@@ -154,7 +154,8 @@ bool Commissioning::device_answers() const {
 std::string Commissioning::scans_problem() const {
   if (!scans_unread_.empty()) return "cannot be read: " + scans_unread_;
   if (!scans_.has_changed()) {
-    return "does not change: the device's program must run, and add 1 to it in every scan";
+    return "does not change: check where the map reads it, and that the device's program runs and "
+           "adds 1 to it in every scan";
   }
   Duration limit = signals_.stale_after(0);
   for (std::size_t index = 1; index < channels_.size(); ++index) {
@@ -171,7 +172,8 @@ void Commissioning::report_scans(CommissioningReport& report) const {
   report.table += row("input", "scan_counter", shown(scans_.count()), "",
                       scans_.has_changed() ? "changing" : "");
   const std::string problem = device_answers() ? scans_problem() : "";
-  if (!problem.empty()) report.problems.push_back(located({}, "the scan counter " + problem));
+  if (problem.empty()) return;
+  report.problems.push_back(located({}, "the scan counter " + problem, "scan_counter_address"));
 }
 
 void Commissioning::report_outputs(CommissioningReport& report) {
@@ -190,7 +192,8 @@ void Commissioning::report_outputs(CommissioningReport& report) {
     const auto section = index < outputs ? map_.declared.output_sections[index] : std::nullopt;
     if (!read.value) {
       report.problems.push_back(
-          located(section, fmt::format("{} cannot be read back: {}", signal.name, read.problem)));
+          located(section, fmt::format("{} cannot be read back: {}", signal.name, read.problem),
+                  section ? "" : "heartbeat_address"));
     } else if (index < outputs && !signal.is_in_range(*read.value)) {
       report.problems.push_back(
           located(section, fmt::format("{} {}; check that the address is this output's",
@@ -200,8 +203,8 @@ void Commissioning::report_outputs(CommissioningReport& report) {
 }
 
 std::string Commissioning::located(const std::optional<TomlTable>& section,
-                                   const std::string& problem) const {
-  return section.value_or(map_.device_section).place() + ": " + problem;
+                                   const std::string& problem, std::string_view key) const {
+  return section.value_or(map_.device_section).place(key) + ": " + problem;
 }
 
 }  // namespace tidal

@@ -44,7 +44,7 @@ class Commissioning {
   void report_scans(CommissioningReport& report) const;
   void report_outputs(CommissioningReport& report);
   [[nodiscard]] std::string located(const std::optional<TomlTable>& section,
-                                    const std::string& problem) const;
+                                    const std::string& problem, std::string_view key = "") const;
 
   const TurbineMap& map_;
   const SignalSet& signals_;

@@ -18,18 +18,17 @@ struct KnownUnit {
   std::string_view standard;
   std::string_view name;
   double in_standard;
-  std::string_view also_spelt;
 };
 
 constexpr std::array<KnownUnit, 11> known_units{{
     {"m/s", "m/s", 1},
-    {"m/s", "kn", 1852.0 / 3600, "knots"},
+    {"m/s", "kn", 1852.0 / 3600},
     {"rad/s", "rad/s", 1},
-    {"rad/s", "rpm", std::numbers::pi / 30, "1/min"},
-    {"deg", "deg", 1, "°"},
+    {"rad/s", "rpm", std::numbers::pi / 30},
+    {"deg", "deg", 1},
     {"deg", "rad", 180 / std::numbers::pi},
-    {"Nm", "Nm", 1, "N·m"},
-    {"Nm", "kNm", 1e3, "kN·m"},
+    {"Nm", "Nm", 1},
+    {"Nm", "kNm", 1e3},
     {"W", "W", 1},
     {"W", "kW", 1e3},
     {"W", "MW", 1e6},
@@ -37,13 +36,13 @@ constexpr std::array<KnownUnit, 11> known_units{{
 
 // Puts a standard signal in the section's unit. Returns the size of that unit in the standard one.
 double convert_unit(TomlTable& section, SignalScale& signal) {
-  const std::string typed = folded_word(section.text("unit", signal.unit));
-  if (typed == folded(signal.unit)) return 1;
+  const std::string typed = section.text("unit", signal.unit);
+  if (spells_unit(typed, signal.unit)) return 1;
   std::vector<std::string_view> choices;
   for (const KnownUnit& unit : known_units) {
     if (unit.standard != signal.unit) continue;
     choices.push_back(unit.name);
-    if (typed.empty() || (typed != folded(unit.name) && typed != folded(unit.also_spelt))) continue;
+    if (!spells_unit(typed, unit.name)) continue;
     signal = {signal.name, std::string{unit.name}, signal.counts_per_unit * unit.in_standard,
               signal.min / unit.in_standard, signal.max / unit.in_standard};
     return unit.in_standard;

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "config/config.hpp"
 #include "config/signal_sections.hpp"
 #include "core/base/errors.hpp"
 #include "turbine/setup/modbus_map.hpp"
@@ -85,6 +86,14 @@ void require_fit(const TurbineMap& map, const Ratings& ratings, const SignalCata
         "{}: {}; if the map is right, the site's config must declare {}", file, *difference,
         declared.empty() ? "no signals" : "exactly these:\n" + to_toml(declared))};
   }
+}
+
+TurbineMap read_fitting_map(const std::filesystem::path& folder, TurbineId turbine,
+                            const Ratings& ratings, const SignalCatalog& signals) {
+  const std::filesystem::path file = map_file_in(folder, turbine);
+  TurbineMap map = parse_turbine_map(read_text_file(file), file);
+  require_fit(map, ratings, signals);
+  return map;
 }
 
 void require_separate_devices(std::span<const TurbineMap> maps) {

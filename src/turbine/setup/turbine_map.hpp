@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <variant>
 
+#include "core/base/ids.hpp"
 #include "turbine/drivers/driver_thread.hpp"
 #include "turbine/drivers/library_driver.hpp"
 #include "turbine/drivers/modbus_driver.hpp"
@@ -32,6 +33,10 @@ std::unique_ptr<Driver> open_driver(const TurbineMap& map);
 // The replicas know a signal only by its position, and judge it by the site's ratings. Throws an
 // InputError that says what to change, unless the map agrees with them.
 void require_fit(const TurbineMap& map, const Ratings& ratings, const SignalCatalog& signals);
+
+// The turbine's map beside the config in `folder`. Throws InputError unless it is there and fits.
+TurbineMap read_fitting_map(const std::filesystem::path& folder, TurbineId turbine,
+                            const Ratings& ratings, const SignalCatalog& signals);
 
 // A map that was copied and not edited would let one turbine's commands run another, even a locked
 // one. Throws InputError.
