@@ -80,9 +80,33 @@ A second run gave 198 and 209 ms. In two more, with these mended, no file was fo
 purpose and once by the machine's own load, and all three turbines latched "flow is stale" with no fault injected. The default 100 ms needs a
 plant and a device that do not stall.
 
+## Another Modbus server, from the manual
+
+A throwaway PLC on pymodbus 3.0 had floats with the low word first, input registers, knots and rpm, a negative torque, a brake on a coil and an inverted
+emergency stop. Two such turbines ran from the unpacked package, at 10 ms with the default rules, and turbine 0 reached 498 kW. An oil temperature out of range, a frozen
+speed and the emergency stop each stopped a turbine under its own name. The whole site shared two cores and missed 252 commands in 101 s, so this shows no timing.
+
+| Stumble | Now |
+|---|---|
+| a map that held only the word "garbage" passed `tidal init` and `tidal doctor` | both read maps as the plant does. The check is in `init_site`, so that it covers `tidal grow` too, and that put `site` above `turbine` among the layers |
+| `°` was taken for `pitch`, but for `pitch_1` the advice was to convert it | one list of spellings |
+| a scan counter in the wrong table was blamed on the PLC's program, at the line of `[modbus]` | the message also doubts the map, and gives the key's line, as for the heartbeat |
+| a blade's demand is blank in the status under the shipped law | the manual says so. The replicas do not know a map's `safe` values |
+
+Of 29 retypings of that map, 14 gave the same result, and 15 were refused with their line: invalid TOML, names that are not ASCII, numbers in quotes and the like. None was misread.
+
+`tests/system/all_signals_test.py` passes 64 inputs and 16 outputs through a PLC. A DISCON library can write only three of the further outputs, so the test also has a built-in law
+that sums inputs into the other ten. It found no fault.
+
+## Under systemd
+
+`deploy/rehearsal` now ends by making its eight turbines real with `deploy.yml`. Under the packaged unit they waited as `unproven`, generated after a restart, took new keys,
+and came back unaided after SIGPWR and after a bad map was mended. That run left out the steps between the start and these. The containers grant no real-time priority, so it ran at 50 ms.
+The rehearsal itself had been broken: its copy of the harness could not be imported.
+
 ## Not done
 
-No real PLC has been tried, and the unit file and playbooks were only linted. A lock that is placed while the device is unreachable
+No real PLC has been tried, nor the unit file with real-time priority. Neither `init` nor the doctor loads a driver's library. A lock that is placed while the device is unreachable
 is confirmed by `tidal-turbine`, and rests on the device's own watchdog. `tidal-turbine check` times reads but not writes, so it
 passes a device that is just too slow once both share the connection. The Python turbine stays, as the only test of
 [the wire's description](../spec/turbine-wire.md).

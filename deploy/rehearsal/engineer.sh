@@ -1,12 +1,20 @@
 # What the engineer types on a rehearsal's machines: docs/operations.md, with checks in between.
 set -euo pipefail
-export LC_ALL=C.UTF-8 ANSIBLE_INVENTORY=site/inventory.yml playbooks=/usr/share/tidal/ansible PYTHONPATH=/srv
+export LC_ALL=C.UTF-8 ANSIBLE_INVENTORY=site/inventory.yml playbooks=/usr/share/tidal/ansible PYTHONPATH=/srv/tests/system
 trap 'jobs -p | xargs -r kill' EXIT
 
 step() { printf '\n== %s  %s\n' "$1" "$(tidal status --dir site 2>/dev/null | grep -o '^cycle [0-9]*')"; }
 play() { ansible-playbook "$playbooks/$1" "${@:2}" >play.log || { cat play.log; false; }; }
 limits() { tidal status --dir site --json | grep -o '"power_limit_w": *[0-9]*'; }
 version_is() { [[ $(ansible tidal --one-line -a 'dpkg-query --show tidal' | grep -c "tidal.*$1") == 5 ]]; }
+on_plant() { ssh 192.0.2.5 sudo "$@"; }
+until_all_show() {
+  local timeout=$((SECONDS + 60))
+  until [[ $(tidal status --dir site | grep -cE "^ +[0-7] .*$1") == 8 ]]; do
+    ((SECONDS < timeout)) || { tidal status --dir site; on_plant journalctl -t tidal -n 20; false; }
+    sleep 1
+  done
+}
 
 step "Install"
 sudo apt-get -qq install --no-install-recommends /srv/tidal.deb ansible-core >/dev/null 2>&1
@@ -103,5 +111,39 @@ sleep 1
 [[ $(limits) == "$backed_up" ]]
 tidal login ada --dir site <password
 tidal audit --limit 3
+
+step "Make the turbines real, with a mock PLC for each"
+mkdir site/maps
+for turbine in {0..7}; do
+  read -r port < <(ssh -n 192.0.2.5 'sleep 3600 | python3 /srv/rotor_plc.py -1.1 10' 2>/dev/null)
+  # Only the standard signals, so that the array need not stop. The machines may stall.
+  awk -v RS= -v ORS='\n\n' '!/gearbox_oil|leak/' /usr/share/doc/tidal/examples/driver/modbus.toml |
+    sed "s/port = 502/port = $port\ntimeout_ms = 2000/; /^..input/a stale_after_ms = 2000" >site/maps/$turbine.toml
+done
+sed -i '/^\[\[plant/a real = true' site/array.toml
+tidal init site
+play deploy.yml -e package=/srv/tidal.deb
+on_plant tidal-turbine check /etc/tidal/maps/0.toml --config /etc/tidal/array.toml
+[[ $(on_plant systemctl is-active tidal-plant@0 tidal-turbine@0 | xargs) == "inactive active" ]]
+until_all_show unproven
+tidal restart --unproven --dir site
+until_all_show generating
+
+step "Their service reloads keys, and needs nobody after a warning of a power cut"
+play rotate-keys.yml
+on_plant systemctl kill --kill-whom=main --signal=SIGPWR tidal-turbine@0
+sleep 5
+[[ $(on_plant systemctl is-active tidal-turbine@0) == inactive ]]
+on_plant systemctl start tidal-turbine@0
+sleep 5
+until_all_show generating
+
+step "A bad map is refused with its line"
+on_plant sed -i s/int16/int17/ /etc/tidal/maps/3.toml
+if on_plant systemctl restart tidal-turbine@0 2>/dev/null; then false; fi
+on_plant journalctl -o cat -t tidal -n 5 | grep 'maps/3.toml:[0-9]'
+play deploy.yml -e package=/srv/tidal.deb
+sleep 5
+until_all_show generating
 
 step "The rehearsal has passed"
