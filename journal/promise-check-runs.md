@@ -596,6 +596,32 @@ no differing hash and no lost order. But 140 gaps of over two cycles had at most
 restart after a hang; of R7, all but the crash. N1, L6, P16, P17, X9, G14 and G15 were checked only through other promises. Libraries and PLCs last ran at 0d76f3fe.
 P16 has the open bug [HOLD-1](bugs/hold-1.md).
 
+## Time links on each host, from seed 230801
+
+At 2ff77562, by someone who wrote none of it. **This check is partial.** Each audit had 24 turbines, 50 s of faults and four cores,
+which it shared with CI at a load of 50 to 160. So stalls excuse much, and it says little about P4.
+
+| Seed | Mix | Networks | Turbines to a station | Calls | Faults | Stalls | Result |
+|---|---|---|---|---|---|---|---|
+| 230801 | all | 2 | 6 | 8,869 | 21 | 5,059 | held, and all 48 forgeries were noticed |
+| 230802 | clocks | 1 | 1 | 7,277 | 21 | 4,032 | held |
+| 230803 | clocks | 1 | 6 | 11,248 | 17 | 614 | held |
+| 230804 | drift | 2 | 12 | 9,678 | 33 | 869 | held |
+
+The trials (230850) were cut short when CI needed the machine. 37 had ended: 36 held, and the upgrade from the previous release was not set up,
+for lack of its programs. Those of wrong disks were not reached. A second batch (230851) was given a wrong name and ran nothing. **400 turbines were not run.**
+
+**No check or trial that ran is named for:** P10, P13, P14, O13, X9, C7, B1 to B6, P16 to P21, N1 to N5, D1 to D8, R1 to R10, O10 to O12, S4 to S6, L4, L6, X7, X8, E2 to E5, A5, A6, A9, A10, C11, C14, C15, M1 to M5, G12, G14 to G16, T1 to T5, T7, T9 to T12.
+
+**Changed tests,** read against ccd1ebf8. Two were added, and no expectation, scenario or checker changed. But the simulator is milder: a healthy frame
+between units on one host now takes at most 70 µs, whatever `[network]` says. With stations on three hosts that is nearly every link between units,
+so the new `StartUp.LeavesStationsTogether…` has almost no jitter on those. Its scenario also meets its limit at ccd1ebf8.
+
+**The wording.** P1 to P8 read as before, and have no new assumption. The manual no longer says that a replica has a quota of bytes and wakes (P20),
+that a unit with a faulty law still takes orders, that an operator's stop is carried out whatever the law asks, or that a gateway converts a common start
+for a unit with its own cycle numbers. The size of P5's unseen correction is now only in [time.md](time.md). The new section on libraries says without
+qualification that one reaches no key, socket or file, though D7 holds only after its start-up.
+
 ## Still not checked
 
 - That T1 fails only on a real breach, beyond two runs; of T8, the turbine's page and the installation.
