@@ -123,6 +123,43 @@ TEST(Stage, KeepsMostTimeLinks) {
   EXPECT_GT(kept, 400 * 3 * 4 * 9 / 10);
 }
 
+ArrayConfig with_stations(ArrayConfig config) {
+  config.turbines_per_station = 5;
+  return config;
+}
+
+// The share of time links whose two hosts satisfy `counts`.
+int percent_of_time_links(const ArrayConfig& config, auto counts) {
+  const Schedule schedule = plan(config);
+  int links = 0;
+  int counted = 0;
+  for (const UnitPlan& unit : schedule.units) {
+    for (const ReplicaPlan& replica : unit.replicas) {
+      for (const NodeId peer : replica.distant_peers) {
+        ++links;
+        counted += counts(replica.host, schedule.planned(peer).host) ? 1 : 0;
+      }
+    }
+  }
+  return 100 * counted / std::max(links, 1);
+}
+
+TEST(Stage, KeepsTheTimeLinksOfStationsOnTheirHostsWhileUnitsJoinThose) {
+  const ArrayConfig first = with_stations(loopback_config(400, 4));
+  for (const ArrayConfig& config :
+       {grown(first, 100, 0), grown(first, 100, 1), grown(first, 0, 2),
+        with_stage(first, {.retired_turbines = {7}, .retired_hosts = {1}})}) {
+    EXPECT_GE(percent_of_time_links(config, std::equal_to{}), 85);
+  }
+}
+
+TEST(Stage, GivesStationsOnNewHostsManyTimeLinksToTheOld) {
+  const ArrayConfig config = grown(with_stations(loopback_config(200, 3)), 200, 3);
+  const auto joins_old_and_new = [](HostId a, HostId b) { return (a < 3) != (b < 3); };
+  EXPECT_GE(percent_of_time_links(config, joins_old_and_new), 40);
+  EXPECT_GE(percent_of_time_links(grown(finished(config), 2, 0), joins_old_and_new), 40);
+}
+
 TEST(Stage, ForgetsPreviousHostsOnceItIsFinishedAndChangesNothingElse) {
   const Schedule moving = plan(grown(loopback_config(12, 4), 0, 2));
   const Schedule done = plan(finished(moving.config));
@@ -148,12 +185,13 @@ Stage drawn_stage(const ArrayConfig& config, Random& random) {
 }
 
 TEST(Stage, SatisfiesTheVerifierThroughAnySeriesOfStages) {
-  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+  for (std::uint64_t seed = 0; seed < 120; ++seed) {
     SCOPED_TRACE(seed);
     Random random{seed};
     const std::size_t zones = std::array{0, 3, 4}.at(seed % 3);
     const ArrayConfig first = loopback_config(1 + random.below(12), 4 + random.below(5), zones);
-    Schedule before = plan(with_loopback_spares(first, seed % 2));
+    Schedule before =
+        plan(with_loopback_spares(seed < 60 ? first : with_stations(first), seed % 2));
     for (int stage = 0; stage < 4; ++stage) {
       const Schedule after = plan(with_stage(before.config, drawn_stage(before.config, random)));
       expect_continuity(before, after);

@@ -183,6 +183,23 @@ TEST_F(Init, RunAgainItSpreadsAnEditAndReplacesNoSecret) {
   EXPECT_EQ(read_text_file(machine("10.1.0.9") / "gateway.token"), token);
 }
 
+TEST_F(Init, AdoptingStationsTakesNewKeyringsWhichOnlyComeWithTheNewConfig) {
+  std::string text = read_text_file(site_ / "array.toml");
+  const std::string key = "turbines_per_station = ";
+  text.replace(text.find(key) + key.size(), 1, "4");
+  write_private_file(site_ / "array.toml", text);
+  const Schedule schedule = plan(parse_config(text).array);
+  const auto write_keys_alone = [&] { require_same_links_in_copies(site_, schedule.config); };
+  const auto start_host = [&] {
+    read_keyring(machine("10.1.0.2") / "keyring", {.hosts = {1}}, schedule);
+  };
+  EXPECT_THAT(refusal_of(write_keys_alone), HasSubstr("new keyrings would not fit"));
+  EXPECT_THAT(refusal_of(start_host), HasSubstr("another config"));
+  EXPECT_TRUE(init_site(site_, std::nullopt).schedule_changed);
+  EXPECT_EQ(refusal_of(write_keys_alone), "");
+  EXPECT_EQ(refusal_of(start_host), "");
+}
+
 TEST_F(Init, AnEditThatChangesTheScheduleIsPointedOut) {
   SiteConfig config = read_config(site_ / "array.toml");
   config.array.timing.ride_through += 100ms;

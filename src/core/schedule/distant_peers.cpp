@@ -7,6 +7,8 @@
 // Frames to random peers hardly pack, and on a few large hosts they would outnumber all other
 // datagrams while clocks are cold. So there a tour finishes with one host before it goes on to the
 // next. Its frames then stay off the network, and a host's faulty clocks mislead only each other.
+// But then only units hold the hosts' clocks together: a clock follows the median of its four
+// peers, and so ignores the one link by which a tour leaves its host.
 #include "core/schedule/distant_peers.hpp"
 
 #include <algorithm>
@@ -135,16 +137,38 @@ class Tour {
   std::vector<NodeId>& stops_;  // the first replica of each
 };
 
+// Whether one unit is wholly on hosts below `first_new`, and another wholly on the rest. A first
+// placement mixes all hosts evenly, but a stage's new hosts take mostly its new turbines.
+bool is_divided_at(std::size_t first_new, const std::vector<UnitPlan>& units) {
+  const auto has_unit_on = [&](bool new_hosts) {
+    return std::ranges::any_of(units, [&](const UnitPlan& unit) {
+      return !unit.retired && std::ranges::all_of(unit.replicas, [&](const ReplicaPlan& replica) {
+        return (replica.host >= first_new) == new_hosts;
+      });
+    });
+  };
+  return has_unit_on(false) && has_unit_on(true);
+}
+
+bool keeps_peers_on_own_host(const std::vector<UnitPlan>& units, const ArrayConfig& config) {
+  // A site without stations keeps the links for which its stored keyrings have keys.
+  if (config.turbines_per_station == 1) return false;
+  return std::ranges::none_of(config.earlier_stages, [&](const EarlierStage& stage) {
+    return is_divided_at(stage.roles.size(), units);
+  });
+}
+
 }  // namespace
 
-void DistantPeers::link(std::vector<UnitPlan>& units, PeersOn peers_on, Random random) {
+void DistantPeers::link(std::vector<UnitPlan>& units, const ArrayConfig& config, Random random) {
+  const bool on_own_host = keeps_peers_on_own_host(units, config);
   for (UnitPlan& unit : units) {
     for (ReplicaPlan& replica : unit.replicas) replica.distant_peers.clear();
   }
   for (const TourStop stop : {TourStop::unit, TourStop::replica}) {
     Tour tour{units, stop, stop == TourStop::unit ? tour_of_units_ : tour_of_replicas_};
     tour.add_units_from(units_known_, random);
-    if (peers_on == PeersOn::own_host) {
+    if (on_own_host) {
       tour.group_by_hosts();
     } else {
       tour.reduce_conflicts(random);

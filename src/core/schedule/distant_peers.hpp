@@ -12,14 +12,11 @@
 
 namespace tidal {
 
-// Where most of a replica's distant peers are.
-enum class PeersOn : std::uint8_t { other_hosts, own_host };
-
 class DistantPeers {
  public:
   // Fills in every replica's distant peers. The replicas' hosts must be set. Call it again after
   // each stage, and it keeps most of its earlier links.
-  void link(std::vector<UnitPlan>& units, PeersOn peers_on, Random random);
+  void link(std::vector<UnitPlan>& units, const ArrayConfig& config, Random random);
 
  private:
   std::vector<NodeId> tour_of_units_;

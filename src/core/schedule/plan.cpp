@@ -204,10 +204,7 @@ std::vector<UnitPlan> plan_units(const ArrayConfig& config) {
     placement = units.empty() ? first_placement(stage, random)
                               : rebalance(placement, stage, random.stream(1));
     assign_hosts_and_ports(units, stage, placement);
-    // A site without stations keeps the links for which its stored keyrings have keys.
-    const bool has_stations = config.turbines_per_station > 1;
-    distant_peers.link(units, has_stations ? PeersOn::own_host : PeersOn::other_hosts,
-                       random.stream(3));
+    distant_peers.link(units, stage, random.stream(3));
   }
   return units;
 }
