@@ -11,6 +11,9 @@ class ScriptedClock {
   static constexpr NodeId other_peer = NodeId::replica(0, 2);
   static constexpr NodeId turbine = NodeId::turbine(0);
 
+  explicit ScriptedClock(std::optional<NodeId> distant_peer = {})
+      : clock_(config(distant_peer), now_, ArrayTime{1s}, ArrayTime{}, Sync::on) {}
+
   static ScriptedClock in_step_with(std::initializer_list<NodeId> heard) {
     ScriptedClock clock;
     clock.pass(20, heard, 0ns);
@@ -19,11 +22,11 @@ class ScriptedClock {
 
   // Without `ahead`, the frame completes no round trip.
   void hear(NodeId from, std::optional<Duration> ahead,
-            ClockState sender_state = ClockState::synchronized) {
+            ClockState sender_state = ClockState::synchronized, Duration trip = 10us) {
     Delivery frame{.from = from, .stamp = clock_.stamp(now_)};
     frame.stamp.state = sender_state;
-    frame.stamp.time += ahead.value_or(0ns) - 10us;
-    if (ahead) frame.round_trip = 20us;
+    frame.stamp.time += ahead.value_or(0ns) - trip;
+    if (ahead) frame.round_trip = 2 * trip;
     clock_.observe(frame, now_);
   }
 
@@ -41,14 +44,15 @@ class ScriptedClock {
   [[nodiscard]] ClockState state() const { return clock_.state(now_); }
 
  private:
-  static NodeConfig config() {
+  static NodeConfig config(std::optional<NodeId> distant_peer) {
     NodeConfig config{.self = NodeId::replica(0, 0)};
     for (const NodeId id : {peer, other_peer, turbine}) config.peers.push_back({.id = id});
+    if (distant_peer) config.peers.push_back({.id = *distant_peer});
     return config;
   }
 
   LocalTime now_{1s};
-  ArrayClock clock_{config(), now_, ArrayTime{1s}, ArrayTime{}, Sync::on};
+  ArrayClock clock_;
 };
 
 }  // namespace tidal

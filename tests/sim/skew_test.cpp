@@ -135,6 +135,31 @@ TEST(StartUp, LeavesStationsTogetherOnANetworkWithMuchJitter) {
   EXPECT_LT(play(scenario).report.figures.skew_array_us_p999, 2500);
 }
 
+TEST(StartUp, LeavesNoHostOfASiteWithStationsATripBehind) {
+  Scenario scenario = scenario_with("", {.turbines = 30, .duration_s = 0.5, .setpoints_per_s = 0});
+  scenario.array.turbines_per_station = 50;
+  scenario.timing.network_delay = scenario.timing.turbine_delay = 2ms;
+  scenario.network = {.delay = 1900us, .jitter = 50us};
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
+    EXPECT_LT(play(scenario).report.figures.skew_array_us_p999, 500) << scenario.seed;
+  }
+}
+
+// The replicas of a real host share its oscillator, and so drift together.
+TEST(Skew, StationsKeepOneTimeAfterGrowingOntoNewHostsAndRetiringAnOldOne) {
+  Scenario scenario = scenario_with(
+      R"({at_s = 0.1, do = "grow", new_turbines = 24, new_hosts = 4},
+         {at_s = 2, do = "clock", target = ["host:4", "host:5", "host:6", "host:7"], drift_ppm = 200},
+         {at_s = 7, do = "retire", target = ["host:0", "turbine:3"]})",
+      {.turbines = 24, .hosts = 4, .duration_s = 11, .setpoints_per_s = 0});
+  scenario.array.turbines_per_station = 12;
+  scenario.clocks.drift_ppm = 0;
+  scenario.network = {.delay = 15us, .jitter = 5us};
+  const sim::Run run = play(scenario);
+  EXPECT_LT(run.report.figures.skew_array_us_p999, 250);
+  EXPECT_EQ(run.report.figures.missed, 0);
+}
+
 TEST(Outage, AReplicaStaysSynchronizedWhileItsOnlyLivingPeerIsPausedForSixCycles) {
   const sim::Run run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
       {at_s = 0.5, do = "pause", target = "host:1", for_ms = 60, every_s = 0.2013, times = 10})",

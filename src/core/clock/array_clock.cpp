@@ -368,7 +368,7 @@ void ArrayClock::follow_latest(LocalTime now) {
     }
     const Reading& reading = *remote.reading;
     const bool may_be_near = abs(reading.offset) - reading.error <= timing_.clock_bound;
-    if (is_wide(reading) && narrow_lead > 0) {
+    if (is_wide(reading) && narrow_lead > 0 && may_be_near) {
       // Its distant peers would follow each error forward, so it goes only as far as is proved.
       ahead = std::max(ahead, reading.offset - reading.error);
     } else if ((is_wide(reading) || narrow_lead < 0) && may_be_near) {
