@@ -11,6 +11,7 @@
 #include <system_error>
 #include <thread>
 
+#include "core/link/station_schedule.hpp"
 #include "os/launch_args.hpp"
 #include "os/realtime.hpp"
 #include "os/shell/hosted_turbine.hpp"
@@ -114,8 +115,6 @@ class HostedStation {
   }
 
  private:
-  // Each turbine has its own clock. Those whose cycles begin nearly together are woken together, so
-  // that their samples share datagrams.
   void wake(Inboxes& inboxes, Semaphore& saver) {
     const TrueTime began = true_now();
     for (HostedTurbine* turbine : turbines_) turbine->prepare();
@@ -126,14 +125,16 @@ class HostedStation {
     for (HostedTurbine* turbine : turbines_) {
       if (turbine->due() <= began) turbine->wake(saver);
     }
+    schedule_.note_wake(true_now() - began, began - std::exchange(last_wake_, began));
     port_.flush();
-    const Duration window = 3 * timing_.tick();  // the first of the group is then still on time
-    const TrueTime next = end_of_first_group(turbines_, window, &HostedTurbine::due);
+    const TrueTime next = schedule_.next_wake(turbines_, &HostedTurbine::due);
     due_ = port_.is_flooded() ? std::min(next, true_now() + timing_.tick()) : next;
   }
 
   Timing timing_;
-  std::mutex mutex_;  // guards the port and the turbines
+  std::mutex mutex_;  // guards all below but `due_`
+  StationSchedule schedule_{timing_};
+  TrueTime last_wake_;
   Port port_;
   std::vector<HostedTurbine*> turbines_;  // sorted
   std::atomic<TrueTime> due_;

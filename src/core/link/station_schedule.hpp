@@ -1,0 +1,41 @@
+// When an I/O station wakes its turbines. Each has its own clock, and those whose cycles begin
+// nearly together are woken together, so that their samples share datagrams.
+//
+// A sample is late two slots into its cycle, and the watchdog then does not count that cycle among
+// its four. So a turbine waits for others only as long as leaves the station time for its work.
+// Otherwise one clock that lags would make much of a large station late in every cycle.
+#pragma once
+
+#include <algorithm>
+
+#include "core/link/lane_schedule.hpp"
+
+namespace tidal {
+
+class StationSchedule {
+ public:
+  explicit StationSchedule(const Timing& timing) : timing_(timing) {}
+
+  // `busy` lasted until the wake's last sample was taken. `since_last` is from start to start.
+  void note_wake(Duration busy, Duration since_last) {
+    constexpr int averaged_cycles = 16;
+    const Duration forgotten =
+        gain_over(work_per_cycle_, 1e6 * std::min(in_s(since_last) / in_s(timing_.cycle), 1.0));
+    // A stall is no work, and must not part the turbines for long.
+    work_per_cycle_ += (std::min(busy, 2 * timing_.slot) - forgotten) / averaged_cycles;
+  }
+
+  template <typename DueOf = std::identity>
+  [[nodiscard]] auto next_wake(const auto& turbines, DueOf due_of = {}) const {
+    const Duration for_waiting_and_work = 7 * timing_.slot / 4;  // the rest is for a late timer
+    const Duration window =
+        std::clamp(for_waiting_and_work - work_per_cycle_, timing_.tick(), 3 * timing_.tick());
+    return end_of_first_group(turbines, window, due_of);
+  }
+
+ private:
+  Timing timing_;
+  Duration work_per_cycle_{};  // a moving average
+};
+
+}  // namespace tidal
