@@ -100,6 +100,48 @@ It has not run on [separate servers](separate-servers.md), so it is only our gue
 
 We did not give a station one clock. Its turbines would then share a fault, and the design gives each its own.
 
+### What that broke
+
+We simulated 140 drawn scenarios with stations: growth, retirement, spares, drains, wrong clocks, and power cuts with hosts late or slow.
+Each ran with these changes, without them, and with every sample 1.5 slots late. None broke a promise. But each change had a fault.
+
+**New hosts drifted away.** "Hosts are still joined by every unit" is true only of a first placement. A stage's new hosts take mostly its new
+turbines, and the median of four readings drops the one link by which a tour leaves a host. These are simulated skews across the array, after
+the new hosts had run 100 ppm fast for 17 s:
+
+| Turbines on hosts | Added | Peers on their own host | Now |
+|---|---|---|---|
+| 40 on 3 | 40 on 3 | 1,356 µs | 31 µs |
+| 40 on 3 | 32 on 3 | 702 µs | 27 µs |
+| 120 on 3 | 60 on 3 | 159 µs | 29 µs |
+| 300 on 3 | 200 on 2 | 89 µs | the same links |
+
+So a site goes back to peers on other hosts while one unit is wholly on hosts from before some stage, and another wholly on later ones.
+Such a site loses the saving in datagrams. A few more links would not do, since the median drops each.
+
+**Hosts began a trip apart.** A cold clock went only as far as a wide reading proved, even towards a clock that was a second ahead. It now takes the
+middle of a reading that is surely beyond the bound. These are 60 simulated turbines in stations, with six seeds each:
+
+| Trips | Averaging wide readings | Going by the majority | Now |
+|---|---|---|---|
+| 1.9 to 2.0 ms | 0.11 to 0.15 ms | 0.15 to 1.37 ms | 0.12 to 0.15 ms |
+| 0.6 to 3.1 ms | 1.3 to 1.7 ms | 1.2 to 1.9 ms | 1.5 to 1.8 ms |
+
+With 100 turbines, the second row is 1.5 to 2.1, 1.4 to 1.7 and 1.4 to 1.7 ms. So going by the majority gains little, and we could not repeat the 2.8 ms.
+
+**One lagging clock slowed its station's watchdogs.** A sample is late after two slots, so a wait of 1.5 left half a slot for all the station's work, and
+the watchdog does not count a late cycle among its four. The wait is now 1.75 slots less the measured work, from half a slot to 1.5.
+We drilled one station of 80 turbines on two cores, with cycles of 50 ms and no synchronization. One turbine's clock was put back by 1.35 ms, and every host was killed.
+
+| Three alternate runs | Cycles to the last stop | Late or absent samples | CPU withheld from the machine |
+|---|---|---|---|
+| a fixed wait, and no clock put back | 16, 8, 5 | 3,609, 750, 70 | 8.5, 3.6, 0.2 s |
+| a fixed wait | 16, 16, 16 | 4,334, 2,873, 2,563 | 8.8, 1.1, 1.3 s |
+| now | 10, 4, 6 | 988, 95, 913 | 5.0, 0.1, 6.5 s |
+
+A station of 50 showed no clear difference. One of 150 took 16 cycles either way, since the plant's work alone was three slots of each cycle there.
+We have not measured what the shorter wait costs in datagrams on a jittery network, and the simulator still wakes each turbine by itself.
+
 ## What is left
 
 A wake now costs about 38 µs: 12 in the lane, 9 in the switch, 5 to fetch pages, 4 for the checksum, and 8 for all the protocol.
