@@ -1,5 +1,5 @@
 // The kinds of flag that commands share, so that each kind reads alike in all of them.
-// docs/command-line.md lists the names to use.
+// docs/command-line.md says how their values are typed, and journal/command-line.md says why.
 //
 // The help, the checks and the completion go by an option's type name: FILE, DIR, N, TURBINES and
 // HOSTS, or TURBINE and HOST where only one makes sense.
