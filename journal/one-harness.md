@@ -31,7 +31,7 @@ Every check, forgery and trial has kept its name, but for the two that the last 
 | `trials.py` | `trials_test.py` | runs trials side by side |
 | `trial.py`, `*_trials.py`, 108 trials | `trials/` | see below |
 | `lab.py` | `harness/async_site.py` | now a subclass of the launcher's `Site` |
-| `clients.py`, `faults.py`, `frames.py` | `harness/mixed_load.py`, `episodes.py`, `frames.py` | |
+| `clients.py`, `faults.py`, `frames.py` | `harness/load/mixed.py`, `episodes.py`, `frames.py` | |
 | `machine.c`, `machine.py` | `harness/disk.py`, `controls.py`, `syncs/` | see below |
 | the stall detector in `faults.py` | `harness/stalls.py` | sleeps 1 ms and not 2, and still counts only spans over 5 ms, so it excuses less |
 | `PROMISES.md`, `results.md` | `PROMISES.md`, [promise-check-runs](promise-check-runs.md) | a section of restated promises |
@@ -61,13 +61,30 @@ Now it gets one only when it is deployed, as in the manual.
 | `records_stay_under_their_cap_and_a_loss_is_alarmed` | runs until the first file is gone | its proof that the cap was reached looked for a name that no file has. Mended, it showed that the 75 s did not reach the cap |
 | `a_site_starts_by_itself_after_a_power_cut_only_with_warning` | new | P6 |
 
+## One load
+
+There were two. The scripted audits' clients were threads in several processes, and the random audit's shared one asyncio loop with
+its faults. Each had its own HTTP and Modbus writes, Zipf draw, arrivals and shutdown. Moving the first to asyncio would have rewritten
+the clients of four audits and three benchmarks, and was not tried. The second became one more kind of `ClientProcess`, with the same
+actions, rates and chances, in `harness/load`. It no longer stands still while a fault runs `nft` or copies a disk.
+
+These are seeds 1 to 3 of `promises_test.py --mix all --turbines 8 --hosts 4 --seconds 25`, on four cores that other sites shared. Every run passed.
+
+| Load | Calls a second | Stalls in a run |
+|---|---|---|
+| under asyncio | 172, 161, 158 | 3,400 to 4,200 |
+| threads, ported line by line | 138 over the three | 4,700 to 5,600 |
+| threads that catch up on late arrivals, as the other kinds did | 225, 248, 214 | 200 to 1,200 |
+
+The stalls differ too much for the rates to be compared. But they showed that the old load slept from one arrival to the next, so a
+busy machine got less of it. Of the 51 checks, 46 judged something in the first row's runs, and 47 in the last's.
+
 ## What is still twofold
 
-There is one launcher, one power cut and one stall detector, but two loads and two ways to read a record. The scripted audits'
-clients are threads in several processes, which carry 400 turbines, and their checks date everything by cycles. The random audit's
-clients share one asyncio loop with its faults, and its checks use the machine's clock, because it destroys disks until cycles
-repeat. One record would mean rewriting the checks of one side, with nothing but their forgeries to show that none had become weaker.
-That was not tried.
+There are two fault injectors, and two ways to read a record. The scripted audits' checks date everything by cycles. The random
+audit's use the machine's clock, because it destroys disks until cycles repeat. One record would mean rewriting the checks of one
+side, with nothing but their forgeries to show that none had become weaker. That was not tried. The trials' steps still call through
+`AsyncSite`, and so do the few lines that keep their other turbines busy.
 
 ## CI
 

@@ -9,15 +9,13 @@ from functools import partial
 
 from harness import load
 from harness.audit import flag_parser, run_audit
-from harness.client import NO_ANSWER, Client, modbus_write, results_of
+from harness.client import MODBUS_OUTCOMES, NO_ANSWER, SET_RUN, Client, results_of
 from harness.faults import RECOVERY_LIMIT_S, FaultInjector, play
 from harness.launcher import GATEWAYS, LONG_WAIT_S, PLANT, LocalArray, wait_until
 from judge import forgeries, locks, verdict
 
 TURBINES, HOSTS = 4, 4
 LOCKED_TURBINE = 0
-SET_RUN = 17  # a Modbus register, within a turbine's block
-MODBUS_OUTCOMES = {0: "saved", 4: "refused"}
 MODBUS_WRITES = "--modbus-writes-as", "scada"
 
 
@@ -73,11 +71,10 @@ class Starters(load.ClientProcess):
         self.client.attempt(request, self.client.random.randrange(2))
 
     def _modbus(self):
-        turbine, sent = self.client.pick(), time.monotonic()
-        exception = modbus_write(self.client.array.access["modbus_port"], turbine, SET_RUN, 1)
+        turbine = self.client.pick()
+        exception, times = self.client.write_register(turbine, SET_RUN, 1)
         result = {"turbine": turbine, "outcome": MODBUS_OUTCOMES.get(exception, "unknown")}
-        attempt = {"status": NO_ANSWER, "text": json.dumps({"results": [result]})}
-        attempt |= {"sent": sent, "got": time.monotonic()}
+        attempt = {"status": NO_ANSWER, "text": json.dumps({"results": [result]})} | times
         self.client.add_request("modbus", {}, {"run": True}, attempts=[attempt])
 
 

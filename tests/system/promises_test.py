@@ -12,15 +12,23 @@ import sys
 import time
 from functools import partial
 
+from harness import load
 from harness.async_site import AsyncSite, CannotSetUp, now
 from harness.audit import enter_own_network, flag_parser, run_audit
 from harness.episodes import BESIDE_ONE_FAILURE, CONTROLLED_MIXES, MIXES, TWO_NETWORK_MIXES, Faults
-from harness.mixed_load import Clients
 from harness.stalls import StallDetector
 from judge import promises, verdict
 from judge.timeline import Run
 
 SKIPPED = 77
+
+
+async def read_meters(site: AsyncSite, meters: list[dict[str, object]]) -> None:
+    while True:
+        if (read := site.meters()) and (not meters or read[0] != meters[-1]["utc"]):
+            utc, joules = read
+            meters.append({"utc": utc, "at": now() - (time.time() - utc), "joules": joules})
+        await asyncio.sleep(0.1)
 
 
 async def load_and_break(flags, folder):
@@ -31,15 +39,16 @@ async def load_and_break(flags, folder):
     networks = 2 if mix in TWO_NETWORK_MIXES else flags.networks
     layout |= {"networks": networks, "turbines_per_station": flags.turbines_per_station}
     site = AsyncSite(flags.tidal, folder, flags.turbines, flags.hosts, horizon=horizon, **layout)
+    clients = load.MixedClients(site, draw.random(), rate=flags.rate)
     await site.up()
-    clients = Clients(site, random.Random(draw.random()), flags.rate)
     faults = Faults(site, random.Random(draw.random()), mix, clients, disks)
     begin = now()
-    clients.start()
+    clients.may_start.set()
+    meter_reader = asyncio.create_task(read_meters(site, meters := []))
     await (asyncio.sleep(flags.seconds) if flags.no_faults else faults.play(begin + flags.seconds))
-    await clients.stop()
-    await clients.last_look()
+    record = await asyncio.to_thread(load.finish, [clients], clients.client)
     await site.switch_off()
+    meter_reader.cancel()
     faults.end_boot()
     logs = {machine: site.log(machine).splitlines() for machine in site.addresses}
     return {
@@ -53,8 +62,8 @@ async def load_and_break(flags, folder):
         "has_single_failures": mix in BESIDE_ONE_FAILURE,
         "begin": begin,
         "utc_offset": time.time() - now(),
-        "calls": site.calls,
-        "meters": clients.meters,
+        "calls": sorted(site.calls + record["calls"], key=lambda call: call["sent"]),
+        "meters": meters,
         "faults": faults.faults,
         "episodes": faults.episodes,
         "boots": faults.boots,

@@ -11,11 +11,11 @@ import json
 import os
 import resource
 import signal
-import struct
 import subprocess
 from pathlib import Path
 from time import monotonic as now
 
+from harness.client import PATIENCE_S
 from harness.controls import Controls
 from harness.disk import Disk
 from harness.faults import nft
@@ -23,7 +23,6 @@ from harness.launcher import MODBUS_PORT, PLANT, Site, node_of, send_signal, sta
 
 LINK_PORT = 19000
 SUBNETS = "127.198", "127.199"  # of a site with two networks
-PATIENCE_S = 20  # longer than any pause, so that no call is carried out after its client has left
 # A power cut spares the judge's evidence, and the plant's meters, which stand for hardware.
 SPARED = "records", "run.json", "plant-*/meters"
 
@@ -323,23 +322,6 @@ class AsyncSite(Site):
     async def get(self, gateway, path):
         call = await self.call(gateway, path)
         return call["answer"] if call["status"] == 200 else {}
-
-    async def modbus_write(self, gateway, turbine, offset, value, body, **notes):
-        """Goes on record as the HTTP call that it stands for."""
-        call = {"gateway": gateway, "method": "MODBUS", "path": "/setpoints", "body": body, "key": None}
-        call |= {"sent": now(), "wrote": None, "status": 0, "answer": {}} | notes
-        self.calls.append(call)
-        with contextlib.suppress(OSError, TimeoutError, asyncio.IncompleteReadError):
-            async with asyncio.timeout(PATIENCE_S):
-                reader, writer = await asyncio.open_connection(self.addresses["gateway", gateway], MODBUS_PORT)
-                with contextlib.closing(writer):
-                    writer.write(struct.pack(">HHHBBHH", 1, 0, 6, 1, 6, 100 + 25 * turbine + offset, value))
-                    call["wrote"] = now()
-                    function, code = (await reader.readexactly(9))[7:]
-            said = "saved" if function == 6 else "refused" if code == 4 else "unknown"
-            call["answer"] = {"results": [{"turbine": turbine, "outcome": said}]}
-        call["got"] = now()
-        return call
 
     async def rows(self, gateway=0):
         return (await self.get(gateway, "/status")).get("turbines", [])

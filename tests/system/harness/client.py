@@ -6,7 +6,9 @@ import functools
 import http.client
 import itertools
 import json
+import queue
 import random
+import select
 import socket
 import ssl
 import struct
@@ -19,10 +21,12 @@ RATED_W = 500_000
 PASSWORD = "correct horse battery"
 WATCH_PERIOD_S = 0.1
 WAIT_S = 3
+PATIENCE_S = 20  # outlasts any random pause, so no call is carried out once its client has left
 NOT_SENT, NO_ANSWER = -1, 0  # in place of an HTTP status
 CONNECTION_ERRORS = OSError, http.client.HTTPException
 BLOCK, FIRST_BLOCK = 25, 100  # a turbine's Modbus registers: how many, and where turbine 0's begin
-POWER_LIMIT = 15  # within a block
+POWER_LIMIT, SET_RUN = 15, 17  # within a block
+MODBUS_OUTCOMES = {0: "saved", 4: "refused"}  # by exception code
 
 
 def reset_on_close(link):
@@ -44,24 +48,75 @@ def connection_to(url, wait_s, source=None):
     return http.client.HTTPConnection(address, **options)
 
 
-def call(url, token, path, body=None, method=None, headers=(), source=None, wait_s=WAIT_S):
-    """Returns (HTTP status, text). The body may be bytes, or anything that JSON can hold."""
-    connection = connection_to(url, wait_s, source)
+class IdleConnections:
+    """Those to one gateway that a client may use again, as a browser would."""
+
+    MOST, LONGEST_IDLE_S = 16, 3
+
+    def __init__(self) -> None:
+        self._since = queue.Queue(self.MOST)
+
+    def keep(self, connection: http.client.HTTPConnection) -> None:
+        try:
+            self._since.put_nowait((connection, time.monotonic()))
+        except queue.Full:
+            connection.close()
+
+    def take(self) -> http.client.HTTPConnection | None:
+        with contextlib.suppress(queue.Empty):
+            while True:
+                connection, since = self._since.get_nowait()
+                (hung_up := select.poll()).register(connection.sock, select.POLLIN)
+                if time.monotonic() - since < self.LONGEST_IDLE_S and not hung_up.poll(0):
+                    return connection
+                connection.close()
+        return None
+
+
+def write_call(
+    url, token, path, body=None, method=None, headers=(), source=None, wait_s=WAIT_S, idle=None
+):
+    """Writes a request, and returns a function that awaits the answer and returns its record.
+    The request reached the gateway's socket between `sent` and `written`. The body may be bytes,
+    or anything that JSON can hold. Without `idle`, the call has a connection of its own."""
+    record = {"sent": time.monotonic(), "status": NOT_SENT, "text": ""}
+    connection = idle and idle.take() or connection_to(url, wait_s, source)
     headers = dict(headers) | ({} if token is None else {"Authorization": f"Bearer {token}"})
     if body is not None and not isinstance(body, bytes):
         body = json.dumps(body).encode()
-    try:
-        connection.connect()
-        reset_on_close(connection.sock)
+    with contextlib.suppress(*CONNECTION_ERRORS):
+        if not connection.sock:
+            connection.connect()
+            reset_on_close(connection.sock)
+        record["status"] = NO_ANSWER
         connection.request(method or ("GET" if body is None else "POST"), path, body, headers)
-        response = connection.getresponse()
-        return response.status, response.read().decode(errors="replace")
-    except ConnectionRefusedError:
-        return NOT_SENT, ""
-    except CONNECTION_ERRORS:
-        return NO_ANSWER, ""
-    finally:
+        record["written"] = time.monotonic()
+    return functools.partial(read_answer, connection, record, idle)
+
+
+def read_answer(connection, record, idle):
+    if "written" in record:
+        with contextlib.suppress(*CONNECTION_ERRORS):
+            response = connection.getresponse()
+            record.update(text=response.read().decode(errors="replace"), status=response.status)
+            record["retry_after"] = response.getheader("Retry-After")
+            record["replayed"] = "Idempotent-Replayed" in response.headers
+    record["got"] = time.monotonic()
+    if idle and record["status"] > 0 and connection.sock:
+        idle.keep(connection)
+    else:
         connection.close()
+    return record
+
+
+def call(*request, **options):
+    """Returns (HTTP status, text). See `write_call`."""
+    record = write_call(*request, **options)()
+    return record["status"], record["text"]
+
+
+def key_header(key: str | None) -> dict[str, str]:
+    return {"Idempotency-Key": key} if key else {}
 
 
 def endpoint(url):
@@ -77,18 +132,20 @@ def results_of(attempt):
     return json.loads(attempt["text"] or "{}").get("results", [])
 
 
-def modbus(port, request):
+def modbus(port, request, host="127.0.0.1", wait_s=10, written=lambda: None):
     """The answer without its header, or b"". A refusal has 0x80 added to its function code."""
-    with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port), 10) as link:
+    with contextlib.suppress(OSError), socket.create_connection((host, port), wait_s) as link:
         reset_on_close(link)
         link.sendall(struct.pack(">HHHB", 1, 0, len(request) + 1, 1) + request)
+        written()
         return link.recv(300)[7:]
     return b""
 
 
-def modbus_write(port, turbine, offset, value):
+def modbus_write(port, turbine, offset, value, **options):
     """Returns 0 if the write was done, its exception code if not, and None without an answer."""
-    answer = modbus(port, struct.pack(">BHH", 6, FIRST_BLOCK + BLOCK * turbine + offset, value))
+    request = struct.pack(">BHH", 6, FIRST_BLOCK + BLOCK * turbine + offset, value)
+    answer = modbus(port, request, **options)
     return (answer[1] if answer[0] & 0x80 else 0) if answer else None
 
 
@@ -114,13 +171,23 @@ class Client:
         """A turbine, drawn from a Zipf distribution."""
         return self.random.choices(self.by_load, self._weights)[0]
 
-    def ask(self, gateway, path, body=None, method=None, token=None, **options):
+    def write(self, gateway, path, body=None, method=None, token=None, **options):
+        """See `write_call`."""
         access = self.array.access
-        sent = time.monotonic()
         url, token = access["gateways"][gateway], token or access["token"]
-        status, text = call(url, token, "/api/v1" + path, body, method, **options)
-        times = {"sent": sent, "got": time.monotonic()}
-        return {"gateway": gateway, "path": path, "status": status, "text": text} | times
+        read = write_call(url, token, "/api/v1" + path, body, method, **options)
+        return lambda: {"gateway": gateway, "path": path} | read()
+
+    def ask(self, *request, **options):
+        return self.write(*request, **options)()
+
+    def write_register(self, turbine, offset, value, **options):
+        """Returns what `modbus_write` does, and the call's times."""
+        times = {"sent": time.monotonic()}
+        options["written"] = lambda: times.update(written=time.monotonic())
+        port = self.array.access["modbus_port"]
+        exception = modbus_write(port, turbine, offset, value, **options)
+        return exception, times | {"got": time.monotonic()}
 
     def read(self, path, gateway=0):
         """The parsed answer, which goes on record, or None."""
@@ -142,7 +209,7 @@ class Client:
 
     def attempt(self, request, gateway, delay_s=0):
         time.sleep(delay_s)
-        headers = {"Idempotency-Key": request["key"]} if request.get("key") else {}
+        headers = key_header(request.get("key"))
         wait_s = request.get("wait_s", WAIT_S)
         answer = self.ask(gateway, request["path"], request["body"], headers=headers, wait_s=wait_s)
         request["attempts"].append(answer)

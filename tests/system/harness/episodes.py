@@ -102,7 +102,8 @@ class Faults:
                 self.episode["confirmed"] += [row["turbine"] for row in behind]
                 await site.confirm_locks(gateway, behind)
             if has_lost_disks and any(row.get("awaits_export_limit") for row in rows):
-                self.clients.is_limit_lost |= (await site.get(gateway, "/export-limit")).get("state") == "unknown"
+                if (await site.get(gateway, "/export-limit")).get("state") == "unknown":
+                    self.clients.is_limit_lost.set()
 
     async def _empty_old_disks(self, turbine):
         """Only those that this episode put back from a copy, and only once, so the judge has nothing more to excuse."""
