@@ -27,3 +27,18 @@ The real-time step took 562 s. All else kept 32 cores busy for 18 minutes, so on
 | Trying first the seed that last caught a planted bug | two of three that we sampled spent 14 and 32 s on the seeds before it. Kept |
 | The long real-time scripts first | by their lengths, the last ones left lanes idle for some 20 s. Kept |
 | Eight lanes of four cores for the light real-time tests | would save about 85 s. Not done: with fewer than five cores an array is laid out differently, and twice as many tests would share one disk |
+
+## A third look, at 22 minutes
+
+These are samples in CPU time, from a machine with three times as much work as cores. `make test` was not timed with them.
+
+| Tried | Result |
+|---|---|
+| Asking clang's `-ftime-trace` what our own headers cost | one inline function, `hash_of` for a `GroundState`, instantiated the state's whole encoder in every source that includes the frames. Few of those call it |
+| Timing the steps of 18 planted bugs | compiling took 156 s, linking 18 s, and running with and without the bug 13 s |
+| Linking those with gold, after all | 18 s to 7. It comes with binutils, so it is no new tool. Kept |
+| Compiling them at `-O0` | 3 to 21% of three sources' time. Not kept: their runs would be slower |
+| A precompiled header for each source with many planted bugs | 40 to 52% of each compilation, after one that takes up to two thirds longer. Not kept: dozens of them would be written to the disk on which tests wait for syncs |
+| A precompiled header of the libraries for clang-tidy | 11.6 s to 11.1, and 34.8 to 48.0. Not kept |
+| Leaving out the analyzer's checks for other systems, such as macOS | a tenth of those two sources' time. Not kept, as it drops checks. The whole analyzer took 56 to 83% of three sources' time |
+| Profiling 45 s of the sanitized tests of laws | a quarter is the sanitizer's checks of copied memory, and no function of ours has 5%. Nothing to take |
