@@ -110,8 +110,7 @@ traces, so each may be a known bug, a new one or a false alarm. None has a test 
 
 | Seeds | The complaint |
 |---|---|
-| 7073774 | P8: the unit is released without a lock, though a replica has a copy |
-| 7066612 | P3: the unit is released without a limit, though a gateway has a copy |
+| 7073774, 7066612 | A lock and a limit were lost. Both are now [traced and mended](witness.md#descent) |
 | 7102369 | P3: one order is applied twice |
 | 7046217 | P1: a cycle is sampled after a later one |
 | 7046272, 7101128 | P8: the unit stays held. Since traced to [EXPORT-2](bugs/export-2.md), and mended |

@@ -129,11 +129,36 @@ Those trials are in `tests/system/trials/wrong_disk*_trials.py`, which CI does n
 whose clock is an hour behind: `a_lock_on_the_wrong_disks_outlives_a_clock_that_is_behind` and
 `a_lock_at_a_gateway_that_missed_orders_outlives_its_slow_clock`. Both lost the lock at c004ab65. At 3af5e1e7 each ran once, with seed 1 on two cores, and held.
 
+## Descent
+
+Marks were compared as if a unit had one history, and the gateways' clocks were to make the later branch the higher. Three losses had that one cause:
+
+| Found by | What happened |
+|---|---|
+| [HOLD-1](bugs/hold-1.md) | A slow clock gave the later branch the lower marks |
+| Seed 7066612 | All clocks were right. The unit went back and counted on. A gateway then got back a disk with the lost limit, and took the higher mark for a successor |
+| Seeds 7073774 and 7602882 | In the first, two replicas on a later branch overwrote a third, which had the last copy of a lock. The second had the same complaint for a limit, and we did not trace it |
+
+So "later" was the wrong question: a later branch has not therefore taken in the other's orders.
+
+| Option | Result |
+|---|---|
+| Object to any difference in values | Not built. It holds a unit after each start or unlock that a gateway missed |
+| Four ancestors' ids in the seal, with marks of 48 bits and no clock (e613e3dd) | It did not fit a report. Ids alone would also miss seed 7073774, whose branches part within one generation |
+| Send the ancestors in a frame of their own | Not built. Each rule of the witness would need a third answer, "not known yet" |
+| **Eight ancestors, each with the mark at which it was left** | Chosen: `src/core/unit/ancestry.hpp`. Up to 106 bytes of state |
+
+A report carries them only while the unit owes a gateway. We had thought that it had no room, but that is so only with ten black box entries and
+most other fields at their longest. Such a report now goes in two. The clock stays in the marks, since it tells a confirmation which parameter is the later.
+
+A confirmation adds the witnessed point to the ancestors, or a gateway that was left out would bring a removed lock back. The ancestor that an absent
+gateway needs is never dropped. Beyond eight, descent cannot be known. A witness then compares values, and may hold a turbine needlessly. A cold start
+passes over such a disk of one replica, since one old disk must need nobody, and the witnesses still check the result.
+
 ## What is left
 
 - After two histories, a gateway may be unable to tell whose parameter or law is the later. It objects and overwrites neither, and a
   confirmation leaves the turbine off.
-- A gateway that knows only the wrong disks dates an order to them by its clock alone: [HOLD-1](bugs/hold-1.md).
 - Orders other than locks and stops, and stops over Modbus, are answered before a gateway has synced its copy: [HOLD-2](bugs/hold-2.md).
 - Every gateway must now hear a unit after its cold start. Before, one that heard only the other gateways was enough.
 - `force-cold-start --confirm-locks` is off by default: it saves one command when a gateway is away, which may be the only one that knows of a lock.

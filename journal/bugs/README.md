@@ -4,13 +4,12 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (4)
+## Open: tried, and not fixed in full (3)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
 
 **Found since the audit**
-- A gateway's slow clock can hide an order that was given to old disks ([HOLD-1](hold-1.md))
 - An order that is saved just before a power cut can be lost with old disks ([HOLD-2](hold-2.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1](rosco-1.md))
 
@@ -19,7 +18,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 **Found since the audit**
 - Cycle numbers repeat if a turbine loses its disk while all its replicas are down ([CYCLE-1](cycle-1.md))
 
-## Fixed (503)
+## Fixed (504)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -189,6 +188,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 **Found since the audit**
 - A gateway that missed an export limit on old disks shows the higher one before it ([EXPORT-1](export-1.md))
 - Two export limits in one hold keep turbines held, though no disk has gone back ([EXPORT-2](export-2.md))
+- A gateway's slow clock can hide an order that was given to old disks ([HOLD-1](hold-1.md))
 - A large I/O station leaves votes unread ([LANES-1](lanes-1.md))
 - A flood on one of two networks stops turbines ([LANES-2](lanes-2.md))
 - A replica keeps a joiner's priority for good ([LANES-3](lanes-3.md))

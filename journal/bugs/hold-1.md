@@ -1,6 +1,6 @@
 # HOLD-1: A gateway's slow clock can hide an order that was given to old disks
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** trials of wrong disks and wrong clocks on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** That gateway has never seen the newer disks' top, so it dates the order by its clock alone, and the date is lower.
 
-**Fix:** In part. It now objects to a lost lock, unless the newer disks' locks changed in a later cycle. A stop, limit, parameter, law or latch can still be lost. Objecting to any difference would hold units after an ordinary start or unlock that the gateway had missed. A full fix needs the seal to name the holds that it descends from, and a report has no room for that.
+**Fix:** A unit's state names the generations that it descends from. A gateway whose entry is on another branch compares values, whatever the marks say. See [the journal](../witness.md#descent).
 
-**Test:** `tests/system/open_bugs_test.py`.
+**Test:** `AWitnessWithASlowClock`, in `tests/gateway/witness_test.cpp`.
 
-**Cost:** none
+**Cost:** A gateway that gets a disk from more than eight cold starts ago, just as a unit cold-starts, can hold that turbine for an engineer.

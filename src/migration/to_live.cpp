@@ -53,6 +53,7 @@ SetpointState state_of(const SetpointStateV11& old) {
   if (!old.pending.empty()) state.in_force = orders_of(old.pending.back().orders);
   state.configuration.format = oldest_format;
   state.seal = first_seal;
+  state.ancestry.forgotten_top = first_seal.top;  // no earlier generation is named
   return state;
 }
 

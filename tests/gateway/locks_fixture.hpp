@@ -2,6 +2,7 @@
 // seals, and answer at once.
 #pragma once
 
+#include "core/unit/ancestry.hpp"
 #include "core/unit/interlock.hpp"
 #include "core/unit/seal.hpp"
 #include "core/unit/setpoint_state.hpp"
@@ -61,7 +62,8 @@ class MaintenanceLocks : public Site {
     });
     array.for_unit(turbine, [&](ScriptedArray::Replica& it) {
       const Configuration& configuration = it.report.configuration;
-      array.say(it, SavedSeal{{seal, newest, configuration.law, configuration.since}});
+      array.say(it, SavedSeal{{seal, newest, configuration.law, configuration.since,
+                               it.report.ancestry}});
       array.say(it, Answer{.request = request.id,
                            .outcome = is_barred ? Outcome::expired : Outcome::on_disk,
                            .revision = newest.version.revision,
@@ -150,18 +152,22 @@ class MaintenanceLocks : public Site {
 
   // The unit and its turbine start again from disks that have this state.
   void cold_start_from(SealedState disks) {
-    GroundState state{.setpoint_state = {.seal = disks.seal}};
+    GroundState state{.setpoint_state = {.seal = disks.seal, .ancestry = disks.ancestry}};
+    add_ancestor(state.setpoint_state, disks.point());
     begin_hold(state.setpoint_state.seal);
     disks.values.version.generation = machines[0].array.cycle();
     disks.values.generation_id = GenerationId{++generations};
     report(1, [&](Report& it) {
       it.newest = disks.values;
       it.seal = state.setpoint_state.seal;
+      it.ancestry = state.setpoint_state.ancestry;
       it.sample.feedback.locks = disks.values.locks;
     });
   }
 
-  SealedState disks() { return {unit().seal, unit().newest}; }
+  SealedState disks() {
+    return {.seal = unit().seal, .values = unit().newest, .ancestry = unit().ancestry};
+  }
   void cut_power() { cold_start_from(disks()); }
 
   Json generation() { return call(0, "GET", "turbines/1").body["generation"]; }
@@ -172,15 +178,17 @@ class MaintenanceLocks : public Site {
   bool is_held() { return unit().seal.is_held; }
 
   void take_testimonies(int gateway) {
-    GroundState state{
-        .cycle = machines[0].array.cycle(),
-        .setpoint_state = {.generation_id = unit().newest.generation_id, .seal = unit().seal}};
+    GroundState state{.cycle = machines[0].array.cycle(),
+                      .setpoint_state = {.generation_id = unit().newest.generation_id,
+                                         .seal = unit().seal,
+                                         .ancestry = unit().ancestry}};
     machines[gateway].array.for_unit(1, [&](ScriptedArray::Replica& it) {
       for (const Testimony& testimony : std::exchange(it.testimonies, {}))
         apply_testimony(state.setpoint_state, testimony);
     });
     report(1, [&](Report& it) {
       it.seal = state.setpoint_state.seal;
+      it.ancestry = state.setpoint_state.ancestry;
       if (state.setpoint_state.turbine_run.id == refuted_run) {
         it.sample.feedback.latch = {state.cycle, StopCause::unproven};
       }

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/unit/ancestry.hpp"
 #include "core/unit/interlock.hpp"
 #include "core/unit/seal.hpp"
 #include "core/unit/setpoint_state.hpp"
@@ -69,7 +70,9 @@ class AWitness : public testing::Test {
   }
 
   void cold_start_from(SetpointState disks) {
+    const HistoryPoint parent = disks.sealed().point();
     disks.generation_id = static_cast<GenerationId>(++ids);
+    add_ancestor(disks, parent);
     disks.version.generation = unit.cycle;
     disks.configuration.format = newest_format;
     state() = disks;
@@ -692,8 +695,7 @@ TEST_F(AWitness, HasItsObjectionSaved) {
   EXPECT_GT(DiskState{state()}.version(), before);
 }
 
-// The open bug HOLD-1. tests/system/open_bugs_test.py runs this, and expects it to fail.
-TEST_F(AWitness, DISABLED_WithASlowClockThatKnowsOnlyTheWrongDisksObjectsToTheLossOfTheirStop) {
+TEST_F(AWitness, WithASlowClockThatKnowsOnlyTheWrongDisksObjectsToTheLossOfTheirStop) {
   const SetpointState right_disks = state();
   empty_disk_of(0);
   witnesses[0].set_utc(UtcTime{1h}, now);
@@ -703,6 +705,131 @@ TEST_F(AWitness, DISABLED_WithASlowClockThatKnowsOnlyTheWrongDisksObjectsToTheLo
   away = {};
   cold_start_from(right_disks);
   EXPECT_TRUE(unit.is_held());
+}
+
+// Gateway 0's clock is behind, and it has never seen the right disks, whose marks are the higher.
+class AWitnessWithASlowClock : public AWitness {
+ protected:
+  AWitnessWithASlowClock() {
+    order({.power_limit_w = 9});
+    last_seen = state();
+    away = GatewaySet::first(1);
+    order({.power_limit_w = 8});
+    state().seal.top = state().seal.top + 1'000'000;
+    right_disks = state();
+    witnesses[0].set_utc(UtcTime{1h}, now);
+    away = gateway_1;
+  }
+
+  bool objects_to_the_right_disks() {
+    latch = {};
+    cold_start_from(right_disks);
+    return state().seal.objected.contains(0);
+  }
+
+  SetpointState last_seen;
+  SetpointState right_disks;
+};
+
+TEST_F(AWitnessWithASlowClock, ObjectsToTheLossOfALimitAndRetakesIt) {
+  cold_start_from(last_seen);
+  order({.power_limit_w = 7});
+  EXPECT_TRUE(objects_to_the_right_disks());
+  away = {};
+  confirm_at(0);
+  EXPECT_FALSE(unit.is_held());
+  EXPECT_EQ(state().in_force.setpoints.power_limit_w, 7);
+}
+
+TEST_F(AWitnessWithASlowClock, ObjectsToTheLossOfAStopFromAfterTheWrongDisksWereReleased) {
+  cold_start_from(last_seen);
+  confirm_at(0, gateway_1);
+  order({.run = false});
+  EXPECT_TRUE(objects_to_the_right_disks());
+}
+
+TEST_F(AWitnessWithASlowClock, ObjectsToTheLossOfAParameter) {
+  cold_start_from(last_seen);
+  order({.tuning = {7}});
+  EXPECT_TRUE(objects_to_the_right_disks());
+}
+
+TEST_F(AWitnessWithASlowClock, ObjectsToTheLossOfALaw) {
+  cold_start_from(last_seen);
+  state().configuration = {.since = unit.cycle, .law = Hash{7}};
+  count_change(state().seal);
+  talk();
+  EXPECT_TRUE(objects_to_the_right_disks());
+}
+
+TEST_F(AWitnessWithASlowClock, ObjectsToTheLossOfALatch) {
+  cold_start_from(last_seen);
+  latch = tripped;
+  talk();
+  EXPECT_TRUE(objects_to_the_right_disks());
+}
+
+TEST_F(AWitnessWithASlowClock, ObjectsToTheLossOfAStopThatItSawWhileItObjected) {
+  cold_start_from(first_disks);
+  order({.run = false});
+  EXPECT_TRUE(objects_to_the_right_disks());
+}
+
+TEST_F(AWitnessWithASlowClock, ObjectsToTheLossOfALatchThatItSawWhileItObjected) {
+  cold_start_from(first_disks);
+  latch = tripped;
+  talk();
+  EXPECT_TRUE(objects_to_the_right_disks());
+}
+
+TEST_F(AWitnessWithASlowClock, VouchesForTheRightDisksIfTheyLackNothing) {
+  cold_start_from(last_seen);
+  EXPECT_FALSE(objects_to_the_right_disks());
+}
+
+// As in seed 7066612. The unit left the entry's generation before the limit, and has counted on.
+TEST_F(AWitness, ThatGetsItsNewerDiskBackObjectsToABranchThatItHasVouchedFor) {
+  order({.power_limit_w = 9});
+  const WitnessEntry newer_disk = witnesses[0].entry(0);
+  empty_disk_of(0);
+  away = gateway_1;
+  cold_start_from(first_disks);
+  witnesses[0].load({newer_disk});
+  cold_start_from(state());
+  EXPECT_EQ(witnesses[0].retaking(0).value_or(Change{}).power_limit_w, 9);
+}
+
+TEST_F(AWitness, ThatWasAwayForManyColdStartsHoldsNoTurbineForALockThatWasRemoved) {
+  order(lock(olga));
+  away = gateway_1;
+  order({.unlock = olga});
+  for (std::size_t count = 0; count < 3 * limits::ancestors; ++count) cold_start_from(state());
+  away = {};
+  talk();
+  EXPECT_FALSE(unit.is_held());
+}
+
+TEST_F(AWitness, TrustsAnOldDiskOfItsOwnOnlyAsFarAsTheUnitsAncestryReaches) {
+  for (const std::size_t cold_starts : {limits::ancestors, limits::ancestors + 1}) {
+    order(lock(olga));
+    const WitnessEntry old_disk = witnesses[0].entry(0);
+    order({.unlock = olga});
+    for (std::size_t count = 1; count < cold_starts; ++count) cold_start_from(state());
+    witnesses[0].load({old_disk});
+    cold_start_from(state());
+    EXPECT_EQ(unit.is_held(), cold_starts > limits::ancestors);
+  }
+}
+
+TEST_F(AWitness, ThatWasLeftOutHoldsNoTurbineForALockThatWasRetakenAndThenRemoved) {
+  order(lock(olga));
+  away = gateway_1;
+  cold_start_from(first_disks);
+  confirm_at(0, gateway_1);
+  order({.unlock = olga});
+  away = {};
+  talk();
+  EXPECT_FALSE(unit.is_held() || state().seal.owes_any());
 }
 
 TEST_F(AWitness, ThatLosesItsDiskWhileItObjectsWitnessesLaterLocks) {

@@ -88,11 +88,6 @@ CASES = {
         "APlantThatLosesItsDisk.DISABLED_WhileItsReplicasAreDown*",
         "the turbine's cycles go back",
     ),
-    "HOLD-1": disabled_test(
-        "gateway_tests",
-        "AWitness.DISABLED_WithASlowClock*",
-        "the unit is released without its saved stop",
-    ),
     "HOLD-2": disabled_test(
         "gateway_tests",
         "AnOrderJustBeforeAPowerCut.DISABLED_*",

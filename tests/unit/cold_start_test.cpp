@@ -151,6 +151,39 @@ TEST(ColdStartTally, DoubtsTwoSuchDisksOrOneInFormat10IfTheTurbineHasRunInAnothe
   EXPECT_FALSE(disagree({copy_in_format_10, disk_of(0, {500}), disk_of(0, {500})}, {500}));
 }
 
+// As in seed 7073774: the site went back to before a lock, and one disk from after it is put in.
+TEST(ColdStartTally, DoubtsTheNewestDisksIfTheyForkedBeforeAnOrderThatAnotherHas) {
+  DiskReport old = disk_of(1, {100});
+  old.setpoint_state.seal.top = Mark{5};
+  DiskReport locked = old;
+  locked.setpoint_state.seal.top = Mark{6};
+  locked.setpoint_state.locks.held.push_back(LockId{7});
+  for (const DiskReport& parent : {old, locked}) {
+    ColdStartTally first;
+    first.add(parent);
+    DiskReport next = disk_of(2, {500}, 1);
+    next.setpoint_state = first.initial_state({}, Hash{8}).setpoint_state;
+    next.setpoint_state.seal.top = Mark{9};
+    next.setpoint_state.locks = {};
+    EXPECT_EQ(disagree({next, next, locked}, {100}), !parent.setpoint_state.locks.is_locked());
+    EXPECT_FALSE(disagree({next, next, old}, {100}));
+  }
+}
+
+TEST(ColdStartTally, PassesOverOneDiskFromBeforeAllThatTheOthersRemember) {
+  DiskReport old = disk_of(1, {100});
+  old.setpoint_state.seal.top = Mark{5};
+  DiskReport newest = old;
+  old.setpoint_state.locks.held.push_back(LockId{7});
+  for (std::uint64_t count = 1; count < 2 * limits::ancestors; ++count) {
+    ColdStartTally each;
+    each.add(newest);
+    newest.setpoint_state = each.initial_state({}, Hash{count}).setpoint_state;
+    newest.setpoint_state.seal.top = Mark{5 + count};
+  }
+  EXPECT_FALSE(disagree({newest, newest, old}, {}));
+}
+
 TEST(ColdStartTally, BelievesAReplicaThatHasRunOnOnlyIfTheTurbineIsInItsGeneration) {
   const DiskReport other = disk_of(2, {500});
   DiskReport survivor = disk_of(3, {900}, 1);

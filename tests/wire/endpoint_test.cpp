@@ -341,13 +341,15 @@ TEST(ANewGateway, TrustsTwoSparesThatClaimTheSameAssignment) {
   EXPECT_EQ(gateway.assignment(0), moved);
 }
 
-// A sample with measurements is made to fit: see tests/actuator/sample_log_test.cpp.
+// A sample with measurements is made to fit: see tests/actuator/sample_log_test.cpp. So is a
+// report, which leaves up to two black box entries to a second: see tests/unit/reporter_test.cpp.
 TEST(AMessage, AlwaysFitsAFrame) {
   const std::size_t room = limits::frame_bytes - max_encoded_bytes<Header>() - sizeof(Tag) - 1;
   [&]<typename... Each>(const std::variant<Each...>&) {
     EXPECT_LE(
         std::max({max_encoded_bytes<Each>() -
-                  (std::is_same_v<Each, SampleFrame> ? PackedMeasurements::room_bytes : 0)...}),
+                  (std::is_same_v<Each, SampleFrame> ? PackedMeasurements::room_bytes : 0) -
+                  (std::is_same_v<Each, Report> ? 2 * max_encoded_bytes<BlackBoxEntry>() : 0)...}),
         room);
   }(Message{});
 }

@@ -71,6 +71,9 @@ inline constexpr std::int64_t request_lifetime_cycles = 50;
 inline constexpr std::int64_t receipt_grace_cycles = 30;
 inline constexpr std::int64_t receipt_kept_cycles = request_lifetime_cycles + receipt_grace_cycles;
 static_assert(receipt_kept_cycles <= UINT8_MAX);  // see Receipt
+// The generations that a unit's state remembers; see core/unit/ancestry.hpp.
+inline constexpr std::size_t ancestors = 8;
+
 // Only the newest receipts are replicated. Each replica keeps the others in its RevisionLog.
 inline constexpr std::size_t receipts = 32;
 static_assert(receipts >= 2 * requests_per_cycle);

@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "core/unit/ancestry.hpp"
+
 namespace tidal {
 
 void ColdStartTally::add(const DiskReport& report) {
   const SetpointState& saved = report.setpoint_state;
   if (disks_.empty() || DiskState{saved}.version() > DiskState{best_}.version()) best_ = saved;
   disks_.push_back({saved.generation_id, saved.version.generation, report.has_decided,
-                    report.earlier_generations, saved.seal.top});
+                    report.earlier_generations, saved.sealed()});
   latest_ = std::max({latest_, report.latest, report.assigned, saved.version.generation + 1,
                       saved.configuration.since, saved.newest_start});
   if (report.drain.since > drain_.since) drain_ = report.drain;
@@ -32,7 +34,17 @@ Format ColdStartTally::format(Format of_array) const {
 ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
   if (disks() < replicas_per_unit) return ColdStartBlock::replica_missing;
   if (best_.version < durable) return ColdStartBlock::setpoints_lost;
+  const auto has_lost_orders = [&](const Disk& disk) { return would_lose_orders_of(disk); };
+  if (std::ranges::any_of(disks_, has_lost_orders)) return ColdStartBlock::disks_disagree;
   return is_best_disk_unrelated(durable) ? ColdStartBlock::disks_disagree : ColdStartBlock::none;
+}
+
+bool ColdStartTally::would_lose_orders_of(const Disk& disk) const {
+  const SealedState& other = disk.state;
+  const bool differs = other.values.setpoints != best_.in_force.setpoints ||
+                       other.values.locks.held != best_.locks.held ||
+                       other.law != best_.configuration.law;
+  return differs && has_forked_from(other.point(), best_.generation_id, best_.ancestry);
 }
 
 // A *rival* is a disk whose generation the best does not know of. The turbine names a generation
@@ -58,7 +70,7 @@ bool ColdStartTally::is_best_disk_unrelated(Version durable) const {
     if (disk.id == best || disk.generation == Cycle{} || came_before(disk)) continue;
     if (disk.generation == durable.generation) return true;
     // Cycles begin again on empty disks, but seals follow the gateways' clocks.
-    if (disk.top > best_.seal.top) return true;
+    if (disk.state.seal.top > best_.seal.top) return true;
     ++rivals;
   }
   if (rivals != 1) return rivals == 2;
@@ -74,6 +86,7 @@ GroundState ColdStartTally::initial_state(const Configuration& configuration, Ha
   setpoints.configuration = configuration;
   setpoints.turbine_run.count = 0;
   setpoints.generation_id = generation_id_from(unique);
+  add_ancestor(setpoints, best_.sealed().point());
   setpoints.has_restarted = has_run_before_ || best_.version != Version{};
   state.membership.drain = drain_;
   state.membership.drain.since = latest_;

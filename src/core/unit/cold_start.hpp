@@ -12,7 +12,8 @@
 // from the history that it gave up. So a disk that has just been read prevails alone only if the
 // turbine has run in its generation, or if it knows of that of another disk. Nor do two prevail
 // over a third that they do not know of, if the turbine has run in its generation. Otherwise the
-// unit is blocked too.
+// unit is blocked too. So it is if another disk has other values from a branch that the best has
+// not taken in (ancestry.hpp), since that disk may have their last copy.
 //
 // Stops, locks, moves and generations are all ordered by cycles, so the base is dated after
 // everything on those disks.
@@ -65,9 +66,10 @@ class ColdStartTally {
     Cycle generation;
     bool has_decided = false;  // its replica has, since it read the disk, so this is no old copy
     EarlierGenerations earlier;
-    Mark top;  // of its seal
+    SealedState state;
   };
 
+  [[nodiscard]] bool would_lose_orders_of(const Disk& disk) const;
   [[nodiscard]] bool is_best_disk_unrelated(Version durable) const;
 
   Bounded<Disk, replicas_per_unit> disks_;

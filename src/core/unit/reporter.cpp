@@ -59,6 +59,27 @@ bool Reporter::is_report_due(const Outlook& replica) {
   return staggered_cycle(replica) % limits::report_period_cycles == 0;
 }
 
+void post_report(const Recipients& to, const Report& report, Outbox& outbox) {
+  constexpr std::size_t room_bytes = limits::frame_bytes - envelope_bytes - 1;
+  constexpr std::size_t entries_that_fit = 8;
+  constexpr std::size_t other_entries = decltype(report.recorded)::capacity - entries_that_fit;
+  static_assert(max_encoded_bytes<Report>() - other_entries * max_encoded_bytes<BlackBoxEntry>() <=
+                room_bytes);
+  if (report.recorded.size() <= entries_that_fit ||
+      Encoded{report, rehearsal_format}.bytes().size() <= room_bytes) {
+    return outbox.post(to, report);
+  }
+  Report part = report;
+  part.recorded.clear();
+  for (const BlackBoxEntry& entry : report.recorded) {
+    part.recorded.push_back(entry);
+    if (part.recorded.size() < entries_that_fit) continue;
+    outbox.post(to, part);
+    part.recorded.clear();
+  }
+  outbox.post(to, part);
+}
+
 void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decided,
                             const Standing& standing, Outbox& outbox) {
   const SetpointPersister& persister = replica.persister;
@@ -91,8 +112,9 @@ void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decide
       .seal = persister.state().seal,
       .is_seal_saved = persister.has_saved_seal(),
       .isolated_use = persister.log().last_key_use(persister.state()),
+      .ancestry = persister.state().ancestry_to_check(),
       .recorded = black_box_entries_};
-  outbox.post(replica.topology.gateways, report);
+  post_report(replica.topology.gateways, report, outbox);
   black_box_entries_.clear();
   if (std::exchange(has_signals_, false)) {
     signals_.latest.outputs = decided.actuation.further;

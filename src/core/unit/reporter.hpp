@@ -9,6 +9,9 @@
 
 namespace tidal {
 
+// As two reports, if its black box entries would make one too long for a frame.
+void post_report(const Recipients& to, const Report& report, Outbox& outbox);
+
 class Reporter {
  public:
   // What a report says of the replica itself.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/unit/ancestry.hpp"
+
 namespace tidal {
 namespace {
 
@@ -30,7 +32,12 @@ void take_vouch(Seal& seal, const Testimony& testimony) {
   if (!testimony.keeps_held) seal.vouched.insert(testimony.gateway);
 }
 
-void take_confirmation(Seal& seal, const Testimony& testimony, const Confirmation& confirmation) {
+void take_confirmation(SetpointState& state, const Testimony& testimony,
+                       const Confirmation& confirmation) {
+  const bool joins_a_branch =
+      !descends_from(confirmation.witnessed_at, state.generation_id, state.ancestry);
+  add_ancestor(state, confirmation.witnessed_at);
+  Seal& seal = state.seal;
   const Seal& witnessed = confirmation.witnessed;
   seal.top = std::max(seal.top, witnessed.top);
   seal.retuned_by = std::max(seal.retuned_by,
@@ -38,8 +45,9 @@ void take_confirmation(Seal& seal, const Testimony& testimony, const Confirmatio
   raise_top(seal, testimony.clock);
   if (!confirmation.left_out.contains(testimony.gateway)) settle(seal, testimony.gateway);
   for (GatewayIndex other = 0; other < testimony.gateways; ++other) {
-    if (!seal.owes(other) || witnessed.mark_for(other) <= seal.mark_for(other)) continue;
-    seal.owed[other] = witnessed.mark_for(other);
+    const bool is_ahead = witnessed.mark_for(other) > seal.mark_for(other);
+    if (!seal.owes(other) || !(is_ahead || joins_a_branch)) continue;
+    if (is_ahead) seal.owed[other] = witnessed.mark_for(other);
     seal.spoken_for.insert(other);
   }
   ++seal.round;  // testimonies that are still on their way were made on what the unit was before
@@ -108,7 +116,7 @@ void apply_testimony(SetpointState& state, const Testimony& testimony) {
   Seal& seal = state.seal;
   if (!is_news(testimony, state.generation_id, seal)) return;
   if (testimony.confirmation) {
-    take_confirmation(seal, testimony, *testimony.confirmation);
+    take_confirmation(state, testimony, *testimony.confirmation);
     leave_out(seal, testimony.confirmation->left_out);
     if (testimony.confirmation->has_lost_latch) state.turbine_run.id = refuted_run;
   } else if (testimony.objects) {

@@ -14,8 +14,9 @@
 //     objects, the unit is held again.
 //
 // During a hold, each vouch, confirmation and order makes `top` jump to a gateway's UTC. That
-// only keeps the marks of histories that were given up from being used again. A wrong clock causes
-// no hold. spec/witness.cpp searches every state of these rules.
+// tells a confirmation which of two histories has the later parameters. Whether anything is lost is
+// told by descent (ancestry.hpp), so a wrong clock hides no loss and causes no hold.
+// spec/witness.cpp searches every state of these rules.
 #pragma once
 
 #include <optional>

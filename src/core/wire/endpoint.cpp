@@ -19,8 +19,8 @@ template <typename... Each>
 constexpr bool fit_a_frame =
     ((envelope_bytes + 1 + max_encoded_bytes<Each>() <= limits::frame_bytes) && ...);
 static_assert(fit_a_frame<Backlog, Vote, Heartbeat, CheckpointPart, MemberReport, DiskReport,
-                          BaseOffer, Report, SignalReport>);
-// core/actuator/sample_log.cpp makes a SampleFrame fit.
+                          BaseOffer, SavedSeal, SignalReport>);
+// core/actuator/sample_log.cpp makes a SampleFrame fit, and core/unit/reporter.cpp a Report.
 static_assert(max_encoded_bytes<LogEntry>() <= limits::bulk_bytes);
 
 // What a secret is derived from. It can never pass for a frame, which begins with its mark.

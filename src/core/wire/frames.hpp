@@ -336,7 +336,8 @@ struct Report {  // NOLINT(clang-analyzer-optin.performance.Padding): its order 
   Seal seal;
   bool is_seal_saved = false;  // along with `newest`
   KeyUse isolated_use;
-  // What samples have brought since the last report.
+  Ancestry ancestry;  // as in a SealedState
+  // What samples have brought since the last report. If that does not fit, a second report follows.
   Bounded<BlackBoxEntry, limits::report_period_cycles> recorded;
 };
 

@@ -94,11 +94,29 @@ struct Seal {
   friend bool operator==(const Seal&, const Seal&) = default;
 };
 
+struct HistoryPoint {
+  GenerationId generation{};
+  Mark top;  // of the seal
+
+  friend bool operator==(HistoryPoint, HistoryPoint) = default;
+};
+
+// Where a generation comes from; see core/unit/ancestry.hpp.
+struct Ancestry {
+  Mark forgotten_top;  // the highest of the points that have made room for later ones
+  Bounded<HistoryPoint, limits::ancestors> points;  // oldest first
+
+  friend bool operator==(const Ancestry&, const Ancestry&) = default;
+};
+template <>
+inline constexpr bool is_sparse<Ancestry> = true;
+
 // An engineer's word that the unit may run as it now is.
 struct Confirmation {
   Seal witnessed;  // if the gateway objects; the engineer has retaken what the unit lacked
   GatewaySet left_out;
   bool has_lost_latch = false;  // the turbine lacks one that the objecting gateway has seen
+  HistoryPoint witnessed_at;
 };
 
 // What one gateway says of a unit that is held, or that owes it.
@@ -211,7 +229,10 @@ struct SealedState {
   Seal seal;
   VersionedSetpoints values;
   Hash law{};
-  Cycle configured;  // the `since` of the Configuration that names it
+  Cycle configured;   // the `since` of the Configuration that names it
+  Ancestry ancestry;  // only while the unit owes a gateway
+
+  [[nodiscard]] HistoryPoint point() const { return {values.generation_id, seal.top}; }
 };
 
 // Proof that a request became a revision. The state has many, so they are small.
@@ -342,6 +363,7 @@ struct SetpointState {
   TurbineRun turbine_run;
   Seal seal;
   std::optional<Newcomer> newcomer;
+  Ancestry ancestry;
 
   [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
     return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
@@ -353,8 +375,11 @@ struct SetpointState {
     return {version,       in_force.setpoints, newest_start, locks,
             generation_id, has_restarted,      export_order};
   }
+  [[nodiscard]] Ancestry ancestry_to_check() const {
+    return seal.owes_any() ? ancestry : Ancestry{};
+  }
   [[nodiscard]] SealedState sealed() const {
-    return {seal, newest_setpoints(), configuration.law, configuration.since};
+    return {seal, newest_setpoints(), configuration.law, configuration.since, ancestry_to_check()};
   }
 };
 

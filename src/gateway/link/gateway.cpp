@@ -278,7 +278,7 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   }
   if (!is_deciding(report)) return;
   const SealedState state{report.seal, report.newest, report.configuration.law,
-                          report.configuration.since};
+                          report.configuration.since, report.ancestry};
   witness_.on_decided(turbine, state);
   witness_.on_feedback(turbine, report.sample.feedback);
   view_.set_witnessed_cause(turbine, witness_.entry(turbine).latched);

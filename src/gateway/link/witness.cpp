@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
+#include <tuple>
 #include <utility>
 
+#include "core/unit/ancestry.hpp"
 #include "core/unit/interlock.hpp"
 #include "core/unit/seal.hpp"
 #include "core/unit/setpoint_state.hpp"
@@ -97,6 +99,22 @@ bool lacks_an_order(const SealedState& state, const WitnessEntry& entry) {
          (needs_parameters && missing_tuning(state, entry, newer_tuning(state, entry)) != Tuning{});
 }
 
+bool has_passed(const SealedState& state, HistoryPoint point) {
+  return descends_from(point, state.values.generation_id, state.ancestry);
+}
+
+// Marks cannot show which of two branches has the later law or parameter.
+bool has_other_law_or_tuning(const SealedState& state, const WitnessEntry& entry) {
+  return entry.law != state.law ||
+         missing_tuning(state, entry, state.seal.newly_retuned) != Tuning{};
+}
+
+// No unit descends from all that an entry has gathered from two branches.
+void note_addition(WitnessEntry& entry, const SealedState& state) {
+  constexpr HistoryPoint on_no_branch{GenerationId{UINT32_MAX}, Mark{UINT64_MAX}};
+  entry.added_in = has_passed(state, entry.added_in) ? state.point() : on_no_branch;
+}
+
 // Whether the unit has taken no order, and changed no configuration, in the hold of its cold start.
 bool has_only_waited(const SealedState& state) {
   const Cycle last_change = std::max(state.values.start, state.configured);
@@ -124,17 +142,20 @@ void add_to(WitnessEntry& entry, const SealedState& state) {
     const Setpoints before = std::exchange(kept, with({kept}, retuned).setpoints);
     if (kept != before) entry.retuned_at = std::max(entry.retuned_at, top);
     entry.added_at = std::max(entry.added_at, top);
+    note_addition(entry, state);
   }
 }
 
 // Only a share that the unit gets while it is behind is new. The one on its old disks is not. A
 // share raises no top in a hold, so the witness dates it.
-void add_new_share(WitnessEntry& entry, const VersionedSetpoints& before,
-                   const VersionedSetpoints& after, Mark clock) {
+void add_new_share(WitnessEntry& entry, const VersionedSetpoints& before, const SealedState& state,
+                   Mark clock) {
+  const VersionedSetpoints& after = state.values;
   const bool is_new =
       before.generation_id == after.generation_id && before.export_order < after.export_order;
   if (!is_new || !has_higher_share(entry.values, after)) return;
   entry.added_at = std::max(entry.added_at, clock);
+  note_addition(entry, state);
   entry.values.export_order = after.export_order;
   entry.values.setpoints.export_share_w = after.setpoints.export_share_w;
 }
@@ -174,9 +195,12 @@ bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
   // from an old disk, and its holders may have unlocked.
   if (entry.is_inherited) return entry.seal.top >= mark && lacks_a_lock(state, entry);
   if (entry.seal.top > mark) return true;
-  // A slow clock gives a lock of a hold too low a top. But any unlock would have a later cycle.
-  const bool predates_locks = state.values.locks.changed < entry.values.locks.changed;
-  if (entry.seal.is_held && predates_locks && lacks_a_lock(state, entry)) return true;
+  const bool is_of_other_branch = state.seal.owes(self_) && !(has_passed(state, entry.taken_in) &&
+                                                              has_passed(state, entry.added_in));
+  if (is_of_other_branch) {
+    return lacks_an_order(state, entry) || lacks_the_latch(unit) ||
+           has_other_law_or_tuning(state, entry);
+  }
   // The entry's seal does not count what was added to it. So if disks have gone back, as a
   // confirmation at another gateway shows too, only the values can tell whether that is lost.
   if (entry.added_at > mark) return lacks_an_order(state, entry) || lacks_the_latch(unit);
@@ -192,7 +216,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
   const WitnessEntry before = entry;
   if (is_behind(state, unit)) {
     drop_unlocked(entry, unit.recorded, state.values);
-    add_new_share(entry, unit.recorded, state.values, clock(utc_set_at_));
+    add_new_share(entry, unit.recorded, state, clock(utc_set_at_));
     add_to(entry, state);
   } else if (!state.seal.owes(self_)) {
     entry = {.seal = state.seal,
@@ -200,7 +224,8 @@ void Witness::record(Unit& unit, const SealedState& state) {
              .law = state.law,
              .configured = state.configured,
              .latched = entry.latched,
-             .added_at = entry.added_at};
+             .added_at = entry.added_at,
+             .taken_in = state.point()};
     if (has_only_waited(state) && unit.checked_generation == state.values.generation_id) {
       entry.seal.top = std::max(before.seal.top, unit.checked_top);
     }
@@ -214,7 +239,9 @@ void Witness::record(Unit& unit, const SealedState& state) {
                .law = state.law,
                .configured = state.configured,
                .latched = entry.latched,
-               .added_at = std::max(entry.added_at, state.seal.top)};
+               .added_at = std::max(entry.added_at, state.seal.top),
+               .taken_in = entry.taken_in,
+               .added_in = state.point()};
     }
   }
   unit.recorded = state.values;
@@ -246,7 +273,8 @@ std::optional<Testimony> Witness::testimony(TurbineId turbine, LocalTime now,
   if (order && order->generation == generation && order->round == seal.round &&
       now <= order->until && !retaking(turbine)) {
     testimony.confirmation = {objects(turbine) ? unit.entry.seal : Seal{}, order->left_out,
-                              objects(turbine) && lacks_the_latch(unit)};
+                              objects(turbine) && lacks_the_latch(unit),
+                              objects(turbine) ? unit.entry.taken_in : HistoryPoint{}};
     testimony.clock = std::max(testimony.clock, unit.entry.added_at);
   } else if (is_loaded_ && !has_forgotten_its_objection(unit)) {
     testimony.objects = objects(turbine);
@@ -305,15 +333,16 @@ void Witness::on_latch(TurbineId turbine, StopCause cause, const Seal& saved, Lo
   if (!is_loaded_) return;
   Unit& unit = at(turbine);
   WitnessEntry& entry = unit.entry;
-  const std::pair before{entry.latched, entry.added_at};
+  const std::tuple before{entry.latched, entry.added_at, entry.added_in};
   if (cause != StopCause::unproven || entry.latched == StopCause::none) entry.latched = cause;
   entry.added_at = std::max(entry.added_at, saved.mark_for(self_));
   const GenerationId generation = unit.decided.values.generation_id;
   if (cause != StopCause::unproven && objects(turbine) &&
       std::exchange(unit.latch_dated_in, generation) != generation) {
     entry.added_at = std::max({entry.added_at, entry.seal.top + 1, clock(now)});
+    note_addition(entry, unit.decided);
   }
-  if (before != std::pair{entry.latched, entry.added_at}) ++changes_;
+  if (before != std::tuple{entry.latched, entry.added_at, entry.added_in}) ++changes_;
 }
 
 // ---- An engineer's confirmation ----

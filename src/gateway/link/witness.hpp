@@ -3,8 +3,11 @@
 // unit's disks. After a cold start it vouches for a unit that is not behind that entry, and objects
 // to one that is. It never changes a unit by itself, and tells other gateways nothing.
 //
-// If no disk of a unit has gone back, the unit is behind no entry, whatever has become of the
-// gateways' disks. So after a power cut the site starts by itself.
+// A unit is behind if its mark is lower than the entry's. It is also behind if it does not descend
+// from the entry (core/unit/ancestry.hpp), and lacks one of its locks, limits or other orders.
+//
+// If no disk of a unit has gone back, the unit is behind no entry, so after a power cut the site
+// starts by itself. The gateways' disks may be empty, or as old as the unit's ancestry reaches.
 //
 // This class touches no file and no clock. Its shell loads the entries once, and then saves them:
 //
@@ -34,7 +37,9 @@ struct WitnessEntry {
   StopCause latched = StopCause::none;
   // The highest top at which a latch, or an order to a unit that was behind, has been added.
   Mark added_at;
-  Mark retuned_at;  // likewise, for a parameter that `seal` does not count
+  Mark retuned_at;        // likewise, for a parameter that `seal` does not count
+  HistoryPoint taken_in;  // of the state that the entry was made from
+  HistoryPoint added_in;  // of the last state from which anything has been added since
 
   // Those of `added` and of `values`, as a unit would keep them.
   [[nodiscard]] Locks locks() const;

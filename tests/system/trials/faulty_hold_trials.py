@@ -109,5 +109,4 @@ async def no_history_of_holds_amid_faults_loses_an_order(t: Trial) -> None:
 
 @trial("P3 P6 P8", turbines=20, hosts=3, controlled=True)
 async def no_history_of_holds_with_wrong_clocks_loses_an_order(t: Trial) -> None:
-    """The open bug HOLD-1 can break this one."""
     await FaultyHistories(t).play()

@@ -1,0 +1,21 @@
+// A cold start from old disks forks a unit's history. Both branches then count the same marks, and
+// no clock can be trusted to order them. So a unit's state names the generations that it comes
+// from, and how far it followed each. Whatever was saved at a point that is not among those may be
+// lost.
+#pragma once
+
+#include "core/wire/ground_state.hpp"
+
+namespace tidal {
+
+// Whether a state of this generation and ancestry has taken in all that was saved up to the point.
+// False also if it has forgotten that generation.
+bool descends_from(HistoryPoint point, GenerationId generation, const Ancestry& ancestry);
+
+// Whether it certainly has not.
+bool has_forked_from(HistoryPoint point, GenerationId generation, const Ancestry& ancestry);
+
+// For a cold start from that point, or a confirmation that has retaken what was saved there.
+void add_ancestor(SetpointState& state, HistoryPoint point);
+
+}  // namespace tidal
