@@ -69,6 +69,23 @@ That rule alone mended four of the five seeds. It had three faults:
 
 For the second fault, each order could have named the last one of every log instead. That needs no waiting, but grows with every restart of a gateway.
 
+## An oracle for what is shown
+
+No campaign could have found EXPORT-1, because the simulator judged only the units' shares. It now reads each gateway's status every 20 ms.
+That draws no random number, so seeds play as before.
+
+For these runs we edited the generator, so that every seed has whole gateways, and 10 orders in 14 are export limits, where it is 1 in 7.
+
+| Seeds | Build | Failed on the export limit |
+|---|---|---|
+| 7700000..7700999 | the lowest limit holds | 23, all [EXPORT-3](bugs/export-3.md) |
+| 7700000..7703999 | EXPORT-3 mended, and the oracle also demands a limit in force after 5 s | 0 |
+
+Two of the 4,000 lost a turbine's own limit (7700177 and 7702602), and their scenarios do so on 022c1c42 too.
+
+A limit can still stay `unknown` until it is set again, with the lower share in force. That takes an order which a unit has and every
+ledger has lost, or the late arrival of one that replaces the lower side of a conflict. The oracle excuses the first, and no run reached the second.
+
 ## The 18 units of seed 880305
 
 Four more runs of that seed on 793f886a did not show it, and the first run's record is gone. A directed run gives the same picture: a

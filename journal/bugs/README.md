@@ -18,7 +18,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 **Found since the audit**
 - Cycle numbers repeat if a turbine loses its disk while all its replicas are down ([CYCLE-1](cycle-1.md))
 
-## Fixed (504)
+## Fixed (505)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -188,6 +188,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 **Found since the audit**
 - A gateway that missed an export limit on old disks shows the higher one before it ([EXPORT-1](export-1.md))
 - Two export limits in one hold keep turbines held, though no disk has gone back ([EXPORT-2](export-2.md))
+- A gateway that is still reading its ledger shows a lost export limit as off ([EXPORT-3](export-3.md))
 - A gateway's slow clock can hide an order that was given to old disks ([HOLD-1](hold-1.md))
 - A large I/O station leaves votes unread ([LANES-1](lanes-1.md))
 - A flood on one of two networks stops turbines ([LANES-2](lanes-2.md))

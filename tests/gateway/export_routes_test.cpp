@@ -328,6 +328,7 @@ TEST_F(ExportRoutesTest, EndsTheHoldThoughGatewaysThatWereCutApartTookOrdersInIt
   }
   pass(1s);
   expect_half_in_conflict_with(900'000);
+  EXPECT_GT(on_disk().export_order, lower.export_order);
 }
 
 TEST_F(ExportRoutesTest, ShowsNoEarlierLimitAtAGatewayThatMissedALowerOneOnOldDisks) {
@@ -650,7 +651,10 @@ TEST_F(ExportRoutesTest, EndsTheHoldOfAUnitThatMissedTwoOrdersSinceOneFromAnEarl
   save_share(0);
   save_share(1);
   pass(1s);
-  for (const int gateway : {0, 1}) EXPECT_TRUE(may_vouch(gateway, 0));
+  for (const int gateway : {0, 1}) {
+    EXPECT_TRUE(may_vouch(gateway, 0));
+    EXPECT_EQ(status(gateway)["limit_w"], 800'000);
+  }
 }
 
 // Gateway 0 lacks the newest order, and saw it only at the units, which have lost it.

@@ -152,6 +152,38 @@ TEST(WholeGateways, ReleaseAUnitWithTheLowerOfTwoExportLimitsFromOneHold) {
   }
 }
 
+// The first power cut puts the cycles ahead, so the earlier and higher limit has the higher
+// ordinal. Each gateway misses the other's limit, and then the disks with the higher one return.
+TEST(WholeGateways, AgreeOnTheLowerOfTwoExportLimitsFromTwoHistories) {
+  const auto run = play(parse_scenario(R"(
+      duration_s = 15
+      array = { turbines = 1, hosts = 3, whole_gateways = true }
+      event = [
+        { at_s = 0.2, do = "kill", target = ["host:all", "plant"], for_ms = 50 },
+        { at_s = 1.9, do = "kill", target = "gateway:0", for_ms = 2200 },
+        { at_s = 2, do = "export_limit", mw = 0.37, ramp_mw_min = 1000000 },
+        { at_s = 3.8, do = "copy_disks", target = ["host:all", "plant"] },
+        { at_s = 3.9, do = "kill", target = "gateway:1", for_ms = 4200 },
+        { at_s = 4, do = "kill", target = ["host:all", "plant"], disk = "empty", for_ms = 50 },
+        { at_s = 6, do = "export_limit", mw = 0.08, ramp_mw_min = 1000000 },
+        { at_s = 8, do = "kill", target = ["host:all", "plant"], disk = "stale", copy = 1, for_ms = 50 }])",
+                                       "test"));
+  EXPECT_GT(run.oracle_counts.at("the export limit came into force"), 0);
+  EXPECT_EQ(run.evidence.units.at(0).steps.back().setpoints.export_share_w, 79'600);
+}
+
+// The gateways hear the unit, which has lost its share, before they have read their own disks. The
+// oracle judges what they show meanwhile.
+TEST(WholeGateways, DoNotShowALostExportLimitAsOffWhileTheyReadTheirLedgers) {
+  const auto run = play_whole(R"(
+      { at_s = 0.1, do = "copy_disks", target = ["host:all", "plant"] },
+      { at_s = 0.3, do = "export_limit", mw = 0.17, ramp_mw_min = 1000000 },
+      { at_s = 1.9, do = "kill", target = "gateway:all", for_ms = 2000 },
+      { at_s = 3.5, do = "slow_disk", target = "gateway:all", delay_ms = 500, for_ms = 2000 },)" +
+                              put_back(R"("host:all", "plant")"));
+  EXPECT_GT(run.oracle_counts.at("the export limit was shown"), 0);
+}
+
 // The copies are from one orderly stop, so the unit accepts the turbine's old proof.
 TEST(WholeGateways, ALostLatchComesBackAsALatchThatOnlyARestartLifts) {
   const auto stop_at_end = [](std::string_view more) {

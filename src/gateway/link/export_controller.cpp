@@ -416,7 +416,10 @@ ExportStatus ExportController::status(const ArrayView& array, Turbines turbines,
     status.gateway = static_cast<std::uint16_t>(*priority % limits::gateways);
   }
   add_mean(status);
-  if (status.unheard > 0 || shares_.is_superseded() || (!has_order_ && !status.is_in_force())) {
+  // Until the units have been vouched for, they may have lost an order that only a ledger has.
+  const bool may_lack_orders = !has_read_orders_ && !all_have_vouched(turbines);
+  if (status.unheard > 0 || may_lack_orders || shares_.is_superseded() ||
+      (!has_order_ && !status.is_in_force())) {
     status.state = ExportState::unknown;
     return status;
   }

@@ -92,10 +92,12 @@ void GatewayClient::set_export_limit(GatewayProcess& asked, std::optional<std::i
   last_limit_w_ = limit_w;
   const RequestId call{env_.random.next()};
   oracle_.witness.on_export_order(call);
+  oracle_.export_limit.on_order(call, limit_w);
   asked.program().call(post("export-limit", gateway::export_order_json(limit_w, ramp_w_s)),
                        [=, this](const HttpResponse& response) {
                          const bool is_saved = says_saved(response);
                          oracle_.witness.on_export_answer(call, is_saved, limit_w);
+                         oracle_.export_limit.on_answer(call, response.status, is_saved);
                        });
 }
 

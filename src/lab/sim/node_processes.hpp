@@ -138,6 +138,9 @@ class GatewayProcess final : public SimulatedProcess {
                                            std::optional<std::int64_t> ramp_w_s);
   void store(const gateway::LimitOrder& order);
   void note_all_orders_stored() { gateway_->export_controller().note_caught_up(local_now()); }
+  [[nodiscard]] gateway::ExportStatus export_status() const {
+    return gateway_->export_controller().status(view(), local_now());
+  }
   [[nodiscard]] const auto& export_orders() const { return export_orders_on_disk_; }
 
  private:

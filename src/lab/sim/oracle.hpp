@@ -2,6 +2,7 @@
 // happens, and so knows which disk had what, and when.
 #pragma once
 
+#include "lab/sim/export_oracle.hpp"
 #include "lab/sim/key_oracle.hpp"
 #include "lab/sim/ledger_oracle.hpp"
 #include "lab/sim/witness_oracle.hpp"
@@ -15,9 +16,10 @@ struct Oracle {
       history.on_synced(replica, state);
       witness.on_synced(replica, state);
     };
-    env.queue.every(20ms, [this] {
+    env.queue.every(20ms, [this, &gateways] {
       history.look_at_links();
       witness.tick();
+      for (const GatewayProcess& gateway : gateways) export_limit.judge(gateway);
     });
   }
 
@@ -41,6 +43,7 @@ struct Oracle {
   WitnessOracle witness{history};
   KeyOracle keys{history};
   LedgerOracle ledger{history};
+  ExportOracle export_limit{history};
 };
 
 }  // namespace tidal::lab::sim

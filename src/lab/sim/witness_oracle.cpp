@@ -1,5 +1,7 @@
 #include "lab/sim/witness_oracle.hpp"
 
+#include "lab/sim/export_oracle.hpp"
+
 namespace tidal::lab::sim {
 namespace {
 
@@ -64,7 +66,7 @@ void WitnessOracle::on_export_answer(RequestId call, bool is_saved,
          .sent = sent,
          .generation = values.generation_id,
          .revision = values.version.revision,
-         .ledger_text = fmt::format("\"limit_w\":{},", *limit_w)});
+         .ledger_text = ledger_text_of_limit(*limit_w)});
   }
   find_export_orders();
 }
