@@ -26,6 +26,10 @@ little. A second series asks 1 to 3 again, and also:
 5. whether one slow host still harms the others, which needs a network that can be filled;
 6. what is the most that starts at 10 ms and runs with a host dead, and whether it helps to start the plants one after another.
 
+Distant peers then moved onto their own host. A third series asks:
+
+7. whether 1,000 turbines now start, and which frames fill the tunnels while they do and while a host is dead.
+
 ## Method
 
 Hosts were rented 8-core AMD EPYC VMs. Each plant of 200 turbines had a 4-core VM, and so had the gateway with its operators.
