@@ -39,6 +39,7 @@ TrueTime Lane::take_turn() {
   const LocalTime now = machine_time(true_now());
   LocalTime due = schedule_.next_due(now);
   if (port_.is_flooded()) due = std::min(due, now + timing_.tick());
+  if (const auto wait = port_.next_flush_in()) due = std::min(due, now + *wait);
   const auto awaits_save = [](const auto& each) { return each && each->awaits_save; };
   if (std::ranges::any_of(replicas_, awaits_save)) due = std::min(due, now + 2 * timing_.slot);
   const LocalTime until = schedule_.plan_sleep(now, due);

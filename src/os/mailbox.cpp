@@ -19,11 +19,15 @@ struct InboxLabel {
   TrueTime at;
 };
 
+// Whatever a replica asks for. An envelope cannot state a wait of over 65 ms.
+constexpr Duration longest_wait_for_envelope = 20ms;
+
 struct OutboxLabel {
   std::uint16_t frame_bytes = 0;
   Instance to;
   Address address;
   bool twice = false;
+  Duration may_wait{};
   TrueTime sealed;
 };
 
@@ -85,6 +89,7 @@ std::optional<WakeCall> ReplicaEnd::await_call(const WorkingSet& to_prefetch) {
                           {datagram.to, datagram.host},
                           datagram.address,
                           datagram.twice,
+                          datagram.may_wait,
                           sealed};
   if (datagram.after_save) {
     append(*held_, held_bytes_, label, datagram.bytes);
@@ -152,8 +157,10 @@ bool LaneEnd::take_released() {
   OutboxLabel label;
   const std::optional<Bytes> bytes = take_frame(unsent_, label);
   if (!bytes) return std::nullopt;
-  return SealedFrame{{label.to.node, label.address, *bytes, label.to.host, label.twice},
-                     std::clamp(label.sealed, TrueTime{}, now)};
+  const Duration may_wait = std::clamp(label.may_wait, 0ns, longest_wait_for_envelope);
+  return SealedFrame{
+      {label.to.node, label.address, *bytes, label.to.host, label.twice, false, may_wait},
+      std::clamp(label.sealed, TrueTime{}, now)};
 }
 
 }  // namespace tidal::os

@@ -46,9 +46,12 @@ class Port {
   [[nodiscard]] LinkLayer& links() { return links_; }
   [[nodiscard]] const LinkLayer& links() const { return links_; }
 
-  // The frame leaves at the next `flush`, or sooner.
+  // The frame leaves at the first `flush` after it has waited as long as it may, or sooner.
   void put(NodeId from, const Datagram& datagram, TrueTime sealed);
   void flush();
+  [[nodiscard]] std::optional<Duration> next_flush_in() {
+    return links_.next_envelope_in(clock_.read(true_now()));
+  }
 
   // Calls `take` with each UnpackedFrame and its time of arrival, oldest first. It reads a limited
   // number of datagrams, so that a flood cannot keep the caller from its schedule. Each network has

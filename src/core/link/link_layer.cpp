@@ -84,8 +84,8 @@ bool LinkLayer::put(NodeId from, const Datagram& frame, LocalTime sealed,
     return false;
   }
   const auto send_to = [&](Address address, NetworkIndex network, bool is_repeat) {
-    packer_.put(from, link->peer, {address, network, is_repeat, impairments.at(network)},
-                frame.bytes, sealed, silent_networks_of(*link, sealed));
+    packer_.put(from, link->peer, {address, network, is_repeat, impairments.at(network)}, frame,
+                sealed, silent_networks_of(*link, sealed));
   };
   send_to(frame.address, 0, false);
   if (networks_ > 1 && link->peer.second_ip != 0) {

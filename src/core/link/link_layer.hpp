@@ -66,6 +66,11 @@ class LinkLayer {
   bool put(NodeId from, const Datagram& frame, LocalTime sealed,
            ImpairmentNumbers impairments = {});
   std::optional<Envelope> next_envelope(LocalTime now);
+  // How long until a frame that is waiting for others must leave, if there is one.
+  [[nodiscard]] std::optional<Duration> next_envelope_in(LocalTime now) const {
+    if (packer_.next_due() == LocalTime::max()) return std::nullopt;
+    return std::max(packer_.next_due(), now) - now;
+  }
 
   // Calls `take` with each UnpackedFrame of the datagram.
   void unpack(Bytes datagram, NetworkIndex network, LocalTime arrived, const auto& take) {

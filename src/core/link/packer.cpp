@@ -1,5 +1,9 @@
 #include "core/link/packer.hpp"
 
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
 #include "core/link/differences.hpp"
 
 namespace tidal {
@@ -7,6 +11,7 @@ namespace {
 
 constexpr std::size_t two_frames_bytes = 2 * longest_packed_frame_bytes;
 constexpr std::size_t usual_frame_bytes = 256;
+constexpr LocalTime at_once = LocalTime::min();
 
 }  // namespace
 
@@ -20,25 +25,55 @@ bool Packer::has_room() const {
          bytes_.size() + two_frames_bytes <= bytes_.capacity();
 }
 
-void Packer::put(NodeId from, const Peer& to, const Destination& destination, Bytes frame,
+void Packer::put(NodeId from, const Peer& to, const Destination& destination, const Datagram& frame,
                  LocalTime sealed, std::uint8_t silent_networks) {
-  ensure(frame.size() <= longest_packed_frame_bytes, "a frame is too long for an envelope");
-  waiting_.push_back({destination, from, to.instance(), to.key, sealed, bytes_.size(), frame.size(),
-                      silent_networks});
-  bytes_.insert(bytes_.end(), frame.begin(), frame.end());
+  const Bytes bytes = frame.bytes;
+  ensure(bytes.size() <= longest_packed_frame_bytes, "a frame is too long for an envelope");
+  const LocalTime due = frame.may_wait > 0ns ? sealed + frame.may_wait : at_once;
+  waiting_.push_back({destination, from, to.instance(), to.key, sealed, due, bytes_.size(),
+                      bytes.size(), silent_networks});
+  bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
+  next_due_ = has_room() ? std::min(next_due_, due) : at_once;
+}
+
+// Second copies go last, so that they delay no first one.
+const Packer::WaitingFrame* Packer::first_due(LocalTime now) const {
+  const LocalTime until = has_room() ? now : LocalTime::max();
+  const WaitingFrame* repeat = nullptr;
+  for (const WaitingFrame& frame : waiting_) {
+    if (frame.is_packed || frame.due > until) continue;
+    if (!frame.destination.is_repeat) return &frame;
+    if (repeat == nullptr) repeat = &frame;
+  }
+  return repeat;
+}
+
+void Packer::drop_packed() {
+  std::erase_if(waiting_, [](const WaitingFrame& frame) { return frame.is_packed; });
+  next_due_ = LocalTime::max();
+  std::size_t used = 0;
+  for (WaitingFrame& frame : waiting_) {
+    std::memmove(&bytes_[used], &bytes_[frame.offset], frame.size);
+    frame.offset = std::exchange(used, used + frame.size);
+    next_due_ = std::min(next_due_, frame.due);
+  }
+  bytes_.resize(used);
 }
 
 std::optional<Envelope> Packer::next_envelope(LocalTime now) {
-  while (first_unpacked_ < waiting_.size() && waiting_[first_unpacked_].is_packed) {
-    ++first_unpacked_;
-  }
-  if (first_unpacked_ == waiting_.size()) {
-    waiting_.clear();
-    bytes_.clear();
-    first_unpacked_ = 0;
-    return std::nullopt;
-  }
-  const WaitingFrame& first = waiting_[first_unpacked_];
+  if (next_due_ > now) return std::nullopt;
+  const WaitingFrame* due = first_due(now);
+  if (due != nullptr) return pack_for(due->destination, now);
+  drop_packed();
+  return std::nullopt;
+}
+
+Envelope Packer::pack_for(const Destination& destination, LocalTime now) {
+  const auto is_for_it = [&](const WaitingFrame& frame) {
+    return !frame.is_packed && frame.destination == destination;
+  };
+  const std::span frames{std::ranges::find_if(waiting_, is_for_it), waiting_.end()};
+  const WaitingFrame& first = frames.front();
   Encoder envelope{envelope_};
   envelope.put(envelope_mark);
   const auto bytes_of = [this](const WaitingFrame& frame) {
@@ -46,15 +81,18 @@ std::optional<Envelope> Packer::next_envelope(LocalTime now) {
   };
   const WaitingFrame* last = &first;
   DifferenceRoom room;
-  for (WaitingFrame& frame : std::span{waiting_}.subspan(first_unpacked_)) {
-    if (frame.is_packed || frame.destination != first.destination) continue;
+  for (WaitingFrame& frame : frames) {
+    if (!is_for_it(frame)) continue;
     const bool is_of_other_unit =
         frame.from.unit != last->from.unit || frame.to.node.unit != last->to.node.unit;
     Bytes differences;
     if (is_of_other_unit) differences = write_differences(bytes_of(frame), bytes_of(*last), room);
     if (differences.size() >= frame.size) differences = {};
     const std::size_t size = differences.empty() ? frame.size : differences.size();
-    if (envelope.bytes().size() + packing_bytes + size > envelope_.size()) break;
+    if (envelope.bytes().size() + packing_bytes + size > envelope_.size()) {
+      frame.due = at_once;  // the rest follow now, which saves a wake
+      break;
+    }
     pack_frame(envelope, bytes_of(frame), now - frame.sealed, frame.key, frame.silent_networks,
                differences);
     frame.is_packed = true;

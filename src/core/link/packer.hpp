@@ -1,10 +1,15 @@
 // Collects the frames that the nodes at one address send at about the same time, and packs those
 // with the same destination into envelopes. It allocates only when it is constructed.
+//
+// Nodes whose clocks differ, or whose lane is late, send at many different times. If each frame
+// then left at once, trouble would multiply the datagrams, and those would prolong the trouble. So
+// a frame that no command depends on may wait for others with its destination.
 #pragma once
 
 #include <vector>
 
 #include "core/link/envelope.hpp"
+#include "core/wire/endpoint.hpp"
 
 namespace tidal {
 
@@ -37,11 +42,14 @@ class Packer {
   [[nodiscard]] bool has_room() const;
 
   // `to` has the keys for envelopes.
-  void put(NodeId from, const Peer& to, const Destination& destination, Bytes frame,
+  void put(NodeId from, const Peer& to, const Destination& destination, const Datagram& frame,
            LocalTime sealed, std::uint8_t silent_networks);
 
   // Call just before sending, and until there is none. Frames for one destination keep their order.
+  // Once one of them is due they all leave, and so does everything when there is no room left.
   std::optional<Envelope> next_envelope(LocalTime now);
+  // When there will be another envelope, or the end of time.
+  [[nodiscard]] LocalTime next_due() const { return next_due_; }
 
  private:
   struct WaitingFrame {
@@ -50,15 +58,20 @@ class Packer {
     Instance to;
     LinkKey key{};
     LocalTime sealed;
+    LocalTime due;
     std::size_t offset = 0;
     std::size_t size = 0;
     std::uint8_t silent_networks = 0;
     bool is_packed = false;
   };
 
+  [[nodiscard]] const WaitingFrame* first_due(LocalTime now) const;
+  Envelope pack_for(const Destination& destination, LocalTime now);
+  void drop_packed();
+
   std::vector<std::byte> bytes_;
   std::vector<WaitingFrame> waiting_;
-  std::size_t first_unpacked_ = 0;
+  LocalTime next_due_ = LocalTime::max();
   std::array<std::byte, limits::datagram_bytes> envelope_{};
 };
 

@@ -156,6 +156,15 @@ bool needs_synchronized_clock(const Message& message) {
          !std::holds_alternative<MissingReplicas>(message);
 }
 
+// No command, order or answer waits for these. Peers read them only in their next wake anyway.
+bool is_routine(const Message& message) {
+  if (const auto* vote = std::get_if<Vote>(&message)) return !vote->ballot && !vote->base;
+  return std::holds_alternative<Heartbeat>(message) || std::holds_alternative<TimeOnly>(message) ||
+         std::holds_alternative<Report>(message) || std::holds_alternative<DiskReport>(message) ||
+         std::holds_alternative<MemberReport>(message) ||
+         std::holds_alternative<BaseOffer>(message);
+}
+
 // The oldest format in which a message may go to another replica of the unit. A state that is not
 // yet confirmed may be a format ahead, and must arrive with all its fields.
 Format least_format(const Message& message, Format confirmed) {
@@ -169,6 +178,8 @@ Format least_format(const Message& message, Format confirmed) {
 
 std::optional<Datagram> Replica::transmit(LocalTime now) {
   const Stamp stamp = clock_.stamp(now);
+  // Without stations most frames have a destination each, so waiting would gain little.
+  const Duration routine_wait = topology_.has_stations ? 4 * topology_.timetable.timing.slot : 0ns;
   while (Outbox::Queued* entry = output_.outbox.next()) {
     const NodeId to = entry->to.front();
     entry->to.pop_front();
@@ -187,9 +198,12 @@ std::optional<Datagram> Replica::transmit(LocalTime now) {
                        is_for_peer ? std::optional{least_format(message, format())} : std::nullopt);
     datagram.after_save = entry->after_save;
     datagram.twice = votes_twice_ && std::holds_alternative<Vote>(message);
+    if (is_routine(message)) datagram.may_wait = routine_wait;
     return datagram;
   }
-  return endpoint_.next_challenge(now, stamp);
+  std::optional<Datagram> challenge = endpoint_.next_challenge(now, stamp);
+  if (challenge) challenge->may_wait = routine_wait;
+  return challenge;
 }
 
 }  // namespace tidal

@@ -105,6 +105,7 @@ struct Datagram {
   HostId host = no_host;    // of `to`
   bool twice = false;       // a second copy is to follow, in a datagram of its own
   bool after_save = false;  // see Replica::answer_with_save
+  Duration may_wait{};      // for other frames to share its envelope
 };
 
 struct Traffic {

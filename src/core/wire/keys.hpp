@@ -84,6 +84,7 @@ struct NodeConfig {
   HostId host = no_host;
   bool initially_assigned = true;
   bool was_added = false;                                  // its unit was, by a stage
+  bool has_stations = false;                               // of more than one turbine
   Bounded<Instance, limits::hosts_per_replica> instances;  // of this node; the planned one is first
   Duration spare_after{};
   Ratings ratings;

@@ -39,6 +39,10 @@ void SimulatedPort::flush() {
   while (const auto envelope = links_.next_envelope(os::machine_time(env_.now()))) {
     env_.network.send(*envelope);
   }
+  const std::optional<Duration> wait = links_.next_envelope_in(os::machine_time(env_.now()));
+  if (!wait || rest_due_ == env_.now() + *wait) return;
+  rest_due_ = env_.now() + *wait;
+  env_.queue.at(rest_due_, *this, flush_token);
 }
 
 void SimulatedPort::handle(std::uint64_t token) {

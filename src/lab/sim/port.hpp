@@ -49,6 +49,7 @@ class SimulatedPort final : public EventHandler {
   LinkLayer links_;
   std::vector<NodeAndReceiver> receivers_;
   TrueTime flush_due_;
+  TrueTime rest_due_;  // the flush of the frames that may wait longer
 };
 
 }  // namespace tidal::lab::sim
