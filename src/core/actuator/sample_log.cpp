@@ -116,8 +116,6 @@ void SampleLog::count_silences() {
     int& silent = readers_[seat].silent_cycles;
     silent = std::min(silent + 1, gone_cycles);
     if (seat != learner_seat && silent == gone_cycles) frame_.is_lossy = true;
-    static const bool once = getenv("XONCE") != nullptr;
-    if (once) frame_.is_lossy = false;
   }
 }
 

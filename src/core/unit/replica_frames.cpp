@@ -179,8 +179,7 @@ Format least_format(const Message& message, Format confirmed) {
 std::optional<Datagram> Replica::transmit(LocalTime now) {
   const Stamp stamp = clock_.stamp(now);
   // Without stations most frames have a destination each, so waiting would gain little.
-  static const int hold = getenv("XH") ? atoi(getenv("XH")) : 4;
-  const Duration routine_wait = hold * topology_.timetable.timing.slot;
+  const Duration routine_wait = topology_.has_stations ? 4 * topology_.timetable.timing.slot : 0ns;
   while (Outbox::Queued* entry = output_.outbox.next()) {
     const NodeId to = entry->to.front();
     entry->to.pop_front();

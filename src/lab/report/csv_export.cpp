@@ -147,7 +147,7 @@ class CsvExporter {
                   command.replica, name_of(command.kind), digit(accepted),
                   is_obeyed_deputy(command) ? "deputy" : name_of(command.verdict),
                   command.actuation.pitch_mdeg / 1e3, digit(command.actuation.brake),
-                  command.revision.value, command.arrival.count() / 1000);
+                  command.revision.value);
     if (accepted && command.kind == CommandKind::control) commanded_[node.unit].add(command.cycle);
   }
 

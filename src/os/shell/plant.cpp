@@ -122,18 +122,13 @@ class HostedStation {
       (*std::ranges::lower_bound(turbines_, frame.to.unit, {}, &HostedTurbine::id))
           ->deliver(frame, at);
     });
-    static const bool pre = getenv("XPRE") != nullptr;
-    if (began < group_due_) { due_ = group_due_; return; }
-    std::size_t woken = 0;
     for (HostedTurbine* turbine : turbines_) {
       if (turbine->due() <= began) turbine->wake(saver);
-      if (pre && ++woken % 25 == 0) port_.flush();
     }
     schedule_.note_wake(true_now() - began, began - std::exchange(last_wake_, began));
     port_.flush();
     const TrueTime next = schedule_.next_wake(turbines_, &HostedTurbine::due);
     due_ = port_.is_flooded() ? std::min(next, true_now() + timing_.tick()) : next;
-    if (pre && due() > true_now() + 3 * timing_.slot) { group_due_ = next; due_ = next - 3 * timing_.tick(); }
   }
 
   Timing timing_;
@@ -143,7 +138,6 @@ class HostedStation {
   Port port_;
   std::vector<HostedTurbine*> turbines_;  // sorted
   std::atomic<TrueTime> due_;
-  TrueTime group_due_;
 };
 
 // A real turbine does not stall when one core of a server does. So each station is visited by two
@@ -157,8 +151,7 @@ struct Visit {
     const TrueTime due = std::max(station->due(), true_now());
     // Rounded to a grid, so that one wake of a backup thread serves many turbines.
     const TrueTime afterwards = due + 2 * backup_grid - due.time_since_epoch() % backup_grid;
-    static const bool pre = getenv("XPRE") != nullptr;
-    at = is_backup ? afterwards : due > station->due() ? (pre ? due + 50us : afterwards) : due;
+    at = is_backup || due > station->due() ? afterwards : due;
   }
 };
 
