@@ -291,6 +291,24 @@ TEST_F(ASampleLog, SendsSecondCopiesForThirtySecondsAfterALossInEitherDirection)
   }
 }
 
+TEST_F(ASampleLog, AwaitsALossBeforeItSendsCopiesToALastTwoOfWhichOneIsLate) {
+  const auto hear_late = [&](Seat seat) {
+    log.hear(seat, from(seat), {.run = log.run(), .cycle = sample.cycle - 1, .ballot = Ballot{}});
+  };
+  hear_late(2);
+  serve(20, 2);
+  EXPECT_TRUE(log.sends_twice_to(0));
+  hear_late(1);
+  serve(2999, 2);
+  EXPECT_FALSE(log.sends_twice_to(0));
+  serve(1, 2);
+  EXPECT_TRUE(log.sends_twice_to(0));
+  hear_late(1);
+  hear_with(0, &Vote::has_lost_frames, true);
+  serve(1, 2);
+  EXPECT_TRUE(log.sends_twice_to(0));
+}
+
 TEST_F(ASampleLog, SendsNoSecondCopyBecauseVotesAreLate) {
   for (int cycle = 0; cycle < 100; ++cycle) {
     for (Seat seat = 0; seat < learner_seat; ++seat)

@@ -58,6 +58,41 @@ TEST_F(ALinkLayer, PacksFramesInOrderUpToTheSizeOfADatagram) {
   EXPECT_EQ(sizes, (decltype(sizes){{300, 301, 302}, {1000, 1}}));
 }
 
+Datagram routine(Datagram frame) {
+  frame.may_wait = 4ms;
+  return frame;
+}
+
+TEST_F(ALinkLayer, SendsRoutineFramesTogetherWhenTheFirstHasWaitedEnough) {
+  for (int slot = 0; slot < 4; ++slot, now += 1ms) {
+    near.put(pair.sender, routine(pair.frame(400 + slot)), now);
+    ASSERT_THAT(flush(), testing::IsEmpty());
+    EXPECT_EQ(near.next_envelope_in(now), (4 - slot) * 1ms);
+  }
+  std::vector<std::size_t> sizes;
+  const std::vector<Sent> all = flush();
+  for (const Sent& sent : all) {
+    for (const auto& frame : deliver(sent)) sizes.push_back(LinkedPair::body_of(frame).size());
+  }
+  EXPECT_EQ(all.size(), 2U * most_networks);
+  EXPECT_THAT(sizes, testing::ElementsAre(400, 401, 402, 403));
+  EXPECT_EQ(near.next_envelope_in(now), std::nullopt);
+}
+
+TEST_F(ALinkLayer, LetsNoOtherFrameWaitBehindARoutineOne) {
+  near.put(pair.sender, routine(pair.frame(7)), now);
+  const std::vector<Sent> sent = send_one();
+  const auto frames = deliver(sent.at(0));
+  ASSERT_EQ(frames.size(), 2U);
+  EXPECT_EQ(LinkedPair::body_of(frames[0]).size(), 7U);
+}
+
+TEST_F(ALinkLayer, KeepsNoRoutineFrameOnceItHasNoRoom) {
+  while (near.has_room()) near.put(pair.sender, routine(pair.frame(1000)), now);
+  flush();
+  EXPECT_EQ(near.next_envelope_in(now), std::nullopt);
+}
+
 TEST_F(ALinkLayer, StatesHowLongEachFrameWaitedAndNeverMore) {
   for (const Duration waited : {300us, -5us, 3'000'000us}) {
     near.put(pair.sender, pair.frame(), now - waited);

@@ -108,15 +108,22 @@ void SampleLog::append(const Sample& sample, const std::optional<BlackBoxEntry>&
   entries_[slot] = static_cast<std::uint16_t>(encoder.bytes().size());
 }
 
-// A unit that is down to two replicas needs every frame. Lateness alone never adds copies.
+// A unit that is down to two replicas needs every frame, so it does not wait for a loss. But where
+// ballots come late, copies would delay more frames than they save. Lateness never adds any.
 void SampleLog::count_silences() {
   lossy_cycles_ = std::max(lossy_cycles_ - 1, 0);
-  frame_.is_lossy = lossy_cycles_ > 0;
+  bool is_one_gone = false;
+  bool is_one_tardy = false;
   for (Seat seat = 0; seat < seats; ++seat) {
-    int& silent = readers_[seat].silent_cycles;
-    silent = std::min(silent + 1, gone_cycles);
-    if (seat != learner_seat && silent == gone_cycles) frame_.is_lossy = true;
+    LogReader& reader = readers_[seat];
+    reader.silent_cycles = std::min(reader.silent_cycles + 1, gone_cycles);
+    reader.tardy_cycles = std::max(reader.tardy_cycles - 1, 0);
+    if (seat == learner_seat) continue;
+    const bool is_gone = reader.silent_cycles == gone_cycles;
+    is_one_gone |= is_gone;
+    is_one_tardy |= !is_gone && reader.tardy_cycles > 0;
   }
+  frame_.is_lossy = lossy_cycles_ > 0 || (is_one_gone && !is_one_tardy);
 }
 
 bool SampleLog::sends_twice_to(Seat seat) const {
@@ -168,6 +175,8 @@ std::optional<Backlog> SampleLog::next_backlog(Seat seat) {
 void SampleLog::hear(Seat seat, const Delivery& frame, const Vote& vote) {
   if (frame.follows_gap || vote.has_lost_frames) lossy_cycles_ = cycles_to_remember_loss;
   LogReader& reader = readers_[seat];
+  if (vote.ballot && vote.cycle < frame_.sample.cycle)
+    reader.tardy_cycles = cycles_to_remember_loss;
   const bool is_of_this_run = vote.run == frame_.run;
   if (is_of_this_run && vote.cycle == frame_.sample.cycle) {
     if (vote.base) reader.base = vote.base;

@@ -50,8 +50,9 @@ class SampleLog {
   struct LogReader {
     Incarnation incarnation{};
     int silent_cycles = gone_cycles;
-    Place wanted;   // zero if it has no state in this run
-    Cycle sampled;  // of the last sample that it had, when it wanted that
+    int tardy_cycles = 0;  // left, for which a ballot that came too late is remembered
+    Place wanted;          // zero if it has no state in this run
+    Cycle sampled;         // of the last sample that it had, when it wanted that
     bool asks_for_run = false;
     Version saved;
     // The rest is about the open cycle.
