@@ -81,5 +81,17 @@ TEST(Packing, AStationSavesDatagramsAndASecondNetworkDoublesThem) {
   EXPECT_NEAR(datagrams(2, 1), 2 * unpacked, 0.5);
 }
 
+TEST(Packing, RoutineFramesStillShareDatagramsWhenJitterScattersTheWakes) {
+  Scenario scenario = scenario_with("", {.turbines = 100, .setpoints_per_s = 0});
+  scenario.array.hosts = 3;
+  scenario.array.turbines_per_station = 50;
+  scenario.duration = 2s;
+  scenario.timing.network_delay = scenario.timing.turbine_delay = 2ms;
+  scenario.network = {.delay = 600us, .jitter = 2500us};
+  const auto figures = play(scenario).report.figures;
+  EXPECT_EQ(figures.unserved, 0);
+  EXPECT_LT(figures.datagrams_per_turbine_cycle, 3.3);  // 3.7 if no frame waits
+}
+
 }  // namespace
 }  // namespace tidal::lab::sim

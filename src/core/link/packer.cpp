@@ -36,18 +36,6 @@ void Packer::put(NodeId from, const Peer& to, const Destination& destination, co
   next_due_ = has_room() ? std::min(next_due_, due) : at_once;
 }
 
-// Second copies go last, so that they delay no first one.
-const Packer::WaitingFrame* Packer::first_due(LocalTime now) const {
-  const LocalTime until = has_room() ? now : LocalTime::max();
-  const WaitingFrame* repeat = nullptr;
-  for (const WaitingFrame& frame : waiting_) {
-    if (frame.is_packed || frame.due > until) continue;
-    if (!frame.destination.is_repeat) return &frame;
-    if (repeat == nullptr) repeat = &frame;
-  }
-  return repeat;
-}
-
 void Packer::drop_packed() {
   std::erase_if(waiting_, [](const WaitingFrame& frame) { return frame.is_packed; });
   next_due_ = LocalTime::max();
@@ -62,8 +50,10 @@ void Packer::drop_packed() {
 
 std::optional<Envelope> Packer::next_envelope(LocalTime now) {
   if (next_due_ > now) return std::nullopt;
-  const WaitingFrame* due = first_due(now);
-  if (due != nullptr) return pack_for(due->destination, now);
+  const LocalTime until = has_room() ? now : LocalTime::max();
+  const auto due = std::ranges::find_if(
+      waiting_, [&](const WaitingFrame& frame) { return !frame.is_packed && frame.due <= until; });
+  if (due != waiting_.end()) return pack_for(due->destination, now);
   drop_packed();
   return std::nullopt;
 }

@@ -65,7 +65,6 @@ class Packer {
     bool is_packed = false;
   };
 
-  [[nodiscard]] const WaitingFrame* first_due(LocalTime now) const;
   Envelope pack_for(const Destination& destination, LocalTime now);
   void drop_packed();
 

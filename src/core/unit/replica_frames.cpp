@@ -179,7 +179,10 @@ Format least_format(const Message& message, Format confirmed) {
 std::optional<Datagram> Replica::transmit(LocalTime now) {
   const Stamp stamp = clock_.stamp(now);
   // Without stations most frames have a destination each, so waiting would gain little.
-  const Duration routine_wait = topology_.has_stations ? 4 * topology_.timetable.timing.slot : 0ns;
+  const auto routine_wait_to = [this](HostId host) {
+    const bool is_worth_it = topology_.has_stations && host != topology_.host;
+    return is_worth_it ? 4 * topology_.timetable.timing.slot : 0ns;
+  };
   while (Outbox::Queued* entry = output_.outbox.next()) {
     const NodeId to = entry->to.front();
     entry->to.pop_front();
@@ -198,11 +201,11 @@ std::optional<Datagram> Replica::transmit(LocalTime now) {
                        is_for_peer ? std::optional{least_format(message, format())} : std::nullopt);
     datagram.after_save = entry->after_save;
     datagram.twice = votes_twice_ && std::holds_alternative<Vote>(message);
-    if (is_routine(message)) datagram.may_wait = routine_wait;
+    if (is_routine(message)) datagram.may_wait = routine_wait_to(datagram.host);
     return datagram;
   }
   std::optional<Datagram> challenge = endpoint_.next_challenge(now, stamp);
-  if (challenge) challenge->may_wait = routine_wait;
+  if (challenge) challenge->may_wait = routine_wait_to(challenge->host);
   return challenge;
 }
 
