@@ -99,8 +99,10 @@ bool may_decide(const Outlook& replica, const Relocation& move) {
   const auto has_it = [&](Version saved) {
     return saved.generation == move.began.generation && saved >= move.began;
   };
-  return move.replica != replica.index() && replica.heard.from(learner_seat).healthy &&
-         has_it(replica.persister.saved()) &&
+  // A host that has just lost the seat may still speak as a member, of a state that it then drops.
+  const Heartbeat& learner = replica.heard.from(learner_seat);
+  return move.replica != replica.index() && learner.healthy &&
+         learner.member_of == GenerationId{} && has_it(replica.persister.saved()) &&
          has_it(replica.heard.from(other_peer(replica, move.replica)).saved.setpoints);
 }
 
