@@ -35,6 +35,7 @@ These are samples in CPU time, from a machine with three times as much work as c
 | Tried | Result |
 |---|---|
 | Asking clang's `-ftime-trace` what our own headers cost | one inline function, `hash_of` for a `GroundState`, instantiated the state's whole encoder in every source that includes the frames. Few of those call it |
+| That function in a source of its own | g++ parses three sources in 1.4, 2.1 and 9.2 s, against 2.2, 3.0 and 10.6, and clang gains about as much (means of two). Every build, clang-tidy and most planted bugs gain. Kept |
 | Timing the steps of 18 planted bugs | compiling took 156 s, linking 18 s, and running with and without the bug 13 s |
 | Linking those with gold, after all | 18 s to 7. It comes with binutils, so it is no new tool. Kept |
 | Compiling them at `-O0` | 3 to 21% of three sources' time. Not kept: their runs would be slower |

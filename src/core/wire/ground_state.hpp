@@ -544,9 +544,7 @@ struct GroundState {
 };
 
 // In the state's own format, so that every build which speaks that gets the same hash.
-inline Hash hash_of(const GroundState& state) {
-  return hash_of(state, state.setpoint_state.configuration.format);
-}
+Hash hash_of(const GroundState& state);
 
 // Never zero.
 constexpr GenerationId generation_id_from(Hash unique) {
