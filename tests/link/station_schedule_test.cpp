@@ -30,6 +30,12 @@ TEST(AStation, WaitsForNoTurbineSoLongThatItsWorkWouldMakeOthersLate) {
 
 TEST(AStation, WaitsHalfASlotHoweverBusyItIs) { EXPECT_TRUE(waits_for(after_working(5ms), 500us)); }
 
+TEST(AStation, CountsOnlyTheWorkOfTheTurbinesThatItWouldWake) {
+  std::vector<LocalTime> scattered(50);
+  for (int each = 0; each < 50; ++each) scattered[each] = LocalTime{each * 200us};
+  EXPECT_EQ(after_working(2ms).next_wake(scattered), LocalTime{1400us});
+}
+
 TEST(AStation, KeepsItsTurbinesTogetherAfterAStall) {
   StationSchedule schedule = after_working(100us);
   schedule.note_wake(1s, 10ms);

@@ -41,12 +41,14 @@ class AMovesNote : public testing::Test {
     persister.save_finished(true);
   }
 
-  MoveStep step_when(Version own, Version other, bool has_learner_caught_up) {
+  MoveStep step_when(Version own, Version other, bool has_learner_caught_up,
+                     GenerationId learner_member_of = {}) {
     save(own);
     heard.on_heartbeat(2, {.healthy = true,
                            .saved = {.setpoints = other, .configuration = on_others_disk},
                            .wanted = wanted});
-    heard.on_heartbeat(learner_seat, {.healthy = has_learner_caught_up});
+    heard.on_heartbeat(learner_seat,
+                       {.member_of = learner_member_of, .healthy = has_learner_caught_up});
     Note note;
     policy.write(note, outlook(topology), state);
     return note.move_step;
@@ -68,6 +70,7 @@ TEST_F(AMovesNote, DecidesOnlyOnceBothThatStayHaveSavedAndTheLearnerHasCaughtUp)
   EXPECT_EQ(step_when(before, began, true), MoveStep::none);
   EXPECT_EQ(step_when(began, before, true), MoveStep::none);
   EXPECT_EQ(step_when(began, began, false), MoveStep::none);
+  EXPECT_EQ(step_when(began, began, true, GenerationId{7}), MoveStep::none);
   EXPECT_EQ(step_when(began, began, true), MoveStep::decide);
 }
 

@@ -28,8 +28,14 @@ class StationSchedule {
   template <typename DueOf = std::identity>
   [[nodiscard]] auto next_wake(const auto& turbines, DueOf due_of = {}) const {
     const Duration for_waiting_and_work = 7 * timing_.slot / 4;  // the rest is for a late timer
-    const Duration window =
-        std::clamp(for_waiting_and_work - work_per_cycle_, timing_.tick(), 3 * timing_.tick());
+    // Scattered clocks make small groups, which have little work and most need the wide window.
+    const Duration widest = 3 * timing_.tick();
+    const auto is_in_group = [end = end_of_first_group(turbines, widest, due_of)](auto due) {
+      return due <= end;
+    };
+    const Duration work = work_per_cycle_ * std::ranges::count_if(turbines, is_in_group, due_of) /
+                          std::ssize(turbines);
+    const Duration window = std::clamp(for_waiting_and_work - work, timing_.tick(), widest);
     return end_of_first_group(turbines, window, due_of);
   }
 
