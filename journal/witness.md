@@ -155,17 +155,24 @@ A confirmation adds the witnessed point to the ancestors, or a gateway that was 
 gateway needs is never dropped. Beyond eight, descent cannot be known. A witness then compares values, and may hold a turbine needlessly. A cold start
 passes over such a disk of one replica, since one old disk must need nobody, and the witnesses still check the result.
 
+## Saved means witnessed
+
+Only locks and stops waited for the gateway's copy, each in its own way, and both gave up and said `saved` ([HOLD-2](bugs/hold-2.md)).
+Every result now passes `AwaitedCopies` before the audit trail, a key's stored answer or a client sees it.
+
+| Option | Result |
+|---|---|
+| Write the order at the gateway while the unit decides it, so that the syncs overlap | Not built. After a plain power cut, the gateway could not tell an order that the unit never saved from one that old disks lost. Each cut under load would take an engineer. So one sync must come between the unit's and the answer |
+| Wait in each route | Not built. A key's stored `saved` would be replayed after a cut, with no copy behind it |
+| Wait for this gateway's disk, unless it has failed (e613e3dd) | That is the bug, for a failed disk |
+| Wait for this gateway's disk alone | Not built. One failed disk would make all that gateway's answers unknown |
+| **Wait for this gateway's disk, and ask the others after 150 ms** | Chosen. They are asked at once if the disk is known to fail or lag |
+
+The oracle had allowed a gateway a second to copy any order but a lock. It now counts on a copy from the moment of the answer.
+
 ## What is left
 
 - After two histories, a gateway may be unable to tell whose parameter or law is the later. It objects and overwrites neither, and a
   confirmation leaves the turbine off.
-- Orders other than locks and stops, and stops over Modbus, are answered before a gateway has synced its copy: [HOLD-2](bugs/hold-2.md).
 - Every gateway must now hear a unit after its cold start. Before, one that heard only the other gateways was enough.
 - `force-cold-start --confirm-locks` is off by default: it saves one command when a gateway is away, which may be the only one that knows of a lock.
-
-## Designs that are written, and not in the tree
-
-| Commit | For | How far it is tested |
-|---|---|---|
-| e613e3dd | HOLD-1 and HOLD-2: histories are ordered by descent, and every answer waits for the witness's file. It changes frames | a draft that does not compile, as a Report is 7 bytes too long. It still answers `saved` if the gateway's disk has failed |
-| 4930942c | EXPORT-1 and EXPORT-2: the lowest of limits that cannot be ordered applies | built, and not fully tested |

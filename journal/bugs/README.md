@@ -4,13 +4,12 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (3)
+## Open: tried, and not fixed in full (2)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
 
 **Found since the audit**
-- An order that is saved just before a power cut can be lost with old disks ([HOLD-2](hold-2.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1](rosco-1.md))
 
 ## Open: not reached (1)
@@ -190,6 +189,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Two export limits in one hold keep turbines held, though no disk has gone back ([EXPORT-2](export-2.md))
 - A gateway that is still reading its ledger shows a lost export limit as off ([EXPORT-3](export-3.md))
 - A gateway's slow clock can hide an order that was given to old disks ([HOLD-1](hold-1.md))
+- An order that is saved just before a power cut can be lost with old disks ([HOLD-2](hold-2.md))
 - A large I/O station leaves votes unread ([LANES-1](lanes-1.md))
 - A flood on one of two networks stops turbines ([LANES-2](lanes-2.md))
 - A replica keeps a joiner's priority for good ([LANES-3](lanes-3.md))

@@ -60,10 +60,15 @@ class MaintenanceLocks : public Site {
       it.seal = seal;
       if (turbine_obeys) it.sample.feedback.locks = newest.locks;
     });
+    for (Machine& machine : machines) {
+      if (&machine.array != &array && !tells_every_gateway) continue;
+      machine.array.for_unit(turbine, [&](ScriptedArray::Replica& it) {
+        const Configuration& configuration = it.report.configuration;
+        machine.array.say(it, SavedSeal{{seal, newest, configuration.law, configuration.since,
+                                         it.report.ancestry}});
+      });
+    }
     array.for_unit(turbine, [&](ScriptedArray::Replica& it) {
-      const Configuration& configuration = it.report.configuration;
-      array.say(it, SavedSeal{{seal, newest, configuration.law, configuration.since,
-                               it.report.ancestry}});
       array.say(it, Answer{.request = request.id,
                            .outcome = is_barred ? Outcome::expired : Outcome::on_disk,
                            .revision = newest.version.revision,
@@ -230,6 +235,7 @@ class MaintenanceLocks : public Site {
   std::uint32_t generations = 1;
   const Json one{{"turbines", {1}}};
   bool turbine_obeys = true;
+  bool tells_every_gateway = false;  // of a saved seal; or the others wait for a report
   bool switches_laws = true;
   std::string olga, otto, erin;
 };

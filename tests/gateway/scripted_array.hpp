@@ -23,6 +23,7 @@ class ScriptedArray {
     std::int64_t offset_cycles = 0;  // of its clock from the array's
     std::vector<Request> requests;   // every one received, repeats included
     bool has_forgotten_stops = false;
+    bool loses_seals = false;  // which otherwise reach the witness ahead of each answer
     std::vector<ForceColdStart> overrides;
     std::vector<DrainOrder> drain_orders;
     std::vector<Configuration> wanted;
@@ -103,6 +104,11 @@ class ScriptedArray {
     Answer answer{sender.requests.at(sender.requests.size() - 1).id, outcome, revision, start,
                   sender.report.newest};
     answer.may_repeat = sender.has_forgotten_stops;
+    if (outcome == Outcome::on_disk && !sender.loses_seals) {
+      SealedState saved{sender.report.seal, sender.report.newest};
+      saved.values.version.revision = std::max(saved.values.version.revision, revision);
+      gateway.witness().on_saved(from, saved);
+    }
     say(sender, answer);
   }
 

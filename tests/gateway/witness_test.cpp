@@ -908,6 +908,27 @@ TEST_F(AWitness, WithADiskFromBeforeTheUpgradeGoesOnToWitnessStops) {
   EXPECT_FALSE(state().locks.is_locked());
 }
 
+TEST_F(AWitness, HasACopyOnlyOfWhatASaveThatHasEndedBeganWith) {
+  order({.power_limit_w = 9});
+  const Revision first = state().version.revision;
+  ASSERT_TRUE(witnesses[0].next_save());
+  order({.power_limit_w = 8});
+  EXPECT_LT(witnesses[0].on_disk(0).revision, first);
+  witnesses[0].save_finished(true);
+  ASSERT_TRUE(witnesses[0].next_save());
+  witnesses[0].save_finished(false);
+  EXPECT_EQ(witnesses[0].on_disk(0).revision, first);
+}
+
+TEST_F(AWitness, HasNoCopyOfAnOrderUntilItHasCheckedTheColdStart) {
+  away = GatewaySet::first(2);
+  cold_start_from(state());
+  order({.run = false});
+  for (ReplicaIndex disk = 0; disk < 2; ++disk) witnesses[0].on_saved({0, disk}, state().sealed());
+  witnesses[0].save_finished(witnesses[0].next_save().has_value());
+  EXPECT_FALSE(witnesses[0].on_disk(0).covers({state().generation_id, state().version.revision}));
+}
+
 TEST_F(AWitness, SavesAgainWhatItsDiskHasRefused) {
   order(lock(olga));
   ASSERT_TRUE(witnesses[0].next_save());

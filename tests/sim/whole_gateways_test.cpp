@@ -110,6 +110,22 @@ TEST(WholeGateways, ASecondHoldIsReplayedAndCountedAsUnserved) {
   EXPECT_THAT(checked.held_turbines, ElementsAre(0));
 }
 
+// The oracle demands a hold for each order that was answered before the cut.
+TEST(WholeGateways, AnOrderThatIsAnsweredJustBeforeAPowerCutKeepsOldDisksHeld) {
+  std::set<bool> outcomes;
+  for (int cut_ms = 2060; cut_ms < 2300; cut_ms += 20) {
+    const auto run = play_whole(fmt::format(R"(
+      {{ at_s = 0.1, do = "copy_disks", target = ["host:all", "plant"] }},
+      {{ at_s = 1.9, do = "slow_disk", target = "gateway:all", delay_ms = 80, for_ms = 500 }},
+      {{ at_s = 2, do = "curtail", target = "turbine:0", percent = 20 }},
+      {{ at_s = {0}, do = "kill", target = "gateway:all", disk = "unsynced_lost", for_ms = 50 }},
+      {{ at_s = {0}, do = "kill", target = ["host:all", "plant"], disk = "stale", copy = 1, for_ms = 50 }})",
+                                            cut_ms / 1e3));
+    outcomes.insert(run.report.held_turbines.empty());
+  }
+  EXPECT_THAT(outcomes, ElementsAre(false, true)) << "the cuts span the gateways' saves";
+}
+
 // Gateway 0 is away, so only gateway 1 can witness the second lock.
 TEST(WholeGateways, OneThatHasForgottenItsObjectionStillWitnessesNewOrders) {
   const auto run = play_after_a_lock(put_back(R"("host:all", "plant")") + R"(,

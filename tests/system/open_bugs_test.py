@@ -88,11 +88,6 @@ CASES = {
         "APlantThatLosesItsDisk.DISABLED_WhileItsReplicasAreDown*",
         "the turbine's cycles go back",
     ),
-    "HOLD-2": disabled_test(
-        "gateway_tests",
-        "AnOrderJustBeforeAPowerCut.DISABLED_*",
-        "the unit is released without its saved order",
-    ),
     "NOISE-3": overload_outlasts_its_cause,
 }
 

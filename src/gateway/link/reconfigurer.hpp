@@ -50,7 +50,8 @@ enum class FailureKind : std::uint8_t {
   superseded,   // the unit had the law, and another engineer's order has replaced it
   interrupted,  // this gateway has hung or lost sight of the unit, and orders nothing more
   held,         // no gateway has vouched for the unit's disks, or one objects
-  last = held,
+  unwitnessed,  // the unit has the law, but no gateway has that on its disk
+  last = unwitnessed,
 };
 
 // Why a unit did not reach its goal. An order that is still in flight may yet take it there.

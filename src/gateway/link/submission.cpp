@@ -60,6 +60,7 @@ constexpr auto wordings = std::to_array<Wording>({
     {"locked", "it is locked for maintenance"},
     {"not_locked", "it has no such lock"},
     {"too_many_locks", "it has as many locks as it can hold"},
+    {"unwitnessed", "it was applied, but no gateway has it on disk; check their disks"},
 });
 static_assert(wordings.size() == static_cast<std::size_t>(Reason::last) + 1);
 

@@ -106,7 +106,8 @@ enum class Reason : std::uint8_t {
   locked,
   not_locked,
   too_many_locks,
-  last = too_many_locks,
+  unwitnessed,
+  last = unwitnessed,
 };
 
 struct TurbineResult {

@@ -122,15 +122,19 @@ bool has_only_waited(const SealedState& state) {
 }
 
 // A unit that is behind may still take orders, and lose those too.
+bool may_have_new_orders(const SealedState& state, const WitnessEntry& entry) {
+  const bool has_taken_an_order = state.values.start > state.values.version.generation;
+  const int objections = std::popcount(state.seal.objected.bits);  // each has raised the top
+  return state.seal.top > entry.seal.top + objections || has_taken_an_order;
+}
+
 void add_to(WitnessEntry& entry, const SealedState& state) {
   Locks others = state.values.locks.held;
   others.erase_if([&](LockId id) { return entry.values.locks.holds(id); });
   const bool has_overflowed =
       entry.added.full() && std::ranges::count(entry.added, displaced_holders) > 0;
   if (!has_overflowed) add_holders(entry.added, others);
-  const bool has_taken_an_order = state.values.start > state.values.version.generation;
-  const int objections = std::popcount(state.seal.objected.bits);  // each has raised the top
-  if (state.seal.top > entry.seal.top + objections || has_taken_an_order) {
+  if (may_have_new_orders(state, entry)) {
     const Mark top = std::max(state.seal.top, entry.seal.top + 1);
     Setpoints& kept = entry.values.setpoints;
     const Setpoints& shown = state.values.setpoints;
@@ -214,10 +218,13 @@ bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
 void Witness::record(Unit& unit, const SealedState& state) {
   WitnessEntry& entry = unit.entry;
   const WitnessEntry before = entry;
+  CopiedState copied{state.values.generation_id, state.values.version.revision, state.configured};
   if (is_behind(state, unit)) {
     drop_unlocked(entry, unit.recorded, state.values);
     add_new_share(entry, unit.recorded, state, clock(utc_set_at_));
     add_to(entry, state);
+    copied.configured = {};  // no law is added
+    if (!may_have_new_orders(state, entry)) copied = unit.in_memory;
   } else if (!state.seal.owes(self_)) {
     entry = {.seal = state.seal,
              .values = state.values,
@@ -242,10 +249,12 @@ void Witness::record(Unit& unit, const SealedState& state) {
                .added_at = std::max(entry.added_at, state.seal.top),
                .taken_in = entry.taken_in,
                .added_in = state.point()};
+    } else {
+      copied = unit.in_memory;
     }
   }
   unit.recorded = state.values;
-  if (entry != before) ++changes_;
+  if (std::exchange(unit.in_memory, copied) != copied || entry != before) ++changes_;
 }
 
 bool Witness::objects(TurbineId turbine) const {
@@ -424,19 +433,37 @@ void Witness::load(const WitnessEntries& entries) {
   for (std::size_t turbine = 0; turbine < units_.size(); ++turbine) {
     units_[turbine].entry = turbine < entries.size() ? entries[turbine] : WitnessEntry{};
   }
-  is_loaded_ = true;
+  if (std::exchange(is_loaded_, true)) return;
+  // An answer may be waiting for what the units have saved meanwhile.
+  for (TurbineId turbine = 0; const Unit& unit : units_) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const SealedState& disk = unit.disks[index];
+      if (disk.values != VersionedSetpoints{} && is_of_one_generation(disk, unit.decided)) {
+        on_saved({turbine, index}, disk);
+      }
+    }
+    ++turbine;
+  }
 }
 
 std::optional<WitnessEntries> Witness::next_save() {
   if (saving_ || saved_changes_ == changes_) return std::nullopt;
   saving_ = changes_;
   WitnessEntries entries;
-  for (const Unit& unit : units_) entries.push_back(unit.entry);
+  entries.reserve(units_.size());
+  for (Unit& unit : units_) {
+    entries.push_back(unit.entry);
+    unit.being_saved = unit.in_memory;
+  }
   return entries;
 }
 
 void Witness::save_finished(bool synced) {
-  if (synced && saving_) saved_changes_ = *saving_;
+  has_save_failed_ = !synced;
+  if (synced && saving_) {
+    saved_changes_ = *saving_;
+    for (Unit& unit : units_) unit.on_disk = unit.being_saved;
+  }
   saving_.reset();
 }
 

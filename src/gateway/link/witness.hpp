@@ -49,6 +49,19 @@ struct WitnessEntry {
 
 using WitnessEntries = std::vector<WitnessEntry>;  // by turbine
 
+// How far an entry has followed its unit.
+struct CopiedState {
+  GenerationId generation{};
+  Revision revision;
+  Cycle configured;
+
+  [[nodiscard]] bool covers(const CopiedState& other) const {
+    return generation == other.generation && revision >= other.revision &&
+           configured >= other.configured;
+  }
+  friend bool operator==(const CopiedState&, const CopiedState&) = default;
+};
+
 class Witness {
  public:
   Witness(GatewayIndex self, GatewayIndex gateways) : self_(self), gateways_(gateways) {}
@@ -66,6 +79,8 @@ class Witness {
   // These two count the changes of entries. One is on disk once the second has reached the first.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
   [[nodiscard]] std::uint64_t saved_changes() const { return saved_changes_; }
+  [[nodiscard]] bool has_save_failed() const { return has_save_failed_; }  // the last that ended
+  [[nodiscard]] CopiedState on_disk(TurbineId turbine) const { return of(turbine).on_disk; }
 
   void set_utc(UtcTime utc, LocalTime now);
 
@@ -130,6 +145,7 @@ class Witness {
 
   struct Unit {
     WitnessEntry entry;
+    CopiedState in_memory, being_saved, on_disk;
     SealedState decided;
     std::array<SealedState, replicas_per_unit> disks;
     std::optional<Order> order;
@@ -152,6 +168,7 @@ class Witness {
   GatewayIndex self_;
   GatewayIndex gateways_;
   bool is_loaded_ = false;
+  bool has_save_failed_ = false;
   std::vector<Unit> units_;
   std::uint64_t changes_ = 0;
   std::uint64_t saved_changes_ = 0;

@@ -247,21 +247,12 @@ void LockRoutes::conclude(LockCall call) {
   unanswered_.push_back(std::move(call));
 }
 
-bool LockRoutes::is_ready_to_answer(LockCall& call) const {
+bool LockRoutes::is_ready_to_answer(const LockCall& call) const {
   if (call.receipt && !*call.receipt) return false;
   if (loop_.now() >= call.deadline) return true;
-  const Witness& witness = table_.witness();
-  const bool is_locking = is_lock(call.submission.change);
-  for (const TurbineResult& one : call.result.turbines) {
-    if (one.outcome != RequestOutcome::saved) continue;
-    const LockSet witnessed{.held = witness.entry(one.turbine).locks()};
-    if (!is_confirmed(call, one) ||
-        (is_locking && !witnessed.holds(call.submission.change.lock[0]))) {
-      return false;
-    }
-  }
-  if (!call.witnessed) call.witnessed = witness.changes();
-  return !is_locking || witness.saved_changes() >= *call.witnessed;
+  return std::ranges::all_of(call.result.turbines, [&](const TurbineResult& one) {
+    return one.outcome != RequestOutcome::saved || is_confirmed(call, one);
+  });
 }
 
 bool LockRoutes::is_confirmed(const LockCall& call, const TurbineResult& one) const {

@@ -37,8 +37,7 @@ class LockRoutes {
     std::vector<LockTextRef> earlier;  // the holder's texts when it was asked for
     SharedReceipt receipt;             // of a lock's text, once that has settled
     Result result;
-    LocalTime deadline;                      // of the waits before its answer
-    std::optional<std::uint64_t> witnessed;  // Witness::changes, once the entries had the lock
+    LocalTime deadline;  // of the waits before its answer
   };
 
   void get_locks(const Call& call) const;
@@ -49,7 +48,7 @@ class LockRoutes {
   void unlock(LockCall call);
   void end_texts(std::vector<LockTextRef> texts, const Result& result, RequestOutcome where);
   void conclude(LockCall call);
-  [[nodiscard]] bool is_ready_to_answer(LockCall& call) const;
+  [[nodiscard]] bool is_ready_to_answer(const LockCall& call) const;
   [[nodiscard]] bool is_confirmed(const LockCall& call, const TurbineResult& one) const;
   void answer(const LockCall& call) const;
 

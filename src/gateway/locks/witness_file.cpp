@@ -12,7 +12,6 @@ namespace {
 constexpr Duration least_save_period = 50ms;
 constexpr Duration retry_period = 500ms;
 constexpr Duration ledger_poll_period = 10ms;
-constexpr Duration longest_wait_of_a_stop = 500ms;
 
 bool is_own(const WitnessEntry& entry) { return !entry.is_inherited && entry != WitnessEntry{}; }
 
@@ -20,13 +19,6 @@ bool can_be_read(const std::filesystem::path& path) {
   std::ifstream file{path, std::ios::binary};
   file.ignore(std::numeric_limits<std::streamsize>::max());
   return file.eof() && !file.bad();
-}
-
-// A later order may have started the turbine again.
-bool has_witnessed(const WitnessEntry& entry, const TurbineResult& stop) {
-  const VersionedSetpoints& values = entry.values;
-  return !values.setpoints.run ||
-         (values.generation_id == stop.generation && values.version.revision >= stop.revision);
 }
 
 }  // namespace
@@ -81,35 +73,12 @@ WitnessKeeper::WitnessKeeper(Witness& witness, EventLoop& loop, const std::files
   }
 }
 
-void WitnessKeeper::advance(bool has_ledger_opened) {
+void WitnessKeeper::advance(bool has_ledger_opened, bool is_awaited) {
   witness_.set_utc(loop_.utc(), loop_.now());
-  for (UnansweredStop& stop : std::exchange(stops_, {})) answer_or_keep(std::move(stop));
-  if (loop_.now() < next_turn_ || worker_.backlog() > 0) return;
+  const bool skips_pause = is_awaited && witness_.is_loaded() && !is_failing_;
+  if ((loop_.now() < next_turn_ && !skips_pause) || worker_.backlog() > 0) return;
   if (!witness_.is_loaded()) return load(has_ledger_opened);
   if (std::optional<WitnessEntries> entries = witness_.next_save()) save(std::move(*entries));
-}
-
-void WitnessKeeper::await_stop(const Result& result, std::function<void()> answer) {
-  const LocalTime since = worker_.backlog() > 0 ? save_began_ : loop_.now();
-  answer_or_keep({result.turbines, std::move(answer), since + longest_wait_of_a_stop});
-}
-
-// A gateway that has no entry has yet to check the unit's cold start, and copies nothing until
-// then.
-void WitnessKeeper::answer_or_keep(UnansweredStop stop) {
-  const auto is_lacking = [&](const TurbineResult& one) {
-    const WitnessEntry& entry = witness_.entry(one.turbine);
-    return one.outcome == RequestOutcome::saved && entry != WitnessEntry{} &&
-           !has_witnessed(entry, one);
-  };
-  if (!stop.witnessed && std::ranges::none_of(stop.turbines, is_lacking)) {
-    stop.witnessed = witness_.changes();
-  }
-  const bool is_saved = stop.witnessed && witness_.saved_changes() >= *stop.witnessed;
-  if (is_saved || is_failing_ || loop_.now() >= stop.deadline) return stop.answer();
-  // After the usual pause between saves, its client would have turned to another gateway.
-  if (stop.witnessed) next_turn_ = loop_.now();
-  stops_.push_back(std::move(stop));
 }
 
 void WitnessKeeper::load(bool has_ledger_opened) {
@@ -133,8 +102,7 @@ void WitnessKeeper::load(bool has_ledger_opened) {
 
 void WitnessKeeper::save(WitnessEntries entries) {
   if (!file_) return witness_.save_finished(true);
-  save_began_ = loop_.now();
-  next_turn_ = save_began_ + least_save_period;
+  next_turn_ = loop_.now() + least_save_period;
   const auto finish = [this](bool synced) {
     witness_.save_finished(synced);
     if (!synced) return note_failure("cannot save what it has witnessed; check its disk");

@@ -6,7 +6,6 @@
 #include <filesystem>
 
 #include "gateway/http/event_loop.hpp"
-#include "gateway/link/submission.hpp"
 #include "gateway/link/witness.hpp"
 #include "os/store.hpp"
 
@@ -50,11 +49,8 @@ class WitnessKeeper {
 
   // An earlier release kept locks in its ledger, which opens only once src/migration has copied
   // them here. So a witness with no entry of its own waits for that.
-  void advance(bool has_ledger_opened);
-
-  // Calls `answer` once the disk has this stop wherever it was saved, so that old disks cannot undo
-  // it unnoticed. It waits half a second at most, and not at all for a disk that fails or hangs.
-  void await_stop(const Result& result, std::function<void()> answer);
+  // While a copy `is_awaited`, there is no pause between saves.
+  void advance(bool has_ledger_opened, bool is_awaited);
 
   // Whether all is saved, or the disk has refused it.
   [[nodiscard]] bool is_idle() const {
@@ -62,14 +58,6 @@ class WitnessKeeper {
   }
 
  private:
-  struct UnansweredStop {
-    std::vector<TurbineResult> turbines;
-    std::function<void()> answer;
-    LocalTime deadline;
-    std::optional<std::uint64_t> witnessed;  // Witness::changes, once the entries had the stop
-  };
-
-  void answer_or_keep(UnansweredStop stop);
   void load(bool has_ledger_opened);
   void save(WitnessEntries entries);
   void note_failure(const std::string& why);
@@ -79,9 +67,7 @@ class WitnessKeeper {
   std::filesystem::path ledger_;
   std::optional<WitnessFile> file_;  // only the worker touches it
   LocalTime next_turn_ = LocalTime::min();
-  LocalTime save_began_;
   bool is_failing_ = false;
-  std::vector<UnansweredStop> stops_;
   Worker worker_{loop_};
 };
 

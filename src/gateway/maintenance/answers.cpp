@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "gateway/link/submission.hpp"
 #include "record/names.hpp"
 
 namespace tidal::gateway {
@@ -69,7 +70,7 @@ std::string state_after_undrain(const DrainResult& result, bool holds_replicas) 
 
 constexpr std::string_view name_of(FailureKind kind) {
   return name_among(kind, "no_answer", "not_whole", "drained", "not_heard", "not_ready",
-                    "overtaken", "no_answer", "not_ready");
+                    "overtaken", "no_answer", "not_ready", "no_answer");
 }
 
 std::string explain(const GoalFailure& failure, const GoalWording& words, const SiteNames& names) {
@@ -87,6 +88,7 @@ std::string explain(const GoalFailure& failure, const GoalWording& words, const 
     case interrupted:
       return "this gateway hung or lost its link before it knew the outcome; look again";
     case held: return "it may have lost saved orders; give `tidal confirm-locks` first";
+    case unwitnessed: return std::string{explain(Reason::unwitnessed)};
     case not_ready: break;
   }
   return words.not_ready;

@@ -91,13 +91,14 @@ std::optional<std::string> reason_to_keep_laws(const std::vector<Goal>& goals,
 
 MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                                      const Monitoring& monitoring, const Credentials& credentials,
-                                     const Dispatcher& dispatcher, Ledger& ledger,
-                                     std::uint16_t own_index)
+                                     const Dispatcher& dispatcher, AwaitedCopies& copies,
+                                     Ledger& ledger, std::uint16_t own_index)
     : gateway_(gateway),
       loop_(loop),
       monitoring_(monitoring),
       credentials_(credentials),
       dispatcher_(dispatcher),
+      copies_(copies),
       ledger_(ledger),
       own_index_(own_index) {
   using Self = MaintenanceRoutes;
@@ -301,6 +302,24 @@ void MaintenanceRoutes::audit_unless_stale(const Call& call, AuditEvent event,
   });
 }
 
+void MaintenanceRoutes::await_copies_of_laws(const Reconfigured& done,
+                                             ReconfigurationResult result) {
+  AwaitedCopies::ByTurbine wanted;
+  for (const TurbineId turbine : result.reached) {
+    const TurbineView view = array_.turbine(turbine, loop_.now());
+    wanted[turbine] = {.generation = view.newest.generation_id,
+                       .configured = view.configuration.since};
+  }
+  copies_.await(std::move(wanted), [done, result = std::move(result)](
+                                       const AwaitedCopies::ByTurbine& lacking) mutable {
+    for (const auto& each : lacking) {
+      std::erase(result.reached, each.first);
+      result.failures.push_back({each.first, FailureKind::unwitnessed});
+    }
+    done(result);
+  });
+}
+
 void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& goals,
                                     AuditEvent event, const GoalWording& words, Format format) {
   if (reconfigurations_.size() + gateway_checks_.size() >= most_open_calls) {
@@ -317,12 +336,15 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
     }
     if (format != 0) note_trips();
     const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
-    reconfigurations_[ticket] = [this, words, format, respond, conclude](const auto& result) {
+    const Reconfigured done = [this, words, format, respond, conclude](const auto& result) {
       if (format != 0) note_trips();
       const MaintenanceAnswer answer = answer_for(result, words, monitoring_.names());
       conclude({outcome_of(result), answer.detail});
       respond(json_response(answer.json, answer.status));
     };
+    const bool switches_law = !goals.empty() && goals.front().law;
+    reconfigurations_[ticket] =
+        switches_law ? std::bind_front(&MaintenanceRoutes::await_copies_of_laws, this, done) : done;
   };
   audit_unless_stale(call, std::move(event), [=, this](const AuditLog::Conclude& conclude) {
     if (const auto reason = reason_to_keep_laws(goals, gateway_, loop_.now())) {

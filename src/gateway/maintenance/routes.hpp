@@ -17,13 +17,15 @@ class MaintenanceRoutes {
  public:
   MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                     const Monitoring& monitoring, const Credentials& credentials,
-                    const Dispatcher& dispatcher, Ledger& ledger, std::uint16_t own_index);
+                    const Dispatcher& dispatcher, AwaitedCopies& copies, Ledger& ledger,
+                    std::uint16_t own_index);
 
   // Answers the calls whose jobs have ended.
   void advance();
 
  private:
   using Proceed = std::function<void(const std::optional<std::string>& obstacle)>;
+  using Reconfigured = std::function<void(const ReconfigurationResult&)>;
 
   // A raise that waits for every gateway to say anew which format it speaks.
   struct GatewayCheck {
@@ -45,6 +47,7 @@ class MaintenanceRoutes {
   void switch_law(const Call& call);
   void raise_format(const Call& call);
   void note_trips();
+  void await_copies_of_laws(const Reconfigured& done, ReconfigurationResult result);
 
   // Call::audit, unless the request has waited through a hang of this gateway.
   void audit_unless_stale(const Call& call, AuditEvent event, const AuditLog::Act& act) const;
@@ -59,12 +62,13 @@ class MaintenanceRoutes {
   const Monitoring& monitoring_;
   const Credentials& credentials_;
   const Dispatcher& dispatcher_;
+  AwaitedCopies& copies_;
   Ledger& ledger_;
   std::uint16_t own_index_;
   LawTrips noted_trips_;
   std::vector<GatewayCheck> gateway_checks_;
   std::map<Ticket, std::function<void(const DrainResult&)>> drains_;
-  std::map<Ticket, std::function<void(const ReconfigurationResult&)>> reconfigurations_;
+  std::map<Ticket, Reconfigured> reconfigurations_;
 };
 
 }  // namespace tidal::gateway

@@ -149,7 +149,7 @@ void Dispatcher::advance() {
   }
   for (auto& [ticket, result] : gateway_.take_finished()) {
     if (annotate_) annotate_(result);
-    waiting_.extract(ticket).mapped()(std::move(result));
+    copies_.await(std::move(result), std::move(waiting_.extract(ticket).mapped()));
   }
 }
 

@@ -11,6 +11,7 @@
 #include "gateway/http/event_loop.hpp"
 #include "gateway/link/gateway.hpp"
 #include "gateway/link/key_table.hpp"
+#include "gateway/orders/awaited_copies.hpp"
 #include "gateway/store/ledger.hpp"
 
 namespace tidal::gateway {
@@ -21,12 +22,13 @@ class Dispatcher {
  public:
   using Done = std::function<void(Result)>;
 
-  Dispatcher(Gateway& gateway, const EventLoop& loop) : gateway_(gateway), loop_(loop) {}
+  Dispatcher(Gateway& gateway, const EventLoop& loop, AwaitedCopies& copies)
+      : gateway_(gateway), loop_(loop), copies_(copies) {}
 
   // Notes in a submission, which is otherwise complete, what the call shows of its age.
   static void date(Submission& submission, const Call& call);
 
-  // `done` is called once, from a later `advance`.
+  // `done` is called once, and later. What it calls saved, a gateway has copied.
   void submit(Submission submission, Done done);
 
   // Whether this process has hung since a call arrived, and the call is older than a request may
@@ -45,6 +47,7 @@ class Dispatcher {
  private:
   Gateway& gateway_;
   const EventLoop& loop_;
+  AwaitedCopies& copies_;
   std::map<Ticket, Done> waiting_;
   std::vector<std::pair<Submission, Done>> awaiting_senders_;
   std::function<void(Result&)> annotate_;

@@ -98,10 +98,10 @@ AuditResult audit_result_of(const Result& result) {
 }
 
 OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledger& ledger,
-                         KeyTable keys)
+                         KeyTable keys, AwaitedCopies& copies)
     : gateway_(gateway),
       loop_(loop),
-      dispatcher_(gateway, loop),
+      dispatcher_(gateway, loop, copies),
       idempotency_(loop, ledger, std::move(keys), dispatcher_) {
   router.set_overdue_check(std::bind_front(&Dispatcher::has_waited_too_long, &dispatcher_));
   const auto add_order = [&](const std::string& action, AccessRole least, const Parse& parse) {
@@ -164,19 +164,17 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
 void OrderRoutes::carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
                             bool may_await_disk, const Respond& respond,
                             const AuditLog::Conclude& conclude) {
-  const auto finish = [=, this, stops = is_stop(submission.change)](
-                          const Result& result, AuditResult audited, std::function<void()> reply) {
-    if (!may_await_disk || audited.outcome == AuditOutcome::refused) {
+  const auto finish = [=, stops = is_stop(submission.change)](AuditResult audited,
+                                                              std::function<void()> reply) {
+    if (!may_await_disk || stops || audited.outcome == AuditOutcome::refused) {
       reply();
-    } else if (stops) {
-      await_witness_(result, std::move(reply));
     } else {
       audited.on_logged = std::move(reply);
     }
     conclude(audited);
   };
   const auto done = [=, this](const Result& result) {
-    finish(result, audit_result_of(result), [this, respond, result] { answer(respond, result); });
+    finish(audit_result_of(result), [this, respond, result] { answer(respond, result); });
   };
   if (!keyed) return dispatcher_.submit(submission, done);
 
@@ -188,7 +186,7 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
     conclude({AuditOutcome::refused, why});
   } else if (const std::optional<HttpResponse> earlier = idempotency_.earlier_answer(*keyed)) {
     const Result first = result_from(*earlier->body).value_or(Result{});
-    finish(first, audit_result_of_repeat(*keyed, first), std::bind_front(respond, *earlier));
+    finish(audit_result_of_repeat(*keyed, first), std::bind_front(respond, *earlier));
   } else {
     idempotency_.submit(*keyed, submission, done);
   }

@@ -25,7 +25,8 @@ using OutcomeCounts = std::array<std::uint64_t, static_cast<std::size_t>(Request
 class OrderRoutes {
  public:
   // The ledger is for idempotency keys alone.
-  OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledger& ledger, KeyTable keys);
+  OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledger& ledger, KeyTable keys,
+              AwaitedCopies& copies);
 
   // Answers the calls whose submissions the link has finished.
   void advance();
@@ -36,10 +37,6 @@ class OrderRoutes {
   // `confirm` is told who forced which unit, and whether the gateways that are away are left out.
   using ColdStartHook = std::function<void(AuditEvent by, TurbineId, bool)>;
   void after_forced_cold_start(ColdStartHook confirm) { confirm_cold_start_ = std::move(confirm); }
-
-  // `wait` is given the result of each stop, and calls the function that answers it.
-  using StopHook = std::function<void(const Result&, std::function<void()>)>;
-  void before_answering_stops(StopHook wait) { await_witness_ = std::move(wait); }
 
  private:
   using Parse = std::function<Submission(std::string_view body, const TurbineNumbers&)>;
@@ -57,7 +54,6 @@ class OrderRoutes {
   Idempotency idempotency_;
   OutcomeCounts outcomes_{};
   ColdStartHook confirm_cold_start_;
-  StopHook await_witness_;
 };
 
 }  // namespace tidal::gateway

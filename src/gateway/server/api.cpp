@@ -48,6 +48,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
       witness_keeper_(gateway.witness(), loop, setup_.folder),
+      copies_(gateway.witness(), loop, setup_.transport),
       plans_(ledgers_.accounts(), setup_.schedule.config),
       locks_(ledgers_.accounts(), credentials_, gateway.witness()),
       monitoring_(
@@ -61,21 +62,20 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index),
       order_routes_(router_, gateway, loop, ledgers_.keys(),
                     {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
-                     gateway.view()}),
+                     gateway.view()},
+                    copies_),
       confirmations_(router_, gateway, loop, trail_, order_routes_, ledgers_.accounts(), locks_),
       lock_routes_(router_, gateway.view(), loop, credentials_, order_routes_.dispatcher(), locks_,
                    plans_),
       monitoring_routes_(router_, gateway.view(), monitoring_, locks_),
       export_routes_(router_, gateway, loop, ledgers_.accounts()),
       maintenance_routes_(router_, gateway, loop, monitoring_, credentials_,
-                          order_routes_.dispatcher(), ledgers_.accounts(), setup_.index),
+                          order_routes_.dispatcher(), copies_, ledgers_.accounts(), setup_.index),
       logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config),
       webhook_(loop, ledgers_.accounts(), monitoring_, setup_.index, setup_.post),
       webhook_routes_(router_, webhook_),
       energy_routes_(router_, gateway.view(), loop, energy_),
       demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo) {
-  order_routes_.before_answering_stops(
-      std::bind_front(&WitnessKeeper::await_stop, &witness_keeper_));
   add_metrics_route(router_, monitoring_, order_routes_.outcomes(), gateway.traffic(),
                     gateway.link_counts(), ledgers_, calls_);
   router_.add_fixed("/", AccessRole::none, console_response(setup_.schedule.config));
@@ -105,7 +105,8 @@ void Api::advance() {
   trail_.advance();
   ledgers_.keys().advance();
   order_routes_.advance();
-  witness_keeper_.advance(ledgers_.accounts().status().has_read_file());
+  witness_keeper_.advance(ledgers_.accounts().status().has_read_file(), copies_.is_any_awaited());
+  copies_.advance();
   lock_routes_.advance();
   confirmations_.advance();
   plans_.advance();

@@ -52,6 +52,7 @@ class Api {
   }
 
   std::string answer_gateway(std::string_view message) {
+    if (message.starts_with(AwaitedCopies::prefix)) return copies_.answer(message);
     return message.starts_with(EnergyBackfill::prefix) ? backfill_.answer(message)
                                                        : ledgers_.answer(message);
   }
@@ -75,6 +76,7 @@ class Api {
   Credentials credentials_;
   PasswordHasher passwords_;
   WitnessKeeper witness_keeper_;
+  AwaitedCopies copies_;
   KnownPlans plans_;
   LockTable locks_;
   Monitoring monitoring_;

@@ -16,12 +16,20 @@ constexpr Duration longest_stop = 500ms;
 // Stands for any export order, since each may raise the shares.
 const Change any_export_order{.export_share_w = INT32_MAX};
 
+std::string name_one_of(const std::vector<NodeId>& keepers) {
+  if (keepers.empty()) return "some gateway";
+  const NodeId keeper = keepers.front();
+  return keeper.is_gateway() ? fmt::format("gateway {}", keeper.unit)
+                             : fmt::format("replica {}", keeper.index);
+}
+
 }  // namespace
 
 // ---- What people do ----
 
 void WitnessOracle::on_attempt(RequestId call, GatewayIndex gateway,
                                const gateway::Submission& submission) {
+  if (orders_.contains(call)) repeated_calls_.insert(call);
   const bool is_urgent = submission.change.run == false && submission.seen.empty();
   for (const TurbineId turbine : submission.turbines) {
     if (!is_urgent || orders_.contains(call)) break;
@@ -35,12 +43,13 @@ void WitnessOracle::on_answer(RequestId call, const gateway::Result& result) {
   if (order == nullptr) return;
   for (const gateway::TurbineResult& one : result.turbines) {
     if (!one.is_saved_in_full()) continue;
-    const bool is_witnessed =
-        !order->change.lock.empty() && can_witness(order->gateway, one.turbine);
+    const bool is_witnessed = (!order->change.lock.empty() || !repeated_calls_.contains(call)) &&
+                              can_witness(order->gateway, one.turbine);
     for (const Restriction& restriction : restrictions_of(order->change)) {
       const FactId id =
           add({restriction, one.turbine, call, order->sent, one.generation, one.revision});
       if (is_witnessed) kept_[NodeId::gateway(order->gateway)].insert(id);
+      facts_[id].is_at_some_gateway = order->sent > gateway_disk_lost_at_;
     }
   }
 }
@@ -140,6 +149,10 @@ void WitnessOracle::on_synced(NodeId replica, const SealedState& state) {
 
 void WitnessOracle::on_disk_destroyed(NodeId node, std::optional<int> copy) {
   kept_[node] = copy ? copies_[{node, *copy}] : std::set<FactId>{};
+  if (node.is_gateway()) {
+    gateway_disk_lost_at_ = history_.now();
+    for (auto& each : facts_) each.second.is_at_some_gateway = false;
+  }
   if (node.is_replica()) put_back_in_[{node, node.unit}] = history_.unit(node.unit).generation;
   for (TurbineId turbine = 0; node.is_gateway() && turbine < units_.size(); ++turbine) {
     const TrueHistory::TrueUnit& unit = history_.unit(turbine);
@@ -173,7 +186,9 @@ void WitnessOracle::find_export_orders() {
 }
 
 void WitnessOracle::forget_what_no_disk_has() {
-  std::erase_if(facts_, [&](const auto& each) { return keepers_of(each.first).empty(); });
+  std::erase_if(facts_, [&](const auto& each) {
+    return !each.second.is_at_some_gateway && keepers_of(each.first).empty();
+  });
 }
 
 std::vector<NodeId> WitnessOracle::keepers_of(FactId id) const {
@@ -271,18 +286,16 @@ void WitnessOracle::judge_facts() {
                             fact.passed_on.contains({keeper, unit.generation}));
       return came_too_late || is_left_out(keeper, fact.turbine);
     });
-    if (keepers.empty()) continue;
+    const bool is_any_left_out = units_[fact.turbine].left_out != WatchedUnit{}.left_out;
+    if (keepers.empty() && (!fact.is_at_some_gateway || is_any_left_out)) continue;
     const bool is_lock = restriction.aspect == Restriction::Aspect::lock;
-    history_.expect(
-        is_kept, is_lock ? PromiseId::p8 : PromiseId::p3, fact.turbine,
-        "I2: what was lost came back", [&] {
-          const NodeId keeper = keepers.front();
-          return fmt::format(
-              "the unit is released without the {} of {:.3f} s, though {} {} has a copy",
-              restriction.describe(), in_s(fact.sent.time_since_epoch()),
-              keeper.is_gateway() ? "gateway" : "replica",
-              keeper.is_gateway() ? keeper.unit : keeper.index);
-        });
+    history_.expect(is_kept, is_lock ? PromiseId::p8 : PromiseId::p3, fact.turbine,
+                    "I2: what was lost came back", [&] {
+                      return fmt::format(
+                          "the unit is released without the {} of {:.3f} s, though {} has a copy",
+                          restriction.describe(), in_s(fact.sent.time_since_epoch()),
+                          name_one_of(keepers));
+                    });
   }
 }
 

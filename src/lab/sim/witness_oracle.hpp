@@ -8,7 +8,8 @@
 //  I4  A stop waits for no gateway's disk, and for no other gateway.
 //
 // Which gateway has a copy is not read from its witness, which is under test. A gateway is taken to
-// have one after a second in which it could have witnessed it, and when it has answered a lock.
+// have one after a second in which it could have witnessed it. From the moment of a "saved", some
+// gateway is taken to have one: that which answered, if it could witness.
 #pragma once
 
 #include "lab/sim/order_log.hpp"
@@ -53,6 +54,7 @@ class WitnessOracle {
     std::string ledger_text;  // by which an export order is found in a gateway's ledger
     // The generation in which a gateway got that order from one that had been left out.
     std::set<std::pair<NodeId, GenerationId>> passed_on;
+    bool is_at_some_gateway = false;  // as its answer promised; until any of them loses its disk
   };
 
   struct AwaitedStop {
@@ -90,6 +92,8 @@ class WitnessOracle {
   std::vector<WatchedUnit> units_;
   std::map<FactId, SavedFact> facts_;
   FactId next_id_ = 0;
+  std::set<RequestId> repeated_calls_;
+  TrueTime gateway_disk_lost_at_ = TrueTime::min();
   std::map<NodeId, std::set<FactId>> kept_;  // by the owner of the disk
   std::map<std::pair<NodeId, int>, std::set<FactId>> copies_;
   // For each disk and unit: a generation whose cold start the disk came back too late to affect.

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from harness.async_site import outcome
 from harness.launcher import GATEWAYS, ROOT
-from trials.trial import PASSWORD, holders, told, trial
+from trials.trial import PASSWORD, Trial, holders, told, trial
 
 PUBLIC = {"GET /gateways", "POST /session"}  # and three outside /api/v1
 OWN_AFFAIRS = "/session", "/tokens"
@@ -100,6 +100,19 @@ async def a_gateway_that_wakes_honours_no_removed_account(t):
         t.demand(use["status"] in (0, 401, 503) and outcome(use) != "saved", told(use))
 
 
+async def demand_an_unwitnessed_stop(t: Trial, gateway: int, call: dict) -> None:
+    """That reason is given only for what two of the unit's disks have."""
+    one = call["answer"].get("results", [{}])[0]
+    t.demand((one.get("outcome"), one.get("reason")) == ("unknown", "unwitnessed"), told(call))
+    await t.row(one.get("turbine", 0), lambda row: row.get("run") is False, "the stop", gateway)
+
+
+async def stop_by_command_unwitnessed(t: Trial, gateway: int, turbine: int) -> None:
+    status, text = await t.tidal("set", "--turbine", turbine, "--stop")
+    t.demand(status == 1 and "it was applied" in text, f"`tidal set --stop` exits with {status}: {text}")
+    await t.row(turbine, lambda row: row.get("run") is False, "the stop", gateway)
+
+
 @trial("C8")
 async def the_site_token_stops_turbines_with_no_disk_and_no_peer(t):
     gateway = t.gateway()
@@ -109,9 +122,8 @@ async def the_site_token_stops_turbines_with_no_disk_and_no_peer(t):
     with t.site.failing_disks(("gateway", gateway)):
         for turbine, key in (0, None), (1, "stop"):
             stop = await t.site.call(gateway, "/setpoints", STOP | {"turbines": [turbine]}, key=key)
-            t.demand(outcome(stop) == "saved", told(stop))
-        status, text = await t.tidal("set", "--turbine", 2, "--stop")
-        t.demand(status == 0, f"`tidal set --stop` exits with {status}: {text}")
+            await demand_an_unwitnessed_stop(t, gateway, stop)
+        await stop_by_command_unwitnessed(t, gateway, 2)
 
 
 @trial("C9")
@@ -218,7 +230,8 @@ async def a_gateway_that_starts_on_a_hung_disk_takes_stops(t):
         await t.reboot(GATEWAYS, {node: {} for node in t.site.nodes_on(*GATEWAYS) if t.draw.random() < 0.5})
         await asyncio.sleep(3)
         for gateway in (0, 1):
-            t.demand(outcome(stop := await t.site.call(gateway, "/setpoints", STOP)) == "saved", told(stop))
-            t.demand(outcome(lock := await t.site.call(gateway, "/lock", {"turbines": [2 + gateway], "reason": "divers"})) == "saved", told(lock))
-        status, text = await t.tidal("set", "--turbine", 1, "--stop")
-        t.demand(status == 0, f"`tidal set --stop` exits with {status}: {text}")
+            await demand_an_unwitnessed_stop(t, gateway, await t.site.call(gateway, "/setpoints", STOP))
+            lock = await t.site.call(gateway, "/lock", {"turbines": [2 + gateway], "reason": "divers"})
+            await demand_an_unwitnessed_stop(t, gateway, lock)
+            await t.row(2 + gateway, lambda row: row.get("locks"), "the lock", gateway)
+        await stop_by_command_unwitnessed(t, 0, 1)
