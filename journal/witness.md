@@ -170,6 +170,11 @@ Every result now passes `AwaitedCopies` before the audit trail, a key's stored a
 
 The oracle had allowed a gateway a second to copy any order but a lock. It now counts on a copy from the moment of the answer.
 
+## A confirmation raised a limit
+
+In seed 7712373 a gateway retook a lock together with a speed limit. An operator's lower limit, through the other gateway, was decided 30 ms sooner.
+A held unit takes no higher limit, unless it comes with a stop, so the retaking undid the saved one. The unit now keeps the lower of the two.
+
 ## What is left
 
 - After two histories, a gateway may be unable to tell whose parameter or law is the later. It objects and overwrites neither, and a

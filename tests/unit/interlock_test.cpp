@@ -113,6 +113,18 @@ TEST_F(Interlock, TakesARetakenLockOnlyWhileItsUnitIsHeld) {
   EXPECT_FALSE(takes(retaken)) << "its holder may have unlocked between the two holds";
 }
 
+TEST_F(Interlock, RaisesNoLimitWithARetakenLock) {
+  state.seal.is_held = true;
+  Change retaken = lock(ann);
+  retaken.power_limit_w = 200'000;
+  retaken.speed_limit_urad_s = 900'000;
+  retaken.only_in_hold = state.seal.hold_number();
+  ASSERT_TRUE(takes({.power_limit_w = 100'000}));
+  ASSERT_TRUE(takes(retaken));
+  EXPECT_EQ(state.in_force.setpoints.power_limit_w, 100'000);
+  EXPECT_EQ(state.in_force.setpoints.speed_limit_urad_s, 900'000);
+}
+
 TEST_F(Interlock, TakesNoLockThatDoesNotStop) {
   Change running = lock(ann);
   running.run.reset();

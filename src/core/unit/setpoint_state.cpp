@@ -68,8 +68,12 @@ void record_isolated_use(IsolatedUse& use, std::uint8_t gateway, Cycle cycle) {
 
 Orders with(Orders orders, const Change& change) {
   Setpoints& setpoints = orders.setpoints;
-  setpoints.power_limit_w = change.power_limit_w.value_or(setpoints.power_limit_w);
-  setpoints.speed_limit_urad_s = change.speed_limit_urad_s.value_or(setpoints.speed_limit_urad_s);
+  // A limit that an engineer retakes must not undo a lower one that has overtaken it.
+  const auto set_limit = [&](std::int32_t& limit, std::optional<std::int32_t> wanted) {
+    if (wanted && (*wanted < limit || !change.only_in_hold)) limit = *wanted;
+  };
+  set_limit(setpoints.power_limit_w, change.power_limit_w);
+  set_limit(setpoints.speed_limit_urad_s, change.speed_limit_urad_s);
   setpoints.run = change.run.value_or(setpoints.run);
   if (const std::optional<std::int32_t> share = change.export_share_w) {
     setpoints.export_share_w = *share == no_export_share ? std::nullopt : share;
