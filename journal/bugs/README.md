@@ -17,7 +17,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 **Found since the audit**
 - Cycle numbers repeat if a turbine loses its disk while all its replicas are down ([CYCLE-1](cycle-1.md))
 
-## Fixed (505)
+## Fixed (506)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
