@@ -44,6 +44,7 @@ void AwaitedCopies::await(Result result, std::function<void(Result)> done) {
             if (!lacking.contains(one.turbine)) continue;
             one.outcome = RequestOutcome::unknown;
             one.reason = Reason::unwitnessed;
+            one.before.reset();
             if (!one.detail.empty()) one.detail += "; " + std::string{explain(one.reason)};
           }
           done(std::move(result));
