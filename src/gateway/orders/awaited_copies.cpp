@@ -45,6 +45,8 @@ void AwaitedCopies::await(Result result, std::function<void(Result)> done) {
             one.outcome = RequestOutcome::unknown;
             one.reason = Reason::unwitnessed;
             one.before.reset();
+            one.start = {};
+            one.is_far_behind = one.may_repeat = false;
             if (!one.detail.empty()) one.detail += "; " + std::string{explain(one.reason)};
           }
           done(std::move(result));
