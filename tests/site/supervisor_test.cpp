@@ -357,6 +357,54 @@ TEST(LaneGuardian, KeepsMovingALaneThatGetsNoTurnEvenToACoreThatHasLatelyShed) {
   EXPECT_EQ(moves, 3U);
 }
 
+// A lane whose fallback core is full of another lane's work.
+struct ALaneWithAFullFallback : testing::Test {
+  static constexpr os::Core home = 0;
+  static constexpr os::Core fallback = 1;
+  static constexpr os::Core relief = 2;
+
+  void SetUp() override {
+    if (!os::may_run_in_real_time()) GTEST_SKIP() << "this needs real-time priority";
+  }
+
+  // The lane gets no turn for six slots, which are long so that no stall of this machine fills one.
+  static std::deque<CoreMove> moves_while_late(bool do_wakes_finish) {
+    const Timing timing{.cycle = 1s, .slot = 100ms};
+    const SharedPid self = ::gettid();
+    const SharedPid no_process = 0;
+    const auto mailbox = std::make_unique<os::Mailbox>();
+    os::LaneStatus lane;
+    os::LaneStatus neighbour;
+    lane.deadline.thread = neighbour.deadline.thread = INT_MAX;
+    neighbour.deadline.due = os::true_now() + 1h;
+    lane.deadline.due = neighbour.deadline.due.load();
+    neighbour.busy_percent = 80;
+    LaneGuardian guardian{os::allowed_cores(), timing, true, {relief}};
+    guardian.watch_lane({}, lane, self, home, fallback);
+    guardian.watch_lane({.ip = 1}, neighbour, self, fallback, std::nullopt);
+    for (auto count = 2 * timing.slot / CorePace::longest_sound_wake; count > 0; --count) {
+      guardian.watch_replica({}, {}, *mailbox, no_process);
+    }
+    lane.deadline.due = os::true_now();
+    while (os::true_now() < lane.deadline.due.load() + 6 * timing.slot) {
+      if (do_wakes_finish) ++mailbox->answered;
+      std::this_thread::sleep_for(1ms);
+    }
+    guardian.finish();
+    return guardian.log();
+  }
+};
+
+TEST_F(ALaneWithAFullFallback, StaysOnACoreThatKeepsFinishingWakes) {
+  EXPECT_TRUE(moves_while_late(true).empty());
+}
+
+TEST_F(ALaneWithAFullFallback, LeavesAStalledCoreForAReliefCore) {
+  const std::deque<CoreMove> moves = moves_while_late(false);
+  ASSERT_FALSE(moves.empty());
+  EXPECT_EQ(moves.front().to, relief);
+}
+
 // The guardian read the clock at 10 ms and at 50 ms.
 TrueTime moved_by(Duration arrived) {
   os::WakeDeadline wake_deadline;

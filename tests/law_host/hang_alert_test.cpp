@@ -1,0 +1,62 @@
+#include <sched.h>
+
+#include <thread>
+
+#include "law_host/rig.hpp"
+
+namespace tidal::law {
+namespace {
+
+TEST(HangAlert, EndsByItselfWhateverWasWrittenToIt) {
+  const TrueTime now{1h};
+  HangAlert alert;
+  EXPECT_FALSE(alert.is_raised(now));
+  alert.raise(now);
+  EXPECT_TRUE(alert.is_raised(now));
+  EXPECT_FALSE(alert.is_raised(now + HangAlert::duration));
+  alert.raise(TrueTime::max());
+  EXPECT_FALSE(alert.is_raised(now));
+}
+
+TEST(HangAlert, NoCallWaitsForATickThatWouldCostItsNeighboursACycle) {
+  EXPECT_TRUE(HangAlert::may_wait_for(4ms, 10ms));
+  EXPECT_FALSE(HangAlert::may_wait_for(10ms, 10ms));
+  EXPECT_FALSE(HangAlert::may_wait_for(4ms, 4ms));
+}
+
+// Runs a library in real time until ticks have met it, and then until it hangs.
+LawFault fault_of_a_late_hang(HangAlert& alert, const auto& before_the_hang) {
+  const InputFolder folder;
+  const HostOptions options{
+      .programs = programs, .cycle = 50ms, .call_budget = 2ms, .hang_alert = &alert};
+  HostedLibrary library{gather_files(quirky_library, folder.with_quirk("hangs"), options), options};
+  LibraryLaw law{library, options.cycle};
+  LawFault fault = LawFault::none;
+  std::jthread{[&] {
+    os::pin_to(sched_getcpu());
+    os::raise_to_real_time(os::controller_priority);
+    library.run_in_real_time();
+    const Duration enough = os::cpu_time_of(library.process()) + 100ms;
+    for (; os::cpu_time_of(library.process()) < enough && !library.is_lost(); law.reset())
+      run(law, 0, 10);
+    before_the_hang();
+    fault = run(law, 0, 200).fault;
+  }}.join();
+  return fault;
+}
+
+TEST(HangAlert, IsRaisedWhenATickFindsAHangInACallThatHadNoTimer) {
+  if (!os::may_run_in_real_time()) GTEST_SKIP() << "it needs the right to real-time priority";
+  HangAlert alert;
+  TrueTime time;
+  const auto clear = [&] {
+    alert.raise({});
+    time = os::true_now();
+  };
+  EXPECT_EQ(fault_of_a_late_hang(alert, clear), LawFault::overran);
+  while (time < os::true_now() && !alert.is_raised(time)) time += HangAlert::duration;
+  EXPECT_TRUE(alert.is_raised(time));
+}
+
+}  // namespace
+}  // namespace tidal::law
