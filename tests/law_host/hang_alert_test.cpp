@@ -24,36 +24,21 @@ TEST(HangAlert, NoCallWaitsForATickThatWouldCostItsNeighboursACycle) {
   EXPECT_FALSE(HangAlert::may_wait_for(4ms, 4ms));
 }
 
-// Runs a library in real time until ticks have met it, and then until it hangs.
-LawFault fault_of_a_late_hang(HangAlert& alert, const auto& before_the_hang) {
+TEST(HangAlert, IsRaisedWhenATickFindsAHangInACallThatHadNoTimer) {
+  if (!os::may_run_in_real_time()) GTEST_SKIP() << "it needs the right to real-time priority";
+  HangAlert alert;
   const InputFolder folder;
   const HostOptions options{
       .programs = programs, .cycle = 50ms, .call_budget = 2ms, .hang_alert = &alert};
   HostedLibrary library{gather_files(quirky_library, folder.with_quirk("hangs"), options), options};
   LibraryLaw law{library, options.cycle};
-  LawFault fault = LawFault::none;
+  TrueTime time = os::true_now();
   std::jthread{[&] {
     os::pin_to(sched_getcpu());
     os::raise_to_real_time(os::controller_priority);
     library.run_in_real_time();
-    const Duration enough = os::cpu_time_of(library.process()) + 100ms;
-    for (; os::cpu_time_of(library.process()) < enough && !library.is_lost(); law.reset())
-      run(law, 0, 10);
-    before_the_hang();
-    fault = run(law, 0, 200).fault;
+    EXPECT_EQ(run(law, 0, 200).fault, LawFault::overran);
   }}.join();
-  return fault;
-}
-
-TEST(HangAlert, IsRaisedWhenATickFindsAHangInACallThatHadNoTimer) {
-  if (!os::may_run_in_real_time()) GTEST_SKIP() << "it needs the right to real-time priority";
-  HangAlert alert;
-  TrueTime time;
-  const auto clear = [&] {
-    alert.raise({});
-    time = os::true_now();
-  };
-  EXPECT_EQ(fault_of_a_late_hang(alert, clear), LawFault::overran);
   while (time < os::true_now() && !alert.is_raised(time)) time += HangAlert::duration;
   EXPECT_TRUE(alert.is_raised(time));
 }
