@@ -5,7 +5,7 @@
 //   - no gateway objects unless the unit's disks have gone back
 //
 // The disks of the unit's replicas and of its turbine are one disk here, a confirmation is one
-// step, the clock is right, and there are no setpoints. The simulator has those.
+// step, the clock is right, and there are no setpoints or ancestors. The simulator has those.
 //
 // usage: witness_model holds|breaks LOCKS CUTS COPIES RESTORES CONFIRMATIONS [SWITCH...]
 #include <algorithm>
