@@ -355,7 +355,7 @@ def earlier_orders_undo_no_stop(run, turbine):
         if row.get("run") and (place := bisect_left(times, call["sent"] - STALE_S)):
             stop = stops[place - 1]
             if turbine.is_comparable(stop.sent, call["got"]) and row["revision"] >= stop.revision:
-                yield unless(any(one.sent < call["got"] and one.calls[-1]["wrote"] and one.calls[-1]["wrote"] > stop.sent
+                yield unless(any(one.sent < call["got"] and one.last_wrote > stop.sent
                                  and (one.revision or NEVER) > stop.revision or one.calls[0]["key"] for one in runs
                                  if stop.sent - 25 < one.sent < call["got"]), call["sent"], lambda: f"it runs after {stop}")
 

@@ -32,6 +32,7 @@ class Order:
         self.is_bare_keyed_stop = bool(first["key"]) and self.is_stop and not self.power
         self.sent = first["sent"]
         self.wrote = min((call["wrote"] for call in calls if call["wrote"]), default=NEVER)
+        self.last_wrote = next((call["wrote"] for call in reversed(calls) if call["wrote"]), -NEVER)
         self.answers = [(call, one) for call in calls for one in results(call) if one["turbine"] == turbine]
         saved = sorted(((call["got"], one) for call, one in self.answers if one["outcome"] == "saved"), key=lambda it: it[0])
         self.acked, self.saved = saved[0] if saved else (NEVER, None)
