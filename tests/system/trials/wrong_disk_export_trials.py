@@ -3,6 +3,8 @@ so the later order has the lower ordinal. No turbine may be released with the hi
 
 import asyncio
 
+from harness.async_site import until
+
 from trials.hold_trials import copy_with_a_proof
 from trials.trial import Trial, told, trial
 from trials.wrong_disk_trials import G0, G1, confirm, restart_on
@@ -165,3 +167,26 @@ async def an_export_limit_set_at_an_objecting_gateway_outlives_the_right_disks(t
     await asyncio.sleep(5)
     await show(t, "right")
     await demand_the_lower_shares(t)
+
+
+@trial("X9 X10")
+async def the_lower_of_two_export_limits_comes_into_force_by_itself(t: Trial) -> None:
+    async def is_in_force(watts: int) -> bool:
+        for gateway in 0, 1:
+            limit, rows = await t.site.get(gateway, "/export-limit"), await t.site.rows(gateway)
+            shares = [row.get("export_share_w", 1e9) for row in rows]
+            if limit.get("limit_w") != watts or not 0.9 * watts < sum(shares) <= watts:
+                return False
+        return True
+
+    await export_on_wrong_disks(t)
+    t.site.switch_on(G1)
+    await t.whole()
+    t.demand(await until(lambda: is_in_force(800_000), 15), "800 kW is not in force")
+    limit = await t.must("/export-limit")
+    t.demand(limit.get("conflicting_limits_w") == [3_000_000], f"no conflict shows in {limit}")
+    await t.must("/export-limit", {"limit_w": 2_000_000})
+    t.demand(await until(lambda: is_in_force(2_000_000), 15), "a new order is not in force")
+    for gateway in 0, 1:
+        limit = await t.must("/export-limit", gateway=gateway)
+        t.demand("conflicting_limits_w" not in limit, f"a new order leaves {limit}")
