@@ -86,7 +86,7 @@ next, and under 60 of 12,000 links cross the network. Hosts are still joined by 
 links, because the keyrings that 793f886a stored have keys for no others.
 
 In drills of 200 turbines in stations, datagrams fell from 1.6 to 1.4 a turbine-cycle, loopback included.
-It has not run on [separate servers](separate-servers.md), so it is only our guess that these frames kept 1,000 turbines from starting there.
+We guessed that these frames kept 1,000 turbines from starting on separate servers, but [they still did not](separate-servers.md#the-third-series).
 
 - Narrow and wide readings now meet in one cold clock. It follows the latest of the narrow ones and averaged the wide ones, so
   each error of an average that pointed forward was copied by the whole host. Once the simulator gave a host a loopback, 60

@@ -1,12 +1,11 @@
 # The two-hop cycle on separate servers
 
-**Nothing saved was lost, and the targets for service are still missed.** At 10 ms with a host dead, 400 turbines left 9 and 21
-times the skeleton's cycles unserved, by the medians at horizons 0 and 3, and some latched in seven runs of ten. With all hosts
-alive, some latched in two of ten. A host that we slowed did not take the array down. 600 turbines have no host to spare, and 800
-and 1,000 do not start, even plant by plant. At 20 ms an earlier build carried 1,000 with one host dead.
+**Nothing saved was lost, and the targets for service are still missed.** At 10 ms with a host dead, 400 turbines leave about three times
+the skeleton's cycles unserved by the median, and some latch. 800 now start, unless a host is starved. 1,000 do not, on three 8-core
+hosts. At 20 ms an earlier build carried 1,000 with one host dead.
 
-[The second series](#the-second-series) has the newest runs, and the sections before it describe the first. The two had different
-VMs, so they cannot say which build is faster. [separate-machines](separate-machines.md) has the earlier cycles' runs.
+[The third series](#the-third-series) has the newest runs, and the sections before the second describe the first. Each had other
+VMs, so two series cannot say which build is faster. [separate-machines](separate-machines.md) has the earlier cycles' runs.
 
 ## The question
 
@@ -251,3 +250,67 @@ decided nothing at the end:
 - 33 units in the fourth round, at horizon 3 with a host dead. All were on the starved plant and showed `no_majority`. Each one's
   last decision and last status had its last saved revision, or a later one.
 - One unit in the second run of 600 started together. The judge's other checks of setpoints passed, and we looked no further.
+
+## The third series
+
+The VMs had the same sizes, and were noisier still: the skeleton alone left up to 48% unserved. Runs warmed up for 13 s, at
+horizon 0. "Before" is `a1811b58`, and "after" is `48af93a3` without two changes to the gateways.
+
+### Why 1,000 turbines sent three times the datagrams
+
+Our guess about distant peers was wrong, or not the whole cause. With those on their own host, a host of 1,000 still tried to
+send 140,000 datagrams a second, of 400 bytes each, and its tunnel dropped 40% of them. A lane sent all that it had after every
+batch. Scattered clocks and late samples make small batches, so trouble multiplied the datagrams, and those kept the clocks apart.
+
+| Option | Result |
+|---|---|
+| Limit how often a lane may send | It would also delay votes, just when they are late. Not built |
+| Wake replicas that cannot vote on a coarse grid | It leaves those that are searching for a base, and delays recovery. Not built |
+| **Let routine frames wait four slots for others** | 34,000 to 45,000 datagrams a second, and under 3% dropped. No vote for a command waits |
+| Hold frames within a host too | Simulated clocks began 415 µs apart, and not 88. Taken out |
+| Send second copies after all the first | Never measured alone. It changed the simulator's draws, and `one-percent-loss` then missed 3 cycles of 40,000, where its limit allows none. Taken out |
+| Keep every core busy with an idle loop | At 400, 391,000 unserved per million against 151,000 and 6,100 in the runs before it. The hypervisor then withheld from every machine |
+| No real-time priority; or only six cores for Tidal | The tunnel's wait for a core fell from 0.55 s a second to 0.07; 0.2. Round trips stayed over 9 ms, and 1,000 did not start |
+
+1,000 replicas keep about five of a host's eight cores busy, and the hypervisor took about one more. The tunnel's round trip was then
+25 to 50 ms, against 2 ms between two plants. No cycle of 10 ms works over that. We did not try more hosts again.
+
+The wait exposed a bug in moves, in seeds 264 and 1424. A host that had just lost its seat sent a last heartbeat as a healthy
+member, and that counted as a learner's. Its replica was ordered back while it had no state. Such a heartbeat no longer counts.
+
+### Copies for a unit that is down to two
+
+These raised a host's traffic at 400 turbines from 10,000 datagrams a second to 15,000, just when both hosts that are left must be
+on time. In one run each, with under half a core withheld:
+
+| One host dead | A pair arrives: median, p99, ms | Unserved per million |
+|---|---|---|
+| as before | 4.5; 8.75 | 6,137 |
+| no copies, and stations read their votes 1.5 ms ahead (`278c8523`) | 3.5; 6.5 | 7 |
+
+On a fast network the copies cost no cycle, and hide the first loss. So they stay, but stop for 30 s after a late ballot, unless a
+frame is lost too. That risks one cycle in 3,000 at worst, and only where lateness has just cost as much. Reading ahead gained
+a quarter of a millisecond with all alive, for one more wake of each station, and is left out.
+
+### Before and after, in turn, with one host dead
+
+Unserved cycles are per million, from `commands.csv`, for 10 s after the kill. Latched stops are `tidal check`'s, for the whole run.
+
+| | Unserved | Median | Latched stops | Withheld |
+|---|---|---|---|---|
+| **400:** skeleton | 57,912; 250; 1,232; 0; 62,728; 317,940 | 29,572 | | 1.5; 0.2; 0.1; 0.1; 1.1; 3.3 |
+| before | 18,314; 261,510; 96,275; 28,580; 999,922; 667,022 | 178,892 | 0; 272; 0; 63; 434; 990 | 0.7; 1.5; 0.7; 1.1; 8.5; 4.0 |
+| after | 284,950; 600; 8,232; 78,740; 990,697; 87,879 | 83,310 | 145; 0; 0; 194; 908; 72 | 1.9; 0.1; 0.4; 0.5; 6.3; 1.0 |
+| **600:** after | 28,329 | | 0 | 0.6 |
+| **800:** skeleton | –; 176,550; 44,312; 41,485 | 44,312 | | –; 3.2; 1.7; 1.2 |
+| before | –; did not start, three times | | | –; 3.1; 4.0; 8.5 |
+| after | 76,726; 997,860; 14,885; 999,082 | | 0; 214; 800; 157 | 1.2; 2.6; 0.7; 8.3 |
+| **1,000:** skeleton | 208,965 | | | 3.0 |
+| after | did not start, three times | | | 4.3; 4.4; 11.8 |
+
+Less was withheld from the runs after than from those before, so **the table does not show a gain at 400**. Only the traffic does.
+The third run of 800 served nothing until we killed its starved host. `tidal check` passed every run at 400, and those of 600 and 800
+that served. The outside judge passed all that it had a record for, which leaves out those over 90% unserved.
+
+One source of extra work is left. While a host was starved, a sound one sent up to 320 Mbit/s instead of 90. We did not find out
+which frames those were. Checkpoints for replicas that keep falling off the log are the suspect.
