@@ -280,8 +280,12 @@ void SetpointsInForce::apply_through(Cycle cycle) {
       if (std::exchange(released_, *stop) != *stop || *stop == Cycle{}) ++restarts_;
     }
     const LawFamily family = change->tuning != Tuning{} ? change->tuned_for : setpoints_.tuned_for;
-    setpoints_ = {change->power_limit_w.value_or(setpoints_.power_limit_w),
-                  change->speed_limit_urad_s.value_or(setpoints_.speed_limit_urad_s),
+    // An engineer's confirmation of a hold only ever lowers a limit.
+    const auto limit = [&](std::optional<std::int32_t> asked, std::int32_t old) {
+      return change->only_in_hold ? std::min(asked.value_or(old), old) : asked.value_or(old);
+    };
+    setpoints_ = {limit(change->power_limit_w, setpoints_.power_limit_w),
+                  limit(change->speed_limit_urad_s, setpoints_.speed_limit_urad_s),
                   change->run.value_or(setpoints_.run),
                   setpoints_.tuning_for(family),
                   family,

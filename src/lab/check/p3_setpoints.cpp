@@ -195,6 +195,19 @@ std::optional<Value> last_set(std::span<const AppliedChange> earlier, auto value
   return std::nullopt;
 }
 
+// Whether `earlier` can have left a limit at `value`. A hold's confirmation only ever lowers one.
+bool leaves_limit_at(std::int32_t value, std::span<const AppliedChange> earlier,
+                     std::optional<std::int32_t> Change::*limit) {
+  std::int32_t lowest = INT32_MAX;
+  for (auto each = earlier.rbegin(); each != earlier.rend() && each->change; ++each) {
+    const Change change = each->change.value_or(Change{});
+    if (!(change.*limit)) continue;
+    lowest = std::min(lowest, (change.*limit).value_or(lowest));
+    if (!change.only_in_hold) return value == lowest;
+  }
+  return value <= lowest;
+}
+
 // Whether `reported` shows each value that `named` sets as `earlier` had left it.
 bool reports_correctly(const Setpoints& reported, const Change& named,
                        std::span<const AppliedChange> earlier) {
@@ -210,8 +223,10 @@ bool reports_correctly(const Setpoints& reported, const Change& named,
   }
   const auto share = [](const Change& change) { return change.export_share_w; };
   return agrees(reported.export_share_w.value_or(no_export_share), share) &&
-         agrees(reported.power_limit_w, &Change::power_limit_w) &&
-         agrees(reported.speed_limit_urad_s, &Change::speed_limit_urad_s) &&
+         (!named.power_limit_w ||
+          leaves_limit_at(reported.power_limit_w, earlier, &Change::power_limit_w)) &&
+         (!named.speed_limit_urad_s ||
+          leaves_limit_at(reported.speed_limit_urad_s, earlier, &Change::speed_limit_urad_s)) &&
          agrees(reported.run, &Change::run);
 }
 
