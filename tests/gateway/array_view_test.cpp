@@ -49,6 +49,13 @@ TEST_F(TheView, FollowsTheMajorityWhenOneReplicaIsCutOff) {
   EXPECT_EQ(gateway.view().summary(now).power_w, 321'000);
 }
 
+TEST_F(TheView, TakesNothingFromAReportWhoseLeaderIsNoReplica) {
+  for_unit(0, [](Replica& one) { one.report.membership.leader = replicas_per_unit; });
+  run(1s);
+  EXPECT_LT(view(0).leader, replicas_per_unit);
+  EXPECT_EQ(view(0).condition, Condition::stale);
+}
+
 TEST_F(TheView, ShowsNothingFromAJoinerThatHappensToReportFirst) {
   ArrayView fresh{1, 10ms};
   const Report blank{

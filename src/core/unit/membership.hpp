@@ -12,6 +12,13 @@
 
 namespace tidal {
 
+// One that was decoded may have any number for its leader or its drained replica.
+constexpr bool names_only_replicas(const Membership& membership) {
+  return membership.leader < replicas_per_unit &&
+         membership.drain.replica.value_or(0) < replicas_per_unit &&
+         membership.drain.evacuated.value_or(0) < replicas_per_unit;
+}
+
 // The schedule spreads the replicas of this index evenly over the hosts, so leadership returns here
 // when it can.
 inline constexpr ReplicaIndex preferred_leader = 0;

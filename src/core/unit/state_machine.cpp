@@ -75,9 +75,7 @@ bool is_one_change(const Configuration& from, const Configuration& to) {
 }
 
 bool is_well_formed(const GroundState& state) {
-  return state.membership.leader < replicas_per_unit &&
-         state.membership.drain.replica.value_or(0) < replicas_per_unit &&
-         state.membership.drain.evacuated.value_or(0) < replicas_per_unit &&
+  return names_only_replicas(state.membership) &&
          state.move.value_or(Relocation{}).replica < replicas_per_unit;
 }
 

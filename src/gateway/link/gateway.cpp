@@ -6,6 +6,7 @@
 
 #include "core/unit/interlock.hpp"
 #include "core/unit/keyed_stop.hpp"
+#include "core/unit/membership.hpp"
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/link/key_table.hpp"
 #include "gateway/link/successor.hpp"
@@ -190,6 +191,7 @@ void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
     view_.observe(delivery->from.unit, sealed->state.values, arrived, /*is_deciding=*/false);
     witness_.on_saved(delivery->from, sealed->state);
   } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
+    if (!names_only_replicas(report->membership)) return;
     const Duration delay = arrived - send_times_.note(*delivery, arrived);
     const bool is_prompt = check_delay(*delivery, delay);
     if (is_prompt) view_.observe(delivery->from, *report, arrived, delay);
