@@ -80,8 +80,10 @@ For these runs we edited the generator, so that every seed has whole gateways, a
 |---|---|---|
 | 7700000..7700999 | the lowest limit holds | 23, all [EXPORT-3](bugs/export-3.md) |
 | 7700000..7703999 | EXPORT-3 mended, and the oracle also demands a limit in force after 5 s | 0 |
+| 7710000..7711999 | b1086a37 | 0 |
 
 Two of the 4,000 lost a turbine's own limit (7700177 and 7702602), and their scenarios do so on 022c1c42 too.
+With the generator as it is, `tidal campaign --seeds 7610000..7617999 --only whole` passed on 20aa956e.
 
 A limit can still stay `unknown` until it is set again, with the lower share in force. That takes an order which a unit has and every
 ledger has lost, or the late arrival of one that replaces the lower side of a conflict. The oracle excuses the first, and no run reached the second.
