@@ -54,7 +54,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [installing](installing.md): how a misconfigured host finds out, and a rehearsal of the manual
 - [processes](processes.md): running 1,200 controllers as real processes
 - [slow-cores](slow-cores.md): one bad core failed 55 replicas, and three ways to get them off it
-- [busy-or-stalled](busy-or-stalled.md): lanes that leave a core that is only busy, and two other rules for moving them
+- [busy-or-stalled](busy-or-stalled.md): lanes that leave a core that is only busy, how finished wakes tell the two apart, and why a half-idle machine had a full core
 - [drills-under-steal](drills-under-steal.md): drills that "did not start", and lanes that stayed on a stolen core
 - [communication-controller](communication-controller.md): lanes, mailboxes and envelopes, and what they cost
 - [scale](scale.md): the price of a wake, batches, frames as differences, and shared addresses

@@ -39,14 +39,55 @@ guardian asks once a millisecond and the thief's period is 500 µs, so each ques
 
 **A returning server fills the housekeeping cores.** They were 94 to 99% busy while its 1,000 replicas started, against 30 to 50% otherwise. The replicas were back after 1.0 to 1.5 s (p99), under every rule.
 
-## Decision
+Neither of the other rules was kept, since each gives up the slow core.
 
-The guardian stays as it is, since each other rule gives up the slow core. Two things are next. A lane could count as stalled only when no lane of its core has had a turn.
-And we do not know why ROSCO's busiest core is so far above the mean, which is about 70%.
+## Counting finished wakes
+
+A core with a late lane always has work. So while it has one, the guardian counts the wakes that its replicas finish, from their mailboxes. That measures a share of the core, so no thief's
+period can hide from it, and it needs no thread. `CorePace` credits each wake with 200 µs. A core is *slow* once 1.5 slots are unaccounted for, and *full* once it has had a late lane for two cycles on end.
+Only those cores lose a lane, and a full one only to a core with room. We did not count turns of lanes, because one turn can hide a batch of two slots.
+
+The runs below used the switches and the trace of 9e9294a0 and c3fac76a, on 32-core AMD EPYC VMs that ran nothing else. Rows of one table took turns on one VM.
+
+| `server-returns` | Withheld, s | Lanes that left home | Unserved per million | Stops | Broken |
+|---|---|---|---|---|---|
+| by lateness | 0.7; 1.7; 0.1 | 164; 174; 155 | 0; 21; 0 | 0 | none |
+| by finished wakes | 17.9; 0.4; 0.1 | 240; 71; 19 | 2,091; 0; 3 | 164; 0; 0 | P4, P7; none; P7 |
+
+**So by itself it cut the moves by over half on a quiet machine, and showed no gain in service.** The old rule passed all three, so the guess above was weaker than it looked.
+`slow-core` passed twice and `slow-core-restarts` once, with no stop. Most of the moves that remain come in the half second of the kill.
+We take those to be of the dying host's lanes, which look late until their process is reaped. That is not mended.
+
+## Why a half-idle machine had a full core
+
+Twelve of the 32 cores are kept for housekeeping and turbines, and are 20 to 45% busy. The other twenty have two lanes each: 44% busy under the shipped law, and 78 to 96% under ROSCO, for equal work.
+Which core is busiest changes from run to run, so we put the spread down to the VM's host. The mean had looked like 70% because a drill's average includes seconds in which few libraries are called.
+A lane that stays behind rests for a sixteenth of the time, so 94% is full. More cores for lanes would not help, because with fewer than 40 some core still has two lanes. And every fallback core was as full.
+
+So half of the housekeeping cores are now *relief cores*. Each takes in one lane whose fallback has no room. With a timer for each call, ROSCO without faults left 2,046 per million unserved under the old guardian, and
+0 and 1,488 under the new one with relief cores. With [the cheaper calls](libraries-in-service.md#no-timer-for-most-calls) it left 2,323 without relief cores (21.8 s withheld), and 269, 0, 0 and 0 with them (8.6, 4.5, 0.2 and 0.3 s).
+Those runs differ too much in their machines to give the gain of relief cores alone. Nine more ended in an error, because the drill did not yet watch those cores for stalls.
+
+## Joiners
+
+What remained came as 400 replicas rejoined. A joiner took its full priority once its clock was synchronized, and so restored and replayed among the serving replicas, with its library above them.
+Both now stay below until the replica is a member.
+
+| Scenario | Full priority | Withheld, s | Unserved per million | Stops | Reintegrated, p99, s | Broken |
+|---|---|---|---|---|---|---|
+| `rosco-short` | once synchronized | 9.7; 0.8; 0.2 | 835; 41; 680 | 22; 1; 29 | 0.8; 0.8; 0.6 | P4, P7 in each |
+| | once a member | 44.3; 0.3; 0.2 | 58,497; 2; 0 | 912; 0; 0 | 2.1; 0.6; 0.6 | P4, P7; P7; none |
+| `rosco-faults` | once synchronized | 1.8 | 18 | 1 | 0.7 | P4, P7 |
+| | once a member | 0.5 | 5 | 1 | 0.8 | P4, P7 |
+| `server-returns` | once synchronized | 2.8; 0.0; 0.2 | 106; 0; 0 | 1; 0; 0 | 1.3; 1.1; 1.2 | P4, P7; none; none |
+| | once a member | 1.4; 0.1; 0.0 | 1; 0; 0 | 0 | 1.5; 1.1; 1.1 | none |
+
+Twenty stops latched in the run with 44 s withheld. We cannot say how much of that run is due to the change.
+On the VM before, without this change, `server-returns` missed nothing twice, `rosco-short` missed 6 per million and broke P7, and `rosco-faults` missed 2,051 with 69 s withheld.
 
 ## Overload, measured again
 
-These are drills of 3 s at ccd1ebf8, with 200 turbines on three hosts in stations of 10, under `taskset` on five cores of a shared VM. That leaves the lanes three cores, and the
+These are from before the last three sections: drills of 3 s at ccd1ebf8, with 200 turbines on three hosts in stations of 10, under `taskset` on five cores of a shared VM. That leaves the lanes three cores, and the
 housekeeping core as a fallback, from which nothing was stolen. Controllers took 2.4 to 2.8 cores, or 2.2 to 2.4 with the leaders dead. Records went to memory, since two earlier tries did not start while the disk was slow.
 Every promise held, no stop latched, and no record was lost.
 

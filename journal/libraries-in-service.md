@@ -97,7 +97,7 @@ meets a stall and was tried on this one only. [A later trace](busy-or-stalled.md
 A lane wakes its replicas and yields, and expects their answers when it gets the core back. So the host runs on its replica's core, one priority above
 it. The wake that asks for a call returns with the answer: two switches, and the replica never sleeps.
 
-A call that hangs at that priority would hold the core. So the host sets a timer for each call, and pauses after 125 µs. The replica then
+A call that hangs at that priority would hold the core. So the host set a timer for each call ([now only after a hang](#no-timer-for-most-calls)), and pauses after 125 µs. The replica then
 moves it below all other replicas, and wakes it for 125 µs at a time until the budget is spent. Because a late call delays nobody else, the budget can be
 2 ms and not half a slot, so page faults and a stalled machine trip no turbine.
 
@@ -149,3 +149,34 @@ Only dropping the timer would reach 1.5, and none was kept. Nor is there a page 
 The rest is cold memory: 21 pages, their copies and their page tables, for each replica. One host for all the replicas of a lane would keep
 those warm and need one timer for a batch. It took 16 to 20 µs for a step [in a benchmark](law-host.md#what-it-costs), which might just meet the aim. It is not
 built, because replicas would then share a process that can fail.
+
+## No timer for most calls
+
+A hang now waits for the kernel's next tick, which a timer of CPU time delivers for nothing. The call then has half a millisecond more. If it pauses, its replica raises a `HangAlert` in memory that the machine's
+replicas share, and for 200 ms all calls are timed as before. So libraries that hang together cost a core one tick, and not one each. Every call is still timed where a tick is over two fifths of the cycle.
+I rejected timing the calls of any wake that is late, which needs nothing shared, because lateness would then add work.
+
+These are medians in µs for a cold step and digest. Ninety hosts of ROSCO took turns on one core of a busy machine, with the variants side by side, twice:
+
+| Variant | | Kept |
+|---|---|---|
+| A timer for each call | 73; 73 | |
+| None | 52; 50 | yes |
+| None, and a comparison of words without branches | 53; 51 | no |
+| That, with AVX2 for the lines of zeros | 53; 51 | no |
+| That without branches, fetching two pages ahead and into the outer caches | 49; 47 | the fetching |
+| That without branches, never reading a line that was zeros, which is wrong and only a bound | 45; 43 | no |
+
+On a quiet 32-core VM, 400 turbines for 10 s without faults took these controller cores, in turn at c3fac76a:
+
+| | Cores | Ratio | Unserved per million |
+|---|---|---|---|
+| The shipped law | 8.2; 7.9 | | 0; 0 |
+| ROSCO, a timer for each call | 14.7; 15.5 | 1.79; 1.95 | 0; 1,488 |
+| ROSCO, with the alert | 12.6; 13.8 | 1.53; 1.74 | 0; 0 |
+
+A third pair, with 14 and 4 s withheld, gave 8.5 and 12.7. **The aim of 1.5 is still missed.** The alert was raised nine or ten times in each run with no hang, so up to a fifth of the calls were still timed.
+By `perf`, the host now takes 18% of a lane's core: 8 to fetch and scan its pages, 4 in the kernel, 4 in ROSCO and its libraries, and 2 in the rest of the host.
+
+**Two wrong turns.** The first form gained only 3 to 8%. It timed every call until its host had seen a tick, as proof that ticks work. I blamed false alerts, but a count showed none.
+A tick of 4 ms and a cycle of 10 keep step, so most hosts probably never met one. And I had expected page faults or system calls in the profile. There are only the two switches, and cold memory.

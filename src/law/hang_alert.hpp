@@ -1,7 +1,7 @@
 // Which calls of a library get a timer of their own.
 //
 // A call runs above all replicas, so one that hangs must be interrupted. Setting and clearing a
-// timer costs more than ROSCO's step, so a call usually has none, and a hang is found at the
+// timer costs as much as ROSCO's step, so a call usually has none, and a hang is found at the
 // kernel's next tick. The other turbines on that core can wait for one tick, but not for one after
 // another, and a faulty library tends to hang at many turbines at once. So a replica that finds a
 // hang alerts the others on its machine, and for a while all of them time every call.

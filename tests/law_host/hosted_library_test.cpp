@@ -91,6 +91,22 @@ TEST_F(Library, OutlivesTheThreadThatStartedIt) {
   expect_same_steps(started_elsewhere->law, start()->law, 0, 200);
 }
 
+TEST_F(Library, RunsBelowTheServingReplicasUntilItsCallerHasJoinedThem) {
+  if (!os::may_run_in_real_time()) GTEST_SKIP() << "it needs the right to real-time priority";
+  HostedLaw hosted{quirky("none")};
+  hosted.library.run_in_real_time();
+  const auto priority_when_called_at = [&](int priority) {
+    os::raise_to_real_time(priority);
+    run(hosted.law, 0, 2);
+    os::leave_real_time();
+    return os::priority_of(hosted.library.process());
+  };
+  const int while_joining = priority_when_called_at(os::joiner_priority);
+  EXPECT_GT(while_joining, os::joiner_priority);
+  EXPECT_LT(while_joining, os::controller_priority);
+  EXPECT_GT(priority_when_called_at(os::controller_priority), os::controller_priority);
+}
+
 TEST_F(Library, IsGivenTheSameLibmOnEveryProcessor) {
   EXPECT_EQ(refusal_of(quirky_library, folder.with_quirk("needs_plain_libm")), "it started");
 }
