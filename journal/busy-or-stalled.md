@@ -85,9 +85,24 @@ Both now stay below until the replica is a member.
 Twenty stops latched in the run with 44 s withheld. We cannot say how much of that run is due to the change.
 On the VM before, without this change, `server-returns` missed nothing twice, `rosco-short` missed 6 per million and broke P7, and `rosco-faults` missed 2,051 with 69 s withheld.
 
+## All together
+
+`tidal drill` of each scenario, at a1811b58 and c0d485ba in turn on one such VM. The later commit also has changes to packing, gateways and turbines that were not measured apart.
+
+| Scenario | Build | Withheld, s | Unserved per million | Stops | … latched | Controller cores | Broken |
+|---|---|---|---|---|---|---|---|
+| `rosco-faults` | before | 4.0; 6.2; 0.4 | 51,428; 24,430; 3,561 | 578; 230; 71 | 24; 16; 3 | 15.8; 15.3; 14.8 | P4, P7 in each |
+| | after | 1.4; 1.7; 0.3 | 20; 56; 0 | 3; 5; 0 | 0 | 14.0; 13.3; 12.9 | P4, P7; P4, P7; none |
+| `server-returns` | before | 0.1; 0.0; 0.1 | 2; 0; 0 | 0 | 0 | 13.2; 11.0; 11.5 | P7; none; none |
+| | after | 0.2; 0.1; 0.1 | 9; 0; 0 | 0 | 0 | 13.4; 12.6; 12.4 | none |
+| `slow-core` | after | 0.1 in each | 0 | 0 | 0 | 7.6 in each | none |
+
+Only the third pair of `rosco-faults` had an equally quiet machine. `server-returns` served no better than before, and took more CPU in each pair, for a reason that we have not found.
+Its one collapse on a quiet machine did not recur with either build, so we cannot claim to have mended that.
+
 ## Overload, measured again
 
-These are from before the last three sections: drills of 3 s at ccd1ebf8, with 200 turbines on three hosts in stations of 10, under `taskset` on five cores of a shared VM. That leaves the lanes three cores, and the
+These are from before the last four sections: drills of 3 s at ccd1ebf8, with 200 turbines on three hosts in stations of 10, under `taskset` on five cores of a shared VM. That leaves the lanes three cores, and the
 housekeeping core as a fallback, from which nothing was stolen. Controllers took 2.4 to 2.8 cores, or 2.2 to 2.4 with the leaders dead. Records went to memory, since two earlier tries did not start while the disk was slow.
 Every promise held, no stop latched, and no record was lost.
 

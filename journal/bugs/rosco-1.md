@@ -4,11 +4,11 @@
 
 **Found by:** [drills](../../docs/performance.md#rosco).
 
-**Showed:** In each of six drills with faults, turbines missed cycles and stopped needlessly, and in four some latched. One of three runs without faults latched a turbine too. With 200 turbines no cycle was missed.
+**Showed:** In three drills with faults, 20, 56 and 0 cycles per million went unserved, with 3, 5 and 0 stops. None latched, and the third run held every promise. With 200 turbines no cycle was missed.
 
-**Cause:** ROSCO takes 1.4 to 1.8 times the shipped law's CPU. The busiest core is then 90 to 100% busy, and its lanes shed their highest turbines. The guardian makes that worse by moving lanes to full cores, but a drill [without moves](../busy-or-stalled.md) broke both promises too.
+**Cause:** ROSCO takes 1.5 to 1.7 times the shipped law's CPU, which keeps the lanes' twenty cores about three quarters busy. One that slows down is then full, and its lanes shed their highest turbines.
 
-**Fix:** None. In 77743a8e a lane waited before it went to a busy core. That [missed fewer cycles](../libraries-in-service.md#one-start-for-each-host), but every run still broke both promises, and it was taken out.
+**Fix:** In part. Most calls [have no timer](../libraries-in-service.md#no-timer-for-most-calls), a lane can leave a full core for a housekeeping core, and joiners catch up below the serving replicas. [Before those](../busy-or-stalled.md#all-together), 3,561 to 51,428 went unserved, and 3 to 24 turbines latched.
 
 **Test:** `tidal drill` on `bench/scenarios/rosco-faults.toml`, by hand. It needs 32 cores, so CI has no case for it.
 
