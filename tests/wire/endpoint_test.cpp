@@ -129,6 +129,22 @@ TEST_F(Link, GoesToTheAddressOfANewConfigOnlyOnceItsPeerIsSilent) {
   EXPECT_EQ(port_after_reload(0, 9), 9) << "only Carol has been heard for a second";
 }
 
+// Only Bob is given the plan that lacks the link.
+TEST_F(Link, ThatAPlanDropsAndTheNextBringsBackWorksAtOnceAndTakesNoOldFrame) {
+  handshake();
+  for (int frame = 0; frame < 100; ++frame) alice.open(from(bob, alice_id), now);
+  const Packet old = to_bob();
+  ASSERT_TRUE(bob_takes(old));
+  const Peer peer{.id = alice_id, .key = {1}};
+  bob.relink({});
+  bob.relink({&peer, 1});
+
+  EXPECT_FALSE(bob_takes(old));
+  handshake();
+  EXPECT_TRUE(bob_takes(to_bob()));
+  EXPECT_NE(alice.open(from(bob, alice_id), now), nullptr);
+}
+
 TEST_F(Link, GoesToTheNewAddressOfAGatewayAtOnce) {
   Peer gateway{.id = NodeId::gateway(0), .key = {1}};
   bob.relink({&gateway, 1});

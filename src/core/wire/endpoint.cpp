@@ -64,7 +64,12 @@ void Endpoint::relink(std::span<const Peer> peers) {
   const std::size_t old = links_.size();
   for (const Peer& peer : peers) {
     Link* link = find_link(std::span{links_}.first(old), peer.instance());
-    if (link == nullptr) link = &links_.emplace_back(Link{.newest = {.address = peer.address}});
+    if (link == nullptr) {
+      link = &links_.emplace_back(Link{.newest = {.address = peer.address}});
+      // An earlier plan may have had this link too. The peer, or its lane, would take a sequence
+      // number from that time for a replay.
+      link->sent = link->sent_before_switch = traffic_.sent;
+    }
     if (peer.address != link->peer.address && !tells_its_address(*link)) {
       link->newest.address = peer.address;
     }
