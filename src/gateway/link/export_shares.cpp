@@ -176,7 +176,10 @@ std::optional<Submission> ShareWriter::next(std::span<const TurbineView> turbine
   if (is_superseded_ && now < repair_due_) return std::nullopt;
   Submission submission = is_superseded_ ? passed_on(turbines) : own_writes(turbines, now);
   if (submission.turbines.empty()) return std::nullopt;
-  repair_due_ = now + cycles(repair_period_cycles);
+  // A held unit stays stopped until it has its share, and may miss a write as it cold-starts.
+  const bool is_urgent = std::ranges::any_of(
+      submission.turbines, [&](TurbineId id) { return may_be_held(turbines[id]); });
+  repair_due_ = now + cycles(is_urgent ? limits::report_period_cycles : repair_period_cycles);
   return submission;
 }
 
