@@ -163,6 +163,18 @@ TrueTime can_be_admitted(const UnitRun& run, const FaultsByStart& faults,
   return has_plant_restarted ? admitted : ended;
 }
 
+// Whether two replicas were killed so soon after a run's first decision that the turbine cannot yet
+// have heard that the run is saved. It has then obeyed nothing, and so latches no stop.
+bool dies_before_saving(const UnitRun& run, const FaultsByStart& faults, TrueTime decided) {
+  constexpr std::int64_t cycles_to_tell = 3;  // for a save, a heartbeat and a note
+  std::array<bool, turbine_node_index + 1> killed{};
+  for (const Recorded<Fault>& fault : faults) {
+    killed.at(fault.index) |= fault.kind == FaultKind::kill && fault.at > decided &&
+                              fault.at <= decided + cycles_to_tell * run.info.timing.cycle;
+  }
+  return std::count(killed.begin(), killed.begin() + replicas_per_unit, true) >= 2;
+}
+
 // The last moment at which the node can count as lost.
 std::optional<TrueTime> deadline(const UnitRun& run, const Reintegration& reintegration,
                                  const FaultsByStart& faults, const Recorded<Fault>& fault,
@@ -173,9 +185,12 @@ std::optional<TrueTime> deadline(const UnitRun& run, const Reintegration& reinte
   std::optional<TrueTime> resumed =
       unit_ready(run, reintegration, faults, fault.at, plant_can_start(run, faults, ended));
   const Cycle restart = run.timeline.cycle_at(ended);
+  std::optional<TrueTime> decided;
   for (const auto& decision : run.evidence.decisions) {
-    if (decision.cycle > restart) resumed = std::min(decision.at, resumed.value_or(decision.at));
+    if (decision.cycle > restart) decided = std::min(decision.at, decided.value_or(decision.at));
   }
+  if (decided && !dies_before_saving(run, faults, *decided))
+    resumed = std::min(*decided, resumed.value_or(*decided));
   return resumed ? std::optional{unit_can_save(run, faults, *resumed) + recovery_allowance}
                  : std::nullopt;
 }

@@ -122,10 +122,20 @@ bool rotor_was_too_fast(const UnitRun& run, Cycle cycle) {
 
 // The turbine judges its own sensors, so only an injected fault bears it out. An alarm outlasts its
 // cause by three times the time that it took to rise, and a restart meanwhile begins another stop.
+// Only readings clear it, so the time for which the plant was paused does not count.
 bool had_sensor_fault(const UnitRun& run, const Latch& latch) {
   if (latch.reason.rule == SensorRule::none) return false;
   if (!run.info.is_experiment()) return true;
-  const CycleSet lately{through(latch.since - run.cycles_in(3s), latch.since)};
+  CycleSet paused;
+  for (const Recorded<Fault>& fault : run.faults) {
+    if (fault.kind == FaultKind::pause && fault.index == turbine_node_index)
+      paused += cycles_of(fault, run.timeline);
+  }
+  Cycle from = latch.since;
+  for (std::int64_t left = run.cycles_in(3s); left > 0; from = from - 1) {
+    if (!holds(paused, from - 1) || run.timeline.sample_of(from - 1) != nullptr) --left;
+  }
+  const CycleSet lately{through(from, latch.since)};
   return std::ranges::any_of(run.faults, [&](const Recorded<Fault>& fault) {
     return fault.kind == FaultKind::sensor && intersects(lately, cycles_of(fault, run.timeline));
   });
