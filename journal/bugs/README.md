@@ -12,12 +12,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 **Found since the audit**
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1](rosco-1.md))
 
-## Open: not reached (1)
+## Open: not reached (0)
 
-**Found since the audit**
-- Cycle numbers repeat if a turbine loses its disk while all its replicas are down ([CYCLE-1](cycle-1.md))
-
-## Fixed (506)
+## Fixed (507)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -185,6 +182,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The README leaves out a worse run ([DOCS-18](docs-18.md))
 
 **Found since the audit**
+- Cycle numbers repeat if a turbine loses its disk while all its replicas are down ([CYCLE-1](cycle-1.md))
 - A gateway that missed an export limit on old disks shows the higher one before it ([EXPORT-1](export-1.md))
 - Two export limits in one hold keep turbines held, though no disk has gone back ([EXPORT-2](export-2.md))
 - A gateway that is still reading its ledger shows a lost export limit as off ([EXPORT-3](export-3.md))

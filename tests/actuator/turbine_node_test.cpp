@@ -106,6 +106,18 @@ class TurbineNodeTest : public testing::Test {
   LogRun log_run;
 };
 
+TEST_F(TurbineNodeTest, OpensNoCycleThatItsReplicasMayNotHaveReserved) {
+  run(50);
+  const Cycle told = sampled();
+  answering.clear();
+  tick(longest_alone - 1s);
+  run(200);
+  EXPECT_EQ(sampled(), told + longest_alone / timetable.timing.cycle);
+  answering = {0};
+  run(20);
+  EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time));
+}
+
 TEST_F(TurbineNodeTest, SendsOnlyTimeWhileItsClockIsCold) {
   answering.clear();
   run(500);

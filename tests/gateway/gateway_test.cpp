@@ -750,6 +750,21 @@ TEST_F(Requests, WithAKeyAreNotClaimedUnlessTheVeryClaimThatWasUsedIsKnown) {
   EXPECT_NE(after_expiry.claim(Hash{3}, {}, order, now), nullptr);
 }
 
+// The gateway and replica 0 have disks from a history whose cycles were later.
+TEST_F(Requests, WithAKeyAreNotClaimedIfOnlyOneReplicaShowsALaterClaimThatIsKnown) {
+  const Submission order{{0}, less_power};
+  KeyTable keys{0, 2, gateway.view()};
+  for (int round = 0; round < 2; ++round) keys.advance(now, now);
+  const ClaimId known = keys.claim(Hash{1}, {}, order, now)->ids.at(0);
+  const ClaimId lost = ClaimId::of(known.made_in() - 5, 1);
+  ClaimId next = known;
+  for_unit(0, [&](Replica& one) {
+    one.report.isolated_use = {0, cycle(), {std::exchange(next, lost)}};
+  });
+  run(200ms);
+  EXPECT_EQ(keys.claim(Hash{2}, {}, order, now), nullptr);
+}
+
 // Gateway 0 used a key for turbine 0 while it was alone, and has lost the claim with its disk.
 class ALostClaim : public testing::Test, protected ScriptedArray {
  protected:

@@ -22,8 +22,7 @@ TEST_P(FixedSeeds, KeepEveryPromiseAndRecover) {
 
 INSTANTIATE_TEST_SUITE_P(Campaign, FixedSeeds, testing::Range(std::uint64_t{0}, shards));
 
-// The open bug CYCLE-1. tests/system/open_bugs_test.py runs this, and expects it to fail.
-TEST(APlantThatLosesItsDisk, DISABLED_WhileItsReplicasAreDownUsesNoCycleAgain) {
+TEST(APlantThatLosesItsDisk, WhileItsReplicasAreDownUsesNoCycleAgain) {
   for (const sim::Run& run : run_seed(7'031'408)) EXPECT_TRUE(run.passed()) << first_failure(run);
 }
 

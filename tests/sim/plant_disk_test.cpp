@@ -33,6 +33,52 @@ TEST(AnOldDisk, GivesTrueProofAfterARunOnAnEmptyOneThatObeyedNothing) {
   EXPECT_TRUE(run.report.recovered());
 }
 
+// Between a new run's first decision and its first obeyed command, the turbine latches no stop.
+TEST(ARestartedPlant, MayLoseItsReplicasBeforeItHasObeyedThem) {
+  Scenario scenario = scenario_with(R"({at_s = 1, do = "kill", target = "plant", for_ms = 100},
+      {at_s = 4, do = "kill", target = "host:all", for_ms = 3000})",
+                                    {.duration_s = 9, .setpoints_per_s = 0});
+  const sim::Run trial = play(scenario);
+  const TrueTime began = trial.report.run.judged_from.value();
+  const auto& decisions = trial.evidence.units.front().decisions;
+  const auto first = std::ranges::find_if(
+      decisions, [&](const auto& decision) { return decision.at > began + 1100ms; });
+  ASSERT_NE(first, decisions.end());
+
+  scenario.events.back().at = first->at - began + 1500us;
+  const sim::Run run = play(scenario);
+  EXPECT_GT(run.report.figures.missed, 300);
+  EXPECT_EQ(count(run, StopCause::watchdog), 0);
+}
+
+// The replicas die again at each moment of a black start, and the turbine may go on alone.
+TEST(APlantsDisk, ThatAloneKnewOfSomeCyclesIsLostAndNoneComesAgain) {
+  int opened_alone = 0;
+  for (int at_ms = 1400; at_ms < 1600; at_ms += 10) {
+    const sim::Run run = play(fmt::format(R"(
+        {{at_s = 1, do = "kill", target = ["host:all", "plant"], for_ms = 100}},
+        {{at_s = {}, do = "kill", target = "host:all", disk = "unsynced_lost", for_ms = 2000}},
+        {{at_s = 3, do = "kill", target = "plant", disk = "empty", for_ms = 100}})",
+                                          at_ms / 1e3),
+                              {.duration_s = 6});
+    const auto is_alone = [&](const Recorded<SampleRecord>& sample) {
+      const Duration after = sample.at - *run.report.run.judged_from;
+      return after > 2s && after < 3s;
+    };
+    if (count(run, &UnitEvidence::samples, is_alone) > 0) ++opened_alone;
+  }
+  EXPECT_GT(opened_alone, 0);
+  EXPECT_LT(opened_alone, 20);
+}
+
+TEST(APlantsDisk, IsLostAfterABlackStartThatNoReplicaCouldSaveAndNoCycleComesAgain) {
+  play(R"({at_s = 0.9, do = "slow_disk", target = "host:all", delay_ms = 600, for_ms = 1000},
+      {at_s = 1, do = "kill", target = ["host:all", "plant"], for_ms = 100},
+      {at_s = 1.65, do = "kill", target = "host:all", disk = "unsynced_lost", for_ms = 2000},
+      {at_s = 3, do = "kill", target = "plant", disk = "empty", for_ms = 100})",
+       {.duration_s = 6});
+}
+
 TEST(APlantsDisk, ThatIsDestroyedLosesAStopWhoseTurbineStaysStopped) {
   for (const std::string_view fate : {"keep", "empty", "stale"}) {
     const auto events = fmt::format(

@@ -25,7 +25,8 @@ constexpr auto seeds_that_once_failed = std::to_array<std::uint64_t>({
     6140270105064864, 7150270105121169, 7160270105029121, 7160270105070363, 7160270106002725,
     7160270107205138, 7140270105051855, 7140270105253423, 7160270105001492, 7160270105005582,
     7160270105058489, 7160270105092596, 7160270105095190, 3582843349381208, 2943797189149132,
-    7200002838, 7300000899, 7300003165, 7400000520, 7400001684});
+    7200002838, 7300000899, 7300003165, 7400000520, 7400001684, 7042784, 7046217, 7047457, 7061717, 7062333,
+    7076231, 7079611, 7102369, 7108097, 7204409, 7204606, 7204722, 1228802766143546});
 // clang-format on
 
 class ASeedThatOnceFailed : public testing::TestWithParam<std::uint64_t> {};
@@ -40,6 +41,31 @@ TEST_P(ASeedThatOnceFailed, Passes) {
 
 INSTANTIATE_TEST_SUITE_P(Regression, ASeedThatOnceFailed,
                          testing::ValuesIn(seeds_that_once_failed));
+
+// The alarm has had too few good readings to clear, so the restart begins another stop.
+TEST(Regression, ASensorsAlarmOutlastsAPauseOfThePlant) {
+  const sim::Run run = play(R"(
+      {at_s = 0.5, do = "sensor", target = "turbine:0", fault = "out_of_range", for_ms = 500},
+      {at_s = 0.99, do = "pause", target = "plant", for_ms = 3500},
+      {at_s = 4.5, do = "restart_turbine", target = "turbine:0", every_s = 0.01, times = 20})",
+                            {.duration_s = 6, .setpoints_per_s = 0});
+  EXPECT_GE(count(run, StopCause::bad_sensor), 2);
+}
+
+// A gateway's first write may come just before the cold start, which then cannot take it.
+TEST(Regression, AUnitThatMissedAnExportLimitIsHeldOnlyBrieflyForItsShare) {
+  for (int down_ms = 4000; down_ms < 4200; down_ms += 10) {
+    const sim::Run run = play(fmt::format(R"(
+        {{at_s = 0.5, do = "kill", target = ["host:all", "plant"], warning = true, for_ms = {}}},
+        {{at_s = 0.6, do = "export_limit", mw = 0.3, ramp_mw_min = 1000}})",
+                                          down_ms),
+                              {.duration_s = 8, .setpoints_per_s = 0});
+    const UnitEvidence& unit = run.evidence.units.front();
+    const Duration held = unit.ended_holds.back().at - cold_starts_of(unit).back().at;
+    EXPECT_GT(held, 0s) << down_ms;
+    EXPECT_LT(held, 700ms) << down_ms;
+  }
+}
 
 TEST(Regression, AWildOscillatorIsNotTrustedJustBecauseItHasStepped) {
   play(R"({at_s = 0.5, do = "clock", target = "leader:0", drift_ppm = -50000})",

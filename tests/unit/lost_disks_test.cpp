@@ -424,6 +424,23 @@ TEST_F(AUnit, KeepsTheLastUseOfAKeyThroughAPowerCut) {
   EXPECT_EQ(report.isolated_use, use);
 }
 
+// Its cycles have passed that use by now, as they do when the turbine has a disk of that history.
+TEST_F(AUnit, DropsALaterUseOfAKeyOnADiskFromAnotherHistory) {
+  run(1s);
+  unit.tell_replicas(keyed({.power_limit_w = 1000}, sample.cycle + 40));
+  run(1s);
+  const KeyUse use = report.isolated_use;
+  ASSERT_EQ(use.claims[1], claim);
+  DiskState& other = unit.rig().disk(0).value();
+  other.setpoint_state.generation_id = GenerationId{7};
+  other.used_keys.last_use = {1, sample.cycle - 10, {ClaimId{}, ClaimId{claim.value + 1}}};
+  unit.perform(Restart{0, true});
+  run(1s);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    EXPECT_EQ(unit.rig().disk(index).value().used_keys.last_use, use) << +index;
+  }
+}
+
 // It names no stop, so at a turbine that has had one it waits until it expires.
 Request keyed_and_never_due(Cycle expiry) {
   Request request = keyed({.run = true}, expiry);

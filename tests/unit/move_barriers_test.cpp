@@ -44,9 +44,11 @@ class AMovesNote : public testing::Test {
   MoveStep step_when(Version own, Version other, bool has_learner_caught_up,
                      GenerationId learner_member_of = {}) {
     save(own);
-    heard.on_heartbeat(2, {.healthy = true,
-                           .saved = {.setpoints = other, .configuration = on_others_disk},
-                           .wanted = wanted});
+    heard.on_heartbeat(2,
+                       {.healthy = true,
+                        .saved = {.setpoints = other, .configuration = on_others_disk},
+                        .wanted = wanted},
+                       agreed_in);
     heard.on_heartbeat(learner_seat,
                        {.member_of = learner_member_of, .healthy = has_learner_caught_up});
     Note note;
@@ -62,6 +64,7 @@ class AMovesNote : public testing::Test {
   GroundState state{.setpoint_state = {.configuration = wanted}};
   SetpointPersister persister{state.setpoint_state};
   Cycle on_others_disk;  // the date of its configuration
+  Cycle agreed_in;       // when the other replica sent its heartbeat
   HeardPeers heard;
   ReconfigurationPolicy policy;
 };
@@ -71,6 +74,15 @@ TEST_F(AMovesNote, DecidesOnlyOnceBothThatStayHaveSavedAndTheLearnerHasCaughtUp)
   EXPECT_EQ(step_when(began, before, true), MoveStep::none);
   EXPECT_EQ(step_when(began, began, false), MoveStep::none);
   EXPECT_EQ(step_when(began, began, true, GenerationId{7}), MoveStep::none);
+  EXPECT_EQ(step_when(began, began, true), MoveStep::decide);
+}
+
+TEST_F(AMovesNote, ReplacesASilentReplicaOnlyOnARecentHeartbeatOfTheOther) {
+  topology.spare_after = 100ms;
+  heard.count_silence(sample.cycle);
+  agreed_in = sample.cycle - limits::heartbeat_period_cycles - 1;
+  EXPECT_EQ(step_when(began, began, true), MoveStep::none);
+  agreed_in = agreed_in + 1;
   EXPECT_EQ(step_when(began, began, true), MoveStep::decide);
 }
 

@@ -21,6 +21,7 @@
 #include "core/actuator/cycle_lease.hpp"
 #include "core/actuator/sample_log.hpp"
 #include "core/clock/node.hpp"
+#include "core/clock/reserved_cycles.hpp"
 
 namespace tidal {
 
@@ -156,7 +157,8 @@ class TurbineNode {
   bool fence_lost_;  // from a restart until the first cycle is opened
   CycleLease lease_;
   Cycle ceiling_;
-  std::int64_t suspect_leaps_ = 0;  // consecutive wakes; see may_open
+  ArrayTime told_time_ = ArrayTime::min();  // the latest of any replica whose clock was running
+  std::int64_t suspect_leaps_ = 0;          // consecutive wakes; see may_open
   LocalTime wake_;
   LocalTime woke_at_;
   Cycle woke_in_;  // the cycle of the last wake, opened or not
@@ -211,6 +213,7 @@ void TurbineNode<Object>::receive(Bytes bytes, LocalTime arrived, Duration waite
   const ReplicaIndex from = frame->from.index;
   clock_.observe(*frame, arrived - waited);
   last_frame_[from] = arrived;
+  if (frame->stamp.state != ClockState::cold) told_time_ = std::max(told_time_, frame->stamp.time);
 
   if (vote != nullptr) {
     samples_.hear(from, *frame, *vote);
@@ -346,13 +349,16 @@ CommandArrival TurbineNode<Object>::arrival_of(ReplicaIndex from, LocalTime arri
 // A cycle far ahead of the last one means either a long pause or a clock that has jumped. Opening
 // it by mistake would leave the turbine waiting until time caught up. So if the clock is not
 // synchronized, the node first waits for readings of its replicas.
+//
+// It also keeps to the cycles that a replica's disk has reserved, since it may lose its own disk.
 template <ControlledObject Object>
 bool TurbineNode<Object>::may_open(Cycle cycle, LocalTime now) {
   const ClockState state = clock_.state(now);
   const Cycle last = lease_.last_used();
   const bool suspect = state != ClockState::synchronized && cycle > last + limits::watchdog_cycles;
   suspect_leaps_ = suspect ? suspect_leaps_ + 1 : 0;
-  return state != ClockState::cold && cycle > last &&
+  const bool is_reserved = timetable_.start_of(cycle) <= told_time_ + longest_alone;
+  return state != ClockState::cold && cycle > last && is_reserved &&
          (!suspect || suspect_leaps_ > leap_wait_cycles);
 }
 

@@ -6,17 +6,13 @@ namespace {
 // A turbine whose disk fails runs on, past the cycle from which that disk would have it resume
 // after a power cut. So its replicas keep such a cycle for it, the ceiling, and renew it every half
 // hour.
-//
-// A turbine can also lose its disk without warning. If its replicas restart meanwhile, only their
-// disks can tell which cycles have been used. A restarted turbine obeys nothing until two replicas
-// have saved its run, and those saves hold the cycle of resumption too.
 void keep_unused_cycles(SetpointPersister& persister, bool is_turbine_disk_failing,
                         Duration cycle_length) {
   const std::int64_t half_hour = 30min / cycle_length;
   const Cycle due = persister.cycle() + half_hour;
   if (is_turbine_disk_failing && persister.ceiling() < due)
     persister.raise_ceiling(due + half_hour);
-  if (persister.resumption() < due) persister.raise_resumption(due + half_hour);
+  persister.reserve_cycles(persister.cycle(), cycle_length);
 }
 
 }  // namespace

@@ -13,7 +13,9 @@ namespace tidal {
 
 class HeardPeers {
  public:
-  void on_heartbeat(Seat from, const Heartbeat& heartbeat) { peers_[from] = {heartbeat, 0, true}; }
+  void on_heartbeat(Seat from, const Heartbeat& heartbeat, Cycle sent_in = {}) {
+    peers_[from] = {heartbeat, sent_in, 0, true};
+  }
 
   // Call once a cycle. Time that this replica has slept through says little about its peers, so a
   // long gap is cut short. If the clock goes back, so does the count, or cycles would count twice.
@@ -41,6 +43,7 @@ class HeardPeers {
   [[nodiscard]] std::int64_t silent_cycles(Seat seat) const { return peers_[seat].silent_cycles; }
   // Its last heartbeat, which is blank unless it is audible.
   [[nodiscard]] const Heartbeat& from(Seat seat) const { return peers_[seat].heartbeat; }
+  [[nodiscard]] Cycle sent_in(Seat seat) const { return peers_[seat].sent_in; }  // by its own clock
   std::optional<PartsWanted> take_fetch(Seat seat) {
     return std::exchange(peers_[seat].heartbeat.fetch, {});
   }
@@ -51,6 +54,7 @@ class HeardPeers {
 
   struct HeardPeer {
     Heartbeat heartbeat;
+    Cycle sent_in;
     std::int64_t silent_cycles = 0;
     bool is_new = false;    // since the last count
     int audible_wakes = 0;  // left

@@ -77,13 +77,17 @@ std::optional<Configuration> best_spare_for(const Outlook& replica, ReplicaIndex
   return in_free_zone ? in_free_zone : in_used_zone;
 }
 
+bool is_given_up(const Outlook& replica, ReplicaIndex peer) {
+  const Duration silence =
+      replica.heard.silent_cycles(peer) * replica.topology.timetable.timing.cycle;
+  return silence >= replica.topology.spare_after;
+}
+
 // A dead host comes first, even while another is drained.
 std::optional<Configuration> unordered_move(const Outlook& replica, const Membership& membership) {
   const Drain& drain = membership.drain;
   for (const ReplicaIndex peer : replica.topology.peers) {
-    const Duration silence =
-        replica.heard.silent_cycles(peer) * replica.topology.timetable.timing.cycle;
-    if (silence < replica.topology.spare_after || drain.replica == peer) continue;
+    if (!is_given_up(replica, peer) || drain.replica == peer) continue;
     if (auto wanted = best_spare_for(replica, peer)) return wanted;
   }
   if (const std::optional<ReplicaIndex> drained = replica_to_evacuate(replica, drain)) {
@@ -95,6 +99,13 @@ std::optional<Configuration> unordered_move(const Outlook& replica, const Member
   return can_adopt(replica, membership, back) ? std::optional{back} : std::nullopt;
 }
 
+// The other survivor may have heard from a silent replica again since it sent a heartbeat that was
+// delayed, or whose successors were lost.
+bool may_have_returned(const Outlook& replica, ReplicaIndex moved) {
+  const Cycle agreed_in = replica.heard.sent_in(other_peer(replica, moved));
+  return is_given_up(replica, moved) && replica.cycle - agreed_in > limits::heartbeat_period_cycles;
+}
+
 bool may_decide(const Outlook& replica, const Relocation& move) {
   const auto has_it = [&](Version saved) {
     return saved.generation == move.began.generation && saved >= move.began;
@@ -103,6 +114,7 @@ bool may_decide(const Outlook& replica, const Relocation& move) {
   const Heartbeat& learner = replica.heard.from(learner_seat);
   return move.replica != replica.index() && learner.healthy &&
          learner.member_of == GenerationId{} && has_it(replica.persister.saved()) &&
+         !may_have_returned(replica, move.replica) &&
          has_it(replica.heard.from(other_peer(replica, move.replica)).saved.setpoints);
 }
 

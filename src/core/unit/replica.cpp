@@ -60,6 +60,7 @@ void Replica::serve(LocalTime now) {
   heard_.count_silence(cycle_);
   laws().prepare(follower_.has_state() ? follower_.state().law.fingerprint
                                        : persister_.state().configuration.law);
+  reserve_cycles();
   find_base(now);
   follow_log();
   vote(now);
@@ -87,6 +88,14 @@ void Replica::serve(LocalTime now) {
   reporter_.send_time_frames(replica, output_.outbox);
 }
 
+// See core/clock/reserved_cycles.hpp. An unsynchronized clock may have jumped, so it counts only
+// if the turbine cannot start without it.
+void Replica::reserve_cycles() {
+  if (persister_.state().version == Version{}) return;
+  if (is_synchronized() || (is_turbine_waiting_ && clock_state_ != ClockState::cold))
+    persister_.reserve_cycles(cycle_, topology_.timetable.timing.cycle);
+}
+
 void Replica::find_base(LocalTime now) {
   if (const std::optional<Hash>& base = follower_.base()) {
     const BaseSearch::ProposedBase* chosen = base_search_.chosen();
@@ -102,9 +111,11 @@ void Replica::find_base(LocalTime now) {
     endpoint_.adopt(topology_.self.unit, *assignment);
     follow_assignment();
   }
+  if (!leap) return;
+  persister_.reserve_cycles(leap->to, topology_.timetable.timing.cycle);
   // A node that misses the message is soon alone in its time, and steps to the others. If all three
   // miss it, this replica steps back, and tries again.
-  if (leap) {
+  if (persister_.has_reserved(leap->to, topology_.timetable.timing.cycle)) {
     leap_ = leap;
     output_.outbox.post(topology_.both_peers, *leap);
     output_.outbox.post(topology_.turbine(), *leap);

@@ -92,6 +92,7 @@ class Replica {
   // ---- The cycle, in order; replica.cpp ----
   void keep_time(LocalTime now);
   void serve(LocalTime now);
+  void reserve_cycles();
   void find_base(LocalTime now);
   void follow_log();
   bool step(const LogEntry& entry);
@@ -156,6 +157,7 @@ class Replica {
   int useless_frames_ = 0;   // the turbine's latest in a row, which brought no sample in time
   bool is_assigned_;         // if not, it is a candidate or a learner; see reconfiguration.hpp
   bool has_served_ = false;  // in this cycle
+  bool is_turbine_waiting_ = true;  // it has sent no sample yet, or only its time since
   // These two are since it last served.
   bool has_heard_turbine_ = false;
   bool has_lost_frames_ = false;

@@ -55,7 +55,9 @@ void Replica::on_turbine_frame(const Delivery& frame, LocalTime arrived) {
     const bool is_in_time = clock_.estimate(arrived) < timetable.start_of(cycle, Slot::close);
     useless_frames_ = is_in_time ? 0 : std::min<int>(useless_frames_ + 1, limits::watchdog_cycles);
   }
+  if (std::holds_alternative<TimeOnly>(frame.message)) is_turbine_waiting_ = true;
   if (sampled == nullptr) return;
+  is_turbine_waiting_ = false;
 
   // A link never goes back to an earlier incarnation, but frames of one can overtake each other.
   const LogRun known = follower_.run();
@@ -86,13 +88,14 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now, LocalTime arrived)
   const Overloaded dispatch{
       [&](const Heartbeat& heartbeat) {
         if (frame.overtaken) return;
-        heard_.on_heartbeat(from, heartbeat);
+        heard_.on_heartbeat(from, heartbeat, topology_.timetable.cycle_at(frame.stamp.time));
         if (heartbeat.follows && follower_.run() == LogRun{}) {
           base_search_.on_new_run(*heartbeat.follows);
           follower_.presume_run(*heartbeat.follows);
         }
         persister_.on_peer_generations(from, heartbeat.generations);
-        persister_.note_use(heartbeat.last_key_use);
+        if (heartbeat.generations.back() == persister_.state().generation_id)
+          persister_.note_use(heartbeat.last_key_use);
       },
       [&](const CheckpointPart& part) {
         if (follower_.on_part(part, endpoint_, replica.instance_of(from)))
@@ -183,6 +186,11 @@ std::optional<Datagram> Replica::transmit(LocalTime now) {
     const bool is_worth_it = topology_.has_stations && host != topology_.host;
     return is_worth_it ? 4 * topology_.timetable.timing.slot : 0ns;
   };
+  const Cycle sent_in = topology_.timetable.cycle_at(stamp.time);
+  Stamp for_turbine = stamp;
+  if (is_turbine_waiting_ && persister_.state().version != Version{} &&
+      !persister_.has_reserved(sent_in, topology_.timetable.timing.cycle))
+    for_turbine.state = ClockState::cold;
   while (Outbox::Queued* entry = output_.outbox.next()) {
     const NodeId to = entry->to.front();
     entry->to.pop_front();
@@ -192,19 +200,18 @@ std::optional<Datagram> Replica::transmit(LocalTime now) {
       continue;
     }
     // A gateway dates a report by its frame. One that a pause has held back would look current.
-    const Cycle sent_in = topology_.timetable.cycle_at(stamp.time);
     if (std::holds_alternative<Report>(message) && sent_in > cycle_ + 2) continue;
     if (entry->is_for_learner) return endpoint_.seal_for_learner(message, now, stamp, format());
     const bool is_for_peer = to.is_replica() && to.unit == topology_.self.unit;
     Datagram datagram =
-        endpoint_.seal(to, message, now, stamp,
+        endpoint_.seal(to, message, now, to.is_turbine() ? for_turbine : stamp,
                        is_for_peer ? std::optional{least_format(message, format())} : std::nullopt);
     datagram.after_save = entry->after_save;
     datagram.twice = votes_twice_ && std::holds_alternative<Vote>(message);
     if (is_routine(message)) datagram.may_wait = routine_wait_to(datagram.host);
     return datagram;
   }
-  std::optional<Datagram> challenge = endpoint_.next_challenge(now, stamp);
+  std::optional<Datagram> challenge = endpoint_.next_challenge(now, for_turbine);
   if (challenge) challenge->may_wait = routine_wait_to(challenge->host);
   return challenge;
 }

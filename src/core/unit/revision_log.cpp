@@ -79,6 +79,12 @@ void RevisionLog::note_key(const Request& request, AssignedRevision assigned) {
 
 void RevisionLog::note_use(const KeyUse& use) { keys_.last_use = keys_.last_use.merged_with(use); }
 
+// Uses of keys are ordered by their cycles, so one from a history that the unit has given up could
+// hide those of this one.
+void RevisionLog::on_new_generation(const SetpointState& decided) {
+  if (keys_.last_use.latest > decided.version.generation) keys_.last_use = {};
+}
+
 void RevisionLog::forget_old(Cycle now) {
   if (keys_.last_use.latest > now) keys_.last_use = {};  // the cycles have gone back
   const auto kept = std::find_if(entries_.begin(), entries_.end(), [&](const LoggedRevision& each) {

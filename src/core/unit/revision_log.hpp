@@ -11,7 +11,7 @@
 // stops of its generation for much longer, and a gateway asks about those first. Nor does a
 // leader take one of them again. The log also keeps the last use of any key, through cold starts
 // too. Both go to disk with the revisions that made them. A refusal is a use as well, and a
-// replica that has missed a use learns of it from its peers' heartbeats.
+// replica that has missed a use learns of it from the peers that are in its generation.
 #pragma once
 
 #include <optional>
@@ -30,6 +30,7 @@ class RevisionLog {
   void extend(const SetpointState& state, const Requests& requests);
   void note_key(const Request& request, AssignedRevision assigned);
   void note_use(const KeyUse& use);
+  void on_new_generation(const SetpointState& decided);
   void start_over(const SetpointState& state);
   void forget_old(Cycle now);
   void forget_keyed_stops(Cycle now, Duration cycle_length);

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "core/base/hash.hpp"
+#include "core/clock/reserved_cycles.hpp"
 #include "core/unit/revision_log.hpp"
 
 namespace tidal {
@@ -24,7 +25,7 @@ class SetpointPersister {
 
   // Only decided states. On disk an undecided one could outrank what was acknowledged in its place.
   void persist(const SetpointState& decided, Cycle cycle, const Requests& requests = {}) {
-    if (decided.generation_id != state().generation_id) move_on_to(decided.generation_id);
+    if (decided.generation_id != state().generation_id) move_on_to(decided);
     disk_state_.setpoint_state = decided;
     cycle_ = cycle;
     log_.extend(decided, requests);
@@ -58,6 +59,11 @@ class SetpointPersister {
   }
   void raise_ceiling(Cycle cycle) { disk_state_.ceiling = std::max(ceiling(), cycle); }
   void raise_resumption(Cycle cycle) { resumption_ = std::max(resumption_, cycle); }
+  // Keeps the cycle of resumption from 30 to 60 minutes after this one.
+  void reserve_cycles(Cycle from, Duration cycle_length) {
+    const std::int64_t span = reserved_span / cycle_length;
+    if (resumption_ < from + span / 2) resumption_ = from + span;
+  }
 
   // `now` lets a replica retry a failed write even while it decides nothing.
   const DiskState* next_save(Cycle now = {}) {
@@ -82,6 +88,7 @@ class SetpointPersister {
     if (synced && saving_) {
       saved_ = *saving_;
       if (saving_seal_) unannounced_seal_ = saving_seal_;
+      saved_resumption_ = disk_state_.resumption;
       saved_use_ = disk_state_.used_keys.last_use;
       if (saved_stop_.stop != saving_stop_) saved_stop_ = {saving_stop_};
     }
@@ -108,7 +115,10 @@ class SetpointPersister {
   [[nodiscard]] Cycle cycle() const { return cycle_; }
   [[nodiscard]] const Assignment& assignment() const { return disk_state_.assignment; }
   [[nodiscard]] Cycle ceiling() const { return disk_state_.ceiling; }
-  [[nodiscard]] Cycle resumption() const { return resumption_; }
+  // Whether a turbine that is told of this cycle can open none that the disk would resume before.
+  [[nodiscard]] bool has_reserved(Cycle from, Duration cycle_length) const {
+    return saved_resumption_ > from + 2 * longest_alone / cycle_length;
+  }
   [[nodiscard]] const EarlierGenerations& earlier_generations() const {
     return disk_state_.earlier_generations;
   }
@@ -175,7 +185,8 @@ class SetpointPersister {
   }
 
   // The generations that the peers' disks are likeliest to hold go in last, so they stay longest.
-  void move_on_to(GenerationId next) {
+  void move_on_to(const SetpointState& decided) {
+    const GenerationId next = decided.generation_id;
     for (std::size_t age = 0; age < RecentGenerations{}.size(); ++age) {
       for (const RecentGenerations& generations : of_peers_) {
         if (generations[age] != next) remember(generations[age]);
@@ -183,12 +194,14 @@ class SetpointPersister {
     }
     remember(state().generation_id);
     of_peers_ = {};
+    log_.on_new_generation(decided);
   }
 
   DiskState disk_state_;
   std::array<RecentGenerations, replicas_per_unit> of_peers_{};
   Cycle cycle_;
   Cycle resumption_;  // for the next write
+  Cycle saved_resumption_;
   DiskVersion saved_;
   std::optional<DiskVersion> saving_;
   std::optional<DiskVersion> failed_;

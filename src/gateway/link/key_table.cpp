@@ -249,20 +249,25 @@ bool KeyTable::has_lost_claim(TurbineId turbine, Cycle cycle, LocalTime now) con
     const auto reach = reach_.find({turbine, use.gateway});
     if (reach == reach_.end() || reach->second < use.latest) return true;
   }
-  for (std::uint8_t gateway = 0; gateway < limits::gateways; ++gateway) {
-    const ClaimId claim = newest.claims[gateway];
-    const Cycle used_by = std::min(newest.latest, claim.made_in() + lifetime_cycles);
-    if (claim == ClaimId{} || !is_recent(used_by) || !is_due(gateway, used_by)) continue;
-    if (!knows(turbine, gateway, claim)) return true;
+  // Any two replicas show the last use. The third may have come back on a disk from another
+  // history, whose later cycles would hide it.
+  for (ReplicaIndex third = 0; third < replicas_per_unit; ++third) {
+    const KeyUse use = reported_use(turbine, third);
+    for (std::uint8_t gateway = 0; gateway < limits::gateways; ++gateway) {
+      const ClaimId claim = use.claims[gateway];
+      const Cycle used_by = std::min(use.latest, claim.made_in() + lifetime_cycles);
+      if (claim == ClaimId{} || !is_recent(used_by) || !is_due(gateway, used_by)) continue;
+      if (!knows(turbine, gateway, claim)) return true;
+    }
   }
   return false;
 }
 
-KeyUse KeyTable::reported_use(TurbineId turbine) const {
+KeyUse KeyTable::reported_use(TurbineId turbine, std::optional<ReplicaIndex> without) const {
   KeyUse use;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<ReceivedReport>& received = array_.replica(turbine, index);
-    if (received) use = use.merged_with(received->report.isolated_use);
+    if (received && index != without) use = use.merged_with(received->report.isolated_use);
   }
   return use;
 }

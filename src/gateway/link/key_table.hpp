@@ -133,7 +133,8 @@ class KeyTable {
   [[nodiscard]] const KeyEntry* find(Hash key) const;
   [[nodiscard]] bool is_unheard(TurbineId turbine) const;
   [[nodiscard]] bool has_lost_claim(TurbineId turbine, Cycle cycle, LocalTime now) const;
-  [[nodiscard]] KeyUse reported_use(TurbineId turbine) const;
+  [[nodiscard]] KeyUse reported_use(TurbineId turbine,
+                                    std::optional<ReplicaIndex> without = {}) const;
   [[nodiscard]] bool knows(TurbineId turbine, std::uint8_t gateway, ClaimId claim) const;
   [[nodiscard]] bool may_have_gone_back(TurbineId turbine, LocalTime now) const;
   void forget_cycles_that_went_back(LocalTime now);
