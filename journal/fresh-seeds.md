@@ -121,7 +121,7 @@ We guessed that most would be false alarms. Two were. `tests/mutants/mended.toml
 | 7073774, 7066612 | P8, P3: a unit is released without a lock or a limit, though a disk has a copy | [The witness's rule](witness.md#descent) | Mended |
 | 7046272, 7101128 | P8: a unit stays held | [EXPORT-2](bugs/export-2.md) | Mended |
 | 7046217 | P1: a cycle is sampled after a later one | [CYCLE-1](#cycles-that-no-disk-knew-of) | Mended |
-| 7102369 | P3: one order is applied twice | A replica and the gateway came back on disks of an abandoned history, whose cycles were later. Uses of keys are merged by their cycles, so that replica's hid the true one, and the gateway did not notice that it had lost claims | A replica takes uses only from peers in its generation, and drops one that is later than the generation that it joins. A gateway checks each pair of reports by itself |
+| 7102369 | P3: one order is applied twice | A replica and the gateway came back on disks of an abandoned history, whose cycles were later. Uses of keys are merged by their cycles, so that replica's hid the true one, and the gateway did not notice that it had lost claims | A replica takes uses only from peers in its generation, and drops its own if the generation that it joins has forked from its disk, or began before that use. A gateway checks each pair of reports by itself |
 | 7047457, 7076231, 7079611 | A stage is not finished | One plan dropped a link and the next brought it back, with its sequence numbers from zero under the same incarnation. The other host took its frames for replays | A new link counts on from all that its node has sent |
 | 7108097 | P7: a spare did not wait | The old host was heard again by one survivor. The leader's links were slow and lossy, and it went by that survivor's older heartbeat | A silent replica is replaced only on a heartbeat from the last two cycles |
 | 7061717 | No recovery in time | A slow sync of the plant took 2.5 s of the 5.5. The gateways' write of the export shares then missed the cold start, and the units stayed held for 1.5 s more | A write to a held unit is repeated in the next period |
@@ -133,3 +133,4 @@ We guessed that most would be false alarms. Two were. `tests/mutants/mended.toml
 | Commit | Seeds | Played | Failed |
 |---|---|---|---|
 | 022c1c42 | 7041600..7117999 | 76,400 | 13 |
+| a1811b58 | 7200000..7207799 | 7,800 | 3: two of CYCLE-1, and a stage. They pass since the fixes above |

@@ -234,6 +234,24 @@ TEST_F(RequestConditions, TheLastUseOfAKeyIsKnownThoughItsGatewayWasNotAlone) {
   EXPECT_EQ(setpoint_state.isolated_use, IsolatedUse{});
 }
 
+TEST(TheLastUseOfAKey, OutlivesAColdStartOnlyIfThatComesFromItsDiskAndAfterIt) {
+  const auto is_kept = [](Mark followed_to, Cycle cold_start) {
+    SetpointState state;
+    state.generation_id = GenerationId{1};
+    state.seal.top = Mark{20};
+    const KeyUse use{.gateway = 1, .latest = Cycle{500}};
+    SetpointPersister persister{state, {use}};
+    state.ancestry.points.push_back({state.generation_id, followed_to});
+    state.generation_id = GenerationId{2};
+    state.version.generation = cold_start;
+    persister.persist(state, Cycle{1000});
+    return persister.log().keys().last_use == use;
+  };
+  EXPECT_TRUE(is_kept(Mark{20}, Cycle{600}));
+  EXPECT_FALSE(is_kept(Mark{19}, Cycle{600}));
+  EXPECT_FALSE(is_kept(Mark{20}, Cycle{400}));
+}
+
 TEST_F(RequestConditions, AStopThatExpiredInTheLongestOutageIsKnownNotToHaveApplied) {
   step({request(power)});
   const Request late = request(stop);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/unit/ancestry.hpp"
 #include "core/unit/keyed_stop.hpp"
 
 namespace tidal {
@@ -80,9 +81,10 @@ void RevisionLog::note_key(const Request& request, AssignedRevision assigned) {
 void RevisionLog::note_use(const KeyUse& use) { keys_.last_use = keys_.last_use.merged_with(use); }
 
 // Uses of keys are ordered by their cycles, so one from a history that the unit has given up could
-// hide those of this one.
-void RevisionLog::on_new_generation(const SetpointState& decided) {
-  if (keys_.last_use.latest > decided.version.generation) keys_.last_use = {};
+// hide those of this one. The ancestry may not show such a history once an engineer has confirmed.
+void RevisionLog::on_new_generation(HistoryPoint own, const SetpointState& decided) {
+  const bool has_forked = has_forked_from(own, decided.generation_id, decided.ancestry);
+  if (has_forked || keys_.last_use.latest > decided.version.generation) keys_.last_use = {};
 }
 
 void RevisionLog::forget_old(Cycle now) {

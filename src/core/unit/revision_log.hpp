@@ -30,7 +30,7 @@ class RevisionLog {
   void extend(const SetpointState& state, const Requests& requests);
   void note_key(const Request& request, AssignedRevision assigned);
   void note_use(const KeyUse& use);
-  void on_new_generation(const SetpointState& decided);
+  void on_new_generation(HistoryPoint own, const SetpointState& decided);
   void start_over(const SetpointState& state);
   void forget_old(Cycle now);
   void forget_keyed_stops(Cycle now, Duration cycle_length);

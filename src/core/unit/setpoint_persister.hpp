@@ -194,7 +194,7 @@ class SetpointPersister {
     }
     remember(state().generation_id);
     of_peers_ = {};
-    log_.on_new_generation(decided);
+    log_.on_new_generation(state().sealed().point(), decided);
   }
 
   DiskState disk_state_;
