@@ -8,6 +8,7 @@ from frames import COLD, SYNCHRONIZED, UNSYNCHRONIZED
 
 READING_LIFETIME_CYCLES = 25
 LONGEST_STEP_BACK_NS = 1_000_000_000
+LONGEST_ALONE_NS = 600_000_000_000
 
 Reading = namedtuple("Reading", "offset_ns error_ns state arrived_ns")
 
@@ -26,12 +27,15 @@ class Clock:
         self.state = COLD
         self.unsynchronized_cycles = 0
         self.readings = {}  # by replica index
+        self.reserved_until_ns = 0  # by the replicas' disks, in array time
 
     def at(self, oscillator_ns):
         return oscillator_ns + self.correction_ns
 
     def read(self, header, left_ns, arrived_ns):
         """Cristian's clock reading, from a frame that echoes the one sent at `left_ns`."""
+        if header.state != COLD:
+            self.reserved_until_ns = max(self.reserved_until_ns, header.time_ns + LONGEST_ALONE_NS)
         half_trip_ns = (arrived_ns - left_ns - header.held_ns) // 2
         offset_ns = header.time_ns + half_trip_ns - self.at(arrived_ns)
         error_ns = max(half_trip_ns, 0) + 2 * self.drift_ppm * header.held_ns // 1_000_000

@@ -119,6 +119,8 @@ class Turbine:
     def may_open(self, cycle):
         if self.clock.state == frames.COLD or cycle <= self.last_opened:
             return False
+        if self.start_of(cycle) > self.clock.reserved_until_ns:
+            return False
         return (
             not self.restarting
             or (cycle - self.last_opened) * self.cycle_ns > SKIPPED_AT_RESTART_NS
