@@ -35,14 +35,14 @@ TEST(AnOldDisk, GivesTrueProofAfterARunOnAnEmptyOneThatObeyedNothing) {
 
 // Between a new run's first decision and its first obeyed command, the turbine latches no stop.
 TEST(ARestartedPlant, MayLoseItsReplicasBeforeItHasObeyedThem) {
-  Scenario scenario = scenario_with(R"({at_s = 1, do = "kill", target = "plant", for_ms = 100},
-      {at_s = 4, do = "kill", target = "host:all", for_ms = 3000})",
+  Scenario scenario = scenario_with(R"({at_s = 2, do = "kill", target = "plant", for_ms = 100},
+      {at_s = 5, do = "kill", target = "host:all", disk = "empty", for_ms = 30})",
                                     {.duration_s = 9, .setpoints_per_s = 0});
   const sim::Run trial = play(scenario);
   const TrueTime began = trial.report.run.judged_from.value();
   const auto& decisions = trial.evidence.units.front().decisions;
   const auto first = std::ranges::find_if(
-      decisions, [&](const auto& decision) { return decision.at > began + 1100ms; });
+      decisions, [&](const auto& decision) { return decision.at > began + 2100ms; });
   ASSERT_NE(first, decisions.end());
 
   scenario.events.back().at = first->at - began + 1500us;

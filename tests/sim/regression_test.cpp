@@ -52,11 +52,12 @@ TEST(Regression, ASensorsAlarmOutlastsAPauseOfThePlant) {
   EXPECT_GE(count(run, StopCause::bad_sensor), 2);
 }
 
-// A gateway's first write may come just before the cold start, which then cannot take it.
+// A gateway's write may come just before the cold start, which then cannot take it.
 TEST(Regression, AUnitThatMissedAnExportLimitIsHeldOnlyBrieflyForItsShare) {
-  for (int down_ms = 4000; down_ms < 4200; down_ms += 10) {
+  for (int down_ms = 4000; down_ms <= 5500; down_ms += 300) {
     const sim::Run run = play(fmt::format(R"(
-        {{at_s = 0.5, do = "kill", target = ["host:all", "plant"], warning = true, for_ms = {}}},
+        {{at_s = 0.5, do = "kill", target = "host:all", for_ms = 3500}},
+        {{at_s = 0.5, do = "kill", target = "plant", warning = true, for_ms = {}}},
         {{at_s = 0.6, do = "export_limit", mw = 0.3, ramp_mw_min = 1000}})",
                                           down_ms),
                               {.duration_s = 8, .setpoints_per_s = 0});
