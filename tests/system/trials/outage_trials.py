@@ -6,7 +6,7 @@ import contextlib
 from harness.async_site import CannotSetUp, need, now, outcome, until
 from harness.launcher import PLANT
 from trials.site_trials import demand_running
-from trials.trial import IS_CONTROL, holders, told, trial
+from trials.trial import IS_CONTROL, holders, reason, told, trial
 
 RUN, STOP = {"turbines": [0], "run": True}, {"turbines": [0], "run": False}
 
@@ -58,7 +58,8 @@ async def a_hung_disk_stops_no_turbine_and_saves_nothing(t):
         with site.skewed("sync", 60, *machines):
             await asyncio.sleep(2.5)
             stop = await site.call(t.gateway(), "/setpoints", STOP, key=t.draw.choice([None, str(len(t.faults))]))
-            t.demand(outcome(stop) == ("unknown" if machines == site.hosts else "saved"), told(stop))
+            t.demand(outcome(stop) == ("unknown" if machines in (site.hosts, site.gateways) else "saved"), told(stop))
+            t.demand((reason(stop) == "unwitnessed") == (machines == site.gateways), told(stop))
             await asyncio.sleep(1.5)
             rows = await site.rows(t.gateway())
             t.demand(all(row["condition"] == "commanded" for row in rows) and rows[0]["run"] is False, f"after a stop, the turbines are {[row['state'] for row in rows]}")
@@ -459,7 +460,8 @@ async def a_stop_that_no_disk_had_an_entry_for_is_found(t):
     await asyncio.sleep(4)
     await t.set(3, run=True)
     with t.site.skewed("sync", 30, *t.site.gateways):
-        await t.set(3, run=False)
+        stop = await t.call("/setpoints", STOP | {"turbines": [3]})
+        t.demand(reason(stop) == "unwitnessed", told(stop))
         await t.reboot(list(t.site.addresses))
     await t.whole()
     await until(found, 15)
