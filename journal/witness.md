@@ -170,6 +170,20 @@ Every result now passes `AwaitedCopies` before the audit trail, a key's stored a
 
 The oracle had allowed a gateway a second to copy any order but a lock. It now counts on a copy from the moment of the answer.
 
+**Its cost is not known.** We ran six drills each of this and of a1811b58, alternately: 60 turbines and 200 orders a second for 12 s, on four cores.
+Builds shared the disk, and up to 24 s of CPU were withheld. The p99 of `saved` was 54 to 5,302 ms before, and 187 to 7,102 ms after.
+Three earlier pairs gave 57 to 238 ms, and 53 to 441 ms. The benchmark's 38 ms had only 2 ms to spare, so expect it to miss its target.
+A save writes a whole page of 250 entries, and syncs each changed page in turn. Smaller writes are the first thing to try.
+
+| Seeds | Runs with whole gateways | With | Failed |
+|---|---|---|---|
+| 7700000..7703999 | 1,058 | descent | 0 |
+| 7710000..7713999 | 1,009 | this rule too | 1, as below |
+| 7720000..7727999, 7730000..7737999 | 4,022 | the fix below too | 0 |
+
+One run of `faults_test.py` at 52f47f32 failed, on cores that other real-time tests were using. Answers took seconds. The test emptied one gateway after
+the other though the site had not recovered, and the trail lost entries. The judge also overlooked that an `unwitnessed` stop had been issued again, with a later expiry.
+
 ## A confirmation raised a limit
 
 In seed 7712373 a gateway retook a lock together with a speed limit. An operator's lower limit, through the other gateway, was decided 30 ms sooner.

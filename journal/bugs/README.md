@@ -4,12 +4,13 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-## Open: tried, and not fixed in full (2)
+## Open: tried, and not fixed in full (3)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
 
 **Found since the audit**
+- A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4](hold-4.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1](rosco-1.md))
 
 ## Open: not reached (0)

@@ -12,4 +12,4 @@
 
 **Test:** `AWitnessWithASlowClock`, in `tests/gateway/witness_test.cpp`.
 
-**Cost:** A gateway that gets a disk from more than eight cold starts ago, just as a unit cold-starts, can hold that turbine for an engineer.
+**Cost:** A gateway that gets a disk from more than eight cold starts ago, just as a unit cold-starts, can hold that turbine for an engineer: [HOLD-4](hold-4.md).

@@ -821,6 +821,17 @@ TEST_F(AWitness, TrustsAnOldDiskOfItsOwnOnlyAsFarAsTheUnitsAncestryReaches) {
   }
 }
 
+// The open bug HOLD-4. tests/system/open_bugs_test.py runs this, and expects it to fail.
+TEST_F(AWitness, DISABLED_WithAVeryOldDiskHoldsNoTurbineForALockThatWasRemoved) {
+  order(lock(olga));
+  const WitnessEntry old_disk = witnesses[0].entry(0);
+  order({.unlock = olga});
+  for (int count = 0; count < 30; ++count) cold_start_from(state());
+  witnesses[0].load({old_disk});
+  cold_start_from(state());
+  EXPECT_FALSE(unit.is_held());
+}
+
 TEST_F(AWitness, ThatWasLeftOutHoldsNoTurbineForALockThatWasRetakenAndThenRemoved) {
   order(lock(olga));
   away = gateway_1;

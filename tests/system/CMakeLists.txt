@@ -61,7 +61,7 @@ script_test(system.OldDisksRunNoLatchedTurbine SIDE_BY_SIDE
 script_test(system.PromisesHoldThroughRandomFaults SIDE_BY_SIDE
             python3 promises_test.py ${tidal} --mix all --turbines 8 --hosts 4 --seconds 25)
 
-foreach(bug NOISE-3)
+foreach(bug HOLD-4 NOISE-3)
   script_test(bugs.${bug} SIDE_BY_SIDE python3 open_bugs_test.py ${bug} ${tidal})
 endforeach()
 

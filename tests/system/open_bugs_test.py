@@ -7,6 +7,7 @@ import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 from harness.launcher import ROOT
@@ -65,7 +66,28 @@ def overload_outlasts_its_cause(tidal, folder):
     return None
 
 
+def disabled_test(program: str, case: str, symptom: str) -> Callable[[Path, Path], str | None]:
+    """A case in virtual time, which its own test program leaves out."""
+
+    def show(tidal: Path, _folder: Path) -> str | None:
+        words = [tidal.parent / "tests" / program, "--gtest_also_run_disabled_tests"]
+        done = subprocess.run(
+            [*words, f"--gtest_filter={case}"], stdout=subprocess.PIPE, text=True, check=False
+        )
+        print(done.stdout)
+        if "] 1 test from 1 test suite ran" not in done.stdout:
+            sys.exit(f"{program} did not run {case} to its end: check that it has that one test.")
+        return symptom if done.returncode else None
+
+    return show
+
+
 CASES = {
+    "HOLD-4": disabled_test(
+        "gateway_tests",
+        "AWitness.DISABLED_WithAVeryOldDisk*",
+        "the unit stays held, though its disks have not gone back",
+    ),
     "NOISE-3": overload_outlasts_its_cause,
 }
 
