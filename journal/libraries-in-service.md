@@ -180,3 +180,8 @@ By `perf`, the host now takes 18% of a lane's core: 8 to fetch and scan its page
 
 **Two wrong turns.** The first form gained only 3 to 8%. It timed every call until its host had seen a tick, as proof that ticks work. I blamed false alerts, but a count showed none.
 A tick of 4 ms and a cycle of 10 keep step, so most hosts probably never met one. And I had expected page faults or system calls in the profile. There are only the two switches, and cold memory.
+
+**What it costs when many hang together.** In drills on four cores of a shared VM, 12 of 24 turbines were switched together to a library that hangs. With a timer for each call, the other 12 missed no cycle at the hang in three runs.
+With the alert, they missed none in one run, and in another all missed seven or eight and stopped briefly. A third was spoilt by a stall of the machine. We think that the guardian had demoted each waiting replica before it could raise the alert.
+So a call without a timer now marks its core, and the next caller there raises the alert if the mark still stands. A joiner's calls are always timed.
+In eight runs since, with 0.2 to 5.7 s withheld, none of the other 12 stopped. **But in four of those, some missed one cycle at the hang, or two in one run.** That is the price of the tick. The figures for 400 turbines are from before this mark.

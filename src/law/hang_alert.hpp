@@ -7,6 +7,7 @@
 // hang alerts the others on its machine, and for a while all of them time every call.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <span>
 
@@ -37,8 +38,28 @@ class alignas(4096) HangAlert {
     return now - duration < at && at < now + duration;
   }
 
+  // Returns whether a call on this core may go without a timer. If so, `end_untimed_call` must
+  // follow. A replica that waits for a hung library may be demoted before it can raise the alert,
+  // so the next caller does that if it finds the last call still open.
+  [[nodiscard]] bool begin_untimed_call(std::size_t core, TrueTime now) {
+    if (is_open_on(core).exchange(false)) raise(now);
+    if (is_raised(now)) return false;
+    is_open_on(core) = true;
+    return true;
+  }
+  void end_untimed_call(std::size_t core) { is_open_on(core) = false; }
+
  private:
+  struct alignas(64) UntimedCall {
+    std::atomic<bool> is_open;
+  };
+
+  std::atomic<bool>& is_open_on(std::size_t core) {
+    return calls_.at(core % calls_.size()).is_open;
+  }
+
   std::atomic<TrueTime> raised_at_;
+  std::array<UntimedCall, 512> calls_;  // by core
 };
 
 }  // namespace tidal::law

@@ -247,22 +247,24 @@ void HostedLibrary::follow_caller() {
   if (std::exchange(*core_, here) != here && !has_ended()) os::pin_to(here, process_.id);
 }
 
-bool HostedLibrary::needs_timer() const {
+// Serving replicas interrupt a joiner's calls, and would take each for a hang.
+bool HostedLibrary::begin_untimed_call() const {
   static const Duration tick = kernel_tick();
-  return options_.hang_alert == nullptr || mailbox_->gets_ticks == 0 ||
-         !HangAlert::may_wait_for(tick, options_.cycle) ||
-         options_.hang_alert->is_raised(os::true_now());
+  return core_ && priority_ == os::library_priority && options_.hang_alert != nullptr &&
+         mailbox_->gets_ticks != 0 && HangAlert::may_wait_for(tick, options_.cycle) &&
+         options_.hang_alert->begin_untimed_call(*core_, os::true_now());
 }
 
 // In real time the host outranks its caller on one core, so it has answered by the time that the
 // wake returns, as if it were a function. If not, it has paused, and goes on below all replicas.
 bool HostedLibrary::exchange() {
   follow_caller();
-  const bool is_timed = needs_timer();
+  const bool is_timed = !begin_untimed_call();
   mailbox_->is_timed = is_timed ? 1 : 0;
   mailbox_->caller_sleeps.store(0, std::memory_order_relaxed);
   mailbox_->turn = turn_ += 2;
   wake_other_side(*mailbox_);
+  if (core_ && !is_timed) options_.hang_alert->end_untimed_call(*core_);
   if (mailbox_->turn == turn_ + 1) return true;
   // A timed call also pauses for a page fault or an interrupt, so it must not renew the alert.
   if (!is_timed) options_.hang_alert->raise(os::true_now());

@@ -115,7 +115,7 @@ class HostedLibrary final : public Discon {
   void put_records(std::span<const DisconRecord> inputs, std::span<const DisconRecord> outputs);
   bool await_answer(Duration budget);
   void follow_caller();
-  [[nodiscard]] bool needs_timer() const;
+  [[nodiscard]] bool begin_untimed_call() const;
   bool exchange();
   DisconOutcome outcome();
 

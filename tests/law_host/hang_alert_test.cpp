@@ -18,6 +18,18 @@ TEST(HangAlert, EndsByItselfWhateverWasWrittenToIt) {
   EXPECT_FALSE(alert.is_raised(now));
 }
 
+TEST(HangAlert, IsRaisedByTheNextCallerOnACoreWhoseLastCallHasNotEnded) {
+  const TrueTime now{1h};
+  HangAlert alert;
+  ASSERT_TRUE(alert.begin_untimed_call(1, now));
+  alert.end_untimed_call(1);
+  ASSERT_TRUE(alert.begin_untimed_call(1, now));
+  EXPECT_TRUE(alert.begin_untimed_call(2, now));
+  EXPECT_FALSE(alert.begin_untimed_call(1, now));
+  EXPECT_FALSE(alert.begin_untimed_call(3, now));
+  EXPECT_TRUE(alert.begin_untimed_call(1, now + HangAlert::duration));
+}
+
 TEST(HangAlert, NoCallWaitsForATickThatWouldCostItsNeighboursACycle) {
   EXPECT_TRUE(HangAlert::may_wait_for(4ms, 10ms));
   EXPECT_FALSE(HangAlert::may_wait_for(10ms, 10ms));
