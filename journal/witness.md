@@ -189,9 +189,28 @@ the other though the site had not recovered, and the trail lost entries. The jud
 In seed 7712373 a gateway retook a lock together with a speed limit. An operator's lower limit, through the other gateway, was decided 30 ms sooner.
 A held unit takes no higher limit, unless it comes with a stop, so the retaking undid the saved one. The unit now keeps the lower of the two.
 
+## Two gateways, two parameters
+
+A throwaway program played random histories against the real witness, seal and ancestry, and shrank each one that failed. It mixed orders,
+power cuts, old and empty disks, confirmations, and clocks an hour wrong. In 1.2 million histories of 35 to 105 steps, no lock, stop or limit was lost.
+In 243 a turbine ran on a parameter that a later saved order had replaced ([HOLD-3](bugs/hold-3.md)). It played no laws, latches or export shares.
+
+| Option | Result |
+|---|---|
+| A confirmation also dates the parameters that its gateway saw while it objected | Kept, but 13 of 240,000 histories still failed. A slow clock defeats it, and so does a gateway that ceases to object once it has retaken them |
+| The seal notes which parameters were retaken | Not built. It changes every report |
+| No parameter is retaken after another gateway has retaken any | Not built. A first confirmation at a gateway that missed an order would then lose that order |
+| **Switch the turbine off, if a parameter is replaced after another gateway has accepted the unit** | Chosen. It compares no dates. The dates still choose the value |
+
+One more history then failed: a fast clock's confirmation raised the mark past what the other gateway had added. That gateway now compares the values.
+Of 1.6 million histories, which include the first ones, one still fails. It is the first case below.
+
 ## What is left
 
-- After two histories, a gateway may be unable to tell whose parameter or law is the later. It objects and overwrites neither, and a
-  confirmation leaves the turbine off.
+- **A wrong clock can still hide a lost parameter.** A parameter is set in a hold that no gateway records, and the disks are copied. Older disks are put in and
+  released by a gateway whose clock is an hour behind, and the parameter is set again. When the copy comes back, its marks are the higher, so its value
+  passes for the later. Both gateways object, but after the confirmations the turbine runs on it. No test has this history yet.
+- After two histories, a gateway may be unable to tell whose parameter or law is the later. A confirmation then leaves the turbine
+  off, and it may have the earlier of two parameters.
 - Every gateway must now hear a unit after its cold start. Before, one that heard only the other gateways was enough.
 - `force-cold-start --confirm-locks` is off by default: it saves one command when a gateway is away, which may be the only one that knows of a lock.

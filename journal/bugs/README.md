@@ -15,7 +15,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 
 ## Open: not reached (0)
 
-## Fixed (507)
+## Fixed (508)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -189,6 +189,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A gateway that is still reading its ledger shows a lost export limit as off ([EXPORT-3](export-3.md))
 - A gateway's slow clock can hide an order that was given to old disks ([HOLD-1](hold-1.md))
 - An order that is saved just before a power cut can be lost with old disks ([HOLD-2](hold-2.md))
+- After old disks, a turbine runs on a parameter that a later order had replaced ([HOLD-3](hold-3.md))
 - A large I/O station leaves votes unread ([LANES-1](lanes-1.md))
 - A flood on one of two networks stops turbines ([LANES-2](lanes-2.md))
 - A replica keeps a joiner's priority for good ([LANES-3](lanes-3.md))

@@ -641,6 +641,88 @@ TEST_F(AWitness, ThatVouchedForTheWrongDisksGivesTheRightOnesNoOlderParameter) {
   }
 }
 
+// One gateway has seen the parameter 8, which is the later, and the other only 7.
+class WitnessesOfTwoParameters : public AWitness {
+ protected:
+  void confirm_at_both() {
+    for (GatewayIndex index = 0; index < 2; ++index) {
+      away = {};
+      talk();
+      if (index == 0) away = gateway_1;
+      const Witness& witness = witnesses.at(index);
+      if (const auto change = witness.retaking(0)) order(*change);
+      if (const auto change = witness.lost_parameters(0)) order(*change);
+      if (witness.would_run_outdated(0)) order({.run = false});
+      confirm_at(index);
+    }
+    EXPECT_FALSE(unit.is_held());
+  }
+};
+
+TEST_F(WitnessesOfTwoParameters, KeepTheLaterThatOneSawWhileItObjected) {
+  order({.power_limit_w = 9});
+  cold_start_from(first_disks);
+  order({.tuning = {7}});
+  away = gateway_1;
+  order({.tuning = {8}});
+  cold_start_from(first_disks);
+  confirm_at_both();
+  EXPECT_EQ(state().in_force.setpoints.tuning, Tuning{8});
+}
+
+TEST_F(WitnessesOfTwoParameters, RunNoTurbineOnTheOneThatASlowClockMakesTheLater) {
+  away = GatewaySet::first(1);
+  cold_start_from(state());
+  order({.tuning = {7}});
+  witnesses[0].set_utc(UtcTime{1h}, now);
+  away = gateway_1;
+  cold_start_from(first_disks);
+  order({.tuning = {8}});
+  cold_start_from(state());
+  confirm_at_both();
+  EXPECT_FALSE(state().in_force.setpoints.run);
+}
+
+TEST_F(WitnessesOfTwoParameters, RunNoTurbineOnOneThatAGatewayWithAFastClockHasRetaken) {
+  away = GatewaySet::first(1);
+  cold_start_from(state());
+  order({.tuning = {7}});
+  witnesses[0].set_utc(UtcTime{2000h}, now);
+  away = gateway_1;
+  talk();
+  away = GatewaySet::first(1);
+  cold_start_from(first_disks);
+  const Witness fast = std::exchange(witnesses[0], witnesses[1]);  // which dates the order
+  order({.tuning = {8}});
+  witnesses[0] = fast;
+  cold_start_from(state());
+  confirm_at_both();
+  const Setpoints& setpoints = state().in_force.setpoints;
+  EXPECT_TRUE(setpoints.tuning == Tuning{8} || !setpoints.run);
+  EXPECT_EQ(state().seal.retuned, 0) << "a retaken parameter passes for a person's";
+}
+
+TEST_F(AWitness, SwitchesNoTurbineOffToReplaceAParameterThatNoGatewayHasAccepted) {
+  order({.tuning = {7}});
+  const SetpointState copy = state();
+  order({.tuning = {8}});
+  cold_start_from(copy);
+  EXPECT_TRUE(witnesses[0].lost_parameters(0));
+  EXPECT_FALSE(witnesses[0].retaking(0));
+}
+
+TEST_F(AWitness, ThatLosesItsDiskWhileItObjectsKeepsALaterParameter) {
+  away = GatewaySet::first(1);
+  order({.power_limit_w = 9});
+  cold_start_from(first_disks);
+  order({.tuning = {7}});
+  const SetpointState copy = state();
+  empty_disk_of(1);
+  order({.tuning = {8}});
+  cold_start_from(copy);
+  EXPECT_EQ(witnesses[1].lost_parameters(0).value_or(Change{}).tuning, Tuning{8});
+}
+
 TEST_F(AWitness, RetakesNoLawOverOneThatWasSwitchedSinceTheColdStart) {
   state().configuration.law = Hash{7};
   state().configuration.since = unit.cycle;

@@ -125,6 +125,14 @@ TEST_F(Interlock, RaisesNoLimitWithARetakenLock) {
   EXPECT_EQ(state.in_force.setpoints.speed_limit_urad_s, 900'000);
 }
 
+TEST_F(Interlock, RetakesNoParameterThatWasSetInTheHold) {
+  state.seal.is_held = true;
+  ASSERT_TRUE(takes({.tuning = {0, 9}}));
+  EXPECT_FALSE(takes({.tuning = {7, 8}, .only_in_hold = state.seal.hold_number()}));
+  EXPECT_TRUE(takes({.tuning = {7}, .only_in_hold = state.seal.hold_number()}));
+  EXPECT_EQ(state.in_force.setpoints.tuning, (Tuning{7, 9}));
+}
+
 TEST_F(Interlock, TakesNoLockThatDoesNotStop) {
   Change running = lock(ann);
   running.run.reset();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/unit/seal.hpp"
+
 namespace tidal {
 namespace {
 
@@ -48,6 +50,10 @@ bool is_barred_by_locks(const LockSet& locks, const Change& change) {
 
 bool is_barred(const SetpointState& state, const Change& change) {
   if (change.only_in_hold && change.only_in_hold != state.seal.hold_number()) return true;
+  // A parameter that an engineer retakes must not undo one that has overtaken it.
+  if (change.only_in_hold && (parameters_set_by(change) & state.seal.newly_retuned) != 0) {
+    return true;
+  }
   const bool is_untimely = state.seal.is_held ? loosens(state.in_force.setpoints, change)
                                               : change.only_in_hold.has_value();
   return is_untimely || is_barred_by_locks(state.locks, change);

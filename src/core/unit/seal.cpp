@@ -40,8 +40,8 @@ void take_confirmation(SetpointState& state, const Testimony& testimony,
   Seal& seal = state.seal;
   const Seal& witnessed = confirmation.witnessed;
   seal.top = std::max(seal.top, witnessed.top);
-  seal.retuned_by = std::max(seal.retuned_by,
-                             witnessed.newly_retuned != 0 ? witnessed.top : witnessed.retuned_by);
+  seal.retuned_by = std::max(seal.retuned_by, witnessed.retuned_by);
+  if (witnessed.newly_retuned != 0) seal.retuned_by = std::max(seal.retuned_by, witnessed.top);
   raise_top(seal, testimony.clock);
   if (!confirmation.left_out.contains(testimony.gateway)) settle(seal, testimony.gateway);
   for (GatewayIndex other = 0; other < testimony.gateways; ++other) {
@@ -69,17 +69,25 @@ bool is_due_for_release(const Seal& seal, const Testimony& testimony) {
 
 }  // namespace
 
+std::uint8_t parameters_set_by(const Change& change) {
+  static_assert(Tuning{}.size() <= 8);
+  std::uint8_t bits = 0;
+  for (std::size_t index = 0; index < change.tuning.size(); ++index) {
+    if (change.tuning[index] != 0) bits |= static_cast<std::uint8_t>(1U << index);
+  }
+  return bits;
+}
+
 // A share of the export limit is no person's order. During a hold it must not raise `top` past an
 // order that old disks have lost.
 void count_revision(Seal& seal, const Request& request) {
   const Change& change = request.change;
   if (!seal.is_held || !change.export_share_w) raise_top(seal, request.clock.value_or(Mark{}));
+  const std::uint8_t parameters = parameters_set_by(change);
+  if (change.only_in_hold) seal.retuned &= static_cast<std::uint8_t>(~parameters);
   if (change.only_in_hold || change.tuning == Tuning{}) return;
   if (seal.retuned == 0) seal.first_retuned = seal.top;
-  static_assert(Tuning{}.size() <= 8);
-  for (std::size_t index = 0; index < change.tuning.size(); ++index) {
-    if (change.tuning[index] != 0) seal.newly_retuned |= static_cast<std::uint8_t>(1U << index);
-  }
+  seal.newly_retuned |= parameters;
   seal.retuned |= seal.newly_retuned;
 }
 

@@ -25,6 +25,9 @@
 
 namespace tidal {
 
+// A bit for each, as in a Seal.
+std::uint8_t parameters_set_by(const Change& change);
+
 // For the request that has just become the newest revision.
 void count_revision(Seal& seal, const Request& request);
 

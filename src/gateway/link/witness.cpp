@@ -89,6 +89,18 @@ unsigned possibly_newer_tuning(const SealedState& state, const WitnessEntry& ent
   return newer_tuning(state, entry) | ~surely_older;
 }
 
+// Whether these would replace a parameter of a state that another gateway has accepted. Only clocks
+// say which of the two gateways has the later one.
+bool is_disputed(const Change& parameters, const SealedState& state, GatewayIndex self) {
+  const Tuning present = state.values.setpoints.tuning_for(parameters.tuned_for);
+  const auto is_either_unset = [](auto had, auto wanted) { return had == 0 || wanted == 0; };
+  if (std::ranges::equal(present, parameters.tuning, is_either_unset)) return false;
+  for (GatewayIndex other = 0; other < limits::gateways; ++other) {
+    if (state.seal.mark_for(other) > state.seal.mark_for(self)) return true;
+  }
+  return false;
+}
+
 // A confirmation switches off a turbine whose law refuses its parameters. That is enough for other
 // gateways too, unless they have seen a parameter that the confirmed seal does not count.
 bool lacks_an_order(const SealedState& state, const WitnessEntry& entry) {
@@ -208,6 +220,12 @@ bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
   // The entry's seal does not count what was added to it. So if disks have gone back, as a
   // confirmation at another gateway shows too, only the values can tell whether that is lost.
   if (entry.added_at > mark) return lacks_an_order(state, entry) || lacks_the_latch(unit);
+  // That confirmation may have raised the mark to a fast clock's.
+  const bool has_added_a_parameter = entry.retuned_at > Mark{};
+  if (state.seal.spoken_for.contains(self_) && has_added_a_parameter &&
+      missing_tuning(state, entry, newer_tuning(state, entry)) != Tuning{}) {
+    return true;
+  }
   return state.seal.spoken_for.contains(self_) && lacks_the_latch(unit);
 }
 
@@ -247,6 +265,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
                .configured = state.configured,
                .latched = entry.latched,
                .added_at = std::max(entry.added_at, state.seal.top),
+               .retuned_at = std::max(entry.retuned_at, state.seal.top),
                .taken_in = entry.taken_in,
                .added_in = state.point()};
     } else {
@@ -284,6 +303,8 @@ std::optional<Testimony> Witness::testimony(TurbineId turbine, LocalTime now,
     testimony.confirmation = {objects(turbine) ? unit.entry.seal : Seal{}, order->left_out,
                               objects(turbine) && lacks_the_latch(unit),
                               objects(turbine) ? unit.entry.taken_in : HistoryPoint{}};
+    Mark& retuned_by = testimony.confirmation->witnessed.retuned_by;
+    if (objects(turbine)) retuned_by = std::max(retuned_by, unit.entry.retuned_at);
     testimony.clock = std::max(testimony.clock, unit.entry.added_at);
   } else if (is_loaded_ && !has_forgotten_its_objection(unit)) {
     testimony.objects = objects(turbine);
@@ -371,6 +392,8 @@ std::optional<Change> Witness::retaking(TurbineId turbine) const {
   if ((lacks_the_latch(unit) || hides_a_cause) && present.run) change.run = false;
   if (!unit.entry.is_inherited) {
     if (lacks_the_stop(unit.decided, unit.entry)) change.run = false;
+    const std::optional<Change> lost = lost_parameters(turbine);
+    if (present.run && lost && is_disputed(*lost, unit.decided, self_)) change.run = false;
     if (witnessed.power_limit_w < present.power_limit_w) {
       change.power_limit_w = witnessed.power_limit_w;
     }

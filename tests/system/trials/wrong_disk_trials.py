@@ -460,6 +460,24 @@ async def wrong_disks_that_one_gateway_missed_bring_no_older_parameter(t: Trial)
     )
 
 
+@trial("P17")
+async def two_confirmations_bring_no_older_parameter(t: Trial) -> None:
+    wrong, _ = await two_copies(t)
+    await restart_on(t, wrong)
+    await tune(t, 2900, gateway=1)
+    await t.site.switch_off(G1)
+    await tune(t, 2500, gateway=0)
+    await restart_on(t, wrong)
+    t.site.switch_on(G1)
+    await asyncio.sleep(2)
+    await confirm(t, 0)
+    await confirm(t, 1)
+    row, value = await t.settled(0), await parameter(t)
+    t.demand(
+        value == 2500 or not row["run"], f"2500 was saved last, but it has {value}: {brief(row)}"
+    )
+
+
 @trial("P10 D5", horizon=3)
 async def deputies_under_a_library_give_the_pairs_commands(t: Trial) -> None:
     site, example = t.site, ROOT / "examples/discon"
