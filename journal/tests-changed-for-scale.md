@@ -42,3 +42,30 @@ started, which is P3's stated assumption. Afterwards the gateway sees a later un
 | `trips-around-stalls.toml` injects `too_fast` | It is now the fault that makes the law trip |
 
 A new test of `LibraryInService` repeats `tidal backup` and `tidal law remove` until no turbine is unheard.
+
+## After a1811b58
+
+A second reader compared each changed test, planted bug and checker rule with the old one, by reading. No scenario changed, and no failure became a skip.
+
+| Change | What it now lets pass | Verdict |
+|---|---|---|
+| Two tests and two trials of a stop with no working disk at any gateway ([HOLD-2](bugs/hold-2.md)) | They demand `unwitnessed`, where they demanded `saved` | The old ones demanded the bug. The time limits are the same, and the trials now also look for the stop |
+| Three tests of `AnOrderFromBeforeTheCyclesWentBack` ([EXPORT-2](bugs/export-2.md)) | Writes of the lower share, and a vouch | The old ones demanded the bug. Writes are now judged from the first second, and `LiftsNoLimitThatItsLedgerLacks` has the old demands |
+| Checker: a sensor's alarm outlasts a pause of the plant | A stop within 3 s of readings after the fault, however long the pause | Wider, and sound. Only unsampled cycles of an injected pause are left out |
+| Checker: a plant's first decision does not count if two replicas are killed within three cycles | A later first command in that one case | Wider, and sound. The deadline for a unit that is ready still applies |
+| O5 takes a start's last attempt that was written | A turbine that runs on a start which was written after the stop | The old rule was wrong. An order that was never written excuses nothing new |
+| `AMessage.AlwaysFitsAFrame` | A report that is two black box entries too long | Sound. Such a report is split, and a static assertion bounds each part |
+| Planted bugs of marks also switch off the rule of descent | A broken mark alone, wherever descent finds the same loss | Weaker, and accepted. Two rules now overlap, so those tests no longer guard the marks by themselves |
+| Five more planted bugs also switch off a new guard | Likewise | Weaker in the same way |
+| Checker: a confirmation only lowers a limit | A retaken limit that leaves a lower one in force | The old rule demanded the bug of seed 7712373. One exact value is still due, wherever the earlier limit is on record |
+| The random audit's clients are threads | A start that undoes a stop, if the stop was sent before the start was stamped as written | **Weaker under overload, and not restored.** See below |
+| The oracle's I2, the export oracle, stages with stations, real turbines' maps, fixtures, and the other audits' clients | Nothing | As strict, or stricter |
+
+O5 and O6 cannot judge such a pair of orders. We counted them among all stops that were sent between a start and a second after its answer.
+The first two rows are `--mix all --turbines 16 --hosts 4 --seconds 40 --seed 880001`, on four cores that other tests shared.
+
+| Clients | Pairs that cannot be judged, in each run | Median time to write an order |
+|---|---|---|
+| asyncio | 2 of 1,423 | 0.3 ms |
+| threads, which fell behind | 607 of 7,703, and 1,122 of 3,711 | 23 and 33 ms |
+| threads, in two other audits where they kept up | 3 of 1,174, and 5 of 1,765 | 0.4 and 0.7 ms |
