@@ -622,6 +622,51 @@ that a unit with a faulty law still takes orders, that an operator's stop is car
 for a unit with its own cycle numbers. The size of P5's unseen correction is now only in [time.md](time.md). The new section on libraries says without
 qualification that one reaches no key, socket or file, though D7 holds only after its start-up.
 
+## Saved at a gateway too, from seed 240701
+
+By someone who wrote none of the product. The list gained P22, X10, M6 and G17. Since the fixes of HOLD-1 and HOLD-2, no run lost a saved order
+or gave a wrong outcome. **P16 and P18 broke, and 400 turbines were not run,** as the machine was never calm. Nothing after 645691de was checked.
+
+Each audit had 24 turbines, 50 s of faults and four cores, at a load of 27 to 99. From 240805 to 240810, CI's real-time tests shared those cores.
+
+| Commit | Seed | Mix | Turbines to a station | Withheld | Result |
+|---|---|---|---|---|---|
+| 812d2c4d, a draft of e1df05bd | 240711 | disks | 6 | 16% | **O5 flagged,** by the judge's mistake |
+| | 240712 | power | 1 | 12% | **an answer broke `openapi.json`** |
+| b1086a37 | 240802 | power | 6 | 0.8% | held |
+| | 240803 | single | 12 | 4.3% | held |
+| | 240804 | all | 1 | 4.6% | held, and all 46 forgeries were noticed |
+| | 240805 | clocks | 6 | 2.8% | held |
+| | 240806 | torn | 1 | 5.1% | held |
+| | 240807 | redundant | 12 | 2.5% | **P18 broken** |
+| | 240808 | gateways, 3 gateways | 8 | 1.9% | held |
+| | 240809 | disks | 1 | 12% | held |
+| | 240810 | late, 3 hosts | 24 | 2.1% | held |
+| 645691de | 240821 | all | 6 | 1.5% | held |
+| | 240822 | power | 1 | 4.1% | held |
+| | 240823 | redundant | 12 | 7.3% | **P18 broken** |
+
+At b1086a37 the audits of locks and power cuts passed, as did reconfiguration and maintenance on two networks (240811 to 240814).
+128 of the 156 trials ran there, on one or two cores each, and 125 held (240850 to 240856; 0.6 to 6.4% withheld). At 645691de 14 of them held again (240860),
+and the upgrade from the previous release lacked its programs. At the draft, 36 held before their batches were cut short (240703, 240704).
+
+- **P16,** in `right_disks_need_nobody`. A gateway got its disk from nine cold starts before, and held three turbines for an engineer.
+  The same seed holds at a1811b58, so HOLD-1's fix brought this. It is open, as [HOLD-4](bugs/hold-4.md).
+- **P18, not traced.** In each run two turbines missed one cycle, with one replica and one network out, so P4 held. The second vote came a cycle late,
+  once after a late sample. No stall of 5 ms lay within 0.3 s. Seed 240823 held without stations, and with them at a1811b58, before routine frames waited.
+  But those two runs had only 1.0 and 1.5% withheld, so they do not tell the product from the machine.
+- **240712.** An `unwitnessed` outcome had `previous` values, which only a saved one may, and the judge died on it. 21a1c415 mends that. With those values
+  taken out the record held, but O6's forgery went unnoticed in its three places.
+- **240711.** The judge disregarded a start that was saved three seconds after the stop, since its last repeat was never sent. It now takes the last
+  that was. The record was judged again, and not run again.
+- **Two trials still demanded `saved` with every gateway's disk hung,** so one broke and one was not set up. They now demand `unwitnessed`, and hold with the same seed.
+
+**Seven trials are new,** for P22 and X10. The four that were tried at a1811b58 each lost a saved order there (240701). All seven hold at b1086a37 and 645691de.
+Two had at first failed by their own mistakes (240702): a malformed id, and a failing disk under the stand-in for `fsync`, which aborts if it cannot write.
+
+**Not checked here:** P13, P14, P19 to P21, N2, N4, D1 to D4, D6 to D8, R1 to R10, S4, S6, E3 to E5, A5, A6, A9, A10, C14, C15, M6, G14, G16, G17, T1 to T3, T5, T7,
+T9 to T12, and X10's alarm. B1 to B6, N3 and L6 were checked only through other promises, and G15 by one trial of G3. The two random histories of holds amid faults ran only at the draft.
+
 ## Still not checked
 
 - That T1 fails only on a real breach, beyond two runs; of T8, the turbine's page and the installation.
