@@ -6,6 +6,7 @@ from unittest import mock
 import frames
 import turbine
 from ballots import ballot, vote
+from clock import LONGEST_ALONE_NS
 from disk import NOTHING
 from stop import OVERSPEED, WATCHDOG, Latch
 
@@ -32,6 +33,7 @@ class WaitingTest(unittest.TestCase):
             self.enterContext(mock.patch(name))
         self.turbine = turbine.Turbine(CONFIG, mock.Mock(on_disk=NOTHING, asked=NOTHING))
         self.turbine.clock.state = frames.SYNCHRONIZED
+        self.turbine.clock.reserved_until_ns = LONGEST_ALONE_NS  # as by a replica's frame at time 0
         self.fence = self.turbine.fence
         self.fence.run.is_admitted = True
         self.turbine.links.follow.return_value = None

@@ -385,11 +385,16 @@ struct ALaneWithAFullFallback : testing::Test {
     for (auto count = 2 * timing.slot / CorePace::longest_sound_wake; count > 0; --count) {
       guardian.watch_replica({}, {}, *mailbox, no_process);
     }
-    lane.deadline.due = os::true_now();
-    while (os::true_now() < lane.deadline.due.load() + 6 * timing.slot) {
-      if (do_wakes_finish) ++mailbox->answered;
-      std::this_thread::sleep_for(1ms);
-    }
+    // Like the replicas that it stands for, this thread must not wait behind ordinary programs.
+    std::jthread{[&] {
+      os::become_cycle_thread(os::allowed_cores().back(), os::controller_priority);
+      lane.deadline.due = os::true_now();
+      while (os::true_now() < lane.deadline.due.load() + 6 * timing.slot) {
+        if (do_wakes_finish) ++mailbox->answered;
+        std::this_thread::sleep_for(1ms);
+      }
+      lane.deadline.due = neighbour.deadline.due.load();
+    }}.join();
     guardian.finish();
     return guardian.log();
   }
