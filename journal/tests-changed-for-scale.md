@@ -46,6 +46,7 @@ A new test of `LibraryInService` repeats `tidal backup` and `tidal law remove` u
 ## After a1811b58
 
 A second reader compared each changed test, planted bug and checker rule with the old one, by reading. No scenario changed, and no failure became a skip.
+One trial that held before now fails, and is listed as [HOLD-4](bugs/hold-4.md).
 
 | Change | What it now lets pass | Verdict |
 |---|---|---|
