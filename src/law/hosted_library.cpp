@@ -32,6 +32,12 @@ constexpr Duration copy_check_period = 100ms;
 // A stall of the machine can be booked as processor time. However long, it counts as one check.
 Duration check_period(Duration budget) { return std::min<Duration>(budget / 16, 10ms); }
 
+Duration kernel_tick() {
+  timespec tick{};
+  clock_getres(CLOCK_MONOTONIC_COARSE, &tick);
+  return os::to_duration(tick);
+}
+
 std::vector<std::string> lines_of(std::span<const char> text) {
   std::vector<std::string> lines;
   for (std::string_view rest{text.data(), strnlen(text.data(), text.size())}; !rest.empty();) {
@@ -236,14 +242,25 @@ void HostedLibrary::follow_caller() {
   if (std::exchange(*core_, here) != here && !has_ended()) os::pin_to(here, process_.id);
 }
 
+bool HostedLibrary::needs_timer() const {
+  static const Duration tick = kernel_tick();
+  return options_.hang_alert == nullptr || mailbox_->has_seen_tick == 0 ||
+         !HangAlert::may_wait_for(tick, options_.cycle) ||
+         options_.hang_alert->is_raised(os::true_now());
+}
+
 // In real time the host outranks its caller on one core, so it has answered by the time that the
 // wake returns, as if it were a function. If not, it has paused, and goes on below all replicas.
 bool HostedLibrary::exchange() {
   follow_caller();
+  const bool is_timed = needs_timer();
+  mailbox_->is_timed = is_timed ? 1 : 0;
   mailbox_->caller_sleeps.store(0, std::memory_order_relaxed);
   mailbox_->turn = turn_ += 2;
   wake_other_side(*mailbox_);
   if (mailbox_->turn == turn_ + 1) return true;
+  // A timed call also pauses for a page fault or an interrupt, so it must not renew the alert.
+  if (!is_timed) options_.hang_alert->raise(os::true_now());
   if (core_) process_.raise_to(os::late_law_priority);
   lost_ = !await_answer(options_.call_budget);
   if (core_ && !lost_) process_.raise_to(os::library_priority);

@@ -15,6 +15,7 @@
 
 #include "core/law/discon.hpp"
 #include "law/files.hpp"
+#include "law/hang_alert.hpp"
 #include "os/realtime.hpp"
 
 namespace tidal::law {
@@ -37,6 +38,7 @@ struct HostOptions {
   // See journal/law-host.md.
   bool hide_processor = false;
   bool is_template = false;  // it takes no calls, and only makes copies: see library_server.hpp
+  HangAlert* hang_alert = nullptr;  // without one, every call in real time is timed
 };
 
 // The library is at fault. The message is a clause such as "it used a bad address".
@@ -113,6 +115,7 @@ class HostedLibrary final : public Discon {
   void put_records(std::span<const DisconRecord> inputs, std::span<const DisconRecord> outputs);
   bool await_answer(Duration budget);
   void follow_caller();
+  [[nodiscard]] bool needs_timer() const;
   bool exchange();
   DisconOutcome outcome();
 

@@ -47,6 +47,7 @@ struct GuardState {
   HostMailbox* mailbox;
   WrittenPages* pages;
   volatile std::sig_atomic_t calling;
+  volatile std::sig_atomic_t is_timed;
   std::uint32_t pause_period_us;
   sigjmp_buf way_out;
   std::array<char, 256> printed;
@@ -106,11 +107,29 @@ void pause_call() {
   set_alarm(guard.pause_period_us);
 }
 
+// The kernel looks at a timer of CPU time only at its ticks, so this one costs a call nothing.
+void ask_for_ticks() {
+  const itimerval every_tick{{0, 1}, {0, 1}};
+  setitimer(ITIMER_PROF, &every_tick, nullptr);
+}
+
+void time_call() {
+  if (guard.calling == 0 || guard.is_timed != 0) return;
+  guard.is_timed = 1;
+  set_alarm(guard.pause_period_us);
+}
+
+void on_tick() {
+  guard.mailbox->has_seen_tick = 1;
+  time_call();
+}
+
 void on_signal(int signal, siginfo_t* info, void* context) {
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   if (signal == SIGSEGV) return on_memory_fault(*info, registers);
   if (signal == SIGSYS) return answer_system_call(*info, registers);
   if (signal == SIGALRM) return pause_call();
+  if (signal == SIGPROF) return on_tick();
   if (signal == overdue_signal) {
     if (guard.calling == 0 || guard.mailbox->overdue_request != guard.mailbox->turn) return;
     leave_call(HostAnswer::overran, "a call did not return within its time", {});
@@ -134,7 +153,7 @@ void install_guard(HostMailbox& mailbox, WrittenPages& pages) {
   // A call must not be ended halfway through saving a page.
   sigaddset(&action.sa_mask, overdue_signal);
   for (const int signal :
-       {SIGSEGV, SIGSYS, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGALRM, overdue_signal}) {
+       {SIGSEGV, SIGSYS, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGALRM, SIGPROF, overdue_signal}) {
     sigaction(signal, &action, nullptr);
   }
 }
@@ -146,12 +165,14 @@ HostAnswer guarded_call(void (*function)()) {
     return static_cast<HostAnswer>(answer);
   }
   _mm_setcsr(default_floating_point_mode);
+  if (guard.pause_period_us != guard.mailbox->pause_period_us) ask_for_ticks();
   guard.pause_period_us = guard.mailbox->pause_period_us;
+  guard.is_timed = 0;
   guard.calling = 1;
-  set_alarm(guard.pause_period_us);
+  if (guard.mailbox->is_timed != 0) time_call();
   call_on_stack(function, stack_address + stack_bytes);
   guard.calling = 0;
-  set_alarm(0);
+  if (guard.is_timed != 0) set_alarm(0);
   return HostAnswer::done;
 }
 

@@ -218,7 +218,8 @@ struct Supervisor::SupervisorState {
     if (self.node.is_gateway()) return resources[key] = {records};
     if (self.node.is_turbine()) return resources[key] = {records, cores.core_of.at(address)};
     const auto [mailbox, lane_status] = lanes.add(self, address, cores);
-    return resources[key] = {records, cores.core_of.at(address), mailbox, lane_status};
+    return resources[key] = {records, cores.core_of.at(address), mailbox, lane_status,
+                             lanes.hang_alert()};
   }
 
   void run_monitor(HostId spare) {
