@@ -24,12 +24,12 @@ constexpr std::size_t line_words = 8;  // of the processor's cache; a page has 6
 constexpr std::array<std::uint64_t, line_words> zeros{};
 
 // A bit for each line that is not all zeros. The processor's own prefetch ends with the page.
-std::uint64_t used_lines_of(const std::uint64_t* page, std::uintptr_t next_page) {
+std::uint64_t used_lines_of(const std::uint64_t* page, std::uintptr_t later_page) {
   using Pair [[gnu::vector_size(16), gnu::may_alias]] = std::uint64_t;
   const auto* pairs = reinterpret_cast<const Pair*>(page);
   std::uint64_t lines = 0;
   for (int line = 0; line < 64; ++line, pairs += 4) {
-    __builtin_prefetch(at_address<std::uint64_t>(next_page) + line * line_words);
+    __builtin_prefetch(at_address<std::uint64_t>(later_page) + line * line_words, 0, 1);
     const Pair any = pairs[0] | pairs[1] | pairs[2] | pairs[3];
     lines |= static_cast<std::uint64_t>((any[0] | any[1]) != 0) << line;
   }
@@ -100,8 +100,8 @@ std::optional<std::size_t> WrittenPages::write_difference(std::span<std::uint64_
   for (SavedPage& page : std::span{saved_}.first(count_)) {
     const auto* now = at_address<const std::uint64_t>(page.address);
     const std::size_t page_start = (page.address - arena_address) / sizeof(std::uint64_t);
-    const SavedPage& next = *std::min(&page + 1, &saved_[count_ - 1]);
-    page.last_used_lines = used_lines_of(now, next.address) | page.used_lines;
+    const SavedPage& later = saved_[std::min<std::size_t>(&page - saved_.data() + 2, count_ - 1)];
+    page.last_used_lines = used_lines_of(now, later.address) | page.used_lines;
     WordRun run{};
     std::size_t header = 0;
     for (std::uint64_t lines = page.last_used_lines; lines != 0; lines &= lines - 1) {
