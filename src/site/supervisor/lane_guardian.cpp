@@ -28,6 +28,9 @@ void LaneGuardian::watch_lane(Address lane, const os::LaneStatus& status, const 
   {
     const std::scoped_lock lock{mutex_};
     lanes_[lane] = {&status, &process, home, fallback.value_or(home)};
+    for (const os::Core core : {home, fallback.value_or(home)}) {
+      cores_.try_emplace(core, GuardedCore{CorePace{timing_}});
+    }
   }
   for (int turn = static_cast<int>(threads_.size()); turn < thread_count; ++turn) {
     const os::Core core = own_cores_[own_cores_.size() - 1 - turn % own_cores_.size()];
@@ -50,6 +53,7 @@ void LaneGuardian::run(const std::stop_token& stop, int turn) {
     std::unique_lock lock{mutex_};
     const TrueTime now = os::true_now();
     std::erase_if(demotions_, [&](Demotion& each) { return restore_if_moderate(each, now); });
+    measure_cores(now);
     look_at_late_lanes(now);
     for (auto& [address, lane] : lanes_) {
       if (is_to_move(lane, now)) move(lane, lock);
@@ -63,16 +67,42 @@ Duration LaneGuardian::lateness_of(const GuardedLane& lane, TrueTime now) {
   return *lane.process != 0 && deadline.thread != 0 ? now - deadline.due.load() : 0ns;
 }
 
+void LaneGuardian::measure_cores(TrueTime now) {
+  for (const auto& [address, lane] : lanes_) {
+    const Duration lateness = lateness_of(lane, now);
+    if (lane.is_moving || lateness <= 0ns || lateness >= time_on_fallback) continue;
+    cores_.at(lane.core).has_late_lane = true;
+  }
+  for (auto& [number, core] : cores_) {
+    const bool is_late = std::exchange(core.has_late_lane, false);
+    if (!is_late && !core.pace.is_counting()) continue;
+    core.pace.note(os::machine_time(now), is_late, count_wakes_on(number));
+  }
+}
+
+// Whatever a replica writes in its mailbox, it counts for one wake at most.
+int LaneGuardian::count_wakes_on(os::Core core) {
+  int wakes = 0;
+  for (auto& [address, lane] : lanes_) {
+    if (lane.core != core) continue;
+    for (GuardedReplica& replica : lane.replicas) {
+      const std::uint32_t answered = replica.mailbox->answered.load(std::memory_order_relaxed);
+      if (std::exchange(replica.seen_answered, answered) != answered) ++wakes;
+    }
+  }
+  return wakes;
+}
+
 void LaneGuardian::look_at_late_lanes(TrueTime now) {
   for (auto& [address, lane] : lanes_) {
     const Duration lateness = lateness_of(lane, now);
     const std::uint64_t turns = lane.status->turns;
     if (std::exchange(lane.turns, turns) != turns) lane.turned_at = now;
     if (lateness < timing_.slot) continue;
-    if (lane.status->shed_units > 0) last_late_on_[lane.core] = now;
+    if (lane.status->shed_units > 0) cores_.at(lane.core).last_late = now;
     const bool has_just_come = lane.is_moving || now < lane.moved_at + 2 * timing_.slot;
     if (!has_just_come && lateness < cycles_to_give_up * timing_.cycle) {
-      last_late_on_[lane.core] = now;
+      cores_.at(lane.core).last_late = now;
     }
     for (GuardedReplica& replica : lane.replicas) demote_if_stuck(replica, now);
   }
@@ -87,7 +117,7 @@ void LaneGuardian::demote_if_stuck(GuardedReplica& replica, TrueTime now) {
   if (working_on == os::Mailbox::asleep || pid == 0) return;
   const int priority = os::priority_of(pid);
   if (priority < os::joiner_priority) return;
-  last_suspect_on_[replica.core] = now;
+  cores_.at(replica.core).last_suspect = now;
   const bool is_overwritten = working_on != replica.mailbox->bell;
   if (!is_same && !is_overwritten) return;
   os::raise_to_real_time(os::overrunning_priority, pid);
@@ -124,19 +154,22 @@ bool LaneGuardian::is_to_move(const GuardedLane& lane, TrueTime now) {
   // Nothing shows that a core without lanes has stalled, so a move can lead to one. A lane that has
   // had no turn since then tries its two cores in turn, for twice as long each time.
   const Duration lateness = lateness_of(lane, now);
-  const Duration on_time_for = now - last_late_on_[lane.other_core()];
-  const bool was_in_vain = lane.status->turns == lane.turns_at_move &&
+  const Duration on_time_for = now - cores_.at(lane.other_core()).last_late;
+  const GuardedCore& core = cores_.at(lane.core);
+  const bool was_in_vain = core.pace.is_slow() && lane.status->turns == lane.turns_at_move &&
                            lateness >= 3 * timing_.slot &&
                            now - lane.moved_at >= std::max(3 * timing_.slot, lateness / 2);
   if (was_in_vain && lateness < time_on_fallback && on_time_for > 0ns) return true;
 
-  const bool is_held_up = lateness >= timing_.slot && lateness < time_on_fallback &&
+  const bool is_held_up = (core.pace.is_slow() || core.pace.is_full()) &&
+                          lateness >= timing_.slot && lateness < time_on_fallback &&
                           now > lane.moved_at + timing_.cycle &&
-                          (last_suspect_on_[lane.core] != now || lateness >= 3 * timing_.slot);
+                          (core.last_suspect != now || lateness >= 3 * timing_.slot);
   if (!is_held_up && (!is_away || now < lane.moved_at + time_on_fallback)) return false;
 
   // A lane that gets no turn at all has nothing to lose, and takes any core that is running now.
-  const bool is_stalled = std::min(lateness, now - lane.turned_at) >= 3 * timing_.slot &&
+  const bool is_stalled = core.pace.is_slow() &&
+                          std::min(lateness, now - lane.turned_at) >= 3 * timing_.slot &&
                           lateness < cycles_to_give_up * timing_.cycle;
   if (is_stalled && on_time_for > 0ns) return true;
   const bool is_prudent = on_time_for >= cycles_on_time * timing_.cycle &&
@@ -170,6 +203,7 @@ void LaneGuardian::fetch_new_replica(GuardedLane& lane, std::unique_lock<std::mu
 
 // The replicas go first, so that the lane finds them there.
 void LaneGuardian::move(GuardedLane& lane, std::unique_lock<std::mutex>& lock) {
+  cores_.at(lane.core).pace.note_departure(os::machine_time(os::true_now()));
   const os::Core to = lane.core = lane.other_core();
   const pid_t thread = lane.thread = lane.status->deadline.thread;
   const std::vector<GuardedReplica> replicas = lane.replicas;

@@ -5,8 +5,9 @@
 //     do not, until it has been moderate for a while.
 //   - The core is slow, or the hypervisor has taken it. The lane and its replicas are moved to
 //     their other core for a second. A signal wakes the lane there, as its timer stays behind.
-//   - The machine is overloaded. Then the other core is late too, or too busy, and nothing is
-//     moved: a move would only add work. The lane sheds units instead.
+//   - The core is busy with its own lanes, which a CorePace tells from the last case. If that
+//     lasts, one lane goes to a core with room. Otherwise nothing is moved, since a move would only
+//     add work, and the lanes shed units.
 //
 // The kernel cannot move a thread that is running on a stalled core, and blocks the caller. So the
 // guardian has two threads, which take alternate slots. See journal/slow-cores.md and
@@ -18,6 +19,7 @@
 #include <mutex>
 #include <thread>
 
+#include "core/link/core_pace.hpp"
 #include "os/lane.hpp"
 #include "site/supervisor/core_plan.hpp"
 
@@ -51,6 +53,7 @@ class LaneGuardian {
     os::Core core = 0;
     std::uint64_t seen_working_on = os::Mailbox::asleep;
     pid_t started = 0;  // the process that is known to have done its own pinning
+    std::uint32_t seen_answered = 0;
   };
 
   struct GuardedLane {
@@ -71,6 +74,13 @@ class LaneGuardian {
     [[nodiscard]] os::Core other_core() const { return core == home ? fallback : home; }
   };
 
+  struct GuardedCore {
+    CorePace pace;
+    bool has_late_lane = false;
+    TrueTime last_late{};     // by a slot
+    TrueTime last_suspect{};  // when a replica of a late lane was last found in a wake
+  };
+
   struct Demotion {
     GuardedReplica replica;  // as it was then
     bool is_reviewed = false;
@@ -82,6 +92,8 @@ class LaneGuardian {
 
   void run(const std::stop_token& stop, int turn);
   static Duration lateness_of(const GuardedLane& lane, TrueTime now);
+  void measure_cores(TrueTime now);
+  int count_wakes_on(os::Core core);
   void look_at_late_lanes(TrueTime now);
   void demote_if_stuck(GuardedReplica& replica, TrueTime now);
   bool restore_if_moderate(Demotion& demotion, TrueTime now) const;
@@ -94,8 +106,7 @@ class LaneGuardian {
   bool keep_log_;
   std::mutex mutex_;  // guards all that follows, but the threads
   std::map<Address, GuardedLane> lanes_;
-  std::map<os::Core, TrueTime> last_late_on_;
-  std::map<os::Core, TrueTime> last_suspect_on_;
+  std::map<os::Core, GuardedCore> cores_;
   std::vector<Demotion> demotions_;
   std::deque<CoreMove> log_;
   std::vector<std::jthread> threads_;
