@@ -10,6 +10,7 @@
 namespace tidal {
 namespace {
 
+void trace(char w,long a,long b,long c){ static FILE* f=getenv("TRACE")?fopen(getenv("TRACE"),"a"):nullptr; static char buf[1<<25]; static int x=f?setvbuf(f,buf,_IOFBF,sizeof buf):0; (void)x; if(f) fprintf(f,"%c %ld %ld %ld %ld\n",w,(long)(os::true_now().time_since_epoch()/1us),a,b,c);}
 constexpr int thread_count = 2;
 constexpr Duration time_on_fallback = 1s;
 constexpr Duration review_period = 100ms;
@@ -99,6 +100,7 @@ void LaneGuardian::look_at_late_lanes(TrueTime now) {
     const std::uint64_t turns = lane.status->turns;
     if (std::exchange(lane.turns, turns) != turns) lane.turned_at = now;
     if (lateness < timing_.slot) continue;
+    trace('L',lane.core,lateness/1us,0);
     if (lane.status->shed_units > 0) cores_.at(lane.core).last_late = now;
     const bool has_just_come = lane.is_moving || now < lane.moved_at + 2 * timing_.slot;
     if (!has_just_come && lateness < cycles_to_give_up * timing_.cycle) {
@@ -120,6 +122,7 @@ void LaneGuardian::demote_if_stuck(GuardedReplica& replica, TrueTime now) {
   cores_.at(replica.core).last_suspect = now;
   const bool is_overwritten = working_on != replica.mailbox->bell;
   if (!is_same && !is_overwritten) return;
+  trace('D',replica.core,priority,is_overwritten);
   os::raise_to_real_time(os::overrunning_priority, pid);
   demotions_.push_back({replica, false, pid, priority, now, os::cpu_time_of(pid)});
 }
@@ -203,6 +206,7 @@ void LaneGuardian::fetch_new_replica(GuardedLane& lane, std::unique_lock<std::mu
 
 // The replicas go first, so that the lane finds them there.
 void LaneGuardian::move(GuardedLane& lane, std::unique_lock<std::mutex>& lock) {
+  trace('M',lane.core==lane.home,lane.core,cores_.at(lane.core).pace.is_slow());
   cores_.at(lane.core).pace.note_departure(os::machine_time(os::true_now()));
   const os::Core to = lane.core = lane.other_core();
   const pid_t thread = lane.thread = lane.status->deadline.thread;
