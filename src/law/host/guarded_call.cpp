@@ -113,15 +113,16 @@ void ask_for_ticks() {
   setitimer(ITIMER_PROF, &every_tick, nullptr);
 }
 
-void time_call() {
+void time_call(std::uint32_t first_periods) {
   if (guard.calling == 0 || guard.is_timed != 0) return;
   guard.is_timed = 1;
-  set_alarm(guard.pause_period_us);
+  set_alarm(first_periods * guard.pause_period_us);
 }
 
+// Ticks meet a thousand sound calls a second on a full machine, and none should pass for a hang.
 void on_tick() {
   guard.mailbox->has_seen_tick = 1;
-  time_call();
+  time_call(4);
 }
 
 void on_signal(int signal, siginfo_t* info, void* context) {
@@ -169,7 +170,7 @@ HostAnswer guarded_call(void (*function)()) {
   guard.pause_period_us = guard.mailbox->pause_period_us;
   guard.is_timed = 0;
   guard.calling = 1;
-  if (guard.mailbox->is_timed != 0) time_call();
+  if (guard.mailbox->is_timed != 0) time_call(1);
   call_on_stack(function, stack_address + stack_bytes);
   guard.calling = 0;
   if (guard.is_timed != 0) set_alarm(0);
