@@ -187,6 +187,10 @@ CorePlan plan_cores(const Schedule& schedule, const std::vector<Instance>& nodes
   const CoreDivision division = divide(cores, demand, replicas.size(), lanes.size());
 
   CorePlan plan{.housekeeping = {division.housekeeping.begin(), division.housekeeping.end()}};
+  if (cores.size() >= fewest_cores_to_divide) {
+    const auto relief = division.housekeeping.last(division.housekeeping.size() / 2);
+    plan.relief.assign(relief.begin(), relief.end());
+  }
   for (std::size_t turn = 0; const auto& [phase, address] : stations) {
     plan.core_of[address] = division.turbines[turn++ % division.turbines.size()];
   }

@@ -20,6 +20,7 @@ struct CorePlan {
   std::map<Address, os::Core> core_of;
   std::map<Address, os::Core> fallback_of;  // of each lane for which a second core is available
   std::vector<os::Core> housekeeping;
+  std::vector<os::Core> relief;  // half of those, which may each take in a lane for a while
 };
 
 // A replica moved to its fallback core, or back.

@@ -24,6 +24,15 @@ constexpr int cycles_to_give_up = 3;
 
 }  // namespace
 
+LaneGuardian::LaneGuardian(std::vector<os::Core> own_cores, const Timing& timing, bool keep_log,
+                           std::vector<os::Core> relief_cores)
+    : own_cores_(std::move(own_cores)),
+      relief_cores_(std::move(relief_cores)),
+      timing_(timing),
+      keep_log_(keep_log) {
+  for (const os::Core core : relief_cores_) cores_.try_emplace(core, GuardedCore{CorePace{timing}});
+}
+
 void LaneGuardian::watch_lane(Address lane, const os::LaneStatus& status, const SharedPid& process,
                               os::Core home, std::optional<os::Core> fallback) {
   {
@@ -57,7 +66,7 @@ void LaneGuardian::run(const std::stop_token& stop, int turn) {
     measure_cores(now);
     look_at_late_lanes(now);
     for (auto& [address, lane] : lanes_) {
-      if (is_to_move(lane, now)) move(lane, lock);
+      if (const os::Core to = best_core_for(lane, now); to != lane.core) move(lane, to, lock);
       if (lane.core != lane.home && !lane.is_moving) fetch_new_replica(lane, lock);
     }
   }
@@ -148,44 +157,58 @@ bool LaneGuardian::restore_if_moderate(Demotion& demotion, TrueTime now) const {
   return false;
 }
 
-bool LaneGuardian::is_to_move(const GuardedLane& lane, TrueTime now) {
-  if (lane.is_moving || lane.home == lane.fallback) return false;
+// Returns the lane's present core if it is to stay.
+os::Core LaneGuardian::best_core_for(const GuardedLane& lane, TrueTime now) const {
+  if (lane.is_moving || lane.home == lane.fallback) return lane.core;
   const bool is_away = lane.core != lane.home;
+  const os::Core other = is_away ? lane.home : lane.fallback;
   // A new process has pinned its lane to the home core, and the replicas must follow.
-  if (is_away && lane.status->deadline.thread != lane.thread) return true;
+  if (is_away && lane.status->deadline.thread != lane.thread) return other;
 
   // Nothing shows that a core without lanes has stalled, so a move can lead to one. A lane that has
   // had no turn since then tries its two cores in turn, for twice as long each time.
   const Duration lateness = lateness_of(lane, now);
-  const Duration on_time_for = now - cores_.at(lane.other_core()).last_late;
+  const Duration on_time_for = now - cores_.at(other).last_late;
   const GuardedCore& core = cores_.at(lane.core);
-  const bool was_in_vain = core.pace.is_slow() && lane.status->turns == lane.turns_at_move &&
+  const bool may_flee = core.pace.is_slow() && on_time_for > 0ns;
+  const bool was_in_vain = lane.status->turns == lane.turns_at_move &&
                            lateness >= 3 * timing_.slot &&
                            now - lane.moved_at >= std::max(3 * timing_.slot, lateness / 2);
-  if (was_in_vain && lateness < time_on_fallback && on_time_for > 0ns) return true;
+  if (may_flee && was_in_vain && lateness < time_on_fallback) return other;
 
   const bool is_held_up = (core.pace.is_slow() || core.pace.is_full()) &&
                           lateness >= timing_.slot && lateness < time_on_fallback &&
                           now > lane.moved_at + timing_.cycle &&
                           (core.last_suspect != now || lateness >= 3 * timing_.slot);
-  if (!is_held_up && (!is_away || now < lane.moved_at + time_on_fallback)) return false;
+  if (!is_held_up && (!is_away || now < lane.moved_at + time_on_fallback)) return lane.core;
+
+  if (os::machine_time(now) >= lane.moves.affordable_at(move_spacing)) {
+    if (has_room(other, lane, now)) return other;
+    const auto free = std::ranges::find_if(
+        relief_cores_, [&](os::Core each) { return is_empty(each) && has_room(each, lane, now); });
+    if (is_held_up && free != relief_cores_.end()) return *free;
+  }
 
   // A lane that gets no turn at all has nothing to lose, and takes any core that is running now.
-  const bool is_stalled = core.pace.is_slow() &&
-                          std::min(lateness, now - lane.turned_at) >= 3 * timing_.slot &&
+  const bool is_stalled = std::min(lateness, now - lane.turned_at) >= 3 * timing_.slot &&
                           lateness < cycles_to_give_up * timing_.cycle;
-  if (is_stalled && on_time_for > 0ns) return true;
-  const bool is_prudent = on_time_for >= cycles_on_time * timing_.cycle &&
-                          os::machine_time(now) >= lane.moves.affordable_at(move_spacing);
-  if (!is_prudent) return false;
+  return may_flee && is_stalled ? other : lane.core;
+}
 
-  int busy_percent = 0;
+bool LaneGuardian::is_empty(os::Core core) const {
+  return std::ranges::none_of(lanes_,
+                              [core](const auto& each) { return each.second.core == core; });
+}
+
+bool LaneGuardian::has_room(os::Core core, const GuardedLane& lane, TrueTime now) const {
+  if (now - cores_.at(core).last_late < cycles_on_time * timing_.cycle) return false;
+  int busy_percent = lane.status->busy_percent / 2;
   for (const auto& [address, other] : lanes_) {
-    if (other.core != lane.other_core()) continue;
+    if (other.core != core) continue;
     if (other.status->shed_units > 0) return false;
     busy_percent += other.status->busy_percent;
   }
-  return is_away || busy_percent + lane.status->busy_percent / 2 <= busiest_refuge_percent;
+  return core == lane.home || busy_percent <= busiest_refuge_percent;
 }
 
 // A replica that starts while its lane is away pins itself to the core that the lane has fled.
@@ -205,10 +228,9 @@ void LaneGuardian::fetch_new_replica(GuardedLane& lane, std::unique_lock<std::mu
 }
 
 // The replicas go first, so that the lane finds them there.
-void LaneGuardian::move(GuardedLane& lane, std::unique_lock<std::mutex>& lock) {
-  trace('M',lane.core==lane.home,lane.core,cores_.at(lane.core).pace.is_slow());
+void LaneGuardian::move(GuardedLane& lane, os::Core to, std::unique_lock<std::mutex>& lock) {
   cores_.at(lane.core).pace.note_departure(os::machine_time(os::true_now()));
-  const os::Core to = lane.core = lane.other_core();
+  lane.core = to;
   const pid_t thread = lane.thread = lane.status->deadline.thread;
   const std::vector<GuardedReplica> replicas = lane.replicas;
   lane.turns_at_move = lane.status->turns;

@@ -4,10 +4,12 @@
 //   - One replica does not finish its wake. It is demoted, so that it runs only when its neighbours
 //     do not, until it has been moderate for a while.
 //   - The core is slow, or the hypervisor has taken it. The lane and its replicas are moved to
-//     their other core for a second. A signal wakes the lane there, as its timer stays behind.
+//     another core for a second. A signal wakes the lane there, as its timer stays behind.
 //   - The core is busy with its own lanes, which a CorePace tells from the last case. If that
 //     lasts, one lane goes to a core with room. Otherwise nothing is moved, since a move would only
 //     add work, and the lanes shed units.
+//
+// A lane goes to its fallback core or, if that has no room, to a relief core that has no lane.
 //
 // The kernel cannot move a thread that is running on a stalled core, and blocks the caller. So the
 // guardian has two threads, which take alternate slots. See journal/slow-cores.md and
@@ -30,8 +32,8 @@ using SharedPid = std::atomic<pid_t>;
 
 class LaneGuardian {
  public:
-  LaneGuardian(std::vector<os::Core> own_cores, const Timing& timing, bool keep_log)
-      : own_cores_(std::move(own_cores)), timing_(timing), keep_log_(keep_log) {}
+  LaneGuardian(std::vector<os::Core> own_cores, const Timing& timing, bool keep_log,
+               std::vector<os::Core> relief_cores = {});
 
   // These two watch from now on, across restarts. Only one thread at a time may call them or
   // `finish`.
@@ -70,8 +72,6 @@ class LaneGuardian {
     std::optional<std::uint64_t> turns_at_move{};
     CycleQuota moves{};
     std::vector<GuardedReplica> replicas{};
-
-    [[nodiscard]] os::Core other_core() const { return core == home ? fallback : home; }
   };
 
   struct GuardedCore {
@@ -97,11 +97,14 @@ class LaneGuardian {
   void look_at_late_lanes(TrueTime now);
   void demote_if_stuck(GuardedReplica& replica, TrueTime now);
   bool restore_if_moderate(Demotion& demotion, TrueTime now) const;
-  bool is_to_move(const GuardedLane& lane, TrueTime now);
-  void move(GuardedLane& lane, std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] os::Core best_core_for(const GuardedLane& lane, TrueTime now) const;
+  [[nodiscard]] bool is_empty(os::Core core) const;
+  [[nodiscard]] bool has_room(os::Core core, const GuardedLane& lane, TrueTime now) const;
+  void move(GuardedLane& lane, os::Core to, std::unique_lock<std::mutex>& lock);
   static void fetch_new_replica(GuardedLane& lane, std::unique_lock<std::mutex>& lock);
 
   std::vector<os::Core> own_cores_;
+  std::vector<os::Core> relief_cores_;
   Timing timing_;
   bool keep_log_;
   std::mutex mutex_;  // guards all that follows, but the threads
