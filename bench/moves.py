@@ -5,6 +5,8 @@ sc,rule=sys.argv[1:3]; out=f'/tmp/moves{os.getpid()}'; tr=out+'.trace'; open(tr,
 for k in 'GTXYZ':
     if k in rule: open('/tmp/rule-'+k,'w')
     elif os.path.exists('/tmp/rule-'+k): os.remove('/tmp/rule-'+k)
+open('/dev/shm/alerts','w')
+if 'P' in rule: pf=subprocess.Popen('sleep 7; perf record -q -C 14-17 -e cpu-clock -F 997 -o /tmp/p.data -- sleep 4',shell=True)
 stat=[]
 def sample():
     while True:
@@ -17,13 +19,14 @@ except Exception: print(sc,rule,(p.stdout+p.stderr)[-300:]); sys.exit()
 T=[(l.split()[0],*map(int,l.split()[1:])) for l in open(tr)]
 print(sc,rule,f'{time.time()-t:.0f}s',*[f'{n}={r[k]:.5g}' for n,k in dict(ok='passed',upm='unserved_per_million',gap='worst_gap',stops='safe_stops',latch='latched_stops',plate='plant_late_cycles',mplf='missed_per_leader_fault',rejoin='rejoin_ms_p99',cores='controller_cores',steal='steal_s').items()],[k for k,v in r['promises'].items() if v['broken']] if isinstance(r['promises'],dict) else '')
 M=[x for x in T if x[0]=='M' and x[2]]
-print('left home',len(M),'slow',sum(x[4] for x in M),'demoted',dict(C.Counter(x[3:] for x in T if x[0]=='D')))
+print('left home',len(M),'alerts',os.path.getsize('/dev/shm/alerts'),'relief',sum(x[3]<6 for x in M),'slow',sum(x[4] for x in M),'demoted',dict(C.Counter(x[3:] for x in T if x[0]=='D')))
 G=[]
 if r['unserved']:
     subprocess.run([root+'/build/tidal','export',out],capture_output=True)
     f=[os.path.join(d,'gaps.csv') for d,_,n in os.walk(out) if 'gaps.csv' in n]
-    G=list(csv.DictReader(open(f[0])))
-if T:
+    G=list(csv.DictReader(open(f[0]))); G.sort(key=lambda g:-float(g['from_us'])); n=0; G=[g for g in G if (n:=n+int(g['to_cycle'])-int(g['from_cycle'])+1)<=r['unserved']]
+if 'P' in rule: sys.stdout.flush(); os.system("for s in 'comm,dso 10' 'comm,sym 20'; do set -- $s; perf report -i /tmp/p.data --sort $1 --stdio 2>/dev/null | grep -v '^#' | head -$2 | sed -E 's/tidal(-|::)//g; s/ +/ /g' | cut -c1-52; done")
+elif T:
   t0=T[0][1]; B=C.defaultdict(C.Counter)
   for w,t,a,b,c in T:
     k=B[(t-t0)//500000]; k[w]+=1

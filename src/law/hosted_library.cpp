@@ -261,7 +261,7 @@ bool HostedLibrary::exchange() {
   wake_other_side(*mailbox_);
   if (mailbox_->turn == turn_ + 1) return true;
   // A timed call also pauses for a page fault or an interrupt, so it must not renew the alert.
-  if (!is_timed) options_.hang_alert->raise(os::true_now());
+  if (!is_timed) {options_.hang_alert->raise(os::true_now()); int d=open("/dev/shm/alerts",O_WRONLY|O_APPEND); std::ignore=write(d,"x",1); close(d);}
   if (core_) process_.raise_to(os::late_law_priority);
   lost_ = !await_answer(options_.call_budget);
   if (core_ && !lost_) process_.raise_to(os::library_priority);

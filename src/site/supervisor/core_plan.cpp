@@ -187,7 +187,7 @@ CorePlan plan_cores(const Schedule& schedule, const std::vector<Instance>& nodes
   const CoreDivision division = divide(cores, demand, replicas.size(), lanes.size());
 
   CorePlan plan{.housekeeping = {division.housekeeping.begin(), division.housekeeping.end()}};
-  if (cores.size() >= fewest_cores_to_divide) {
+  if (cores.size() >= fewest_cores_to_divide && !std::filesystem::exists("/tmp/rule-X")) {
     const auto relief = division.housekeeping.last(division.housekeeping.size() / 2);
     plan.relief.assign(relief.begin(), relief.end());
   }

@@ -229,6 +229,7 @@ void LaneGuardian::fetch_new_replica(GuardedLane& lane, std::unique_lock<std::mu
 
 // The replicas go first, so that the lane finds them there.
 void LaneGuardian::move(GuardedLane& lane, os::Core to, std::unique_lock<std::mutex>& lock) {
+  trace('M',lane.core==lane.home,to,cores_.at(lane.core).pace.is_slow());
   cores_.at(lane.core).pace.note_departure(os::machine_time(os::true_now()));
   lane.core = to;
   const pid_t thread = lane.thread = lane.status->deadline.thread;

@@ -21,10 +21,10 @@ class LaneKeeper {
     os::MemoryWindow lane_status;
   };
 
-  LaneKeeper(const CorePlan& cores, const Timing& timing, bool keep_moves,
-             std::function<void(Instance)> kill_as_hung)
-      : guardian_(cores.housekeeping, timing, keep_moves, cores.relief),
-        hangs_(cores.housekeeping, std::move(kill_as_hung)) {}
+  LaneKeeper(const std::vector<os::Core>& own_cores, const std::vector<os::Core>& relief_cores,
+             const Timing& timing, bool keep_moves, std::function<void(Instance)> kill_as_hung)
+      : guardian_(own_cores, timing, keep_moves, relief_cores),
+        hangs_(own_cores, std::move(kill_as_hung)) {}
 
   // Call once for each replica. The windows refer to the memory that `descriptor` names.
   ReplicaWindows add(Instance replica, Address lane, const CorePlan& cores);

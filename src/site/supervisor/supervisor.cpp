@@ -131,7 +131,7 @@ struct Supervisor::SupervisorState {
         ordinary_cores(pinned ? cores.housekeeping : os::allowed_cores()),
         recorder(launch.share.nodes(launch.schedule), launch.run, writer_name(launch.share),
                  launch.records_cap_bytes, ordinary_cores, if_unwritable(launch.share)),
-        lanes(ordinary_cores, launch.schedule.config.timing, launch.lab != nullptr,
+        lanes(ordinary_cores, cores.relief, launch.schedule.config.timing, launch.lab != nullptr,
               [this](Instance hung) {
                 if (const auto process = table.find(hung)) process->child->kill_as_hung();
               }) {
