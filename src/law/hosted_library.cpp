@@ -245,7 +245,7 @@ void HostedLibrary::follow_caller() {
 bool HostedLibrary::needs_timer() const {
   static const Duration tick = kernel_tick();
   static const bool old=access("/tmp/rule-T",0)==0;
-  return old || options_.hang_alert == nullptr || mailbox_->has_seen_tick == 0 ||
+  return old || options_.hang_alert == nullptr || mailbox_->gets_ticks == 0 ||
          !HangAlert::may_wait_for(tick, options_.cycle) ||
          options_.hang_alert->is_raised(os::true_now());
 }

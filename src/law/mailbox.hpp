@@ -40,7 +40,7 @@ struct HostMailbox {
   std::atomic<std::uint32_t> caller_sleeps;
   std::uint32_t pause_period_us;  // if not zero, a call pauses this often until it is woken
   std::uint32_t is_timed;         // that period runs from the call's start, and not from a tick
-  std::uint32_t has_seen_tick;    // the host has proof that the kernel's ticks reach it
+  std::uint32_t gets_ticks;       // the kernel's ticks interrupt a call
   HostTask task;
   HostAnswer answer;
   std::uint32_t input_count;

@@ -51,6 +51,7 @@ std::map<os::Core, Instances> nodes_by_core(const Schedule& schedule,
     }
     if (const auto fallback = supervisor.fallback_of(each)) present.try_emplace(*fallback);
   }
+  for (const os::Core core : supervisor.relief_cores()) present.try_emplace(core);
   return present;
 }
 

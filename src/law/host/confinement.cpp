@@ -30,6 +30,8 @@ struct ConfinementState {
 } confinement;
 
 const sigset_t no_signals{};
+const sigevent tick_signal{.sigev_signo = SIGPROF, .sigev_notify = SIGEV_SIGNAL};
+const itimerspec every_tick{{0, 1'000}, {0, 1'000}};
 constexpr int ordinary_policy = SCHED_OTHER | SCHED_RESET_ON_FORK;
 
 using Arguments = std::array<greg_t, 6>;
@@ -194,6 +196,9 @@ bool confine_for_start_up(HostMailbox& mailbox, std::span<char* const> input_nam
   // Shared memory would be common to all the copies of a template.
   filter.allow_if(SYS_mmap, {0, SCMP_CMP_NE, 0}, {3, SCMP_CMP_MASKED_EQ, MAP_SHARED, 0});
   filter.allow_if(SYS_mmap, {3, SCMP_CMP_EQ, MAP_PRIVATE});  // the linker's list of libraries
+  filter.allow_if(SYS_timer_create, {0, SCMP_CMP_EQ, CLOCK_THREAD_CPUTIME_ID},
+                  {1, SCMP_CMP_EQ, reinterpret_cast<scmp_datum_t>(&tick_signal)});
+  filter.allow_if(SYS_timer_settime, {2, SCMP_CMP_EQ, reinterpret_cast<scmp_datum_t>(&every_tick)});
   if (mailbox.is_template != 0) {
     filter.allow({SYS_poll, SYS_recvmsg, SYS_wait4, SYS_dup2});
     filter.allow_if(SYS_clone, {0, SCMP_CMP_EQ, copy_flags});
@@ -203,6 +208,13 @@ bool confine_for_start_up(HostMailbox& mailbox, std::span<char* const> input_nam
 }
 
 void finish_loading() { confinement.stage = HostStage::starting; }
+
+// The kernel looks at a timer of CPU time only at its ticks, so this one costs a call nothing.
+bool ask_for_ticks() {
+  int timer = 0;
+  return syscall(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &tick_signal, &timer) == 0 &&
+         syscall(SYS_timer_settime, timer, 0, &every_tick, nullptr) == 0;
+}
 
 bool confine_for_good() {
   close_range(0, lifeline_descriptor - 1, 0);

@@ -29,4 +29,8 @@ void answer_system_call(const siginfo_t& info, greg_t* registers);
 [[noreturn]] void end_process();
 void unblock_signals();
 
+// From now on, each tick of the kernel that finds this process running raises SIGPROF. Call it
+// before `confine_for_good`. Returns whether it worked.
+bool ask_for_ticks();
+
 }  // namespace tidal::law

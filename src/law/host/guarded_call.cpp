@@ -107,12 +107,6 @@ void pause_call() {
   set_alarm(guard.pause_period_us);
 }
 
-// The kernel looks at a timer of CPU time only at its ticks, so this one costs a call nothing.
-void ask_for_ticks() {
-  const itimerval every_tick{{0, 1}, {0, 1}};
-  setitimer(ITIMER_PROF, &every_tick, nullptr);
-}
-
 void time_call(std::uint32_t first_periods) {
   if (guard.calling == 0 || guard.is_timed != 0) return;
   guard.is_timed = 1;
@@ -120,10 +114,7 @@ void time_call(std::uint32_t first_periods) {
 }
 
 // Ticks meet a thousand sound calls a second on a full machine, and none should pass for a hang.
-void on_tick() {
-  guard.mailbox->has_seen_tick = 1;
-  time_call(4);
-}
+void on_tick() { time_call(4); }
 
 void on_signal(int signal, siginfo_t* info, void* context) {
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
@@ -166,7 +157,6 @@ HostAnswer guarded_call(void (*function)()) {
     return static_cast<HostAnswer>(answer);
   }
   _mm_setcsr(default_floating_point_mode);
-  if (guard.pause_period_us != guard.mailbox->pause_period_us) ask_for_ticks();
   guard.pause_period_us = guard.mailbox->pause_period_us;
   guard.is_timed = 0;
   guard.calling = 1;

@@ -108,6 +108,7 @@ HostAnswer start_up(std::span<char* const> input_names) {
 
 HostAnswer prepare_for_calls() {
   mlockall(MCL_CURRENT | MCL_ONFAULT);  // if it may, so that no call waits for the disk
+  mailbox->gets_ticks = ask_for_ticks() ? 1 : 0;
   return confine_for_good() ? HostAnswer::done : refuse("this kernel cannot confine it");
 }
 

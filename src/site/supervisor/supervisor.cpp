@@ -432,6 +432,10 @@ std::optional<os::Core> Supervisor::core_of(Instance node) const {
   return state_->pinned_to(state_->cores.core_of, node);
 }
 
+std::vector<os::Core> Supervisor::relief_cores() const {
+  return state_->pinned ? state_->cores.relief : std::vector<os::Core>{};
+}
+
 std::optional<os::Core> Supervisor::fallback_of(Instance node) const {
   return state_->pinned_to(state_->cores.fallback_of, node);
 }

@@ -62,6 +62,7 @@ class Supervisor {
   // These are empty without the right to real-time priority, because nothing is pinned then.
   [[nodiscard]] std::optional<os::Core> core_of(Instance node) const;  // of a replica or a turbine
   [[nodiscard]] std::optional<os::Core> fallback_of(Instance node) const;
+  [[nodiscard]] std::vector<os::Core> relief_cores() const;
   [[nodiscard]] std::vector<os::Core> housekeeping_cores() const;  // for everything else
 
   // The LaneGuardian's moves, in order. Only for a drill, and only after `stop`.
