@@ -34,7 +34,7 @@ elif T:
   for g in G: B[(int(float(g['from_us']))-t0)//500000]['G']+=int(g['to_cycle'])-int(g['from_cycle'])+1
   for (a,x),(b,y) in zip(stat,stat[1:]):
     u=[100-(j-i)/(b-a) for i,j in zip(x,y)]; k=B[int(((a+b)*5e5-t0)//500000)]; k['h']=sum(u[:6])/6; k['p']=max(u[6:10]); k['r']=max(u[12:])
-  top=sorted(sorted(B,key=lambda k:(-B[k]['G'],-B[k]['L']))[:5])
+  top=sorted(sorted(B,key=lambda k:(-B[k]['G'],-B[k]['L']))[:2])
   print('t gaps moves demote withheld late maxlate_ms busy hk/plant/maxcore')
   for k in top: b=B[k]; print(k/2,b['G'],b['M'],b['D'],b['W'],b['L'],b['xL']//1000,b['xB'],'%d/%d/%d'%(b['h'],b['p'],b['r']))
   U=[[100-(j-i)/(b-a) for i,j in zip(x,y)] for (a,x),(b,y) in zip(stat,stat[1:])]; U.sort(key=sum); print('cores',*[int(u) for u in U[len(U)*3//4]])
