@@ -234,7 +234,12 @@ bool HostedLibrary::await_answer(Duration budget) {
 }
 
 void HostedLibrary::follow_caller() {
-  if (std::exchange(is_to_raise_, false) && process_.raise_to(os::library_priority)) core_ = -1;
+  if (is_to_raise_) {
+    // A joiner's library stays below the replicas that serve, until its caller is one of them.
+    is_to_raise_ = os::priority_of(0) == os::joiner_priority;
+    const int wanted = is_to_raise_ ? os::joiner_library_priority : os::library_priority;
+    if (std::exchange(priority_, wanted) != wanted && process_.raise_to(wanted)) core_ = -1;
+  }
   mailbox_->pause_period_us =
       core_ ? static_cast<std::uint32_t>(check_period(options_.call_budget) / 1us) : 0;
   if (!core_) return;
@@ -263,7 +268,7 @@ bool HostedLibrary::exchange() {
   if (!is_timed) options_.hang_alert->raise(os::true_now());
   if (core_) process_.raise_to(os::late_law_priority);
   lost_ = !await_answer(options_.call_budget);
-  if (core_ && !lost_) process_.raise_to(os::library_priority);
+  if (core_ && !lost_) process_.raise_to(priority_);
   return !lost_;
 }
 

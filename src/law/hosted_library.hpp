@@ -127,6 +127,7 @@ class HostedLibrary final : public Discon {
   std::size_t state_bytes_ = 0;
   bool lost_ = false;
   bool is_to_raise_ = false;
+  int priority_ = 0;
   std::optional<os::Core> core_;  // once it runs in real time
   std::array<char, 512> cause_{};
 };

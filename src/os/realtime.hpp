@@ -20,9 +20,10 @@ namespace tidal::os {
 using Core = int;
 
 // SCHED_FIFO priorities. A drill's own threads run above all of these.
-inline constexpr int overrunning_priority = 47;
-inline constexpr int late_law_priority = 48;
-inline constexpr int joiner_priority = 49;
+inline constexpr int overrunning_priority = 46;
+inline constexpr int late_law_priority = 47;
+inline constexpr int joiner_priority = 48;
+inline constexpr int joiner_library_priority = 49;
 inline constexpr int controller_priority = 50;
 inline constexpr int library_priority = 51;
 inline constexpr int guardian_priority = 55;

@@ -79,6 +79,7 @@ class Replica {
   void add_to(WorkingSet& pages) const;
 
   [[nodiscard]] bool is_leading() const;
+  [[nodiscard]] bool is_catching_up() const { return is_assigned_ && !follower_.is_member(); }
   [[nodiscard]] const Assignment& assignment() const { return persister_.assignment(); }
   [[nodiscard]] Format format() const { return persister_.state().configuration.format; }
   [[nodiscard]] bool is_assigned() const { return is_assigned_; }

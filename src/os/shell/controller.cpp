@@ -129,9 +129,9 @@ class Controller {
     require_readable(args.data_folder, store_.foreign_format());
   }
 
-  // Returns when asked to end, or when the replica's memory was corrupted while it slept. Until its
-  // clock is synchronized, the replica runs at a lower priority: its first wakes take page faults,
-  // and must not delay the replicas that are serving.
+  // Returns when asked to end, or when the replica's memory was corrupted while it slept. Until it
+  // has caught up, the replica runs at a lower priority: its first wakes take page faults and step
+  // many entries, and must not delay the replicas that are serving.
   void run(Core core) {
     become_cycle_thread(core, joiner_priority);
     seal();
@@ -150,7 +150,8 @@ class Controller {
       if (libraries_.update()) replica_.on_laws_changed();
       const NextWake next = wake(*call);
       seal();
-      if (is_joining && replica_.clock().state(shell_.now()) == ClockState::synchronized) {
+      if (is_joining && !replica_.is_catching_up() &&
+          replica_.clock().state(shell_.now()) == ClockState::synchronized) {
         raise_to_real_time(controller_priority);
         is_joining = false;
       }
