@@ -34,3 +34,12 @@ broke only P4, and were reported as expected failures. The other twenty passed.
 
 Between 2% and 5% of steal, the records do not always show who was late. A lane records no lateness of its own, so a short
 stall between a replica's answer and its datagram costs a cycle that nothing explains. Such a drill fails.
+
+## A pause that is recorded too early: not mended
+
+At 96a31958, `Faults.WithRideThroughOffTheSamePauseLatchesEveryTurbine/real` failed with 31 s withheld: P6 found 40 commands "without a majority".
+We read turbine 307's. All three of its replicas had computed and confirmed cycle 847 with one hash, so the pair was real.
+But the drill had recorded their pause from cycle 845, and the checker counts them as certainly down two cycles later.
+
+A drill takes that time before the first of its 1,200 signals. The five breaches that were printed are all of turbines above 300, so presumably
+their signals came over 20 ms late. The records cannot prove that. The fix is to record when each signal has been sent, and to count from there.

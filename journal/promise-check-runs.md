@@ -667,6 +667,11 @@ Two had at first failed by their own mistakes (240702): a malformed id, and a fa
 **Not checked here:** P13, P14, P19 to P21, N2, N4, D1 to D4, D6 to D8, R1 to R10, S4, S6, E3 to E5, A5, A6, A9, A10, C14, C15, M6, G14, G16, G17, T1 to T3, T5, T7,
 T9 to T12, and X10's alarm. B1 to B6, N3 and L6 were checked only through other promises, and G15 by one trial of G3. The two random histories of holds amid faults ran only at the draft.
 
+### After the last fixes
+
+At 96a31958, six audits of 24 turbines ran side by side, with 43 to 48% of the CPU withheld (250902 to 250907: redundant twice, power, disks, gateways, all).
+Five held. 250903 had stations and broke only P18, which says nothing on such a machine. 400 turbines did not start within 40 s (250901). No trial was run again.
+
 ## Still not checked
 
 - That T1 fails only on a real breach, beyond two runs; of T8, the turbine's page and the installation.

@@ -70,3 +70,5 @@ The first two rows are `--mix all --turbines 16 --hosts 4 --seconds 40 --seed 88
 | asyncio | 2 of 1,423 | 0.3 ms |
 | threads, which fell behind | 607 of 7,703, and 1,122 of 3,711 | 23 and 33 ms |
 | threads, in two other audits where they kept up | 3 of 1,174, and 5 of 1,765 | 0.4 and 0.7 ms |
+
+A second reader also found 96a31958 and f2cc89e5 as strict as before.
