@@ -135,3 +135,5 @@ We guessed that most would be false alarms. Two were. `tests/mutants/mended.toml
 | 022c1c42 | 7041600..7117999 | 76,400 | 13 |
 | a1811b58 | 7200000..7207799 | 7,800 | 3: two of CYCLE-1, and a stage. They pass since the fixes above |
 | 645691de | 7207800..7212999 | 5,200 | 0. At the earlier rate only one would be expected, so this shows little |
+
+At 96a31958, one of the seeds 7300000 to 7307999 failed, and is not traced: in 7302510 turbine 1 has no commands at the end.
