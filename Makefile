@@ -20,6 +20,7 @@ export CTEST_PARALLEL_LEVEL = $(JOBS)
 SOURCES = $(filter %.cpp %.hpp %.c %.h,$(or $(FILES),$(shell find src tests bench examples -name '*.[ch]pp' -o -name '*.c')))
 FUZZ_SECONDS ?= 600
 AWAIT_CORES_MINUTES ?= 30
+OPEN_BUGS_SECONDS ?= 480
 FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/targets/*.cpp)))
 
 # Steps that need no real time overlap. Those that only compile or lint yield to those that run tests.
@@ -31,7 +32,7 @@ QUICK_STEPS = test-format test-journal test-links test-console lint test-layers
 .PHONY: programs run test deb bench fuzz format tidy lint clean configure everything sanitized
 .PHONY: rosco pin-formats screenshots packages test-packages deb-packages bench-packages
 .PHONY: test-quick test-format test-journal test-links test-console test-layers test-units test-mutants
-.PHONY: fuzzers test-sanitized test-fuzz test-builds test-deploy test-realtime
+.PHONY: fuzzers test-sanitized test-fuzz test-builds test-deploy test-open-bugs test-realtime
 
 programs: configure
 	cmake --build --preset release --target programs
@@ -41,7 +42,7 @@ run: programs
 
 # Real-time tests must have the machine to themselves, so they come last and alone.
 test: test-packages
-	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units test-deploy tidy test-sanitized test-fuzz test-builds test-mutants
+	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units test-deploy tidy test-sanitized test-fuzz test-builds test-mutants test-open-bugs
 	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-realtime
 	@echo "All checks and tests passed."
 
@@ -139,6 +140,10 @@ test-builds: everything sanitized
 
 test-deploy: everything opcua/node_modules
 	@$(STEP) deploy/check-all build
+
+# These cases are expected to fail, so the step only reports.
+test-open-bugs: everything rosco console/node_modules opcua/node_modules
+	@$(STEP) tests/open_bugs/run --seconds $(OPEN_BUGS_SECONDS)
 
 test-realtime: everything console/node_modules opcua/node_modules
 	@scripts/promtool --version >/dev/null  # fetches it now, since a test has no way out of its lane

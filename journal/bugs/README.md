@@ -4,18 +4,169 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
+150 are open. Of those, 60 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+
 ## Open: tried, and not fixed in full (3)
 
 **Starting, moving and maintaining**
-- A machine that withholds CPU breaks P4 with no fault ([NOISE-3](noise-3.md))
+- A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
 
 **Found since the audit**
-- A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4](hold-4.md))
-- With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1](rosco-1.md))
+- A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4, LISTED-41](hold-4.md))
+- With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 
-## Open: not reached (0)
+## Open: not reached (147)
 
-## Fixed (508)
+**Found since the audit**
+- One subscriber's full queue keeps old OPC UA values Good for every client ([CLIENTS-1](clients-1.md))
+- `tidal restart --unproven` says that a tripped turbine "needs no restart" ([CLIENTS-10](clients-10.md))
+- A cut-off gateway's metrics give the farm 0 W ([CLIENTS-11](clients-11.md))
+- The command line never shows why an alarm was shelved ([CLIENTS-12](clients-12.md))
+- With the first gateway cut off, whoever logs in cannot stop or lock a turbine ([CLIENTS-2](clients-2.md))
+- The stream and OPC UA show a dead turbine at its last power ([CLIENTS-3](clients-3.md))
+- Modbus and OPC UA give a dead device's readings as live ([CLIENTS-4](clients-4.md))
+- After a rename, OPC UA stops the wrong turbine ([CLIENTS-5](clients-5.md))
+- `tidal restart --unproven=false` releases every safe stop ([CLIENTS-6](clients-6.md))
+- An engineer's token can take its owner's account, and so make tokens ([CLIENTS-7](clients-7.md))
+- A proxy's error in JSON keeps a stop from the sound gateway ([CLIENTS-8](clients-8.md))
+- A quiet OPC UA subscription dies when its keys are renewed ([CLIENTS-9](clients-9.md))
+- A grouped alarm calls running turbines stopped, and shelving it silences their new stops ([CONSOLE-1](console-1.md), no test yet)
+- Logging in to the console takes 16 s while the page's gateway hangs ([CONSOLE-10](console-10.md), no test yet)
+- A turbine whose cold start is blocked has no Stop on its page ([CONSOLE-11](console-11.md), no test yet)
+- The console's searches miss words that are on the screen ([CONSOLE-12](console-12.md), no test yet)
+- In the console, a lost replica hides that a turbine is stopped ([CONSOLE-13](console-13.md), no test yet)
+- The console's Restart hides an earlier cause, and releases that stop ([CONSOLE-2](console-2.md), no test yet)
+- A lock from the console does not go to the other gateway ([CONSOLE-3](console-3.md), no test yet)
+- An export limit from the console is dropped, with no sign for 20 s ([CONSOLE-4](console-4.md), no test yet)
+- The console rewrites a lock's reason to name another turbine ([CONSOLE-5](console-5.md), no test yet)
+- The trail shows one successful restart twice, lastly as Unknown ([CONSOLE-6](console-6.md), no test yet)
+- The trail puts an operator's orders under "a stranger" ([CONSOLE-7](console-7.md), no test yet)
+- The console loses logbook text ([CONSOLE-8](console-8.md), no test yet)
+- On a phone's Turbine page, a failed stop shows nothing in view ([CONSOLE-9](console-9.md), no test yet)
+- Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md))
+- `tidal grow` fails for every real turbine, and blames sound replicas ([DEVICE-13, MOVES-8](device-13.md))
+- A turbine whose PLC died at speed cannot be retired ([DEVICE-14](device-14.md))
+- A torque limit in the map gets a healthy sensor blamed ([DEVICE-15](device-15.md))
+- In the safe state, `safe` values never reach a device behind a driver's library ([DEVICE-16](device-16.md))
+- A frozen pitch sensor is never found while the turbine runs ([DEVICE-8](device-8.md))
+- A clock that was once ahead brings expired sessions and tokens back at every restart ([DURABLE-1](durable-1.md))
+- A power cut after a saved rollout empties the library on every machine, and latches every turbine ([DURABLE-2](durable-2.md))
+- A power cut undoes a finished rotation's last step, and the dropped key works again ([DURABLE-3](durable-3.md))
+- A session or token that is `saved` at a gateway whose clock is behind is refused at the sound one ([DURABLE-4](durable-4.md))
+- A dead witness shows `"disk": "ok"` and no alarm, and then holds the whole farm ([DURABLE-5](durable-5.md))
+- If rebuilt gateways' clocks were behind, a restore brings back an old password ([DURABLE-6](durable-6.md))
+- A map with an IPv6 device passes its checks, but the packaged service cannot reach it ([FIELD-10](field-10.md))
+- A library that is marked for an executable stack is refused, with the wrong cause ([FIELD-11](field-11.md))
+- A site that boots with one of its two networks down holds every turbine ([FIELD-2](field-2.md))
+- Two services on one machine race to convert its data, and one stays down ([FIELD-3](field-3.md))
+- An orderly stop during a short disk stall throws away the plant's proofs ([FIELD-4](field-4.md))
+- A library is silently denied a file, and runs with other settings ([FIELD-5](field-5.md))
+- A moment of full disk breaks the OPC UA trust list for good ([FIELD-6](field-6.md))
+- A gateway whose key is of another kind than its certificate starts, and serves nobody ([FIELD-9](field-9.md))
+- A leaking library latches turbines that run the shipped law ([LIBRARY-1](library-1.md))
+- The way back from ROSCO breaks the export limit ([LIBRARY-10](library-10.md))
+- A switch of law during one bad reading drops the whole load ([LIBRARY-2](library-2.md))
+- `law install` ignores the site's signals, ratings and timing ([LIBRARY-3](library-3.md))
+- `law test` passes a library whose state outgrows its room, which then stops every turbine ([LIBRARY-4](library-4.md))
+- A library that slows to 0.4 ms briefly stops other turbines ([LIBRARY-5](library-5.md))
+- A timestamp in a library's log line latches the turbine ([LIBRARY-6](library-6.md))
+- Each blade's demand jumps while a reading is briefly bad ([LIBRARY-7](library-7.md))
+- There is no switch back from a library that two hosts lack ([LIBRARY-8](library-8.md))
+- Half of the promised heap is refused as a leak ([LIBRARY-9](library-9.md))
+- After old disks twice and a wrong clock, a turbine runs on a parameter that a saved order replaced ([LISTED-1](listed-1.md), no test yet)
+- A power cut loses the trail's entries of stops and locks ([LISTED-10](listed-10.md), no test yet)
+- After two histories, a confirmation may keep the earlier parameter or law ([LISTED-11](listed-11.md), no test yet)
+- At horizon 3 a deputy carries out an order that the unit then drops, or takes again ([LISTED-12](listed-12.md), no test yet)
+- Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md), no test yet)
+- `restore --ledgers` exits with 0 with one copy, if a gateway is down ([LISTED-14](listed-14.md))
+- Synchronized clocks may be further apart than a slot ([LISTED-15](listed-15.md), no test yet)
+- Energy is misdated or lost under wrong clocks, and is in no backup ([LISTED-16](listed-16.md), no test yet)
+- A library is blanked every nine hours, even at full load ([LISTED-17](listed-17.md), no test yet)
+- Four small wrong answers about spares, the webhook, unlocks and drains ([LISTED-18](listed-18.md), no test yet)
+- If the turbine's, the unit's and all gateways' disks go back together, locks and stops vanish unnoticed ([LISTED-19](listed-19.md), no test yet)
+- While it starts, a library may read any file that its user can ([LISTED-20](listed-20.md), no test yet)
+- A gateway that has lost its peers honours revoked accounts and tokens without a time limit ([LISTED-21](listed-21.md))
+- A power cut and damage to the log's tail undo a revocation at a lone gateway ([LISTED-22](listed-22.md), no test yet)
+- Replayed or junk datagrams cost cycles, with no key ([LISTED-23](listed-23.md), no test yet)
+- Behind a proxy or the OPC UA bridge, anyone can lock operators out ([LISTED-24](listed-24.md), no test yet)
+- Some access cannot be taken back ([LISTED-25](listed-25.md), no test yet)
+- Four safeguards are missing: random addresses, a sealed webhook secret, signed probes and Modbus logins ([LISTED-26](listed-26.md), no test yet)
+- After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md), no test yet)
+- A large array may never start ([LISTED-28](listed-28.md))
+- A process that hangs before its first answer is never killed ([LISTED-29](listed-29.md))
+- Two equally damaged replicas outvote the sound one ([LISTED-3](listed-3.md), no test yet)
+- A replica that spins while its mailbox says asleep holds its core ([LISTED-30](listed-30.md), no test yet)
+- A port that is taken on one network keeps the whole host out ([LISTED-31](listed-31.md), no test yet)
+- A flipped bit in a library's template keeps that host's restarted replicas `joining` ([LISTED-32](listed-32.md), no test yet)
+- A unit waits for an engineer if a staying replica dies as the turbine restarts in mid-move ([LISTED-33](listed-33.md), no test yet)
+- A gateway's overload feeds itself ([LISTED-34](listed-34.md), no test yet)
+- One bad map or crashing driver stops a whole plant ([LISTED-35](listed-35.md))
+- On three servers with one dead, 400 turbines lose many of their cycles ([LISTED-36](listed-36.md), no test yet)
+- With 1,000 turbines, a server that returned empty latched 39 ([LISTED-37](listed-37.md), no test yet)
+- Libraries that hang together cost their neighbours one or two cycles ([LISTED-40](listed-40.md), no test yet)
+- Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
+- A step of a turbine's clock costs cycles, and can latch a stop early ([LISTED-43](listed-43.md), no test yet)
+- A stalled plant latches real turbines as "flow is stale" ([LISTED-44](listed-44.md), no test yet)
+- A gateway's sync of 0.4 s expires orders ([LISTED-45](listed-45.md), no test yet)
+- Turbines wait for a person after an unwarned power cut, or while a gateway is away ([LISTED-46](listed-46.md), no test yet)
+- With stations, and one replica and one network out, a turbine misses single cycles ([LISTED-50](listed-50.md), no test yet)
+- No audit of 400 turbines has held P4 ([LISTED-51](listed-51.md), no test yet)
+- Three sightings under load are not traced: traffic, skew and memory ([LISTED-54](listed-54.md), no test yet)
+- At 5% of steal time, real-time tests excuse every breach of service ([LISTED-58](listed-58.md), no test yet)
+- Under overload the judge leaves up to 30% of starts and stops unjudged ([LISTED-59](listed-59.md), no test yet)
+- About 20 planted bugs also switch off a newer guard ([LISTED-60](listed-60.md), no test yet)
+- The witness's oracle follows no latch, law or parameter, and CI lacks the trials ([LISTED-61](listed-61.md), no test yet)
+- The judges' excuses have grown wider than the promises ([LISTED-62](listed-62.md), no test yet)
+- `tidal check` has blind spots, and a partly judged run exits with 0 ([LISTED-63](listed-63.md), no test yet)
+- Tests skip without root, real time or ROSCO, and the trials are out of date ([LISTED-65](listed-65.md), no test yet)
+- Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md), no test yet)
+- History and a stop's recording can be lost, and HTTP switches a law untested ([LISTED-67](listed-67.md), no test yet)
+- The documents disagree with each other ([LISTED-68](listed-68.md), no test yet)
+- Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md), no test yet)
+- A keyed order can apply twice ([LISTED-8](listed-8.md))
+- The Modbus driver takes another unit's reply ([LISTED-9](listed-9.md))
+- `tidal grow` starts new turbines in a farm where none is running ([MOVES-1](moves-1.md))
+- A repeated drain says that a dead spare runs the replicas ([MOVES-10](moves-10.md))
+- The replicas of a host that was undrained while off never return ([MOVES-11](moves-11.md))
+- `tidal grow` refuses its own plan as an "unsound schedule" ([MOVES-12](moves-12.md))
+- The doctor fails on a plant whose turbines are all retired ([MOVES-13](moves-13.md))
+- One unfit spare keeps the sound spare from ever taking over ([MOVES-2](moves-2.md))
+- A stage puts replicas on a drained host, so two drains stop a turbine ([MOVES-3](moves-3.md))
+- The drain of a host that a spare has replaced holds nothing ([MOVES-4](moves-4.md))
+- An interrupted `tidal retire --turbine` can never be finished by repeating it ([MOVES-5](moves-5.md))
+- After a second network is added, the loss of network 0 leaves nobody able to stop a turbine ([MOVES-6](moves-6.md))
+- A drain takes another zone's spare, though its own zone's holds nothing ([MOVES-7](moves-7.md))
+- A gateway shows a lower revision than it has just acknowledged for a key ([RECORD-3](record-3.md))
+- The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md), no test yet)
+- Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
+- Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
+- Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md), no test yet)
+- The doctor fails beside a turbine's side of one's own, and a long trail outlasts an upgrade's wait ([SCALE-5](scale-5.md), no test yet)
+- After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
+- A restore exits with 0 without a held turbine's limits, and the turbine then runs uncurtailed ([STORED-2](stored-2.md))
+- A gateway left out of the upgrade from format 10 brings back a replaced export limit ([STORED-3](stored-3.md))
+- After a total loss, a restore acknowledges an alarm that nobody has seen ([STORED-4](stored-4.md))
+- After a total loss, a restore undoes an acknowledgement and a shelving that were saved since ([STORED-5](stored-5.md))
+- After the upgrade from format 10, a gateway never gets the energy that it lacked ([STORED-6](stored-6.md))
+- A site that once rolled back from format 11 loses its export limit in the upgrade, and every turbine is held ([STORED-7](stored-7.md))
+- `tidal upgrade` says that every host runs the new build while the spare runs the old one ([STORED-8, MOVES-9](stored-8.md))
+- A backup that lacks turbines is not named `.partial`, unless its name was taken ([STORED-9](stored-9.md))
+- Below an MTU of 1500, one lossy network of two latches the farm ([STRESS-1](stress-1.md))
+- A plant with a slow clock source rejects timely votes, and makes safe stops ([STRESS-3](stress-3.md))
+- Every step of a plant's wall clock costs all its turbines a cycle ([STRESS-4](stress-4.md))
+- Replicas that resume from a pause hold up the healthy ones beside them ([STRESS-5](stress-5.md))
+- A gateway that knows it is behind honours a revoked token ([TRACED-4](traced-4.md))
+- Cycles are commanded twice if the plant loses its disk and a host that was away boots first ([UNIT-2](unit-2.md))
+- With one host dead, another's reboot blocks its units, which then take no restart or lock ([UNIT-4](unit-4.md))
+- A leader that is cut from the gateways takes 50 orders a second, and the rest expire ([UNIT-5](unit-5.md))
+- One slow disk, the leader's, makes a busy unit refuse orders ([UNIT-6](unit-6.md))
+- A held unit takes a higher limit that comes beside a stop ([WITNESS-10, RECORD-1](witness-10.md))
+- The repeat by id of a bulk order names a false common start, and calls nothing late ([WITNESS-6, RECORD-2](witness-6.md))
+- With an Idempotency-Key, a parameter that the law lacks is `saved` ([WITNESS-7](witness-7.md))
+- Removing a dead gateway from the config holds every turbine as having lost orders ([WITNESS-8](witness-8.md))
+- One gateway's read-only disk holds the whole farm, for an export limit that was never set ([WITNESS-9, FIELD-7](witness-9.md))
+
+## Fixed (509)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -195,6 +346,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A replica keeps a joiner's priority for good ([LANES-3](lanes-3.md))
 - A host that was paused is told to get more cores ([LANES-4](lanes-4.md))
 - Without real-time priority, a busy machine stops every turbine ([LANES-5](lanes-5.md))
+- Two of 4,000 simulated runs with old disks lost a turbine's saved limit ([LISTED-47](listed-47.md))
 - After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-1](new-1.md))
 - Gateways that lost their disks confirm a cold start without a lock that they have just shown ([NEW-10](new-10.md))
 - Three sound disks needed an engineer, if the newest had missed a generation that only its peer remembered ([NEW-100](new-100.md))

@@ -1,4 +1,4 @@
-# HOLD-4: A gateway's very old disk can hold a turbine that has lost nothing
+# HOLD-4, LISTED-41: A gateway's very old disk can hold a turbine that has lost nothing
 
 **State:** open, tried
 
@@ -10,6 +10,6 @@
 
 **Fix:** None. To trust the marks of such an entry would bring HOLD-1 back, for a clock that is far behind. More ancestors would make it rarer, but no more fit a report. To avoid it, restore a gateway while the turbines run.
 
-**Test:** `tests/system/open_bugs_test.py`.
+**Test:** `AWitness.DISABLED_WithAVeryOldDiskHoldsNoTurbineForALockThatWasRemoved`.
 
 **Cost:** none

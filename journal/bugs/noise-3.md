@@ -1,4 +1,4 @@
-# NOISE-3: A machine that withholds CPU breaks P4 with no fault
+# NOISE-3, LISTED-38: A machine that withholds CPU breaks P4 with no fault
 
 **State:** open, tried
 
@@ -10,6 +10,6 @@
 
 **Fix:** None. The records now [tell the machine's lateness from the system's](noise-2.md), and `tidal drill` still exits 1. A test whose only breaches are of service, and whose own records show that the machine withheld CPU from the nodes concerned, or 5% of the whole run, is an expected failure of this bug. It says so, and ctest lists it as skipped. A breach of safety, missing evidence, a stop that was held though its majority was back, or a breach of service on a quiet machine still fails it. So a fault of service that shows only while the machine is that busy is not caught by a drill. The simulated twin of each drill excuses nothing.
 
-**Test:** `tests/system/open_bugs_test.py`, and the drills in `tests/system/drills`, as expected failures on such a machine. `LateNodes.*` and `Starvation` in `tests/system/judge_test.py` hold the rule.
+**Test:** `tests/open_bugs/stress/overload_outlasts_its_cause.py`, and the drills in `tests/system/drills`, as expected failures on such a machine. `LateNodes.*` and `Starvation` in `tests/system/judge_test.py` hold the rule.
 
 **Cost:** none

@@ -1,4 +1,4 @@
-# ROSCO-1: With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7
+# ROSCO-1, LISTED-39: With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7
 
 **State:** open, tried
 
@@ -10,6 +10,6 @@
 
 **Fix:** In part. Most calls [have no timer](../libraries-in-service.md#no-timer-for-most-calls), a lane can leave a full core for a housekeeping core, and joiners catch up below the serving replicas. [Before those](../busy-or-stalled.md#all-together), 3,561 to 51,428 went unserved, and 3 to 24 turbines latched.
 
-**Test:** `tidal drill` on `bench/scenarios/rosco-faults.toml`, by hand. It needs 32 cores, so CI has no case for it.
+**Test:** `bench/scenarios/rosco-faults.toml`, as a drill. It needs 32 cores, so CI does not run it.
 
 **Cost:** none

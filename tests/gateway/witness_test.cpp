@@ -903,7 +903,7 @@ TEST_F(AWitness, TrustsAnOldDiskOfItsOwnOnlyAsFarAsTheUnitsAncestryReaches) {
   }
 }
 
-// The open bug HOLD-4. tests/system/open_bugs_test.py runs this, and expects it to fail.
+// The open bug HOLD-4. tests/open_bugs/run runs this, and expects it to fail.
 TEST_F(AWitness, DISABLED_WithAVeryOldDiskHoldsNoTurbineForALockThatWasRemoved) {
   order(lock(olga));
   const WitnessEntry old_disk = witnesses[0].entry(0);

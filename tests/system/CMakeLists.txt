@@ -61,10 +61,6 @@ script_test(system.OldDisksRunNoLatchedTurbine SIDE_BY_SIDE
 script_test(system.PromisesHoldThroughRandomFaults SIDE_BY_SIDE
             python3 promises_test.py ${tidal} --mix all --turbines 8 --hosts 4 --seconds 25)
 
-foreach(bug HOLD-4 NOISE-3)
-  script_test(bugs.${bug} SIDE_BY_SIDE python3 open_bugs_test.py ${bug} ${tidal})
-endforeach()
-
 # The programs on a machine whose power, disk and clocks a test controls. Their controller is linked
 # dynamically, so that it can still reach the C library's functions that these sources replace.
 tidal_programs_with_law(recorded_syncs ${PROJECT_SOURCE_DIR}/src/core/control/linked_laws.cpp

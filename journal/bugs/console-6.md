@@ -1,0 +1,15 @@
+# CONSOLE-6: The trail shows one successful restart twice, lastly as Unknown
+
+**State:** open, not reached
+
+**Found by:** an independent test of the console, in a browser.
+
+**Showed:** One restart of ten turbines, of which one was locked, gave a Partial row and a newer one: "9 unknown: no safe stop is latched". By C5 the trail gives each request's outcome.
+
+**Cause:** Not traced.
+
+**Fix:** None yet. To try: give one row for each request, with each turbine's best known outcome.
+
+**Test:** None yet. There has been no time to write one.
+
+**Cost:** none

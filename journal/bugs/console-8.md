@@ -1,0 +1,15 @@
+# CONSOLE-8: The console loses logbook text
+
+**State:** open, not reached
+
+**Found by:** an independent test of the console, in a browser.
+
+**Showed:** A draft is gone after a look at another page. Words that are added while Write waits are cleared with "Written", and saved nowhere. Unsent text must stay.
+
+**Cause:** Not traced.
+
+**Fix:** None yet. To try: keep the draft across pages, and clear only what was sent.
+
+**Test:** None yet. There has been no time to write one.
+
+**Cost:** none

@@ -1,0 +1,15 @@
+# LISTED-11: After two histories, a confirmation may keep the earlier parameter or law
+
+**State:** open, not reached
+
+**Found by:** a review of the project's own record ([witness](../witness.md)). It is confirmed in the code.
+
+**Showed:** The turbine is switched off, but its next start uses the earlier one. That breaks P17.
+
+**Cause:** src/gateway/link/witness.cpp cannot tell which history is later, and keeps the present one.
+
+**Fix:** None yet. To try: fail the confirmation and show both, until the engineer chooses.
+
+**Test:** None yet. There has been no time to write one.
+
+**Cost:** none

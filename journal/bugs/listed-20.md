@@ -1,0 +1,15 @@
+# LISTED-20: While it starts, a library may read any file that its user can
+
+**State:** open, not reached
+
+**Found by:** a review of the project's own record ([docs/discon.md](../../docs/discon.md), [docs/records.md](../../docs/records.md)). It is confirmed in the code.
+
+**Showed:** That includes keyrings. `tidal check` also runs the library in any folder that it is given. That breaks D7 and C11.
+
+**Cause:** src/law/host/confinement.cpp allows opening any path for reading until the library has started.
+
+**Fix:** None yet. To try: confine it with Landlock, or an empty mount namespace.
+
+**Test:** None yet. There has been no time to write one.
+
+**Cost:** none

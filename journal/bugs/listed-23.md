@@ -1,0 +1,15 @@
+# LISTED-23: Replayed or junk datagrams cost cycles, with no key
+
+**State:** open, not reached
+
+**Found by:** a review of the project's own record ([communication-controller](../communication-controller.md), [LANES-2](lanes-2.md)). It is confirmed in the code.
+
+**Showed:** Replaying over four recorded incarnations of a link fills a replica's inbox. Junk on one of two networks, with a host dead, cost 10 to 801 cycles. That breaks C11 and N1.
+
+**Cause:** src/core/link/copy_filter.hpp remembers four incarnations, and gives the live one up for a replayed one.
+
+**Fix:** None yet. To try: pin the live incarnation.
+
+**Test:** None yet. There has been no time to write one.
+
+**Cost:** none

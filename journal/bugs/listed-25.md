@@ -1,0 +1,15 @@
+# LISTED-25: Some access cannot be taken back
+
+**State:** open, not reached
+
+**Found by:** a review of the project's own record ([docs/security.md](../../docs/security.md)). It rests on that record, and has not been reproduced since.
+
+**Showed:** A captured spare gets any silent replica, unaudited. A replaced host is trusted until a rotation. No certificate can be revoked. Tokens outlive a reset of their owner's password. That breaks C11 and C5.
+
+**Cause:** Keys and certificates have no revocation (src/core/wire/keys.cpp, src/site/secrets.cpp), and a reset ends only sessions.
+
+**Fix:** None yet. To try: end tokens at a reset, audit takeovers, and rotate when a host is replaced.
+
+**Test:** None yet. There has been no time to write one.
+
+**Cost:** none

@@ -1,0 +1,15 @@
+# LISTED-28: A large array may never start
+
+**State:** open, not reached
+
+**Found by:** a review of the project's own record ([separate-servers](../separate-servers.md)). It rests on that record, and has not been reproduced since.
+
+**Showed:** That was seen with 400 turbines on a busy VM, 1,000 on three servers, and 2,000 on one. It breaks G2 and P21.
+
+**Cause:** Scattered clocks multiply the datagrams, which keeps the clocks scattered (src/core/clock/array_clock.cpp).
+
+**Fix:** None yet. To try: wake cold turbines on their station's grid, or start replicas in turn.
+
+**Test:** `tests/open_bugs/drills/full-machine.toml`, which needs 32 cores.
+
+**Cost:** none

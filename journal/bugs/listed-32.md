@@ -1,0 +1,15 @@
+# LISTED-32: A flipped bit in a library's template keeps that host's restarted replicas `joining`
+
+**State:** open, not reached
+
+**Found by:** a review of the project's own record ([libraries-in-service](../libraries-in-service.md)). It rests on that record, and has not been reproduced since.
+
+**Showed:** They never reintegrate until the host's service restarts. That breaks G2 and D2.
+
+**Cause:** src/law/library_server.cpp starts a library once for each host, and copies that template for good.
+
+**Fix:** None yet. To try: renew the template when a copy disagrees.
+
+**Test:** None yet. It needs a bit flipped in the template's process.
+
+**Cost:** none

@@ -1,0 +1,15 @@
+# LISTED-34: A gateway's overload feeds itself
+
+**State:** open, not reached
+
+**Found by:** a review of the project's own record ([gateway-cost](../gateway-cost.md), [separate-servers](../separate-servers.md), [durable-before-ordered](../durable-before-ordered.md)). It rests on that record, and has not been reproduced since.
+
+**Showed:** That was seen at 2,000 turbines, and at 200 TLS connections a second. Checking a full trail takes 75 s, and an upgrade waits 60. That breaks C12, O8 and G6.
+
+**Cause:** One loop does all the work (src/gateway/http/event_loop.cpp), and clients that time out connect again.
+
+**Fix:** None yet. To try: shed new connections before orders, and have an upgrade wait while a gateway makes progress.
+
+**Test:** None yet. It needs a large machine, or a trail of several GiB.
+
+**Cost:** none

@@ -1,0 +1,15 @@
+# LISTED-67: History and a stop's recording can be lost, and HTTP switches a law untested
+
+**State:** open, not reached
+
+**Found by:** a review of the project's own record ([docs/watching.md](../../docs/watching.md), [NEW-96](new-96.md)). It rests on that record, and has not been reproduced since.
+
+**Showed:** A power cut loses minutes of history (A5). A stop's recording dies with the turbine's process (A6). The console and HTTP switch a law with no test or batches, even one that is known to be faulty (G10).
+
+**Cause:** History is synced rarely, src/core/actuator/black_box.hpp is kept in memory, and only the command line tests a law.
+
+**Fix:** None yet. To try: sync history, store recordings at the plant, and have the gateway refuse a law that has failed.
+
+**Test:** None yet. There has been no time to write one.
+
+**Cost:** none

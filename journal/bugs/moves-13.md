@@ -1,0 +1,15 @@
+# MOVES-13: The doctor fails on a plant whose turbines are all retired
+
+**State:** open, not reached
+
+**Found by:** an independent test of drains, spares and growth.
+
+**Showed:** It exits with 2, and asks for the keyring that it has. docs/commissioning.md has it run on every machine of the inventory.
+
+**Cause:** src/site/doctor.cpp finds a plant only by its turbines. The fix of [NEW-204](new-204.md) covers only hosts.
+
+**Fix:** None yet. To try: find such a plant by its address too.
+
+**Test:** `tests/open_bugs/moves/doctor_fails_on_a_plant_without_turbines.py`.
+
+**Cost:** none
