@@ -43,8 +43,10 @@ interface Access {
   authority?: string;
 }
 
-export async function startArray(...flags: string[]) {
-  const folder = mkdtempSync(join(tmpdir(), "tidal-console-"));
+export const startArray = (...flags: string[]) =>
+  startArrayIn(mkdtempSync(join(tmpdir(), "tidal-console-")), ...flags);
+
+export async function startArrayIn(folder: string, ...flags: string[]) {
   const program = join(process.env.TIDAL_BINARY_DIR ?? "../build", "tidal");
   const up = spawn(program, ["up", "--dir", folder, ...flags], {
     stdio: ["ignore", "ignore", "inherit"],

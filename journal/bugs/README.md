@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-150 are open. Of those, 60 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+150 are open. Of those, 16 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (3)
 
@@ -30,19 +30,19 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An engineer's token can take its owner's account, and so make tokens ([CLIENTS-7](clients-7.md))
 - A proxy's error in JSON keeps a stop from the sound gateway ([CLIENTS-8](clients-8.md))
 - A quiet OPC UA subscription dies when its keys are renewed ([CLIENTS-9](clients-9.md))
-- A grouped alarm calls running turbines stopped, and shelving it silences their new stops ([CONSOLE-1](console-1.md), no test yet)
-- Logging in to the console takes 16 s while the page's gateway hangs ([CONSOLE-10](console-10.md), no test yet)
-- A turbine whose cold start is blocked has no Stop on its page ([CONSOLE-11](console-11.md), no test yet)
-- The console's searches miss words that are on the screen ([CONSOLE-12](console-12.md), no test yet)
-- In the console, a lost replica hides that a turbine is stopped ([CONSOLE-13](console-13.md), no test yet)
-- The console's Restart hides an earlier cause, and releases that stop ([CONSOLE-2](console-2.md), no test yet)
-- A lock from the console does not go to the other gateway ([CONSOLE-3](console-3.md), no test yet)
-- An export limit from the console is dropped, with no sign for 20 s ([CONSOLE-4](console-4.md), no test yet)
-- The console rewrites a lock's reason to name another turbine ([CONSOLE-5](console-5.md), no test yet)
-- The trail shows one successful restart twice, lastly as Unknown ([CONSOLE-6](console-6.md), no test yet)
-- The trail puts an operator's orders under "a stranger" ([CONSOLE-7](console-7.md), no test yet)
-- The console loses logbook text ([CONSOLE-8](console-8.md), no test yet)
-- On a phone's Turbine page, a failed stop shows nothing in view ([CONSOLE-9](console-9.md), no test yet)
+- A grouped alarm calls running turbines stopped, and shelving it silences their new stops ([CONSOLE-1](console-1.md))
+- Logging in to the console takes 16 s while the page's gateway hangs ([CONSOLE-10](console-10.md))
+- A turbine whose cold start is blocked has no Stop on its page ([CONSOLE-11](console-11.md))
+- The console's searches miss words that are on the screen ([CONSOLE-12](console-12.md))
+- In the console, a lost replica hides that a turbine is stopped ([CONSOLE-13](console-13.md))
+- The console's Restart hides an earlier cause, and releases that stop ([CONSOLE-2](console-2.md))
+- A lock from the console does not go to the other gateway ([CONSOLE-3](console-3.md))
+- An export limit from the console is dropped, with no sign for 20 s ([CONSOLE-4](console-4.md))
+- The console rewrites a lock's reason to name another turbine ([CONSOLE-5](console-5.md))
+- The trail shows one successful restart twice, lastly as Unknown ([CONSOLE-6](console-6.md))
+- The trail puts an operator's orders under "a stranger" ([CONSOLE-7](console-7.md))
+- The console loses logbook text ([CONSOLE-8](console-8.md))
+- On a phone's Turbine page, a failed stop shows nothing in view ([CONSOLE-9](console-9.md))
 - Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md))
 - `tidal grow` fails for every real turbine, and blames sound replicas ([DEVICE-13, MOVES-8](device-13.md))
 - A turbine whose PLC died at speed cannot be retired ([DEVICE-14](device-14.md))
@@ -73,54 +73,54 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Each blade's demand jumps while a reading is briefly bad ([LIBRARY-7](library-7.md))
 - There is no switch back from a library that two hosts lack ([LIBRARY-8](library-8.md))
 - Half of the promised heap is refused as a leak ([LIBRARY-9](library-9.md))
-- After old disks twice and a wrong clock, a turbine runs on a parameter that a saved order replaced ([LISTED-1](listed-1.md), no test yet)
-- A power cut loses the trail's entries of stops and locks ([LISTED-10](listed-10.md), no test yet)
-- After two histories, a confirmation may keep the earlier parameter or law ([LISTED-11](listed-11.md), no test yet)
-- At horizon 3 a deputy carries out an order that the unit then drops, or takes again ([LISTED-12](listed-12.md), no test yet)
-- Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md), no test yet)
+- After old disks twice and a wrong clock, a turbine runs on a parameter that a saved order replaced ([LISTED-1](listed-1.md))
+- A power cut loses the trail's entries of stops and locks ([LISTED-10](listed-10.md))
+- After two histories, a confirmation may keep the earlier parameter or law ([LISTED-11](listed-11.md))
+- At horizon 3 a deputy carries out an order that the unit then drops, or takes again ([LISTED-12](listed-12.md))
+- Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md))
 - `restore --ledgers` exits with 0 with one copy, if a gateway is down ([LISTED-14](listed-14.md))
 - Synchronized clocks may be further apart than a slot ([LISTED-15](listed-15.md), no test yet)
-- Energy is misdated or lost under wrong clocks, and is in no backup ([LISTED-16](listed-16.md), no test yet)
-- A library is blanked every nine hours, even at full load ([LISTED-17](listed-17.md), no test yet)
-- Four small wrong answers about spares, the webhook, unlocks and drains ([LISTED-18](listed-18.md), no test yet)
-- If the turbine's, the unit's and all gateways' disks go back together, locks and stops vanish unnoticed ([LISTED-19](listed-19.md), no test yet)
-- While it starts, a library may read any file that its user can ([LISTED-20](listed-20.md), no test yet)
+- Energy is misdated or lost under wrong clocks, and is in no backup ([LISTED-16](listed-16.md))
+- A library is blanked every nine hours, even at full load ([LISTED-17](listed-17.md))
+- Four small wrong answers about spares, the webhook, unlocks and drains ([LISTED-18](listed-18.md))
+- If the turbine's, the unit's and all gateways' disks go back together, locks and stops vanish unnoticed ([LISTED-19](listed-19.md))
+- While it starts, a library may read any file that its user can ([LISTED-20](listed-20.md))
 - A gateway that has lost its peers honours revoked accounts and tokens without a time limit ([LISTED-21](listed-21.md))
-- A power cut and damage to the log's tail undo a revocation at a lone gateway ([LISTED-22](listed-22.md), no test yet)
-- Replayed or junk datagrams cost cycles, with no key ([LISTED-23](listed-23.md), no test yet)
-- Behind a proxy or the OPC UA bridge, anyone can lock operators out ([LISTED-24](listed-24.md), no test yet)
-- Some access cannot be taken back ([LISTED-25](listed-25.md), no test yet)
-- Four safeguards are missing: random addresses, a sealed webhook secret, signed probes and Modbus logins ([LISTED-26](listed-26.md), no test yet)
-- After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md), no test yet)
+- A power cut and damage to the log's tail undo a revocation at a lone gateway ([LISTED-22](listed-22.md))
+- Replayed or junk datagrams cost cycles, with no key ([LISTED-23](listed-23.md))
+- Behind a proxy or the OPC UA bridge, anyone can lock operators out ([LISTED-24](listed-24.md))
+- Some access cannot be taken back ([LISTED-25](listed-25.md))
+- Four safeguards are missing: random addresses, a sealed webhook secret, signed probes and Modbus logins ([LISTED-26](listed-26.md))
+- After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - A large array may never start ([LISTED-28](listed-28.md))
 - A process that hangs before its first answer is never killed ([LISTED-29](listed-29.md))
-- Two equally damaged replicas outvote the sound one ([LISTED-3](listed-3.md), no test yet)
+- Two equally damaged replicas outvote the sound one ([LISTED-3](listed-3.md))
 - A replica that spins while its mailbox says asleep holds its core ([LISTED-30](listed-30.md), no test yet)
-- A port that is taken on one network keeps the whole host out ([LISTED-31](listed-31.md), no test yet)
-- A flipped bit in a library's template keeps that host's restarted replicas `joining` ([LISTED-32](listed-32.md), no test yet)
-- A unit waits for an engineer if a staying replica dies as the turbine restarts in mid-move ([LISTED-33](listed-33.md), no test yet)
+- A port that is taken on one network keeps the whole host out ([LISTED-31](listed-31.md))
+- A flipped bit in a library's template keeps that host's restarted replicas `joining` ([LISTED-32](listed-32.md))
+- A unit waits for an engineer if a staying replica dies as the turbine restarts in mid-move ([LISTED-33](listed-33.md))
 - A gateway's overload feeds itself ([LISTED-34](listed-34.md), no test yet)
 - One bad map or crashing driver stops a whole plant ([LISTED-35](listed-35.md))
 - On three servers with one dead, 400 turbines lose many of their cycles ([LISTED-36](listed-36.md), no test yet)
 - With 1,000 turbines, a server that returned empty latched 39 ([LISTED-37](listed-37.md), no test yet)
 - Libraries that hang together cost their neighbours one or two cycles ([LISTED-40](listed-40.md), no test yet)
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
-- A step of a turbine's clock costs cycles, and can latch a stop early ([LISTED-43](listed-43.md), no test yet)
-- A stalled plant latches real turbines as "flow is stale" ([LISTED-44](listed-44.md), no test yet)
-- A gateway's sync of 0.4 s expires orders ([LISTED-45](listed-45.md), no test yet)
-- Turbines wait for a person after an unwarned power cut, or while a gateway is away ([LISTED-46](listed-46.md), no test yet)
+- A step of a turbine's clock costs cycles, and can latch a stop early ([LISTED-43](listed-43.md))
+- A stalled plant latches real turbines as "flow is stale" ([LISTED-44](listed-44.md))
+- A gateway's sync of 0.4 s expires orders ([LISTED-45](listed-45.md))
+- Turbines wait for a person after an unwarned power cut, or while a gateway is away ([LISTED-46](listed-46.md))
 - With stations, and one replica and one network out, a turbine misses single cycles ([LISTED-50](listed-50.md), no test yet)
 - No audit of 400 turbines has held P4 ([LISTED-51](listed-51.md), no test yet)
 - Three sightings under load are not traced: traffic, skew and memory ([LISTED-54](listed-54.md), no test yet)
-- At 5% of steal time, real-time tests excuse every breach of service ([LISTED-58](listed-58.md), no test yet)
-- Under overload the judge leaves up to 30% of starts and stops unjudged ([LISTED-59](listed-59.md), no test yet)
+- At 5% of steal time, real-time tests excuse every breach of service ([LISTED-58](listed-58.md))
+- Under overload the judge leaves up to 30% of starts and stops unjudged ([LISTED-59](listed-59.md))
 - About 20 planted bugs also switch off a newer guard ([LISTED-60](listed-60.md), no test yet)
 - The witness's oracle follows no latch, law or parameter, and CI lacks the trials ([LISTED-61](listed-61.md), no test yet)
 - The judges' excuses have grown wider than the promises ([LISTED-62](listed-62.md), no test yet)
-- `tidal check` has blind spots, and a partly judged run exits with 0 ([LISTED-63](listed-63.md), no test yet)
+- `tidal check` has blind spots, and a partly judged run exits with 0 ([LISTED-63](listed-63.md))
 - Tests skip without root, real time or ROSCO, and the trials are out of date ([LISTED-65](listed-65.md), no test yet)
-- Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md), no test yet)
-- History and a stop's recording can be lost, and HTTP switches a law untested ([LISTED-67](listed-67.md), no test yet)
+- Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
+- History and a stop's recording can be lost, and HTTP switches a law untested ([LISTED-67](listed-67.md))
 - The documents disagree with each other ([LISTED-68](listed-68.md), no test yet)
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md), no test yet)
 - A keyed order can apply twice ([LISTED-8](listed-8.md))
@@ -140,8 +140,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md), no test yet)
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
-- Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md), no test yet)
-- The doctor fails beside a turbine's side of one's own, and a long trail outlasts an upgrade's wait ([SCALE-5](scale-5.md), no test yet)
+- Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md))
+- The doctor fails beside a turbine's side of one's own, and a long trail outlasts an upgrade's wait ([SCALE-5](scale-5.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 - A restore exits with 0 without a held turbine's limits, and the turbine then runs uncurtailed ([STORED-2](stored-2.md))
 - A gateway left out of the upgrade from format 10 brings back a replaced export limit ([STORED-3](stored-3.md))

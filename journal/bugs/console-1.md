@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: narrow a group to the turbines at which it stands, and shelve only those.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/shelved-group.ts`.
 
 **Cost:** none

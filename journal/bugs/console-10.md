@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: ask the other gateway within about three seconds.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/login-at-a-hung-gateway.ts`.
 
 **Cost:** none

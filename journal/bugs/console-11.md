@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: keep Stop on that page, and show its outcome.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/blocked-turbine-has-no-stop.ts`.
 
 **Cost:** none

@@ -6,10 +6,10 @@
 
 **Showed:** A search of the logbook for "A04" misses an entry about that turbine. One of the trail for "sent 2 times" misses the row that says so.
 
-**Cause:** Not traced. The searches seem to read the stored text, and not what is shown.
+**Cause:** The logbook's search reads the stored entry, which has the turbine's number. The trail's runs before repeats are folded.
 
 **Fix:** None yet. To try: search what is shown.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/search-misses-a-name.ts`.
 
 **Cost:** none

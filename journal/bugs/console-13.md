@@ -6,10 +6,10 @@
 
 **Showed:** A stopped turbine whose leader was killed shows only "2 of 3 replicas", as a generating one does. The state must still say that it is stopped (S4).
 
-**Cause:** Not traced.
+**Cause:** `stateApartFromLocks` in console/src/api/turbines.ts replaces any mild state with the number of replicas.
 
 **Fix:** None yet. To try: show the state beside the redundancy.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/lost-replica-hides-a-stop.ts`.
 
 **Cost:** none

@@ -6,10 +6,10 @@
 
 **Showed:** A turbine had a latched stop when the power failed and the plant's store was lost. The dialog for the twelve `unproven` stops gave only "no proof that it had no stop", and that turbine generated. `tidal restart --unproven` is documented to skip it (P6).
 
-**Cause:** Not traced. The turbine's own page shows the earlier cause, and the dialog does not.
+**Cause:** `confirmRestart` in console/src/orders/Operate.tsx lists only present causes, and names each stop that it releases.
 
 **Fix:** None yet. To try: skip such a turbine, or name its earlier cause in the dialog.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/restart-hides-a-cause.ts`.
 
 **Cost:** none

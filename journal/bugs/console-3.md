@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: send a lock to the next gateway, as a stop is.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/lock-at-a-hung-gateway.ts`.
 
 **Cost:** none

@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: show it as pending, and set it through the other gateway.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/export-limit-at-a-hung-gateway.ts`.
 
 **Cost:** none

@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: keep typed text apart from the sentence around it.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/rewritten-reason.ts`.
 
 **Cost:** none

@@ -6,10 +6,10 @@
 
 **Showed:** One restart of ten turbines, of which one was locked, gave a Partial row and a newer one: "9 unknown: no safe stop is latched". By C5 the trail gives each request's outcome.
 
-**Cause:** Not traced.
+**Cause:** The console repeats a partly refused request at the other gateway, which finds no stop left. `withRepeatsFolded` in console/src/api/audit.ts folds only entries with equal outcomes.
 
 **Fix:** None yet. To try: give one row for each request, with each turbine's best known outcome.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/restart-listed-twice.ts`.
 
 **Cost:** none

@@ -6,10 +6,10 @@
 
 **Showed:** The gateway in use was paused for 8 s during a Stop. Beside the saved stop the trail had "a stranger, Setpoints, Refused", which reads like an intrusion. By C5 the trail names who gave an order.
 
-**Cause:** Not traced.
+**Cause:** A gateway that has just resumed refuses the request before it knows the caller, and src/gateway/http/router.cpp then writes "a stranger".
 
 **Fix:** None yet. To try: name the caller of a request that a gateway refuses while it catches up.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/order-of-a-stranger.ts`.
 
 **Cost:** none

@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: show a warning in view, with the turbine's name.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `console/test/open-bugs/failed-stop-on-a-phone.ts`.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([witness](../witness.md)). It is confirmed in the code.
+**Found by:** a review of the project's own record ([witness](../witness.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** The turbine is switched off, but its next start uses the earlier one. That breaks P17.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: fail the confirmation and show both, until the engineer chooses.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/cluster/a_confirmation_keeps_the_earlier_parameter.py`.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([format-12-review](../format-12-review.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([format-12-review](../format-12-review.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** The turbine briefly obeys an order that is not in its unit's history at that cycle. That breaks P10 and B5.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: delay orders by three cycles at that horizon.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/unit/a_deputy_carries_out_an_order_that_is_then_dropped.py`.
 
 **Cost:** none

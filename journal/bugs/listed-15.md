@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: narrow that allowance, and give a common start only to units on one time.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** None yet. The skew after a clock's step is no evidence, since any design has it for a moment, and the rest needs a site with two plants.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([NEW-47](new-47.md), [NEW-144](new-144.md), [format-12-review](../format-12-review.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([NEW-47](new-47.md), [NEW-144](new-144.md), [format-12-review](../format-12-review.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** A gateway with a wrong clock books energy to another period, or loses it. A planned restart is booked as a fault. A site that is rebuilt from a backup has no energy records. That breaks E1, E3 and E4.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: date readings by cycles, and add the energy records to backups.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/stored/a_backup_holds_no_energy.py`, for the backup.
 
 **Cost:** none

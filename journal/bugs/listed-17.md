@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([law-host](../law-host.md), [sample-log](../sample-log.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([law-host](../law-host.md), [sample-log](../sample-log.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** Its state starts anew in service. A law with hidden state is found only at a rejoin. That breaks D1 and P14.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: blank a library only while its turbine is at rest.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `ALongRun.DISABLED_CostsALibraryNoneOfItsStateWhileTheTurbineGenerates`. Hidden state has no case.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([NEW-333](new-333.md), [NEW-164](new-164.md), [NEW-290](new-290.md), [SITE-8](site-8.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([NEW-333](new-333.md), [NEW-164](new-164.md), [NEW-290](new-290.md), [SITE-8](site-8.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** A spare shows `up` with a dead disk, or without the law (S4). A late change of the webhook undoes a newer one (A8). With the gateways apart, an unlock removed a renewed lock (L3). Two owners of drains can pass for one (G4).
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: have spares report their fitness, make both changes conditional, and widen the owner.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/cluster/a_spare_with_a_dead_disk_shows_up.py`, for the spare.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([docs/discon.md](../../docs/discon.md), [docs/records.md](../../docs/records.md)). It is confirmed in the code.
+**Found by:** a review of the project's own record ([docs/discon.md](../../docs/discon.md), [docs/records.md](../../docs/records.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** That includes keyrings. `tidal check` also runs the library in any folder that it is given. That breaks D7 and C11.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: confine it with Landlock, or an empty mount namespace.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/library/a_starting_library_reads_any_file.py`.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([ORDERS-15](orders-15.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([ORDERS-15](orders-15.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** The revoked token works again, and nothing reports the loss. That breaks C3 and C7.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: sync the count before answering.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/cluster/a_power_cut_and_damage_undo_a_revocation.py`.
 
 **Cost:** none

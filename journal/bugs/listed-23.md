@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([communication-controller](../communication-controller.md), [LANES-2](lanes-2.md)). It is confirmed in the code.
+**Found by:** a review of the project's own record ([communication-controller](../communication-controller.md), [LANES-2](lanes-2.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** Replaying over four recorded incarnations of a link fills a replica's inbox. Junk on one of two networks, with a host dead, cost 10 to 801 cycles. That breaks C11 and N1.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: pin the live incarnation.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `ReplayedFrames.DISABLED_OfFiveIncarnationsDoNotPassForNew`. The junk has no case.
 
 **Cost:** none

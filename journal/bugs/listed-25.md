@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([docs/security.md](../../docs/security.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([docs/security.md](../../docs/security.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** A captured spare gets any silent replica, unaudited. A replaced host is trusted until a rotation. No certificate can be revoked. Tokens outlive a reset of their owner's password. That breaks C11 and C5.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: end tokens at a reset, audit takeovers, and rotate when a host is replaced.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/cluster/a_token_outlives_the_reset_of_its_owners_password.py`, for the tokens.
 
 **Cost:** none

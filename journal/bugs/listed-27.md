@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: find out which. Do not remove that block, which mended [LISTED-47](listed-47.md).
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/unit/a_unit_stays_blocked_after_forced_starts.py`.
 
 **Cost:** none

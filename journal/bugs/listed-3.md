@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([fresh-seeds](../fresh-seeds.md)). It is confirmed in the code.
+**Found by:** a review of the project's own record ([fresh-seeds](../fresh-seeds.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** The turbine obeys their wrong commands. Seed 7009399 once showed it. That breaks P13 and D1.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: check a library's state between steps too.
 
-**Test:** None yet. It needs the same flipped bit in two libraries' processes, which no scenario can order.
+**Test:** `tests/open_bugs/library/two_equally_damaged_libraries_outvote_the_sound_one.py`.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([communication-controller](../communication-controller.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([communication-controller](../communication-controller.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** By N1 either network may fail. The config also accepts multicast and broadcast addresses, which is confirmed in the code.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: serve on the other network and retry. Refuse such addresses.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/cluster/a_taken_port_on_one_network_keeps_a_host_out.py`, for the port.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([libraries-in-service](../libraries-in-service.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([libraries-in-service](../libraries-in-service.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** They never reintegrate until the host's service restarts. That breaks G2 and D2.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: renew the template when a copy disagrees.
 
-**Test:** None yet. It needs a bit flipped in the template's process.
+**Test:** `tests/open_bugs/library/a_damaged_template_keeps_restarted_replicas_out.py`.
 
 **Cost:** none

@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: keep only that turbine stopped, and say why.
 
-**Test:** `tests/open_bugs/device/one_bad_map_keeps_a_whole_plant_down.py`.
+**Test:** `tests/open_bugs/device/one_bad_map_keeps_a_whole_plant_down.py`, for the map.
 
 **Cost:** none

@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: time every call, with which no cycle was missed.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** None yet. One or two cycles can be told from noise only on a quiet machine.
 
 **Cost:** none

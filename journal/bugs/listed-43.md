@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([clock-margin](../clock-margin.md), [NEW-6](new-6.md), [NEW-33](new-33.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([clock-margin](../clock-margin.md), [NEW-6](new-6.md), [NEW-33](new-33.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** A step of 10 ms costs 6 to 9 cycles. After an outage of 400 ms, with a dead host and 15% loss, 4 of 2,400 turbines latched. By P6 they ride through.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: time the stop by wakes as well.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/scenarios/turbines-clock-steps.toml`, for the missed cycles.
 
 **Cost:** none

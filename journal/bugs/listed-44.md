@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([real-turbines](../real-turbines.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([real-turbines](../real-turbines.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** The sensor is sound. `tidal-turbine check` also times no writes, so it passes a slow device. That breaks R4 and R8.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: give the driver one poll after a stall, and time writes in `check`.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/device/a_stalled_plant_blames_a_sound_sensor.py`, for the stall.
 
 **Cost:** none

@@ -2,14 +2,14 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([flaky-tests](../flaky-tests.md), [witness](../witness.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([flaky-tests](../flaky-tests.md), [witness](../witness.md)). It has been reproduced, as far as its test goes.
 
-**Showed:** One gateway's slow disk has orders refused, which also fails tests by chance. The witness's sync had a 99th percentile of up to 7 s under load. That breaks P22 and G2.
+**Showed:** With syncs of 0.5 s at a site's only gateway, higher limits expire. Beside a second gateway with a sound disk they do not. A stall of all disks also fails tests by chance. The witness's sync had a 99th percentile of up to 7 s under load. That breaks P22 and G2.
 
 **Cause:** An order waits for its entry in the trail, and its answer for src/gateway/locks/witness_file.cpp.
 
-**Fix:** None yet. To try: let any gateway's disk serve, so that one slow disk expires nothing.
+**Fix:** None yet. To try: keep the wait for the trail from using up an order's lifetime, without letting an abandoned order apply late.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/cluster/a_gateways_slow_disk_expires_orders.py`.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([README.md](../../README.md), [export-without-guesses](../export-without-guesses.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([README.md](../../README.md), [export-without-guesses](../export-without-guesses.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** They also wait if no ledger has their export order. G2 would have a site come back by itself.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: let a majority of gateways vouch, and have `saved` need one.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/cluster/one_absent_gateway_of_three_holds_the_farm.py`.
 
 **Cost:** none

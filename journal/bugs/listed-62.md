@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: narrow each to its cause, with a forged record that must fail.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** None yet. Each excuse needs a forged record of its own.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([known-faults](../known-faults.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([known-faults](../known-faults.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** It misses unordered moves or switches, a wrongly blamed law, stalls that Tidal caused, and a unit that is dead after any two lost disks. That breaks T1.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: record those orders, and exit with another status when a promise was not judged.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/unit/a_partly_judged_run_exits_0.py`, for the exit status.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([format-12-review](../format-12-review.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([format-12-review](../format-12-review.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** A lock that was seen only at the turbine, was on one disk, or was answered `unknown` is not witnessed, so its loss goes unnoticed. That breaks L1 and L5.
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: witness a lock when it is first seen, and fail a confirmation that cannot retake every holder.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/cluster/a_lock_that_only_the_turbine_had_is_lost_unnoticed.py`, for the unsaved lock.
 
 **Cost:** none

@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** a review of the project's own record ([docs/watching.md](../../docs/watching.md), [NEW-96](new-96.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([docs/watching.md](../../docs/watching.md), [NEW-96](new-96.md)). It has been reproduced, as far as its test goes.
 
 **Showed:** A power cut loses minutes of history (A5). A stop's recording dies with the turbine's process (A6). The console and HTTP switch a law with no test or batches, even one that is known to be faulty (G10).
 
@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: sync history, store recordings at the plant, and have the gateway refuse a law that has failed.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/cluster/a_stops_recording_dies_with_the_plants_process.py`, for the recording.
 
 **Cost:** none

@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: bind claims to the generation, and have the unit refuse a second body under one key.
 
-**Test:** `tests/open_bugs/cluster/one_key_applies_two_bodies_at_gateways_cut_apart.py`.
+**Test:** `tests/open_bugs/cluster/one_key_applies_two_bodies_at_gateways_cut_apart.py`, for the two bodies.
 
 **Cost:** none

@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: pack to each path's MTU.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/stress/orders_fail_on_a_path_that_drops_large_datagrams.py`.
 
 **Cost:** none

@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: have the doctor accept a turbine that its unit hears. Have an upgrade wait while a gateway makes progress.
 
-**Test:** None yet. There has been no time to write one.
+**Test:** `tests/open_bugs/unit/doctor_fails_beside_a_turbines_side_of_ones_own.py`, for the doctor.
 
 **Cost:** none

@@ -56,8 +56,8 @@ def judge_script(status: int, output: str) -> tuple[Outcome, str]:
 
 
 def judge_scenario(status: int, output: str) -> tuple[Outcome, str]:
-    broken = re.search(r"(?m)^.*\bBROKEN\b.*", output)
-    if status == 1 and broken:
+    broken = re.search(r"FAILED.*|some turbines had no command after \d+ s", output)
+    if status and broken:
         return Outcome.SHOWS, " ".join(broken[0].split())
     return (Outcome.NOT_SET_UP, last_line(output)) if status else (Outcome.DID_NOT_SHOW, "")
 

@@ -3,6 +3,8 @@ It must be restarted after ten seconds (P20).
 
 --control: it hangs only once it has rejoined.
 --again: a serving replica hangs, and so does the process that replaces it.
+
+Needs: quiet cores, to catch a process before its first answer.
 """
 
 import asyncio
