@@ -144,6 +144,9 @@ int run_child(const char* name, void (*program)(const ChildContext&)) {
   } catch (const InputError& error) {
     (void)std::fprintf(stderr, "%s: %s\n", name, error.what());
     return 2;
+  } catch (const std::system_error& error) {  // which may pass, so the child is started again
+    (void)std::fprintf(stderr, "%s: %s\n", name, error.what());
+    return 1;
   }
 }
 

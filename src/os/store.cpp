@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -14,9 +15,6 @@
 
 namespace tidal::os {
 namespace {
-
-// Slots never share a block, so a torn write cannot reach the other one.
-constexpr std::size_t block_bytes = 4096;
 
 // Follows the checksum, which covers this header and the value.
 struct SlotHeader {
@@ -32,8 +30,9 @@ struct SlotContents {
 };
 
 std::size_t slot_bytes(std::size_t most_value_bytes) {
-  const std::size_t needed = sizeof(Hash) + max_encoded_bytes<SlotHeader>() + most_value_bytes;
-  return (needed + block_bytes - 1) / block_bytes * block_bytes;
+  static_assert(sizeof(Hash) + max_encoded_bytes<SlotHeader>() == Store::header_bytes);
+  const std::size_t needed = Store::header_bytes + most_value_bytes;
+  return (needed + Store::block_bytes - 1) / Store::block_bytes * Store::block_bytes;
 }
 
 std::optional<SlotContents> contents_of(Bytes slot) {
@@ -70,7 +69,7 @@ Store::Store(File& file, std::size_t most_value_bytes, Formats formats)
     : file_(file), slot_(slot_bytes(most_value_bytes)) {
   for (const std::size_t index : {0U, 1U}) {
     if (!file_.read(index * slot_.size(), slot_)) {
-      second_unread_ = index == 1;
+      read_error_ = errno;
       continue;
     }
     const auto contents = contents_of(slot_);
@@ -81,7 +80,7 @@ Store::Store(File& file, std::size_t most_value_bytes, Formats formats)
     sequence_ = contents->sequence;
     free_slot_ = 1 - index;
   }
-  if (foreign_format_) found_.reset();
+  if (foreign_format_ || read_error_) found_.reset();
   found_unsynced_ = found_.has_value();
 }
 
@@ -89,20 +88,21 @@ std::size_t Store::file_bytes(std::size_t most_value_bytes) {
   return 2 * slot_bytes(most_value_bytes);
 }
 
+void Store::require_loaded(const std::filesystem::path& folder) const {
+  require_readable(folder, foreign_format_);
+  if (!read_error_) return;
+  throw std::system_error(*read_error_, std::generic_category(),
+                          "the store in " + folder.string() +
+                              " cannot be read, and is untouched; mend its owner or its disk");
+}
+
 bool Store::write(Bytes value, Format format) {
   written_ = false;
-  if (foreign_format_) return false;
+  if (foreign_format_ || read_error_) return false;
 
   // If the previous process was killed between a write and its sync, the only durable value is in
   // the older slot. That slot may not be overwritten until the newer one is synced.
   if (found_unsynced_ && !sync()) return false;
-
-  // A slot that could not be read may become readable later, and its old value could then have the
-  // higher sequence number. So erase it.
-  if (second_unread_ && free_slot_ == 0) {
-    std::ranges::fill(slot_, std::byte{});
-    if (!file_.write(slot_.size(), slot_)) return false;
-  }
 
   ++sequence_;
   fill_slot(format, value);
@@ -114,10 +114,7 @@ bool Store::sync() {
   bool synced = (!found_unsynced_ || rewrite_found()) && file_.sync();
   if (synced) found_unsynced_ = false;
   if (synced && written_ && is_outranked()) synced = false;
-  if (synced && written_) {
-    free_slot_ = 1 - free_slot_;
-    second_unread_ = false;
-  }
+  if (synced && written_) free_slot_ = 1 - free_slot_;
   written_ = false;  // after a failed sync the kernel may have dropped the write
   return synced;
 }
@@ -160,6 +157,18 @@ bool sync_folder_and_path(const std::filesystem::path& folder) {
   return false;
 }
 
+bool sync_file_and_path(const std::filesystem::path& file) {
+  std::error_code absent;
+  const std::filesystem::path target = canonical(file, absent);
+  if (absent) return absent == std::errc::no_such_file_or_directory;
+  const Descriptor opened{::open(target.c_str(), O_RDONLY | O_CLOEXEC)};
+  const bool is_synced =
+      opened.is_open() && ::fsync(opened.number()) == 0 &&
+      sync_folder_and_path(target.parent_path()) &&
+      (!is_symlink(file, absent) || sync_folder_and_path(absolute(file).parent_path()));
+  return is_synced || errno == EROFS || errno == EINVAL;
+}
+
 Descriptor lock_folder(const std::filesystem::path& folder) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
@@ -188,14 +197,27 @@ void require_readable(const std::filesystem::path& folder,
 }
 
 DiskFile::DiskFile(std::filesystem::path path, std::size_t size, FaultControls* controls)
-    : path_(std::move(path)),
-      size_(size),
-      controls_(controls),
-      file_(::open(path_.c_str(), O_RDONLY | O_CLOEXEC)) {}
+    : path_(std::move(path)), size_(size), controls_(controls) {}
 
+// A link that leads nowhere is no missing file: its disk may be yet to be mounted.
 bool DiskFile::read(std::size_t offset, std::span<std::byte> bytes) {
-  return ::pread(file_.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
-         std::ssize(bytes);
+  std::ranges::fill(bytes, std::byte{});
+  if (!file_.is_open()) {
+    if (struct stat name{}; ::lstat(path_.c_str(), &name) != 0) {
+      return errno == ENOENT || errno == ENOTDIR;
+    }
+    file_ = Descriptor{::open(path_.c_str(), O_RDONLY | O_CLOEXEC)};
+    if (!file_.is_open()) return false;
+  }
+  // A read stops short at a bad sector too, and only the next one reports it.
+  while (!bytes.empty()) {
+    const ssize_t count =
+        ::pread(file_.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count <= 0) return count == 0;
+    offset += static_cast<std::size_t>(count);
+    bytes = bytes.subspan(static_cast<std::size_t>(count));
+  }
+  return true;
 }
 
 bool DiskFile::write(std::size_t offset, Bytes bytes) {

@@ -6,7 +6,8 @@
 //
 // The layout of a slot is the same in every format, and only the value's encoding differs. So a
 // build can tell a damaged slot, which it may reuse, from one that a newer build wrote, which it
-// must leave alone.
+// must leave alone. It also leaves alone a file of which it could not read both slots, since the
+// other may hold the newest value.
 #pragma once
 
 #include <algorithm>
@@ -23,7 +24,8 @@ namespace tidal::os {
 struct FaultControls;
 enum class DiskFault : std::uint8_t;
 
-// The disk interface of a store, real or simulated. Each call returns whether it worked.
+// The disk interface of a store, real or simulated. Each call returns whether it worked. A file
+// that is missing or short reads as zeros.
 class File {
  public:
   virtual ~File() = default;
@@ -36,6 +38,10 @@ class File {
 
 class Store {
  public:
+  // Slots never share a block, so a torn write cannot reach the other one.
+  static constexpr std::size_t block_bytes = 4096;
+  static constexpr std::size_t header_bytes = 22;  // of a slot, with its checksum
+
   // Loads the newest intact value. It may come from the page cache, and not be durable yet.
   Store(File& file, std::size_t most_value_bytes, Formats formats = {});
 
@@ -48,6 +54,13 @@ class Store {
   // Set if the file holds an intact value in a format that this build cannot read. All writes then
   // fail.
   [[nodiscard]] std::optional<std::uint16_t> foreign_format() const { return foreign_format_; }
+
+  // The errno of a read that failed. Nothing is found then, and all writes fail.
+  [[nodiscard]] std::optional<int> read_error() const { return read_error_; }
+
+  // Throws unless `found` is all that the disk has: InputError for a foreign format, and
+  // std::system_error for a failed read, which another try may get past.
+  void require_loaded(const std::filesystem::path& folder) const;
 
   // A value is saved once a write and then a sync have both worked.
   bool write(Bytes value, Format format);
@@ -66,23 +79,26 @@ class Store {
   std::optional<std::vector<std::byte>> found_;
   Format found_format_ = newest_format;
   std::optional<std::uint16_t> foreign_format_;
+  std::optional<int> read_error_;
   std::uint64_t sequence_ = 0;
   std::size_t free_slot_ = 0;  // the slot that may be overwritten
   bool found_unsynced_ = false;
-  bool second_unread_ = false;
   bool written_ = false;
 };
 
-// A store of one T, such as a replica's DiskState.
-template <typename T>
+// A store of one T, such as a replica's DiskState. The second slot is found by the size of the
+// first, so that size must stay the same however T grows.
+template <typename T, std::size_t slot_bytes = Store::block_bytes>
 class StoreOf : private Store {
+  static constexpr std::size_t room_bytes = slot_bytes - header_bytes;
+  static_assert(max_encoded_bytes<T>() <= room_bytes, "keep what does not fit in another file");
+
  public:
-  explicit StoreOf(File& file, Formats formats = {})
-      : Store(file, max_encoded_bytes<T>(), formats) {
+  explicit StoreOf(File& file, Formats formats = {}) : Store(file, room_bytes, formats) {
     if (Store::found() && !found()) mark_unreadable();
   }
 
-  static std::size_t file_bytes() { return Store::file_bytes(max_encoded_bytes<T>()); }
+  static std::size_t file_bytes() { return Store::file_bytes(room_bytes); }
 
   [[nodiscard]] std::optional<T> found() const {
     const auto bytes = Store::found();
@@ -93,12 +109,18 @@ class StoreOf : private Store {
     return Store::write(Encoded<T>{value, format}.bytes(), format);
   }
   using Store::foreign_format;
+  using Store::read_error;
+  using Store::require_loaded;
   using Store::sync;
 };
 
 // Makes the names in a folder durable, and those that lead to it. A first start may have made any
 // of those folders, and a power cut that took one would take all that was synced inside.
 bool sync_folder_and_path(const std::filesystem::path& folder);
+
+// The same for a file that somebody else wrote, with its contents. One that is missing, or on a
+// file system that takes no writes, needs no sync.
+bool sync_file_and_path(const std::filesystem::path& file);
 
 // Creates a folder if necessary, and locks it until the descriptor is closed. Throws InputError if
 // another process holds the lock, or if the folder is not writable.

@@ -1,6 +1,8 @@
 // A gateway on a machine whose disk drops writes, or that is suspended.
 #include "gateway/kernel_faults.hpp"
 
+#include <fstream>
+
 #include "gateway/site.hpp"
 
 namespace tidal::gateway {
@@ -44,6 +46,37 @@ class AFailedSync : public Site {
   ForgetfulDisk disk;
   std::size_t accounts = 0;
 };
+
+using ALinkedLedger = AFailedSync;
+
+TEST_F(ALinkedLedger, SavesOnlyWhatIsSyncedBesideItsTarget) {
+  kill(0);
+  const fs::path other_disk = folders / "other";
+  fs::create_directory(other_disk);
+  fs::rename(folder(0) / "accounts.db", other_disk / "accounts.db");
+  fs::create_symlink(other_disk / "accounts.db", folder(0) / "accounts.db");
+  std::ofstream{folder(0) / "accounts.db-wal"} << "left behind";
+  start(0);
+  ASSERT_EQ(add("ada"), "saved");
+  machines[0].loop.wait_for_workers(0);
+  ForgetfulDisk::copy_durable(other_disk, folders / "rebooted");
+  kill(0);
+  fs::remove_all(other_disk);
+  fs::rename(folders / "rebooted", other_disk);
+  start(0);
+  EXPECT_EQ(call(0, "GET", "accounts").body["accounts"].size(), 1);
+}
+
+TEST_F(ALinkedLedger, StaysOnItsDiskWhenItIsSetAsideAsDamaged) {
+  kill(0);
+  std::ofstream{folders / "target"} << std::string(8192, 'x');
+  fs::remove(folder(0) / "accounts.db");
+  fs::create_symlink(folders / "target", folder(0) / "accounts.db");
+  start(0);
+  EXPECT_EQ(add("ada"), "saved");
+  EXPECT_TRUE(fs::is_symlink(folder(0) / "accounts.db"));
+  EXPECT_TRUE(fs::exists(folders / "target.damaged"));
+}
 
 TEST_F(AFailedSync, IsNotMadeGoodByAnotherSync) {
   ASSERT_EQ(add("ada"), "saved");

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "core/base/hash.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/shell/programs.hpp"
@@ -15,7 +17,7 @@ class CachedFile final : public File {
  public:
   bool read(std::size_t offset, std::span<std::byte> bytes) override {
     std::ranges::copy(Bytes{cache}.subspan(offset, bytes.size()), bytes.begin());
-    return reads;
+    return offset != bad_offset;
   }
   bool write(std::size_t offset, Bytes bytes) override {
     std::ranges::copy(bytes, &cache[offset]);
@@ -36,7 +38,7 @@ class CachedFile final : public File {
   std::vector<std::byte> cache{Numbers::file_bytes()};
   std::vector<std::byte> platter = cache;
   std::size_t last_write = 0;
-  bool reads = true;
+  std::optional<std::size_t> bad_offset;
   bool syncs = true;
 };
 
@@ -184,15 +186,36 @@ TEST(Store, AKillBeforeSyncAndThenAPowerCutDoNotLoseBothSlots) {
   EXPECT_EQ(Numbers{file}.found(), 2U);
 }
 
-TEST(Store, WhatCouldNotBeReadAtOneStartDoesNotOutrankWhatWasSavedSince) {
-  CachedFile file;
-  Numbers first{file};
-  for (std::uint64_t value = 1; value <= 4; ++value) save(first, value);
-  file.reads = false;
-  Numbers second{file};
-  ASSERT_TRUE(save(second, 5));
-  file.reads = true;
-  EXPECT_EQ(Numbers{file}.found(), 5U);
+TEST(Store, NeitherFindsNorOverwritesAnythingIfASlotCannotBeRead) {
+  for (const std::size_t bad_offset : {std::size_t{0}, Store::block_bytes}) {
+    CachedFile file;
+    Numbers first{file};
+    for (std::uint64_t value = 1; value <= 4; ++value) save(first, value);
+    const auto before = file.cache;
+    file.bad_offset = bad_offset;
+    Numbers second{file};
+    EXPECT_EQ(second.found(), std::nullopt);
+    EXPECT_THROW(second.require_loaded("data"), std::system_error);
+    file.bad_offset.reset();
+    EXPECT_FALSE(save(second, 5));
+    EXPECT_EQ(file.cache, before);
+    EXPECT_EQ(Numbers{file}.found(), 4U);
+  }
+}
+
+TEST(DiskFile, IsEmptyOnlyIfItIsMissingOrShort) {
+  const ScratchFolder folder;
+  const auto error_of = [&](const char* name) {
+    DiskFile file{folder / name, Numbers::file_bytes()};
+    return Numbers{file}.read_error();
+  };
+  std::ofstream{folder / "torn"} << "half of a first save";
+  std::filesystem::create_directory(folder / "folder");
+  std::filesystem::create_symlink(folder / "unmounted" / "store", folder / "link");
+  EXPECT_EQ(error_of("missing"), std::nullopt);
+  EXPECT_EQ(error_of("torn"), std::nullopt);
+  EXPECT_EQ(error_of("folder"), EISDIR);
+  EXPECT_EQ(error_of("link"), ENOENT);
 }
 
 TEST(DiskFile, IsMadeAtItsFullSizeByTheFirstSave) {

@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
-#include <limits>
-
 namespace tidal::gateway {
 namespace {
 
@@ -14,12 +11,6 @@ constexpr Duration retry_period = 500ms;
 constexpr Duration ledger_poll_period = 10ms;
 
 bool is_own(const WitnessEntry& entry) { return !entry.is_inherited && entry != WitnessEntry{}; }
-
-bool can_be_read(const std::filesystem::path& path) {
-  std::ifstream file{path, std::ios::binary};
-  file.ignore(std::numeric_limits<std::streamsize>::max());
-  return file.eof() && !file.bad();
-}
 
 }  // namespace
 
@@ -37,8 +28,8 @@ WitnessEntries WitnessFile::load() {
   WitnessEntries entries;
   for (std::size_t page = 0; page * Page::capacity < limits::turbines; ++page) {
     const std::filesystem::path path = path_of(page);
-    if (!exists(path)) continue;
-    if (!can_be_read(path) || open(page).store.foreign_format()) {
+    if (!exists(symlink_status(path))) continue;
+    if (open(page).store.read_error() || open(page).store.foreign_format()) {
       throw std::runtime_error(fmt::format("cannot read {}", path.string()));
     }
     entries.resize(page * Page::capacity);

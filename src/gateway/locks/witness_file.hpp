@@ -24,13 +24,14 @@ class WitnessFile {
 
  private:
   using Page = Bounded<WitnessEntry, 250>;
+  using PageStore = os::StoreOf<Page, 77'824>;
 
   struct PageFile {
     explicit PageFile(const std::filesystem::path& path)
-        : file(path, os::StoreOf<Page>::file_bytes()), store(file) {}
+        : file(path, PageStore::file_bytes()), store(file) {}
 
     os::DiskFile file;
-    os::StoreOf<Page> store;
+    PageStore store;
     std::optional<Page> saved;
   };
 
@@ -51,6 +52,9 @@ class WitnessKeeper {
   // them here. So a witness with no entry of its own waits for that.
   // While a copy `is_awaited`, there is no pause between saves.
   void advance(bool has_ledger_opened, bool is_awaited);
+
+  // Whether the last load or save failed.
+  [[nodiscard]] bool is_failing() const { return is_failing_; }
 
   // Whether all is saved, or the disk has refused it.
   [[nodiscard]] bool is_idle() const {

@@ -95,10 +95,13 @@ Database Database::open_or_replace(const std::filesystem::path& file,
   return {file, migrations};
 }
 
+// SQLite follows a link, and keeps its other files beside the target.
 void Database::set_aside(const std::filesystem::path& file) {
+  std::error_code absent;
+  const std::string target = weakly_canonical(file, absent);
+  if (absent) return;
   for (const char* suffix : {"", "-wal", "-shm"}) {
-    std::error_code absent;
-    std::filesystem::rename(file.string() + suffix, file.string() + ".damaged" + suffix, absent);
+    std::filesystem::rename(target + suffix, target + ".damaged" + suffix, absent);
   }
 }
 
@@ -124,7 +127,8 @@ void Database::sync() {
 // The transaction keeps other connections from writing meanwhile.
 std::shared_ptr<WriteAheadLog> Database::log() {
   if (!log_ && !file_.empty()) {
-    transaction([this] { log_ = std::make_shared<WriteAheadLog>(file_); });
+    const char* name = sqlite3_filename_wal(sqlite3_db_filename(connection_.get(), "main"));
+    transaction([&] { log_ = std::make_shared<WriteAheadLog>(name); });
     connection_.get_deleter().log = log_;
   }
   return log_;

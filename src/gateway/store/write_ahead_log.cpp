@@ -6,13 +6,15 @@
 #include <unistd.h>
 
 #include "gateway/store/database.hpp"
+#include "os/store.hpp"
 
 namespace tidal::gateway {
 
 // Closing a descriptor drops the process's locks on that file, but SQLite holds none on the log.
-WriteAheadLog::WriteAheadLog(const std::filesystem::path& database)
-    : path_(database.string() + "-wal"), file_(::open(path_.c_str(), O_RDWR | O_CLOEXEC)) {
-  if (!file_.is_open()) fail();
+WriteAheadLog::WriteAheadLog(std::filesystem::path log)
+    : path_(std::move(log)), file_(::open(path_.c_str(), O_RDWR | O_CLOEXEC)) {
+  // The database may be behind a link, and then no other sync reaches the folder of its log.
+  if (!file_.is_open() || !os::sync_folder_and_path(path_.parent_path())) fail();
   std::vector<std::byte> block(std::size_t{1} << 16U);
   for (off_t offset = 0;;) {
     const ssize_t bytes = ::pread(file_.number(), block.data(), block.size(), offset);

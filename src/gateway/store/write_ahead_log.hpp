@@ -17,8 +17,9 @@ namespace tidal::gateway {
 
 class WriteAheadLog {
  public:
-  // Writes the log again. Nobody else may write to it meanwhile. Throws DiskError.
-  explicit WriteAheadLog(const std::filesystem::path& database);
+  // Makes the log's name durable, and writes it again. Nobody else may write to it meanwhile.
+  // Throws DiskError.
+  explicit WriteAheadLog(std::filesystem::path log);
 
   // From any thread. Throws DiskError.
   void sync();

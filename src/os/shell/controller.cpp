@@ -126,7 +126,7 @@ class Controller {
                   .build = controller_build(shell_.controls())}),
         save_thread_(store_, owner_in(args), mailbox_, cores),
         flips_seen_(shell_.controls() != nullptr ? shell_.controls()->flips.load() : 0) {
-    require_readable(args.data_folder, store_.foreign_format());
+    store_.require_loaded(args.data_folder);
   }
 
   // Returns when asked to end, or when the replica's memory was corrupted while it slept. Until it

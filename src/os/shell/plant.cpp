@@ -30,12 +30,12 @@ constexpr Duration backup_grid = 500us;
 // What all the plant's turbines must remember through a restart, in one store.
 class PlantStore {
  public:
-  // Throws InputError if another process has locked the folder.
+  // Throws if another process has locked the folder, or the store cannot be read.
   PlantStore(const std::filesystem::path& folder, std::size_t turbines, FaultControls* controls)
       : lock_(lock_folder(folder)),
         file_(folder / store_file_name, Store::file_bytes(plant_store_bytes(turbines)), controls),
         store_(file_, plant_store_bytes(turbines)) {
-    require_readable(folder, store_.foreign_format());
+    store_.require_loaded(folder);
     if (const std::optional<Bytes> saved = store_.found()) {
       Decoder decoder{*saved, store_.found_format()};
       if (!unpack(decoder, found_)) require_readable(folder, store_.found_format());
