@@ -733,6 +733,7 @@ class EnergyReport : public Site {
 };
 
 TEST_F(EnergyReport, AgreesWithTheMetersAcrossAGatewaysCrash) {
+  machines[1].answers_sweeps = false;
   produce_for(15'500ms);
   const double gap_before_s = report(0)["gap_s"];
   produce_for(900ms);  // which it has not written yet
@@ -793,6 +794,7 @@ TEST_F(EnergyReport, IntegratesPowerWhereThereIsNoMeter) {
 }
 
 TEST_F(EnergyReport, AGatewayLearnsWhatTheOtherSawWhileItWasDown) {
+  machines[1].answers_sweeps = false;
   produce_for(10s);
   leap(10min);
   produce_for(1s);
@@ -815,6 +817,7 @@ TEST_F(EnergyReport, AGatewayLearnsWhatTheOtherSawWhileItWasDown) {
 }
 
 TEST_F(EnergyReport, GatewaysStillCatchUpAfterBothClocksWereAhead) {
+  machines[1].answers_sweeps = false;
   const auto step_clocks = [&](auto by) {
     for (Machine& machine : machines) machine.loop.step_wall_clock(by);
     leap(2min);
@@ -837,6 +840,7 @@ TEST_F(EnergyReport, GatewaysStillCatchUpAfterBothClocksWereAhead) {
 }
 
 TEST_F(EnergyReport, AGatewayCatchesUpThoughItWasDownUntilItsMarkWasNoLongerAhead) {
+  machines[1].answers_sweeps = false;
   const auto step_clocks = [&](auto by) {
     for (Machine& machine : machines) machine.loop.step_wall_clock(by);
     leap(2min);
@@ -855,6 +859,52 @@ TEST_F(EnergyReport, AGatewayCatchesUpThoughItWasDownUntilItsMarkWasNoLongerAhea
   EXPECT_NE(observed_s(0), observed_s(1));
   for (int second = 0; second < 60 && observed_s(0) != observed_s(1); ++second) produce_for(1s);
   EXPECT_EQ(observed_s(0), observed_s(1));
+}
+
+TEST_F(EnergyReport, OutlivesDisksThatAreReplacedInTurnAsSoonAsEachIsCurrent) {
+  produce_for(10s);
+  leap(40 * 24h);  // which leaves a day without its detail
+  for (int period = 0; period < 3; ++period) {
+    leap(10min);
+    produce_for(5s);
+  }
+  const std::string old_day =
+      "day=" +
+      CalendarPeriod{CalendarUnit::day, start_of_period(machines[0].loop.utc() - 40 * 24h, one_day)}
+          .name();
+  const Json before = report(0);
+  const double old_kwh = report(0, old_day)["energy_kwh"];
+  for (const int gateway : {0, 1}) {
+    kill(gateway);
+    remove_all(folder(gateway));
+    start(gateway);
+  }
+  for (const int gateway : {0, 1}) {
+    const Json after = report(gateway);
+    EXPECT_NEAR(after["energy_kwh"], before["energy_kwh"], 0.05);
+    EXPECT_NEAR(after["gap_s"], before["gap_s"], 4);
+    EXPECT_NEAR(report(gateway, old_day)["energy_kwh"], old_kwh, 0.001);
+  }
+}
+
+TEST_F(EnergyReport, AGatewayThatLeavesHandsOverWhatOnlyItSawOfTheRunningPeriod) {
+  const auto let_hear = [&](bool hears) {
+    for (TurbineId id = 0; id < turbines.size(); ++id) {
+      machines[0].array.for_unit(id, [&](auto& replica) { replica.reports = hears; });
+    }
+  };
+  produce_for(3s);
+  let_hear(false);
+  produce_for(10s);
+  let_hear(true);
+  produce_for(2s);
+  const double gap_s = report(1)["gap_s"];
+  ASSERT_GT(report(0)["gap_s"], gap_s + 15);
+  machines[1].api->leave();
+  ASSERT_TRUE(until([&] { return machines[1].api->handover() == Handover::done; }));
+  kill(1);
+  EXPECT_NEAR(report(0)["gap_s"], gap_s, 2);
+  EXPECT_THAT(report(0)["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.005));
 }
 
 TEST_F(EnergyReport, AWallClockThatIsWrongForAMomentMovesNoEnergy) {

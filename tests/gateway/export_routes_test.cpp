@@ -767,7 +767,8 @@ TEST_F(ExportRoutesTest, TakesUpARampAtARestartFromAnyUnitThatStillHasItsAllowan
                                     .ramp_left_kw = 300};
   });
   machines[0].array.run(1s);
-  start(0);
+  start(0, /*waits=*/false);
+  ASSERT_TRUE(until([&] { return call(0, "GET", "audit").status == 200; }));
   machines[0].array.for_unit(1, [](auto& it) { it.reports = true; });
   pass(3s);
   EXPECT_NEAR(status(0)["target_w"].get<double>(), 604'000, 1'500);

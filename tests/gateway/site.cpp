@@ -158,6 +158,9 @@ void Site::deliver(PeerMessage pending) {
   if (sender.is_paused || (is_silent && sender.array.now < pending.deadline)) {
     in_flight_.push_back(std::move(pending));
   } else {
+    if (!receiver.answers_sweeps && pending.message.starts_with(EnergyBackfill::prefix)) {
+      boost::replace_last(pending.message, ",true]", "]");
+    }
     std::string reply =
         is_silent || !receiver.api ? "" : receiver.api->answer_gateway(pending.message);
     if (!receiver.names_its_format) {

@@ -74,6 +74,8 @@ list(TRANSFORM options REPLACE -static-pie -pie)
 set_property(TARGET recorded_syncs-tidal-controller PROPERTY LINK_OPTIONS ${options})
 script_test(system.APowerCutLosesNothingThatWasAcknowledged SIDE_BY_SIDE
             python3 power_cut_test.py --tidal ${CMAKE_BINARY_DIR}/recorded_syncs/tidal)
+script_test(system.UnreadableAndStalledDisksLoseNothing SIDE_BY_SIDE
+            python3 disks_test.py --tidal ${CMAKE_BINARY_DIR}/recorded_syncs/tidal)
 script_test(system.APowerCutShowsEachSyncThatIsTakenOut SIDE_BY_SIDE
             python3 power_cut_test.py --tidal ${CMAKE_BINARY_DIR}/recorded_syncs/tidal
             --without-syncs)

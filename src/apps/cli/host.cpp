@@ -13,6 +13,7 @@
 #include "law/installed_libraries.hpp"
 #include "os/clocks.hpp"
 #include "os/sockets.hpp"
+#include "os/store.hpp"
 #include "os/system.hpp"
 #include "record/run_info.hpp"
 #include "site/keys.hpp"
@@ -81,11 +82,14 @@ class RunningShare {
         first_site_(parse_config(config_text_, config_file_)),
         launch_(launch_for(options, first_site_)) {
     publish();
+    if (!sync_files(first_site_.files)) {
+      log_line("The config and keys cannot be synced, so a power cut may undo changes to them.");
+    }
   }
 
   // Returns true after SIGINT or SIGTERM, and false if a process would not start and has said why.
   // Throws std::runtime_error if the peers have other keys or another schedule, but never once they
-  // have agreed with this machine.
+  // have agreed with this machine. Throws it too if a gateway ends without handing over.
   //
   // The processes start before the peers have answered the probe. With the wrong keys or schedule
   // they can do no harm, because the peers drop all that they send.
@@ -106,13 +110,24 @@ class RunningShare {
       os::notify_service_manager("WATCHDOG=1");
       if (os::take_reload_request()) reload();
     }
-    return true;
+    if (supervisor_.stop()) return true;
+    throw std::runtime_error(
+        "the gateway has stopped, but no other has taken its newest records; keep its disk");
   }
 
  private:
   [[nodiscard]] bool has_spare() const {
     return std::ranges::any_of(launch_.share.hosts,
                                [&](HostId host) { return launch_.schedule.is_spare(host); });
+  }
+
+  // Files that were only copied here would go back to their old contents in a power cut, and with
+  // them keys that a rotation has dropped.
+  [[nodiscard]] bool sync_files(const SiteFiles& files) const {
+    const auto sync = os::sync_file_and_path;
+    return sync(config_file_) && sync(files.keyring) &&
+           (launch_.share.gateways.empty() ||
+            (sync(files.gateway_token) && sync(files.certificate)));
   }
 
   void check_peers() {
@@ -146,6 +161,7 @@ class RunningShare {
         throw InputError(site.files.keyring.string() +
                          " skips a step of a rotation, or is another site's");
       }
+      if (!sync_files(site.files)) os::fail_to("sync the new files", "mend their disk, and reload");
       supervisor_.reload(schedule, launch_.share, keyring, site.names);
       const bool is_new_plan = schedule.fingerprint != launch_.schedule.fingerprint;
       const bool is_renamed = std::exchange(launch_.names, site.names) != site.names;
@@ -252,8 +268,8 @@ void add_host_command(CLI::App& app) {
   command->footer(
       "Example: tidal host --config /etc/tidal/array.toml --host 7\n\n"
       "SIGHUP makes it read its config and keyring again. Exits with 1 if its peers have other "
-      "keys or another schedule, or it lacks its address, and with 2 for a fault in its own files "
-      "or rights.");
+      "keys or another schedule, if it lacks its address, or if its gateway stops with records "
+      "that a running one should have taken. Exits with 2 for a fault in its own files or rights.");
   command->callback([options] {
     os::catch_termination();
     os::catch_reload();

@@ -15,7 +15,8 @@ constexpr Duration lookup_time = 50ms;
 constexpr Duration retry_period = 5s;
 constexpr int quick_retries = 3;
 
-// A question is [gateway, length_s, from_utc_ms, to_utc_ms]. Its answer is null, or a SentPeriod.
+// A question is [gateway, length_s, from_utc_ms, to_utc_ms], and a sweep's has `true` after those.
+// Its answer is null, or a SentPeriod.
 using SentReading = std::tuple<std::int64_t, std::uint64_t, std::uint64_t>;
 using SentSpan = std::tuple<TurbineId, SentReading, SentReading, std::int64_t, bool, bool>;
 using SentRow = std::tuple<TurbineId, EnergyTotals::Columns>;
@@ -67,20 +68,105 @@ UtcTime end_of_copying(PeriodLength length, UtcTime now, UtcTime::duration settl
 }  // namespace
 
 EnergyBackfill::EnergyBackfill(EnergyRecorder& recorder, EventLoop& loop, PeerTransport transport,
-                               std::uint16_t own_index, std::size_t gateways)
-    : recorder_(recorder), loop_(loop), transport_(std::move(transport)), own_index_(own_index) {
-  for (std::uint16_t gateway = 0; transport_ && gateway < gateways; ++gateway) {
-    if (gateway == own_index) continue;
-    // Not at once: a gateway that has just started has more urgent things to ask.
+                               const Ledger& ledger)
+    : recorder_(recorder), loop_(loop), transport_(std::move(transport)), ledger_(ledger) {
+  for (const LedgerPeer& peer : ledger.peers()) {
+    sweeps_.push_back({.peer = &peer, .due = loop.now()});
     for (const PeriodLength length : {ten_minutes, one_day}) {
-      sources_.push_back({.gateway = gateway, .length = length, .due = loop.now() + retry_period});
+      sources_.push_back(
+          {.gateway = peer.gateway(), .length = length, .due = loop.now() + retry_period});
     }
   }
 }
 
+bool EnergyBackfill::has_all_of(std::uint16_t gateway) const {
+  return std::ranges::any_of(sweeps_, [&](const Sweep& sweep) {
+    return sweep.peer->gateway() == gateway && sweep.is_done();
+  });
+}
+
+bool EnergyBackfill::is_complete() const {
+  return std::ranges::all_of(sweeps_, [&](const Sweep& sweep) {
+    return sweep.is_done() || sweep.peer->is_leaving() ||
+           !ledger_.is_in_touch(sweep.peer->gateway());
+  });
+}
+
+void EnergyBackfill::advance(Sweep& sweep) {
+  if (loop_.now() < sweep.due || sweep.is_done()) return;
+  if (!ledger_.is_in_touch(sweep.peer->gateway()) || !recorder_.has_room()) return;
+  if (sweep.parting != sweep.peer->partings()) {
+    UtcTime& until = sweep.copied_until[ten_minutes];
+    until = std::min(until, end_of_copying(ten_minutes, sweep.began, settling_time));
+    sweep = {sweep.peer, sweep.peer->partings(), recorder_.utc(), ten_minutes, sweep.copied_until};
+  }
+  sweep.due = LocalTime::max();
+  if (auto period = std::exchange(sweep.unmerged, {})) return merge(sweep, std::move(*period));
+  recorder_.with_log(
+      [gateway = sweep.peer->gateway(), length = sweep.length](EnergyLog& log) {
+        return log.merged_until(gateway, length);
+      },
+      [this, &sweep](UtcTime merged) { ask(sweep, merged); }, retry_later(sweep.due));
+}
+
+void EnergyBackfill::ask(Sweep& sweep, UtcTime merged) {
+  const bool is_days = sweep.length == one_day;
+  const UtcTime to = end_of_copying(sweep.length, sweep.began, -ten_minutes);
+  UtcTime from = is_days ? UtcTime{} : first_detailed_day(sweep.began);
+  // A mark in the future was made while the clocks were ahead.
+  for (const UtcTime mark : {merged, sweep.copied_until[sweep.length]}) {
+    if (mark <= to) from = std::max(from, mark);
+  }
+  if (from == to) return take(sweep, std::nullopt);
+  const Json question{ledger_.own_gateway(), sweep.length.count(), milliseconds_of(from),
+                      milliseconds_of(to), true};
+  const auto replied = [this, &sweep](const std::string& reply) {
+    if (reply.empty()) {
+      sweep.due = loop_.now() + lookup_time;
+      return;
+    }
+    recorder_.with_log(
+        [reply](EnergyLog&) { return period_in(reply); },
+        [this, &sweep](std::optional<EnergyPeriod> period) { take(sweep, std::move(period)); },
+        retry_later(sweep.due));
+  };
+  transport_(sweep.peer->gateway(), std::string{prefix} + question.dump(), replied);
+}
+
+// A period that is still running waits until our own readings have passed the other gateway's, or
+// the time between the two would be booked twice.
+void EnergyBackfill::take(Sweep& sweep, std::optional<EnergyPeriod> period) {
+  if (period) {
+    const bool is_settled =
+        period->start < end_of_copying(sweep.length, recorder_.utc(), settling_time);
+    sweep.due = loop_.now() + (is_settled ? 0s : recorder_.longest_lag());
+    sweep.unmerged = std::move(period);
+  } else if (std::exchange(sweep.length, one_day) != one_day) {
+    sweep.due = loop_.now();
+  } else {
+    const auto synced = [this, &sweep] {
+      sweep.is_synced = true;
+      sweep.due = loop_.now();
+    };
+    recorder_.after_sync(synced, retry_later(sweep.due));
+  }
+}
+
+void EnergyBackfill::merge(Sweep& sweep, EnergyPeriod period) {
+  const auto merged = [this, &sweep, end = period.start + sweep.length] {
+    sweep.copied_until[sweep.length] = end;
+    sweep.due = loop_.now();
+  };
+  recorder_.with_log([length = sweep.length, period = std::move(period), now = recorder_.utc()](
+                         EnergyLog& log) { log.merge(std::nullopt, length, period, now); },
+                     merged, retry_later(sweep.due));
+}
+
 void EnergyBackfill::advance() {
+  for (Sweep& sweep : sweeps_) advance(sweep);
   for (BackfillSource& source : sources_) {
-    if (loop_.now() < source.due) continue;
+    // The other gateway keeps only one answer for each length, so a sweep goes first.
+    if (loop_.now() < source.due || !has_all_of(source.gateway)) continue;
     const bool is_days = source.length == one_day;
     const UtcTime from = is_days ? UtcTime{} : first_detailed_day(recorder_.utc());
     const UtcTime to = end_of_copying(source.length, recorder_.utc(), settling_time);
@@ -99,12 +185,12 @@ void EnergyBackfill::advance() {
           source.starts_over |= merged > to;
           ask(source, source.starts_over ? from : std::max(from, merged), to);
         },
-        retry_later(source));
+        retry_later(source.due));
   }
 }
 
 void EnergyBackfill::ask(BackfillSource& source, UtcTime from, UtcTime to) {
-  const Json question{own_index_, source.length.count(), milliseconds_of(from),
+  const Json question{ledger_.own_gateway(), source.length.count(), milliseconds_of(from),
                       milliseconds_of(to)};
   transport_(source.gateway, std::string{prefix} + question.dump(),
              [this, &source, to](const std::string& reply) { take(source, to, reply); });
@@ -127,25 +213,26 @@ void EnergyBackfill::take(BackfillSource& source, UtcTime to, const std::string&
     if (was_last && !source.starts_over) source.asked_until = to;
     source.due = loop_.now();
   };
-  recorder_.with_log(merge, merged, retry_later(source));
+  recorder_.with_log(merge, merged, retry_later(source.due));
 }
 
-Worker::Failed EnergyBackfill::retry_later(BackfillSource& source) {
-  return [this, &source](const std::string&) { source.due = loop_.now() + retry_period; };
+Worker::Failed EnergyBackfill::retry_later(LocalTime& due) {
+  return [this, &due](const std::string&) { due = loop_.now() + retry_period; };
 }
 
 std::string EnergyBackfill::answer(std::string_view message) try {
+  const Json asked = Json::parse(message.substr(prefix.size()));
+  const bool is_sweep = asked.size() > 4;
   const auto [gateway, length_s, from_ms, to_ms] =
-      Json::parse(message.substr(prefix.size()))
-          .get<std::tuple<std::uint16_t, std::int64_t, std::int64_t, std::int64_t>>();
+      asked.get<std::tuple<std::uint16_t, std::int64_t, std::int64_t, std::int64_t>>();
   auto& last = answers_[{gateway, length_s}];
   if (last.first == message) return last.second.empty() ? "" : std::exchange(last, {}).second;
-  // The other gateway asks for each period only once, so its rows must not be about to grow.
-  if (!recorder_.has_room() || !recorder_.is_up_to_date()) return {};
+  // But for sweeps, a period is asked for only once, so its rows must not be about to grow.
+  if (!recorder_.has_room() || !(is_sweep || recorder_.is_up_to_date())) return {};
   last = {std::string{message}, ""};
   const PeriodLength length = length_s == one_day.count() ? one_day : ten_minutes;
-  const UtcTime to =
-      std::min(UtcTime{1ms * to_ms}, end_of_copying(length, recorder_.utc(), least_settling_time));
+  UtcTime to{1ms * to_ms};
+  if (!is_sweep) to = std::min(to, end_of_copying(length, recorder_.utc(), least_settling_time));
   recorder_.with_log([length, from = UtcTime{1ms * from_ms}, to](
                          EnergyLog& log) { return to_message(log.first_period(length, from, to)); },
                      [&last, question = last.first](const std::string& found) {

@@ -2,12 +2,16 @@
 // has ended, one at a time and oldest first, and gives the answers to the log. So a
 // gateway that was down, or has a new disk, comes to give the same report as the others.
 //
+// That waits for periods to settle, and a disk may be replaced sooner. So whenever either gateway
+// has been away, or the other is about to leave, a *sweep* first copies the other's records as
+// they stand, the running period too.
+//
 // A question must be answered at once, and the log is on a disk. So a gateway answers a new
 // question with nothing, looks up the answer, and gives it when asked again.
 #pragma once
 
 #include "gateway/energy/recorder.hpp"
-#include "gateway/store/replication.hpp"
+#include "gateway/store/ledger.hpp"
 
 namespace tidal::gateway {
 
@@ -15,12 +19,17 @@ class EnergyBackfill {
  public:
   static constexpr std::string_view prefix = "meters ";  // of its messages
 
-  // With no transport it does nothing.
+  // `ledger` says which other gateways there are, and which are in touch.
   EnergyBackfill(EnergyRecorder& recorder, EventLoop& loop, PeerTransport transport,
-                 std::uint16_t own_index, std::size_t gateways);
+                 const Ledger& ledger);
 
   void advance();
   std::string answer(std::string_view message);
+
+  // Whether this disk has what that gateway's had after the two were last apart.
+  [[nodiscard]] bool has_all_of(std::uint16_t gateway) const;
+  // The same for every gateway that is in touch and is not leaving.
+  [[nodiscard]] bool is_complete() const;
 
  private:
   // The copying of one length of period from one gateway.
@@ -37,14 +46,33 @@ class EnergyBackfill {
     bool starts_over = false;
   };
 
+  struct Sweep {
+    const LedgerPeer* peer = nullptr;
+    std::uint64_t parting = 0;  // that it follows
+    UtcTime began;
+    PeriodLength length = ten_minutes;  // and then days
+    std::map<PeriodLength, UtcTime> copied_until;
+    std::optional<EnergyPeriod> unmerged;
+    LocalTime due;  // never, while a step is under way
+    bool is_synced = false;
+
+    [[nodiscard]] bool is_done() const { return is_synced && parting == peer->partings(); }
+  };
+
+  void advance(Sweep& sweep);
+  void ask(Sweep& sweep, UtcTime merged);
+  void take(Sweep& sweep, std::optional<EnergyPeriod> period);
+  void merge(Sweep& sweep, EnergyPeriod period);
+  [[nodiscard]] Worker::Failed retry_later(LocalTime& due);
+
   void ask(BackfillSource& source, UtcTime from, UtcTime to);
   void take(BackfillSource& source, UtcTime to, const std::string& reply);
-  [[nodiscard]] Worker::Failed retry_later(BackfillSource& source);
 
   EnergyRecorder& recorder_;
   EventLoop& loop_;
   PeerTransport transport_;
-  std::uint16_t own_index_;
+  const Ledger& ledger_;
+  std::vector<Sweep> sweeps_;
   std::vector<BackfillSource> sources_;
   // By gateway and length: the last question, and its answer once that has been looked up.
   std::map<std::pair<std::uint16_t, std::int64_t>, std::pair<std::string, std::string>> answers_;

@@ -133,12 +133,13 @@ std::vector<EnergySpan> select_spans(Database& database, SpanTable table, std::s
   return spans;
 }
 
-// A row that is longer than its period was booked while a wall clock went back.
+// A row that is longer than its period was booked while a wall clock went back. A day of which we
+// saw nothing may still have its share of a gap.
 bool is_better(const EnergyTotals& theirs, const EnergyTotals& mine, PeriodLength length) {
   if (theirs.observed_ms() > length / 1ms) return false;
   if (length != one_day) return theirs.observed_ms() > mine.observed_ms();
   return theirs.observed_ms() > mine.observed_ms() + tolerated_skew / 1ms ||
-         mine.columns() == EnergyTotals::Columns{};
+         (mine.observed_ms() == 0 && theirs.metered_ms >= mine.metered_ms);
 }
 
 }  // namespace
@@ -474,8 +475,8 @@ std::optional<EnergyPeriod> EnergyLog::first_period(PeriodLength length, UtcTime
   return period;
 }
 
-void EnergyLog::merge(std::uint16_t gateway, PeriodLength length, const EnergyPeriod& theirs,
-                      UtcTime now) {
+void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
+                      const EnergyPeriod& theirs, UtcTime now) {
   const UtcTime start = theirs.start;
   change([&](LastReadings& last) {
     std::map<TurbineId, EnergyTotals> own;
@@ -491,7 +492,8 @@ void EnergyLog::merge(std::uint16_t gateway, PeriodLength length, const EnergyPe
       extend_to(span, last, now);
       fill_gaps(span);
     }
-    open().execute("INSERT OR REPLACE INTO merged VALUES (?, ?, ?)", gateway, length.count(),
+    if (!gateway) return;
+    open().execute("INSERT OR REPLACE INTO merged VALUES (?, ?, ?)", *gateway, length.count(),
                    milliseconds_of(start + length));
   });
 }

@@ -81,8 +81,10 @@ class EnergyLog {
   std::optional<EnergyPeriod> first_period(PeriodLength length, UtcTime from, UtcTime to);
 
   // Takes another gateway's availability and losses if it saw more, and fills gaps with its spans.
-  // A day has no spans, so it is taken whole. Merge days last.
-  void merge(std::uint16_t gateway, PeriodLength length, const EnergyPeriod& theirs, UtcTime now);
+  // A day has no spans, so it is taken whole. Merge days last. With no `gateway`, the period
+  // may still grow, and `merged_until` stays as it is.
+  void merge(std::optional<std::uint16_t> gateway, PeriodLength length, const EnergyPeriod& theirs,
+             UtcTime now);
 
   // The end of the last period that was merged from that gateway.
   UtcTime merged_until(std::uint16_t gateway, PeriodLength length);

@@ -45,6 +45,8 @@ void EnergyRecorder::advance() {
   if (now >= write_due_) write();
 }
 
+Duration EnergyRecorder::longest_lag() const { return array_.stale_after() + reading_period; }
+
 void EnergyRecorder::follow_wall_clock(LocalTime now) {
   const UtcTime wall = loop_.utc();
   const bool has_stepped = std::chrono::abs(wall - utc_of(now)) / 1ms > least_step / 1ms;

@@ -22,6 +22,9 @@ class EnergyRecorder {
     return now <= last_reading_ + longest_observed_ && now >= reading_since_ + longest_observed_;
   }
 
+  // No reading of a turbine that is heard is older than this.
+  [[nodiscard]] Duration longest_lag() const;
+
   // The wall clock, except that a step counts only once it has lasted for a minute.
   [[nodiscard]] UtcTime utc() const { return utc_of(loop_.now()); }
 

@@ -25,6 +25,7 @@ enum class AlarmKind : std::uint8_t {
   gateway_lost,
   gateway_cut_off,
   history_failing,
+  gateway_disk_failing,
   host_records_lost,
   plant_records_lost,
   plant_disk_failing,
@@ -94,6 +95,10 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "cut off from the array", "Use another gateway. If all are cut off, check the hosts."},
     {AlarmKind::history_failing, "history_failing", Subject::gateway, Priority::low, 3s,
      "cannot record history", "Free or replace the gateway's disk. Control is not affected."},
+    {AlarmKind::gateway_disk_failing, "gateway_disk_failing", Subject::gateway, Priority::medium,
+     1s, "its disk cannot keep locks, stops or accounts",
+     "Free or replace the gateway's disk; its log names the file. Until then, turbines may stay "
+     "stopped after their replicas restart."},
     {AlarmKind::host_records_lost, "host_records_lost", Subject::host, Priority::low, 1s,
      "losing records", "Free or replace the host's disk. Control is not affected."},
     {AlarmKind::plant_records_lost, "plant_records_lost", Subject::plant, Priority::low, 1s,

@@ -240,6 +240,7 @@ Evaluation AlarmRules::on_array(AlarmKind kind) const {
 Evaluation AlarmRules::on_gateway(AlarmKind kind, std::uint16_t index) const {
   if (kind == AlarmKind::gateway_lost) return abnormal_if(!gateways_.is_up[index]);
   if (index != gateways_.self) return Evaluation::unknown;
+  if (kind == AlarmKind::gateway_disk_failing) return abnormal_if(gateways_.is_own_disk_failing);
   return abnormal_if(kind == AlarmKind::gateway_cut_off ? is_cut_off_ : is_history_failing_);
 }
 

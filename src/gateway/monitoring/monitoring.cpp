@@ -81,7 +81,8 @@ Snapshot Monitoring::snapshot() const {
 GatewayStates Monitoring::gateway_states() const {
   GatewayStates gateways{.self = index_,
                          .is_webhook_failing = is_webhook_failing_,
-                         .is_catching_up = ledger_.status().is_catching_up()};
+                         .is_catching_up = ledger_.status().is_catching_up(),
+                         .is_own_disk_failing = is_disk_failing_};
   for (std::size_t index = 0; index < schedule_.gateways.size(); ++index) {
     gateways.is_up.push_back(ledger_.is_connected(static_cast<std::uint16_t>(index)));
   }

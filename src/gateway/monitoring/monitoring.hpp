@@ -31,6 +31,7 @@ class Monitoring {
   void advance();
 
   void set_webhook_failing(bool is_failing) { is_webhook_failing_ = is_failing; }
+  void set_disk_failing(bool is_failing) { is_disk_failing_ = is_failing; }
 
   // Each of these is computed afresh.
   [[nodiscard]] ClockReadings clocks() const {
@@ -65,6 +66,7 @@ class Monitoring {
   const LockTable* locks_;
   IsRunning is_running_;
   bool is_webhook_failing_ = false;
+  bool is_disk_failing_ = false;
   std::vector<NetworkHealth> networks_;
   LocalTime snapshot_due_;
   Broadcast stream_;

@@ -105,6 +105,7 @@ struct GatewayStates {
   std::vector<bool> is_up;
   bool is_webhook_failing = false;
   bool is_catching_up = false;  // with their ledgers
+  bool is_own_disk_failing = false;
 };
 
 // The machines behind the turbines, as JSON: which hosts serve, how much redundancy is left, and

@@ -56,10 +56,12 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
           {setup_.index, setup_.schedule, setup_.folder, setup_.names, &locks_, setup_.is_running}),
       calls_(loop),
       energy_(gateway.view(), loop, setup_.folder),
-      backfill_(energy_, loop, setup_.transport, setup_.index, setup_.schedule.gateways.size()),
+      backfill_(energy_, loop, setup_.transport, ledgers_.accounts()),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
       account_routes_(router_, credentials_, passwords_),
-      ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index),
+      ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index,
+                     {.has_all_energy = [this] { return backfill_.is_complete(); },
+                      .is_failing = [this] { return is_disk_failing(); }}),
       order_routes_(router_, gateway, loop, ledgers_.keys(),
                     {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
                      gateway.view()},
@@ -76,6 +78,8 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       webhook_routes_(router_, webhook_),
       energy_routes_(router_, gateway.view(), loop, energy_),
       demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo) {
+  ledgers_.accounts().detain_while(
+      [this](std::uint16_t other) { return !backfill_.has_all_of(other); });
   add_metrics_route(router_, monitoring_, order_routes_.outcomes(), gateway.traffic(),
                     gateway.link_counts(), ledgers_, calls_);
   router_.add_fixed("/", AccessRole::none, console_response(setup_.schedule.config));
@@ -90,8 +94,6 @@ void Api::follow(Schedule schedule, SiteNames names) {
   monitoring_routes_.describe_schedule();
 }
 
-// From the audit trail to the orders, these are in the order that a setpoint passes them, so that
-// it need not wait for a turn of the loop at each step.
 bool Api::has_synced_own_entries() {
   return witness_keeper_.is_idle() &&
          std::ranges::all_of(ledgers_.all(), [](const Ledgers::Named& each) {
@@ -99,6 +101,25 @@ bool Api::has_synced_own_entries() {
          });
 }
 
+bool Api::is_disk_failing() {
+  return witness_keeper_.is_failing() ||
+         std::ranges::any_of(ledgers_.all(), [](const Ledgers::Named& each) {
+           return each.ledger.persister().is_failing();
+         });
+}
+
+void Api::leave() {
+  for (const Ledgers::Named& each : ledgers_.all()) each.ledger.leave();
+}
+
+Handover Api::handover() {
+  Handover worst = Handover::done;
+  for (const Ledgers::Named& each : ledgers_.all()) worst = std::min(worst, each.ledger.handover());
+  return worst;
+}
+
+// From the audit trail to the orders, these are in the order that a setpoint passes them, so that
+// it need not wait for a turn of the loop at each step.
 void Api::advance() {
   ledgers_.accounts().advance();
   ledgers_.audit().advance();
@@ -113,6 +134,7 @@ void Api::advance() {
   maintenance_routes_.advance();
   export_routes_.advance();
   router_.advance();
+  monitoring_.set_disk_failing(is_disk_failing());
   monitoring_.advance();
   webhook_.advance();
   energy_.advance();

@@ -66,9 +66,15 @@ class Api {
   // Whether all that this gateway has written to its ledgers, or witnessed, is on its own disk.
   [[nodiscard]] bool has_synced_own_entries();
 
+  // Has the other gateways take this one's entries and energy records, so that its disk may go.
+  void leave();
+  [[nodiscard]] Handover handover();
+
   [[nodiscard]] std::span<const Route> routes() const { return router_.routes(); }
 
  private:
+  [[nodiscard]] bool is_disk_failing();
+
   ApiSetup setup_;
   Ledgers ledgers_;
   AuditTrail trail_;

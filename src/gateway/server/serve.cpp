@@ -32,8 +32,8 @@ constexpr std::size_t datagrams_per_poll = 1024;  // so that a flood cannot star
 
 constexpr Duration totals_period = 100ms;  // short, as a gateway records nothing when it is ended
 
-// How long it runs on once told to stop. The shorter lets it read what has already reached its
-// connections, and the longer is within what its supervisor allows.
+// How long it serves on once told to stop. The shorter lets it read what has already reached its
+// connections, and the longer bounds the wait for clients and for its own disk.
 constexpr Duration shortest_shutdown = 20ms;
 constexpr Duration longest_shutdown = 2s;
 
@@ -165,18 +165,21 @@ class GatewayServer : public EventLoop {
   }
 
   // An order is answered before its audit entry is synced, and the other gateways may be stopping
-  // too. So it waits for its own entries, but for nothing else that a disk may hold up.
+  // too. So it waits for its own disk. That disk may be about to be replaced, so it also waits for
+  // the gateways that stay.
   void shut_down() {
     if (!closed_at_) {
       closed_at_ = now();
       server_.close();
       if (modbus_) modbus_->close();
+      api_.leave();
     }
     const bool is_idle =
         server_.is_idle() && (!modbus_ || modbus_->is_idle()) && api_.has_synced_own_entries();
-    if (now() - *closed_at_ >= (is_idle ? shortest_shutdown : longest_shutdown)) {
-      std::_Exit(EXIT_SUCCESS);
-    }
+    if (now() - *closed_at_ < (is_idle ? shortest_shutdown : longest_shutdown)) return;
+    const Handover handover = api_.handover();
+    if (handover == Handover::under_way) return;
+    std::_Exit(handover == Handover::failed ? EXIT_FAILURE : EXIT_SUCCESS);
   }
 
   void ask_gateway(std::uint16_t gateway, std::string message,

@@ -5,6 +5,10 @@
 namespace tidal::gateway {
 namespace {
 
+// How long a gateway that is leaving waits for a silent peer, and for a slow one.
+constexpr Duration longest_silence = 5s;
+constexpr Duration longest_handover = 20s;
+
 bool has(const VersionVector& versions, Ledger::EntryRef ref) {
   return versions.includes(ref.stamp.log, ref.number);
 }
@@ -24,8 +28,8 @@ Ledger::Ledger(EventLoop& loop, LedgerSetup setup)
       persister_(loop, setup_.file, setup_.retention, std::bind_front(&Ledger::on_opened, this)) {}
 
 std::vector<LedgerPeer> Ledger::make_peers() {
-  const LedgerPeer::LocalSide local{setup_.gateway, loop_,      setup_.transport,
-                                    own_log_,       persister_, clock_};
+  const LedgerPeer::LocalSide local{setup_.gateway, loop_,  setup_.transport, own_log_,
+                                    persister_,     clock_, leaving_since_};
   std::vector<LedgerPeer> peers;
   for (std::uint16_t gateway = 0; gateway < setup_.gateways; ++gateway) {
     if (gateway != setup_.gateway) peers.emplace_back(gateway, local);
@@ -163,7 +167,7 @@ std::string Ledger::answer(std::string_view message) {
   if (!push || !status_.is_ready()) return {};
   const auto sender = std::ranges::find(peers_, push->from, &LedgerPeer::gateway);
   if (sender == peers_.end()) return {};
-  if (!push->is_starting) sender->on_push();
+  if (!push->is_starting) sender->on_push(push->is_leaving);
 
   LedgerProgress progress{.is_current = status_.is_current(),
                           .is_behind = persister_.is_behind(),
@@ -172,7 +176,8 @@ std::string Ledger::answer(std::string_view message) {
                           .opening_tick = opening_tick_,
                           .is_partial = status_.is_partial(),
                           .format = setup_.format,
-                          .own_log = own_log_.id()};
+                          .own_log = own_log_.id(),
+                          .wants_more = push->is_leaving && wants_more_ && wants_more_(push->from)};
   for (LogSegment& segment : push->segments) {
     const LogId log = segment.log;
     take(std::move(segment), push->is_unhurried ? setup_.commit_delay : 0ns);
@@ -250,6 +255,40 @@ bool Ledger::survives_crash(EntryRef ref) const {
   return has(persister_.synced(), ref) || std::ranges::any_of(peers_, [&](const LedgerPeer& peer) {
            return has(peer.progress().held, ref);
          });
+}
+
+void Ledger::leave() {
+  leaving_since_ = loop_.now();
+  start_anti_entropy();
+}
+
+Handover Ledger::handover() const {
+  const LocalTime now = loop_.now();
+  const auto has_all = std::bind_front(&Ledger::has_taken_all, this);
+  const auto should_run = [](const LedgerPeer& peer) {
+    return (peer.has_replied() || peer.is_connected()) && !peer.is_leaving();
+  };
+  const auto is_awaited = [&](const LedgerPeer& peer) {
+    const bool is_told = peer.last_answered_round() >= leaving_since_;
+    if (!should_run(peer)) return peer.is_connected() && !is_told;
+    return !has_all(peer) &&
+           (peer.is_connected() || now < peer.last_answered_round() + longest_silence);
+  };
+  if (now - longest_handover < leaving_since_ && std::ranges::any_of(peers_, is_awaited)) {
+    return Handover::under_way;
+  }
+  if (std::ranges::any_of(peers_, has_all)) return Handover::done;
+  return std::ranges::any_of(peers_, should_run) ? Handover::failed : Handover::nobody_left;
+}
+
+// The logs that running gateways write never stand still, and their writers have them.
+bool Ledger::has_taken_all(const LedgerPeer& peer) const {
+  VersionVector ours = held_;
+  for (const LedgerPeer& writer : peers_) {
+    if (writer.is_connected()) ours.by_log.erase(writer.progress().own_log);
+  }
+  return peer.last_answered_round() >= leaving_since_ && !peer.progress().wants_more &&
+         peer.progress().synced.dominates(ours);
 }
 
 VersionVector Ledger::synced_everywhere() const {

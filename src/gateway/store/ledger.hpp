@@ -38,6 +38,15 @@ struct LedgerReceipt {
 // Adds "outcome" ("saved", "one_copy" or "memory_only") and "copies" to an answer.
 nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt);
 
+// How far a gateway that is shutting down has got with giving the others what it holds. Of two,
+// the earlier is the worse.
+enum class Handover : std::uint8_t {
+  under_way,
+  failed,       // a gateway that should be running has not taken it
+  nobody_left,  // the others have shut down too, or were never heard
+  done,
+};
+
 struct LedgerSetup {
   std::filesystem::path file;  // if empty, it is kept in memory
   Retention retention;
@@ -143,6 +152,17 @@ class Ledger {
     return persister_.synced().of(own_log_.id()) >= own_log_.last_number();
   }
 
+  // Tells the others that this gateway is shutting down. Ask `handover` only after this.
+  void leave();
+  [[nodiscard]] Handover handover() const;
+
+  // A gateway that is leaving is asked to stay for as long as `wants_more` holds for it.
+  void detain_while(std::function<bool(std::uint16_t gateway)> wants_more) {
+    wants_more_ = std::move(wants_more);
+  }
+
+  [[nodiscard]] std::span<const LedgerPeer> peers() const { return peers_; }
+
   // What every gateway's disk has, as far as they have said.
   [[nodiscard]] VersionVector synced_everywhere() const;
 
@@ -176,12 +196,15 @@ class Ledger {
   void finish_fetches();
   [[nodiscard]] LedgerReceipt receipt_for(EntryRef ref) const;
   [[nodiscard]] bool is_worth_waiting(const Waiter& waiter, LedgerReceipt receipt) const;
+  [[nodiscard]] bool has_taken_all(const LedgerPeer& peer) const;
 
   EventLoop& loop_;
   LedgerSetup setup_;
   std::map<std::string, Apply> subscribers_;
   std::function<void(std::int64_t)> opened_;
   std::function<void(const LedgerProgress&)> told_;
+  std::function<bool(std::uint16_t)> wants_more_;
+  std::optional<LocalTime> leaving_since_;
   std::int64_t opening_tick_ = 0;
   LocalLog own_log_{loop_.random_bits()};
   TickClock clock_{loop_};

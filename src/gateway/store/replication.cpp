@@ -31,11 +31,16 @@ void to_json(nlohmann::json& json, const LedgerPush& push) {
   json = {{"from", push.from}, {"is_survey", push.is_anti_entropy}, {"stretches", push.segments}};
   if (push.is_starting) json["is_starting"] = true;
   if (push.is_unhurried) json["is_unhurried"] = true;
+  if (push.is_leaving) json["is_leaving"] = true;
 }
 
 void from_json(const nlohmann::json& json, LedgerPush& push) {
-  push = {json.at("from"), json.at("is_survey"), json.at("stretches"),
-          json.value("is_starting", false), json.value("is_unhurried", false)};
+  push = {json.at("from"),
+          json.at("is_survey"),
+          json.at("stretches"),
+          json.value("is_starting", false),
+          json.value("is_unhurried", false),
+          json.value("is_leaving", false)};
 }
 
 void to_json(nlohmann::json& json, const LedgerProgress& progress) {
@@ -49,6 +54,7 @@ void to_json(nlohmann::json& json, const LedgerProgress& progress) {
   if (progress.is_partial) json["is_partial"] = true;
   if (progress.format != 0) json["format"] = progress.format;
   if (progress.own_log != 0) json["own_log"] = progress.own_log;
+  if (progress.wants_more) json["wants_more"] = true;
 }
 
 void from_json(const nlohmann::json& json, LedgerProgress& progress) {
@@ -61,7 +67,8 @@ void from_json(const nlohmann::json& json, LedgerProgress& progress) {
               json.value("opening_tick", std::int64_t{}),
               json.value("is_partial", false),
               json.value("format", Format{}),
-              json.value("own_log", LogId{})};
+              json.value("own_log", LogId{}),
+              json.value("wants_more", false)};
 }
 
 void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) {
@@ -69,7 +76,8 @@ void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) 
   const LocalTime now = local_.loop.now();
   const bool is_anti_entropy = now >= next_round_ || backlog_;
   if (!is_anti_entropy && !is_connected_) return;
-  LedgerPush push{local_.gateway, is_anti_entropy, {newest_entries()}, is_starting, is_unhurried};
+  LedgerPush push{local_.gateway, is_anti_entropy, {newest_entries()},
+                  is_starting,    is_unhurried,    local_.leaving_since.has_value()};
   const bool polls = awaits_sync && now - poll_period >= asked_;
   if (!is_anti_entropy && !polls && push.segments.front().rows.empty()) return;
 
@@ -82,11 +90,13 @@ void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) 
                    std::bind_front(&LedgerPeer::on_reply, this, is_anti_entropy));
 }
 
-void LedgerPeer::on_push() {
+void LedgerPeer::on_push(bool is_leaving) {
+  if (std::exchange(is_leaving_, is_leaving) != is_leaving) ++partings_;
   if (!std::exchange(is_connected_, true)) start_anti_entropy();
 }
 
 void LedgerPeer::mark_stale() {
+  ++partings_;
   was_disconnected_ = true;
   start_anti_entropy();
 }
@@ -121,6 +131,7 @@ void LedgerPeer::on_reply(bool was_anti_entropy, const std::string& reply) {
   is_connected_ = progress.has_value();
   if (was_anti_entropy) last_round_ = asked_;
   if (!progress) {
+    ++partings_;
     was_disconnected_ = true;
     if (was_anti_entropy) versions_.reset();  // what it has not sent will not come now
     return;
@@ -128,6 +139,7 @@ void LedgerPeer::on_reply(bool was_anti_entropy, const std::string& reply) {
   local_.clock.observe(progress->tick);
   if (progress_.is_unread && !progress->is_unread) mark_stale();
   if (was_anti_entropy) {
+    last_answered_round_ = asked_;
     progress_ = std::move(*progress);
     const LocalTime unmet_since = versions_ ? versions_->unmet_since : local_.loop.now();
     versions_ = {asked_, progress_.held, progress_.is_unread, progress_.is_partial, unmet_since};

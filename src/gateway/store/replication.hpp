@@ -33,6 +33,7 @@ struct LedgerPush {
   std::vector<LogSegment> segments;
   bool is_starting = false;   // the sender is opening its file, and answers no push until then
   bool is_unhurried = false;  // nobody waits for the receiver's disk
+  bool is_leaving = false;    // the sender is shutting down
 };
 
 struct LedgerProgress {
@@ -46,6 +47,7 @@ struct LedgerProgress {
   bool is_partial = false;  // it may have lost an entry that only an unheard gateway still has
   Format format = 0;        // the newest that its build speaks
   LogId own_log = 0;        // in which it writes
+  bool wants_more = false;  // it is still copying other records from a gateway that is leaving
 };
 
 void to_json(nlohmann::json& json, const LedgerPush& push);
@@ -63,6 +65,7 @@ class LedgerPeer {
     const LocalLog& own_log;
     LedgerPersister& persister;
     TickClock& clock;
+    const std::optional<LocalTime>& leaving_since;
   };
 
   LedgerPeer(std::uint16_t gateway, LocalSide local) : gateway_(gateway), local_(local) {}
@@ -74,7 +77,7 @@ class LedgerPeer {
   void start_anti_entropy() { next_round_ = local_.loop.now(); }
 
   // The peer has pushed to us, so it is up.
-  void on_push();
+  void on_push(bool is_leaving);
 
   // The peer may have gained entries without our knowing.
   void mark_stale();
@@ -87,6 +90,12 @@ class LedgerPeer {
   [[nodiscard]] bool has_replied() const { return progress_.own_log != 0; }
   [[nodiscard]] const LedgerProgress& progress() const { return progress_; }
   [[nodiscard]] LocalTime entries_sent_at() const { return entries_sent_at_; }
+  [[nodiscard]] bool is_leaving() const { return is_leaving_; }  // or has left, in order
+  // When the last round that it answered was sent.
+  [[nodiscard]] LocalTime last_answered_round() const { return last_answered_round_; }
+  // Rises whenever the peer may come to have records that we lack: when either has been away, and
+  // when it is about to leave.
+  [[nodiscard]] std::uint64_t partings() const { return partings_; }
 
   // We hold all that the peer held at this time, on its disk as well.
   [[nodiscard]] std::optional<LocalTime> caught_up_at() const { return caught_up_at_; }
@@ -120,6 +129,8 @@ class LedgerPeer {
   LocalSide local_;
   bool is_connected_ = false;
   bool was_disconnected_ = true;  // and we have not caught up with it since
+  bool is_leaving_ = false;
+  std::uint64_t partings_ = 1;
   LedgerProgress progress_;
 
   bool is_awaiting_reply_ = false;
@@ -129,6 +140,7 @@ class LedgerPeer {
   LocalTime next_round_ = LocalTime::min();
   // When the last finished round was sent, answered or not.
   LocalTime last_round_ = LocalTime::min();
+  LocalTime last_answered_round_ = LocalTime::min();
   std::optional<PeerVersions> versions_;  // the peer's last reply to a round, until we hold as much
   std::optional<LocalTime> caught_up_at_;
   bool was_partial_ = true;

@@ -138,8 +138,12 @@ std::string Ledgers::answer(std::string_view message) {
 }
 
 LedgerRoutes::LedgerRoutes(Router& router, Ledgers& ledgers,
-                           std::span<const GatewayConfig> gateways, std::uint16_t own_index)
-    : ledgers_(ledgers), gateways_(gateways.begin(), gateways.end()), own_index_(own_index) {
+                           std::span<const GatewayConfig> gateways, std::uint16_t own_index,
+                           DiskFacts disk)
+    : ledgers_(ledgers),
+      gateways_(gateways.begin(), gateways.end()),
+      own_index_(own_index),
+      disk_(std::move(disk)) {
   router.add("GET", "/api/v1/gateways", AccessRole::none, &LedgerRoutes::get_gateways, this);
   router.add("POST", "/api/v1/trust", AccessRole::engineer, &LedgerRoutes::trust_disk, this);
   router.add("GET", "/api/v1/audit", AccessRole::view, &LedgerRoutes::get_audit, this);
@@ -163,11 +167,11 @@ void LedgerRoutes::get_gateways(const Call& call) {
                     {"this", index == own_index_},
                     {"in_touch", is_in_touch}});
   }
-  const bool is_complete = holds_for_all([](Ledger& it) { return it.status().is_complete(); });
-  const bool disk_works = holds_for_all([](Ledger& it) { return !it.persister().is_failing(); });
+  const bool is_complete =
+      holds_for_all([](Ledger& it) { return it.status().is_complete(); }) && disk_.has_all_energy();
   call.respond(json_response(Json{{"gateways", list},
                                   {"ledger", is_complete ? "current" : "catching_up"},
-                                  {"disk", disk_works ? "ok" : "failing"}}
+                                  {"disk", disk_.is_failing() ? "failing" : "ok"}}
                                  .dump()));
 }
 

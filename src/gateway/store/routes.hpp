@@ -36,8 +36,14 @@ class Ledgers {
 
 class LedgerRoutes {
  public:
+  // What the ledgers alone cannot tell of this gateway's disk.
+  struct DiskFacts {
+    std::function<bool()> has_all_energy;
+    std::function<bool()> is_failing;
+  };
+
   LedgerRoutes(Router& router, Ledgers& ledgers, std::span<const GatewayConfig> gateways,
-               std::uint16_t own_index);
+               std::uint16_t own_index, DiskFacts disk);
 
  private:
   void get_gateways(const Call& call);
@@ -52,6 +58,7 @@ class LedgerRoutes {
   Ledgers& ledgers_;
   std::vector<GatewayConfig> gateways_;  // a copy, as the plan is replaced at each reload
   std::uint16_t own_index_;
+  DiskFacts disk_;
   std::string pieces_;  // of a segment that is being restored
 };
 

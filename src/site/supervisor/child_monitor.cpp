@@ -126,6 +126,11 @@ bool ChildMonitor::refused_to_start() const {
   return refused_to_start_;
 }
 
+bool ChildMonitor::has_failed() const {
+  const std::scoped_lock lock{mutex_};
+  return has_failed_;
+}
+
 Duration ChildMonitor::cpu_time() const {
   const std::scoped_lock lock{mutex_};
   return cpu_of_earlier_runs_ + (pid_ ? os::cpu_time_of(*pid_) : 0ns);
@@ -184,6 +189,7 @@ std::string ChildMonitor::run_once(std::unique_lock<std::mutex>& lock) {
   std::string end = await_exit(*pid);
   lock.lock();
   cpu_of_earlier_runs_ += os::cpu_time_of(*pid);
+  has_failed_ = end != "exited with status 0" && end != fmt::format("died of signal {}", SIGTERM);
   pid_.reset();
   if (rules_.shared_pid != nullptr) *rules_.shared_pid = 0;
   changed_.notify_all();

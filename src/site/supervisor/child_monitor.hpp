@@ -71,6 +71,9 @@ class ChildMonitor {
   // Whether the first run rejected its files or arguments, in which case a restart would not help.
   [[nodiscard]] bool refused_to_start() const;
 
+  // Whether its last run ended in some other way than by obeying SIGTERM.
+  [[nodiscard]] bool has_failed() const;
+
  private:
   void monitor_child();
   std::string run_once(std::unique_lock<std::mutex>& lock);
@@ -87,6 +90,7 @@ class ChildMonitor {
   bool is_paused_ = false;
   bool retired_ = false;
   bool refused_to_start_ = false;
+  bool has_failed_ = false;
   std::vector<int> signals_due_;  // to be delivered once the process has started
   std::function<void()> prepare_;
   std::chrono::steady_clock::time_point dead_until_;

@@ -9,14 +9,18 @@
 namespace tidal {
 namespace {
 
-constexpr Duration time_to_end = 3s;
+// A plant saves its proofs as it ends, and a gateway hands its records over. A replica has nothing
+// left to do.
+Duration time_to_end(const ProcessSpec& spec) {
+  return spec.first().is_turbine() || spec.first().is_gateway() ? 30s : 3s;
+}
 
 // A plant that has crashed has its proofs only in memory, which ends with its entry in the table.
 void keep_proofs(const ChildProcess& plant) {
   try {
     os::save_retained_proofs(plant.spec.data_folder, plant.spec.first_count,
                              plant.retained.value());
-  } catch (const InputError& error) {
+  } catch (const std::runtime_error& error) {
     os::warn(error.what());
   }
 }
@@ -36,10 +40,17 @@ void ProcessTable::insert(HostId spare, std::shared_ptr<SpareMonitorThread> moni
 
 void ProcessTable::end(const Processes& processes) {
   for (const auto& process : processes) process->child->retire();
-  const auto deadline = std::chrono::steady_clock::now() + time_to_end;
-  for (const auto& process : processes) process->child->await_end(deadline);
+  const auto await_all = [&] {
+    const auto now = std::chrono::steady_clock::now();
+    for (const auto& each : processes) each->child->await_end(now + time_to_end(each->spec));
+  };
+  await_all();
   for (const auto& process : processes) {
+    if (process->child->pid()) os::warn(process->spec.title + " does not end, so it is killed");
     process->child->signal(SIGKILL);
+  }
+  await_all();
+  for (const auto& process : processes) {
     if (process->retained && !process->child->pid()) keep_proofs(*process);
     const Duration cpu_time = process->child->cpu_time();
     const std::scoped_lock lock{mutex_};

@@ -364,14 +364,18 @@ Supervisor::Supervisor(const LaunchPlan& launch) {
 
 Supervisor::~Supervisor() { stop(); }
 
-void Supervisor::stop() {
+bool Supervisor::stop() {
   state_->table.keep_monitors({});
   const std::scoped_lock lock{state_->changing};
+  const Processes gateways =
+      state_->table.where([](const ProcessSpec& spec) { return spec.first().is_gateway(); });
   state_->end_where([](const ProcessSpec& spec) { return spec.first().is_turbine(); });
   state_->lanes.finish();
   state_->end_where([](const ProcessSpec& spec) { return spec.carried.empty(); });
   state_->end_where([](const ProcessSpec&) { return true; });
   state_->recorder.finish();
+  return std::ranges::none_of(
+      gateways, [](const auto& each) { return each->child->pid() || each->child->has_failed(); });
 }
 
 void Supervisor::reload(Schedule schedule, Share share, Keyring keyring, SiteNames names) {

@@ -32,8 +32,8 @@ class Supervisor {
   ~Supervisor();
 
   // Stops plants first, so that no turbine sees its controllers disappear. The records are then
-  // complete.
-  void stop();
+  // complete. False if a gateway could not hand its records over to those that stay.
+  bool stop();
 
   // Applies a new plan, keys or names. Processes are started and ended to match, and the others get
   // new launch arguments while they run. The keyring must hold every link of the share. Throws

@@ -1,0 +1,102 @@
+// When a gateway's disk may be given up, and what the gateway says of it.
+#include "gateway/kernel_faults.hpp"
+#include "gateway/site.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+class ALeavingGateway : public Site {
+ protected:
+  void write_note(int gateway) {
+    ask(gateway, {"POST",
+                  "/api/v1/logbook",
+                  {{"Authorization", "Bearer secret"}},
+                  R"({"text": "Divers."})"});
+  }
+
+  Handover outcome_at(int gateway) {
+    Api& api = *machines[gateway].api;
+    while (api.handover() == Handover::under_way) pass(1ms);
+    return api.handover();
+  }
+
+  Handover leave(int gateway) {
+    machines[gateway].api->leave();
+    return outcome_at(gateway);
+  }
+};
+
+TEST_F(ALeavingGateway, WaitsForAStalledOneToSyncItsEntries) {
+  machines[1].is_paused = true;
+  write_note(0);
+  machines[0].api->leave();
+  pass(3s);
+  ASSERT_EQ(machines[0].api->handover(), Handover::under_way);
+  machines[1].is_paused = false;
+  ASSERT_EQ(outcome_at(0), Handover::done);
+  kill(0);
+  remove_all(folder(0));
+  start(0);
+  EXPECT_EQ(call(0, "GET", "logbook").body["entries"].size(), 1);
+}
+
+TEST_F(ALeavingGateway, IsNotKeptByEntriesThatTheOtherGoesOnWriting) {
+  machines[0].api->leave();
+  EXPECT_TRUE(until([&] {
+    write_note(1);
+    return machines[0].api->handover() == Handover::done;
+  }));
+}
+
+TEST_F(ALeavingGateway, FailsIfTheOtherIsCutOff) {
+  cut(0, 1);
+  write_note(0);
+  EXPECT_EQ(leave(0), Handover::failed);
+}
+
+TEST_F(ALeavingGateway, FailsIfTheOtherHasCrashed) {
+  kill(1);
+  EXPECT_EQ(leave(0), Handover::failed);
+}
+
+TEST_F(ALeavingGateway, FailsIfTheOthersDiskTakesNothing) {
+  const ForgetfulDisk disk;
+  ForgetfulDisk::fail_syncs(true);
+  write_note(0);
+  EXPECT_EQ(leave(0), Handover::failed);
+}
+
+TEST_F(ALeavingGateway, DoesNotFailIfTheOtherHasLeftInOrder) {
+  ASSERT_EQ(leave(1), Handover::done);
+  kill(1);
+  write_note(0);
+  EXPECT_EQ(leave(0), Handover::nobody_left);
+}
+
+TEST_F(ALeavingGateway, DoesNotFailIfBothLeaveAtOnce) {
+  machines[0].api->leave();
+  EXPECT_NE(leave(1), Handover::failed);
+  kill(1);
+  write_note(0);
+  EXPECT_EQ(outcome_at(0), Handover::nobody_left);
+}
+
+using AGatewaysDisk = Site;
+
+TEST_F(AGatewaysDisk, IsFailingWhileItsWitnessCannotBeRead) {
+  const auto disk_is = [&](const char* state) {
+    return until([&] { return call(0, "GET", "gateways").body["disk"] == state; });
+  };
+  kill(0);
+  remove(folder(0) / "witness-0");
+  create_directory(folder(0) / "witness-0");
+  start(0);
+  EXPECT_TRUE(disk_is("failing"));
+  pass(2s);
+  EXPECT_THAT(call(1, "GET", "alarms").body.dump(), testing::HasSubstr("gateway_disk_failing"));
+  remove(folder(0) / "witness-0");
+  EXPECT_TRUE(disk_is("ok"));
+}
+
+}  // namespace
+}  // namespace tidal::gateway

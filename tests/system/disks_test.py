@@ -1,0 +1,106 @@
+#!/usr/bin/env python3
+"""Starts, stops and reloads a site whose disks cannot be read, stall, or lose what is unsynced."""
+
+import argparse
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from harness.client import Client
+from harness.launcher import GATEWAYS, PLANT, ROOT
+from power_cut_test import TURBINES, PoweredSite, once
+
+LIMIT_W = 123_000
+STALL_S = 5  # longer than a replica is given to end
+
+
+def expect_service(client):
+    def settled():
+        rows = (client.read("/status") or {}).get("turbines", [{}])
+        is_settled = all(
+            row.get("condition") in ("commanded", "stopped") and row.get("whole_replicas") == 3
+            for row in rows
+        )
+        return is_settled and [(row["condition"], row.get("power_limit_w")) for row in rows]
+
+    client.wait_for_service()
+    shown = once(settled, "the turbines to settle")
+    assert shown == [("commanded", LIMIT_W)] * TURBINES, shown
+
+
+def stores_that_cannot_be_read_are_kept(site, client):
+    """A link into a disk that is not mounted cannot be read, even by root."""
+    site.stop()
+    disk, unmounted = site.folder / "disk", site.folder / "unmounted"
+    unmounted.mkdir()
+    stores = list(site.folder.glob("machines/*/data/*/store"))
+    for number, store in enumerate(stores):
+        store.rename(unmounted / str(number))
+        store.symlink_to(disk / str(number))
+    site.switch_on()
+    for machine in PLANT, *site.hosts:
+        once(lambda: "cannot be read, and is untouched" in site.log(machine), "the reason")
+    for number, store in enumerate(stores):
+        (unmounted / str(number)).rename(store)
+    expect_service(client)
+
+
+def an_orderly_stop_outlasts_a_stalled_disk(site, client):
+    plant = site.services.pop(PLANT)
+    with site.disks[PLANT].stalled():
+        time.sleep(2)  # the plant saves every second, and is then stuck in a save without proofs
+        plant.terminate()
+        time.sleep(STALL_S)
+    assert plant.wait() == 0
+    site.switch_on()
+    expect_service(client)
+
+
+def a_gateway_says_whether_its_disk_may_go(site, client):
+    assert site.terminate(GATEWAYS[0]) == [0]
+    site.switch_on()
+    client.wait_for_service()
+    site.crash(GATEWAYS[1])
+    assert site.terminate(GATEWAYS[0]) == [1]
+    assert "keep its disk" in site.log(GATEWAYS[0])
+
+
+def a_reloaded_keyring_outlasts_a_power_cut(site, _client):
+    host = site.hosts[0]
+    subprocess.run([site.tidal, "keys", "rotate", site.site], check=True)
+    keyring = (site.site / "machines" / site.addresses[host] / "keyring").read_bytes()
+    assert keyring != (site.home(host) / "keyring").read_bytes()
+    assert site.reload(host, keyring)
+    site.lose_power()
+    assert keyring == (site.home(host) / "keyring").read_bytes()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--tidal", type=Path, default=ROOT / "build/recorded_syncs/tidal")
+    parser.add_argument("--only", default="", help="a part of the episode's name")
+    flags = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        site = PoweredSite(flags.tidal, Path(folder), ignores="")
+        client = Client(site, seed=0)
+        try:
+            site.switch_on()
+            client.wait_for_service()
+            order = {"turbines": list(range(TURBINES)), "power_limit_w": LIMIT_W}
+            once(lambda: client.ask(0, "/setpoints", order)["status"] == 200, "a saved limit")
+            for episode in (
+                stores_that_cannot_be_read_are_kept,
+                an_orderly_stop_outlasts_a_stalled_disk,
+                a_gateway_says_whether_its_disk_may_go,
+                a_reloaded_keyring_outlasts_a_power_cut,
+            ):
+                if flags.only in episode.__name__:
+                    print(episode.__name__, flush=True)
+                    episode(site, client)
+        finally:
+            site.crash(*site.services)
+
+
+if __name__ == "__main__":
+    main()
