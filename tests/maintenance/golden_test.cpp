@@ -16,6 +16,7 @@
 #include "core/unit/seal.hpp"
 #include "core/unit/state_machine.hpp"
 #include "core/wire/endpoint.hpp"
+#include "gateway/link/witness.hpp"
 #include "os/shell/programs.hpp"
 #include "os/store.hpp"
 #include "record/file_format.hpp"
@@ -171,6 +172,71 @@ Hash history_of_a_busy_unit(Format format) {
   return hash_bytes(machine.checkpoint(room));
 }
 
+Testimony random_testimony(const Seal& seal, Random& random) {
+  const auto near_top = [&] { return seal.top + static_cast<int>(random.below(6)) - 1; };
+  Testimony testimony{.generation = GenerationId{7},
+                      .round = seal.round,
+                      .gateway = static_cast<GatewayIndex>(random.below(3)),
+                      .gateways = 3,
+                      .clock = random.chance(0.5) ? near_top() : Mark{},
+                      .objects = random.chance(0.3),
+                      .keeps_held = random.chance(0.2)};
+  if (random.chance(0.7)) return testimony;
+  Confirmation& confirmation = testimony.confirmation.emplace();
+  confirmation.witnessed = seal;
+  confirmation.witnessed.top = near_top();
+  confirmation.witnessed.owed[0] = near_top();
+  confirmation.left_out.bits = static_cast<std::uint8_t>(random.below(8));
+  confirmation.has_lost_latch = random.chance(0.2);
+  confirmation.witnessed_at = {static_cast<GenerationId>(random.below(12)), near_top()};
+  return testimony;
+}
+
+// Many short holds, with what `history_of_a_busy_unit` lacks: objections, confirmations,
+// parameters, switches of law and bad readings. Every step's digest counts.
+Hash history_of_held_units(Format format) {
+  constexpr std::array laws{InstalledLaw{{.step = law_that_remembers_its_inputs}, Hash{1}},
+                            InstalledLaw{{.step = law_that_remembers_its_inputs}, Hash{2}}};
+  Random random{2};
+  Hash history{};
+  int switches = 0;
+  int releases = 0;
+  for (int hold = 0; hold < 200; ++hold) {
+    StateMachine machine{{laws}, 10ms, reference_model};
+    GroundState first{.cycle = Cycle{1}};
+    first.setpoint_state.configuration = {.law = Hash{1}, .format = format};
+    first.setpoint_state.generation_id = GenerationId{7};
+    first.setpoint_state.seal.top = Mark{100};
+    begin_hold(first.setpoint_state.seal);
+    machine.start(first, NoteKey{1});
+    for (int step = 0; step < 100; ++step) {
+      const GroundState& state = machine.state();
+      const Seal& seal = state.setpoint_state.seal;
+      LogEntry entry = random_entry(machine, random);
+      if (random.chance(0.2)) entry.sensors.suspect = static_cast<std::uint8_t>(random.below(32));
+      Note note = random_note(state, random);
+      if (random.chance(0.1)) note.testimony = random_testimony(seal, random);
+      if (random.chance(0.05)) {
+        note.reconfiguration.emplace(state.configuration()).law = Hash{1 + random.below(2)};
+      }
+      for (Request& request : note.requests) {
+        if (random.chance(0.1)) request.change.tuning.at(random.below(8)) = 5;
+        if (random.chance(0.1)) request.change.only_in_hold = seal.hold_number();
+        if (random.chance(0.1)) request.clock = seal.top + 3;
+      }
+      if (entry.poll.obeyed) entry.poll.note = seal_note(note, state, machine.key());
+      ReplicaLog log;
+      EXPECT_TRUE(machine.step(entry, log));
+      history = hash_of(std::array{history, machine.ballot(0).digest});
+    }
+    switches += machine.state().law.fingerprint == Hash{2} ? 1 : 0;
+    releases += machine.state().setpoint_state.seal.is_held ? 0 : 1;
+  }
+  EXPECT_GT(switches, 20);
+  EXPECT_GT(releases, 20);
+  return history;
+}
+
 // Digests, by a format's number and a subject.
 using Pins = std::map<std::string, std::string>;
 
@@ -182,10 +248,12 @@ Pins pins_of_this_build() {
   };
   for (Format format = first_format; format <= newest_format; ++format) {
     pin(format, "stores", shapes_of<DiskState, os::SavedTurbine>(format));
+    pin(format, "witness", shapes_of<gateway::WitnessEntry>(format));
     pin(format, "records", shapes_of<Entry>(format));
     if (!Formats{}.speaks(format)) continue;
     pin(format, "frames", shapes_of<Message>(format));
     pin(format, "steps", history_of_a_busy_unit(format));
+    pin(format, "holds", history_of_held_units(format));
   }
   // These are read before their format is known, or are signed by one node for a third.
   pin("every", "envelopes",
@@ -211,7 +279,7 @@ TEST(Golden, EveryFormatMeansWhatItDid) {
   }
 }
 
-TEST(Golden, TheLawsResultsChangeOnlyWithTheLawVersion) {
+TEST(Golden, TheShippedLawKeepsTheFingerprintThatIsInService) {
   EXPECT_EQ(pinned(law_version, fingerprint_of(pitch_and_brake)), "2: 71e37289f1eb430b");
 }
 

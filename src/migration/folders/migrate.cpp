@@ -1,5 +1,8 @@
 #include "migration/folders/migrate.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <set>
 
 #include "migration/folders/gateway_files.hpp"
@@ -34,7 +37,12 @@ bool needs_migration(const fs::path& folder) {
   return std::ranges::any_of(formats, is_old_format);
 }
 
+// A machine's services start together, and each converts every folder. So they take turns, and
+// look again once it is theirs.
 void convert(const fs::path& folder) {
+  const os::Descriptor turn{::open((folder / "..").c_str(), O_RDONLY | O_CLOEXEC)};
+  ::flock(turn.number(), LOCK_EX);
+  if (!needs_migration(folder)) return;
   if (is_of("turbine-", folder)) migrate_replica_store(folder);
   if (is_of("plant-", folder)) migrate_plant_store(folder);
   if (is_of("gateway-", folder)) migrate_databases(folder);
