@@ -119,3 +119,4 @@ injected fault, usually of `scenarios/calm.toml`.
 - [tests-changed-for-scale](tests-changed-for-scale.md): a second reading of each changed expectation, and which are weaker
 - [evacuation](evacuation.md): three replicas through planned work, and what the simulator's tests found in the new cycle
 - [short-manual](short-manual.md): what left the manual, its links in the package, and one version for a package
+- [handover](handover.md): when a gateway's disk may go

@@ -1,6 +1,6 @@
 # DURABLE-3: A power cut undoes a finished rotation's last step, and the dropped key works again
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of power cuts on ext4, failing disks and wrong clocks.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/apps/cli/host.cpp confirms a reload without syncing the keyring that the next boot reads, and no playbook syncs it. By the code, `array.toml` and `gateway.token` are as exposed.
 
-**Fix:** None yet. To try: sync the files and their folder before confirming.
+**Fix:** `tidal host` syncs its config, its keyring, a gateway's token and certificate, and their folders. It does so at its start, and before it takes a reload, which it refuses if that fails.
 
-**Test:** `tests/open_bugs/stored/power_cut_after_a_rotation_lets_the_old_key_in.py`.
+**Test:** `tests/system/disks_test.py`. The first case, on ext4, no longer shows it.
 
-**Cost:** none
+**Cost:** A machine whose disk fails syncs takes no reload.

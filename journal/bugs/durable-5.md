@@ -1,6 +1,6 @@
 # DURABLE-5: A dead witness shows `"disk": "ok"` and no alarm, and then holds the whole farm
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of power cuts on ext4, failing disks and wrong clocks.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/gateway/locks/witness_file.cpp refuses the file if any byte is unreadable, and only logs that. `disk` covers only the ledgers.
 
-**Fix:** None yet. To try: put the witness's failure to load or save into `disk`, and into an alarm.
+**Fix:** `disk` is `failing` while the witness's last load or save has failed. The new alarm `gateway_disk_failing` is raised for that, and for a failing ledger. The hold after a restart stays, since the unread page may have a lock.
 
-**Test:** `tests/open_bugs/stored/dead_witness_is_not_reported_and_holds_the_farm.py`.
+**Test:** `AGatewaysDisk.IsFailingWhileItsWitnessCannotBeRead`. The first case no longer shows it.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # FIELD-3: Two services on one machine race to convert its data, and one stays down
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of surroundings that sites meet in the field.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Each service converts all folders, from a list that src/migration/folders/migrate.cpp makes without a lock.
 
-**Fix:** None yet. To try: wait on one lock for the machine, and skip what is converted.
+**Fix:** A conversion waits for a lock on the machine's data folder, and then looks again at what is left to convert.
 
-**Test:** `tests/open_bugs/field/two_services_convert_one_machine.py`.
+**Test:** `OldData.IsConvertedOnceThoughAMachinesServicesStartTogether`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # FIELD-4: An orderly stop during a short disk stall throws away the plant's proofs
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of surroundings that sites meet in the field.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/site/supervisor/process_table.cpp allows 3 s, and saves the retained proofs only if the child is gone just after SIGKILL. SIGPWR takes the same path.
 
-**Fix:** None yet. To try: wait longer for a plant, and call `keep_proofs` once a killed one has ended.
+**Fix:** A plant or gateway gets 30 s to end. One that is killed then is logged, and a plant's retained proofs are saved once it has gone.
 
-**Test:** `tests/open_bugs/field/orderly_stop_during_a_disk_stall.py`.
+**Test:** `tests/system/disks_test.py`. The first case no longer shows it.
 
-**Cost:** none
+**Cost:** A service whose disk has hung takes 30 to 60 s to stop, and not 3.

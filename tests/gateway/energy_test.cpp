@@ -901,7 +901,7 @@ TEST_F(EnergyReport, AGatewayThatLeavesHandsOverWhatOnlyItSawOfTheRunningPeriod)
   const double gap_s = report(1)["gap_s"];
   ASSERT_GT(report(0)["gap_s"], gap_s + 15);
   machines[1].api->leave();
-  ASSERT_TRUE(until([&] { return machines[1].api->handover() == Handover::done; }));
+  ASSERT_TRUE(until([&] { return machines[1].api->departure() == Departure::done; }));
   kill(1);
   EXPECT_NEAR(report(0)["gap_s"], gap_s, 2);
   EXPECT_THAT(report(0)["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.005));

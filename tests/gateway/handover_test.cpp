@@ -14,13 +14,13 @@ class ALeavingGateway : public Site {
                   R"({"text": "Divers."})"});
   }
 
-  Handover outcome_at(int gateway) {
+  Departure outcome_at(int gateway) {
     Api& api = *machines[gateway].api;
-    while (api.handover() == Handover::under_way) pass(1ms);
-    return api.handover();
+    while (api.departure() == Departure::under_way) pass(1ms);
+    return api.departure();
   }
 
-  Handover leave(int gateway) {
+  Departure leave(int gateway) {
     machines[gateway].api->leave();
     return outcome_at(gateway);
   }
@@ -31,9 +31,9 @@ TEST_F(ALeavingGateway, WaitsForAStalledOneToSyncItsEntries) {
   write_note(0);
   machines[0].api->leave();
   pass(3s);
-  ASSERT_EQ(machines[0].api->handover(), Handover::under_way);
+  ASSERT_EQ(machines[0].api->departure(), Departure::under_way);
   machines[1].is_paused = false;
-  ASSERT_EQ(outcome_at(0), Handover::done);
+  ASSERT_EQ(outcome_at(0), Departure::done);
   kill(0);
   remove_all(folder(0));
   start(0);
@@ -44,41 +44,41 @@ TEST_F(ALeavingGateway, IsNotKeptByEntriesThatTheOtherGoesOnWriting) {
   machines[0].api->leave();
   EXPECT_TRUE(until([&] {
     write_note(1);
-    return machines[0].api->handover() == Handover::done;
+    return machines[0].api->departure() == Departure::done;
   }));
 }
 
 TEST_F(ALeavingGateway, FailsIfTheOtherIsCutOff) {
   cut(0, 1);
   write_note(0);
-  EXPECT_EQ(leave(0), Handover::failed);
+  EXPECT_EQ(leave(0), Departure::failed);
 }
 
 TEST_F(ALeavingGateway, FailsIfTheOtherHasCrashed) {
   kill(1);
-  EXPECT_EQ(leave(0), Handover::failed);
+  EXPECT_EQ(leave(0), Departure::failed);
 }
 
 TEST_F(ALeavingGateway, FailsIfTheOthersDiskTakesNothing) {
   const ForgetfulDisk disk;
   ForgetfulDisk::fail_syncs(true);
   write_note(0);
-  EXPECT_EQ(leave(0), Handover::failed);
+  EXPECT_EQ(leave(0), Departure::failed);
 }
 
 TEST_F(ALeavingGateway, DoesNotFailIfTheOtherHasLeftInOrder) {
-  ASSERT_EQ(leave(1), Handover::done);
+  ASSERT_EQ(leave(1), Departure::done);
   kill(1);
   write_note(0);
-  EXPECT_EQ(leave(0), Handover::nobody_left);
+  EXPECT_EQ(leave(0), Departure::nobody_left);
 }
 
 TEST_F(ALeavingGateway, DoesNotFailIfBothLeaveAtOnce) {
   machines[0].api->leave();
-  EXPECT_NE(leave(1), Handover::failed);
+  EXPECT_NE(leave(1), Departure::failed);
   kill(1);
   write_note(0);
-  EXPECT_EQ(outcome_at(0), Handover::nobody_left);
+  EXPECT_EQ(outcome_at(0), Departure::nobody_left);
 }
 
 using AGatewaysDisk = Site;

@@ -68,6 +68,12 @@ def latched_stops(client, gateway=0):
     return [only(row, ("turbine", "stop")) for row in status if "stop" in row]
 
 
+def held_turbines(client):
+    """How many have all their replicas, and await a gateway."""
+    rows = read(client, 0, "/status")["turbines"]
+    return sum(bool(row.get("awaits_locks")) and row["whole_replicas"] == 3 for row in rows)
+
+
 def ledger_facts(client, gateway):
     """What the gateways share, and a backup holds."""
 

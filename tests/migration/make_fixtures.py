@@ -4,7 +4,8 @@
     python3 make_fixtures.py N OLD/build/tidal build/tests/libshifted_wall_clock.so
 
 The archive has a folder of `tidal up` (up/), a site with a folder for each machine (site/), a
-backup of each, and a simulated run (sim/). facts.json in each is what that release said about it.
+backup of each, and a simulated run (sim/). From format 12 on, it also has a site that runs a
+library, and was stopped during a hold (held/). facts.json in each is what that release said of it.
 All keys, tokens and passwords are made for the fixture, and open nothing else.
 """
 
@@ -20,7 +21,7 @@ from pathlib import Path
 import facts
 from facts import LATCHED, LOCKED, OTHER_LAW, RESTARTED, STOPPED
 from harness.client import Client, body_of
-from harness.launcher import LocalArray, Site, eventually, paused
+from harness.launcher import GATEWAYS, LocalArray, Site, eventually, paused
 
 SCENARIO = """name = "fixture"
 seed = 1
@@ -33,6 +34,9 @@ event = [
   { at_s = 2.5, do = "restart_turbine", target = "turbine:all" },
 ]
 """
+
+# It only feathers. An installed law also has a copy of the C library, here Debian 12's glibc.
+LIBRARY = "void DISCON(float* swap, int* fail) { swap[44] = 1.5f; swap[46] = 0; *fail = 0; }"
 
 
 def post(client, path, body=None, **options):
@@ -71,7 +75,10 @@ def give_orders(array, client, release, erin):
         return
     post(client, "/lock", {"turbines": [LOCKED, STOPPED], "reason": "divers"}, token=erin)
     post(client, "/lock", {"turbines": [LOCKED], "reason": "gearbox"})
-    post(client, "/unlock", {"turbines": [STOPPED]}, token=erin)
+    unlock = {"turbines": [STOPPED]}
+    if release >= 12:
+        unlock["known_stops"] = [client.get("/cycles")["known_stops"][STOPPED]]
+    post(client, "/unlock", unlock, token=erin)
     post(client, "/laws/switch", {"turbines": [OTHER_LAW], "law": "storm_control"})
     tuning = {"turbines": [OTHER_LAW], "parameters": {"derating_from_mm_s": 2_500}}
     eventually(lambda: body_of(client.ask(0, "/parameters", tuning)), "the other law")
@@ -153,6 +160,36 @@ def make_site(tidal, release, folder):
     return fill_and_restart(Site(tidal, folder, facts.TURBINES, facts.HOSTS), release)
 
 
+def make_held(tidal, _release, folder):
+    site = Site(tidal, folder, facts.TURBINES, facts.HOSTS)
+    (folder / "input").write_text("unused\n")
+    library = [folder / "own.so", "--input", folder / "input"]
+    compiler = ["cc", "-shared", "-fPIC", "-nostdlib", "-xc", "-", "-o", library[0]]
+    subprocess.run(compiler, input=LIBRARY, text=True, check=True)
+    subprocess.run([tidal, "law", "install", "own", *library, "--dir", site.site], check=True)
+    for machine in site.addresses:
+        site.deploy(machine)
+        shutil.copytree(site.site / "laws", site.home(machine) / "laws", dirs_exist_ok=True)
+    client = Client(site, seed=0)
+    try:
+        site.start()
+        client.wait_for_service()
+        post(client, "/laws/switch", {"turbines": [OTHER_LAW], "law": "own"})
+        post(client, "/setpoints", {"turbines": [0], "power_limit_w": 123_000})
+        site.stop()
+        for machine in site.addresses.keys() - {GATEWAYS[1]}:
+            site.launch(machine)
+        eventually(lambda: facts.held_turbines(client) == facts.TURBINES, "the hold")
+        post(client, "/lock", {"turbines": [LOCKED], "reason": "divers"})
+        post(client, "/setpoints", {"turbines": [STOPPED], "run": False})
+        said = {"turbines": facts.turbine_facts(client)}
+    finally:
+        site.stop()
+    for records in list(folder.rglob("records")):
+        shutil.rmtree(records)
+    return said
+
+
 def make_sim(tidal, _release, folder):
     (folder / "scenario.toml").write_text(SCENARIO)
     subprocess.run([tidal, "sim", folder / "scenario.toml", "--out", folder / "run"], check=True)
@@ -175,9 +212,9 @@ def main():
     parser.add_argument("clock", type=Path, help="build/tests/libshifted_wall_clock.so")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        for name, make in ("sim", make_sim), ("up", make_up), ("site", make_site):
+        for make in [make_sim, make_up, make_site] + [make_held] * (options.format >= 12):
             facts.set_wall_clock(facts.MADE_AT, options.clock.resolve())
-            folder = Path(scratch, name)
+            folder = Path(scratch, make.__name__.removeprefix("make_"))
             folder.mkdir()
             said = make(options.tidal, options.format, folder)
             (folder / "facts.json").write_text(json.dumps(said, indent=1))

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include <future>
+
 #include "gateway/energy/energy_log.hpp"
 #include "gateway/locks/witness_file.hpp"
 #include "gateway/store/ledger_file.hpp"
@@ -68,6 +70,27 @@ TEST(NewerData, OrOldDataThatReachesAGatewayIsNeitherReadNorTakenForDamage) {
   EXPECT_THAT([&] { Database::open_or_replace(data / "gateway-0/audit.db", {}); },
               ThrowsMessage<gateway::DiskError>(HasSubstr("earlier release")));
   EXPECT_TRUE(files_in(data.path()) == before);
+}
+
+TEST(OldData, IsConvertedOnceThoughAMachinesServicesStartTogether) {
+  const OldData data{11, {"gateway-0", "plant-0", replica, "turbine-1-seat-0", "turbine-2-seat-0"}};
+  std::array<std::future<void>, 3> services;
+  for (auto& each : services) each = std::async(std::launch::async, migrate_machine, data.path());
+  for (auto& each : services) EXPECT_NO_THROW(each.get());
+  os::DiskFile file{data / replica / "store", os::StoreOf<DiskState>::file_bytes()};
+  EXPECT_TRUE(os::StoreOf<DiskState>{file}.found());
+}
+
+// The second slot is found by the size of the first.
+TEST(OldData, HasItsWitnessedLocksInEitherSlot) {
+  for (const std::size_t damaged : {0U, 1U}) {
+    const OldData data{12, {"gateway-0"}};
+    const fs::path page = data / "gateway-0/witness-0";
+    std::string bytes = bytes_in(page);
+    ++bytes.at(damaged * bytes.size() / 2);
+    write_text(page, bytes);
+    EXPECT_EQ(gateway::WitnessFile{data / "gateway-0"}.load().at(2).locks().size(), 2);
+  }
 }
 
 TEST(NewerData, InARunIsRefused) {

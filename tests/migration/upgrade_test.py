@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -13,7 +14,7 @@ from pathlib import Path
 from subprocess import PIPE
 
 import facts
-from facts import HOSTS, LATCHED, LOCKED, STOPPED, TURBINES
+from facts import HOSTS, LATCHED, LOCKED, OTHER_LAW, STOPPED, TURBINES
 from harness.client import Client
 from harness.launcher import GATEWAYS, PLANT, LocalArray, Site, eventually, send_signal
 
@@ -148,6 +149,32 @@ def test_site(tidal, scratch, release):
     subprocess.run([tidal, "export", site.gather_records()], check=True)  # of both releases
 
 
+def test_held(tidal, scratch, _release):
+    said = json.loads((scratch / "held/facts.json").read_text())
+    site = StoredSite(tidal, scratch / "held")
+    client = Client(site, seed=0)
+
+    def is_run_by_its_library():
+        row = client.get(f"/turbines/{OTHER_LAW}")
+        return (row.get("law"), row.get("condition")) == ("own", "commanded")
+
+    try:
+        for machine in site.addresses:
+            site.deploy(machine)
+        for machine in site.addresses.keys() - {GATEWAYS[1]}:
+            site.launch(machine)
+        eventually(lambda: facts.held_turbines(client) == TURBINES, "the hold to go on")
+        site.launch(GATEWAYS[1])
+        client.wait_for_service()
+        eventually(lambda: facts.held_turbines(client) == 0, "the hold to end")
+        for gateway in 0, 1:
+            require(said["turbines"], lambda: facts.turbine_facts(client, gateway), "the turbines")
+        eventually(is_run_by_its_library, "the library")
+        assert facts.latched_stops(client) == []
+    finally:
+        site.stop()
+
+
 def test_backup(tidal, scratch, _release):
     said = json.loads((scratch / "up/facts.json").read_text())
     for row in said["turbines"]["setpoints"]:
@@ -155,7 +182,7 @@ def test_backup(tidal, scratch, _release):
     array = LocalArray(tidal, scratch, TURBINES, HOSTS)
     backup = scratch / "up/tidal.backup"
     newer = scratch / "newer.backup"
-    newer.write_text(backup.read_text().replace('{"backup":1,', '{"backup":99,'))
+    newer.write_text(re.sub(r'{"backup":\d+,', '{"backup":99,', backup.read_text()))
     try:
         array.start()
         client = Client(array, seed=0)
@@ -187,12 +214,14 @@ def test_records(tidal, scratch, release):
         report = json.loads((run / "report.json").read_text())
         assert report["missing_evidence"] == lacking and report["violations"] == [], report
         judged = [name for name, tally in report["promises"].items() if tally["checked"] > 0]
-        assert judged == ["P1", "P2", "P5"], report["promises"]
+        then = [name for name, tally in said["promises"].items() if tally["checked"] > 0]
+        assert judged == (then if release >= 12 else ["P1", "P2", "P5"]), report["promises"]
         assert all(file.read_bytes() == content for file, content in before.items())
 
 
 def main():
-    tests = {test.__name__[5:]: test for test in (test_up, test_site, test_backup, test_records)}
+    every = test_up, test_site, test_held, test_backup, test_records
+    tests = {test.__name__[5:]: test for test in every}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("test", choices=tests)
     parser.add_argument("format", type=int)

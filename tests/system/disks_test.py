@@ -68,7 +68,7 @@ def a_gateway_says_whether_its_disk_may_go(site, client):
 
 def a_reloaded_keyring_outlasts_a_power_cut(site, _client):
     host = site.hosts[0]
-    subprocess.run([site.tidal, "keys", "rotate", site.site], check=True)
+    subprocess.run([site.tidal, "keys", "rotate", "--dir", site.site], check=True)
     keyring = (site.site / "machines" / site.addresses[host] / "keyring").read_bytes()
     assert keyring != (site.home(host) / "keyring").read_bytes()
     assert site.reload(host, keyring)

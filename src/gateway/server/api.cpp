@@ -112,9 +112,10 @@ void Api::leave() {
   for (const Ledgers::Named& each : ledgers_.all()) each.ledger.leave();
 }
 
-Handover Api::handover() {
-  Handover worst = Handover::done;
-  for (const Ledgers::Named& each : ledgers_.all()) worst = std::min(worst, each.ledger.handover());
+Departure Api::departure() {
+  Departure worst = Departure::done;
+  for (const Ledgers::Named& each : ledgers_.all())
+    worst = std::min(worst, each.ledger.departure());
   return worst;
 }
 

@@ -68,7 +68,7 @@ class Api {
 
   // Has the other gateways take this one's entries and energy records, so that its disk may go.
   void leave();
-  [[nodiscard]] Handover handover();
+  [[nodiscard]] Departure departure();
 
   [[nodiscard]] std::span<const Route> routes() const { return router_.routes(); }
 

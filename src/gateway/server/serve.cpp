@@ -177,9 +177,9 @@ class GatewayServer : public EventLoop {
     const bool is_idle =
         server_.is_idle() && (!modbus_ || modbus_->is_idle()) && api_.has_synced_own_entries();
     if (now() - *closed_at_ < (is_idle ? shortest_shutdown : longest_shutdown)) return;
-    const Handover handover = api_.handover();
-    if (handover == Handover::under_way) return;
-    std::_Exit(handover == Handover::failed ? EXIT_FAILURE : EXIT_SUCCESS);
+    const Departure departure = api_.departure();
+    if (departure == Departure::under_way) return;
+    std::_Exit(departure == Departure::failed ? EXIT_FAILURE : EXIT_SUCCESS);
   }
 
   void ask_gateway(std::uint16_t gateway, std::string message,

@@ -262,7 +262,7 @@ void Ledger::leave() {
   start_anti_entropy();
 }
 
-Handover Ledger::handover() const {
+Departure Ledger::departure() const {
   const LocalTime now = loop_.now();
   const auto has_all = std::bind_front(&Ledger::has_taken_all, this);
   const auto should_run = [](const LedgerPeer& peer) {
@@ -275,10 +275,10 @@ Handover Ledger::handover() const {
            (peer.is_connected() || now < peer.last_answered_round() + longest_silence);
   };
   if (now - longest_handover < leaving_since_ && std::ranges::any_of(peers_, is_awaited)) {
-    return Handover::under_way;
+    return Departure::under_way;
   }
-  if (std::ranges::any_of(peers_, has_all)) return Handover::done;
-  return std::ranges::any_of(peers_, should_run) ? Handover::failed : Handover::nobody_left;
+  if (std::ranges::any_of(peers_, has_all)) return Departure::done;
+  return std::ranges::any_of(peers_, should_run) ? Departure::failed : Departure::nobody_left;
 }
 
 // The logs that running gateways write never stand still, and their writers have them.

@@ -40,7 +40,7 @@ nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt);
 
 // How far a gateway that is shutting down has got with giving the others what it holds. Of two,
 // the earlier is the worse.
-enum class Handover : std::uint8_t {
+enum class Departure : std::uint8_t {
   under_way,
   failed,       // a gateway that should be running has not taken it
   nobody_left,  // the others have shut down too, or were never heard
@@ -152,9 +152,9 @@ class Ledger {
     return persister_.synced().of(own_log_.id()) >= own_log_.last_number();
   }
 
-  // Tells the others that this gateway is shutting down. Ask `handover` only after this.
+  // Tells the others that this gateway is shutting down. Ask `departure` only after this.
   void leave();
-  [[nodiscard]] Handover handover() const;
+  [[nodiscard]] Departure departure() const;
 
   // A gateway that is leaving is asked to stay for as long as `wants_more` holds for it.
   void detain_while(std::function<bool(std::uint16_t gateway)> wants_more) {
