@@ -1,6 +1,6 @@
 # DURABLE-2: A power cut after a saved rollout empties the library on every machine, and latches every turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of power cuts on ext4, failing disks and wrong clocks.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Replicas sync the switch, but nothing syncs the files: src/law/library_keeper.cpp offers a law from the page cache. `law install` syncs no subfolder.
 
-**Fix:** None yet. To try: sync a library's files and folders before offering it. An empty manifest is no law.
+**Fix:** A host syncs a library's files and folders before any replica may start it, and so before a switch can be decided. A gateway syncs a law when it first sees it, and `law install` syncs its subfolders. An empty manifest is no law.
 
-**Test:** `tests/open_bugs/stored/power_cut_after_a_rollout_loses_the_library.py`.
+**Test:** `tests/system/disks_test.py`. The first case, on ext4, no longer shows it.
 
-**Cost:** none
+**Cost:** A host that cannot sync a library does not run it.

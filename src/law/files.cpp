@@ -66,12 +66,12 @@ LawFile seal(const fs::path& path, const std::string& name) {
   return {name, hash, std::move(copy)};
 }
 
-void write_synced(const fs::path& path, const auto& fill) {
+void write_anew(const fs::path& path, const auto& fill) {
   std::error_code ignored;
   fs::create_directories(path.parent_path(), ignored);
   fs::remove(path, ignored);
   const os::Descriptor file{open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0444)};
-  if (!file.is_open() || !fill(file) || fsync(file.number()) != 0) {
+  if (!file.is_open() || !fill(file)) {
     os::fail_to("write " + path.string(), "check the folder's permissions and the disk");
   }
 }
@@ -127,10 +127,10 @@ LawFiles::LawFiles(const fs::path& saved) : folder_(saved / inputs_prefix) {
 
 void LawFiles::save(const fs::path& folder) const {
   for_each_file([&](const std::string& name, const LawFile& file) {
-    write_synced((folder / name).lexically_normal(),
-                 [&](const os::Descriptor& to) { return copy_all(file.content, to); });
+    write_anew((folder / name).lexically_normal(),
+               [&](const os::Descriptor& to) { return copy_all(file.content, to); });
   });
-  write_synced(folder / manifest_name, [text = manifest()](const os::Descriptor& to) {
+  write_anew(folder / manifest_name, [text = manifest()](const os::Descriptor& to) {
     return write(to.number(), text.data(), text.size()) == std::ssize(text);
   });
 }
@@ -166,7 +166,8 @@ std::string LawFiles::manifest() const {
 Hash LawFiles::fingerprint() const { return fingerprint_from(manifest()); }
 
 Hash claimed_fingerprint(const fs::path& saved) try {
-  return fingerprint_from(manifest_in(saved));
+  const std::string manifest = manifest_in(saved);
+  return manifest.empty() ? Hash{} : fingerprint_from(manifest);
 } catch (const InputError&) {
   return {};
 }

@@ -21,6 +21,11 @@ struct InstalledLibrary {
 
   // Throws an InputError unless they are exactly those of the fingerprint.
   [[nodiscard]] LawFiles files() const;
+
+  // A law that was only copied here could come back from a power cut as empty files.
+  [[nodiscard]] bool sync() const;
+
+  friend bool operator==(const InstalledLibrary&, const InstalledLibrary&) = default;
 };
 
 // In the order of their names. Empty if there is no such folder.

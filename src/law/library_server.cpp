@@ -84,7 +84,9 @@ void LibraryServer::tend(Hash fingerprint, ServedLaw& law) const try {
 std::unique_ptr<HostedLibrary> LibraryServer::start(Hash fingerprint) const {
   const std::optional<InstalledLibrary> installed = find_library(folder_, fingerprint);
   if (!installed) throw InputError("it is no longer in " + folder_.string() + "; install it again");
-  return std::make_unique<HostedLibrary>(installed->files(), options_);
+  const LawFiles files = installed->files();
+  if (!installed->sync()) os::fail_to("sync " + installed->folder.string(), "check its disk");
+  return std::make_unique<HostedLibrary>(files, options_);
 }
 
 }  // namespace tidal::law

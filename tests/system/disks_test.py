@@ -2,6 +2,7 @@
 """Starts, stops and reloads a site whose disks cannot be read, stall, or lose what is unsynced."""
 
 import argparse
+import shutil
 import subprocess
 import tempfile
 import time
@@ -57,6 +58,24 @@ def an_orderly_stop_outlasts_a_stalled_disk(site, client):
     expect_service(client)
 
 
+def a_copied_library_outlasts_a_power_cut(site, client):
+    library = site.tidal.parents[1] / "libexample-discon.so"
+    words = ["mine", library, "--input", ROOT / "examples/discon/settings.txt", "--dir", site.site]
+    subprocess.run([site.tidal, "law", "install", *words], check=True)
+    copies = [site.home(machine) / "laws" for machine in [*site.hosts, *GATEWAYS]]
+    for copy in copies:
+        shutil.copytree(site.site / "laws", copy.with_suffix(".new")).rename(copy)
+    for gateway in 0, 1:
+        order = {"turbines": [gateway], "law": "mine"}
+        once(lambda: client.ask(gateway, "/laws/switch", order)["status"] == 200, "the switch")
+    site.terminate(PLANT)
+    site.lose_power()
+    for copy in copies:
+        subprocess.run(["diff", "--recursive", site.site / "laws", copy], check=True)
+    site.switch_on()
+    expect_service(client)
+
+
 def a_gateway_says_whether_its_disk_may_go(site, client):
     assert site.terminate(GATEWAYS[0]) == [0]
     site.switch_on()
@@ -71,7 +90,8 @@ def a_reloaded_keyring_outlasts_a_power_cut(site, _client):
     subprocess.run([site.tidal, "keys", "rotate", "--dir", site.site], check=True)
     keyring = (site.site / "machines" / site.addresses[host] / "keyring").read_bytes()
     assert keyring != (site.home(host) / "keyring").read_bytes()
-    assert site.reload(host, keyring)
+    site.reload(host, keyring)
+    once(lambda: (site.home(host) / "runtime/keyring").read_bytes() == keyring, "the reload")
     site.lose_power()
     assert keyring == (site.home(host) / "keyring").read_bytes()
 
@@ -92,6 +112,7 @@ def main():
             for episode in (
                 stores_that_cannot_be_read_are_kept,
                 an_orderly_stop_outlasts_a_stalled_disk,
+                a_copied_library_outlasts_a_power_cut,
                 a_gateway_says_whether_its_disk_may_go,
                 a_reloaded_keyring_outlasts_a_power_cut,
             ):

@@ -52,8 +52,12 @@ bool is_library(Hash fingerprint) {
 
 std::jthread watch_libraries(const std::filesystem::path& folder) {
   return std::jthread{[folder](const std::stop_token& stop) {
+    learn(law::installed_libraries(folder));  // at once, since a sync may hang
+    std::vector<law::InstalledLibrary> synced;
     for (; !stop.stop_requested(); std::this_thread::sleep_for(250ms)) {
-      learn(law::installed_libraries(folder));
+      const std::vector<law::InstalledLibrary> all = law::installed_libraries(folder);
+      if (all != synced && std::ranges::all_of(all, &law::InstalledLibrary::sync)) synced = all;
+      learn(all);
     }
   }};
 }
