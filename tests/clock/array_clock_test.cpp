@@ -6,6 +6,8 @@
 #include "core/base/random.hpp"
 #include "core/clock/array_clock.hpp"
 
+#include "clock/scripted_clock.hpp"
+
 namespace tidal {
 namespace {
 
@@ -412,6 +414,18 @@ TEST_F(UnitClocks, NeverWakeBeforeTheTimeAskedFor) {
     EXPECT_GE(overshoot, 0ns);
     EXPECT_LT(overshoot, 1us);
   }
+}
+
+TEST(ALateFrame, DoesNotSilenceAClockThatHasJustReadItsTurbine) {
+  auto clock = ScriptedClock::in_step_with(
+      {ScriptedClock::peer, ScriptedClock::other_peer, ScriptedClock::turbine});
+  clock.pass(2, {ScriptedClock::other_peer, ScriptedClock::turbine}, 0ns);
+  clock.hear(ScriptedClock::turbine, 0ns);
+  clock.hear_late(ScriptedClock::peer, 19ms);
+  clock.pass(1);
+  EXPECT_EQ(clock.state(), ClockState::synchronized);
+  clock.pass(2);
+  EXPECT_EQ(clock.state(), ClockState::unsynchronized);
 }
 
 TEST(ClockFilter, ReplacesAReadingWithOneThatOnlyJustOverlapsIt) {

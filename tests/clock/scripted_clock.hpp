@@ -30,6 +30,13 @@ class ScriptedClock {
     clock_.observe(frame, now_);
   }
 
+  // A frame from a clock in step with this one, which had waited that long at its sender.
+  void hear_late(NodeId from, Duration waited) {
+    now_ -= waited;
+    hear(from, 0ns);
+    now_ += waited;
+  }
+
   // Returns how much the clock has gained on its oscillator.
   Duration pass(int cycles, std::initializer_list<NodeId> heard = {},
                 std::optional<Duration> ahead = {}) {

@@ -101,7 +101,13 @@ void ArrayClock::observe(const Delivery& frame, LocalTime arrived) {
   // happened.
   if (frame.from.unit == self_.unit && is_silent(*remote, arrived)) remote->reading.reset();
   remote->state = frame.stamp.state;
-  remote->last_frame = remote->no_step_before = arrived;
+  // A frame that waited at its sender is dated back by that wait, and must not make newer evidence
+  // seem old. But a date far ahead of it shows that the oscillator has jumped back, and is dropped.
+  const auto renewed = [&](std::optional<LocalTime> date) {
+    return date && is_recent(*date, arrived) ? std::max(*date, arrived) : arrived;
+  };
+  remote->last_frame = renewed(remote->last_frame);
+  remote->no_step_before = renewed(remote->no_step_before);
   if (!frame.round_trip) return;
 
   // The sender measured its hold time with its own oscillator, which drifts against the local one.
@@ -113,10 +119,12 @@ void ArrayClock::observe(const Delivery& frame, LocalTime arrived) {
                         .error = one_way + hold_error,
                         .steered = steered_clock_.steered_by(arrived)};
   const bool in_bound = !has_jumped && abs(reading.offset) + reading.error <= timing_.clock_bound;
-  if (!in_bound && frame.from.unit == self_.unit) inconclusive_at_ = arrived;
+  if (!in_bound && frame.from.unit == self_.unit) {
+    inconclusive_at_ = renewed(inconclusive_at_);
+  }
   if (has_jumped) return remote->reading.reset();
   if (frame.from.unit == self_.unit && is_near(abs(reading.offset) + reading.error)) {
-    near_unit_at_ = arrived;
+    near_unit_at_ = renewed(near_unit_at_);
   }
   // A cold clock keeps stepping, so a narrower reading of it may be out of date.
   if (remote->state == ClockState::cold && reading.error <= timing_.clock_bound)
