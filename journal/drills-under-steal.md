@@ -35,11 +35,18 @@ broke only P4, and were reported as expected failures. The other twenty passed.
 Between 2% and 5% of steal, the records do not always show who was late. A lane records no lateness of its own, so a short
 stall between a replica's answer and its datagram costs a cycle that nothing explains. Such a drill fails.
 
-## A pause that is recorded too early: not mended
+## A pause that is recorded too early
 
 At 96a31958, `Faults.WithRideThroughOffTheSamePauseLatchesEveryTurbine/real` failed with 31 s withheld: P6 found 40 commands "without a majority".
 We read turbine 307's. All three of its replicas had computed and confirmed cycle 847 with one hash, so the pair was real.
 But the drill had recorded their pause from cycle 845, and the checker counts them as certainly down two cycles later.
 
 A drill takes that time before the first of its 1,200 signals. The five breaches that were printed are all of turbines above 300, so presumably
-their signals came over 20 ms late. The records cannot prove that. The fix is to record when each signal has been sent, and to count from there.
+their signals came over 20 ms late. Holding up one signal for 50 ms gave the same breaches ([LISTED-55](bugs/listed-55.md)).
+
+| Option | Verdict |
+|---|---|
+| Skip more cycles at each end | No number is enough for every stall, and it weakens every quiet run |
+| Wait until each process is seen stopped | The kernel reports that only once all its threads have stopped, and one may be in a sync for 0.4 s. A pause of 100 ms would then latch turbines. The cycle's thread takes the signal before it runs on |
+| Two more times in each fault's record | It needs a new format |
+| Mark the moments after the last signal and before the undoing, with the record that the simulator writes when a deferred pause begins | Chosen. Where the signals take under a cycle, the same cycles are judged as before |

@@ -297,6 +297,35 @@ TEST_F(P6, BreaksInADrillOnACommandOnceTwoAreLostForThreeCompleteCycles) {
   }
 }
 
+// A pause of 205 ms on record, whose first and last 50 ms went on sending signals.
+class P6WithSlowSignals : public ScriptedUnit {
+ protected:
+  std::uint64_t breaches_if_served(int first_cycles, int last_cycles) {
+    info.kind = RunKind::drill;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      fault(index, FaultKind::pause, 205ms);
+      for (const Duration at : {49ms, 155ms}) add(index, at, DeferredPauseBegan{});
+    }
+    voting = {true, true, true};
+    serve(first_cycles);
+    sleep(20 - first_cycles - last_cycles);
+    serve(last_cycles + 10);
+    return report().tally(PromiseId::p6).broken;
+  }
+};
+
+TEST_F(P6WithSlowSignals, BelievesAMajorityWhileSignalsAreBeingSent) {
+  EXPECT_EQ(breaches_if_served(5, 5), 0);
+}
+
+TEST_F(P6WithSlowSignals, BreaksInTheFirstCycleAfterAllAreStopped) {
+  EXPECT_EQ(breaches_if_served(6, 5), 1);
+}
+
+TEST_F(P6WithSlowSignals, BreaksInTheLastCycleBeforeAnyIsWoken) {
+  EXPECT_EQ(breaches_if_served(5, 6), 1);
+}
+
 TEST_F(P6, BreaksOnACommandWhileTwoAreCutOffWhateverTheyRecorded) {
   fault(1, FaultKind::cut).silenced = true;
   Fault& second = fault(2, FaultKind::cut);

@@ -61,7 +61,10 @@ class Play : Executor, OperatorActions {
       hosts[index] = instance_of({id, index}).host;
     return hosts;
   }
-  void record(const Entry& entry) override { faults.push_back(entry); }
+  void record(const Entry& entry) override {
+    if (std::holds_alternative<Fault>(entry.record)) return faults.push_back(entry);
+    in_force_at.push_back(entry.at);
+  }
   void kill(const Instances& nodes, bool warning) override {
     hit(warning ? "warn" : "kill", nodes);
   }
@@ -114,6 +117,7 @@ class Play : Executor, OperatorActions {
   void hit(std::string_view what, const Instances& nodes) {
     add_to_log(what, nodes.size());
     hits.push_back(nodes);
+    now_ += time_to_hit;
   }
 
   TrueTime now_;
@@ -125,6 +129,8 @@ class Play : Executor, OperatorActions {
   std::vector<std::string> log;
   std::vector<Instances> hits;
   std::vector<Entry> faults;
+  std::vector<TrueTime> in_force_at;
+  Duration time_to_hit{};
   LinkTable links;
   std::optional<Instance> moved;
 };
@@ -137,6 +143,16 @@ TEST(ScenarioRunner, RepeatsAnEventAndUndoesItOnTheSameNodes) {
   EXPECT_EQ(play.hits.at(0), play.hits.at(1));
   EXPECT_EQ(play.faults.at(0).at, TrueTime{1'001'300us});
   EXPECT_EQ(play.fault(0).until, TrueTime{1'051'300us});
+  EXPECT_THAT(play.in_force_at, IsEmpty());
+}
+
+TEST(ScenarioRunner, SlowSignalsShortenNoPauseAndGoOnRecord) {
+  Play play{"{ at_s = 1, do = 'pause', target = 'leader:2', for_ms = 100 }"};
+  play.time_to_hit = 120ms;
+  EXPECT_THAT(play.until(10s).log, ElementsAre("1000 pause 1", "1220 resume 1"));
+  EXPECT_EQ(play.faults.at(0).at, TrueTime{1s});
+  EXPECT_THAT(play.in_force_at, ElementsAre(TrueTime{1120ms}, TrueTime{1220ms}));
+  EXPECT_EQ(play.fault(0).until, TrueTime{1340ms});
 }
 
 TEST(ScenarioRunner, AnyIsDrawnAnewEachTimeAndNeverTwiceInAList) {

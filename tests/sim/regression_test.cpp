@@ -311,6 +311,39 @@ TEST(Regression, ALatePlantStopsItsTurbinesWhenNoControllerIsAlive) {
   EXPECT_GE(run.report.figures.safe_stop_cycles_max, 15) << "some samples should have left late";
 }
 
+// The plant is dead throughout, so its disk is corrupted and never emptied.
+TEST(Regression, OnlyTheWorstOfChainedKillsActsOnThePlantsDisk) {
+  Scenario scenario = scenario_with(
+      R"({at_s = 1, do = "kill", target = "plant", disk = "corrupt", warning = true, for_ms = 290},
+      {at_s = 1.28, do = "kill", target = "plant", disk = "unsynced_lost", warning = true, for_ms = 160},
+      {at_s = 1.37, do = "kill", target = "plant", disk = "empty", for_ms = 40})",
+      {.duration_s = 4, .setpoints_per_s = 0});
+  for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) play(scenario);
+}
+
+TEST(Regression, AFormerHostsOldDecisionsDoNotReintegrateASpareThatCannotSave) {
+  const auto run =
+      play(R"({at_s = 0.398991, do = "pause", target = "host:2", for_ms = 2240},
+      {at_s = 1.9, do = "failing_disk", target = "spare:any", for_ms = 3000},
+      {at_s = 1.92, do = "kill", target = "spare:any", for_ms = 13})",
+           {.duration_s = 7, .setpoints_per_s = 0, .spares = 1, .spare_after_s = 0.75});
+  EXPECT_EQ(moves_to(3, run), 1);
+}
+
+// Each of these once lost a saved limit: the first under its own seed, and the second under some.
+TEST(Regression, ASavedLimitOutlivesOldDisksAndChangesOfTheExportLimit) {
+  const auto expect_pass = [](const Scenario& scenario) {
+    const sim::Run run = run_to_recovery(scenario);
+    EXPECT_TRUE(run.passed()) << scenario.seed << '\n' << summarize(run);
+  };
+  expect_pass(load_scenario(TIDAL_SOURCE_DIR "/tests/sim/scenarios/limit-lost-7702602.toml"));
+  Scenario second = load_scenario(TIDAL_SOURCE_DIR "/tests/sim/scenarios/limit-lost-7700177.toml");
+  for (const std::uint64_t seed : {7700177U, 17U, 19U, 26U}) {
+    second.seed = seed;
+    expect_pass(second);
+  }
+}
+
 // Host 2 never saves the curtailment that is among `events`. The other two do, and then lose it.
 void expect_held_when_two_disks_roll_back(std::string_view events) {
   const auto run = play(fmt::format(R"({{at_s = 0, do = "full_disk", target = "host:2"}}, {},

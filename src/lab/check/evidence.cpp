@@ -17,7 +17,7 @@ auto lists_of(UnitEvidence& unit) {
   return std::tie(unit.steps, unit.revisions, unit.cold_starts, unit.decisions, unit.events,
                   unit.configurations, unit.law_faults, unit.samples, unit.commands, unit.latches,
                   unit.probes, unit.traffic, unit.requests, unit.faults, unit.held_saves,
-                  unit.held_commands, unit.allowances, unit.ended_holds, unit.begun_holds,
+                  unit.faults_in_force, unit.allowances, unit.ended_holds, unit.begun_holds,
                   unit.late_wakes, unit.withheld, unit.core_changes, unit.seatings,
                   unit.measurements);
 }

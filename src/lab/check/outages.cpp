@@ -240,10 +240,11 @@ std::optional<TrueTime> own_start(const UnitRun& run, const Recorded<Fault>& fau
     if (index == fault.index && at + run.info.timing.cycle >= fault.at && at <= until)
       halted_at(at);
   };
-  for (const auto& held : run.evidence.held_commands) {
-    if (held.at >= fault.at) commands(held.index, held.at);
-  }
-  if (run.info.kind != RunKind::simulation) {
+  if (run.info.kind == RunKind::simulation) {
+    for (const auto& held : run.evidence.faults_in_force) {
+      if (held.at >= fault.at) commands(held.index, held.at);
+    }
+  } else {
     for (const auto& step : run.evidence.steps) commands(step.index, step.at);
   }
   for (const auto& other : run.faults) {
@@ -340,6 +341,13 @@ std::optional<TrueTime> Reintegration::first_from(ReplicaIndex index, TrueTime t
   return record == records.end() ? std::nullopt : std::optional{(*record)->at};
 }
 
+std::optional<TrueTime> Reintegration::first_on_host_after(const Recorded<Event>& start) const {
+  const auto& records = decisions_.at(start.index);
+  auto record = std::ranges::lower_bound(records, start.at, {}, &Recorded<Decided>::at);
+  while (record != records.end() && !is_same_writer(**record, start)) ++record;
+  return record == records.end() ? std::nullopt : std::optional{(*record)->at};
+}
+
 std::optional<Cycle> Reintegration::last_before(ReplicaIndex index, Cycle cycle) const {
   const CycleSet before = cycles_.at(index) & through({}, cycle - 1);
   return before.empty() ? std::nullopt : std::optional{last_of(*before.rbegin())};
@@ -368,6 +376,28 @@ bool PlantRestarts::may_lie_between(Cycle last, Cycle next) const {
 CycleRange cycles_of(const Recorded<Fault>& fault, const CycleTimeline& timeline) {
   return fault.until ? timeline.during(fault.at, *fault.until)
                      : CycleRange{number_of(timeline.cycle_at(fault.at)), end_of_time};
+}
+
+Recorded<Fault> certain_part_of(const UnitRun& run, Recorded<Fault> fault) {
+  if (run.info.kind == RunKind::simulation) return fault;
+  // A move may have cut `fault` out of a longer one.
+  const auto whole = std::ranges::find_if(run.evidence.faults, [&](const Recorded<Fault>& each) {
+    return is_same_writer(each, fault) && each.event == fault.event && each.kind == fault.kind &&
+           (each.at == fault.at || each.until == fault.until);
+  });
+  if (whole == run.evidence.faults.end()) return fault;
+  TrueTime first = TrueTime::max();
+  TrueTime last = TrueTime::min();
+  for (const auto& mark : run.evidence.faults_in_force) {
+    const bool is_within = whole->at <= mark.at && mark.at <= whole->until.value_or(mark.at);
+    if (!is_within || !is_same_writer(mark, fault)) continue;
+    first = std::min(first, mark.at);
+    last = std::max(last, mark.at);
+  }
+  if (first > last) return fault;
+  fault.at = std::max(fault.at, first);
+  if (whole->until) fault.until = std::max(fault.at, std::min(fault.until.value_or(last), last));
+  return fault;
 }
 
 std::vector<Outage> find_outages(const UnitRun& run, const Reintegration& reintegration,

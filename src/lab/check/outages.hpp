@@ -25,6 +25,8 @@ class Reintegration {
   // The time of the first such decision at or after `time`, and for `cycle` or a later one.
   [[nodiscard]] std::optional<TrueTime> first_from(ReplicaIndex index, TrueTime time,
                                                    Cycle cycle = {}) const;
+  // The same, but only on the host of that start. A former host may still record old decisions.
+  [[nodiscard]] std::optional<TrueTime> first_on_host_after(const Recorded<Event>& start) const;
   [[nodiscard]] std::optional<Cycle> last_before(ReplicaIndex index, Cycle cycle) const;
 
   // Whether the replica had moved by `time`, and had not yet been reintegrated.
@@ -74,6 +76,10 @@ class PlantRestarts {
 
 // A fault that was never undone lasts until `end_of_time`.
 CycleRange cycles_of(const Recorded<Fault>& fault, const CycleTimeline& timeline);
+
+// A drill dates a fault from before it begins to apply it, until it has finished undoing it. All of
+// that time excuses. This is the part that may also accuse: the time in between.
+Recorded<Fault> certain_part_of(const UnitRun& run, Recorded<Fault> fault);
 
 // The cycles in which two replicas, or the turbine, were lost to the outages that `counts` selects.
 // Light loss never counts: it may explain one missing datagram, but it fails no node.

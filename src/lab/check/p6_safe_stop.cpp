@@ -17,9 +17,10 @@ constexpr int longest_lapse_cycles = 50;  // in true time, of which a late plant
 // The cycles that a fault covers from start to end. If a turbine steps its clock forward, a cycle
 // seems to start before the previous one has ended, and a replica that is back within that overlap
 // could still serve the earlier cycle.
-CycleSet complete_cycles_of(const UnitRun& run, const Outage& outage) {
-  CycleSet cycles{CycleRange{outage.active.lower() + 1, outage.active.upper() - 1}};
-  const std::optional<TrueTime>& until = outage.fault->until;
+CycleSet complete_cycles_of(const UnitRun& run, const Recorded<Fault>& fault) {
+  const CycleRange active = cycles_of(fault, run.timeline);
+  CycleSet cycles{CycleRange{active.lower() + 1, active.upper() - 1}};
+  const std::optional<TrueTime>& until = fault.until;
   if (!until) return cycles;
   const RecordList<SampleRecord>& samples = run.evidence.samples;
   const auto next = std::ranges::upper_bound(samples, *until, {}, &Recorded<SampleRecord>::at);
@@ -33,22 +34,25 @@ CycleSet complete_cycles_of(const UnitRun& run, const Outage& outage) {
 // lost: a replica that is lost to a wrong clock or a bad link may still vote.
 CycleSet two_down(const AnalyzedRun& run) {
   std::array<CycleSet, replicas_per_unit> down;
+  std::array<CycleSet, replicas_per_unit> certainly_down;
   for (const Outage& outage : run.outages) {
     if (outage.index() == turbine_node_index || outage.fault->deferred) continue;
     if (outage.is(FaultKind::kill) || outage.is(FaultKind::pause) || outage.fault->silenced) {
-      down.at(outage.index()) += complete_cycles_of(run, outage);
+      down.at(outage.index()) += complete_cycles_of(run, *outage.fault);
+      certainly_down.at(outage.index()) +=
+          complete_cycles_of(run, certain_part_of(run, *outage.fault));
     }
   }
   CycleSet recorded = in_any_two(down);
   if (run.info.kind == RunKind::simulation) return recorded;
 
-  // A drill records a fault from before its first signal until after its last, which may add most
-  // of a cycle at either end. So the first and the last cycle do not count as certain.
+  // A drill records a fault from before its first signal until after its last. Neither the first
+  // and the last cycle count as certain, nor any other in which signals were still being sent.
   CycleSet certain;
   for (const CycleRange& cycles : recorded) {
     if (count(cycles) > 2) certain += CycleRange{cycles.lower() + 1, cycles.upper() - 1};
   }
-  return certain;
+  return certain & in_any_two(certainly_down);
 }
 
 void check_no_guess(const AnalyzedRun& run, const CycleSet& down, Findings& findings) {

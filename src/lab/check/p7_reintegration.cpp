@@ -96,7 +96,7 @@ void check_saved_first(const AnalyzedRun& run, Findings& findings) {
           event.at < fault.at) {
         continue;
       }
-      const auto reintegrated = run.reintegration.first_from(event.index, event.at);
+      const auto reintegrated = run.reintegration.first_on_host_after(event);
       findings.expect(
           !reintegrated || *reintegrated >= fault.until.value_or(*run.info.judged_until), p7,
           run.timeline.cycle_at(reintegrated.value_or(event.at)),
@@ -384,12 +384,13 @@ std::vector<Rejoin> find_rejoins(const UnitRun& run, const Reintegration& reinte
   for (const auto& event : run.evidence.events) {
     if (event.kind == EventKind::started && run.in_window(event.at) &&
         run.host_history.is_from_host(event)) {
-      rejoins.push_back({event.at, reintegration.first_from(event.index, event.at)});
+      rejoins.push_back({event.at, reintegration.first_from(event.index, event.at,
+                                                            run.timeline.cycle_at(event.at))});
     }
   }
   for (const ReplicaMove& move : run.host_history.moves()) {
     if (run.in_window(move.at))
-      rejoins.push_back({move.at, reintegration.first_from(move.index, move.at)});
+      rejoins.push_back({move.at, reintegration.first_from(move.index, move.at, move.cycle)});
   }
   return rejoins;
 }

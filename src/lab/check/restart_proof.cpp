@@ -1,6 +1,7 @@
 #include "lab/check/restart_proof.hpp"
 
 #include <algorithm>
+#include <compare>
 #include <set>
 
 #include "lab/check/outages.hpp"
@@ -33,15 +34,30 @@ bool surely_has_proof(const UnitRun& run, const Kills& kills) {
   return std::ranges::all_of(kills, keeps_memory) || std::ranges::all_of(kills, leaves_record);
 }
 
-// A copy that is put back later may hold the record that an emptied disk lost. And of kills that
-// overlap, only the last in DiskFate's order acts on the disk. `until_obeyed` also has the kills
-// that followed, before the turbine obeyed anything.
-bool surely_lacks_proof(const Kills& kills, const Kills& until_obeyed) {
+// When the plant was started after this kill. It stays dead while any kill or pause applies to it.
+TrueTime next_start(const UnitRun& run, const Fault& kill) {
+  TrueTime start = kill.until.value_or(TrueTime::max());
+  for (;;) {
+    const auto next = std::ranges::find_if(run.faults, [&](const Recorded<Fault>& fault) {
+      const bool halts = fault.kind == FaultKind::kill || fault.kind == FaultKind::pause;
+      return halts && fault.index == turbine_node_index && fault.at <= start &&
+             start < fault.until.value_or(TrueTime::max());
+    });
+    if (next == run.faults.end()) return start;
+    start = next->until.value_or(TrueTime::max());
+  }
+}
+
+// A copy that is put back later may hold the record that an emptied disk lost. And of the kills
+// before one start, only the last in DiskFate's order acts on the disk. `until_obeyed` also has the
+// kills that followed, before the turbine obeyed anything.
+bool surely_lacks_proof(const UnitRun& run, const Kills& kills, const Kills& until_obeyed) {
   const auto is_emptied_for_good = [&](const Recorded<Fault>* kill) {
     return kill->disk == DiskFate::empty &&
            std::ranges::none_of(until_obeyed, [&](const auto* other) {
-             const bool prevails = other->disk == DiskFate::corrupt && other->at <= kill->until;
-             return (other->disk == DiskFate::stale || prevails) && other->until >= kill->at;
+             const auto order = next_start(run, *other) <=> next_start(run, *kill);
+             return (other->disk == DiskFate::stale && std::is_gteq(order)) ||
+                    (other->disk == DiskFate::corrupt && std::is_eq(order));
            });
   };
   const bool is_warned = std::ranges::any_of(kills, &Fault::warning);
@@ -118,7 +134,7 @@ void check_restart(const UnitRun& run, const Recorded<SampleRecord>& last,
     return command.cycle >= next.cycle && is_accepted_control(command);
   });
   if (obeyed == commands.end()) return;
-  if (stop == Cycle{} && !surely_lacks_proof(kills, kills_between(run, last.at, obeyed->at)))
+  if (stop == Cycle{} && !surely_lacks_proof(run, kills, kills_between(run, last.at, obeyed->at)))
     return;
   // An empty or old disk may hold a proof of its own, which only the unit can refuse.
   if (loses_disk && (!was_admitted(run, last) || may_have_forgotten_runs(run, obeyed->at))) return;

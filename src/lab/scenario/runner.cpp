@@ -143,7 +143,7 @@ void ScenarioRunner::acknowledged(TurbineId turbine) {
 }
 
 void ScenarioRunner::finish() {
-  for (auto& [id, firing] : in_force_) record(firing, std::nullopt);
+  for (auto& [id, firing] : in_force_) record(firing, executor_.now(), std::nullopt);
   in_force_.clear();
   pending_.clear();
   awaiting_acknowledgement_.clear();
@@ -204,11 +204,14 @@ void ScenarioRunner::begin(std::uint32_t index, Firing firing, std::optional<Dur
   if (firing.links && scenario_.array.networks == 1) firing.links->network.reset();
   firing.faults = faults_of(index, firing);
 
-  // Counted from now, so that a late runner does not shorten the fault.
   const TrueTime began = executor_.now();
   for (Entry& fault : firing.faults) fault.at = began;
-  apply(id, in_force_[id] = std::move(firing));
-  if (lasts) pending_.emplace(began + *lasts, PendingUndo{id});
+  Firing& applied = in_force_[id] = std::move(firing);
+  apply(id, applied);
+
+  // Counted from when its last node was hit, so that a slow runner shortens it for none.
+  applied.in_force_from = executor_.now();
+  if (lasts) pending_.emplace(applied.in_force_from + *lasts, PendingUndo{id});
 }
 
 std::vector<Entry> ScenarioRunner::faults_of(std::uint32_t index, const Firing& firing) {
@@ -317,7 +320,8 @@ void ScenarioRunner::change_links() {
     if (!firing.links || firing.faults.empty()) continue;
     const bool is_masked = links_.is_masked(*firing.links);
     if (is_masked == std::get<Fault>(firing.faults.front().record).masked) continue;
-    record(firing, executor_.now());
+    record(firing, before, executor_.now());
+    firing.in_force_from = executor_.now();
     for (Entry& entry : firing.faults) {
       entry.at = before;
       std::get<Fault>(entry.record).masked = is_masked;
@@ -327,6 +331,7 @@ void ScenarioRunner::change_links() {
 
 void ScenarioRunner::undo(FiringId id) {
   Firing firing = std::move(in_force_.extract(id).mapped());
+  const TrueTime in_force_until = executor_.now();
   active_faults_.remove(id, firing.target);
   if (firing.links) {
     links_.remove(id);
@@ -345,7 +350,7 @@ void ScenarioRunner::undo(FiringId id) {
   if (std::holds_alternative<verb::SetLaw>(*firing.verb)) {
     executor_.operators().set_law(turbines_of(firing.target), first_law(scenario_));
   }
-  record(firing, executor_.now());
+  record(firing, in_force_until, executor_.now());
 }
 
 void ScenarioRunner::set_drained(const Instances& target, bool drained, bool in_place) {
@@ -364,10 +369,18 @@ void ScenarioRunner::set_locked(const Instances& target, const std::string& hold
   }
 }
 
-void ScenarioRunner::record(Firing& firing, std::optional<TrueTime> until) {
+// A fault's own times enclose the work of applying and undoing it, which a stall can draw out for
+// any time. So unless that work took none, the span between the two goes on record as well.
+void ScenarioRunner::record(Firing& firing, TrueTime in_force_until,
+                            std::optional<TrueTime> until) {
   for (Entry& entry : firing.faults) {
     std::get<Fault>(entry.record).until = until;
     executor_.record(entry);
+    if (entry.at == firing.in_force_from && until <= in_force_until) continue;
+    for (const TrueTime at : {firing.in_force_from, in_force_until}) {
+      executor_.record(
+          {.at = at, .node = entry.node, .record = DeferredPauseBegan{}, .host = entry.host});
+    }
   }
 }
 

@@ -78,6 +78,7 @@ class ScenarioRunner {
     Instances target;
     std::optional<LinkRule> links;
     std::vector<Entry> faults;
+    TrueTime in_force_from;  // when it had been applied to every node
   };
 
   void fire_or_await(const PendingFiring& due, TrueTime at);
@@ -93,7 +94,7 @@ class ScenarioRunner {
   void undo(FiringId id);
   void set_drained(const Instances& target, bool drained, bool in_place = false);
   void set_locked(const Instances& target, const std::string& holder, bool locked);
-  void record(Firing& firing, std::optional<TrueTime> until);
+  void record(Firing& firing, TrueTime in_force_until, std::optional<TrueTime> until);
 
   const Scenario& scenario_;
   const Schedule& schedule_;
