@@ -1,0 +1,15 @@
+# LISTED-64: The limit for one percent of loss holds only on lucky draws, and the models have two gaps
+
+**State:** open, tried
+
+**Found by:** a review of the project's own record.
+
+**Showed:** At the test's 20 turbines, `one-percent-loss` missed its limit in 10 of 24 fresh seeds. Besides, no model checks progress, and `stop.pml` lets a trip be lost across a cold start.
+
+**Cause:** The test was wrong. Frames are sent twice only once a loss has been seen, so a turbine's first loss costs a cycle if a second comes with it. All 13 misses fell in the first half second. That is a chance of about 1 in 40 for each turbine and no rate, and a limit of 15 per million allowed none in 40,000 cycles. Only sending everything twice at all times would remove it.
+
+**Fix:** In part. With the same scenario and seed, the test allows a miss only in the cycle of a turbine's first lost vote and the next, and none with deputies. `Loss.OfOnePercentCosts15CyclesPerMillionOr900WithAReplicaDead` still holds the rate. What remains: the scenario's own limit, which the benchmark uses, is still about the mean, and the models are unchanged.
+
+**Test:** `AtHorizon.OnePercentLossOnEveryLinkStopsNothingAndCostsNoCycleOnceItIsNoticed`, and for the limit `Loss.DISABLED_OfOnePercentKeepsItsScenariosLimitWhateverTheDraws`. The gaps in the models have no case.
+
+**Cost:** none
