@@ -26,10 +26,11 @@ FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/targets/*.cpp)))
 STEP = scripts/step $@
 FILLER = $(STEP) nice -n 19
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
+RESULTS = --output-junit $(CURDIR)/build/$@.xml --test-output-size-passed 100000 --test-output-truncation head
 QUICK_STEPS = test-format test-journal test-links test-console lint test-layers
 
 .PHONY: programs run test deb bench fuzz format tidy lint clean configure everything sanitized
-.PHONY: rosco pin-formats screenshots packages test-packages deb-packages bench-packages
+.PHONY: rosco last-release pin-formats screenshots packages test-packages deb-packages bench-packages
 .PHONY: test-quick test-format test-journal test-links test-console test-layers test-units test-mutants
 .PHONY: fuzzers test-sanitized test-fuzz test-builds test-deploy test-realtime
 
@@ -41,9 +42,10 @@ run: programs
 
 # Real-time tests must have the machine to themselves, so they come last and alone.
 test: test-packages
-	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units test-deploy tidy test-sanitized test-fuzz test-builds test-mutants
+	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units test-deploy tidy test-sanitized test-fuzz test-builds test-mutants last-release
 	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-realtime
-	@echo "All checks and tests passed."
+	@scripts/list-skipped $(patsubst %,build/test-%.xml,units sanitized fuzz realtime)
+	@echo "All other checks and tests passed."
 
 test-quick: test-packages
 	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units LEAVE_OUT="realtime|model"
@@ -95,6 +97,9 @@ fuzzers: test-packages
 	cmake --preset fuzz
 	@$(STEP) nice -n 15 cmake --build --preset fuzz -- --quiet -k 0
 
+last-release: test-packages
+	@$(STEP) nice -n 15 scripts/build-last-release
+
 packages:
 	@scripts/install-packages build
 
@@ -123,16 +128,16 @@ test-layers: everything
 	@$(STEP) scripts/check-layers build
 
 test-units: everything rosco
-	@$(STEP) ctest --preset release $(if $(LEAVE_OUT),--label-exclude '$(LEAVE_OUT)')
+	@$(STEP) ctest --preset release $(RESULTS) $(if $(LEAVE_OUT),--label-exclude '$(LEAVE_OUT)')
 
 test-mutants: everything
 	@$(FILLER) tests/mutants/plant build --jobs $(JOBS)
 
 test-sanitized: sanitized rosco
-	@$(STEP) ctest --preset sanitized
+	@$(STEP) ctest --preset sanitized $(RESULTS)
 
 test-fuzz: fuzzers
-	@$(STEP) ctest --preset fuzz
+	@$(STEP) ctest --preset fuzz $(RESULTS)
 
 test-builds: everything sanitized
 	@$(FILLER) scripts/compare-builds
@@ -140,8 +145,8 @@ test-builds: everything sanitized
 test-deploy: everything opcua/node_modules
 	@$(STEP) deploy/check-all build
 
-test-realtime: everything console/node_modules opcua/node_modules
+test-realtime: everything last-release console/node_modules opcua/node_modules
 	@scripts/promtool --version >/dev/null  # fetches it now, since a test has no way out of its lane
 	@sync --file-system .  # or the builds' gigabytes would be written out during the tests
 	@echo "Drills run alone, sized to this machine's $$(nproc) cores. Small arrays run side by side."
-	@TIDAL_AWAIT_CORES_UNTIL=$$(date -d '$(AWAIT_CORES_MINUTES) min' +%s) $(STEP) ctest --preset realtime --parallel $$(scripts/in-a-lane)
+	@TIDAL_AWAIT_CORES_UNTIL=$$(date -d '$(AWAIT_CORES_MINUTES) min' +%s) $(STEP) ctest --preset realtime $(RESULTS) --parallel $$(scripts/in-a-lane)

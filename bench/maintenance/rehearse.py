@@ -4,8 +4,9 @@ gateway, its rollback, and the replacement of a dead host by an empty one with a
 the new build has a new format, it is first rolled out again and the format raised.
 
 Prints a line of JSON for each run of missed cycles, and then one of figures. Exits 1 if a step
-failed, a promise broke, the judge has a finding, or a turbine missed a cycle while one of its hosts
-was being worked on. After a step has failed, what happened until then is still judged and printed.
+failed, a promise broke, the judge has a finding, or a turbine stopped, or missed a cycle while one
+of its hosts was being worked on. Exits 77, for not judged, if stalls of the machine stopped one.
+After a step has failed, what happened until then is still judged and printed.
 """
 
 import argparse
@@ -30,6 +31,7 @@ from judge import control, maintenance, verdict
 WAIT_S = 120
 BUSY_LEADERS_WAIT_S = 5
 REPLACED_HOST = 1
+NOT_JUDGED = 77  # an exit status
 
 
 class Failure(SystemExit):
@@ -50,6 +52,7 @@ class Rehearsal:
         self.site = site
         self.busy_machine = busy_machine
         self.figures = {}
+        self.saved_names = []  # each is an account's name, and the text of a logbook entry
         self.work = []  # (what, its host or None, first cycle, last cycle)
         self.killed_s = self.killed_cycle = None  # of the host that is replaced
         self.stores = {}  # of its replacement, as they were when that was first called reintegrated
@@ -108,7 +111,34 @@ class Rehearsal:
         require((process.returncode == 0) == (last["event"] == "done"), "a true exit status")
         return last
 
+    def save_in_ledgers(self, name: str) -> None:
+        client = Client(self.site, 0)
+        account = {"name": name, "password": "a long enough password", "role": "viewer"}
+
+        def is_answered(path: str, body: dict[str, str]) -> bool:
+            return 200 <= (client.ask(len(self.saved_names) % 2, path, body)["status"] or 0) < 429
+
+        for call in ("/accounts", account), ("/logbook", {"text": name, "key": name}):
+            wait_for(partial(is_answered, *call), f"an answer from {call[0]}")
+        self.saved_names.append(name)
+        self.require_all_kept()
+
+    def require_all_kept(self) -> None:
+        """Each gateway has what any build saved in its ledgers, and no turbine is kept parked."""
+        client = Client(self.site, 0)
+
+        def has_all(gateway: int, path: str, table: str, key: str) -> bool:
+            rows = (client.read(path, gateway) or {}).get(table, [])
+            return {row[key] for row in rows} >= set(self.saved_names)
+
+        for gateway in (0, 1):
+            for ledger in ("/accounts", "accounts", "name"), ("/logbook", "entries", "text"):
+                wait_for(partial(has_all, gateway, *ledger), f"{ledger[0]} of gateway {gateway}")
+            for row in client.get("/status", gateway)["turbines"]:
+                require(row.get("run", True) and not row.get("awaits_locks"), f"it runs: {row}")
+
     def move_to(self, tidal, name):
+        self.save_in_ledgers(name)
         began = time.monotonic()
         # A machine that stalls can stop a turbine, and so the upgrade. An engineer would go on.
         while "a turbine has stopped" in (last := self.upgrade(tidal))["detail"]:
@@ -120,6 +150,7 @@ class Rehearsal:
         self.wait_for_leaders()
         seconds = round(time.monotonic() - began)
         self.figures[name] = {"build": builds.pop(), "s": seconds, "leaders": self.leaders()}
+        self.require_all_kept()
 
     def fail_to_upgrade(self, old, new):
         """Another schedule is refused with nothing stopped. A host that comes back on the wrong
@@ -222,6 +253,7 @@ class Rehearsal:
         if has_new_format:
             self.raise_format(flags.old, flags.new)
         self.replace_host(flags.new if has_new_format else flags.old)
+        self.require_all_kept()
 
 
 def start_operators(site, turbines):
@@ -244,14 +276,21 @@ def judge(rehearsal, record, window):
             checks.append(partial(maintenance.replacement_is_admitted, **replaced, store=store))
         gaps = list(maintenance.gaps_during(turbine, hosts, window, rehearsal.work))
         served = sum(row.cycle in window for row in control.accepted(turbine, "control"))
-        return verdict.breaches(turbine, checks), gaps, [len(window) - served]
+        stalled_stops = [
+            outage
+            for outage in control.outages(turbine)
+            if outage.stop and control.stalled(turbine, outage.undecided, outage.last)
+        ]
+        return verdict.breaches(turbine, checks), gaps, [len(window) - served], stalled_stops
 
     by_turbine = verdict.for_each_turbine(record, [boot], judge_turbine)
-    findings, gaps, missed = (sum(lists, []) for lists in zip(*by_turbine))
+    findings, gaps, missed, stalled_stops = (sum(lists, []) for lists in zip(*by_turbine))
     turbine_cycles = site.turbines * len(window)
     figures = {
         "unserved_per_million": round(1e6 * sum(missed) / max(turbine_cycles, 1), 1),
         "latched_stops": checker["safe_stops"],
+        "stops_during_stalls": len(stalled_stops),
+        "steal_percent": round(record["steal_percent"], 1),
         **rehearsal.figures,
         **verdict.load_figures(record),
         "turbine_cycles": turbine_cycles,
@@ -313,6 +352,9 @@ def main():
     add("--busy-machine", action="store_true", help="excuse misses and misplaced leaders")
     add("--keep", type=Path, help="a new folder to leave the records in")
     flags = parser.parse_args()
+    if not flags.old.exists():
+        print(f"SKIPPED: there is no {flags.old}; `make last-release` builds the last release.")
+        sys.exit(NOT_JUDGED)
     gc.disable()  # millions of rows, none of them garbage
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # and so clean up
 
@@ -332,6 +374,12 @@ def main():
     require(not figures["missing_evidence"], "complete records")
     require(figures["missed"] == sum(gap["missed"] for gap in gaps), "samples until the end")
     require(flags.busy_machine or not figures["missed_during_own_hosts_work"], "no missed cycle")
+    if stops := figures["latched_stops"]:
+        is_starved = figures["steal_percent"] >= verdict.HEAVY_STEAL_PERCENT
+        by_machine = is_starved or stops <= figures["stops_during_stalls"]
+        require(flags.busy_machine and by_machine, "no stopped turbine")
+        print(f"NOT JUDGED: the machine withheld CPU, and turbines made {stops} stops.")
+        sys.exit(NOT_JUDGED)
 
 
 if __name__ == "__main__":

@@ -11,6 +11,10 @@ import signal
 import subprocess
 import sys
 import threading
+import time
+from collections.abc import Iterable, Iterator
+
+Status = dict[str, object]
 
 PERIOD_S = 0.2
 READS = 25  # another gateway may be a report behind
@@ -24,12 +28,19 @@ def tidal(*words):
     return done.returncode, json.loads(done.stdout or "{}")
 
 
-def comes_to_show(turbine, mrad_s):
+def statuses_of(turbine: int) -> Iterator[Status]:
     for _ in range(READS):
-        if tidal("status", "--turbine", turbine)[1].get("speed_limit_urad_s") == mrad_s * 1000:
-            return True
-        threading.Event().wait(PERIOD_S)
-    return False
+        yield tidal("status", "--turbine", turbine)[1]
+        time.sleep(PERIOD_S)
+
+
+def fate_of(mrad_s: int, statuses: Iterable[Status]) -> str:
+    """Only a status that shows another limit, even after the wait, is evidence of a loss."""
+    shown = None
+    for status in statuses:
+        if (shown := status.get("speed_limit_urad_s")) == mrad_s * 1000:
+            return "saved"
+    return "unread" if shown is None else "lost"
 
 
 def operate(turbine):
@@ -40,14 +51,18 @@ def operate(turbine):
         if tidal("set", "--turbine", turbine, "--speed-rad-s", mrad_s / 1000)[0] != 0:
             counts["refused or unknown"] += 1
         else:
-            counts["saved" if comes_to_show(turbine, mrad_s) else "lost"] += 1
+            counts[fate_of(mrad_s, statuses_of(turbine))] += 1
 
 
-signal.signal(signal.SIGTERM, lambda *_: ending.set())
-turbines = range(tidal("status")[1]["summary"]["turbines"])
-with concurrent.futures.ThreadPoolExecutor(len(turbines)) as pool:
-    total = sum(pool.map(operate, turbines), collections.Counter())
-print(
-    ", ".join(f"{total[outcome]} {outcome}" for outcome in ("saved", "refused or unknown", "lost"))
-)
-sys.exit(total["lost"] > 0 or total["saved"] == 0)
+def main() -> None:
+    signal.signal(signal.SIGTERM, lambda *_: ending.set())
+    turbines = range(tidal("status")[1]["summary"]["turbines"])
+    with concurrent.futures.ThreadPoolExecutor(len(turbines)) as pool:
+        total = sum(pool.map(operate, turbines), collections.Counter())
+    outcomes = "saved", "refused or unknown", "lost", "unread"
+    print(", ".join(f"{total[outcome]} {outcome}" for outcome in outcomes))
+    sys.exit(total["lost"] > 0 or total["unread"] > 0 or total["saved"] == 0)
+
+
+if __name__ == "__main__":
+    main()

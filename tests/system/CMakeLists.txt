@@ -43,6 +43,7 @@ endfunction()
 
 set(tidal --tidal ${CMAKE_BINARY_DIR}/tidal)
 script_test(system.TheJudgeCanFail python3 judge_test.py)
+script_test(system.TheHarnessInventsNoLoss python3 harness_test.py)
 script_test(system.APackageHoldsASitesOwnLaw SIDE_BY_SIDE python3 package_test.py)
 script_test(system.ProxiesPipesAndUntidyTextAreCopedWith SIDE_BY_SIDE python3 surroundings_test.py)
 script_test(system.ALinkThatLosesItsCarrierRidesThrough SIDE_BY_SIDE python3 networks_test.py OneNetwork)
@@ -82,6 +83,11 @@ script_test(system.APowerCutShowsEachSyncThatIsTakenOut SIDE_BY_SIDE
 script_test(system.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad REALTIME
             python3 ${PROJECT_SOURCE_DIR}/bench/maintenance/rehearse.py ${CMAKE_BINARY_DIR}
             --turbines 6 --hosts 4 --other-law ${CMAKE_BINARY_DIR}/own_law --busy-machine)
+# `make last-release` builds the older programs.
+script_test(system.ASiteRollsFromTheLastReleaseToThisBuildAndBack REALTIME
+            python3 ${PROJECT_SOURCE_DIR}/bench/maintenance/rehearse.py
+            ${CMAKE_BINARY_DIR}/last-release/build ${CMAKE_BINARY_DIR}
+            --turbines 6 --hosts 4 --busy-machine)
 
 script_test(system.RealTurbinesAreDrivenThroughTheirPlcs SIDE_BY_SIDE
             python3 real_turbine_test.py ${tidal})

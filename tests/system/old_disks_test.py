@@ -40,6 +40,10 @@ def is_held_with_reason(row):
     return row.get("hold", {}).get("reason") == "setpoints_lost" or "objecting_gateways" in row
 
 
+def is_latched_by_silence(row):
+    return row.get("stop", {}).get("cause") in ("watchdog", "no_majority")
+
+
 class Trial:
     def __init__(self, tidal, folder):
         self.site = Site(tidal, folder, len(CASES), HOSTS)
@@ -161,18 +165,28 @@ class Trial:
         self.wait_for(lambda row: "stop" not in row or "locks" in row, "restart", check)
         self.site.kill(*self.site.services)
 
+    def copy_between_two_plants(self):
+        """Returns whether every turbine ran before and after, which a long stall can prevent."""
+        self.site.terminate(PLANT)
+        self.copy_disks("old")
+        self.wait_for(lambda row: row["condition"] in ("silent", "stale"), "end of the plant")
+        self.site.launch(PLANT)
+        # A turbine stands still until its first command, and so has no stop to latch until then.
+        rows = self.wait_for(lambda row: "mode" in row or is_latched_by_silence(row), "command")
+        return all("mode" in row for row in rows)
+
     def lose_latched_stops(self):
         """The copies are from while only the plant was stopped, so they have a proof that the units
         accept. No order is given after that, and no unit cold-starts."""
-        self.site.terminate(PLANT)
-        self.copy_disks("old")
-        self.wait_for(lambda row: "mode" not in row, "end of the plant")
-        self.site.launch(PLANT)
-        # A turbine stands still until its first command, and so has no stop to latch until then.
-        self.wait_for(lambda row: "mode" in row or "stop" in row, "first command after the restart")
+        deadline = time.monotonic() + LONG_WAIT_S
+        while not self.copy_between_two_plants():
+            assert time.monotonic() < deadline, "turbines keep latching before the pause"
+            print("A stall has latched a turbine before the pause. Making new copies.", flush=True)
+            shutil.rmtree(self.site.folder / "old")
+            self.site.exit_status_of("restart", "--all")
         with paused(self.site.processes_of(*self.site.hosts)):
             time.sleep(1)  # for longer than a turbine rides through
-        self.wait_for(lambda row: "stop" in row and is_released(row), "latch")
+        self.wait_for(lambda row: is_latched_by_silence(row) and is_released(row), "latch")
         self.site.stop()
         for node in set(self.nodes) - set(GATEWAYS):
             self.put_back(node, "old")

@@ -15,6 +15,7 @@ import time
 from harness.launcher import paused, send_signal, stat_fields, wait_until, wait_until_dead
 
 RECOVERY_LIMIT_S = 8
+GIVE_UP_S = 120
 LONG_S = 0.7
 
 
@@ -73,6 +74,9 @@ class FaultInjector:
             self.findings.append(
                 f"not all reintegrated and commanded {RECOVERY_LIMIT_S} s after: {name}"
             )
+            # The next fault might take the only copy of something, which no promise covers.
+            if not wait_until(lambda: self._healed(fault), GIVE_UP_S):
+                raise TimeoutError(f"no recovery from: {name}; found so far: {self.findings}")
         fault["healed"] = time.monotonic()
         print(f"{fault['healed'] - fault['begin']:8.1f} s {name}", flush=True)
 

@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""The harness neither causes nor invents a loss, and owns up to what it left out."""
+
+import runpy
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from harness import faults
+from harness.launcher import ROOT
+
+
+@mock.patch.multiple(faults, RECOVERY_LIMIT_S=0, GIVE_UP_S=60)
+class ASlowRecovery(unittest.TestCase):
+    def setUp(self):
+        self.injector = faults.FaultInjector(None, mock.Mock(by_load=[0]), seed=0)
+
+    def play_an_episode(self, is_healed):
+        self.injector._healed = is_healed
+        with self.injector._episode("empty a gateway", []):
+            pass
+
+    def test_is_a_finding_and_is_awaited_before_the_next_fault(self):
+        healed_at = time.monotonic() + 0.2
+        answers = iter([False])
+        self.play_an_episode(lambda _: next(answers, time.monotonic() > healed_at))
+        self.assertGreater(time.monotonic(), healed_at)
+        self.assertEqual(len(self.injector.findings), 1)
+
+    def test_ends_the_run_if_it_never_comes(self):
+        with mock.patch.object(faults, "GIVE_UP_S", 0), self.assertRaises(TimeoutError):
+            self.play_an_episode(lambda _: False)
+
+
+class ASavedLimit(unittest.TestCase):
+    def fate(self, *statuses):
+        operators = runpy.run_path(ROOT / "deploy/rehearsal/operators.py")
+        return operators["fate_of"](1200, statuses)
+
+    def test_is_kept_once_any_status_shows_it(self):
+        old, new = {"speed_limit_urad_s": 1_199_000}, {"speed_limit_urad_s": 1_200_000}
+        self.assertEqual(self.fate({}, old, new), "saved")
+
+    def test_is_lost_if_the_status_keeps_showing_another(self):
+        self.assertEqual(self.fate({}, {"speed_limit_urad_s": 1_199_000}), "lost")
+
+    def test_is_unread_if_the_site_stops_answering(self):
+        self.assertEqual(self.fate({"speed_limit_urad_s": 1_199_000}, {}), "unread")
+
+
+class TheListOfSkips(unittest.TestCase):
+    def test_has_whole_tests_and_parts_with_their_reasons(self):
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "CTestTestfile.cmake").write_text(
+                """add_test(passes true)
+                add_test(whole sh -c "echo no root; exit 77")
+                add_test(part echo "SKIPPED a cut")
+                set_tests_properties(whole PROPERTIES SKIP_RETURN_CODE 77)"""
+            )
+            subprocess.check_output(["ctest", "--output-junit", "step.xml"], cwd=folder)
+            listed = subprocess.check_output(
+                [ROOT / "scripts/list-skipped", "step.xml"], cwd=folder, text=True
+            )
+        self.assertEqual(
+            sorted(listed.splitlines()[1:]),
+            ["  step: part: SKIPPED a cut", "  step: whole: no root"],
+        )
+
+
+if __name__ == "__main__":
+    unittest.main()
