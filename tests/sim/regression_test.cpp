@@ -313,11 +313,8 @@ TEST(Regression, ALatePlantStopsItsTurbinesWhenNoControllerIsAlive) {
 
 // The plant is dead throughout, so its disk is corrupted and never emptied.
 TEST(Regression, OnlyTheWorstOfChainedKillsActsOnThePlantsDisk) {
-  Scenario scenario = scenario_with(
-      R"({at_s = 1, do = "kill", target = "plant", disk = "corrupt", warning = true, for_ms = 290},
-      {at_s = 1.28, do = "kill", target = "plant", disk = "unsynced_lost", warning = true, for_ms = 160},
-      {at_s = 1.37, do = "kill", target = "plant", disk = "empty", for_ms = 40})",
-      {.duration_s = 4, .setpoints_per_s = 0});
+  Scenario scenario =
+      load_scenario(TIDAL_SOURCE_DIR "/tests/sim/scenarios/three-chained-kills-of-the-plant.toml");
   for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) play(scenario);
 }
 
