@@ -18,16 +18,18 @@ namespace {
 // Enough that a flood during a stall does not push out real frames. Unused space costs nothing.
 constexpr int receive_buffer_bytes = 4 << 20;
 
-// The tolerance for reading two clocks as if at the same instant.
-constexpr Duration reading_error = 2us;
-
-// Wall clock minus true time. This changes only when someone sets the wall clock.
-Duration wall_lead() {
-  Duration lead{};
-  for (int attempt = 0; attempt < 3; ++attempt) {
+// The narrowest of a few readings, since an interrupt may fall into any one.
+WallLead wall_lead() {
+  constexpr Duration narrow_enough = 2us;
+  const auto read = [] {
     const TrueTime before = true_now();
-    lead = std::chrono::system_clock::now().time_since_epoch() - before.time_since_epoch();
-    if (true_now() - before < reading_error) break;
+    const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+    const TrueTime after = true_now();
+    return WallLead{wall - after.time_since_epoch(), wall - before.time_since_epoch(), after};
+  };
+  WallLead lead = read();
+  for (int attempt = 1; attempt < 3 && lead.width() >= narrow_enough; ++attempt) {
+    if (const WallLead next = read(); next.width() < lead.width()) lead = next;
   }
   return lead;
 }
@@ -157,20 +159,14 @@ std::span<const ReceivedDatagram> UdpSocket::receive(Inbox& inbox) {
   const int received = ::recvmmsg(descriptor(), inbox.headers_.data(), Inbox::capacity, 0, nullptr);
   const auto count = static_cast<std::size_t>(std::max(received, 0));
 
-  // The kernel's time stamps use the wall clock. If that clock was set while these datagrams
-  // waited, they count as arriving now. This looks like a slow network, and clock synchronization
-  // already discounts long round trips.
-  const Duration lead = wall_lead();
-  const bool wall_was_set = abs(lead - wall_lead_) > reading_error;
-  if (count < Inbox::capacity) wall_lead_ = lead;
-
-  const TrueTime now = true_now();
+  const WallLead lead = wall_lead();
   for (std::size_t i = 0; i < count; ++i) {
     mmsghdr& header = inbox.headers_[i];
-    const auto stamp = wall_was_set ? std::nullopt : wall_stamp(header.msg_hdr);
+    const auto stamp = wall_stamp(header.msg_hdr);
     inbox.arrivals_[i] = {std::span{inbox.slots_[i].payload}.first(header.msg_len),
-                          stamp ? std::min(TrueTime{*stamp - lead}, now) : now};
+                          stamp ? true_time_of(*stamp, wall_lead_, lead) : lead.read_at};
   }
+  if (count < Inbox::capacity) wall_lead_ = lead;
   return std::span{inbox.arrivals_}.first(count);
 }
 

@@ -16,6 +16,7 @@
 #include "core/base/time.hpp"
 #include "core/schedule/schedule.hpp"
 #include "os/system.hpp"
+#include "os/wall_lead.hpp"
 
 namespace tidal::os {
 
@@ -97,7 +98,7 @@ class UdpSocket {
  private:
   Descriptor socket_;
   mutable Descriptor overflow_;  // sends while the buffer of `socket_` is full
-  Duration wall_lead_;           // wall clock minus true time, when the socket was last empty
+  WallLead wall_lead_;           // when the socket was last empty
 };
 
 }  // namespace tidal::os
