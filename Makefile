@@ -20,6 +20,7 @@ export CTEST_PARALLEL_LEVEL = $(JOBS)
 SOURCES = $(filter %.cpp %.hpp %.c %.h,$(or $(FILES),$(shell find src tests bench examples -name '*.[ch]pp' -o -name '*.c')))
 FUZZ_SECONDS ?= 600
 AWAIT_CORES_MINUTES ?= 30
+OPEN_BUGS_SECONDS ?= 480
 FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/targets/*.cpp)))
 
 # Steps that need no real time overlap. Those that only compile or lint yield to those that run tests.
@@ -32,7 +33,7 @@ QUICK_STEPS = test-format test-journal test-links test-console lint test-layers
 .PHONY: programs run test deb bench fuzz format tidy lint clean configure everything sanitized
 .PHONY: rosco last-release pin-formats screenshots packages test-packages deb-packages bench-packages
 .PHONY: test-quick test-format test-journal test-links test-console test-layers test-units test-mutants
-.PHONY: fuzzers test-sanitized test-fuzz test-builds test-deploy test-realtime
+.PHONY: fuzzers test-sanitized test-fuzz test-builds test-deploy test-open-bugs test-realtime
 
 programs: configure
 	cmake --build --preset release --target programs
@@ -42,9 +43,10 @@ run: programs
 
 # Real-time tests must have the machine to themselves, so they come last and alone.
 test: test-packages
-	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units test-deploy tidy test-sanitized test-fuzz test-builds test-mutants last-release
+	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units test-deploy tidy test-sanitized test-fuzz test-builds test-mutants test-open-bugs last-release
 	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-realtime
 	@scripts/list-skipped $(patsubst %,build/test-%.xml,units sanitized fuzz realtime)
+	@grep '^Open bugs:' build/test-open-bugs.txt || true
 	@echo "All other checks and tests passed."
 
 test-quick: test-packages
@@ -145,7 +147,15 @@ test-builds: everything sanitized
 test-deploy: everything opcua/node_modules
 	@$(STEP) deploy/check-all build
 
+<<<<<<< HEAD
 test-realtime: everything last-release console/node_modules opcua/node_modules
+=======
+# These cases are expected to fail, so the step only reports.
+test-open-bugs: everything rosco console/node_modules opcua/node_modules
+	@$(STEP) bash -o pipefail -c 'tests/open_bugs/run --seconds $(OPEN_BUGS_SECONDS) | tee build/$@.txt'
+
+test-realtime: everything console/node_modules opcua/node_modules
+>>>>>>> main
 	@scripts/promtool --version >/dev/null  # fetches it now, since a test has no way out of its lane
 	@sync --file-system .  # or the builds' gigabytes would be written out during the tests
 	@echo "Drills run alone, sized to this machine's $$(nproc) cores. Small arrays run side by side."
