@@ -147,15 +147,11 @@ test-builds: everything sanitized
 test-deploy: everything opcua/node_modules
 	@$(STEP) deploy/check-all build
 
-<<<<<<< HEAD
-test-realtime: everything last-release console/node_modules opcua/node_modules
-=======
 # These cases are expected to fail, so the step only reports.
 test-open-bugs: everything rosco console/node_modules opcua/node_modules
 	@$(STEP) bash -o pipefail -c 'tests/open_bugs/run --seconds $(OPEN_BUGS_SECONDS) | tee build/$@.txt'
 
-test-realtime: everything console/node_modules opcua/node_modules
->>>>>>> main
+test-realtime: everything last-release console/node_modules opcua/node_modules
 	@scripts/promtool --version >/dev/null  # fetches it now, since a test has no way out of its lane
 	@sync --file-system .  # or the builds' gigabytes would be written out during the tests
 	@echo "Drills run alone, sized to this machine's $$(nproc) cores. Small arrays run side by side."
