@@ -181,7 +181,7 @@ Record record_of(const FaultV11& old) {
 
 Record record_of(const SlowSaveFinishedV11& old) { return SlowSaveFinished{time_of(old.since)}; }
 
-Record record_of(DeferredPauseBeganV11 /*old*/) { return DeferredPauseBegan{}; }
+Record record_of(DeferredPauseBeganV11 /*old*/) { return FaultInForce{}; }
 
 Record record_of(const AllowanceGrantedV11& old) {
   return AllowanceGranted{.step = Hash{old.step},

@@ -100,8 +100,9 @@ struct SlowSaveFinished {
   TrueTime since;
 };
 
-// Written by the simulator when a deferred pause takes effect.
-struct DeferredPauseBegan {};
+// Written by the simulator when a deferred pause takes effect. A drill writes it when it has
+// finished applying a fault, and before it begins to undo it.
+struct FaultInForce {};
 
 // Written by a controller that finished a wake over a slot after it was due, by its timer or by a
 // datagram. Entry::at is when it finished.
@@ -129,8 +130,8 @@ struct CoreChanged {
 using Record =
     std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured, LawFailed,
                  SampleRecord, CommandRecord, LatchChanged, ClockProbe, TrafficTotals, Requested,
-                 Fault, SlowSaveFinished, DeferredPauseBegan, AllowanceGranted, HoldEnded,
-                 HoldBegan, LateWake, CpuWithheld, CoreChanged, Seated, MeasurementsRecord>;
+                 Fault, SlowSaveFinished, FaultInForce, AllowanceGranted, HoldEnded, HoldBegan,
+                 LateWake, CpuWithheld, CoreChanged, Seated, MeasurementsRecord>;
 
 struct Entry {
   TrueTime at;  // for a node's log entry, the `now` of the `advance` that produced it

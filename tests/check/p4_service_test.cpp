@@ -153,7 +153,7 @@ TEST_F(P4, ExcusesADeferredPauseOnceItHasHeldACommand) {
   fault(1, FaultKind::degrade);
   add(2, 0ms, Fault{.kind = FaultKind::pause, .deferred = true});
   serve(5);
-  add(2, 2ms, DeferredPauseBegan{});
+  add(2, 2ms, FaultInForce{});
   miss(3);
   EXPECT_EQ(broken(), "");
 }

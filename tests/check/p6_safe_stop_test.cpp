@@ -304,7 +304,7 @@ class P6WithSlowSignals : public ScriptedUnit {
     info.kind = RunKind::drill;
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       fault(index, FaultKind::pause, 205ms);
-      for (const Duration at : {49ms, 155ms}) add(index, at, DeferredPauseBegan{});
+      for (const Duration at : {49ms, 155ms}) add(index, at, FaultInForce{});
     }
     voting = {true, true, true};
     serve(first_cycles);

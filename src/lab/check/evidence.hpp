@@ -40,7 +40,7 @@ struct UnitEvidence {
   RecordList<Requested> requests;
   RecordList<Fault> faults;
   RecordList<SlowSaveFinished> held_saves;
-  RecordList<DeferredPauseBegan> faults_in_force;
+  RecordList<FaultInForce> faults_in_force;
   RecordList<LawFailed> law_faults;
   RecordList<AllowanceGranted> allowances;
   RecordList<HoldEnded> ended_holds;

@@ -13,6 +13,10 @@
 namespace tidal::lab {
 namespace {
 
+static_assert(oldest_format == newest_format,
+              "`install` rehearses only the format after the newest: have it also go from the "
+              "oldest format to the newest, as sites will");
+
 // How much more a healthy link could take, and still be as quick as the plan assumes.
 Duration spare_delay(const Scenario& scenario) {
   const Duration planned = std::min(scenario.timing.network_delay,
@@ -379,7 +383,7 @@ void ScenarioRunner::record(Firing& firing, TrueTime in_force_until,
     if (entry.at == firing.in_force_from && until <= in_force_until) continue;
     for (const TrueTime at : {firing.in_force_from, in_force_until}) {
       executor_.record(
-          {.at = at, .node = entry.node, .record = DeferredPauseBegan{}, .host = entry.host});
+          {.at = at, .node = entry.node, .record = FaultInForce{}, .host = entry.host});
     }
   }
 }

@@ -253,7 +253,7 @@ void SimulatedProcess::seal_next() {
   sealed_frame_.bytes = sealed_->bytes();
   sealed_at_ = env_.now();
   if (pause_at_command_ && is_command(datagram->bytes)) {
-    record(DeferredPauseBegan{});
+    record(FaultInForce{});
     pause();
   }
   const Duration work =
