@@ -10,6 +10,6 @@
 
 **Fix:** Commit d50e44a4, which added `would_lose_orders_of` to the cold start and a rule to the witness. Each run fails again if its part is taken out. Since then seeds 7700000 to 7703999 pass with the same mix of orders, as does each of the two scenarios under 150 other seeds.
 
-**Test:** `ColdStartTally.DoubtsTheNewestDisksIfTheyForkedBeforeAnOrderThatAnotherHas` and `WholeGateways.ALaterOrderDoesNotHideThatALimitFromAHoldWasLost`.
+**Test:** `ColdStartTally.DoubtsTheNewestDisksIfTheyForkedBeforeAnOrderThatAnotherHas` and `WholeGateways.ALaterOrderDoesNotHideThatALimitFromAHoldWasLost`. `Regression.ASavedLimitOutlivesOldDisksAndChangesOfTheExportLimit` plays the two scenarios.
 
 **Cost:** That block of the cold start may be the cause of [LISTED-27](listed-27.md).
