@@ -20,13 +20,15 @@ class Rotor:
         self.pitch_mdeg = FEATHERED_MDEG
         self.torque_nm = 0
         self.commanded_torque_nm = 0
+        self.is_parked = True
 
     def obey(self, command, seconds):
+        self.is_parked = command.brake and (self.is_parked or self.speed_rad_s < BRAKE_BELOW_RAD_S)
         self.commanded_torque_nm = command.torque_nm
         self._turn(command.pitch_mdeg, command.torque_nm, command.brake, seconds)
 
     def stop(self, seconds):
-        slow = self.speed_rad_s < BRAKE_BELOW_RAD_S
+        slow = self.is_parked = self.is_parked or self.speed_rad_s < BRAKE_BELOW_RAD_S
         excess = min((self.speed_rad_s / RATED_RAD_S - 1.1) / 0.1, 1)
         torque_nm = max(self.commanded_torque_nm, round(excess * PEAK_TORQUE_NM))
         self._turn(FEATHERED_MDEG, 0 if slow else torque_nm, slow, seconds)

@@ -24,6 +24,10 @@ class TurbineModel {
   // always takes effect at the end of its cycle, no matter when in that cycle it arrived.
   void advance(Duration cycle, const Demand& next);
 
+  // A model takes each demand at once.
+  static void ask_for_receipt() {}
+  static bool has_receipt() { return true; }
+
   Sensors read_sensors();
   void set_sensor_fault(SensorFault fault) { device_.set_fault(fault); }
   [[nodiscard]] const Instruments& instruments() const { return instruments_; }

@@ -19,7 +19,7 @@ class InterlockTest : public ActuatorTest {
     sent.locks = locks;
     serve(sent);
   }
-  [[nodiscard]] bool is_parked() const { return actuator.demand(0).brake; }
+  [[nodiscard]] bool is_parked() { return actuator.demand(0).brake; }
 };
 
 TEST_F(InterlockTest, HoldsTheTurbineWhateverIsCommandedUntilANewerSetIsEmpty) {

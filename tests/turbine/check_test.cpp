@@ -6,6 +6,7 @@
 #include "os/scratch_folder.hpp"
 #include "turbine/fixtures.hpp"
 #include "turbine/setup/commissioning.hpp"
+#include "turbine/setup/pinned_maps.hpp"
 
 namespace tidal {
 namespace {
@@ -145,7 +146,7 @@ class FilesDriver : public testing::Test {
 TEST_F(FilesDriver, ReadsWritesAndEntersItsSafeState) {
   const auto driver = open_driver(parsed(map()));
   EXPECT_EQ(driver->read().at(standard_input::power).value, -2'000);
-  EXPECT_EQ(driver->write(std::vector{9.25, 8300.0, 0.0}), std::nullopt);
+  EXPECT_EQ(driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max()), std::nullopt);
   EXPECT_EQ(get("pitch_demand") + get("torque_demand") + get("heartbeat"), "9.25\n8300\n1\n");
   EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
   EXPECT_EQ(get("heartbeat"), "0\n");
@@ -154,11 +155,36 @@ TEST_F(FilesDriver, ReadsWritesAndEntersItsSafeState) {
             "cannot write the file heartbeat: No such file or directory");
 }
 
+TEST_F(FilesDriver, GetsNoDemandAfterItsDeadline) {
+  const auto driver = open_driver(parsed(map()));
+  EXPECT_TRUE(driver->write(std::vector{9.25, 8300.0, 0.0}, std::chrono::steady_clock::now()));
+  EXPECT_FALSE(exists(folder / "heartbeat"));
+}
+
+TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {
+  const SignalCatalog signals = catalog_of(parsed(map()).declared.signals);
+  const std::array<TurbineId, 1> turbines{0};
+  const auto pin = [&] { return pin_maps(folder.path(), turbines, reference_model, signals); };
+  EXPECT_FALSE(pin().are_sound);
+  create_directory(folder / "maps");
+  put("maps/0.toml", replaced(map(), TIDAL_DRIVERS "/", ""));
+  EXPECT_FALSE(pin().are_sound);
+  copy_file(TIDAL_DRIVERS "/libfiles.so", folder / "maps/libfiles.so");
+  const PinnedMaps pinned = pin();
+  EXPECT_TRUE(pinned.are_sound);
+
+  put("maps/0.toml", "not a map");
+  put("maps/libfiles.so", "not a library");
+  auto maps = read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
+  restore_pinned_libraries(pinned.files, maps);
+  EXPECT_EQ(open_driver(maps.at(0))->read().at(standard_input::power).value, -2'000);
+}
+
 TEST_F(FilesDriver, NeverChangesAFileThatTheDeviceIsReading) {
   const auto driver = open_driver(parsed(map()));
-  driver->write(std::vector{9.25, 8300.0, 0.0});
+  driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
   std::ifstream opened{folder / "pitch_demand"};
-  driver->write(std::vector{10.0, 8300.0, 0.0});
+  driver->write(std::vector{10.0, 8300.0, 0.0}, WriteDeadline::max());
   std::string line;
   std::getline(opened, line);
   EXPECT_EQ(line, "9.25");

@@ -38,6 +38,7 @@ using std::chrono::steady_clock;
 struct ScriptedDevice {
   std::atomic<bool> hangs = false;
   std::atomic<bool> is_hanging = false;
+  std::atomic<bool> write_hangs = false;
   std::atomic<int> reads = 0;
   std::atomic<int> refusals = 0;
   std::mutex mutex;
@@ -73,7 +74,11 @@ class ScriptedDriver final : public Driver {
     }
     return {standard_input::count + 1, ChannelRead{++device_.reads}};
   }
-  DeviceProblem write(std::span<const double> outputs) override {
+  DeviceProblem write(std::span<const double> outputs, WriteDeadline /*deadline*/) override {
+    while (device_.write_hangs) {
+      device_.is_hanging = true;
+      std::this_thread::sleep_for(1ms);
+    }
     return device_.note(fmt::format("{:g}", fmt::join(outputs, " ")));
   }
   DeviceProblem enter_safe_state() override { return device_.note("safe"); }
@@ -143,6 +148,21 @@ TEST(DriverThread, WritesTheSafeStateAndNotADemandThatWaitedTooLong) {
   EXPECT_TRUE(device.is_polled_again());
   thread.reset();
   EXPECT_EQ(device.written(), "safe;safe;safe;");
+}
+
+// Like a driver in a library, this one cannot be given a deadline.
+TEST(DriverThread, DISABLED_ADemandThatExpiresInsideADriverNeverReachesTheDevice) {
+  ScriptedDevice device;
+  device.write_hangs = true;
+  auto thread = start(device, 50ms);
+  EXPECT_TRUE(eventually([&] {
+    thread->demand({1'000});
+    return device.is_hanging.load();
+  }));
+  std::this_thread::sleep_for(100ms);
+  device.write_hangs = false;
+  thread.reset();
+  EXPECT_EQ(device.written(), "safe;");
 }
 
 TEST(DriverThread, AHungDeviceHoldsUpNeitherTheCycleNorAnotherTurbine) {
@@ -247,6 +267,32 @@ TEST_F(ATurbineBehindAPlc, LeavesTheStopToItOnceTheSpeedIsBad) {
       eventually([&] { return heartbeat_after_a_wake({}) == "0" && reports.newest().alarm; }));
   EXPECT_EQ(reports.newest().alarm,
             (SensorAlarm{SensorRule::out_of_range, standard_input::rotor_speed, 30'000'000}));
+}
+
+TEST_F(ATurbineBehindAPlc, GivesAReceiptOnlyOnceItHasTakenAWriteEvenIfItIsLeftAlone) {
+  for (const std::string speed : {"0", "1200"}) {
+    plc.ask("set holding 1 " + speed);
+    plc.ask("remove holding 103");
+    start_turbine();
+    turbine->advance(10ms, {});
+    turbine->ask_for_receipt();
+    EXPECT_FALSE(turbine->has_receipt());
+    EXPECT_TRUE(eventually([&] { return thread->values().write_failed; }));
+    EXPECT_FALSE(turbine->has_receipt());
+    plc.ask("set holding 103 0");
+    EXPECT_TRUE(eventually([&] { return turbine->has_receipt(); }));
+  }
+}
+
+TEST_F(ATurbineBehindAPlc, IsNotWrittenToForAReceiptUntilItsProgramHasRun) {
+  plc.ask("count");
+  plc.ask("set holding 103 7");
+  thread = std::make_unique<DriverThread>(make_driver(map), map.declared.signals, map.timing);
+  thread->let_go();
+  EXPECT_TRUE(eventually([&] { return thread->problem().starts_with("the device answers, but"); }));
+  EXPECT_FALSE(thread->has_taken(thread->last_demand()));
+  thread.reset();
+  EXPECT_EQ(plc.ask("get holding 103 1"), "7");
 }
 
 TEST_F(ATurbineBehindAPlc, StopsUnderTheDefaultRulesWhenItsProgramFreezesThoughItStillAnswers) {

@@ -108,6 +108,47 @@ TEST(TurbineMap, MayNotNameAnotherTurbinesDevice) {
                   StartsWith("copy.toml:4: `modbus.host` is the same device as in map.toml:4")));
 }
 
+TEST(TurbineMap, MayShareAPlcButNoOutputOrRotorSensor) {
+  const auto moved = [](std::initializer_list<int> addresses) {
+    std::string text = example_map();
+    for (const int at : addresses) {
+      text = replaced(text, fmt::format("address = {}\n", at),
+                      fmt::format("address = {}\n", at + 200));
+    }
+    return text;
+  };
+  const auto beside_the_example = [](const std::string& text) {
+    return [text] { require_separate_devices(std::vector{parsed(example_map()), parsed(text)}); };
+  };
+  const auto names = [](const char* overlap) {
+    return ThrowsMessage<InputError>(HasSubstr(overlap));
+  };
+  const std::string apart = moved({1, 2, 3, 5, 100, 101, 102, 103});
+  EXPECT_NO_THROW(beside_the_example(apart)());
+  EXPECT_THAT(beside_the_example(moved({103})), names("pitch_demand at address 100 overlaps"));
+  EXPECT_THAT(beside_the_example(moved({100, 101, 102, 103})), names("rotor_speed at address 1"));
+  EXPECT_THAT(beside_the_example(replaced(apart, "= 302", "= 4")), names("overlaps torque"));
+  EXPECT_THAT(beside_the_example(replaced(example_map(), "502", "502\nunit_id = 0")),
+              names("the heartbeat"));
+  EXPECT_THAT(beside_the_example(replaced(example_map(), "127.0.0.1", "::ffff:7f00:1")),
+              names("the heartbeat"));
+}
+
+TEST(TurbineMap, RefusesASignalThatWouldBeRounded) {
+  for (const char* kind : {"input", "output"}) {
+    const auto word = [&](std::string_view keys) {
+      return refusal_of(fmt::format("{}[[{}]]\nname='w'\naddress=104\ntype='uint32'\nmin=0\n{}",
+                                    example_map(), kind, keys));
+    };
+    EXPECT_THAT(word("unit=''\nmax=4294967295"), HasSubstr("would round w to steps of 10"));
+    EXPECT_THAT(word("unit='kWh'\nmax=4e6\nscale=0.001"), HasSubstr("to steps of 0.01, but"));
+    EXPECT_EQ(word("unit='kWh'\nmax=1e6\nscale=0.001"), "it was accepted");
+  }
+  EXPECT_THAT(
+      refusal_of(std::string{library} + "[[output]]\nname='w'\nunit='Pa'\nmin=0\nmax=4e9\nsafe=6"),
+      HasSubstr("`output.safe` would be written as 10"));
+}
+
 TEST(TurbineMap, MayNotGiveALibraryAnotherTurbinesSettings) {
   const std::string first = std::string{library} + "settings = 'a'";
   std::vector maps{parsed(first), parsed(replaced(first, "'a'", "'b'"))};

@@ -206,7 +206,9 @@ TEST(ModbusDriver, AsksNoMoreInAPollOnceTheConnectionBreaks) {
 
 TEST(ModbusDriver, WritesNeighbouringOutputsAndTheHeartbeatAtOnce) {
   Plc plc;
-  EXPECT_EQ(open_driver(parsed(plc.map()))->write(std::vector{9.25, 8300.0, 0.0}), std::nullopt);
+  EXPECT_EQ(
+      open_driver(parsed(plc.map()))->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max()),
+      std::nullopt);
   EXPECT_EQ(plc.ask("requests"), "ff100064000408039d206c00000001");
 }
 
@@ -216,16 +218,39 @@ TEST(ModbusDriver, FeedsTheHeartbeatOnlyIfEveryOutputWasTaken) {
   const auto driver = open_driver(parsed(replaced(plc.map(), "= 103", "= 50")));
   const std::vector outputs{9.25, 8300.0, 0.0};
   plc.ask("next 4");
-  EXPECT_THAT(driver->write(outputs), Optional(HasSubstr("address 100: the device answers")));
+  EXPECT_THAT(driver->write(outputs, WriteDeadline::max()),
+              Optional(HasSubstr("address 100: the device answers")));
   EXPECT_EQ(plc.ask("get holding 50 1"), "0");
-  EXPECT_EQ(driver->write(outputs), std::nullopt);
+  EXPECT_EQ(driver->write(outputs, WriteDeadline::max()), std::nullopt);
   EXPECT_EQ(plc.ask("get holding 50 1"), "2");
+}
+
+TEST(ModbusDriver, SendsNoPartOfADemandAfterItsDeadline) {
+  Plc plc;
+  plc.ask("set holding 50 0");
+  plc.ask("delay 100");
+  const auto driver = open_driver(parsed(replaced(plc.map(), "= 103", "= 50")));
+  const std::vector outputs{9.25, 8300.0, 0.0};
+  EXPECT_TRUE(driver->write(outputs, std::chrono::steady_clock::now()));
+  EXPECT_EQ(plc.ask("requests"), "");
+  EXPECT_TRUE(driver->write(outputs, std::chrono::steady_clock::now() + 50ms));
+  EXPECT_EQ(plc.ask("get holding 50 1"), "0");
+}
+
+TEST(ModbusDriver, LetsAWriteInBetweenTheRequestsOfARead) {
+  Plc plc;
+  const auto driver = open_driver(parsed(plc.map()));
+  driver->between_requests([&] {
+    driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
+  });
+  driver->read();
+  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff100064000408039d206c00000001 ff0400140001");
 }
 
 TEST(ModbusDriver, FeathersInTheSafeStateButLeavesTorqueAndBrakeToThePlc) {
   Plc plc;
   const auto driver = open_driver(parsed(plc.map()));
-  driver->write(std::vector{9.25, 8300.0, 0.0});
+  driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
   plc.ask("next 6");
   EXPECT_THAT(driver->enter_safe_state(), Optional(HasSubstr("exception 6")));
   EXPECT_EQ(plc.ask("get holding 100 4"), "9000 8300 0 1");

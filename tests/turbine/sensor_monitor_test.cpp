@@ -5,6 +5,8 @@
 #include <cmath>
 #include <functional>
 
+#include "core/sensors/instruments.hpp"
+
 namespace tidal {
 namespace {
 
@@ -158,6 +160,17 @@ TEST_F(Monitor, FindsAStuckTorque) {
   EXPECT_EQ(run(5s), "torque is stuck at 8300 Nm");
 }
 
+TEST_F(Monitor, BlamesNoSensorForALimitInTheMap) {
+  signals.outputs[torque_demand].max = 7'000;
+  set(torque, 7'000);
+  Instruments instruments{signals};
+  for (int cycle = 0; cycle < 300; ++cycle) {
+    instruments.advance(10ms, {9, 8'300, false});
+    instruments.read(device);
+  }
+  EXPECT_EQ(instruments.alarm(), std::nullopt);
+}
+
 TEST_F(Monitor, FindsAStuckPower) {
   demands[torque_demand] = 4'000;
   set(torque, 4'000);
@@ -223,6 +236,13 @@ TEST_F(Monitor, StopsForASpeedThatJumpsAndStaysThere) {
   set(rotor_speed, 0.1);
   for (int cycle = 0; cycle < 31; ++cycle) run(10ms);
   EXPECT_EQ(run(1s), "");
+}
+
+TEST_F(Monitor, TakesWhatChangedDuringASlowReplyForNoJump) {
+  EXPECT_EQ(run(80ms, [&](double) { device.channels[rotor_speed].age += 10ms; }), "");
+  device.channels[rotor_speed] = {0.7, 85ms};
+  run(10ms);
+  EXPECT_EQ(sample.inputs[rotor_speed].quality, good);
 }
 
 TEST_F(Monitor, PutsUpWithOneBadValueOfASlowSensor) {

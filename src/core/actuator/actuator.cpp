@@ -169,13 +169,16 @@ void Actuator::check_sensors(const std::optional<SensorAlarm>& alarm, Cycle cycl
 // A safe stop feathers the blades, and brakes once the rotor is slow. It keeps the generator's load
 // meanwhile, because feathering takes nine seconds and an unloaded rotor would overspeed long
 // before.
-Demand Actuator::demand(double speed_rad_s) const {
+Demand Actuator::demand(double speed_rad_s) {
   const Actuation& last = obeyed_.actuation;
   const auto torque_nm = static_cast<double>(last.torque_nm);
   const bool obeys = is_armed() && !feedback_.locks.is_locked();
-  if (obeys && !is_told_to_stop_)
+  is_parked_ = is_parked_ || speed_rad_s < Ratings::braking_speed_rad_s;
+  if (obeys && !is_told_to_stop_) {
+    is_parked_ = is_parked_ && last.brake;
     return {last.pitch_mdeg / 1e3, torque_nm, last.brake, last.further};
-  if (speed_rad_s < Ratings::braking_speed_rad_s) return Demand{};
+  }
+  if (is_parked_) return Demand{};
   return {Ratings::feathered_deg, std::max(torque_nm, overspeed_torque_nm(ratings_, speed_rad_s)),
           false};
 }

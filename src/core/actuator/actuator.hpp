@@ -87,8 +87,9 @@ class Actuator {
   // restart only begins another stop.
   void check_sensors(const std::optional<SensorAlarm>& alarm, Cycle cycle, TurbineLogEntries& log);
 
-  // The last accepted command or, during a safe stop, the stopping sequence.
-  [[nodiscard]] Demand demand(double speed_rad_s) const;
+  // The last accepted command or, during a safe stop, the stopping sequence. A stop only goes
+  // forward: once it has set the brake, no reading releases that.
+  [[nodiscard]] Demand demand(double speed_rad_s);
 
   // The last accepted command, if it was accepted in `cycle`.
   [[nodiscard]] std::optional<Obeyed> obeyed_in(Cycle cycle) const;
@@ -151,7 +152,8 @@ class Actuator {
   MissCounter without_majority_;
   Cycle majority_cycle_;          // the last with a pair
   bool is_told_to_stop_ = false;  // by the last majority command, or a deputy's since
-  CommandRecord obeyed_;          // the last accepted command
+  bool is_parked_ = false;  // the brake was set on a slow rotor, and no command has released it
+  CommandRecord obeyed_;    // the last accepted command
 };
 
 }  // namespace tidal

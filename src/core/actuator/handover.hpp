@@ -6,6 +6,10 @@
 // which could make it brake at full speed. After a long pause its demand is an old command. In all
 // three cases the device knows better, so it is left alone until the rotor is at rest or the unit
 // wants it to run.
+//
+// A broken wire reads as rest, and may pass for good. So until the blades are feathered, a reading
+// of rest sets the brake only if the rotor was seen to slow down, and the generator agrees. And no
+// rotor is started on such a reading while its blades are at work.
 #pragma once
 
 #include <optional>
@@ -19,7 +23,8 @@ namespace tidal {
 struct RotorReadings {
   std::optional<double> speed_rad_s;
   std::optional<double> pitch_deg;
-  bool has_alarm = false;  // of any sensor
+  bool has_alarm = false;        // of any sensor
+  bool generator_turns = false;  // its power is too high for its torque at a low speed
 };
 
 class Handover {
@@ -33,7 +38,9 @@ class Handover {
     if (unmoved_wakes_ == frozen_wakes) is_driving_ = false;
 
     readings_ = readings;
+    const bool was_turning = speed_rad_s_ >= turning_rad_s;
     speed_rad_s_ = readings.speed_rad_s.value_or(speed_rad_s_);
+    is_rest_sudden_ = is_slow() && (is_rest_sudden_ || was_turning);
     if (readings.has_alarm && !readings.speed_rad_s) is_driving_ = false;
     if (wakes_to_wait_ > 0) --wakes_to_wait_;
   }
@@ -50,7 +57,12 @@ class Handover {
   [[nodiscard]] bool passes(const Demand& demand) {
     const bool can_drive = !is_after_pause() && readings_.speed_rad_s && !readings_.has_alarm;
     const bool is_to_run = demand.pitch_deg < Ratings::feathered_deg;
-    is_driving_ = is_driving_ || (can_drive && (is_to_run || is_at_rest()));
+    const bool may_run = !is_slow() || readings_.pitch_deg.value_or(0) >= working_pitch_deg;
+    is_driving_ = is_driving_ || (can_drive && ((is_to_run && may_run) || is_at_rest()));
+
+    const bool doubts_rest = !is_at_rest() && (is_rest_sudden_ || readings_.generator_turns);
+    if (demand.brake && !is_braking_ && doubts_rest) is_driving_ = false;
+    is_braking_ = is_driving_ && demand.brake;
     return is_driving_;
   }
 
@@ -61,15 +73,18 @@ class Handover {
   static constexpr double nearly_feathered_deg = Ratings::feathered_deg - 5;
   static constexpr int frozen_wakes = 100;
 
+  [[nodiscard]] bool is_slow() const { return speed_rad_s_ < Ratings::braking_speed_rad_s; }
+
   // A broken wire also reads as no speed, so the blades must agree.
   [[nodiscard]] bool is_at_rest() const {
-    return speed_rad_s_ < Ratings::braking_speed_rad_s &&
-           readings_.pitch_deg.value_or(0) >= nearly_feathered_deg;
+    return is_slow() && readings_.pitch_deg.value_or(0) >= nearly_feathered_deg;
   }
 
   RotorReadings readings_;
   double speed_rad_s_ = 0;
   bool is_driving_ = false;
+  bool is_braking_ = false;
+  bool is_rest_sudden_ = false;
   int wakes_to_wait_ = 0;
   int unmoved_wakes_ = 0;
 };

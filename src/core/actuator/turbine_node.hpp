@@ -19,6 +19,7 @@
 #include "core/actuator/actuator.hpp"
 #include "core/actuator/black_box.hpp"
 #include "core/actuator/cycle_lease.hpp"
+#include "core/actuator/lock_report.hpp"
 #include "core/actuator/sample_log.hpp"
 #include "core/clock/node.hpp"
 #include "core/clock/reserved_cycles.hpp"
@@ -33,6 +34,8 @@ concept ControlledObject = requires(T object, Duration cycle, Demand demand) {
   { object.instruments() } -> std::same_as<const Instruments&>;  // which have judged those
   { object.speed_rad_s() } -> std::same_as<double>;              // independent of the speed sensor
   { object.energy_j() } -> std::same_as<std::uint64_t>;          // its meter
+  object.ask_for_receipt();                                      // of the last demand, or a later
+  { object.has_receipt() } -> std::same_as<bool>;
 };
 
 // What must survive a restart, so that cycles and epochs never go back and a stop stays latched.
@@ -149,6 +152,7 @@ class TurbineNode {
   ArrayClock clock_;
   Object object_;
   Actuator actuator_;
+  LockReport lock_report_;
   SampleLog samples_;
   BlackBox black_box_;
   TurbineLogEntries log_;
@@ -296,6 +300,7 @@ void TurbineNode<Object>::close() {
   actuator_.await_recording(!black_box_.has_room());
   if (!count.pair) return;
 
+  lock_report_.on_pair(count.command.cycle, count.command.locks);
   actuator_.raise_durable(samples_.saved_by_pair(count));
   endpoint_.adopt(id_, count.command.seated);
   const std::optional<Instance>& learner = endpoint_.learner();
@@ -388,6 +393,8 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   actuator_.open(cycle, on_time, log_);
 
   Sample sample{cycle, object_.read_sensors(), actuator_.feedback()};
+  sample.feedback.locks =
+      lock_report_.shown(actuator_.locks(), cycle, samples_.has_base(), object_);
   sample.feedback.energy_j = object_.energy_j();
   sample.feedback.losing_records = losing_records_;
   sample.feedback.disk_failing = lease_.is_disk_failing();
@@ -397,7 +404,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   }
   log_.emplace_back(SampleRecord{cycle, sample.sensors, sample.feedback.latch.since, late, on_time,
                                  sample.feedback.durable, sample.feedback.latch.cause,
-                                 sample.feedback.locks, samples_.last_voters()});
+                                 actuator_.locks(), samples_.last_voters()});
   log_measurements(cycle);
   // The drives already have this cycle's demand, so only the next sample may show the stop.
   actuator_.check_sensors(object_.instruments().alarm(), cycle, log_);

@@ -20,6 +20,12 @@ const OutputCounts& Instruments::advance(Duration cycle, const Demand& demand) {
   outputs_[standard_output::pitch_demand] = rounded(demand.pitch_deg * 1e3);
   outputs_[standard_output::torque_demand] = rounded(demand.torque_nm);
   outputs_[standard_output::brake] = demand.brake ? 1 : 0;
+  // The rules must see what the device gets, or a limit in its map would get a sensor blamed.
+  for (std::size_t index = 0; index < standard_output::count; ++index) {
+    const OutputSignal& output = signals().outputs[index];
+    outputs_[index] =
+        std::clamp(outputs_[index], output.to_counts(output.min), output.to_counts(output.max));
+  }
   for (std::size_t index = standard_output::count; index < signals().outputs.size(); ++index) {
     const OutputSignal& output = signals().outputs[index];
     double value = is_blade_[index] ? demand.pitch_deg : output.safe.value_or(0);

@@ -4,11 +4,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "core/base/errors.hpp"
 
 namespace tidal {
 namespace {
+
+// By then even a rotor that its device stops alone has slowed down, and every sensor shows it.
+constexpr Duration parking_time = 3s;
 
 // What can be said of any channel, without knowing its range.
 MeasurementQuality quality_of(const ChannelValue& channel, Duration stale_after) {
@@ -60,6 +64,11 @@ bool SensorMonitor::LeakyBucket::add(bool is_bad, Duration elapsed, Duration cap
   return is_raised_;
 }
 
+void SensorMonitor::LeakyBucket::fill(Duration capacity) {
+  level_ = capacity;
+  is_raised_ = true;
+}
+
 SensorMonitor::SensorMonitor(SignalSet signals)
     : signals_(std::move(signals)), histories_(signals_.channels()) {
   ensure(
@@ -88,12 +97,22 @@ SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCoun
 
   for (std::size_t index = 0; index < inputs; ++index) {
     sample.inputs[index] = measure(index, device.channels[index], elapsed);
+  }
+  const bool is_parked = demands[standard_output::brake] != 0 && shows_idle_blades(sample.inputs);
+  parked_for_ = is_parked ? parked_for_ + std::min(elapsed, least_patience) : 0ns;
+  speed_.observe(sample.inputs, demands, elapsed);
+  if (has_speed_jumped(sample.inputs)) {
+    sample.inputs[standard_input::rotor_speed].quality = MeasurementQuality::jumped;
+  }
+  for (std::size_t index = 0; index < inputs; ++index) {
     raise(debounce(index, sample.inputs[index], elapsed));
   }
   for (std::size_t index = 0; index < inputs; ++index) {
     if (!is_stuck(index, sample.inputs, demands, elapsed)) continue;
     Measurement& measurement = sample.inputs[index];
-    measurement.quality = MeasurementQuality::stuck;
+    if (measurement.quality == MeasurementQuality::good) {
+      measurement.quality = MeasurementQuality::stuck;
+    }
     raise(SensorAlarm{SensorRule::stuck, static_cast<std::uint8_t>(index), measurement.counts});
   }
 
@@ -112,6 +131,7 @@ Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channe
   const InputSignal& signal = signals_.inputs[input];
   ChannelHistory& history = histories_[input];
   history.last_good_age += elapsed;
+  const bool has_just_arrived = channel.age <= std::exchange(history.last_age, channel.age);
   const double value = channel.value.value_or(0);
   Measurement measurement{
       .counts = std::isfinite(value) ? signal.to_counts(value) : 0,
@@ -119,20 +139,35 @@ Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channe
       .quality = quality_of(channel, signal.stale_after)};
   if (measurement.quality != MeasurementQuality::good) return measurement;
 
-  // The device may have measured the last good value a whole update before it was asked for it.
-  const double between_s = in_s(history.last_good_age + signal.update);
+  // A change takes from one measurement to the next. The device may have measured the last good
+  // value a whole update before it was asked, and this one at the end of an unusually slow reply.
+  const Duration between =
+      history.last_good_age - std::min(channel.age, history.arrival_age) + signal.update;
+  // Waiting must not make a jump plausible: a broken wire reads zero for good.
+  const Duration within = history.jump_within.value_or(std::max(between, signal.update));
   if (!signal.is_in_range(value)) {
     measurement.quality = MeasurementQuality::out_of_range;
   } else if (signal.max_change_per_s && history.last_good &&
-             std::fabs(value - *history.last_good) > *signal.max_change_per_s * between_s) {
+             std::fabs(value - *history.last_good) > *signal.max_change_per_s * in_s(within)) {
     measurement.quality = MeasurementQuality::jumped;
-    // Waiting must not make the jump plausible: a broken wire reads zero for good.
-    history.last_good_age -= elapsed;
+    history.jump_within = within;
   } else {
     history.last_good = value;
     history.last_good_age = channel.age;
+    history.jump_within.reset();
+    if (has_just_arrived) history.arrival_age = channel.age;
   }
   return measurement;
+}
+
+// Unlike `measure`, this looks at the other inputs.
+bool SensorMonitor::has_speed_jumped(const InputMeasurements& all) const {
+  const Measurement& speed = all[standard_input::rotor_speed];
+  const ChannelHistory& history = histories_[standard_input::rotor_speed];
+  if (speed.quality != MeasurementQuality::good) return false;
+  if (speed_.has_fallen_to_rest()) return true;
+  if (!history.bad.is_raised() || history.latest_breach.rule != SensorRule::jumping) return false;
+  return shows_rest(all) ? !shows_idle_blades(all) : speed.counts == history.latest_breach.counts;
 }
 
 std::optional<SensorAlarm> SensorMonitor::debounce(std::size_t channel,
@@ -151,17 +186,41 @@ std::optional<SensorAlarm> SensorMonitor::debounce(std::size_t channel,
   return history.latest_breach;
 }
 
+bool SensorMonitor::may_be_parked_value(std::size_t input, const InputMeasurements& all) const {
+  const ParkedCounts& parked = signals_.inputs[input].parked;
+  return parked.least <= all[input].counts && all[input].counts <= parked.most &&
+         (input != standard_input::rotor_speed || shows_idle_blades(all));
+}
+
+// This needs no memory, so it finds a frozen input again after the program has restarted. A device
+// that stops by itself rightly keeps its load for as long as the speed shows no rest.
+bool SensorMonitor::belies_parking(std::size_t input, const InputMeasurements& all) const {
+  return parked_for_ >= parking_time &&
+         all[input].counts > signals_.inputs[input].parked.stuck_above &&
+         (input == standard_input::rotor_speed || shows_rest(all));
+}
+
 bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
                              const OutputCounts& demands, Duration elapsed) {
   const Duration stuck_after = signals_.inputs[input].stuck_after;
-  if (stuck_after == 0ns || all[input].quality != MeasurementQuality::good) return false;
   ChannelHistory& history = histories_[input];
+  if (stuck_after == 0ns || all[input].quality != MeasurementQuality::good) {
+    return history.unmoved.is_raised();
+  }
   if (history.unmoved_at != all[input].counts) {
     history.unmoved_at = all[input].counts;
     history.unmoved = {};
     history.others_then = {};
   }
-  return history.unmoved.add(should_move(input, all, demands), elapsed, stuck_after);
+  const bool is_speed = input == standard_input::rotor_speed;
+  // These two keep their own time: noise on a broken wire is no movement, and a runaway is quick.
+  if (is_speed && (speed_.fails_to_start(stuck_after) || speed_.is_outrun())) {
+    history.unmoved.fill(stuck_after);
+  }
+  const bool is_bad = should_move(input, all, demands) || belies_parking(input, all) ||
+                      (is_speed && speed_.ignores_the_flow()) ||
+                      (history.unmoved.is_raised() && !may_be_parked_value(input, all));
+  return history.unmoved.add(is_bad, elapsed, stuck_after);
 }
 
 bool SensorMonitor::should_move(std::size_t input, const InputMeasurements& all,

@@ -4,6 +4,9 @@
 // One bad value must not stop a turbine, so each rule fills a leaky bucket, which good values drain
 // at a third of the rate. An alarm stands from when its bucket is full until it is empty. The
 // monitor latches nothing: keeping a turbine stopped is the actuator's job.
+//
+// A stop ends most of the evidence against a sensor, and that is no recovery. One that is stuck, or
+// a speed that jumped, stays bad until its value moves or is that of a parked turbine.
 #pragma once
 
 #include <array>
@@ -13,6 +16,7 @@
 #include <vector>
 
 #include "core/sensors/signal_set.hpp"
+#include "core/sensors/speed_evidence.hpp"
 
 namespace tidal {
 
@@ -60,6 +64,8 @@ class SensorMonitor {
    public:
     // Returns whether the alarm stands.
     bool add(bool is_bad, Duration elapsed, Duration capacity);
+    void fill(Duration capacity);
+    [[nodiscard]] bool is_raised() const { return is_raised_; }
 
    private:
     Duration level_{};
@@ -72,6 +78,9 @@ class SensorMonitor {
 
     std::optional<double> last_good;
     Duration last_good_age{};
+    Duration last_age{};                  // of the value in the last sample
+    Duration arrival_age{};               // how old a good value is when it is first seen
+    std::optional<Duration> jump_within;  // the time that the present jump had
 
     LeakyBucket unmoved;
     std::optional<std::int32_t> unmoved_at;
@@ -80,6 +89,9 @@ class SensorMonitor {
   };
 
   Measurement measure(std::size_t input, const ChannelValue& channel, Duration elapsed);
+  [[nodiscard]] bool has_speed_jumped(const InputMeasurements& all) const;
+  [[nodiscard]] bool may_be_parked_value(std::size_t input, const InputMeasurements& all) const;
+  [[nodiscard]] bool belies_parking(std::size_t input, const InputMeasurements& all) const;
   bool is_stuck(std::size_t input, const InputMeasurements& all, const OutputCounts& demands,
                 Duration elapsed);
   bool should_move(std::size_t input, const InputMeasurements& all, const OutputCounts& demands);
@@ -88,6 +100,8 @@ class SensorMonitor {
 
   SignalSet signals_;
   std::vector<ChannelHistory> histories_;
+  SpeedEvidence speed_{signals_};
+  Duration parked_for_{};  // with the brake demanded and the blades idle
   LeakyBucket unwritten_;
 };
 

@@ -46,6 +46,13 @@ void add_stuck_rules(std::vector<InputSignal>& inputs, const Ratings& rated) {
       {demand_differs, standard_output::torque_demand, tenth_of_torque, brake_released}};
   inputs[power].cross_checks = {{input_moved, torque, tenth_of_torque, brake_released}};
 
+  inputs[rotor_speed].parked = {INT32_MIN,
+                                inputs[rotor_speed].to_counts(Ratings::braking_speed_rad_s) - 1,
+                                inputs[rotor_speed].to_counts(turning_rad_s)};
+  inputs[pitch].parked = {inputs[pitch].to_counts(Ratings::feathered_deg - 5), INT32_MAX};
+  inputs[torque].parked = {-tenth_of_torque / 10, tenth_of_torque / 10, tenth_of_torque};
+  inputs[power].parked = {INT32_MIN, rated.power_w / 500, rated.power_w / 50};
+
   for (InputSignal& input : inputs) input.stuck_after = 1s;
   inputs[flow].stuck_after = 2h;  // no other signal proves that the flow changed, but tides turn
 }
@@ -56,7 +63,7 @@ SignalSet standard_signals(const Ratings& ratings) {
   const double fastest_flow = 3 * Ratings::cut_out_m_s;
   const double speed = ratings.speed_rad_s();
   const double power = ratings.power_w;
-  SignalSet signals;
+  SignalSet signals{.ratings = ratings};
   // The flow is negative on the ebb. Power and torque are negative while the turbine feeds its own
   // loads, or motors.
   signals.inputs = {standard(standard_input::flow, -fastest_flow, fastest_flow),

@@ -41,6 +41,18 @@ inline constexpr std::size_t max_cross_checks = 4;
 // The shortest time for which a bad or old value is put up with.
 inline constexpr Duration least_patience = 100ms;
 
+// Below this pitch the blades drive the rotor hard, and from this speed on it is far from rest.
+inline constexpr double working_pitch_deg = 45;
+inline constexpr double turning_rad_s = 3 * Ratings::braking_speed_rad_s;
+
+// What an input shows while its turbine is parked, in counts.
+struct ParkedCounts {
+  // A stuck input with one of these values may have been mended, since a true one cannot move.
+  std::int32_t least = 0;
+  std::int32_t most = 0;
+  std::int32_t stuck_above = INT32_MAX;
+};
+
 struct InputSignal : SignalScale {
   Duration update = 20ms;  // how often the device measures it
   Duration stale_after = least_patience;
@@ -50,6 +62,7 @@ struct InputSignal : SignalScale {
   // move. If it has no cross-check, time alone decides. Zero turns the rule off.
   Duration stuck_after{};
   std::vector<CrossCheck> cross_checks;
+  ParkedCounts parked{};
 };
 
 struct OutputSignal : SignalScale {
@@ -66,6 +79,7 @@ struct SignalSet {
   std::vector<InputSignal> inputs;
   std::vector<OutputSignal> outputs;
   std::vector<TurbineFault> faults;
+  Ratings ratings{};
 
   // A driver reads the inputs and then the faults. Each of those is a *channel*.
   [[nodiscard]] std::size_t channels() const { return inputs.size() + faults.size(); }

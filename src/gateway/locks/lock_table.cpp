@@ -40,6 +40,16 @@ std::set<LockId> reported_locks(const TurbineView& view) {
   return ids;
 }
 
+// A turbine that has lost its unit shows every lock, taken or not (core/actuator/lock_report.hpp).
+// And a device that has fallen silent may have been reset since. So its readings must show life.
+bool confirms_lock(const TurbineView& view, LockId id) {
+  using namespace standard_input;
+  const bool is_silent =
+      std::ranges::all_of(std::array{rotor_speed, pitch, torque, power},
+                          [&](unsigned input) { return view.sample.sensors.is_suspect(input); });
+  return view.is_measured() && !is_silent && view.sample.feedback.locks.holds(id);
+}
+
 LockTable::LockTable(Ledger& ledger, const Credentials& credentials, const Witness& witness)
     : ledger_(ledger), credentials_(credentials), witness_(witness) {
   ledger.subscribe("lock", std::bind_front(&LockTable::apply_text, this));
@@ -140,7 +150,7 @@ Json LockTable::json(TurbineId turbine, const TurbineView& view,
   Json list = Json::array();
   for (const LockId id : ids) {
     const LockText text = text_of(turbine, id);
-    const bool is_confirmed = view.is_measured() && view.sample.feedback.locks.holds(id);
+    const bool is_confirmed = confirms_lock(view, id);
     Json& lock = list.emplace_back(Json{{"holder", text.holder}, {"confirmed", is_confirmed}});
     if (!text.reason.empty()) lock["reason"] = text.reason;
     if (text.since_utc_ms) lock["since_utc_ms"] = *text.since_utc_ms;

@@ -32,6 +32,7 @@ struct LockTextRef {
 
 // The locks that the unit or its turbine is known to have now.
 std::set<LockId> reported_locks(const TurbineView& view);
+bool confirms_lock(const TurbineView& view, LockId id);
 
 // Whether the turbine may have locks that this gateway does not list.
 inline bool are_locks_unknown(const TurbineView& view) {

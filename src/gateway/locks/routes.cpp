@@ -257,8 +257,9 @@ bool LockRoutes::is_ready_to_answer(const LockCall& call) const {
 
 bool LockRoutes::is_confirmed(const LockCall& call, const TurbineResult& one) const {
   const TurbineView view = view_of(one.turbine);
-  const bool is_held = view.sample.feedback.locks.holds(lock_id_of(call.text.holder));
-  return view.is_measured() && is_held == is_lock(call.submission.change);
+  const LockId id = lock_id_of(call.text.holder);
+  if (is_lock(call.submission.change)) return confirms_lock(view, id);
+  return view.is_measured() && !view.sample.feedback.locks.holds(id);
 }
 
 void LockRoutes::answer(const LockCall& call) const {

@@ -2,6 +2,8 @@
 // so the cycle never makes one: see DriverThread.
 #pragma once
 
+#include <chrono>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,6 +13,9 @@ namespace tidal {
 
 // Why a call failed, in words for whoever looks after the device. It is empty after a success.
 using DeviceProblem = std::optional<std::string>;
+
+// After this, no part of a demand may be sent to the device.
+using WriteDeadline = std::chrono::steady_clock::time_point;
 
 struct ChannelRead {
   std::optional<double> value;  // in the signal's unit; NaN if the device says that it is bad
@@ -38,9 +43,12 @@ class Driver {
   // ScanWatch). It changes nothing in the device.
   virtual std::vector<ChannelRead> read() = 0;
 
+  // A driver that needs several requests for a read calls `work` between them. That may write.
+  virtual void between_requests(const std::function<void()>& /*work*/) {}
+
   // Takes a value for each output, in its unit and within its range. A write that succeeds also
   // feeds the device's own watchdog.
-  virtual DeviceProblem write(std::span<const double> outputs) = 0;
+  virtual DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) = 0;
 
   // Tells the device to stop the turbine by itself.
   virtual DeviceProblem enter_safe_state() = 0;

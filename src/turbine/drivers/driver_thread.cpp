@@ -11,6 +11,10 @@ using std::chrono::steady_clock;
 DriverThread::DriverThread(std::unique_ptr<Driver> driver, SignalSet signals, PollTiming timing)
     : signals_(std::move(signals)), timing_(timing), driver_(std::move(driver)) {
   ::sem_init(&wake_, 0, 0);
+  // Otherwise a poll of many requests would starve the device's watchdog, and keep a stop waiting.
+  driver_->between_requests([this] {
+    if (steady_clock::now() - wrote_at_ >= timing_.demand_lifetime / 4) write_what_is_due();
+  });
   thread_ = std::thread{[this] { run(); }};
 }
 
@@ -38,8 +42,13 @@ void DriverThread::demand(const OutputCounts& outputs) {
 }
 
 void DriverThread::let_go() {
-  to_device_.put({{}, steady_clock::now() - 2 * timing_.demand_lifetime, demands_posted_});
+  to_device_.put({{}, steady_clock::now() - 2 * timing_.demand_lifetime, ++demands_posted_});
   ::sem_post(&wake_);
+}
+
+bool DriverThread::has_taken(std::uint64_t demand) {
+  const PolledDevice& device = from_device_.newest();
+  return device.demand_taken >= demand && !device.write_failed;
 }
 
 std::string_view DriverThread::problem() { return from_device_.newest().problem.data(); }
@@ -54,35 +63,49 @@ void DriverThread::run() {
 
   Instant next_read = steady_clock::now();
   while (!is_ending_) {
+    const Instant began = steady_clock::now();
     write_what_is_due();
+    // A write that overran may have reached the device late, so the newest follows it at once.
+    if (steady_clock::now() - began > timing_.demand_lifetime && !write_problem_) {
+      write_what_is_due();
+    }
     if (const Instant now = steady_clock::now(); now >= next_read) {
       next_read = std::max(next_read + timing_.poll, now);
       read_channels();
     }
     wait_until(next_read);
   }
-  if (to_device_.newest().number != 0 && !is_safe_) driver_->enter_safe_state();
+  if (to_device_.newest().number != 0 && !is_safe_ && may_enter_safe_state())
+    driver_->enter_safe_state();
+}
+
+// A device that has never shown life may be the wrong one, or may not have loaded its program.
+bool DriverThread::may_enter_safe_state() const {
+  return scans_.has_changed() || wrote_at_ != Instant{};
 }
 
 void DriverThread::write_what_is_due() {
   const PostedDemand& demand = to_device_.newest();
   if (demand.number == 0) return;
 
-  if (steady_clock::now() - demand.posted > timing_.demand_lifetime) {
-    if (is_safe_) return;
+  const Instant deadline = demand.posted + timing_.demand_lifetime;
+  const bool is_taken = demand.number == device_.demand_taken;
+  if (steady_clock::now() > deadline) {
+    if ((is_safe_ && is_taken) || !may_enter_safe_state()) return;
     write_problem_ = driver_->enter_safe_state();
     is_safe_ = !write_problem_;
   } else {
-    if (demand.number == demand_written_) return;
+    if (is_taken) return;
     std::vector<double> outputs;
     for (const OutputSignal& signal : signals_.outputs) {
       const double value = signal.from_counts(demand.outputs[outputs.size()]);
       outputs.push_back(std::clamp(value, signal.min, signal.max));
     }
     is_safe_ = false;  // even a write that fails may have reached the device
-    write_problem_ = driver_->write(outputs);
-    if (!write_problem_) demand_written_ = demand.number;
+    write_problem_ = driver_->write(outputs, deadline);
   }
+  wrote_at_ = steady_clock::now();
+  if (!write_problem_) device_.demand_taken = demand.number;
   publish();
 }
 

@@ -4,7 +4,7 @@
 //
 // The thread writes a demand once, and never repeats one that the device took. So the device's
 // watchdog is fed by the cycle, and not by this thread, which might outlive it. Nothing at all is
-// written before the first demand.
+// written before the first demand or `let_go`.
 #pragma once
 
 #include <semaphore.h>
@@ -38,12 +38,15 @@ class DriverThread {
   // put the device in its safe state.
   ~DriverThread();
 
-  // These four are for one thread, the cycle's. They never block or allocate.
+  // These five are for one thread, the cycle's. They never block or allocate.
   DeviceValues values();
   void demand(const OutputCounts& outputs);
-  void let_go();               // ends the last demand's lifetime now
+  void let_go();  // demands the safe state
+  // Whether the device has taken the demand of this number, or a later one.
+  bool has_taken(std::uint64_t demand);
   std::string_view problem();  // empty if all is well; valid until the next call of any of them
 
+  [[nodiscard]] std::uint64_t last_demand() const { return demands_posted_; }
   [[nodiscard]] Duration demand_lifetime() const { return timing_.demand_lifetime; }
 
  private:
@@ -56,6 +59,7 @@ class DriverThread {
   struct PolledDevice {
     std::array<PolledChannel, max_input_signals + max_turbine_faults> channels{};
     bool write_failed = false;
+    std::uint64_t demand_taken = 0;  // or the safe state in its place
     std::array<char, 256> problem{};
   };
   struct PostedDemand {
@@ -66,6 +70,7 @@ class DriverThread {
 
   void run();
   void write_what_is_due();
+  [[nodiscard]] bool may_enter_safe_state() const;
   void read_channels();
   [[nodiscard]] DeviceProblem problem_with_scans(const ChannelRead& counter) const;
   void publish();
@@ -83,7 +88,7 @@ class DriverThread {
   ScanWatch scans_;
   DeviceProblem read_problem_;
   DeviceProblem write_problem_;
-  std::uint64_t demand_written_ = 0;
+  Instant wrote_at_;
   bool is_safe_ = false;
 
   // Shared.

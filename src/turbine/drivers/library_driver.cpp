@@ -57,7 +57,9 @@ class LibraryDriver final : public Driver {
     return reads;
   }
 
-  DeviceProblem write(std::span<const double> outputs) override {
+  DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override {
+    if (DeviceProblem problem = open()) return problem;
+    if (std::chrono::steady_clock::now() >= deadline) return "the demand is too old to write";
     return call(write_, outputs.data());
   }
 

@@ -60,6 +60,16 @@ bool is_ip_address(const std::string& host) {
                                              : parse_address(host, 0) != nullptr;
 }
 
+bool is_same_ip_address(const std::string& a, const std::string& b) {
+  const auto bytes_of = [](const std::string& host) {
+    const std::string text = host.find(':') == std::string::npos ? "::ffff:" + host : host;
+    std::array<std::uint8_t, sizeof(in6_addr)> bytes{};
+    return ::inet_pton(AF_INET6, text.c_str(), bytes.data()) == 1 ? std::optional{bytes}
+                                                                  : std::nullopt;
+  };
+  return a == b || (bytes_of(a) && bytes_of(a) == bytes_of(b));
+}
+
 struct ModbusConnection::LibmodbusContext {
   std::unique_ptr<modbus_t, decltype(&::modbus_free)> modbus{::modbus_new_tcp(nullptr, 0),
                                                              ::modbus_free};
@@ -74,8 +84,6 @@ ModbusConnection::ModbusConnection(ModbusServerAddress server)
     : server_(std::move(server)), context_(std::make_unique<LibmodbusContext>()) {
   modbus_t* modbus = context_->modbus.get();
   ensure(::modbus_set_slave(modbus, server_.unit_id) == 0, "libmodbus refused a unit id");
-  ::modbus_set_response_timeout(modbus, static_cast<std::uint32_t>(server_.timeout / 1s),
-                                static_cast<std::uint32_t>(server_.timeout % 1s / 1us));
   // With a timeout for each byte, a reply that trickles in could take minutes.
   ::modbus_set_byte_timeout(modbus, 0, 0);
 }
@@ -84,7 +92,7 @@ ModbusConnection::~ModbusConnection() { context_->disconnect(); }
 
 std::optional<ModbusFailure> ModbusConnection::read(ModbusTable table, int address,
                                                     std::span<std::uint16_t> words) {
-  if (auto failure = connect()) return failure;
+  if (auto failure = prepare(WriteDeadline::max())) return failure;
   modbus_t* modbus = context_->modbus.get();
   const int count = static_cast<int>(words.size());
   if (!holds_bits(table)) {
@@ -100,8 +108,9 @@ std::optional<ModbusFailure> ModbusConnection::read(ModbusTable table, int addre
 }
 
 std::optional<ModbusFailure> ModbusConnection::write(ModbusTable table, int address,
-                                                     std::span<const std::uint16_t> words) {
-  if (auto failure = connect()) return failure;
+                                                     std::span<const std::uint16_t> words,
+                                                     WriteDeadline deadline) {
+  if (auto failure = prepare(deadline)) return failure;
   modbus_t* modbus = context_->modbus.get();
   const int count = static_cast<int>(words.size());
   if (!holds_bits(table)) {
@@ -111,12 +120,26 @@ std::optional<ModbusFailure> ModbusConnection::write(ModbusTable table, int addr
   return failure_of(::modbus_write_bits(modbus, address, count, bits.data()));
 }
 
-std::optional<ModbusFailure> ModbusConnection::connect() {
+std::optional<ModbusFailure> ModbusConnection::prepare(WriteDeadline deadline) {
+  const auto time_left = [&] {
+    return std::clamp<Duration>(deadline - std::chrono::steady_clock::now(), 0ns, server_.timeout);
+  };
+  if (const Duration left = time_left(); left >= 1ms) {
+    if (auto failure = connect(left)) return failure;
+  }
+  timeout_ = std::chrono::floor<std::chrono::milliseconds>(time_left());
+  if (timeout_ == 0ns) return ModbusFailure{"the device is so slow that the demand grew too old"};
+  ::modbus_set_response_timeout(context_->modbus.get(), static_cast<std::uint32_t>(timeout_ / 1s),
+                                static_cast<std::uint32_t>(timeout_ % 1s / 1us));
+  return std::nullopt;
+}
+
+std::optional<ModbusFailure> ModbusConnection::connect(Duration timeout) {
   if (::modbus_get_socket(context_->modbus.get()) >= 0) return std::nullopt;
   const AddressInfo address = parse_address(server_.host, server_.port);
   ensure(address != nullptr, "a device's host is not an IP address");
   const int socket = ::socket(address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  const int error = socket < 0 ? errno : connect_within(socket, *address, server_.timeout);
+  const int error = socket < 0 ? errno : connect_within(socket, *address, timeout);
   ::modbus_set_socket(context_->modbus.get(), socket);
   if (error == 0) return std::nullopt;
   context_->disconnect();
@@ -135,8 +158,8 @@ std::optional<ModbusFailure> ModbusConnection::failure_of(int result) {
   }
   context_->disconnect();
   if (error == ETIMEDOUT) {
-    return ModbusFailure{fmt::format("no reply from unit {} within {:g} ms", server_.unit_id,
-                                     in_ms(server_.timeout))};
+    return ModbusFailure{
+        fmt::format("no reply from unit {} within {:g} ms", server_.unit_id, in_ms(timeout_))};
   }
   return ModbusFailure{
       fmt::format("{} ({})", error >= MODBUS_ENOBASE ? "a malformed reply" : "the connection broke",

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "core/base/time.hpp"
+#include "turbine/drivers/driver.hpp"
 #include "turbine/drivers/modbus_points.hpp"
 
 namespace tidal {
@@ -20,6 +21,7 @@ struct ModbusServerAddress {
 };
 
 bool is_ip_address(const std::string& host);
+bool is_same_ip_address(const std::string& a, const std::string& b);  // however each is spelt
 
 struct ModbusFailure {
   std::string text;
@@ -39,16 +41,20 @@ class ModbusConnection {
 
   // A bit takes a whole element, which is 0 or 1.
   std::optional<ModbusFailure> read(ModbusTable table, int address, std::span<std::uint16_t> words);
+  // Nothing is sent after the deadline, and what is still unanswered then is discarded.
   std::optional<ModbusFailure> write(ModbusTable table, int address,
-                                     std::span<const std::uint16_t> words);
+                                     std::span<const std::uint16_t> words,
+                                     WriteDeadline deadline = WriteDeadline::max());
 
  private:
   struct LibmodbusContext;
 
-  std::optional<ModbusFailure> connect();
+  std::optional<ModbusFailure> prepare(WriteDeadline deadline);
+  std::optional<ModbusFailure> connect(Duration timeout);
   std::optional<ModbusFailure> failure_of(int result);
 
   ModbusServerAddress server_;
+  Duration timeout_{};  // of the request in progress
   std::unique_ptr<LibmodbusContext> context_;
 };
 

@@ -47,7 +47,7 @@ std::vector<ChannelRead> ModbusDriver::read_back() {
   return decoded(written_, read_points(written_, write_blocks_));
 }
 
-DeviceProblem ModbusDriver::write(std::span<const double> outputs) {
+DeviceProblem ModbusDriver::write(std::span<const double> outputs, WriteDeadline deadline) {
   heartbeat_ = heartbeat_ % highest_heartbeat + 1;
   for (const ModbusBlock& block : write_blocks_) {
     std::vector<std::uint16_t> words;
@@ -56,7 +56,7 @@ DeviceProblem ModbusDriver::write(std::span<const double> outputs) {
       const PointWords own = point.encode(index < outputs.size() ? outputs[index] : heartbeat_);
       words.insert(words.end(), own.begin(), own.begin() + point.width());
     }
-    if (const auto failure = connection_.write(block.table, block.address, words)) {
+    if (const auto failure = connection_.write(block.table, block.address, words, deadline)) {
       return fmt::format("writing at address {}: {}", block.address, failure->text);
     }
   }
@@ -108,6 +108,7 @@ std::vector<ModbusDriver::PointRead> ModbusDriver::read_points(
     return failure ? failure->exception : 0;
   };
   for (const ModbusBlock& block : blocks) {
+    if (&block != &blocks.front() && !silence) between_requests_();
     if (fetch(block) != ModbusConnection::illegal_address || block.points.size() == 1) continue;
     // Find out which address is missing, so that its neighbours are not blamed.
     for (const std::size_t index : block.points) {

@@ -25,7 +25,8 @@ class ModbusDriver final : public Driver {
   ModbusDriver(ModbusDevice device, const SignalSet& signals);
 
   std::vector<ChannelRead> read() override;
-  DeviceProblem write(std::span<const double> outputs) override;
+  void between_requests(const std::function<void()>& work) override { between_requests_ = work; }
+  DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override;
   DeviceProblem enter_safe_state() override;
   std::vector<ChannelRead> read_back() override;
   [[nodiscard]] std::vector<OtherDecoding> other_decodings(std::size_t channel) const override;
@@ -51,6 +52,7 @@ class ModbusDriver final : public Driver {
   std::vector<ModbusBlock> write_blocks_;
   ModbusConnection connection_;
   std::vector<PointRead> last_read_;
+  std::function<void()> between_requests_ = [] {};
   int heartbeat_ = 0;
 };
 

@@ -42,6 +42,11 @@ int ModbusPoint::width() const {
                                                                                              : 1;
 }
 
+bool ModbusPoint::overlaps(const ModbusPoint& other) const {
+  return table == other.table && address < other.end() && other.address < end() &&
+         (!bit || !other.bit || bit == other.bit);
+}
+
 std::pair<double, double> ModbusPoint::limits() const {
   const auto [least, most] = limits_of(type);
   return std::minmax({least * scale + offset, most * scale + offset});

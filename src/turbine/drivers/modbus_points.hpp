@@ -32,6 +32,7 @@ struct ModbusPoint {
 
   [[nodiscard]] int width() const;
   [[nodiscard]] int end() const { return address + width(); }
+  [[nodiscard]] bool overlaps(const ModbusPoint& other) const;
 
   // The least and the most that the signal can be in this encoding.
   [[nodiscard]] std::pair<double, double> limits() const;

@@ -18,7 +18,7 @@ DeviceTurbine::DeviceTurbine(const SignalSet& signals, DriverThread& device, Dur
       reports_(reports),
       channels_(signals.channels()),
       ready_by_(steady_clock::now() + boot),
-      instruments_(signals) {}
+      control_(signals) {}
 
 bool DeviceTurbine::is_ready() {
   if (is_ready_) return true;
@@ -32,26 +32,28 @@ bool DeviceTurbine::is_ready() {
 
 void DeviceTurbine::advance(Duration cycle, const Demand& demand) {
   read_if_due();
-  energy_j_ += power_w_ * in_s(cycle);
-  const bool was_driving = std::exchange(is_driving_, handover_.passes(demand));
-  // No sensor is to be blamed for a demand that the device never got, or for this program's pause.
-  const OutputCounts& outputs = instruments_.advance(handover_.is_after_pause() ? 0ns : cycle,
-                                                     is_driving_ ? demand : Demand{});
-  if (is_driving_) {
-    device_.demand(outputs);
+  const std::optional<OutputCounts> outputs = control_.advance(cycle, demand);
+  const bool was_driving = std::exchange(is_driving_, outputs.has_value());
+  if (outputs) {
+    device_.demand(*outputs);
   } else if (was_driving) {
     device_.let_go();
   }
 }
 
+void DeviceTurbine::ask_for_receipt() {
+  if (!is_driving_) device_.let_go();
+  receipt_for_ = device_.last_demand();
+}
+
 Sensors DeviceTurbine::read_sensors() {
   read_if_due();
-  return sensors_;
+  return control_.sensors();
 }
 
 double DeviceTurbine::speed_rad_s() {
   read_if_due();
-  return handover_.speed_rad_s();
+  return control_.speed_rad_s();
 }
 
 // The node asks for the sensors only if it opens a cycle, but protects the rotor in every wake.
@@ -59,24 +61,15 @@ void DeviceTurbine::read_if_due() {
   const Instant now = steady_clock::now();
   if (read_at_ && now - *read_at_ < longest_wake) return;
   if (read_at_ && now - *read_at_ > device_.demand_lifetime()) {
-    handover_.on_long_pause();
-    instruments_.advance(now - *read_at_, Demand{});  // what changed meanwhile is no jump
+    control_.on_long_pause(now - *read_at_);
   }
   read_at_ = now;
-
-  sensors_ = instruments_.read(device_.values());
-  const auto if_good = [&](unsigned input, double value) {
-    return sensors_.is_suspect(input) ? std::nullopt : std::optional{value};
-  };
-  handover_.observe({if_good(standard_input::rotor_speed, sensors_.rotor_speed_urad_s / 1e6),
-                     if_good(standard_input::pitch, sensors_.pitch_mdeg / 1e3),
-                     instruments_.alarm().has_value()});
-  power_w_ = std::max(if_good(standard_input::power, sensors_.power_w).value_or(0), 0.0);
+  control_.observe(device_.values());
   report();
 }
 
 void DeviceTurbine::report() {
-  DeviceReport report{instruments_.alarm()};
+  DeviceReport report{instruments().alarm()};
   device_.problem().copy(report.problem.data(), report.problem.size() - 1);
   reports_.put(report);
 }

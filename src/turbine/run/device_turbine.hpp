@@ -2,9 +2,8 @@
 // TurbineModel. None of its calls waits for the device or allocates.
 #pragma once
 
-#include "core/actuator/handover.hpp"
+#include "core/actuator/device_control.hpp"
 #include "core/actuator/turbine_node.hpp"
-#include "core/sensors/instruments.hpp"
 #include "turbine/drivers/driver_thread.hpp"
 
 namespace tidal {
@@ -28,11 +27,13 @@ class DeviceTurbine {
   void advance(Duration cycle, const Demand& demand);
   Sensors read_sensors();
   double speed_rad_s();
-  [[nodiscard]] const Instruments& instruments() const { return instruments_; }
+  [[nodiscard]] const Instruments& instruments() const { return control_.instruments(); }
+  [[nodiscard]] std::uint64_t energy_j() const { return control_.energy_j(); }
+  void set_energy_j(std::uint64_t energy_j) { control_.set_energy_j(energy_j); }
 
-  // The meter sums the power that the device reports, while that is good and not negative.
-  [[nodiscard]] std::uint64_t energy_j() const { return static_cast<std::uint64_t>(energy_j_); }
-  void set_energy_j(std::uint64_t energy_j) { energy_j_ = static_cast<double>(energy_j); }
+  // See LockReport. A device that is left alone gives its receipt by taking the safe state again.
+  void ask_for_receipt();
+  bool has_receipt() { return device_.has_taken(receipt_for_); }
 
  private:
   using Instant = std::chrono::steady_clock::time_point;
@@ -46,13 +47,10 @@ class DeviceTurbine {
   Instant ready_by_;
   bool is_ready_ = false;
 
-  Instruments instruments_;
-  Handover handover_;
+  DeviceControl control_;
   bool is_driving_ = false;
   std::optional<Instant> read_at_;
-  Sensors sensors_;
-  double power_w_ = 0;
-  double energy_j_ = 0;
+  std::uint64_t receipt_for_ = 0;  // a demand's number
 };
 
 static_assert(ControlledObject<DeviceTurbine>);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numbers>
 #include <set>
 
@@ -56,6 +57,12 @@ double convert_unit(TomlTable& section, SignalScale& signal) {
 double read_scale(TomlTable& section, SignalScale& signal, bool is_standard) {
   if (!is_standard) {
     read_declared_scale(section, signal);
+    // A signal with no unit is a count or a word of flags, in which every bit matters.
+    if (signal.unit.empty() && signal.counts_per_unit < 1) {
+      section.refuse("max", fmt::format("would round {} to steps of {:g}: narrow its range, or map "
+                                        "it as two of 16 bits",
+                                        signal.name, signal.from_counts(1)));
+    }
     return 1;
   }
   const double unit_size = convert_unit(section, signal);
@@ -99,7 +106,13 @@ void read_output(TomlTable& section, OutputSignal& output, bool is_standard) {
   }
   if (output.safe) output.safe = std::clamp(*output.safe / unit_size, output.min, output.max);
   if (is_blade_demand(output.name)) output.safe = Ratings::feathered_deg;
-  if (section.has("safe")) output.safe = section.number("safe", output.min, output.max);
+  if (!section.has("safe")) return;
+  const double safe = output.safe.emplace(section.number("safe", output.min, output.max));
+  const double in_a_stop = output.from_counts(output.to_counts(safe));
+  if (!is_standard && std::fabs(in_a_stop - safe) > 1e-12 * std::fabs(safe)) {
+    section.refuse("safe", fmt::format("would be written as {}: give a multiple of {:g}", in_a_stop,
+                                       output.from_counts(1)));
+  }
 }
 
 template <typename Signal>

@@ -94,6 +94,18 @@ void refuse_a_coarse_pitch(const TomlTable& section, const ModbusPoint& point,
                           output.name, step_deg));
 }
 
+// An owner's signal travels as a whole number of counts, whose size follows from its range.
+void refuse_lost_steps(const TomlTable& section, const ModbusPoint& point,
+                       const SignalScale& signal) {
+  const double step = std::fabs(point.scale);
+  if (point.type == PointType::float32 || step * signal.counts_per_unit > 1 - 1e-9) return;
+  section.refuse("max",
+                 fmt::format("would round {} to steps of {:g}, but the device's are {:g}: {}",
+                             signal.name, signal.from_counts(1), step,
+                             step < 1e-6 ? "give it a smaller `unit`"
+                                         : "narrow its range, or map it as two of 16 bits"));
+}
+
 // A register that wraps around in normal running would look fine on a parked turbine.
 double highest_in_service(const SignalDeclarations& declared, std::size_t input) {
   const Ratings& rated = declared.ratings;
@@ -132,10 +144,7 @@ class PointReader {
     }
     const ModbusPoint point = read_point(*section, use, usual_order_);
     for (const auto& [owner, other] : claimed_) {
-      if (other.table != point.table || other.end() <= point.address ||
-          point.end() <= other.address || (point.bit && other.bit && point.bit != other.bit)) {
-        continue;
-      }
+      if (!point.overlaps(other)) continue;
       section->refuse("address",
                       fmt::format("of {} overlaps {}, at {}{}: give each its own", name, owner,
                                   other.address, other.width() == 2 ? " and the next" : ""));
@@ -164,7 +173,11 @@ ModbusDevice read_modbus_device(TomlTable& section, SignalDeclarations& declared
     std::optional<TomlTable>& own = declared.channel_sections[index];
     const PointUse use = index < signals.inputs.size() ? PointUse::input : PointUse::fault;
     device.channels.push_back(reader.read(own, signals.channel_name(index), use));
-    if (index >= standard_input::count) continue;
+    if (use == PointUse::fault) continue;
+    if (index >= standard_input::count) {
+      refuse_lost_steps(*own, device.channels.back(), signals.inputs[index]);
+      continue;
+    }
     refuse_unless_it_holds(*own, device.channels.back(), signals.inputs[index],
                            highest_in_service(declared, index));
   }
@@ -175,6 +188,9 @@ ModbusDevice read_modbus_device(TomlTable& section, SignalDeclarations& declared
     refuse_unless_it_holds(*own, device.outputs.back(), output, output.min);
     refuse_unless_it_holds(*own, device.outputs.back(), output, output.max);
     refuse_a_coarse_pitch(*own, device.outputs.back(), output);
+    if (device.outputs.size() > standard_output::count) {
+      refuse_lost_steps(*own, device.outputs.back(), output);
+    }
   }
   return device;
 }

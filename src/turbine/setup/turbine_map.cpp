@@ -14,14 +14,55 @@ namespace {
 
 // A library is told nothing but its settings, so equal settings name the same device. They are
 // often a path, which has several spellings.
-std::string identity_of_device(const TurbineMap& map) {
-  if (const auto* library = std::get_if<DriverLibrary>(&map.device)) {
-    return std::filesystem::path{library->path}.lexically_normal().string() + '\n' +
-           (std::filesystem::path{library->settings} / "").lexically_normal().string();
+std::string identity_of(const DriverLibrary& library) {
+  return std::filesystem::path{library.path}.lexically_normal().string() + '\n' +
+         (std::filesystem::path{library.settings} / "").lexically_normal().string();
+}
+
+// Both of the unit ids 0 and 255 address the server itself.
+bool is_same_server(const ModbusServerAddress& a, const ModbusServerAddress& b) {
+  return is_same_ip_address(a.host, b.host) && a.port == b.port &&
+         a.unit_id % 255 == b.unit_id % 255;
+}
+
+struct MappedPoint {
+  std::string name;
+  ModbusPoint point;
+  bool may_be_shared = false;
+};
+
+// Turbines behind one PLC may share its scan counter, a flow meter, faults and the owner's inputs.
+std::vector<MappedPoint> points_of(const ModbusDevice& device, const SignalSet& signals) {
+  std::vector<MappedPoint> points{{"the heartbeat", device.heartbeat},
+                                  {"the scan counter", device.channels.back(), true}};
+  for (std::size_t index = 0; index < signals.outputs.size(); ++index) {
+    points.push_back({signals.outputs[index].name, device.outputs[index]});
   }
-  const auto& modbus = std::get<ModbusDevice>(map.device);
-  return fmt::format("{} {} {} {}", modbus.server.host, modbus.server.port, modbus.server.unit_id,
-                     modbus.heartbeat.address);
+  for (std::size_t index = 0; index < signals.channels(); ++index) {
+    points.push_back({signals.channel_name(index), device.channels[index],
+                      index == standard_input::flow || index >= standard_input::count});
+  }
+  return points;
+}
+
+void require_separate_points(const TurbineMap& map, const TurbineMap& earlier) {
+  const auto* own = std::get_if<ModbusDevice>(&map.device);
+  const auto* other = std::get_if<ModbusDevice>(&earlier.device);
+  if (own == nullptr || other == nullptr || !is_same_server(own->server, other->server)) return;
+  const std::vector<MappedPoint> taken = points_of(*other, earlier.declared.signals);
+  for (const MappedPoint& mine : points_of(*own, map.declared.signals)) {
+    for (const MappedPoint& theirs : taken) {
+      if ((mine.may_be_shared && theirs.may_be_shared) || !mine.point.overlaps(theirs.point)) {
+        continue;
+      }
+      map.device_section.refuse(
+          "host",
+          fmt::format("is the same device as in {}, and {} at address {} overlaps {} there: "
+                      "give each turbine its own device, or its own addresses",
+                      earlier.device_section.place("host"), mine.name, mine.point.address,
+                      theirs.name));
+    }
+  }
 }
 
 }  // namespace
@@ -97,14 +138,16 @@ TurbineMap read_fitting_map(const std::filesystem::path& folder, TurbineId turbi
 }
 
 void require_separate_devices(std::span<const TurbineMap> maps) {
-  std::map<std::string, const TurbineMap*> by_device;
-  for (const TurbineMap& map : maps) {
-    const auto [first, is_new] = by_device.try_emplace(identity_of_device(map), &map);
+  std::map<std::string, const TurbineMap*> by_library;
+  for (std::size_t index = 0; const TurbineMap& map : maps) {
+    for (const TurbineMap& earlier : maps.first(index++)) require_separate_points(map, earlier);
+    const auto* library = std::get_if<DriverLibrary>(&map.device);
+    if (library == nullptr) continue;
+    const auto [first, is_new] = by_library.try_emplace(identity_of(*library), &map);
     if (is_new) continue;
-    const char* key = std::holds_alternative<ModbusDevice>(map.device) ? "host" : "settings";
-    map.device_section.refuse(key,
+    map.device_section.refuse("settings",
                               fmt::format("is the same device as in {}: give each turbine its own",
-                                          first->second->device_section.place(key)));
+                                          first->second->device_section.place("settings")));
   }
 }
 

@@ -1,0 +1,36 @@
+#include "core/actuator/device_control.hpp"
+
+#include <algorithm>
+
+namespace tidal {
+
+void DeviceControl::observe(const DeviceValues& values) {
+  sensors_ = instruments_.read(values);
+  const auto if_good = [&](unsigned input, double value) {
+    return sensors_.is_suspect(input) ? std::nullopt : std::optional{value};
+  };
+  power_w_ = std::max(if_good(standard_input::power, sensors_.power_w).value_or(0), 0.0);
+  const Ratings& rated = instruments_.signals().ratings;
+  const double torque_nm =
+      std::max(if_good(standard_input::torque, sensors_.torque_nm).value_or(rated.torque_nm),
+               rated.torque_nm / 10);
+  handover_.observe({if_good(standard_input::rotor_speed, sensors_.rotor_speed_urad_s / 1e6),
+                     if_good(standard_input::pitch, sensors_.pitch_mdeg / 1e3),
+                     instruments_.alarm().has_value(),
+                     power_w_ > rated.watts_per_torque_and_speed() * torque_nm * turning_rad_s});
+}
+
+void DeviceControl::on_long_pause(Duration length) {
+  handover_.on_long_pause();
+  instruments_.advance(length, Demand{});  // what changed meanwhile is no jump
+}
+
+std::optional<OutputCounts> DeviceControl::advance(Duration cycle, const Demand& demand) {
+  energy_j_ += power_w_ * in_s(cycle);
+  if (handover_.passes(demand)) return instruments_.advance(cycle, demand);
+  // No sensor is to be blamed for a demand that the device never got, or for this program's pause.
+  instruments_.advance(handover_.is_after_pause() ? 0ns : cycle, Demand{});
+  return std::nullopt;
+}
+
+}  // namespace tidal

@@ -1,0 +1,38 @@
+// All that a real turbine's side decides between its node and its device: what the device's values
+// are worth, and whether the device gets the actuator's demand. It has no clock or thread, so tests
+// run it against a model in virtual time. turbine/run/device_turbine.hpp is its shell.
+#pragma once
+
+#include "core/actuator/handover.hpp"
+#include "core/sensors/instruments.hpp"
+
+namespace tidal {
+
+class DeviceControl {
+ public:
+  explicit DeviceControl(const SignalSet& signals) : instruments_(signals) {}
+
+  // Call this once in each wake, after `on_long_pause` if the last demand has expired meanwhile.
+  void observe(const DeviceValues& values);
+  void on_long_pause(Duration length);
+
+  // One cycle has passed. Returns what to write, or nothing if the device must stop by itself.
+  std::optional<OutputCounts> advance(Duration cycle, const Demand& demand);
+
+  [[nodiscard]] const Sensors& sensors() const { return sensors_; }
+  [[nodiscard]] double speed_rad_s() const { return handover_.speed_rad_s(); }
+  [[nodiscard]] const Instruments& instruments() const { return instruments_; }
+
+  // The meter sums the power that the device reports, while that is good and not negative.
+  [[nodiscard]] std::uint64_t energy_j() const { return static_cast<std::uint64_t>(energy_j_); }
+  void set_energy_j(std::uint64_t energy_j) { energy_j_ = static_cast<double>(energy_j); }
+
+ private:
+  Instruments instruments_;
+  Handover handover_;
+  Sensors sensors_;
+  double power_w_ = 0;
+  double energy_j_ = 0;
+};
+
+}  // namespace tidal

@@ -1,0 +1,51 @@
+// Decides which locks a turbine's samples show. A lock that they show counts as confirmed, so a new
+// one is left out until the device has taken a write that was made under it. The actuator enforces
+// and saves it from the start.
+//
+// Samples also give a unit back the locks that it has lost (core/unit/interlock.hpp). So a lock is
+// left out only while the unit's own commands keep proving that it has the same set.
+#pragma once
+
+#include <algorithm>
+
+#include "core/base/limits.hpp"
+#include "core/wire/frames.hpp"
+
+namespace tidal {
+
+class LockReport {
+ public:
+  void on_pair(Cycle cycle, const LockSet& locks) {
+    paired_in_ = cycle;
+    of_unit_ = locks;
+  }
+
+  // Call this once `device` has been given a demand under the `enforced` locks.
+  LockSet shown(const LockSet& enforced, Cycle cycle, bool log_has_base, auto& device) {
+    if (adds_a_holder(enforced, asked_)) device.ask_for_receipt();
+    asked_ = enforced;
+    // Whoever unlocks and locks again needs another receipt.
+    Locks still_held;
+    for (const LockId id : confirmed_.held) {
+      if (enforced.holds(id)) still_held.push_back(id);
+    }
+    confirmed_.held = still_held;
+    if (!adds_a_holder(enforced, confirmed_) || device.has_receipt()) confirmed_ = enforced;
+
+    const bool unit_has_them =
+        log_has_base && of_unit_ == enforced && cycle - paired_in_ <= limits::watchdog_cycles;
+    return unit_has_them ? confirmed_ : enforced;
+  }
+
+ private:
+  static bool adds_a_holder(const LockSet& locks, const LockSet& before) {
+    return !std::ranges::all_of(locks.held, [&](LockId id) { return before.holds(id); });
+  }
+
+  Cycle paired_in_;
+  LockSet of_unit_;
+  LockSet asked_;
+  LockSet confirmed_;
+};
+
+}  // namespace tidal

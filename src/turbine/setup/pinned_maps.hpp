@@ -1,0 +1,33 @@
+// A new map may be deployed long before its device is ready for it, and is put in force by a
+// restart of the service. So the supervisor reads a plant's maps and drivers once, and hands those
+// copies to each process that it starts. A crash then changes nothing that a device is told.
+#pragma once
+
+#include <map>
+
+#include "turbine/setup/turbine_map.hpp"
+
+namespace tidal {
+
+using PinnedFiles = std::map<std::string, std::string>;  // the content at each path
+
+struct PinnedMaps {
+  PinnedFiles files;
+  bool are_sound = false;  // if not, no process has run on them, so they may be read again
+};
+
+// Leaves it to `read_pinned_maps` to say what is wrong with them.
+PinnedMaps pin_maps(const std::filesystem::path& folder, std::span<const TurbineId> turbines,
+                    const Ratings& ratings, const SignalCatalog& signals);
+
+// Throws InputError unless all are there, fit the site, and name separate devices.
+std::vector<TurbineMap> read_pinned_maps(const PinnedFiles& files,
+                                         const std::filesystem::path& folder,
+                                         std::span<const TurbineId> turbines,
+                                         const Ratings& ratings, const SignalCatalog& signals);
+
+// Points each map whose library has changed on the disk to a copy of the pinned one. An unchanged
+// library keeps its path, by which it may find others. The copies last as long as the process.
+void restore_pinned_libraries(const PinnedFiles& files, std::span<TurbineMap> maps);
+
+}  // namespace tidal

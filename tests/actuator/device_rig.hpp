@@ -1,0 +1,157 @@
+// A real turbine's side in virtual time: the shipped law, the actuator and DeviceControl, in a
+// closed loop with a model of a PLC and its rotor. The PLC has no overspeed switch.
+#pragma once
+
+#include <cmath>
+#include <functional>
+
+#include "core/actuator/device_control.hpp"
+#include "core/control/shipped_laws.hpp"
+#include "plant/rotor.hpp"
+#include "plant/sea.hpp"
+
+namespace tidal {
+
+// How a healthy PLC gives the five standard inputs.
+struct PlcTraits {
+  const char* name = "ordinary";
+  std::array<double, 5> step{0.001, 0.001, 0.01, 1, 10};
+  std::array<Duration, 5> update{20ms, 20ms, 20ms, 20ms, 20ms};
+  Duration poll = 10ms;  // an answer arrives as the next question is asked
+  double flow_sign = 1;
+  double flow_noise_m_s = 0;
+};
+
+class DeviceRig {
+ public:
+  static constexpr Duration cycle = 10ms;
+
+  explicit DeviceRig(const PlcTraits& traits = {}, const SeaState& sea = {.turbulence = 0.02})
+      : traits_(traits), sea_(sea, 0), noise_(sea.seed) {}
+
+  void run_for(Duration span) {
+    for (; span > 0ns; span -= cycle) step();
+  }
+  bool run_until(const std::function<bool()>& holds, Duration limit) {
+    for (; limit > 0ns && !holds(); limit -= cycle) step();
+    return holds();
+  }
+  bool stops_within(Duration limit) {
+    return run_until([&] { return latch().is_set(); }, limit);
+  }
+
+  void freeze(std::size_t input) { show(input, measured_.at(input)); }
+  void show(std::size_t input, double value) {
+    faults.at(input) = [value](double) { return value; };
+  }
+  void restart() { released_ = latch().since; }
+  void lock() {
+    setpoints.run = false;
+    locks_.changed = cycle_;
+    locks_.held.push_back(LockId{1});
+  }
+  // As after a crash of the program, which keeps only its latch and its locks.
+  void restart_plant() {
+    control = DeviceControl{signals()};
+    actuator_ = Actuator{{.cycle = cycle}, reference_model, latch(), {}, locks_};
+    written.reset();
+    for (int down = 0; down < 50; ++down) advance_plc();
+  }
+
+  [[nodiscard]] Latch latch() const { return actuator_.feedback().latch; }
+  [[nodiscard]] std::string reason() const { return describe(latch().reason, {}); }
+  [[nodiscard]] bool is_parked() const {
+    return rotor.speed_rad_s() == 0 && rotor.pitch_deg() == Ratings::feathered_deg &&
+           (!written || (written->brake && written->torque_nm == 0));
+  }
+
+ private:
+  PlcTraits traits_;
+
+ public:
+  Rotor rotor{reference_model};
+  DeviceControl control{signals()};
+  Setpoints setpoints;
+  double flow_factor = 1;
+  std::array<std::function<double(double)>, 5> faults;  // from the last reading to the next
+  std::optional<Demand> written;                        // nothing while the PLC is left alone
+  double top_speed_rad_s = 0;
+  double top_braked_rad_s = 0;  // at which the PLC was told to brake
+
+ private:
+  [[nodiscard]] SignalSet signals() const {
+    SignalSet all = standard_signals(reference_model);
+    for (std::size_t index = 0; InputSignal & input : all.inputs) {
+      input.update = traits_.update.at(index++);
+      input.stale_after = std::max({least_patience, 3 * input.update, 3 * traits_.poll});
+      input.stuck_after = std::max(input.stuck_after, 3 * input.update);
+    }
+    return all;
+  }
+
+  void step() {
+    advance_plc();
+    control.observe(values_);
+    written.reset();
+    if (const auto outputs = control.advance(cycle, actuator_.demand(control.speed_rad_s()))) {
+      written = Demand{(*outputs)[0] / 1e3, 1.0 * (*outputs)[1], (*outputs)[2] != 0};
+      if (written->brake) top_braked_rad_s = std::max(top_braked_rad_s, rotor.speed_rad_s());
+    }
+    cycle_ = cycle_ + 1;
+    actuator_.check_overspeed(control.speed_rad_s(), cycle_, log_);
+    actuator_.open(cycle_, true, log_);
+    const LawInput input{control.sensors(), setpoints, latch().is_set(), cycle, reference_model};
+    actuator_.check_sensors(control.instruments().alarm(), cycle_, log_);
+    const Command command{.cycle = cycle_,
+                          .actuation = pitch_and_brake_law(memory_, input),
+                          .generation = Cycle{1},
+                          .released_stop = released_,
+                          .locks = locks_,
+                          .stop = !setpoints.run};
+    for (ReplicaIndex voter = 0; voter < 2; ++voter) {
+      actuator_.receive(Ballot{command, Epoch{1}}, {voter, cycle_}, log_);
+    }
+    actuator_.close(log_);
+    log_.clear();
+  }
+
+  void advance_plc() {
+    const bool is_slow = rotor.speed_rad_s() < Ratings::braking_speed_rad_s;
+    rotor.obey(written.value_or(is_slow ? Demand{} : Demand{90, rotor.torque_nm(), false}));
+    sea_.advance(in_s(cycle));
+    const double flow_m_s = sea_.flow_m_s() * flow_factor;
+    rotor.advance(in_s(cycle), flow_m_s);
+    top_speed_rad_s = std::max(top_speed_rad_s, rotor.speed_rad_s());
+
+    const std::array truth{
+        traits_.flow_sign * flow_m_s + traits_.flow_noise_m_s * noise_.between(-1.0, 1.0),
+        rotor.speed_rad_s(), rotor.pitch_deg(), rotor.torque_nm(), rotor.power_w() - 2'000};
+    for (std::size_t input = 0; input < truth.size(); ++input) {
+      if (now_ % traits_.update[input] == 0ns) {
+        const double value = faults[input] ? faults[input](measured_[input]) : truth[input];
+        measured_[input] = std::round(value / traits_.step[input]) * traits_.step[input];
+      }
+      values_.channels[input].age += cycle;
+      if (now_ % traits_.poll != 0ns) continue;
+      values_.channels[input] = {asked_[input].value_or(measured_[input]), traits_.poll};
+      asked_[input] = measured_[input];
+    }
+    now_ += cycle;
+  }
+
+  Sea sea_;
+  Random noise_;
+  Duration now_{};
+  std::array<double, 5> measured_{};
+  std::array<std::optional<double>, 5> asked_;
+  DeviceValues values_;
+
+  Actuator actuator_{{.cycle = cycle}, reference_model, {}, {}};
+  LawMemory memory_{};
+  TurbineLogEntries log_;
+  Cycle cycle_;
+  Cycle released_;
+  LockSet locks_;
+};
+
+}  // namespace tidal
