@@ -1,5 +1,5 @@
-// The maps of a site's real turbines. One bad map keeps its whole plant from starting, even after a
-// crash months later, so `tidal init` hands out no such map and `tidal doctor` looks for one.
+// The maps of a site's real turbines. One bad map keeps its whole plant from starting, perhaps
+// months later, so `tidal init` hands out no such map and `tidal doctor` looks for one.
 #pragma once
 
 #include <filesystem>

@@ -166,6 +166,18 @@ def new_keys_need_no_restart(site: RealSite) -> None:
     assert site.pids([PLANT]) == before
 
 
+def a_crash_puts_no_waiting_map_in_force(site: RealSite) -> None:
+    file = site.home(PLANT) / "maps/0.toml"
+    in_force = file.read_text()
+    file.write_text("not a map")
+    pids = site.pids([PLANT])
+    send_signal(pids, signal.SIGKILL)
+    wait_until_dead(pids)
+    for turbine in 0, 1:
+        site.wait_for_service(turbine)
+    file.write_text(in_force)
+
+
 def a_power_failure_with_a_warning_needs_nobody(site: RealSite) -> None:
     site.services[PLANT].send_signal(signal.SIGPWR)
     assert site.services.pop(PLANT).wait(WAIT_S) == 0
@@ -210,6 +222,7 @@ STEPS = [
     both_generate_on_ordinary_data,
     leaders_die_while_a_device_is_slow_and_fails,
     new_keys_need_no_restart,
+    a_crash_puts_no_waiting_map_in_force,
     a_power_failure_with_a_warning_needs_nobody,
     a_dead_device_stops_only_its_own_turbine,
     a_leak_is_named_and_its_stop_recorded,

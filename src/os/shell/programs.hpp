@@ -5,6 +5,7 @@
 // can lose turbines but never gain any: those that a stage adds get a new process.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -65,8 +66,9 @@ struct PlantArgs {
   SeaState sea;
   Cycle first_cycle;
   std::size_t first_count = 0;  // of turbines, before any was retired; it fixes the store's size
-  std::string config_folder;    // in which a real plant finds its maps
+  std::string config_folder;    // from which a real plant's maps were read
   SignalCatalog signals;
+  std::map<std::string, std::string> map_files;  // see turbine/setup/pinned_maps.hpp
 };
 
 // A data folder's store. It holds a DiskState, or for a plant a list of SavedTurbine.

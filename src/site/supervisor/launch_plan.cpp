@@ -286,7 +286,8 @@ void prepare(const ProcessSpec& spec, const Schedule& schedule,
 }
 
 void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const LaunchPlan& launch,
-                  TrueTime origin, const std::function<NodeResources(Instance)>& resources_of) {
+                  TrueTime origin, const std::function<NodeResources(Instance)>& resources_of,
+                  const PinnedFiles& map_files) {
   std::vector<NodeConfig> node_configs;
   const auto node_args = [&](Instance self) {
     const NodeResources resources = resources_of(self);
@@ -319,7 +320,8 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
                        launch.first_cycle,
                        spec.first_count,
                        launch.config_folder,
-                       launch.schedule.config.signals};
+                       launch.schedule.config.signals,
+                       map_files};
     for (const Instance turbine : spec.nodes) args.turbines.push_back(node_args(turbine));
     os::pack(args, bytes);
   }

@@ -18,6 +18,7 @@
 #include "os/shell/programs.hpp"
 #include "plant/sea.hpp"
 #include "site/machines.hpp"
+#include "turbine/setup/pinned_maps.hpp"
 
 namespace tidal {
 
@@ -102,6 +103,7 @@ struct NodeResources {
 
 // `origin` is the hardware time from which all oscillators count.
 void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const LaunchPlan& launch,
-                  TrueTime origin, const std::function<NodeResources(Instance)>& resources_of);
+                  TrueTime origin, const std::function<NodeResources(Instance)>& resources_of,
+                  const PinnedFiles& map_files);
 
 }  // namespace tidal

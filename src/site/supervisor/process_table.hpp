@@ -18,6 +18,7 @@ struct ChildProcess {
   ProcessSpec spec;  // only for the thread that changes the set
   os::SharedArgs shared_args;
   std::optional<os::RetainedMemory> retained;  // of a plant
+  PinnedMaps maps;                             // of a real plant
   std::optional<ChildMonitor> child;           // set before the process enters the table
 };
 

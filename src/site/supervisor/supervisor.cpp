@@ -72,6 +72,15 @@ std::map<std::filesystem::path, os::Descriptor> open_programs(const LaunchPlan& 
   return programs;
 }
 
+PinnedMaps maps_of(const ProcessSpec& spec, const LaunchPlan& launch) {
+  if (spec.program.filename() != "tidal-turbine") return {};
+  std::vector<TurbineId> turbines;
+  turbines.reserve(spec.nodes.size());
+  for (const Instance each : spec.nodes) turbines.push_back(each.node.unit);
+  const ArrayConfig& config = launch.schedule.config;
+  return pin_maps(launch.config_folder, turbines, config.ratings, config.signals);
+}
+
 // A reload keeps a spare's replicas, because only its monitor decides about them.
 bool stays(const ProcessSpec& spec, const LaunchPlan& next) {
   const auto [node, host] = spec.nodes.front();
@@ -172,8 +181,9 @@ struct Supervisor::SupervisorState {
     std::shared_ptr<ChildProcess> process = table.find(spec);
     if (!process) process = std::make_shared<ChildProcess>(spec);
     process->spec = spec;
+    if (!process->maps.are_sound) process->maps = maps_of(spec, launch);
     publish_args(process->shared_args, spec, launch, origin,
-                 std::bind_front(&SupervisorState::resources_of, this));
+                 std::bind_front(&SupervisorState::resources_of, this), process->maps.files);
     if (process->child) return table.insert(process);
     os::SpawnOptions options{spec.program, spec.title, programs.at(spec.program).number(),
                              process->shared_args.descriptor(), recorder.descriptor()};

@@ -7,7 +7,7 @@
 #include "os/shell/hosted_turbine.hpp"
 #include "os/system.hpp"
 #include "turbine/run/device_turbine.hpp"
-#include "turbine/setup/turbine_map.hpp"
+#include "turbine/setup/pinned_maps.hpp"
 
 namespace tidal {
 namespace {
@@ -48,13 +48,13 @@ class LoggedDevice {
 };
 
 std::vector<TurbineMap> read_maps(const os::PlantArgs& args) {
-  std::vector<TurbineMap> maps;
-  for (const os::NodeArgs& turbine : args.turbines) {
-    const NodeConfig& config = turbine.node_config;
-    maps.push_back(
-        read_fitting_map(args.config_folder, config.self.unit, config.ratings, args.signals));
-  }
-  require_separate_devices(maps);
+  std::vector<TurbineId> turbines;
+  turbines.reserve(args.turbines.size());
+  for (const os::NodeArgs& each : args.turbines) turbines.push_back(each.node_config.self.unit);
+  std::vector<TurbineMap> maps =
+      read_pinned_maps(args.map_files, args.config_folder, turbines,
+                       args.turbines.at(0).node_config.ratings, args.signals);
+  restore_pinned_libraries(args.map_files, maps);
   return maps;
 }
 
