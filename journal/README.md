@@ -113,6 +113,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [law-host](law-host.md): running a DISCON library in a confined process
 - [libraries-in-service](libraries-in-service.md): installing a library, starting it beside the cycle, and what it costs
 - [libraries-in-the-lab](libraries-in-the-lab.md): simulating and replaying a library, how well ROSCO controls, and two holes in the limiter
+- [readings-and-stops](readings-and-stops.md): a broken speed wire, sensors that recover without evidence, and when a lock is confirmed
 - [real-turbines](real-turbines.md): a device in the place of the model, and who stops its rotor
 - [declared-signals](declared-signals.md): telling a stuck sensor from ordinary data
 - [format-12-review](format-12-review.md): what second readers found in those changes, and what is left
