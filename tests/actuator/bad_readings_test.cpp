@@ -193,6 +193,27 @@ TEST(BadReadings, ARestartMovesNothingAndNothingIsBookedWhileASensorIsFrozen) {
   }
 }
 
+TEST(BadReadings, AFrozenPitchIsFoundAtAStartAndInAFallingTide) {
+  for (const Duration running : {10ms, 40'000ms}) {
+    DeviceRig rig;
+    rig.flow_factor = 1.15;
+    rig.run_for(running);
+    rig.freeze(pitch);
+    rig.flow_factor = 0.7;
+    EXPECT_TRUE(rig.stops_within(10s));
+    EXPECT_EQ(rig.reason(), "pitch is stuck");
+  }
+}
+
+TEST(OrdinaryReadings, IncludeBladesThatStopShortOfEitherEnd) {
+  DeviceRig rig;
+  rig.faults[pitch] = [&](double) { return std::clamp(rig.rotor.pitch_deg(), 2.0, 88.0); };
+  for (const double flow_factor : {0.6, 0.1}) {
+    rig.flow_factor = flow_factor;
+    EXPECT_FALSE(rig.stops_within(2min)) << rig.reason();
+  }
+}
+
 TEST(BadReadings, AFrozenSpeedIsFoundWithNoLoadInACalmRisingTide) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     DeviceRig rig{{}, {.turbulence = 0.005, .seed = seed}};

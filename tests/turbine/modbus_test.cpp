@@ -73,6 +73,19 @@ TEST(ModbusConnection, TakesNoBrokenReplyAndConnectsAgain) {
   EXPECT_EQ(plc.ask("connections"), "9");
 }
 
+TEST(ModbusConnection, TakesNoReplyWithAnotherProtocolLengthUnitOrAddress) {
+  Plc plc;
+  ModbusConnection connection{plc.address()};
+  for (const int byte : {2, 3, 4, 5, 6}) {
+    plc.ask(fmt::format("next flip_{}", byte));
+    EXPECT_THAT(failure_of_read(connection).text, StartsWith("a malformed")) << byte;
+  }
+  for (const int byte : {6, 8, 9, 10, 11}) {
+    plc.ask(fmt::format("next flip_{}", byte));
+    EXPECT_TRUE(connection.write(holding, 100, Words{1})) << byte;
+  }
+}
+
 TEST(ModbusConnection, WaitsForASlowReplyThatComesInPieces) {
   Plc plc;
   ModbusConnection connection{plc.address()};

@@ -86,6 +86,10 @@ class Plc:
                 client.sendall(bytes([byte]))
         elif how == "wrong_id":
             client.sendall(framed(transaction ^ 1, unit, pdu))
+        elif how.startswith("flip_"):  # the lowest bit of the byte with that number
+            spoilt = bytearray(reply)
+            spoilt[int(how[5:])] ^= 1
+            client.sendall(spoilt)
         elif how == "wrong_function":
             client.sendall(framed(transaction, unit, bytes([pdu[0] ^ 7]) + pdu[1:]))
         elif how == "too_few":

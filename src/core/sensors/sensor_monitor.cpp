@@ -14,6 +14,12 @@ namespace {
 // By then even a rotor that its device stops alone has slowed down, and every sensor shows it.
 constexpr Duration parking_time = 3s;
 
+// Laws keep their demand within a degree of the measured pitch, so while a turbine runs, a frozen
+// pitch shows as no more than that. A drive may be slow to begin, so this takes longer to count.
+constexpr std::int32_t pitch_lead_mdeg = 950;
+constexpr int pitch_lead_patience = 4;
+constexpr std::int32_t end_stop_mdeg = 5'000;  // how far short of either end the blades may stop
+
 // What can be said of any channel, without knowing its range.
 MeasurementQuality quality_of(const ChannelValue& channel, Duration stale_after) {
   if (!channel.value) return MeasurementQuality::missing;
@@ -100,6 +106,7 @@ SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCoun
   }
   const bool is_parked = demands[standard_output::brake] != 0 && shows_idle_blades(sample.inputs);
   parked_for_ = is_parked ? parked_for_ + std::min(elapsed, least_patience) : 0ns;
+  time_pitch_lead(sample.inputs, demands, elapsed);
   speed_.observe(sample.inputs, demands, elapsed);
   if (has_speed_jumped(sample.inputs)) {
     sample.inputs[standard_input::rotor_speed].quality = MeasurementQuality::jumped;
@@ -200,6 +207,16 @@ bool SensorMonitor::belies_parking(std::size_t input, const InputMeasurements& a
          (input == standard_input::rotor_speed || shows_rest(all));
 }
 
+void SensorMonitor::time_pitch_lead(const InputMeasurements& all, const OutputCounts& demands,
+                                    Duration elapsed) {
+  const std::int32_t pitch = all[standard_input::pitch].counts;
+  const std::int32_t demand = demands[standard_output::pitch_demand];
+  const double room_mdeg = demand > pitch ? Ratings::feathered_deg * 1e3 - pitch : pitch;
+  const bool is_led = histories_[standard_input::pitch].unmoved_at == pitch &&
+                      are_apart(demand, pitch, pitch_lead_mdeg) && room_mdeg > end_stop_mdeg;
+  pitch_led_for_ = is_led ? pitch_led_for_ + std::min(elapsed, least_patience) : 0ns;
+}
+
 bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
                              const OutputCounts& demands, Duration elapsed) {
   const Duration stuck_after = signals_.inputs[input].stuck_after;
@@ -217,9 +234,11 @@ bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
   if (is_speed && (speed_.fails_to_start(stuck_after) || speed_.is_outrun())) {
     history.unmoved.fill(stuck_after);
   }
-  const bool is_bad = should_move(input, all, demands) || belies_parking(input, all) ||
-                      (is_speed && speed_.ignores_the_flow()) ||
-                      (history.unmoved.is_raised() && !may_be_parked_value(input, all));
+  const bool is_bad =
+      should_move(input, all, demands) || belies_parking(input, all) ||
+      (is_speed && speed_.ignores_the_flow()) ||
+      (input == standard_input::pitch && pitch_led_for_ >= pitch_lead_patience * stuck_after) ||
+      (history.unmoved.is_raised() && !may_be_parked_value(input, all));
   return history.unmoved.add(is_bad, elapsed, stuck_after);
 }
 

@@ -92,6 +92,7 @@ class SensorMonitor {
   [[nodiscard]] bool has_speed_jumped(const InputMeasurements& all) const;
   [[nodiscard]] bool may_be_parked_value(std::size_t input, const InputMeasurements& all) const;
   [[nodiscard]] bool belies_parking(std::size_t input, const InputMeasurements& all) const;
+  void time_pitch_lead(const InputMeasurements& all, const OutputCounts& demands, Duration elapsed);
   bool is_stuck(std::size_t input, const InputMeasurements& all, const OutputCounts& demands,
                 Duration elapsed);
   bool should_move(std::size_t input, const InputMeasurements& all, const OutputCounts& demands);
@@ -102,6 +103,7 @@ class SensorMonitor {
   std::vector<ChannelHistory> histories_;
   SpeedEvidence speed_{signals_};
   Duration parked_for_{};  // with the brake demanded and the blades idle
+  Duration pitch_led_for_{};
   LeakyBucket unwritten_;
 };
 

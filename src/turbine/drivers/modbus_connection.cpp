@@ -51,6 +51,36 @@ int connect_within(int socket, const addrinfo& address, Duration timeout) {
   return ::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size) == 0 ? error : errno;
 }
 
+using Pdu = std::vector<std::uint8_t>;
+
+void append_word(Pdu& bytes, std::size_t word) {
+  bytes.push_back(static_cast<std::uint8_t>(word >> 8U));
+  bytes.push_back(static_cast<std::uint8_t>(word));
+}
+
+std::size_t bytes_for(ModbusTable table, std::size_t count) {
+  return holds_bits(table) ? (count + 7) / 8 : 2 * count;
+}
+
+Pdu head_of(std::uint8_t function, int address, std::size_t count) {
+  Pdu head{function};
+  append_word(head, address);
+  append_word(head, count);
+  return head;
+}
+
+// The MBAP header and `pdu`, of a frame that has `more` bytes after those.
+Pdu framed(std::uint16_t transaction, int unit_id, std::span<const std::uint8_t> pdu,
+           std::size_t more) {
+  Pdu frame;
+  append_word(frame, transaction);
+  append_word(frame, 0);
+  append_word(frame, 1 + pdu.size() + more);
+  frame.push_back(static_cast<std::uint8_t>(unit_id));
+  frame.insert(frame.end(), pdu.begin(), pdu.end());
+  return frame;
+}
+
 }  // namespace
 
 bool is_ip_address(const std::string& host) {
@@ -92,32 +122,70 @@ ModbusConnection::~ModbusConnection() { context_->disconnect(); }
 
 std::optional<ModbusFailure> ModbusConnection::read(ModbusTable table, int address,
                                                     std::span<std::uint16_t> words) {
-  if (auto failure = prepare(WriteDeadline::max())) return failure;
-  modbus_t* modbus = context_->modbus.get();
-  const int count = static_cast<int>(words.size());
-  if (!holds_bits(table)) {
-    const auto call =
-        table == ModbusTable::holding ? ::modbus_read_registers : ::modbus_read_input_registers;
-    return failure_of(call(modbus, address, count, words.data()));
+  constexpr std::array<std::uint8_t, 4> functions{
+      MODBUS_FC_READ_HOLDING_REGISTERS, MODBUS_FC_READ_INPUT_REGISTERS, MODBUS_FC_READ_COILS,
+      MODBUS_FC_READ_DISCRETE_INPUTS};
+  const Pdu request = head_of(functions.at(static_cast<std::size_t>(table)), address, words.size());
+  Pdu data(bytes_for(table, words.size()));
+  const Pdu echo{request[0], static_cast<std::uint8_t>(data.size())};
+  if (auto failure = ask(request, echo, data, WriteDeadline::max())) return failure;
+  for (std::size_t at = 0; at < words.size(); ++at) {
+    words[at] = static_cast<std::uint16_t>(
+        holds_bits(table) ? data[at / 8] >> (at % 8) & 1 : data[2 * at] << 8 | data[2 * at + 1]);
   }
-  std::vector<std::uint8_t> bits(words.size());
-  const auto call = table == ModbusTable::coil ? ::modbus_read_bits : ::modbus_read_input_bits;
-  auto failure = failure_of(call(modbus, address, count, bits.data()));
-  std::copy(bits.begin(), bits.end(), words.begin());
-  return failure;
+  return std::nullopt;
 }
 
 std::optional<ModbusFailure> ModbusConnection::write(ModbusTable table, int address,
                                                      std::span<const std::uint16_t> words,
                                                      WriteDeadline deadline) {
+  const Pdu echo = head_of(
+      holds_bits(table) ? MODBUS_FC_WRITE_MULTIPLE_COILS : MODBUS_FC_WRITE_MULTIPLE_REGISTERS,
+      address, words.size());
+  Pdu request = echo;
+  request.push_back(static_cast<std::uint8_t>(bytes_for(table, words.size())));
+  for (std::size_t at = 0; at < words.size(); ++at) {
+    if (!holds_bits(table)) {
+      append_word(request, words[at]);
+      continue;
+    }
+    if (at % 8 == 0) request.push_back(0);
+    if (words[at] != 0) request.back() |= static_cast<std::uint8_t>(1U << (at % 8));
+  }
+  return ask(request, echo, {}, deadline);
+}
+
+// libmodbus would take a reply with another unit id, length or address, and its raw requests all
+// have one transaction id. So it only receives here.
+std::optional<ModbusFailure> ModbusConnection::ask(std::span<const std::uint8_t> request,
+                                                   std::span<const std::uint8_t> echo,
+                                                   std::span<std::uint8_t> data,
+                                                   WriteDeadline deadline) {
+  const Pdu sent = framed(++transaction_, server_.unit_id, request, 0);
+  const Pdu expected = framed(transaction_, server_.unit_id, echo, data.size());
   if (auto failure = prepare(deadline)) return failure;
   modbus_t* modbus = context_->modbus.get();
-  const int count = static_cast<int>(words.size());
-  if (!holds_bits(table)) {
-    return failure_of(::modbus_write_registers(modbus, address, count, words.data()));
+  const auto count = ::send(::modbus_get_socket(modbus), sent.data(), sent.size(), MSG_NOSIGNAL);
+  if (count != std::ssize(sent)) return broken_by(count < 0 ? errno : EAGAIN);
+
+  Pdu reply(MODBUS_TCP_MAX_ADU_LENGTH);
+  const int length = ::modbus_receive_confirmation(modbus, reply.data());
+  if (length <= 0) return broken_by(errno);
+  reply.resize(length);
+  if (reply.size() == expected.size() + data.size() &&
+      std::equal(expected.begin(), expected.end(), reply.begin())) {
+    std::ranges::copy(std::span{reply}.last(data.size()), data.begin());
+    return std::nullopt;
   }
-  const std::vector<std::uint8_t> bits(words.begin(), words.end());
-  return failure_of(::modbus_write_bits(modbus, address, count, bits.data()));
+  const std::uint8_t code = reply.back();
+  const Pdu refusal{static_cast<std::uint8_t>(request[0] | 0x80U), code};
+  if (code == 0 || code >= MODBUS_EXCEPTION_MAX ||
+      reply != framed(transaction_, server_.unit_id, refusal, 0)) {
+    return broken_by(reply.at(6) == server_.unit_id ? EMBBADDATA : EMBBADSLAVE);
+  }
+  return ModbusFailure{fmt::format("the device answers with exception {} ({})", code,
+                                   ::modbus_strerror(MODBUS_ENOBASE + code)),
+                       code};
 }
 
 std::optional<ModbusFailure> ModbusConnection::prepare(WriteDeadline deadline) {
@@ -147,15 +215,7 @@ std::optional<ModbusFailure> ModbusConnection::connect(Duration timeout) {
                                    ::modbus_strerror(error))};
 }
 
-std::optional<ModbusFailure> ModbusConnection::failure_of(int result) {
-  if (result >= 0) return std::nullopt;
-  const int error = errno;
-  if (error >= EMBXILFUN && error <= EMBXGTAR) {
-    const int code = error - MODBUS_ENOBASE;
-    return ModbusFailure{
-        fmt::format("the device answers with exception {} ({})", code, ::modbus_strerror(error)),
-        code};
-  }
+ModbusFailure ModbusConnection::broken_by(int error) {
   context_->disconnect();
   if (error == ETIMEDOUT) {
     return ModbusFailure{

@@ -51,10 +51,15 @@ class ModbusConnection {
 
   std::optional<ModbusFailure> prepare(WriteDeadline deadline);
   std::optional<ModbusFailure> connect(Duration timeout);
-  std::optional<ModbusFailure> failure_of(int result);
+  // The reply must be exactly `echo`, and then the bytes that fill `data`.
+  std::optional<ModbusFailure> ask(std::span<const std::uint8_t> request,
+                                   std::span<const std::uint8_t> echo, std::span<std::uint8_t> data,
+                                   WriteDeadline deadline);
+  ModbusFailure broken_by(int error);
 
   ModbusServerAddress server_;
   Duration timeout_{};  // of the request in progress
+  std::uint16_t transaction_ = 0;
   std::unique_ptr<LibmodbusContext> context_;
 };
 
