@@ -1,6 +1,6 @@
 # DEVICE-12: Reads starve the heartbeat, and the status says that all is well
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/turbine/drivers/driver_thread.cpp writes only between whole polls, and nothing compares that with 200 ms.
 
-**Fix:** None yet. To try: write between reads, have `check` refuse such a poll, and report a late heartbeat.
+**Fix:** A demand is now written between the requests of a poll, once 50 ms have passed since the last. With the 50 inputs, none of 563 demands was late. One request can still keep a demand waiting, unreported: a lost reply with `timeout_ms` over 200, or a library's slow read.
 
-**Test:** `tests/open_bugs/device/reads_starve_the_heartbeat_and_the_status_says_all_is_well.py`.
+**Test:** `ModbusDriver.LetsAWriteInBetweenTheRequestsOfARead`. `DISABLED_ALostReplyToAReadKeepsNoDemandWaiting` shows the rest.
 
-**Cost:** none
+**Cost:** A poll of over 50 ms takes longer by those writes.

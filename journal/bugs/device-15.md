@@ -1,6 +1,6 @@
 # DEVICE-15: A torque limit in the map gets a healthy sensor blamed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The sensors' rules see the law's demand (src/core/sensors/instruments.cpp), and the device gets it clamped.
 
-**Fix:** None yet. To try: clamp the standard outputs in `Instruments`, as the others are.
+**Fix:** The standard outputs are clamped before the rules see them, as the others are.
 
-**Test:** `tests/open_bugs/device/torque_limit_in_the_map_blames_a_healthy_sensor.py`.
+**Test:** `Monitor.BlamesNoSensorForALimitInTheMap`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # DEVICE-8: A frozen pitch sensor is never found while the turbine runs
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The rule needs a demand 5° from the reading (src/core/sensors/signal_set.cpp), and laws keep theirs within 1.1°.
 
-**Fix:** None yet. To try: find a demand that stays at its lead while the reading stands still.
+**Fix:** A pitch that keeps one value for 5 s, with its demand a degree away, is stuck. Blades that rest within 5° of the end that they are sent to are not.
 
-**Test:** `tests/open_bugs/device/frozen_pitch_is_never_found_while_the_turbine_runs.py`.
+**Test:** `AFrozenPitchIsFoundAtAStartAndInAFallingTide` and `IncludeBladesThatStopShortOfEitherEnd` in `tests/actuator/bad_readings_test.cpp`.
 
-**Cost:** none
+**Cost:** A pitch drive that needs over 5 s to begin moving latches a stop, unless its `stuck_after_ms` is raised.

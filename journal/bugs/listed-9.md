@@ -1,6 +1,6 @@
 # LISTED-9: The Modbus driver takes another unit's reply
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([declared-signals](../declared-signals.md)). It has been reproduced.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/turbine/drivers/modbus_connection.cpp does not compare these with the request.
 
-**Fix:** None yet. To try: compare them, and reset the connection if they differ.
+**Fix:** The connection frames its own requests, and compares every byte of a reply that is not data. If one differs, it connects again.
 
-**Test:** `tests/open_bugs/device/modbus_driver_takes_another_units_reply.py`.
+**Test:** `ModbusConnection.TakesNoReplyWithAnotherProtocolLengthUnitOrAddress`.
 
-**Cost:** none
+**Cost:** A device that does not echo the unit id needs its own as `unit_id` in the map.

@@ -165,6 +165,16 @@ TEST(DriverThread, DISABLED_ADemandThatExpiresInsideADriverNeverReachesTheDevice
   EXPECT_EQ(device.written(), "safe;");
 }
 
+TEST(DriverThread, DISABLED_ALostReplyToAReadKeepsNoDemandWaiting) {
+  Plc plc;
+  plc.ask("next late");
+  const TurbineMap map = parsed(replaced(plc.map(), "60000", "3000"));
+  DriverThread thread{open_driver(map), map.declared.signals, map.timing};
+  EXPECT_TRUE(eventually([&] { return plc.ask("pending") == "0"; }));
+  for (int cycle = 0; cycle < 100; ++cycle, std::this_thread::sleep_for(10ms)) thread.demand({});
+  EXPECT_NE(plc.ask("get holding 103 1"), "0");
+}
+
 TEST(DriverThread, AHungDeviceHoldsUpNeitherTheCycleNorAnotherTurbine) {
   ScriptedDevice hung;
   ScriptedDevice other;
