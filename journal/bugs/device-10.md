@@ -10,6 +10,6 @@
 
 **Fix:** Mended for Modbus: each request and connection has the demand's deadline as its timeout, and the connection is reset when that passes. A driver in a library is not called after the deadline, and the newest demand follows a write that overran. But such a driver is not told the deadline, so one that blocks inside `tidal_driver_write` can still write late. That needs a new version of `tidal_driver.h`. The lock is not confirmed until a later write is taken.
 
-**Test:** `ModbusDriver.SendsNoPartOfADemandAfterItsDeadline` and `FilesDriver.GetsNoDemandAfterItsDeadline`. `DISABLED_ADemandThatExpiresInsideADriverNeverReachesTheDevice` shows the rest.
+**Test:** `ModbusDriver.SendsNoPartOfADemandAfterItsDeadline` and `FilesDriver.GetsNoDemandAfterItsDeadline`. `DriverThread.DISABLED_ADemandThatExpiresInsideADriverNeverReachesTheDevice` shows the rest.
 
 **Cost:** A device that always needs over 200 ms for a demand stops as `turbine_fault`.

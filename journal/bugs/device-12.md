@@ -10,6 +10,6 @@
 
 **Fix:** A demand is now written between the requests of a poll, once 50 ms have passed since the last. With the 50 inputs, none of 563 demands was late. One request can still keep a demand waiting, unreported: a lost reply with `timeout_ms` over 200, or a library's slow read.
 
-**Test:** `ModbusDriver.LetsAWriteInBetweenTheRequestsOfARead`. `DISABLED_ALostReplyToAReadKeepsNoDemandWaiting` shows the rest.
+**Test:** `ModbusDriver.LetsAWriteInBetweenTheRequestsOfARead`. `DriverThread.DISABLED_ALostReplyToAReadKeepsNoDemandWaiting` shows the rest.
 
 **Cost:** A poll of over 50 ms takes longer by those writes.

@@ -10,6 +10,6 @@
 
 **Fix:** Two more rules compare it with the mean flow and with the generator. In 450 frozen runs of ten minutes, those not found fell from 147 to 125, and those that oversped first from 9 to 8. Those not found stay within 0.11 rad/s above the reading. With no load, a gust can still outrun every passive rule. A test signal on the torque or pitch has not been tried. See [readings-and-stops](../readings-and-stops.md).
 
-**Test:** `AFrozenSpeedIsFoundWithNoLoadInACalmRisingTide`. `DISABLED_AFrozenSpeedIsFoundBeforeAGustOverspeedsAnUnloadedRotor` shows the rest.
+**Test:** `AFrozenSpeedIsFoundWithNoLoadInACalmRisingTide`. `BadReadings.DISABLED_AFrozenSpeedIsFoundBeforeAGustOverspeedsAnUnloadedRotor` shows the rest.
 
 **Cost:** No more false stops in 360 simulated runs of an hour.

@@ -10,6 +10,6 @@
 
 **Fix:** Samples leave a new lock out until the device has taken a write under it, and a gateway confirms none while the device is silent. But a turbine that has lost its majority must show every lock, so that the unit can retake it. If its device then answers reads and refuses writes, the status says `confirmed`. That needs a field of its own in format 13. See [readings-and-stops](../readings-and-stops.md).
 
-**Test:** `tests/actuator/lock_report_test.cpp`, `tests/gateway/lock_confirmation_test.cpp` and `GivesAReceiptOnlyOnceItHasTakenAWriteEvenIfItIsLeftAlone`. `DISABLED_NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority` shows the rest.
+**Test:** `tests/actuator/lock_report_test.cpp`, `tests/gateway/lock_confirmation_test.cpp` and `GivesAReceiptOnlyOnceItHasTakenAWriteEvenIfItIsLeftAlone`. `LockConfirmation.DISABLED_NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority` shows the rest.
 
 **Cost:** A real turbine confirms a cycle or more later, and not at all while its PLC is off.
