@@ -94,7 +94,9 @@ asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
                               Submission submission) {
   const std::vector<TurbineId>& turbines = submission.turbines;
   const TurbineId highest = turbines.empty() ? 0 : std::ranges::max(turbines);
-  const Cycles now = co_await estimate.current(highest);
+  // Every copy names the same stops, since one that is held up could otherwise undo a stop which
+  // was saved after another copy arrived. They are read anew, or a recent stop could not be lifted.
+  const Cycles now = co_await estimate.current(highest, /*asks_anew=*/is_start(submission.change));
   const std::vector<Cycle>& cycles = now.by_turbine;
 
   RequestLabel& label = submission.label.emplace(RequestLabel{RequestId{os::random_bits()}});
@@ -122,7 +124,6 @@ asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
     call.probed_for = now.length * std::max(submission.start - common, hedge_delay_cycles);
   }
   label.first_attempt = true;
-  submission.known_stops.clear();  // they may be old, and a first attempt's arrival dates it
   call.body = to_json(submission);
 
   std::optional<Result> best;
@@ -176,7 +177,7 @@ asio::awaitable<Result> submit_through(GatewayPool& gateways, CycleEstimate& cyc
   co_return result;
 }
 
-asio::awaitable<Cycles> CycleEstimate::current(TurbineId highest_turbine) {
+asio::awaitable<Cycles> CycleEstimate::current(TurbineId highest_turbine, bool asks_anew) {
   // If each order asked for itself, a gateway that had fallen behind would be given ever more to
   // do.
   const bool waits = !is_fresh() && refreshes_ > 0;
@@ -184,7 +185,7 @@ asio::awaitable<Cycles> CycleEstimate::current(TurbineId highest_turbine) {
     pause.expires_after(refresh_poll_period);
     co_await pause.async_wait(asio::use_awaitable);
   }
-  if (is_fresh() ? highest_turbine >= reported_.by_turbine.size() : !waits) {
+  if (is_fresh() ? asks_anew || highest_turbine >= reported_.by_turbine.size() : !waits) {
     co_await refresh();
   } else if (is_fresh() && steady_clock::now() - asked_at_ > estimate_refreshed_after) {
     asio::co_spawn(gateways_.executor(), refresh(), asio::detached);

@@ -16,8 +16,8 @@ class CycleEstimate {
   explicit CycleEstimate(GatewayPool& gateways) : gateways_(gateways) {}
 
   // Lists no turbines if no gateway answers. It waits for a gateway only if the estimate is stale,
-  // or lacks `highest_turbine`, which the array may have gained since.
-  boost::asio::awaitable<Cycles> current(TurbineId highest_turbine = 0);
+  // if it lacks `highest_turbine`, which the array may have gained since, or if told to ask anew.
+  boost::asio::awaitable<Cycles> current(TurbineId highest_turbine = 0, bool asks_anew = false);
 
   // The default length, until a gateway has reported another.
   [[nodiscard]] Duration cycle_length() const { return reported_.length; }

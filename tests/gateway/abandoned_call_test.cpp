@@ -5,8 +5,11 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
 
 #include "client/client.hpp"
+#include "gateway/http/server.hpp"
 #include "gateway/test_address.hpp"
 
 namespace tidal::gateway {
@@ -26,6 +29,40 @@ TEST(ACallThatIsGivenUp, EndsItsConnectionWithAReset) {
   boost::system::error_code end;
   asio::read(connection, asio::dynamic_buffer(request), end);
   EXPECT_EQ(end, asio::error::connection_reset);
+}
+
+// The first copy may be the one that is held up, and then its arrival would date it wrongly.
+TEST(AnOrderToRun, NamesTheSameStopsAndExpiryInEveryCopy) {
+  asio::io_context io;
+  std::vector<nlohmann::json> copies;
+  const auto serve = [&](const HttpRequest& request, const Respond& respond) {
+    if (request.method == "GET") {
+      return respond(json_response(R"({"cycle_us":10000,"cycles":[900],"known_stops":["7:0"]})"));
+    }
+    copies.push_back(nlohmann::json::parse(request.body));
+    respond(problem_response(HttpStatus::service_unavailable, "try another"));
+  };
+  const HttpServer first{io, test_address, 0, serve};
+  const HttpServer second{io, test_address, 0, serve};
+  std::jthread serving{[&] { io.run(); }};
+  const Access access{{fmt::format("http://{}:{}", test_address, first.port()),
+                       fmt::format("http://{}:{}", test_address, second.port())}};
+  Client client{access};
+  const auto is_sent = [&] {
+    return client.submit({{0}, {.run = true}}).turbines.at(0).outcome == RequestOutcome::unknown;
+  };
+  // On a busy machine its question for the cycles may time out, and it then sends nothing.
+  for (int tries = 0; tries < 20 && !is_sent();) ++tries;
+  io.stop();
+  serving.join();
+  io.restart();
+  io.poll();
+
+  ASSERT_FALSE(copies.empty());
+  for (nlohmann::json& copy : copies) {
+    EXPECT_EQ(copy["known_stops"], nlohmann::json::array({"7:0"}));
+    EXPECT_EQ(copy["expires_cycle"], copies.front()["expires_cycle"]);
+  }
 }
 
 }  // namespace

@@ -73,9 +73,13 @@ export const cycleOffsetOf = (turbine: number) => cycleOffsets[turbine] ?? 0;
 
 let knownStops: readonly string[] | undefined;
 
-/** Each turbine's newest stops as of a few seconds ago, if a gateway has given them. */
-export const knownStopsOf = (turbines: readonly number[]) =>
-  knownStops && turbines.map((turbine) => knownStops![turbine] ?? "0:0");
+const known_stops_wait_ms = 500;
+
+/** Each turbine's newest stops. If no gateway answers soon, they are those of a few seconds ago. */
+export async function readKnownStops(): Promise<readonly string[]> {
+  await Promise.race([fetchCycles().catch(() => {}), sleep(known_stops_wait_ms)]);
+  return knownStops ?? [];
+}
 
 async function fetchCycles() {
   const { cycles, known_stops } = await get<GetBody<"/api/v1/cycles">>("/cycles");

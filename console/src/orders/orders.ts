@@ -1,6 +1,6 @@
 // The changes made from this page, each followed from pending to applied.
 import { effect, signal } from "@preact/signals";
-import { cycleOffsetOf, frame, utc_ms, type Frame } from "../api/live";
+import { cycleOffsetOf, frame, readKnownStops, utc_ms, type Frame } from "../api/live";
 import { editCount } from "../api/resource";
 import { whenSessionEnds } from "../api/session";
 import { turbines, type Turbine } from "../api/turbines";
@@ -67,14 +67,16 @@ export function stop(ids: readonly number[]) {
   follow("Stop", ids, sendWithRetries());
 }
 
-/** Each request names its stop, so that it cannot release a later one that nobody has seen. */
+/** Every copy names the same stops, so that none can lift a later one, however late it arrives. */
 export function restart(stops: Frame["stops"]) {
   const idsOf = (some: Frame["stops"]) => some.map((one) => one.turbine);
   async function releaseEach() {
     const outcomes: Outcome[] = [];
+    const known = await readKnownStops();
     for (const since of new Set(stops.map((one) => one.since))) {
       const ids = idsOf(stops.filter((one) => one.since === since));
-      outcomes.push(...(await send("/restart", ids, { stop: since, ...label(ids) })));
+      const known_stops = ids.map((id) => known[id] ?? "0:0");
+      outcomes.push(...(await send("/restart", ids, { stop: since, known_stops, ...label(ids) })));
     }
     return outcomes;
   }

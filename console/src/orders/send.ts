@@ -2,7 +2,7 @@
 // expiry, the change applies at most once however many gateways receive it, and a gateway that
 // hangs cannot apply it much later.
 import { callAt, gateways, randomId, sleep, type Schema } from "../api/gateways";
-import { cycle_ms, cycleNow, cycleOffsetOf, knownStopsOf } from "../api/live";
+import { cycle_ms, cycleNow, cycleOffsetOf } from "../api/live";
 import { isSettled, moreCertain, type Outcome } from "./certainty";
 
 export type { Outcome };
@@ -49,8 +49,6 @@ export async function send(
 ): Promise<Outcome[]> {
   const body = { ...fields, turbines };
   const hasId = "id" in body;
-  // Its arrival does not date a copy. An order to run has its revision for that, and a restart not.
-  const forCopy = path === "/restart" && { known_stops: knownStopsOf(turbines) };
   const hedge_delay_ms =
     cycle_ms.value * ("start_cycle" in body ? timed_hedge_delay_cycles : hedge_delay_cycles);
 
@@ -60,7 +58,7 @@ export async function send(
   const settled = new Promise<"settled">((resolve) => (settle = () => resolve("settled")));
 
   for (const gateway of gateways.value) {
-    const forAttempt = hasId && (attempts.length === 0 ? { first_attempt: true } : forCopy);
+    const forAttempt = hasId && attempts.length === 0 && { first_attempt: true };
     const attempt = ask(gateway, path, { ...body, ...forAttempt }).then((outcomes) => {
       known = outcomes.map((one, index) => (known ? moreCertain(known[index]!, one, hasId) : one));
       const isOnlyAttempt = attempts.length === 1;
