@@ -68,10 +68,11 @@ void add_totals(Exposition& out, const Summary& summary) {
   out.metric("cycle_seconds", "The length of a cycle.").value(in_s(summary.cycle_length));
   out.metric("whole_replicas", "Replicas that are full members of a deciding unit.")
       .value(summary.reintegrated_replicas);
-  out.metric("power_watts", "Power of the turbines with current measurements.")
-      .value(summary.power_w);
-  out.metric("power_limit_watts", "The sum of their limits; one that is ordered to stop has zero.")
-      .value(summary.power_limit_w);
+  const bool is_any_measured = summary.stale < summary.turbines;
+  out.metric("power_watts", "Power of the turbines with current measurements.");
+  if (is_any_measured) out.value(summary.power_w);
+  out.metric("power_limit_watts", "The sum of their limits; one that is ordered to stop has zero.");
+  if (is_any_measured) out.value(summary.power_limit_w);
 }
 
 void add_export_limit(Exposition& out, const ExportStatus& status) {

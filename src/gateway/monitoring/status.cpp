@@ -203,7 +203,7 @@ std::vector<std::string> columns_of(const Snapshot& snapshot) {
       sensor("flow_mm_s", &Sensors::flow_mm_s),
       sensor("speed_urad_s", &Sensors::rotor_speed_urad_s),
       sensor("pitch_mdeg", &Sensors::pitch_mdeg),
-      sensor("power_w", &Sensors::power_w),
+      column(snapshot, "power_w", is_measured, [](View it) { return shown_power_w(it.sample); }),
       watts("export_share_w", export_share_of),
       watts("export_cap_w", export_cap_of),
       version("formation", &Version::generation),
