@@ -102,6 +102,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [restart-proof](restart-proof.md): when a restarted turbine may run
 - [durable-before-ordered](durable-before-ordered.md): what a gateway may call durable
 - [export-without-guesses](export-without-guesses.md): turbines that are born stopped, and shares after old disks
+- [doubt-and-deadlines](doubt-and-deadlines.md): a lower export limit in spite of doubt, and one deadline for each order
 - [routes-and-typed-text](routes-and-typed-text.md): proxies, name servers, and text as people type it
 - [migration](migration.md): opening what earlier releases stored
 - [one-harness](one-harness.md): where each outside check now lives, and [its runs](promise-check-runs.md)

@@ -83,6 +83,7 @@ void TcpArrival::note_handshake() {
 
 TrueTime TcpArrival::of_request(int socket, bool has_read_more) {
   const TrueTime last_bytes = time_of(socket, &tcp_info::tcpi_last_data_recv);
+  latest_ = last_bytes + longest_tick;
   const bool was_held_up = last_bytes < std::exchange(held_up_until_, {});
   if (was_held_up || has_read_more || has_unread_bytes(socket)) return earliest_;
   // Stamps use the wall clock. If a stamp contradicts the coarser TCP_INFO time, someone has set

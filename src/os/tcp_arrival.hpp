@@ -36,11 +36,14 @@ class TcpArrival {
   // The arrival time of the request that has just been read in full. `has_read_more` says whether
   // bytes beyond its end were read too.
   TrueTime of_request(int socket, bool has_read_more);
+  // That request had arrived by this time.
+  [[nodiscard]] TrueTime latest() const { return latest_; }
 
  private:
   std::optional<TrueTime> stamp_;
   std::optional<TrueTime> first_stamp_;
   TrueTime held_up_until_;
+  TrueTime latest_;
   TrueTime earliest_;  // no later request arrived before this
 };
 

@@ -314,7 +314,7 @@ TEST_F(AColdStart, IsNotConfirmedByAnOrderThatWaitedInAGatewayThatHung) {
   machines[0].is_paused = false;
   const auto answer = ask(0, late);
   serve(3s);
-  EXPECT_EQ(answer->status, 409);
+  EXPECT_EQ(answer->status, 503);
   EXPECT_TRUE(is_held());
 }
 

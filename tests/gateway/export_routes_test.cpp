@@ -247,6 +247,46 @@ TEST_F(ExportRoutesTest, RaisesAnAlarmOnlyWhileTheOutputIsOverTheLimit) {
   EXPECT_THAT(*metrics->response.body, HasSubstr("\ntidal_export_exceeded 1\n"));
 }
 
+TEST_F(ExportRoutesTest, NeitherRaisesNorHidesThatAlarmForABadPowerReading) {
+  const auto read_badly = [&](std::int32_t power_w) {
+    machines[0].array.for_unit(1, [=](auto& it) {
+      it.report.sample.sensors.power_w = power_w;
+      it.report.sample.sensors.suspect = 1U << standard_input::power;
+    });
+  };
+  produce(240'000);
+  limit_to_half();
+  read_badly(32'767'000);
+  pass(17s);
+  EXPECT_EQ(status(0)["output_w"], 240'000);
+  EXPECT_EQ(status(0)["silent"], 1);
+  EXPECT_EQ(status(0)["exceeded"], false);
+  produce(510'000);
+  read_badly(-32'768'000);
+  pass(12s);
+  EXPECT_EQ(status(0)["exceeded"], true);
+}
+
+TEST_F(ExportRoutesTest, CountsATurbineWithABadPowerReadingAtItsShare) {
+  produce(240'000);
+  limit_to_half();
+  for (const std::int32_t bad_w : {32'767'000, 0, -32'768'000}) {
+    machines[0].array.for_unit(1, [=](auto& it) {
+      it.report.sample.sensors.power_w = bad_w;
+      it.report.sample.sensors.suspect = 1U << standard_input::power;
+    });
+    for (int round = 0; round < 100; ++round) {
+      pass(100ms);
+      machines[0].array.for_unit(0, [](auto& it) {
+        it.report.allowance = it.granted;
+        it.report.sample.sensors.power_w = it.granted.value_or(Allowance{}).power_w;
+      });
+    }
+    EXPECT_NEAR(call(0, "GET", "turbines/0").body.value("export_cap_w", 0), 250'000, 12'000)
+        << bad_w;
+  }
+}
+
 TEST_F(ExportRoutesTest, RaisesThatAlarmAtAGatewayThatLacksTheOrder) {
   for_replicas(0, [](auto& it) {
     it.report.newest.version.revision = {1};
@@ -571,6 +611,187 @@ TEST_F(ExportRoutesTest, RaisesNoShareAtAUnitWithOldDisksUntilEveryUnitIsHeard) 
   save_share(0);
   pass(1s);
   EXPECT_TRUE(may_vouch(0, 0));
+}
+
+// Units 0 and 1 run on. Units 2 and 3 fail, and so miss a raise of the limit.
+class ExportLimitWithUnitsAway : public ExportRoutesTest {
+ public:
+  enum class UnitFault : std::uint8_t { none, unheard, undeciding, held };
+
+ protected:
+  static constexpr TurbineId units = 4;
+
+  ExportLimitWithUnitsAway() {
+    for (Machine& machine : machines) machine.array.take_stage({.new_turbines = 2});
+    for (const TurbineId id : every_turbine(units)) {
+      change(id, [=](auto& it) {
+        it.report.configuration.format = newest_format;
+        it.report.newest.generation_id = GenerationId{10U + id};
+      });
+    }
+    pass(1s);
+    EXPECT_EQ(serve_order({{"limit_w", 400'000}, {"ramp_w_s", 1'000'000}})->status, 200);
+  }
+
+  void change(TurbineId id, const std::function<void(ScriptedArray::Replica&)>& edit) {
+    for (Machine& machine : machines) machine.array.for_unit(id, edit);
+  }
+
+  const ScriptedArray::Replica& unit(TurbineId id) { return machines[0].array.replica(id, 0); }
+  bool decides(TurbineId id) { return unit(id).reports && unit(id).decides; }
+
+  void set_fault(TurbineId id, UnitFault fault) {
+    change(id, [=](auto& it) {
+      it.reports = fault != UnitFault::unheard;
+      it.decides = fault != UnitFault::undeciding;
+      it.report.seal.is_held = fault == UnitFault::held;
+      if (fault != UnitFault::held) return;
+      it.report.newest.version.generation = {900};
+      it.report.newest.generation_id = GenerationId{20U + id};
+    });
+  }
+
+  void decide(ScriptedArray& array, TurbineId id) {
+    const std::vector<Request>& asked = array.replica(id, 0).requests;
+    if (!asked.empty() && decides(id) &&
+        asked.back().change.export_order >= unit(id).report.newest.export_order) {
+      change(id, [wanted = asked.back().change](auto& it) {
+        VersionedSetpoints& newest = it.report.newest;
+        newest.version.revision = newest.version.revision + 1;
+        newest.setpoints = with({newest.setpoints}, wanted).setpoints;
+        newest.export_order = wanted.export_order.value_or(ExportOrder{});
+      });
+      for (ReplicaIndex index = 0; index < 2; ++index) array.answer({id, index}, Outcome::on_disk);
+    }
+    array.for_unit(id, [](auto& it) { it.requests.clear(); });
+  }
+
+  void serve(Duration span) {
+    for (; span > 0s; span -= 10ms) {
+      pass(10ms);
+      for (Machine& machine : machines) {
+        for (const TurbineId id : every_turbine(units)) decide(machine.array, id);
+      }
+    }
+  }
+
+  // The other gateway stalls, so that the shares are reviewed while the order is being saved.
+  std::shared_ptr<Answered> serve_order(const Json& body) {
+    machines[1].is_paused = true;
+    const auto answer = order(body);
+    serve(300ms);
+    machines[1].is_paused = false;
+    serve(2700ms);
+    return answer;
+  }
+
+  void raise_without(UnitFault third, UnitFault fourth) {
+    if (third != UnitFault::none) set_fault(2, UnitFault::unheard);
+    if (fourth != UnitFault::none) set_fault(3, UnitFault::unheard);
+    serve(1s);
+    serve_order({{"limit_w", 1'600'000}});
+    serve(1s);
+    set_fault(2, third);
+    set_fault(3, fourth);
+    serve(3s);
+  }
+};
+
+using UnitFault = ExportLimitWithUnitsAway::UnitFault;
+
+class ALowerExportLimit : public ExportLimitWithUnitsAway,
+                          public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(ALowerExportLimit, ReachesEveryDecidingUnitWithinThreeSeconds) {
+  const auto [third, fourth] = GetParam();
+  raise_without(static_cast<UnitFault>(third), static_cast<UnitFault>(fourth));
+  const auto answer = serve_order({{"limit_w", 800'000}});
+  for (const TurbineId id : every_turbine(units)) {
+    if (!decides(id)) continue;
+    EXPECT_EQ(unit(id).report.newest.setpoints.export_share_w, 199'000) << id;
+  }
+  serve(1s);
+  ASSERT_NE(answer->status, 0);
+  EXPECT_THAT(answer->body.value("detail", ""), testing::Not(HasSubstr("replaced")));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAnyUnitsAway, ALowerExportLimit,
+                         testing::Combine(testing::Range(0, 4), testing::Range(0, 4)));
+
+TEST_F(ExportLimitWithUnitsAway, ReleasesAUnitThatMissedARaiseThoughAnotherIsDead) {
+  raise_without(UnitFault::held, UnitFault::unheard);
+  for (const int gateway : {0, 1}) {
+    EXPECT_TRUE(may_vouch(gateway, 2));
+    EXPECT_EQ(status(gateway)["limit_w"], 1'600'000);
+  }
+}
+
+// Unit 2 comes back with a share of an order that no ledger has, and unit 1 with an older one.
+TEST_F(ExportLimitWithUnitsAway, LowersAShareButRaisesNoneWhileAnotherOrderMayBeLater) {
+  raise_without(UnitFault::unheard, UnitFault::unheard);
+  set_fault(1, UnitFault::unheard);
+  serve_order({{"limit_w", 800'000}});
+  serve(2s);
+  change(2, [](auto& it) { ++it.report.newest.export_order.value; });
+  set_fault(2, UnitFault::held);
+  serve(1s);
+  for (const TurbineId id : {TurbineId{1}, TurbineId{3}}) set_fault(id, UnitFault::none);
+  serve(3s);
+  EXPECT_EQ(status(0)["state"], "unknown");
+  EXPECT_EQ(unit(1).report.newest.setpoints.export_share_w, 199'000);
+  for (const TurbineId id : {TurbineId{2}, TurbineId{3}})
+    EXPECT_EQ(unit(id).report.newest.setpoints.export_share_w, 99'500);
+}
+
+TEST_F(ALedgerThatLacksAnExportOrder, StillWritesTheLowerShareOfItsNewestOrder) {
+  receive(/*log=*/7, /*number=*/3, /*ordinal=*/4, /*replaced=*/3, 700'000);
+  save_share(0);
+  EXPECT_EQ(on_disk().setpoints.export_share_w, 348'250);
+  EXPECT_EQ(status(0)["state"], "unknown");
+}
+
+TEST_F(ALedgerThatLacksAnExportOrder, TakesALowerLimitButNoHigherOneWhileEveryDiskIsFull) {
+  testing::internal::CaptureStderr();
+  std::optional<FullDisk> full_disk{std::in_place};
+  const auto higher = order({{"limit_w", 950'000}, {"ramp_w_s", 1'000}});
+  pass(1200ms);
+  order({{"limit_w", 300'000}});
+  pass(2s);
+  full_disk.reset();
+  testing::internal::GetCapturedStderr();
+  EXPECT_EQ(higher->status, 503);
+  ASSERT_THAT(requests(0), testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(requests(0).back().change.export_share_w, 149'250);
+}
+
+class AGatewayThatMissedARamp : public ExportRoutesTest {
+ protected:
+  AGatewayThatMissedARamp() {
+    cut(0, 1);
+    order({{"limit_w", 500'000}, {"ramp_w_s", 5'000}});
+    for (const TurbineId id : every_turbine(2)) save_share(id);
+    pass(2s);
+  }
+};
+
+TEST_F(AGatewayThatMissedARamp, RaisesTheLimitOnlyWithARampOfItsOwn) {
+  for (const Json& limit_w : {Json(900'000), Json{}}) {
+    EXPECT_EQ(order_at_other({{"limit_w", limit_w}})->status, 409);
+  }
+  order_at_other({{"limit_w", 900'000}, {"ramp_w_s", 7'000}});
+  EXPECT_TRUE(until([&] { return status(1)["limit_w"] == 900'000; }));
+}
+
+TEST_F(AGatewayThatMissedARamp, LowersTheLimitAndKeepsThatRampOnceItLearnsOfIt) {
+  order_at_other({{"limit_w", 400'000}});
+  ASSERT_TRUE(until([&] { return status(1)["limit_w"] == 400'000; }));
+  EXPECT_EQ(order_at_other({{"limit_w", 450'000}})->status, 409);
+  heal();
+  pass(4s);
+  for (const int gateway : {0, 1}) {
+    EXPECT_EQ(status(gateway)["limit_w"], 400'000);
+    EXPECT_EQ(status(gateway)["ramp_w_s"], 5'000);
+  }
 }
 
 // The lower limit was set on old disks, whose cycles had gone back.

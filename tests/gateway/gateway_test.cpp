@@ -547,6 +547,21 @@ TEST_F(Requests, ThatExpireEarlyAtOneUnitDoNotStartEarlyThere) {
   EXPECT_EQ(replica(1, 0).requests.at(0).start, cycle() + 15);
 }
 
+TEST_F(Requests, ThatAreRepeatedNameTheStartOfTheirFirstAttempt) {
+  const Cycle first_start = cycle() - 10;
+  const RequestLabel label{RequestId{42}, {cycle() + 25, cycle() + 25}};
+  gateway.submit({.turbines = {0, 1}, .change = less_power, .label = label}, now);
+  run(1ms);
+  for (ReplicaIndex index = 0; index < 2; ++index) {
+    answer({0, index}, Outcome::on_disk, Revision{5}, first_start);
+    answer({1, index}, Outcome::on_disk, Revision{5}, replica(1, 0).requests.at(0).start);
+  }
+  const Result result = gateway.take_finished().at(0).result;
+  EXPECT_EQ(result.start, first_start);
+  EXPECT_FALSE(result.is_late(result.turbines[0]));
+  EXPECT_TRUE(result.is_late(result.turbines[1]));
+}
+
 TEST_F(Requests, AreSentWhenTheFirstReplicaToReportAfterASilenceIsAFailedOne) {
   replica(0, 2).decides = false;
   run(300ms);

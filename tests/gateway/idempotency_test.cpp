@@ -80,6 +80,24 @@ class IdempotencyKeys : public Site {
   const Json second{{"turbines", {1}}, {"power_limit_w", 200'000}};
 };
 
+TEST_F(IdempotencyKeys, ThatAreReplayedLeaveNoLowerRevisionInTheStatus) {
+  const auto report_revision = [&](int gateway, Revision revision) {
+    machines[gateway].array.for_unit(
+        0, [=](auto& it) { it.report.newest.version.revision = revision; });
+    pass(200ms);
+  };
+  const auto shown = [&] { return call(1, "GET", "status").body["turbines"][0]["revision"]; };
+  const Pending saved = post(0, first);
+  answer(0, 0, Outcome::on_disk, Cycle{1100});
+  ASSERT_EQ(await(saved).status, 200);
+  report_revision(1, Revision{4});
+  ASSERT_EQ(shown(), 4);
+  ASSERT_TRUE(eventually_answers(1, first, 200));
+  EXPECT_TRUE(shown().is_null());
+  report_revision(1, Revision{5});
+  EXPECT_EQ(shown(), 5);
+}
+
 // Turbine 0 answers nothing, and gateway 0 has sent it all that it will.
 class ABusyTurbine : public IdempotencyKeys {
  protected:

@@ -304,23 +304,24 @@ class AbandonedOrders : public MaintenanceLocks {
   Json known_stops() { return Json::array({call(0, "GET", "cycles").body["known_stops"][1]}); }
 };
 
-TEST_F(AbandonedOrders, RemoveNoLockUnlessTheyNameTheirStops) {
+TEST_F(AbandonedOrders, TakeALockButRemoveNone) {
   EXPECT_EQ(result_of("lock", {{"turbines", {1}}, {"reason", "divers"}})["outcome"], "saved");
   pass(200ms);
   EXPECT_EQ(result_of("unlock", one)["outcome"], "refused");
   EXPECT_EQ(locks(0).size(), 1);
   EXPECT_EQ(result_of("unlock", {{"turbines", {1}}, {"known_stops", known_stops()}})["outcome"],
-            "saved");
+            "refused");
 }
 
-TEST_F(AbandonedOrders, StartNoTurbineUnlessTheyNameTheirStops) {
+TEST_F(AbandonedOrders, StopATurbineButChangeNothingElse) {
   EXPECT_EQ(result_of("setpoints", {{"turbines", {1}}, {"run", false}})["outcome"], "saved");
   pass(200ms);
   Json start{{"turbines", {1}}, {"run", true}};
   EXPECT_EQ(result_of("setpoints", start)["outcome"], "refused");
-  EXPECT_EQ(result_of("setpoints", {{"turbines", {1}}, {"power_limit_w", 9}})["outcome"], "saved");
+  EXPECT_EQ(result_of("setpoints", {{"turbines", {1}}, {"power_limit_w", 9}})["outcome"],
+            "refused");
   start["known_stops"] = known_stops();
-  EXPECT_EQ(result_of("setpoints", start)["outcome"], "saved");
+  EXPECT_EQ(result_of("setpoints", start)["outcome"], "refused");
 }
 
 TEST_F(MaintenanceLocks, AreNotTakenFromACopyThatWasSentOnAndIsPastItsLastCycle) {
@@ -380,7 +381,7 @@ TEST_F(MaintenanceLocks, MeetNoColdStartThatWasForcedByAGatewayThatHungWhileItAu
     machines[0].is_paused = false;
     serve(1s);
     EXPECT_THAT(answer->body.value("detail", ""),
-                HasSubstr(has_entry ? "nothing was forced" : "changed nothing"));
+                HasSubstr(has_entry ? "waited too long" : "changed nothing"));
     EXPECT_THAT(machines[0].array.replica(1, 0).overrides, IsEmpty());
   }
 }

@@ -27,6 +27,7 @@ class ScriptedArray {
     std::vector<ForceColdStart> overrides;
     std::vector<DrainOrder> drain_orders;
     std::vector<Configuration> wanted;
+    std::optional<Allowance> granted;  // the latest
     std::vector<Testimony> testimonies;
     std::vector<GenerationId> confirmations;  // the generations that it vouched for
   };
@@ -128,6 +129,8 @@ class ScriptedArray {
           receiver.drain_orders.push_back(*order);
         } else if (const auto* change = std::get_if<Reconfiguration>(&delivery->message)) {
           receiver.wanted.push_back(change->wanted);
+        } else if (const auto* grant = std::get_if<ExportAllowance>(&delivery->message)) {
+          receiver.granted = grant->allowance;
         } else if (const auto* testimony = std::get_if<Testimony>(&delivery->message)) {
           receiver.testimonies.push_back(*testimony);
           if (!testimony->objects && !testimony->keeps_held && !testimony->confirmation) {

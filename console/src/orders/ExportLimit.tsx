@@ -18,7 +18,7 @@ const limitOf = ({ state, limit_w }: Status) =>
   state === "unknown" ? "Unknown" : limit_w === null ? "Off" : `${exportMegawatts(limit_w)} MW`;
 
 /** All that was confirmed is sent, and only replaces the order that was `shown`. */
-function send(done: string, shown: Status, limit_w: number | null, ramp_w_s: number) {
+function send(done: string, shown: Status, limit_w: number | null, ramp_w_s?: number) {
   const body: Schema<"ExportOrder"> = { limit_w, ramp_w_s, if_order: shown.order };
   return attempt(done, callOnce("/export-limit", { method: "POST", body, timeout_ms }));
 }
@@ -41,7 +41,7 @@ function askForLimit(status: Status) {
         type="number"
         min={0.001}
         step="any"
-        defaultValue={`${ramp_mw_min}`}
+        defaultValue={status.state === "unknown" ? "" : `${ramp_mw_min}`}
       />
     </>
   );
@@ -56,14 +56,16 @@ function askForLimit(status: Status) {
   });
 }
 
+/** A gateway that does not know the limit may show a ramp that a later order has replaced. */
 function confirmLift(status: Status) {
+  const ramp_w_s = status.state === "unknown" ? undefined : status.ramp_w_s;
   const facts = {
     From: limitOf(status),
     To: "Off",
-    Ramp: `${megawattsPerMinute(status.ramp_w_s)} MW/min`,
+    Ramp: ramp_w_s === undefined ? "As before" : `${megawattsPerMinute(ramp_w_s)} MW/min`,
   };
   confirm("Lift the export limit?", facts, () =>
-    send("The export limit is lifted", status, null, status.ramp_w_s),
+    send("The export limit is lifted", status, null, ramp_w_s),
   );
 }
 

@@ -111,7 +111,7 @@ class AccountChange {
                     std::function<void(const AccountChange&)> act);
 
   // Call this just before the change is made, since it has waited. If the caller has lost her role
-  // meanwhile, or the call is overdue, it refuses the change and returns false.
+  // meanwhile, or the call is given up, it refuses the change and returns false.
   [[nodiscard]] bool is_still_allowed(const Credentials& credentials) const;
 
   // For a change that ends this account's being an engineer. If it is the caller's own, and no
@@ -129,23 +129,25 @@ class AccountChange {
  private:
   Caller caller_;
   Respond respond_;
-  std::function<bool()> is_overdue_;
+  std::function<bool()> is_given_up_;
   AuditLog::Conclude conclude_;
 };
 
 void AccountChange::begin(const Call& call, AuditEvent event,
                           std::function<void(const AccountChange&)> act) {
   event.needs_no_disk = true;
-  call.audit(std::move(event),
-             [caller = call.caller, respond = call.respond, is_overdue = call.is_overdue,
-              act = std::move(act)](const AuditLog::Conclude& conclude) {
-               AccountChange change;
-               change.caller_ = caller;
-               change.respond_ = respond;
-               change.is_overdue_ = is_overdue;
-               change.conclude_ = conclude;
-               act(change);
-             });
+  call.audit_unless_overdue(
+      std::move(event),
+      [caller = call.caller, respond = call.respond, is_given_up = call.is_given_up,
+       act = std::move(act)](const AuditLog::Conclude& conclude) {
+        AccountChange change;
+        change.caller_ = caller;
+        change.respond_ = respond;
+        change.is_given_up_ = is_given_up;
+        change.conclude_ = conclude;
+        act(change);
+      },
+      slow_disk_grace + peer_timeout);
 }
 
 bool AccountChange::is_still_allowed(const Credentials& credentials) const {
@@ -154,7 +156,7 @@ bool AccountChange::is_still_allowed(const Credentials& credentials) const {
     refuse(HttpStatus::unauthorized, "the session or token has ended");
   } else if (role < caller_.role) {
     refuse(HttpStatus::forbidden, fmt::format("your role is now {}", name_of(role)));
-  } else if (is_overdue_()) {
+  } else if (is_given_up_()) {
     refuse(HttpStatus::service_unavailable, waited_too_long);
   } else if (!credentials.is_current()) {
     refuse(HttpStatus::service_unavailable, "this gateway must catch up first; try again");

@@ -9,8 +9,8 @@ using Json = nlohmann::json;
 
 constexpr const char* order_kind = "export_limit";
 
-// An order that has waited longer at a gateway that hung may no longer be what its operator wants.
-constexpr Duration order_lifetime = 2s;
+// An order's ordinal is dated by its earliest time of arrival, which must not be further back.
+constexpr Duration oldest_arrival = 2s;
 
 constexpr std::int64_t fastest_ramp_w_s = 1'000'000'000'000;
 
@@ -125,6 +125,13 @@ void KnownExportOrders::drop_replaced(LogSegment& segment) const {
              return each.second.stamp == LamportStamp{row.tick, segment.log};
            });
   });
+  // One that is left may keep the ramp rate of one that is dropped.
+  for (LedgerRow& row : segment.rows) {
+    if (!is_export_order(row)) continue;
+    LedgerEntry entry{.body = Json::parse(row.body)};
+    entry.body["ramp_w_s"] = history_.ramp_w_s(ordinal_of(entry));
+    row.body = entry.body.dump();
+  }
 }
 
 bool KnownExportOrders::includes(const Json& status) const {
@@ -180,12 +187,20 @@ void ExportRoutes::post_order(const Call& call) {
                     "is in force");
   }
   const LocalTime arrived = call.request.arrived.value_or(call.now);
-  if (loop_.now() - arrived > order_lifetime) {
+  if (loop_.now() - arrived > oldest_arrival) {
     throw HttpError(HttpStatus::conflict,
                     "nothing was changed, as the order waited too long at this gateway; see what "
                     "is in force, and send it again if it is still wanted");
   }
   require_ready(array_, call.now);
+  const bool is_known = before.state != ExportState::unknown;
+  const bool is_raise = is_known ? limit_w.value_or(INT64_MAX) > before.limit_w.value_or(INT64_MAX)
+                                 : controller_.raises_shares(array_, limit_w);
+  if (is_raise && !ramp_w_s && !controller_.knows_ramp(array_)) {
+    throw HttpError(HttpStatus::conflict,
+                    "nothing was changed, as this gateway lacks an earlier order, and so does not "
+                    "know how fast the limit may rise; give a ramp too, or try another gateway");
+  }
   const std::optional<LimitOrder> order =
       controller_.order_for(array_, limit_w, ramp_w_s, arrived, call.now);
   if (!order) {
@@ -197,18 +212,18 @@ void ExportRoutes::post_order(const Call& call) {
   const auto values = [](std::optional<std::int64_t> limit, std::int64_t ramp) {
     return Json{{"export_limit_w", or_null(limit)}, {"ramp_w_s", ramp}};
   };
-  const bool is_known = before.state != ExportState::unknown;
   ++auditing_;
-  call.audit(
+  call.audit_unless_overdue(
       {.action = "export_limit",
        .subject = "array",
        .before = is_known ? values(before.limit_w, before.ramp_w_s) : Json{},
        .after = values(limit_w, ramp_w_s.value_or(before.ramp_w_s)),
-       .is_curtailment = is_known && limit_w && limit_w <= before.limit_w.value_or(before.rated_w),
+       .is_curtailment = limit_w && !is_raise,
        .on_unlogged = [this] { --auditing_; }},
       [=, this, by = call.caller.name, respond = call.respond](const auto& conclude) {
         carry_out(*order, by, respond, conclude);
-      });
+      },
+      slow_disk_grace);
 }
 
 void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, const Respond& respond,
@@ -216,7 +231,7 @@ void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, con
   --auditing_;
   ledger_.append(order_kind, entry_of(order, by), forever,
                  [=, this, ordinal = order.ordinal](LedgerReceipt receipt) {
-                   if (is_followed(ordinal)) controller_.insist(loop_.now());
+                   if (controller_.history().stands(ordinal)) controller_.insist(loop_.now());
                    open_.push_back({ordinal, receipt, respond, conclude});
                  });
 }
@@ -232,7 +247,7 @@ const LedgerEntry* ExportRoutes::followed_entry() const {
 }
 
 bool ExportRoutes::is_followed(ExportOrder ordinal) const {
-  return controller_.followed() == ordinal && !controller_.shares().is_superseded();
+  return controller_.followed() == ordinal && !controller_.shares().is_replaced();
 }
 
 void ExportRoutes::advance() {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <tuple>
 
 #include "core/base/errors.hpp"
 
@@ -50,13 +51,18 @@ HttpResponse HttpError::response() const {
   return response;
 }
 
-void Call::audit_unless_overdue(AuditEvent event, const AuditLog::Act& act) const {
-  audit(std::move(event),
-        [act, overdue = is_overdue, answer = respond](const AuditLog::Conclude& conclude) {
-          if (!overdue()) return act(conclude);
-          conclude({AuditOutcome::refused, waited_too_long});
-          answer(problem_response(HttpStatus::service_unavailable, waited_too_long));
-        });
+void Call::audit_unless_overdue(AuditEvent event, const AuditLog::Act& act, Duration grace) const {
+  const auto act_in_time = [act, grace, until = deadline, undo = event.on_unlogged,
+                            answer = respond](const AuditLog::Conclude& conclude, LocalTime time) {
+    if (!until.is_over(time - grace)) return act(conclude);
+    if (undo) undo();
+    conclude({AuditOutcome::refused, waited_too_long});
+    answer(problem_response(HttpStatus::service_unavailable, waited_too_long));
+  };
+  std::ignore = deadline.is_sender_known();  // so that the two waits overlap
+  audit(std::move(event), [act_in_time, await = await_sender](const AuditLog::Conclude& conclude) {
+    await(std::bind_front(act_in_time, conclude));
+  });
 }
 
 bool Call::holds_all_saved() const {

@@ -39,7 +39,7 @@ struct AuditEvent {
   // It only lowers a limit, which the grid may demand. So it waits for a slow disk like any order,
   // but is done without an entry on disk if the disk has failed.
   bool is_curtailment = false;
-  std::function<void()> on_unlogged;  // called in place of the act, if no disk takes the entry
+  std::function<void()> on_unlogged;  // called in place of the act, if that is refused
   std::string who;                    // Call::audit fills in these two
   std::string from;                   // a network address
 };
@@ -87,6 +87,10 @@ using UrlParameters = std::map<std::string, std::string, std::less<>>;
 // Thrown by a call that must wait for the other gateways. The router then serves it anew.
 struct SavedEntriesNeeded : std::exception {};
 
+// An audit entry may wait this long for a disk. A change that no unit's cycle dates gets it on top
+// of its deadline, so that a slow disk keeps nobody from lowering the export limit, say.
+inline constexpr Duration slow_disk_grace = 1s;
+
 struct Call {
   const HttpRequest& request;
   Caller caller;
@@ -99,12 +103,18 @@ struct Call {
   // router audits the call by its path and its answer alone. It answers 503 for an unlogged one.
   std::function<void(AuditEvent, const AuditLog::Act&)> audit;
 
-  // Whether the gateway has hung since it took the call, for so long that the sender may have given
-  // up and ordered the opposite. A change that has waited for anything asks just before it acts.
-  std::function<bool()> is_overdue;
+  CallDeadline deadline;
 
-  // Like `audit`, but answers 503 in place of an act that is overdue.
-  void audit_unless_overdue(AuditEvent event, const AuditLog::Act& act) const;
+  // Calls `proceed` with the time, once it is known whether the sender has left.
+  using Proceed = std::function<void(LocalTime)>;
+  std::function<void(Proceed)> await_sender;
+
+  // Like `audit`, but answers 503 in place of the act if the deadline is over by then.
+  void audit_unless_overdue(AuditEvent event, const AuditLog::Act& act, Duration grace = {}) const;
+
+  // For an act that then waits for a password's hash, behind any number of strangers' logins. Time
+  // alone must not refuse it, so this is true only if its sender has left or the gateway has hung.
+  std::function<bool()> is_given_up;
 
   std::optional<bool> holds_saved;  // none until the other gateways have been asked
 

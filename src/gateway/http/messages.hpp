@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "core/base/time.hpp"
+#include "gateway/link/call_deadline.hpp"
 
 namespace tidal::gateway {
 
@@ -100,9 +101,6 @@ using Headers = std::vector<std::pair<std::string, std::string>>;
 // Ignores case. Empty if there is no such header.
 std::string_view header_in(const Headers& headers, std::string_view name);
 
-// Whether a client has closed its connection. It gives nothing for a while after it is first asked.
-using SenderCheck = std::function<std::optional<bool>()>;
-
 struct HttpRequest {
   std::string method;
   std::string target;
@@ -113,6 +111,8 @@ struct HttpRequest {
   std::optional<LocalTime> arrived;  // a lower bound; none if it came through no socket
   SenderCheck has_sender_left;       // empty likewise
   std::string too_large;             // if the server has refused it for its size, what it said
+  // An upper bound on its arrival, for one that has waited behind others on its connection.
+  std::optional<LocalTime> arrived_by;
 };
 
 struct HttpResponse {

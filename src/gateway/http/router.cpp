@@ -12,8 +12,8 @@ namespace tidal::gateway {
 namespace {
 
 constexpr Duration readers_check_period = 100ms;
-// A password's hash or a disk may take this long with no hang at all.
-constexpr Duration usual_serving_time = 1s;
+// A gateway's loop turns every millisecond.
+constexpr Duration shortest_hang = 100ms;
 constexpr std::size_t longest_recorded_path = 100;
 constexpr Duration end_of_a_burst = 2s;
 constexpr std::size_t most_counted_callers = 100;  // the rest share one count
@@ -137,21 +137,42 @@ Router::Router(EventLoop& loop, const Authenticator& authenticator, AuditLog& tr
                Origins origins)
     : loop_(loop), authenticator_(authenticator), trail_(trail), origins_(std::move(origins)) {}
 
+bool Router::has_hung_since(LocalTime time) const {
+  const LocalTime now = loop_.now();
+  return time < (now - advanced_ >= shortest_hang ? now : woken_);
+}
+
+// The earliest time of arrival may be far too early: a call that others follow closely is dated by
+// the one before it. But a gateway that has not hung reads each socket promptly.
+CallDeadline Router::deadline_of(const HttpRequest& request) const {
+  const LocalTime latest = request.arrived_by.value_or(loop_.now());
+  const LocalTime earliest = request.arrived.value_or(latest);
+  const LocalTime arrived =
+      has_hung_since(earliest) ? earliest : std::max(earliest, latest - shortest_hang);
+  return {arrived + call_lifetime_, request.has_sender_left};
+}
+
+void Router::await_sender(const CallDeadline& deadline, Call::Proceed proceed) {
+  if (deadline.is_sender_known()) return proceed(loop_.now());
+  awaiting_senders_.emplace_back(deadline, std::move(proceed));
+}
+
 void Router::handle(const HttpRequest& request, const Respond& respond) {
+  const CallDeadline deadline = deadline_of(request);
   try {
-    attempt(request, respond,
+    attempt(request, deadline, respond,
             authenticator_.may_be_left_out() ? std::nullopt : std::optional{true});
   } catch (const SavedEntriesNeeded&) {
     HttpRequest kept = request;
     if (!kept.arrived) kept.arrived = loop_.now();
-    authenticator_.fetch_saved([this, kept = std::move(kept), respond](bool holds_saved) {
-      attempt(kept, respond, holds_saved);
+    authenticator_.fetch_saved([this, kept = std::move(kept), deadline, respond](bool holds_saved) {
+      attempt(kept, deadline, respond, holds_saved);
     });
   }
 }
 
-void Router::attempt(const HttpRequest& request, const Respond& respond,
-                     std::optional<bool> holds_saved) {
+void Router::attempt(const HttpRequest& request, const CallDeadline& deadline,
+                     const Respond& respond, std::optional<bool> holds_saved) {
   const std::string secret = secret_in(header_in(request.headers, "Authorization"));
   const Caller caller = request.caller ? *request.caller : authenticator_.identify(secret);
   const auto exchange = std::make_shared<Exchange>(
@@ -173,8 +194,11 @@ void Router::attempt(const HttpRequest& request, const Respond& respond,
     };
     trail_.perform(event, act);
   };
-  call.is_overdue = [this, since = call.now + usual_serving_time] {
-    return is_overdue_ && is_overdue_(since);
+  call.deadline = deadline;
+  call.await_sender = std::bind_front(&Router::await_sender, this, deadline);
+  call.is_given_up = [this, deadline, since = call.now + slow_disk_grace] {
+    return deadline.is_abandoned() ||
+           (has_hung_since(since) && loop_.now() > since + call_lifetime_);
   };
   try {
     dispatch(call, *exchange);
@@ -255,7 +279,10 @@ void Router::serve_unless_resent(const Route& route, Call& call, Exchange& excha
 void Router::serve_change(const Route& route, const Call& call) const {
   if (route.takes_repeats) return route.serve(call);
   refuse_idempotency_key(call);
-  if (!is_overdue_ || !is_overdue_(call.request.arrived)) return route.serve(call);
+  // A call that is served anew has waited for the other gateways, and its route allows for that.
+  const bool is_overdue =
+      call.now > call.deadline.at && has_hung_since(call.deadline.at - call_lifetime_);
+  if (!is_overdue) return route.serve(call);
   throw HttpError(HttpStatus::service_unavailable, waited_too_long);
 }
 
@@ -336,6 +363,10 @@ void Router::record_ends_of_bursts() {
 
 void Router::advance() {
   const LocalTime now = loop_.now();
+  if (now - std::exchange(advanced_, now) >= shortest_hang) woken_ = now;
+  for (auto& [deadline, proceed] : std::exchange(awaiting_senders_, {})) {
+    await_sender(deadline, std::move(proceed));
+  }
   if (version_checked_ == authenticator_.version() &&
       now - readers_checked_ < readers_check_period) {
     return;

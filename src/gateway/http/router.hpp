@@ -96,9 +96,8 @@ class Router {
 
   [[nodiscard]] std::span<const Route> routes() const { return routes_; }
 
-  // Says of a call's arrival whether its sender may have given up since.
-  using IsOverdue = std::function<bool(std::optional<LocalTime>)>;
-  void set_overdue_check(IsOverdue is_overdue) { is_overdue_ = std::move(is_overdue); }
+  // From a call's arrival to its deadline.
+  void set_call_lifetime(Duration lifetime) { call_lifetime_ = lifetime; }
 
   void handle(const HttpRequest& request, const Respond& respond);
 
@@ -107,8 +106,9 @@ class Router {
     record(event, problem_response(HttpStatus::bad_request, why));
   }
 
-  // Ends the streams of callers whose credentials are no longer valid, and records the counts
-  // of refusals that no later one has carried.
+  // Call at every turn of the loop. It resumes the calls that await their senders, ends the streams
+  // of callers whose credentials are no longer valid, and records the counts of refusals that no
+  // later one has carried.
   void advance();
 
  private:
@@ -139,7 +139,11 @@ class Router {
     std::size_t earlier = 0;
   };
 
-  void attempt(const HttpRequest& request, const Respond& respond, std::optional<bool> holds_saved);
+  [[nodiscard]] bool has_hung_since(LocalTime time) const;
+  [[nodiscard]] CallDeadline deadline_of(const HttpRequest& request) const;
+  void await_sender(const CallDeadline& deadline, Call::Proceed proceed);
+  void attempt(const HttpRequest& request, const CallDeadline& deadline, const Respond& respond,
+               std::optional<bool> holds_saved);
   void dispatch(Call& call, Exchange& exchange);
   void serve_route(const Route& route, Call& call, Exchange& exchange);
   void authorize(const Call& call, const Exchange& exchange) const;
@@ -155,7 +159,10 @@ class Router {
   AuditLog& trail_;
   Origins origins_;
   std::vector<Route> routes_;
-  IsOverdue is_overdue_;
+  Duration call_lifetime_ = 1s;
+  LocalTime advanced_ = loop_.now();
+  LocalTime woken_ = advanced_;  // when it last came out of a hang
+  std::vector<std::pair<CallDeadline, Call::Proceed>> awaiting_senders_;
   ResentCalls resent_calls_;
 
   std::vector<StreamReader> readers_;

@@ -48,6 +48,7 @@ class StampedStream : public tcp_stream {
   LocalTime arrival_of_request(bool has_read_more) {
     return local(arrival_.of_request(descriptor(), has_read_more));
   }
+  [[nodiscard]] LocalTime latest_arrival() const { return local(arrival_.latest()); }
 
  private:
   int descriptor() { return socket().native_handle(); }
@@ -245,13 +246,14 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
       const LocalTime arrived =
           get_lowest_layer(stream).arrival_of_request(buffer.size() > 0 || holds_bytes(stream));
       HttpRequest request = request_of(message, registration.address(), arrived);
+      request.arrived_by = get_lowest_layer(stream).latest_arrival();
       // A route may keep the check for longer than the connection lasts.
       const auto connection = std::make_shared<Stream*>(&stream);
       request.has_sender_left = [awaited = std::weak_ptr{connection},
-                                 watch = os::SenderWatch{}]() mutable {
+                                 watch = std::make_shared<os::SenderWatch>()] {
         const auto open = awaited.lock();
         if (!open || may_be_closing(**open)) return std::optional{true};
-        return watch.has_left(get_lowest_layer(**open).socket().native_handle());
+        return watch->has_left(get_lowest_layer(**open).socket().native_handle());
       };
       response = co_await answer(std::move(request));
     }

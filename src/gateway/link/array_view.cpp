@@ -245,8 +245,21 @@ void ArrayView::observe(TurbineId turbine, const VersionedSetpoints& versioned, 
   last_updates_[turbine] = ++setpoint_updates_;
 }
 
+void ArrayView::note_acknowledged(TurbineId turbine, GenerationId generation, Revision revision) {
+  if (turbine >= turbines()) return;
+  UnitRecord& unit = units_[turbine];
+  if (generation != unit.newest.generation_id) return;
+  const bool is_same = unit.acknowledged.first == generation;
+  unit.acknowledged = {generation,
+                       is_same ? std::max(revision, unit.acknowledged.second) : revision};
+  if (revision > unit.newest.version.revision) last_updates_[turbine] = ++setpoint_updates_;
+}
+
 // Two members are a majority, so nothing can have been decided without one of them.
 bool ArrayView::has_setpoints(const UnitRecord& unit, LocalTime now) const {
+  const auto [generation, revision] = unit.acknowledged;
+  if (generation == unit.newest.generation_id && revision > unit.newest.version.revision)
+    return false;
   if (unit.newest_reported && now - unit.newest_sent < stale_after()) return true;
   const auto members = std::ranges::count_if(unit.replicas, [&](const auto& received) {
     return is_fresh(received, now) && received->report.role != Role::joining &&

@@ -176,6 +176,19 @@ struct TurbineView {
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
   }
+  // A standard input's value. None if it is old, or if the turbine finds it bad: a sample then has
+  // whatever a failed sensor gives, or a dead device's last value.
+  [[nodiscard]] std::optional<std::int32_t> reading(unsigned input) const {
+    const Sensors& all = sample.sensors;
+    if (!is_measured() || all.is_suspect(input)) return std::nullopt;
+    return std::array{all.flow_mm_s, all.rotor_speed_urad_s, all.pitch_mdeg, all.torque_nm,
+                      all.power_w}
+        .at(input);
+  }
+  [[nodiscard]] std::optional<std::int32_t> power_w() const {
+    return reading(standard_input::power);
+  }
+  [[nodiscard]] bool is_metered() const { return power_w().has_value(); }
   [[nodiscard]] StopCause first_cause_of_stop() const {
     return earlier_cause.value_or(sample.feedback.latch.cause);
   }
@@ -205,7 +218,7 @@ std::int32_t power_limit_of(const TurbineView& turbine);
 
 // The power to show and to book. A dead device's last reading stays in its samples for good, so
 // once the turbine is stopped a bad reading counts as zero, as it does in the turbine's meter. The
-// export limit keeps to the last reading, since the rotor may in fact still turn.
+// export limit counts it at its cap, since the rotor may in fact still turn.
 std::int32_t shown_power_w(const Sample& sample);
 
 // The hosts of a unit's replicas, by replica index. They differ from the plan while a spare stands
@@ -264,6 +277,8 @@ class ArrayView {
   void set_witnessed_cause(TurbineId turbine, StopCause cause) {
     units_[turbine].witnessed_cause = cause;
   }
+  // This gateway has passed on another's answer, so it must show no earlier revision from now on.
+  void note_acknowledged(TurbineId turbine, GenerationId generation, Revision revision);
   void set_awaits_export_limit(TurbineId turbine, bool awaits) {
     units_[turbine].awaits_export_limit = awaits;
   }
@@ -342,6 +357,7 @@ class ArrayView {
     VersionedSetpoints newest;
     std::optional<LocalTime> newest_reported;  // when a deciding replica last reported as much
     LocalTime newest_sent;  // how early the latest such report may have been sent
+    std::pair<GenerationId, Revision> acknowledged;
     Seal seal;
     bool awaits_export_limit = false;
     StopCause witnessed_cause = StopCause::none;

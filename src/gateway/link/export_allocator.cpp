@@ -58,7 +58,7 @@ struct TurbinePlan {
 
 using TurbinePlans = std::span<TurbinePlan>;
 
-double power_of(const TurbineView& turbine) { return std::max(turbine.sample.sensors.power_w, 0); }
+double power_of(const TurbineView& turbine) { return std::max(turbine.power_w().value_or(0), 0); }
 
 double margin_for(const TurbineView& turbine, double rated_w) {
   return std::max(margin_of_power * power_of(turbine), least_margin * rated_w);
@@ -201,7 +201,7 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
     const std::optional<LastRound> last = std::exchange(last_rounds_[id], std::nullopt);
-    if (!turbine.is_measured()) continue;
+    if (!turbine.is_metered()) continue;
     const double power_w = power_of(turbine);
     const double cap_w =
         std::min<double>(export_cap_of(turbine).value_or(no_export_share), rated_w);

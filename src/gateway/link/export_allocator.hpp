@@ -26,7 +26,7 @@ Duration longest_shedding(std::span<const TurbineView> turbines, const Ratings& 
 
 class ExportAllocator {
  public:
-  // Returns an allowance for each turbine, which is meaningless for one that is not measured.
+  // Returns an allowance for each turbine, which is meaningless for one that is not metered.
   // `silent_w` is the most that those may be producing.
   std::vector<std::int32_t> allocate(std::span<const TurbineView> turbines, double silent_w,
                                      double target_w, const Ratings& ratings);

@@ -38,9 +38,7 @@ constexpr double meter_noise = 1e-4;  // of the farm's rated power, for a limit 
 
 std::int64_t output_of(std::span<const TurbineView> turbines) {
   std::int64_t output_w = 0;
-  for (const TurbineView& turbine : turbines) {
-    if (turbine.is_measured()) output_w += turbine.sample.sensors.power_w;
-  }
+  for (const TurbineView& turbine : turbines) output_w += turbine.power_w().value_or(0);
   return output_w;
 }
 
@@ -85,12 +83,12 @@ bool is_behind(const TurbineView& turbine, const LimitOrder& order) {
 // A limit that has been lifted leaves such allowances, until another replaces them.
 bool is_held_back(const TurbineView& turbine) {
   const Allowance allowance = turbine.allowance.value_or(Allowance{});
-  return turbine.is_measured() &&
+  return turbine.is_metered() &&
          (turbine.lapsed_allowance || allowance.hold_cycles > 0 || allowance.ramp_left_kw != 0);
 }
 
 bool is_most_silent(const ArrayView& array, std::span<const TurbineView> turbines) {
-  return 2 * std::ranges::count_if(turbines, &TurbineView::is_measured) <
+  return 2 * std::ranges::count_if(turbines, &TurbineView::is_metered) <
          std::ssize(array.numbers().in_service());
 }
 
@@ -137,6 +135,21 @@ void ExportController::note_share(const VersionedSetpoints& saved, LocalTime now
   shares_.note(saved);
 }
 
+bool ExportController::raises_shares(const ArrayView& array,
+                                     std::optional<std::int64_t> limit_w) const {
+  const LimitOrder order{.limit_w = limit_w,
+                         .in_service = array.numbers().in_service().size(),
+                         .numbered = array.turbines()};
+  return share_of(order, array.turbines(), array.ratings()).value_or(no_export_share) >
+         shares_.newest(array).power_w;
+}
+
+// A gap that no gateway can fill, as a restore leaves, hides no rate that could still be learned.
+bool ExportController::knows_ramp(const ArrayView& array) const {
+  return shares_.newest(array).order <= order_.ordinal &&
+         (caught_up_at_ >= followed_since_ || !history_.has_gap_after_last_ramp());
+}
+
 // A falling ramp starts from the output, or it would spend its first part above the farm.
 std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
                                                       std::optional<std::int64_t> limit_w,
@@ -150,17 +163,20 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
   if (highest_since_ > arrived && tick_of(highest_) > arrived_in) return std::nullopt;
 
   const std::int64_t new_w = limit_w.value_or(rated_w(array));
-  const bool is_known = has_order_ && !shares_.is_superseded();
+  const bool is_known = has_order_ && !shares_.may_be_replaced();
   const std::int64_t old_w = is_known ? target_w(array, turbines, now).value_or(rated_w(array))
                                       : sum_of_shares(turbines, array.ratings());
   const std::int64_t output_w = output_of(turbines) + silent_w(array, turbines, now);
   const double part_of_rated =
       static_cast<double>(new_w) / static_cast<double>(std::max<std::int64_t>(rated_w(array), 1));
+  // An earlier release follows only the rate in the order itself, so that is given if it is sure.
+  const bool is_ramp_sure = highest_ == order_.ordinal && knows_ramp(array);
+  const std::int64_t kept_w_s = is_ramp_sure ? order_.ramp_w_s : 0;
   note_ordinal(ordinal_for(std::max(tick_of(highest_) + 1, arrived_in), part_of_rated, gateway_),
                arrived);
   return LimitOrder{.ordinal = highest_,
                     .limit_w = limit_w,
-                    .ramp_w_s = ramp_w_s.value_or(order_.ramp_w_s),
+                    .ramp_w_s = ramp_w_s.value_or(kept_w_s),
                     .from_w = std::min(old_w, std::max(new_w, output_w)),
                     .replaces = history_.to_replace(turbines),
                     .outranks_earlier = all_have_vouched(turbines),
@@ -191,7 +207,12 @@ void ExportController::add_order(const ArrayView& array, const LimitOrder& order
   const LimitOrder& lowest = history_.lowest();
   const bool is_as_before =
       followed_ == lowest.ordinal && order_.ordinal == history_.last_ordinal();
-  if (is_as_before && order.ordinal != followed_) return;
+  if (is_as_before && order.ordinal != followed_) {
+    // The ramp goes on from where the allowances show it, at the rate that has become known.
+    const std::int64_t rate_w_s = history_.ramp_w_s(followed_);
+    if (std::exchange(order_.ramp_w_s, rate_w_s) != rate_w_s) ramp_.reset();
+    return;
+  }
   followed_ = lowest.ordinal;
   order_ = history_.in_force();
   followed_since_ = now;
@@ -202,6 +223,7 @@ void ExportController::add_order(const ArrayView& array, const LimitOrder& order
 }
 
 void ExportController::note_caught_up(LocalTime at) {
+  caught_up_at_ = at;
   if (at >= followed_since_) shares_.accept_gaps();
 }
 
@@ -236,7 +258,7 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   const std::vector<TurbineView> turbines = turbines_at(array, now);
   note_ordinal(highest_ordinal(turbines), now);
   shares_.review(array, turbines, history_, now);
-  const bool is_known = has_order_ && !shares_.is_superseded();
+  const bool is_known = has_order_ && !shares_.may_be_replaced();
   const std::optional<std::int64_t> target =
       is_known ? target_w(array, turbines, now) : std::nullopt;
   note_output(array, turbines, is_known ? target : target_by_caps(turbines, shares_.newest()), now);
@@ -276,7 +298,7 @@ void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbine
       share_of(order_, array.turbines(), array.ratings()).value_or(array.ratings().power_w);
   std::optional<std::int32_t> rivals_w;
   for (const TurbineView& turbine : turbines) {
-    if (!turbine.is_measured() || !turbine.allowance) continue;
+    if (!turbine.is_metered() || !turbine.allowance) continue;
     if (turbine.allowance->priority % limits::gateways == gateway_) continue;
     rivals_w = std::max(rivals_w.value_or(0), turbine.allowance->power_w);
   }
@@ -288,10 +310,10 @@ void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbine
   }
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     UnseenCaps& caps = unseen_[id];
-    const bool is_heard = turbines[id].is_measured() || turbines[id].has_setpoints;
+    const bool is_heard = turbines[id].is_metered() || turbines[id].has_setpoints;
     if (is_heard && !is_behind(turbines[id], order_)) caps.share_w = 0;
-    if (!turbines[id].is_measured()) caps.share_w = std::max(caps.share_w, share_w);
-    if (turbines[id].is_measured() || !rivals_w) continue;
+    if (!turbines[id].is_metered()) caps.share_w = std::max(caps.share_w, share_w);
+    if (turbines[id].is_metered() || !rivals_w) continue;
     caps.allowance_w = std::max(*rivals_w, now < caps.allowance_until ? caps.allowance_w : 0);
     caps.allowance_until = now + period(array) * periods_per_lease;
   }
@@ -302,8 +324,9 @@ void ExportController::note_shedding(const ArrayView& array, Turbines turbines, 
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     double& output_w = unseen_[id].output_w;
     const double shed_w = shedding_w_s() * in_s(round_due_ - now);
-    output_w = turbines[id].is_measured()
-                   ? turbines[id].sample.sensors.power_w
+    const std::optional<std::int32_t> power_w = turbines[id].power_w();
+    output_w = power_w
+                   ? *power_w
                    : std::max<double>(output_w - shed_w, highest_cap_w(array, turbines, id, now));
   }
 }
@@ -347,8 +370,8 @@ bool ExportController::hears_more_than_rival(const ArrayView& array, Turbines tu
   std::int64_t lead = 0;
   for (const TurbineId id : array.numbers().in_service()) {
     const TurbineView& turbine = turbines[id];
-    if (!turbine.is_measured()) --lead;
-    if (turbine.is_measured() && leader_of(turbine) && !turbine.allowance) {
+    if (!turbine.is_metered()) --lead;
+    if (turbine.is_metered() && leader_of(turbine) && !turbine.allowance) {
       ++lead;
     }
   }
@@ -372,7 +395,7 @@ void ExportController::grant(const ArrayView& array, Turbines turbines, std::int
   const auto batches = static_cast<std::int64_t>(turbines.size() / allowances_per_batch);
   const Duration spacing = period(array) / std::max(batches_per_period, 4 * batches);
   for (std::size_t id = 0; id < turbines.size(); ++id) {
-    if (!turbines[id].is_measured()) continue;
+    if (!turbines[id].is_metered()) continue;
     const Allowance allowance{
         .power_w = allowances[id],
         .until = turbines[id].cycle + periods_per_lease * period_cycles(array),
@@ -403,7 +426,7 @@ ExportStatus ExportController::status(const ArrayView& array, Turbines turbines,
   const std::optional<std::int32_t> share = share_of(order_, array.turbines(), array.ratings());
   for (const TurbineId id : in_service) {
     const VersionedSetpoints& saved = turbines[id].newest;
-    if (!turbines[id].is_measured()) ++status.silent;
+    if (!turbines[id].is_metered()) ++status.silent;
     const bool may_have_higher = share && id < unseen_.size() && unseen_[id].share_w > *share;
     const bool is_in_doubt = is_unheard(id) && (may_have_higher || is_behind(turbines[id], order_));
     if (saved.setpoints.export_share_w != share || is_in_doubt ||
@@ -418,7 +441,7 @@ ExportStatus ExportController::status(const ArrayView& array, Turbines turbines,
   add_mean(status);
   // Until the units have been vouched for, they may have lost an order that only a ledger has.
   const bool may_lack_orders = !has_read_orders_ && !all_have_vouched(turbines);
-  if (status.unheard > 0 || may_lack_orders || shares_.is_superseded() ||
+  if (status.unheard > 0 || may_lack_orders || shares_.may_be_replaced() ||
       (!has_order_ && !status.is_in_force())) {
     status.state = ExportState::unknown;
     return status;
@@ -473,7 +496,7 @@ std::int64_t ExportController::silent_w(const ArrayView& array, Turbines turbine
                                         LocalTime now) const {
   std::int64_t sum_w = 0;
   for (const TurbineId id : array.numbers().in_service()) {
-    if (turbines[id].is_measured()) continue;
+    if (turbines[id].is_metered()) continue;
     sum_w += std::max(highest_cap_w(array, turbines, id, now),
                       id < unseen_.size() ? rounded(unseen_[id].output_w) : 0);
   }

@@ -8,8 +8,8 @@
 // this needs the gateways to reach each other.
 //
 // A gateway acts only while it hears a quorum of the units decide, so any two that act meet at a
-// unit. It counts a turbine that it does not hear at its cap. One that is sure to hear more of the
-// farm than the acting one takes over from it.
+// unit. It counts a turbine at its cap if it does not hear it, or if its power reading is bad. One
+// that is sure to hear more of the farm than the acting one takes over from it.
 #pragma once
 
 #include <deque>
@@ -70,6 +70,12 @@ class ExportController {
   // Takes setpoints that this gateway witnessed before it restarted.
   void note_share(const VersionedSetpoints& saved, LocalTime now);
   void note_lost(const VersionedSetpoints& witnessed) { shares_.note_lost(witnessed); }
+
+  // Whether this limit is above that of the newest order at the units, which the ledger may lack.
+  [[nodiscard]] bool raises_shares(const ArrayView& array,
+                                   std::optional<std::int64_t> limit_w) const;
+  // False if this gateway lacks an order that may have named another ramp rate.
+  [[nodiscard]] bool knows_ramp(const ArrayView& array) const;
 
   // An order that ramps from where the farm is now. Without a ramp rate it keeps the last order's.
   // None if another order was given after this one arrived.
@@ -172,6 +178,7 @@ class ExportController {
   ExportOrder followed_;
   LimitOrder order_;  // that one, under the ledger's highest ordinal
   LocalTime followed_since_ = LocalTime::min();
+  LocalTime caught_up_at_ = LocalTime::min();
   OrderHistory history_;
   bool has_read_orders_ = true;
   ShareWriter shares_;

@@ -61,6 +61,7 @@ std::optional<std::int32_t> share_of(const LimitOrder& order, TurbineId numbered
 void OrderHistory::add(const LimitOrder& order) {
   standing_[order.ordinal] = order;
   added_.insert(order.ordinal);
+  if (order.ramp_w_s > 0) named_ramps_w_s_[order.ordinal] = order.ramp_w_s;
   if (!is_replaced(order.ordinal)) unnamed_.insert(order.ordinal);
   for (const ExportOrder named : order.replaces) {
     replaced_.insert(named);
@@ -90,8 +91,17 @@ const LimitOrder& OrderHistory::lowest() const {
 
 LimitOrder OrderHistory::in_force() const {
   LimitOrder order = lowest();
+  order.ramp_w_s = ramp_w_s(order.ordinal);
   order.ordinal = last_ordinal();
   return order;
+}
+
+std::int64_t OrderHistory::ramp_w_s(ExportOrder order) const {
+  return std::prev(named_ramps_w_s_.upper_bound(order))->second;
+}
+
+bool OrderHistory::has_gap_after_last_ramp() const {
+  return has_gap_after(named_ramps_w_s_.rbegin()->first);
 }
 
 std::vector<std::optional<std::int64_t>> OrderHistory::conflicting_limits_w() const {
@@ -102,8 +112,10 @@ std::vector<std::optional<std::int64_t>> OrderHistory::conflicting_limits_w() co
   return limits_w;
 }
 
-bool OrderHistory::has_gap_after_lowest() const {
-  return std::any_of(replaced_.upper_bound(lowest().ordinal), replaced_.end(),
+bool OrderHistory::has_gap_after_lowest() const { return has_gap_after(lowest().ordinal); }
+
+bool OrderHistory::has_gap_after(ExportOrder order) const {
+  return std::any_of(replaced_.upper_bound(order), replaced_.end(),
                      [&](ExportOrder named) { return !added_.contains(named); });
 }
 

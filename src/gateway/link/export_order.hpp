@@ -26,7 +26,7 @@ using Generations = std::set<GenerationId>;
 struct LimitOrder {
   ExportOrder ordinal;
   std::optional<std::int64_t> limit_w;  // none lifts the limit
-  std::int64_t ramp_w_s = 0;            // zero for the default
+  std::int64_t ramp_w_s = 0;            // zero keeps that of the orders before it
   std::int64_t from_w = 0;              // where its ramp begins
   std::vector<ExportOrder> replaces;    // and through them, all that those replaced
   bool outranks_earlier = false;        // see all_have_vouched
@@ -60,11 +60,17 @@ class OrderHistory {
  public:
   void add(const LimitOrder& order);
 
-  // The standing order with the lowest limit. These three need an order to have been added.
+  // The standing order with the lowest limit. These four need an order to have been added.
   [[nodiscard]] const LimitOrder& lowest() const;
+  [[nodiscard]] const LimitOrder& last() const { return standing_.rbegin()->second; }
   [[nodiscard]] ExportOrder last_ordinal() const { return standing_.rbegin()->first; }
   // The lowest under the last ordinal, or units with a conflicting share would refuse it.
   [[nodiscard]] LimitOrder in_force() const;
+
+  // The rate that this order names, or else the last one named before it. Zero if there is none.
+  [[nodiscard]] std::int64_t ramp_w_s(ExportOrder order) const;
+  // Some order names one that is missing here, and that may have named a later rate.
+  [[nodiscard]] bool has_gap_after_last_ramp() const;
 
   // The higher limits that stand beside it.
   [[nodiscard]] std::vector<std::optional<std::int64_t>> conflicting_limits_w() const;
@@ -82,8 +88,10 @@ class OrderHistory {
 
  private:
   [[nodiscard]] bool is_outranked(const LimitOrder& order) const;
+  [[nodiscard]] bool has_gap_after(ExportOrder order) const;
 
   std::map<ExportOrder, LimitOrder> standing_;
+  std::map<ExportOrder, std::int64_t> named_ramps_w_s_{{ExportOrder{}, 0}};
   std::set<ExportOrder> added_;
   std::set<ExportOrder> replaced_;
   std::set<ExportOrder> unnamed_;

@@ -27,6 +27,13 @@ bool may_be_held(const TurbineView& turbine) {
   return turbine.awaits_locks || turbine.reintegrated_replicas == 0;
 }
 
+// A unit that has been deciding since the order was given would have had any later order too.
+bool has_one_run_since(const LimitOrder& order, std::span<const TurbineView> turbines) {
+  return std::ranges::any_of(turbines, [&](const TurbineView& turbine) {
+    return !may_be_held(turbine) && is_of_present_history(order, {&turbine, 1});
+  });
+}
+
 }  // namespace
 
 ExportOrder highest_ordinal(std::span<const TurbineView> turbines) {
@@ -40,6 +47,7 @@ ExportOrder highest_ordinal(std::span<const TurbineView> turbines) {
 
 void ShareWriter::follow(const OrderHistory& history, const ArrayView& array, LocalTime now) {
   order_ = history.in_force();
+  last_order_ = history.last();
   numbers_ = array.numbers();
   ratings_ = array.ratings();
   cycle_length_ = array.cycle_length();
@@ -48,13 +56,14 @@ void ShareWriter::follow(const OrderHistory& history, const ArrayView& array, Lo
   repair_due_ = has_own_gateway ? now + cycles(repair_period_cycles) : now;
   insists_until_ = LocalTime::min();
   awaits_orders_ = history.has_gap_after_lowest();
-  is_superseded_ = awaits_orders_ || newest_.order > order_.ordinal;
+  is_replaced_ = newest_.order > order_.ordinal;
+  is_in_doubt_ = awaits_orders_;
 }
 
 void ShareWriter::insist(LocalTime now) { insists_until_ = now + cycles(insisting_cycles); }
 
 bool ShareWriter::is_insisting(LocalTime now) const {
-  return now < insists_until_ && !is_superseded_ && !unsaved().empty();
+  return now < insists_until_ && !is_replaced_ && !unsaved().empty();
 }
 
 std::vector<TurbineId> ShareWriter::unsaved() const {
@@ -73,6 +82,14 @@ bool ShareWriter::awaits(TurbineId id, LocalTime now) const {
 
 void ShareWriter::note(const VersionedSetpoints& saved) {
   newest_ = std::max(newest_, share_in(saved), is_older);
+}
+
+SavedShare ShareWriter::newest(const ArrayView& array) const {
+  SavedShare newest = newest_;
+  for (const TurbineId id : array.numbers().in_service()) {
+    newest = std::max(newest, share_in(array.newest(id)), is_older);
+  }
+  return newest;
 }
 
 void ShareWriter::note_lost(const VersionedSetpoints& witnessed) {
@@ -123,17 +140,27 @@ void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> tu
   awaits_orders_ = awaits_orders_ && history.has_gap_after_lowest();
   const bool is_undercut =
       newest_.order != ExportOrder{} && is_older(own_share(numbers_.count), newest_);
-  is_superseded_ = awaits_orders_ || may_have_lost_order_ || is_undercut ||
-                   highest_ordinal(turbines) > order_.ordinal ||
-                   std::ranges::any_of(contested, may_be_later) ||
-                   (would_raise_a_held_unit && is_one_unheard);
+  is_replaced_ = highest_ordinal(turbines) > order_.ordinal || is_undercut;
+  is_in_doubt_ =
+      awaits_orders_ || may_have_lost_order_ || std::ranges::any_of(contested, may_be_later) ||
+      (would_raise_a_held_unit && is_one_unheard && !has_one_run_since(order_, turbines));
 }
 
 // The share of a turbine that is new, or that the order did not count, is taken from the others'.
 // It stays held until it has one, so it gets that only when every turbine that may be running has
 // made room.
+//
+// While the ledger has a gap, the limit that holds may prove to have been replaced. Its share could
+// never be raised under the last ordinal, so only the last order's own share is written then.
 Submission ShareWriter::own_writes(std::span<const TurbineView> turbines, LocalTime now) const {
-  const SavedShare share = own_share(numbers_.count);
+  const LimitOrder& order = awaits_orders_ ? last_order_ : order_;
+  const SavedShare share{order.ordinal,
+                         share_of(order, numbers_.count, ratings_).value_or(no_export_share)};
+  // A held turbine gives nothing, so a share that releases it raises its output.
+  const auto would_lower = [&](TurbineId id) {
+    return share.power_w < share_in(turbines[id].newest).power_w &&
+           (awaits(id, now) || !may_be_held(turbines[id]));
+  };
   const auto lacks_it = [&](TurbineId id) {
     return is_older(share_in(turbines[id].newest), share);
   };
@@ -145,6 +172,7 @@ Submission ShareWriter::own_writes(std::span<const TurbineView> turbines, LocalT
   Submission submission = writing(share);
   for (const TurbineId id : in_service) {
     if (turbines[id].condition == Condition::stale) continue;
+    if (is_in_doubt_ && !would_lower(id)) continue;
     const bool is_new = id >= numbers_.first_stage && !turbines[id].newest.setpoints.run &&
                         turbines[id].newest.export_order == ExportOrder{};
     if ((is_new || id >= order_.numbered) && may_be_held(turbines[id]) && !is_room) continue;
@@ -173,8 +201,13 @@ Submission ShareWriter::passed_on(std::span<const TurbineView> turbines) const {
 }
 
 std::optional<Submission> ShareWriter::next(std::span<const TurbineView> turbines, LocalTime now) {
-  if (is_superseded_ && now < repair_due_) return std::nullopt;
-  Submission submission = is_superseded_ ? passed_on(turbines) : own_writes(turbines, now);
+  Submission submission = is_replaced_ ? Submission{} : own_writes(turbines, now);
+  if (may_be_replaced() && now >= repair_due_) {
+    Submission other = passed_on(turbines);
+    const bool is_lower =
+        !other.turbines.empty() && newest_.power_w < submission.change.export_share_w;
+    if (submission.turbines.empty() || is_lower) submission = std::move(other);
+  }
   if (submission.turbines.empty()) return std::nullopt;
   // A held unit stays stopped until it has its share, and may miss a write as it cold-starts.
   const bool is_urgent = std::ranges::any_of(

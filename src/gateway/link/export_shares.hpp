@@ -1,15 +1,19 @@
 // The saved shares, which keep the farm to its export limit with no gateway alive.
 //
-// Every gateway that knows the order repairs the shares, but its ledger may be out of date. One
-// that has seen a higher ordinal than its own order's, or a lower share under that ordinal, is
-// superseded, and only ever lowers a share. So is one whose ledger has a gap that other gateways
-// may fill, or a limit that was replaced long ago would come back while the ledger catches up.
+// Every gateway that knows the order repairs the shares, but its ledger may be out of date. Its
+// order is replaced once it has seen a higher ordinal, or a lower share under its own ordinal. It
+// then only passes that share on. Short of such proof the order can only be in doubt. Doubt forbids
+// raising any share, and never keeps the newest order from lowering one.
+//
+// One doubt is a gap in the ledger that other gateways may fill, since a limit that was replaced
+// long ago would come back while the ledger catches up.
 //
 // A cold start may take cycles back, so that a later order gets a lower ordinal. That ends once
 // every gateway has vouched for the unit, because each does so only when the unit has its newest
 // order. Until then, an order raises the unit's share only if it has provably replaced that
-// share's, and no unit is unheard that could know of a later one. An order from before the units'
-// cold starts always needs that proof, since its disk may have come back after the vouch.
+// share's. An order from before the units' cold starts always needs that proof, since its disk may
+// have come back after the vouch. It also waits for any unheard unit, which may know of a later
+// one.
 #pragma once
 
 #include <optional>
@@ -47,6 +51,8 @@ class ShareWriter {
   // The newest share is remembered, since old disks may take it from every unit.
   void note(const VersionedSetpoints& saved);
   [[nodiscard]] SavedShare newest() const { return newest_; }
+  // With what the units have shown since the last review.
+  [[nodiscard]] SavedShare newest(const ArrayView& array) const;
 
   // For a unit that has gone back. Its lost share may be of a later order with a lower ordinal.
   void note_lost(const VersionedSetpoints& witnessed);
@@ -62,8 +68,9 @@ class ShareWriter {
   // Whether the turbine has the newest order that this gateway knows of, with no higher a share.
   [[nodiscard]] bool has_newest(const ArrayView& array, TurbineId id, LocalTime now) const;
 
-  // The units have had a later order than this gateway's, or may have.
-  [[nodiscard]] bool is_superseded() const { return is_superseded_; }
+  // The units have had a later order than this gateway's.
+  [[nodiscard]] bool is_replaced() const { return is_replaced_; }
+  [[nodiscard]] bool may_be_replaced() const { return is_replaced_ || is_in_doubt_; }
   [[nodiscard]] bool may_have_lost_order() const { return may_have_lost_order_; }
 
  private:
@@ -74,6 +81,7 @@ class ShareWriter {
   [[nodiscard]] Duration cycles(std::int64_t count) const { return cycle_length_ * count; }
 
   LimitOrder order_;        // with no ordinal until there is one
+  LimitOrder last_order_;   // the same, unless the limit of an earlier one holds
   TurbineNumbers numbers_;  // these three as of the last review
   Ratings ratings_;
   Duration cycle_length_{};
@@ -85,7 +93,8 @@ class ShareWriter {
   LocalTime repair_due_ = LocalTime::min();
   LocalTime insists_until_ = LocalTime::min();
   bool has_heard_first_stage_ = false;
-  bool is_superseded_ = false;
+  bool is_replaced_ = false;
+  bool is_in_doubt_ = false;
 };
 
 }  // namespace tidal::gateway

@@ -18,7 +18,7 @@ constexpr std::int64_t resend_cycles = 3;
 // An answer takes up to four cycles: to wait for a wake, enter the log, be confirmed, and be saved.
 constexpr std::int64_t overdue_answer_cycles = 5;
 constexpr std::int64_t old_echo_cycles = 10 * limits::report_period_cycles;
-// For a first report, which takes two report periods.
+// Of a stop, for a first report, which takes two report periods.
 constexpr std::int64_t first_report_wait_cycles = 100;
 constexpr std::int64_t least_wait_cycles = 15;  // for answers, however late a retry comes
 // Longer than a unit keeps the receipt of a prompt decision.
@@ -52,6 +52,14 @@ bool is_latched(const TurbineView& view) {
 
 bool is_keyed(const Submission& submission) {
   return submission.label && !submission.label->checks.empty();
+}
+
+// A label's expiry holds its deadline, and the unit's answer says more than a refusal here could.
+// All gateways must send one body under a labelled stop's id, so that is never taken apart.
+bool is_overdue(const Submission& submission, LocalTime now) {
+  if (is_bare_stop(submission.change)) return false;
+  if (!submission.label) return submission.deadline.is_over(now);
+  return !is_stop(submission.change) && submission.deadline.is_abandoned();
 }
 
 // Whether this expiry is that of a stop whose key no gateway has claimed.
@@ -215,6 +223,7 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
   ensure(!label || label->expiries.size() == submission.turbines.size(), "a label does not fit");
   ensure(submission.seen.empty() || submission.seen.size() == submission.turbines.size(),
          "the revisions seen do not fit");
+  submission.deadline.at = std::min(submission.deadline.at, now + cycles(lifetime_cycles));
   last_ticket_ = last_ticket_ + 1;
   PendingSubmission pending{.result = {.id = label ? label->id : new_id()},
                             .submitted = now,
@@ -227,7 +236,7 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
     const auto batch = static_cast<std::int64_t>(position / subrequests_per_batch);
     const LocalTime due = now + cycles(batch) / batches_per_cycle;
     Subrequest subrequest{position, due, label ? label->expiries[position] : Cycle{}};
-    subrequest.is_overdue = submission.is_overdue;
+    subrequest.has_hung = is_stop(submission.change) && now > submission.deadline.at;
     subrequest.is_asking = label && label->asks_first;
     const bool is_new = subrequests_.emplace(key, subrequest).second;
     ensure(is_new && key.first < view_.turbines(), "a submission names a turbine wrongly");
@@ -351,6 +360,13 @@ std::optional<Datagram> Gateway::transmit(LocalTime now) {
   outbox_.pop_front();
   return std::visit([&](const auto& message) { return endpoint_.seal(next.to, message, now); },
                     next.message);
+}
+
+void Gateway::note_replayed(const Result& result) {
+  for (const TurbineResult& one : result.turbines) {
+    if (one.outcome == RequestOutcome::saved)
+      view_.note_acknowledged(one.turbine, one.generation, one.revision);
+  }
 }
 
 bool Gateway::is_reachable(Instance instance, LocalTime now) const {
@@ -485,23 +501,34 @@ Cycle Gateway::start_at(const PendingSubmission& pending, Cycle own, Cycle expir
   return common <= std::max(own + lifetime_cycles, expiry) ? common : Cycle{};
 }
 
-// An expiry that is chosen after a hang does not count it. A label's is chosen before, unless it is
-// a stop's that is issued again.
+// A stop is issued again after its deadline, with an expiry that would not count the hang.
 void Gateway::note_hang(Subrequests::iterator entry, LocalTime now) {
   Subrequest& subrequest = entry->second;
   if (now - subrequest.due <= cycles(lifetime_cycles)) return;
-  if (may_get_new_expiry(submissions_.at(entry->first.second).submission)) {
-    subrequest.is_overdue = true;
-  }
+  if (is_stop(submissions_.at(entry->first.second).submission.change)) subrequest.has_hung = true;
 }
 
 // A stop that is sent alone never waits for a condition. So values that have one follow it, as do
-// those that a hang has made too old. But all gateways must send the same successors of a labelled
+// those that are overdue. But all gateways must send the same successors of a labelled
 // stop, whichever of them hung. So those stay whole, and a gateway that hung sends none.
 bool Gateway::is_sent_in_two(const Submission& submission, const Subrequest& subrequest) {
   if (!is_stop(submission.change) || is_bare_stop(submission.change)) return false;
   if (!submission.seen.empty()) return true;
-  return subrequest.is_overdue && (!submission.label || subrequest.has_left_label);
+  return subrequest.is_overdue;
+}
+
+// This gateway has sent nothing. But another may have, on a retry or once the sender turned to it.
+void Gateway::refuse(Subrequests::iterator entry, Reason reason) {
+  const Subrequest& subrequest = entry->second;
+  const Submission& submission = submissions_.at(entry->first.second).submission;
+  const bool is_only_attempt = subrequest.has_hung || subrequest.is_overdue
+                                   ? !submission.label
+                                   : is_first_attempt(submission);
+  const bool certain = is_only_attempt || reason == Reason::out_of_range;
+  const RequestOutcome outcome = certain ? RequestOutcome::refused : RequestOutcome::unknown;
+  const TurbineResult result{
+      .outcome = outcome, .reason = reason, .is_unsent = certain && reason == Reason::locked};
+  finish(entry, subrequest.saved_stop ? with_values(*subrequest.saved_stop, result) : result);
 }
 
 void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
@@ -514,29 +541,29 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   const TurbineView view = view_.turbine(turbine, now);
   // A gateway that has just started cannot choose a start cycle until it has had a report.
   if (!pending.has_start && view.cycle != Cycle{}) choose_start(pending, now);
+  const Change& change = pending.submission.change;
+  subrequest.is_overdue = is_overdue(pending.submission, now);
+  const bool is_wanted = !subrequest.is_overdue || (is_stop(change) && !subrequest.saved_stop);
   Reason reason = check(turbine, pending, subrequest, now);
   const bool may_pass =
       reason == Reason::unheard || (reason == Reason::locked && view.awaits_locks);
-  if (may_pass && now < pending.submitted + cycles(first_report_wait_cycles)) {
+  const LocalTime waits_until = is_stop(change)
+                                    ? pending.submitted + cycles(first_report_wait_cycles)
+                                    : pending.submission.deadline.at;
+  if (may_pass && is_wanted && now < waits_until) {
     subrequest.has_room = has_room(turbine, pending, subrequest);
     if (subrequest.has_room) return postpone(entry, now + cycles(1));
     reason = Reason::busy;
   }
-  if (reason != Reason::none) {
-    // This gateway has sent nothing, but on a retry, or while this one hung, another may have.
-    const bool is_only_attempt =
-        subrequest.is_overdue ? !pending.submission.label : is_first_attempt(pending.submission);
-    const bool certain = is_only_attempt || reason == Reason::out_of_range;
-    const RequestOutcome outcome = certain ? RequestOutcome::refused : RequestOutcome::unknown;
-    const TurbineResult result{
-        .outcome = outcome, .reason = reason, .is_unsent = certain && reason == Reason::locked};
-    return finish(entry,
-                  subrequest.saved_stop ? with_values(*subrequest.saved_stop, result) : result);
-  }
+  if (reason != Reason::none) return refuse(entry, reason);
+  if (!is_wanted) return refuse(entry, Reason::expired);
 
   subrequest.has_room = true;
   if ((!pending.submission.label || subrequest.has_left_label) && !subrequest.saved_stop) {
-    subrequest.expiry = view.cycle + lifetime_cycles;
+    const bool is_only_a_stop = is_bare_stop(change) || subrequest.is_overdue;
+    subrequest.expiry =
+        view.cycle +
+        (is_only_a_stop ? lifetime_cycles : cycles_left(pending.submission, now, cycles(1)));
   }
   subrequest.is_in_two = is_sent_in_two(pending.submission, subrequest);
   subrequest.request = request_for(pending, subrequest, view);
@@ -658,10 +685,18 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
     result.outcome = RequestOutcome::unknown;
     result.reason = Reason::key_unchecked;
   }
+  if (result.outcome == RequestOutcome::saved && subrequest.request &&
+      subrequest.request->start == pending.result.start) {
+    pending.earliest_start = std::min(pending.earliest_start, result.start);
+  }
   pending.result.turbines[subrequest.position] = result;
   timers_.erase({subrequest.due, entry->first});
   subrequests_.erase(entry);
   if (--pending.unfinished == 0) {
+    // Each gateway that gets a labelled order chooses a start for it. The first choice counts.
+    if (pending.submission.label && pending.submission.start == Cycle{}) {
+      pending.result.start = std::min(pending.result.start, pending.earliest_start);
+    }
     if (ticket == shares_ticket_) {
       export_controller_.conclude(pending.result);
     } else {
@@ -679,7 +714,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   if (view_.numbers().is_retired(turbine)) return Reason::retired;
   const bool goes_alone = is_bare_stop(change) || is_sent_in_two(submission, subrequest);
   const bool outlasts_hang = goes_alone && !subrequest.saved_stop && !submission.is_sent_on;
-  if (subrequest.is_overdue && !outlasts_hang) return Reason::expired;
+  if (subrequest.has_hung && !outlasts_hang) return Reason::expired;
   const TurbineView view = view_.turbine(turbine, now);
   if (has_other_cause(submission, view)) return Reason::other_cause;
   // A retry is sent even without a majority, since the remaining replicas may know its outcome. So

@@ -105,6 +105,8 @@ class Gateway {
   std::vector<Finished> take_finished();
 
   [[nodiscard]] const ArrayView& view() const { return view_; }
+  // For a result that another gateway got, and that this one gives to a caller.
+  void note_replayed(const Result& result);
   // Whether a datagram has come from it lately. Candidates and spares' monitors send no reports, so
   // this is all that a gateway knows of them.
   [[nodiscard]] bool is_reachable(Instance instance, LocalTime now) const;
@@ -132,7 +134,8 @@ class Gateway {
     std::size_t unfinished = 0;
     bool has_start = false;  // the common start cycle has been chosen
     bool starts_too_far = false;
-    LocalTime start_due;  // when most of its units reach the common start cycle
+    LocalTime start_due;               // when most of its units reach the common start cycle
+    Cycle earliest_start{UINT64_MAX};  // at the units that are in step with that cycle
   };
 
   // One turbine's share of a submission.
@@ -146,7 +149,8 @@ class Gateway {
     RequestId reissued_as{};  // zero while it has the submission's id
     bool has_room = false;    // it counts against this gateway's share of the unit's queue
     int reissues = 0;
-    bool is_overdue = false;      // see Submission; the hang may also have come since
+    bool has_hung = false;        // it is a stop, and has waited in a gateway that hung
+    bool is_overdue = false;      // nothing but its stop may still be sent
     bool is_in_two = false;       // its stop is sent alone, and its other values after that
     bool is_asking = false;       // whether the unit remembers this keyed stop
     bool has_left_label = false;  // it is a stop whose key could not be checked
@@ -182,6 +186,7 @@ class Gateway {
   RequestId new_id();
   void choose_start(PendingSubmission& pending, LocalTime now) const;
   void note_hang(Subrequests::iterator entry, LocalTime now);
+  void refuse(Subrequests::iterator entry, Reason reason);
   static bool is_sent_in_two(const Submission& submission, const Subrequest& subrequest);
   void begin(Subrequests::iterator entry, LocalTime now);
   [[nodiscard]] KnownStops undoable_stops(const PendingSubmission& pending,

@@ -63,16 +63,19 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
   if (std::ranges::any_of(submission.turbines, is_in_doubt)) return nullptr;
   if (std::ranges::all_of(submission.turbines, [&](TurbineId one) { return is_unheard(one); }))
     return nullptr;
-  KeyClaim claim{key, body, self_, start_for(submission, cycles),
-                 expiries_for(submission.turbines, cycles)};
+  KeyClaim claim{key, body, self_, start_for(submission, cycles)};
   // Each process counts from elsewhere, since old disks can bring a cycle round again.
   if (last_number_ == 0) last_number_ = static_cast<std::uint32_t>(key);
   ++last_number_;
+  const std::int64_t left = is_stop(submission.change)
+                                ? lifetime_cycles
+                                : cycles_left(submission, now, array_.cycle_length());
   for (std::size_t position = 0; position < submission.turbines.size(); ++position) {
     const TurbineId turbine = submission.turbines[position];
     const bool is_new = turbine >= shared_->decided.size();  // the array has grown since
     claim.shared_until.push_back(is_new ? Cycle{} : shared_->decided[turbine]);
     claim.ids.push_back(ClaimId::of(cycles[turbine], last_number_));
+    claim.expiries.push_back(cycles[turbine] + left);
     if (submission.change.release_stop &&
         has_no_stop_latched(array_.turbine(turbine, now), submission.cause)) {
       claim.expiries[position] = skip_turbine;

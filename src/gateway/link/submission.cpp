@@ -89,8 +89,9 @@ bool Result::succeeded() const {
   return done + (done > 0 ? left_out : 0) == std::ssize(turbines);
 }
 
-bool may_get_new_expiry(const Submission& submission) {
-  return !submission.label || is_stop(submission.change);
+std::int64_t cycles_left(const Submission& submission, LocalTime now, Duration cycle_length) {
+  const LocalTime end = std::min(submission.deadline.at, now + cycle_length * lifetime_cycles);
+  return (end - now + cycle_length - 1ns) / cycle_length;
 }
 
 Result unsent(const Submission& submission, RequestOutcome outcome, Reason reason) {

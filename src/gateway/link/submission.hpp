@@ -7,7 +7,6 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -15,6 +14,7 @@
 #include <vector>
 
 #include "core/base/time.hpp"
+#include "gateway/link/call_deadline.hpp"
 #include "gateway/link/known_stops.hpp"
 #include "record/names.hpp"
 
@@ -68,14 +68,12 @@ struct Submission {
   // undo those that were known when it arrived, and any other attempt none.
   std::vector<KnownStops> known_stops;
   bool is_for_all = false;  // `turbines` is what "all" meant when it was first received
-  // It waited in a gateway that hung, so its sender may have given up. Only a stop still applies.
-  bool is_overdue = false;
-  // Its sender turns to another gateway if this one hangs, so not even a stop applies if overdue.
+  // Its sender turns to another gateway if this one hangs, so not even a stop outlasts a hang.
   bool is_sent_on = false;
   // Of one that is sent on: it has expired once the first of `turbines` is past this.
   std::optional<Cycle> last_cycle;
-  // If set, it says whether its sender has given it up, once that is known. It is then overdue.
-  std::function<std::optional<bool>()> is_given_up;
+  // A request's lifetime after it is submitted, at the latest.
+  CallDeadline deadline;
   // Of a restart: it skips each turbine whose stop has another cause.
   std::optional<StopCause> cause;
 };
@@ -178,8 +176,8 @@ inline bool is_first_attempt(const Submission& submission) {
   return !submission.label || submission.label->first_attempt;
 }
 
-// Whether a gateway chooses an expiry for it, at first or when it issues a stop again.
-bool may_get_new_expiry(const Submission& submission);
+// Until its deadline, rounded up.
+std::int64_t cycles_left(const Submission& submission, LocalTime now, Duration cycle_length);
 
 // The result of a submission that was sent to none of its turbines.
 Result unsent(const Submission& submission, RequestOutcome outcome, Reason reason);

@@ -76,13 +76,7 @@ void Confirmations::post_confirmation(const Call& call) {
   }
 
   const ConfirmOrder order{{.who = call.caller.name, .from = call.request.from}, left_out};
-  const auto act = [=, this, arrived = call.request.arrived.value_or(call.now),
-                    respond = call.respond](const AuditLog::Conclude& conclude) {
-    if (dispatcher_.has_waited_too_long(arrived)) {
-      const char* why = "nothing was confirmed, as the order waited too long; give it again";
-      conclude({AuditOutcome::refused, why});
-      return respond(problem_response(HttpStatus::conflict, why));
-    }
+  const auto act = [=, this, respond = call.respond](const AuditLog::Conclude& conclude) {
     ConfirmOrder answered = order;
     answered.done = [=](const ConfirmResult& result) {
       const Json body{{"confirmed", result.confirmed},
@@ -94,7 +88,8 @@ void Confirmations::post_confirmation(const Call& call) {
     };
     begin(std::move(answered), turbines, seen);
   };
-  call.audit({.action = "lock.confirm", .turbines = turbines, .after = {{"reason", *reason}}}, act);
+  call.audit_unless_overdue(
+      {.action = "lock.confirm", .turbines = turbines, .after = {{"reason", *reason}}}, act);
 }
 
 void Confirmations::begin(ConfirmOrder order, std::span<const TurbineId> turbines,

@@ -91,13 +91,11 @@ std::optional<std::string> reason_to_keep_laws(const std::vector<Goal>& goals,
 
 MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                                      const Monitoring& monitoring, const Credentials& credentials,
-                                     const Dispatcher& dispatcher, AwaitedCopies& copies,
-                                     Ledger& ledger, std::uint16_t own_index)
+                                     AwaitedCopies& copies, Ledger& ledger, std::uint16_t own_index)
     : gateway_(gateway),
       loop_(loop),
       monitoring_(monitoring),
       credentials_(credentials),
-      dispatcher_(dispatcher),
       copies_(copies),
       ledger_(ledger),
       own_index_(own_index) {
@@ -163,8 +161,7 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
   if (!place.empty()) after["place"] = place;
   if (caller.forces) after["force"] = true;
   if (caller.in_place) after["in_place"] = true;
-  audit_unless_stale(
-      call,
+  call.audit_unless_overdue(
       {.action = draining ? "host.drain" : "host.undrain",
        .subject = fmt::format("host {}", host),
        .before = {{"drained_replicas", before.drained_replicas}},
@@ -290,18 +287,6 @@ bool MaintenanceRoutes::try_to_finish(const GatewayCheck& check) const {
   return true;
 }
 
-// Its sender may since have gone to another gateway, and have ordered the opposite there.
-void MaintenanceRoutes::audit_unless_stale(const Call& call, AuditEvent event,
-                                           const AuditLog::Act& act) const {
-  call.audit(std::move(event), [this, act, arrived = call.request.arrived,
-                                respond = call.respond](const AuditLog::Conclude& conclude) {
-    if (!dispatcher_.has_waited_too_long(arrived)) return act(conclude);
-    const char* why = "nothing was changed, as the order waited too long; give it again";
-    conclude({AuditOutcome::refused, why});
-    respond(problem_response(HttpStatus::service_unavailable, why));
-  });
-}
-
 void MaintenanceRoutes::await_copies_of_laws(const Reconfigured& done,
                                              ReconfigurationResult result) {
   AwaitedCopies::ByTurbine wanted;
@@ -346,7 +331,7 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
     reconfigurations_[ticket] =
         switches_law ? std::bind_front(&MaintenanceRoutes::await_copies_of_laws, this, done) : done;
   };
-  audit_unless_stale(call, std::move(event), [=, this](const AuditLog::Conclude& conclude) {
+  call.audit_unless_overdue(std::move(event), [=, this](const AuditLog::Conclude& conclude) {
     if (const auto reason = reason_to_keep_laws(goals, gateway_, loop_.now())) {
       return begin(conclude, reason);
     }

@@ -9,7 +9,7 @@
 #include "gateway/maintenance/answers.hpp"
 #include "gateway/maintenance/fleet.hpp"
 #include "gateway/monitoring/monitoring.hpp"
-#include "gateway/orders/idempotency.hpp"
+#include "gateway/orders/awaited_copies.hpp"
 
 namespace tidal::gateway {
 
@@ -17,8 +17,7 @@ class MaintenanceRoutes {
  public:
   MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                     const Monitoring& monitoring, const Credentials& credentials,
-                    const Dispatcher& dispatcher, AwaitedCopies& copies, Ledger& ledger,
-                    std::uint16_t own_index);
+                    AwaitedCopies& copies, Ledger& ledger, std::uint16_t own_index);
 
   // Answers the calls whose jobs have ended.
   void advance();
@@ -49,9 +48,6 @@ class MaintenanceRoutes {
   void note_trips();
   void await_copies_of_laws(const Reconfigured& done, ReconfigurationResult result);
 
-  // Call::audit, unless the request has waited through a hang of this gateway.
-  void audit_unless_stale(const Call& call, AuditEvent event, const AuditLog::Act& act) const;
-
   // The event's turbines are filled in from the goals. Every gateway must speak `format`, if given.
   void reconfigure(const Call& call, const std::vector<Goal>& goals, AuditEvent event,
                    const GoalWording& words, Format format = 0);
@@ -61,7 +57,6 @@ class MaintenanceRoutes {
   const EventLoop& loop_;
   const Monitoring& monitoring_;
   const Credentials& credentials_;
-  const Dispatcher& dispatcher_;
   AwaitedCopies& copies_;
   Ledger& ledger_;
   std::uint16_t own_index_;

@@ -135,7 +135,11 @@ asio::awaitable<void> Server::read_requests(Link link) {
     ++link->unanswered;
     co_await take_turn();
     const Scope scope = scope_of_(request);
-    link->requests.add({std::move(request), scope, arrived, Clock::now()});
+    link->requests.add({.frame = std::move(request),
+                        .scope = scope,
+                        .arrived = arrived,
+                        .read = Clock::now(),
+                        .arrived_by = local(link->arrival.latest())});
     link->changed.cancel();
   } while (acceptor_.is_open());
   link->has_read_all = true;
@@ -173,10 +177,10 @@ void Server::start_due_requests(const Link& link) {
       if (refused_) refused_(due->frame, link->from, ExceptionCode::busy);
       reply(codec_.refuse(due->frame, ExceptionCode::busy));
     } else {
-      const auto has_left = [link, watch = os::SenderWatch{}]() mutable {
-        return watch.has_left(link->socket.native_handle());
+      const auto has_left = [link, watch = std::make_shared<os::SenderWatch>()] {
+        return watch->has_left(link->socket.native_handle());
       };
-      handler_(due->frame, {link->from, has_left}, due->arrived, reply);
+      handler_(due->frame, {link->from, has_left, due->arrived_by}, due->arrived, reply);
     }
   }
 }

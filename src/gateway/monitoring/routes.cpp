@@ -224,15 +224,17 @@ void MonitoringRoutes::change_alarm(const Call& call, const Alarm& alarm, AuditE
   event.before = {{"state", before["state"]}, {"shelved", before.contains("shelved")}};
   event.needs_no_disk = true;
   call.audit_unless_overdue(
-      std::move(event), [this, alarm, events = std::move(events),
-                         respond = call.respond](const AuditLog::Conclude& conclude) {
+      std::move(event),
+      [this, alarm, events = std::move(events),
+       respond = call.respond](const AuditLog::Conclude& conclude) {
         alarms_.write(events, [this, alarm, respond, conclude](LedgerReceipt receipt) {
           conclude({receipt.saved ? AuditOutcome::saved : AuditOutcome::done});
           const Json after = alarms_.list().describe(alarms_.table().find(alarm.id).value_or(alarm),
                                                      monitoring_.clocks());
           respond(json_response(with_receipt(after, receipt).dump()));
         });
-      });
+      },
+      slow_disk_grace);
 }
 
 void MonitoringRoutes::get_history(const Call& call) {

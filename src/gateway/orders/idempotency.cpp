@@ -1,9 +1,7 @@
 #include "gateway/orders/idempotency.hpp"
 
 #include <set>
-
-#include "core/unit/interlock.hpp"
-
+#include <tuple>
 #include <utility>
 
 #include "core/unit/setpoint_state.hpp"
@@ -30,9 +28,6 @@ constexpr std::size_t most_answer_bytes = std::size_t{64} << 20U;
 // days in which the site is down and its cycles stand still.
 constexpr Duration reach_period = key_lifetime / 2;
 constexpr Duration reach_kept_for = 7 * longest_apparent_age;
-
-// A gateway's loop turns every millisecond.
-constexpr Duration shortest_hang = 100ms;
 
 // Clients choose the text, so they must not be able to make two collide.
 Hash hash_of_text(std::string_view text) {
@@ -83,6 +78,13 @@ ByPlace places_from(const Json& list) {
   return by_place;
 }
 
+// An expiry that the client has chosen dates its order, however long the network held that up.
+bool awaits_sender(const Submission& submission) {
+  const bool has_own_expiry = submission.label && submission.label->checks.empty();
+  return !is_bare_stop(submission.change) && !has_own_expiry &&
+         !submission.deadline.is_sender_known();
+}
+
 }  // namespace
 
 // A growth may have added and started some since the first attempt of a stop of all. One that this
@@ -100,30 +102,20 @@ void add_turbines_missed(Result& result, const TurbineNumbers& numbers) {
   }
 }
 
-// A request that the network has held up may be far older than its arrival. That matters if it
-// undoes whichever stops it finds. So such a one needs a sender who still awaits the answer.
 void Dispatcher::date(Submission& submission, const Call& call) {
   submission.arrived = call.request.arrived.value_or(call.now);
-  const Change& change = submission.change;
-  if (is_stop(change)) {
-    submission.is_sent_on = call.text("unless_hung").has_value();
-    const std::optional<std::int64_t> last = call.number("last_cycle");
-    if (submission.is_sent_on && last) submission.last_cycle = {static_cast<std::uint64_t>(*last)};
-  } else if ((would_start(change) || is_unlock(change)) && submission.known_stops.empty()) {
-    submission.is_given_up = call.request.has_sender_left;
-    if (submission.is_given_up) submission.is_given_up();  // so that it is known sooner
-  }
+  submission.deadline = call.deadline;
+  std::ignore = awaits_sender(submission);  // so that this wait overlaps that for the audit entry
+  if (!is_stop(submission.change)) return;
+  submission.is_sent_on = call.text("unless_hung").has_value();
+  const std::optional<std::int64_t> last = call.number("last_cycle");
+  if (submission.is_sent_on && last) submission.last_cycle = {static_cast<std::uint64_t>(*last)};
 }
 
 void Dispatcher::submit(Submission submission, Done done) {
-  if (may_get_new_expiry(submission)) {
-    const std::optional<bool> is_given_up =
-        submission.is_given_up ? submission.is_given_up() : false;
-    if (!is_given_up.has_value()) {
-      awaiting_senders_.emplace_back(std::move(submission), std::move(done));
-      return;
-    }
-    submission.is_overdue = *is_given_up || has_waited_too_long(submission.arrived);
+  if (awaits_sender(submission)) {
+    awaiting_senders_.emplace_back(std::move(submission), std::move(done));
+    return;
   }
   if (submission.is_for_all && submission.change.run == false) {
     done = [this, done](Result result) {
@@ -134,16 +126,7 @@ void Dispatcher::submit(Submission submission, Done done) {
   waiting_.emplace(gateway_.submit(std::move(submission), loop_.now()), std::move(done));
 }
 
-bool Dispatcher::has_waited_too_long(std::optional<LocalTime> arrived) const {
-  const LocalTime now = loop_.now();
-  const LocalTime woken = now - advanced_ >= shortest_hang ? now : woken_;
-  return arrived && *arrived < woken &&
-         now - *arrived > gateway_.view().cycle_length() * lifetime_cycles;
-}
-
 void Dispatcher::advance() {
-  const LocalTime now = loop_.now();
-  if (now - std::exchange(advanced_, now) >= shortest_hang) woken_ = now;
   for (auto& [submission, done] : std::exchange(awaiting_senders_, {})) {
     submit(std::move(submission), std::move(done));
   }
@@ -235,7 +218,7 @@ std::optional<HttpResponse> Idempotency::earlier_answer(const KeyedCall& call) c
 // A repeat writes the claim again, because it too may be sent only once a disk holds the claim.
 void Idempotency::submit(const KeyedCall& call, const Submission& submission, const Done& done) {
   if (!is_claimed(call) && !is_bare_stop(submission.change) &&
-      dispatcher_.has_waited_too_long(submission.arrived)) {
+      loop_.now() > submission.deadline.at) {
     return done(unsent(submission, RequestOutcome::unknown, Reason::expired));
   }
   const KeyClaim* claim = keys_.claim(call.key, call.body, submission, loop_.now());

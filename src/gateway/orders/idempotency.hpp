@@ -31,10 +31,6 @@ class Dispatcher {
   // `done` is called once, and later. What it calls saved, a gateway has copied.
   void submit(Submission submission, Done done);
 
-  // Whether this process has hung since a call arrived, and the call is older than a request may
-  // be. Its age alone proves nothing: calls that come in a row are dated by the one before them.
-  [[nodiscard]] bool has_waited_too_long(std::optional<LocalTime> arrived) const;
-
   [[nodiscard]] bool is_past_last_cycle(const Submission& submission) const {
     return gateway_.is_past_last_cycle(submission, loop_.now());
   }
@@ -51,8 +47,6 @@ class Dispatcher {
   std::map<Ticket, Done> waiting_;
   std::vector<std::pair<Submission, Done>> awaiting_senders_;
   std::function<void(Result&)> annotate_;
-  LocalTime advanced_ = loop_.now();
-  LocalTime woken_ = advanced_;  // when it last came out of a hang
 };
 
 // Digests of a key together with its account, and of the request that was made under it.

@@ -103,7 +103,7 @@ OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledg
       loop_(loop),
       dispatcher_(gateway, loop, copies),
       idempotency_(loop, ledger, std::move(keys), dispatcher_) {
-  router.set_overdue_check(std::bind_front(&Dispatcher::has_waited_too_long, &dispatcher_));
+  router.set_call_lifetime(gateway.view().cycle_length() * lifetime_cycles);
   const auto add_order = [&](const std::string& action, AccessRole least, const Parse& parse) {
     const auto serve = [=, this](const Call& call) {
       post_order(action, submission_in(call, parse), call);
@@ -186,6 +186,7 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
     conclude({AuditOutcome::refused, why});
   } else if (const std::optional<HttpResponse> earlier = idempotency_.earlier_answer(*keyed)) {
     const Result first = result_from(*earlier->body).value_or(Result{});
+    gateway_.note_replayed(first);
     finish(audit_result_of_repeat(*keyed, first), std::bind_front(respond, *earlier));
   } else {
     idempotency_.submit(*keyed, submission, done);
@@ -212,14 +213,7 @@ void OrderRoutes::post_forced_cold_start(const Call& call) {
   const TurbineView view = gateway_.view().turbine(turbine, call.now);
   const AuditEvent by{.who = call.caller.name, .from = call.request.from};
 
-  const auto force = [=, this, arrived = call.request.arrived.value_or(call.now),
-                      respond = call.respond](const AuditLog::Conclude& conclude) {
-    // Its sender may since have chosen to wait for the missing disk.
-    if (dispatcher_.has_waited_too_long(arrived)) {
-      const char* late = "nothing was forced, as the order waited too long; give it again";
-      respond(problem_response(HttpStatus::conflict, late));
-      return conclude({AuditOutcome::refused, late});
-    }
+  const auto force = [=, this, respond = call.respond](const AuditLog::Conclude& conclude) {
     if (!gateway_.force_cold_start(turbine, seen, loop_.now())) {
       respond(problem_response(HttpStatus::conflict, why));
       return conclude({AuditOutcome::refused, why});
@@ -230,11 +224,11 @@ void OrderRoutes::post_forced_cold_start(const Call& call) {
     if (order.confirms_locks) detail += ", without the gateways that are away";
     conclude({AuditOutcome::done, detail});
   };
-  call.audit({.action = "turbines.reform",
-              .turbines = {turbine},
-              .before = versioned_json(view.newest),
-              .after = versioned_json(view.best_available)},
-             force);
+  call.audit_unless_overdue({.action = "turbines.reform",
+                             .turbines = {turbine},
+                             .before = versioned_json(view.newest),
+                             .after = versioned_json(view.best_available)},
+                            force);
 }
 
 }  // namespace tidal::gateway

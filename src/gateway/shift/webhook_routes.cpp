@@ -89,13 +89,15 @@ void WebhookRoutes::change(const Call& call, std::string action, const WebhookSe
                    .before = public_part(webhook_.settings()),
                    .after = public_part(settings)};
   event.needs_no_disk = true;
-  call.audit_unless_overdue(std::move(event), [this, settings, respond = call.respond](
-                                                  const AuditLog::Conclude& conclude) {
-    webhook_.configure(settings, [this, respond, conclude](LedgerReceipt receipt) {
-      conclude({receipt.saved ? AuditOutcome::saved : AuditOutcome::done});
-      respond(json_response(with_receipt(describe(AccessRole::engineer), receipt).dump()));
-    });
-  });
+  call.audit_unless_overdue(
+      std::move(event),
+      [this, settings, respond = call.respond](const AuditLog::Conclude& conclude) {
+        webhook_.configure(settings, [this, respond, conclude](LedgerReceipt receipt) {
+          conclude({receipt.saved ? AuditOutcome::saved : AuditOutcome::done});
+          respond(json_response(with_receipt(describe(AccessRole::engineer), receipt).dump()));
+        });
+      },
+      slow_disk_grace + peer_timeout);
 }
 
 void WebhookRoutes::require_caught_up() const {

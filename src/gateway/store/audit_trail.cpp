@@ -14,6 +14,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration longest_wait_for_a_disk = 1s;
+// For another gateway's, once its own has failed. It must still meet its deadline after that.
+constexpr Duration curtailments_wait_for_a_disk = 150ms;
 
 // Gateways' wall clocks differ by this much even when they are right.
 constexpr Duration tolerated_skew = 1s;
@@ -213,7 +215,12 @@ void AuditTrail::perform(const AuditEvent& event, const Act& act) {
     conclude({AuditOutcome::refused, no_disk_for_the_trail});
     if (on_unlogged) on_unlogged();
   };
-  ledger_.await_one_disk(ref, logged, longest_wait_for_a_disk);
+  if (!event.is_curtailment) return ledger_.await_one_disk(ref, logged, longest_wait_for_a_disk);
+  const auto wait_unless_failing = [this, ref, logged](LedgerReceipt receipt) {
+    if (receipt.copies > 0 || ledger_.persister().is_failing()) return logged(receipt);
+    ledger_.await_one_disk(ref, logged, longest_wait_for_a_disk - curtailments_wait_for_a_disk);
+  };
+  ledger_.await_one_disk(ref, wait_unless_failing, curtailments_wait_for_a_disk);
 }
 
 void AuditTrail::record(const AuditEvent& event, const AuditResult& result) {

@@ -329,7 +329,7 @@ def conflicts_are_real(run, turbine):
 def starts_when_named(run, turbine):
     for order in turbine.saved:
         for call, one in order.answers:
-            named = order.body.get("start_cycle") or "id" not in order.body and call["answer"].get("start_cycle")
+            named = order.body.get("start_cycle") or call["answer"].get("start_cycle")
             if named and one["outcome"] == "saved" and not order.is_stop and named - one["start_cycle"] < 40:
                 yield unless(one["start_cycle"] >= named and one.get("late", False) == (one["start_cycle"] > named), order.sent,
                              lambda: f"cycle {named} was named, late is {one.get('late')}: {order}")
@@ -413,7 +413,7 @@ def revisions_shown_never_fall(run, turbine):
     for gateway in range(run.gateways):
         shown = [(call, row) for call, row in turbine.readings if call["gateway"] == gateway and "revision" in row]
         acks = sorted((call["got"], one["revision"], one["start_cycle"]) for order in turbine.saved for call, one in order.answers
-                      if call["gateway"] == gateway and one["outcome"] == "saved" and not call["replayed"])
+                      if call["gateway"] == gateway and one["outcome"] == "saved")
         for (first, old), (call, row) in pairwise(shown):
             if first["got"] < call["sent"] and old["formation"] == row["formation"] and not run.hit("gateway", first["sent"], call["got"], KILLS, gateway):
                 told = acks[bisect_left(acks, (first["got"],)) : bisect_left(acks, (call["sent"],))]

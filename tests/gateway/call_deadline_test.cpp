@@ -1,0 +1,249 @@
+// Every change is dropped once its deadline is over, wherever it has waited. Only a stop is not.
+#include <boost/algorithm/string/replace.hpp>
+
+#include "gateway/locks_fixture.hpp"
+#include "gateway/modbus/device.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using testing::AnyOf;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct ChangingCall {
+  std::string method;
+  std::string route;
+  std::string body;
+};
+
+const std::vector<ChangingCall> changing_calls{
+    {"POST", "setpoints", R"({"turbines":[1],"power_limit_w":500000})"},
+    {"POST", "setpoints", R"({"turbines":[1],"run":true,"known_stops":["0:0"]})"},
+    {"POST", "curtail", R"({"turbines":"all","percent":90})"},
+    {"POST", "parameters", R"({"turbines":[1],"parameters":{"power_ramp_kw_s":100}})"},
+    {"POST", "restart", R"({"turbines":[1]})"},
+    {"POST", "unlock", R"({"turbines":[1],"known_stops":["0:0"]})"},
+    {"POST", "export-limit", R"({"limit_w":null})"},
+    {"POST", "laws/switch", R"({"turbines":[1],"law":"storm_control"})"},
+    {"POST", "confirm-locks", R"({"turbines":[1],"reason":"checked","if_generation":"00000001"})"},
+    {"POST", "turbines/{turbine}/reform", R"({"formation":900,"revision":1})"},
+    {"POST", "hosts/{host}/drain"},
+    {"POST", "hosts/{host}/undrain"},
+    {"POST", "places/move", R"({"host":1})"},
+    {"POST", "format", R"({"format":12})"},
+    {"POST", "webhook",
+     R"({"url":"https://pager.example.org/tidal","secret":"a long random secret"})"},
+    {"DELETE", "webhook"},
+    {"POST", "accounts", R"({"name":"ada","role":"operator","password":"correct horse battery"})"},
+    {"PATCH", "accounts/{name}", R"({"role":"engineer"})"},
+    {"DELETE", "accounts/{name}"},
+    {"POST", "tokens", R"({"name":"prometheus","role":"viewer"})"}};
+
+class ACallsDeadline : public MaintenanceLocks {
+ protected:
+  HttpRequest request_for(const ChangingCall& change) {
+    std::string path = "/api/v1/" + change.route;
+    for (const char* number : {"{turbine}", "{host}"}) boost::replace_all(path, number, "1");
+    boost::replace_all(path, "{name}", "olga");
+    return {.method = change.method,
+            .target = path,
+            .headers = {{"Authorization", "Bearer secret"}},
+            .body = change.body,
+            .arrived = machines[0].array.now,
+            .has_sender_left = [left = has_left] { return *left; }};
+  }
+
+  // No disk takes an audit entry meanwhile.
+  void stall_the_trail(const std::function<void()>& meanwhile) {
+    kill(1);
+    pass(100ms);
+    machines[0].hung_workers = 1;
+    Database{folder(0) / "audit.db", {}}.transaction(meanwhile);
+    machines[0].hung_workers = 0;
+  }
+
+  void expect_dropped(const std::shared_ptr<Answered>& answer) {
+    pass(2s);
+    ASSERT_GE(answer->status, 400);
+    EXPECT_THAT(answer->body.dump(), AnyOf(HasSubstr("expired"), HasSubstr("waited too long")));
+    expect_nothing_sent();
+  }
+
+  void expect_nothing_sent() {
+    machines[0].array.for_unit(1, [](ScriptedArray::Replica& it) {
+      EXPECT_THAT(it.requests, IsEmpty());
+      EXPECT_THAT(it.overrides, IsEmpty());
+      EXPECT_THAT(it.drain_orders, IsEmpty());
+      EXPECT_THAT(it.wanted, IsEmpty());
+    });
+  }
+
+  void hold(bool is_held) {
+    report(1, [=](Report& it) { it.seal.is_held = is_held; });
+    pass(110ms);
+  }
+
+  const ChangingCall limit = changing_calls[0];
+  const ChangingCall run{"POST", "setpoints", R"({"turbines":[1],"run":true})"};
+  std::shared_ptr<std::optional<bool>> has_left = std::make_shared<std::optional<bool>>(false);
+};
+
+// A new route must be added to one of the two lists.
+TEST_F(ACallsDeadline, IsTestedForEveryRouteThatCouldUndoALaterChange) {
+  std::set<std::string> listed{"POST lock",
+                               "POST session",
+                               "DELETE session",
+                               "POST session/password",
+                               "DELETE tokens/{id}",
+                               "POST trust",
+                               "POST ledgers/{ledger}",
+                               "POST alarms/{alarm}/acknowledge",
+                               "POST alarms/{alarm}/shelve",
+                               "POST logbook",
+                               "POST webhook/test",
+                               "POST demo/faults"};
+  for (const ChangingCall& each : changing_calls) listed.insert(each.method + ' ' + each.route);
+  for (const Route& route : machines[0].api.value().routes()) {
+    if (route.method == "GET") continue;
+    const std::string path = boost::replace_first_copy(route.path, "/api/v1/", " ");
+    EXPECT_THAT(listed, testing::Contains(std::string{route.method} + path));
+  }
+}
+
+class AChange : public ACallsDeadline, public testing::WithParamInterface<std::size_t> {
+ protected:
+  AChange() {
+    if (change.route == "unlock") lock(site_token, "divers");
+    if (change.route.ends_with("reform")) block_cold_start(true);
+    if (change.route == "restart") {
+      report(1, [](Report& it) { it.sample.feedback.latch = {Cycle{950}, StopCause::unproven}; });
+    }
+    pass(1500ms);
+  }
+
+  const ChangingCall change = changing_calls[GetParam()];
+};
+
+TEST_P(AChange, IsDroppedIfItsSenderLeftWhileTheNetworkHeldIt) {
+  has_left->reset();
+  const auto answer = ask(0, request_for(change));
+  pass(100ms);
+  *has_left = true;
+  expect_dropped(answer);
+}
+
+TEST_P(AChange, IsDroppedIfItsSenderLeavesWhileItIsAudited) {
+  std::shared_ptr<Answered> answer;
+  stall_the_trail([&] {
+    answer = ask(0, request_for(change));
+    pass(100ms);
+    *has_left = true;
+  });
+  expect_dropped(answer);
+}
+
+TEST_P(AChange, IsDroppedAfterAHangThoughItsConnectionStaysOpen) {
+  const auto answer = ask(0, request_for(change));
+  machines[0].api.value().advance();
+  machines[0].loop.wait_for_workers(0);  // so that its audit entry is on the disk
+  machines[0].is_paused = true;
+  pass(3s);
+  machines[0].is_paused = false;
+  expect_dropped(answer);
+}
+
+INSTANTIATE_TEST_SUITE_P(OfEachKind, AChange,
+                         testing::Range<std::size_t>(0, changing_calls.size()));
+
+TEST_F(ACallsDeadline, CountsTheWaitForTheAuditTrail) {
+  std::shared_ptr<Answered> answer;
+  stall_the_trail([&] {
+    answer = ask(0, request_for(limit));
+    pass(600ms);
+  });
+  expect_dropped(answer);
+}
+
+TEST_F(ACallsDeadline, IsTheExpiryThatTheUnitGets) {
+  pass(1s);
+  for (const bool has_key : {false, true}) {
+    HttpRequest request = request_for(limit);
+    if (has_key) request.headers.emplace_back("Idempotency-Key", "once");
+    request.arrived_by = request.arrived;
+    const Cycle last = machines[0].array.cycle() + lifetime_cycles;
+    pass(200ms);
+    ask(0, request);
+    ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+    EXPECT_LE(std::abs(requests(0, 1).back().expiry - last), 1) << has_key;
+    serve(200ms);
+  }
+}
+
+TEST_F(ACallsDeadline, EndsAStartThatWaitsForAHold) {
+  hold(true);
+  const auto answer = ask(0, request_for(run));
+  pass(600ms);
+  hold(false);
+  pass(1s);
+  EXPECT_EQ(answer->body["results"][0]["reason"], "locked");
+  expect_nothing_sent();
+}
+
+TEST_F(ACallsDeadline, EndsAStartWhoseSenderLeavesDuringAHold) {
+  hold(true);
+  const auto answer = ask(0, request_for(run));
+  pass(100ms);
+  *has_left = true;
+  hold(false);
+  pass(1s);
+  EXPECT_EQ(answer->status, 409);
+  expect_nothing_sent();
+}
+
+TEST_F(ACallsDeadline, IsOutlastedByAStopButNotByTheValuesBesideIt) {
+  has_left->reset();
+  ask(0, request_for({"POST", "setpoints", R"({"turbines":[1],"run":false,"power_limit_w":7})"}));
+  serve(3ms);
+  *has_left = true;
+  serve(1s);
+  EXPECT_FALSE(unit().newest.setpoints.run);
+  EXPECT_NE(unit().newest.setpoints.power_limit_w, 7);
+}
+
+// WITNESS-2: every gateway must send the same body under a key, so the stop cannot go alone.
+TEST_F(ACallsDeadline, DISABLED_IsNotOutlastedByTheValuesBesideAKeyedStop) {
+  pass(1s);
+  *has_left = true;
+  HttpRequest request =
+      request_for({"POST", "setpoints", R"({"turbines":[1],"run":false,"power_limit_w":7})"});
+  request.headers.emplace_back("Idempotency-Key", "once");
+  ask(0, request);
+  serve(1s);
+  EXPECT_FALSE(unit().newest.setpoints.run);
+  EXPECT_NE(unit().newest.setpoints.power_limit_w, 7);
+}
+
+TEST_F(ACallsDeadline, HoldsForAModbusWrite) {
+  const auto api = [&](const HttpRequest& request, const Respond& /*respond*/) { ask(0, request); };
+  modbus::Device device{machines[0].array.gateway.view(), api, "scada"};
+  const modbus::Frame limit_of_turbine_1{0, 1, 0, 0, 0, 6, 1, 6, 0, 140, 0, 100};
+  const auto write_limit = [&](Duration waited) {
+    const LocalTime now = machines[0].array.now;
+    device.handle(
+        limit_of_turbine_1, client_address, now - waited, now,
+        [](const modbus::Frame& /*reply*/) {}, [left = has_left] { return *left; }, now - waited);
+    pass(100ms);
+  };
+  pass(1s);
+  write_limit(600ms);
+  *has_left = true;
+  write_limit(0ms);
+  expect_nothing_sent();
+  *has_left = false;
+  write_limit(0ms);
+  EXPECT_FALSE(requests(0, 1).empty());
+}
+
+}  // namespace
+}  // namespace tidal::gateway
