@@ -1,15 +1,15 @@
-# WITNESS-6, RECORD-2: The repeat by id of a bulk order names a false common start, and calls nothing late
+# WITNESS-6, RECORD-2: The repeat by id of a bulk order names a false common start
 
-**State:** open, not reached
+**State:** fixed
 
-**Found by:** an independent test of orders, holds and the export limit.
+**Found by:** an independent test of the gateways' orders and holds, on real processes. A check of clients' requests found it too.
 
-**Showed:** Gateway 0 could not send to two units. The same body, 0.2 s later at gateway 1, got 200 with `start_cycle` 282. Six turbines had started in 262 or 263, two in 282, and none was `late`. O4 promises one cycle at all turbines, or `late`.
+**Showed:** Six turbines started in cycle 262 or 263, and two in 282. The repeat at the other gateway named 282, and called none late.
 
-**Cause:** Each gateway chooses its own start (`choose_start` in src/gateway/link/gateway.cpp). Only keyed results are corrected for an earlier one. The judge's `starts_when_named` skips bodies with an id.
+**Cause:** Each gateway chooses its own start, and only keyed results were corrected for an earlier one. The judge skipped orders with an id.
 
-**Fix:** None yet. To try: derive a labelled order's start from its expiry, for curtailments, parameters and restarts too.
+**Fix:** The result names the earliest start at any unit that is in step, and the others are late by that. The judge's exception is gone. Deriving the start from the expiry was rejected: a client may choose a short expiry, and the start would then be past even on a first attempt.
 
-**Test:** `tests/open_bugs/cluster/a_repeat_by_id_names_another_common_start.py`.
+**Test:** `Requests.ThatAreRepeatedNameTheStartOfTheirFirstAttempt`, and `starts_when_named` in the judge.
 
 **Cost:** none
