@@ -152,6 +152,20 @@ class ASampleLog : public ANewSampleLog {
   }
 };
 
+TEST_F(ASampleLog, DropsANoteThatWaitedThroughAPauseOfThePlant) {
+  for (const std::int64_t pause :
+       {limits::request_lifetime_cycles - 1, limits::request_lifetime_cycles}) {
+    Vote leaders = vote();
+    leaders.ballot.emplace();
+    leaders.note = note_of(9);
+    log.hear(0, from(0), leaders);
+    log.close(pair_under(Epoch{3}));
+    sample.cycle = sample.cycle + pause;
+    open();
+    EXPECT_EQ(log.frame().poll.note.empty(), pause == limits::request_lifetime_cycles);
+  }
+}
+
 TEST_F(ASampleLog, CopiesOnlyTheNoteOfTheObeyedEpochsOwner) {
   const auto logged_note = [&](const VoteCount& count) {
     for (Seat seat = 0; seat < seats; ++seat) {

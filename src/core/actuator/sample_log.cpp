@@ -77,6 +77,9 @@ void SampleLog::append(const Sample& sample, const std::optional<BlackBoxEntry>&
   if (has_base() ? is_spent(sample.feedback.latch) : outbid_ >= number) {
     open_run(std::max(number, outbid_) + 1);
   }
+  // After a pause of the plant, the senders of the last note's orders may have given them up.
+  if (sample.cycle - frame_.sample.cycle > limits::request_lifetime_cycles)
+    frame_.poll.note.clear();
   frame_.sample = sample;
   frame_.recorded = recorded;
   frame_.earlier.reset();

@@ -63,6 +63,7 @@ void Replica::serve(LocalTime now) {
   reserve_cycles();
   find_base(now);
   follow_log();
+  orders_.discard_stale(cycle_);
   vote(now);
   answer_requests();
   orders_.grow_older();

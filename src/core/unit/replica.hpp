@@ -111,7 +111,7 @@ class Replica {
   void on_turbine_frame(const Delivery& frame, LocalTime arrived);
   void on_peer_frame(const Delivery& frame, Cycle now, LocalTime arrived);
   void on_gateway_frame(const Delivery& frame, Cycle now, LocalTime arrived);
-  void on_drain_order(const DrainOrder& order, Cycle now);
+  void on_drain_order(const DrainOrder& order, const Delivery& frame, Cycle now);
 
   [[nodiscard]] const AvailableLaws& laws() const { return follower_.machine().laws(); }
   void reincarnate();

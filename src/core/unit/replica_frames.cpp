@@ -9,6 +9,15 @@ namespace tidal {
 
 // ---- Receiving ----
 
+namespace {
+
+// An order with no expiry may have been given up while the network held its frame.
+bool was_held_up(const Delivery& frame, const Timetable& timetable) {
+  return frame.least_round_trip > limits::request_lifetime_cycles * timetable.timing.cycle;
+}
+
+}  // namespace
+
 void Replica::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
   // While a unit runs, only its own state says who its replicas are (reconfiguration.hpp).
   constexpr std::int64_t recent_cycles = 10;
@@ -110,18 +119,21 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now, LocalTime arrived)
       [&](const ForwardedRequest& each) {
         requests_.receive(each.request, frame.from, now, each.checked_through);
       },
-      [&](const Testimony& testimony) { orders_.receive(testimony); },
+      [&](const Testimony& testimony) {
+        if (!was_held_up(frame, topology_.timetable)) orders_.receive(testimony, true, now);
+      },
       [&](const ExportAllowance& lease) { orders_.receive(lease.allowance, true, now); },
-      [&](const DrainOrder& order) { on_drain_order(order, now); },
+      [&](const DrainOrder& order) { on_drain_order(order, frame, now); },
       [&](const Reconfiguration& order) { reconfiguration_.on_forwarded_order(order, now); },
       [](const auto& /*only its time stamps matter*/) {},
   };
   std::visit(dispatch, frame.message);
 }
 
-void Replica::on_drain_order(const DrainOrder& order, Cycle now) {
+void Replica::on_drain_order(const DrainOrder& order, const Delivery& frame, Cycle now) {
+  if (was_held_up(frame, topology_.timetable)) return;
   if (order.replica && confirmed_.is_reintegrated()) persister_.test_disk(now);
-  orders_.receive(order);
+  orders_.receive(order, frame.from.is_replica(), now);
 }
 
 void Replica::on_gateway_frame(const Delivery& frame, Cycle now, LocalTime arrived) {
@@ -131,9 +143,10 @@ void Replica::on_gateway_frame(const Delivery& frame, Cycle now, LocalTime arriv
       },
       [&](const ExportAllowance& lease) { orders_.receive(lease.allowance, false, now); },
       [&](const Testimony& testimony) {
-        if (testimony.gateway == frame.from.unit) orders_.receive(testimony);
+        if (testimony.gateway == frame.from.unit && !was_held_up(frame, topology_.timetable))
+          orders_.receive(testimony, false, now);
       },
-      [&](const DrainOrder& order) { on_drain_order(order, now); },
+      [&](const DrainOrder& order) { on_drain_order(order, frame, now); },
       [&](const Reconfiguration& order) { reconfiguration_.on_order(order, now); },
       [&](const ForceColdStart& order) {
         if (base_search_.blocked_by(outlook(arrived), follower_) != ColdStartBlock::none)

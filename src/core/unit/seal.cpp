@@ -140,17 +140,4 @@ void apply_testimony(SetpointState& state, const Testimony& testimony) {
   seal.owed_to.bits &= GatewaySet::first(testimony.gateways).bits;
 }
 
-void WaitingTestimonies::receive(const Testimony& testimony) {
-  if (testimony.gateway < by_gateway_.size()) by_gateway_[testimony.gateway] = testimony;
-}
-
-std::optional<Testimony> WaitingTestimonies::next_for(const SetpointState& state) const {
-  std::optional<Testimony> next;
-  for (const std::optional<Testimony>& each : by_gateway_) {
-    if (!each || !is_news(*each, state.generation_id, state.seal)) continue;
-    if (!next || each->objects) next = each;
-  }
-  return next;
-}
-
 }  // namespace tidal

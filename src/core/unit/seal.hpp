@@ -13,13 +13,11 @@
 //  5. An engineer may leave out a gateway that is away. The unit still owes it. If it returns and
 //     objects, the unit is held again.
 //
-// During a hold, each vouch, confirmation and order makes `top` jump to a gateway's UTC. That
-// tells a confirmation which of two histories has the later parameters. Whether anything is lost is
-// told by descent (ancestry.hpp), so a wrong clock hides no loss and causes no hold.
+// During a hold, each vouch, confirmation and order makes `top` jump to a gateway's UTC. That only
+// gives a cold start one more reason to block (cold_start.cpp). What is lost, and which order is
+// the later, are told by descent (ancestry.hpp), so a wrong clock hides no loss.
 // spec/witness.cpp searches every state of these rules.
 #pragma once
-
-#include <optional>
 
 #include "core/wire/ground_state.hpp"
 
@@ -42,17 +40,5 @@ bool is_news(const Testimony& testimony, GenerationId generation, const Seal& se
 
 // Does nothing unless the testimony is news.
 void apply_testimony(SetpointState& state, const Testimony& testimony);
-
-// The testimonies that have reached one replica: the last from each gateway.
-class WaitingTestimonies {
- public:
-  void receive(const Testimony& testimony);
-
-  // One that is news to this state, if there is any. Objections go first.
-  [[nodiscard]] std::optional<Testimony> next_for(const SetpointState& state) const;
-
- private:
-  std::array<std::optional<Testimony>, limits::gateways> by_gateway_;
-};
 
 }  // namespace tidal

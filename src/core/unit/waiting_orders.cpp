@@ -1,5 +1,7 @@
 #include "core/unit/waiting_orders.hpp"
 
+#include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "core/unit/export_allowance.hpp"
@@ -31,6 +33,29 @@ void WaitingOrders::receive(const Allowance& allowance, bool is_forwarded, Cycle
   }
 }
 
+void WaitingOrders::receive(const Testimony& testimony, bool is_forwarded, Cycle now) {
+  if (testimony.gateway < testimonies_.size())
+    testimonies_[testimony.gateway] = {testimony, 0, now, is_forwarded};
+}
+
+// If the cycles have gone back, the age of an order is not known.
+void WaitingOrders::discard_stale(Cycle now) {
+  const auto discard = [now](auto& waiting) {
+    if (waiting && std::abs(now - waiting->arrived) > lifetime_cycles) waiting.reset();
+  };
+  discard(drain_);
+  std::ranges::for_each(testimonies_, discard);
+}
+
+std::optional<Testimony> WaitingOrders::due_testimony(const SetpointState& state) const {
+  std::optional<Testimony> next;
+  for (const auto& each : testimonies_) {
+    if (!each || !is_news(each->order, state.generation_id, state.seal)) continue;
+    if (!next || each->order.objects) next = each->order;
+  }
+  return next;
+}
+
 void WaitingOrders::grow_older() {
   if (drain_ && ++drain_->wakes == lifetime_wakes) drain_.reset();
   if (allowance_ && ++allowance_->wakes == lifetime_wakes) allowance_.reset();
@@ -54,13 +79,19 @@ void WaitingOrders::write(Note& note, const Outlook& replica, const GroundState&
     if (may_drain(state.membership, drain_->order, able)) note.drain = drain_->order;
   }
   note.allowance = due_allowance(state);
-  note.testimony = testimonies_.next_for(state.setpoint_state);
+  note.testimony = due_testimony(state.setpoint_state);
 }
 
-void WaitingOrders::forward(NodeId leader, const GroundState& state, Outbox& outbox) const {
-  if (const auto testimony = testimonies_.next_for(state.setpoint_state))
-    outbox.post(leader, *testimony);
-  if (drain_ && drain_->wakes == 1 && drain_->order.seen == state.membership.drain.since)
+void WaitingOrders::forward(NodeId leader, const GroundState& state, Outbox& outbox) {
+  const SetpointState& setpoints = state.setpoint_state;
+  for (auto& each : testimonies_) {
+    if (!each || !is_news(each->order, setpoints.generation_id, setpoints.seal)) continue;
+    if (std::exchange(each->is_forwarded, true)) continue;
+    outbox.post(leader, each->order);
+    break;  // the outbox has room for one in a wake
+  }
+  if (drain_ && drain_->wakes == 1 && !drain_->is_forwarded &&
+      drain_->order.seen == state.membership.drain.since)
     outbox.post(leader, drain_->order);
   const std::optional<Allowance> allowance = due_allowance(state);
   if (allowance && allowance_ && allowance_->wakes == 1)
