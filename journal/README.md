@@ -99,6 +99,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [placement-and-packing](placement-and-packing.md): spread or grouped units, and what stations gain
 - [benchmark](benchmark.md): the machine's floor, and etcd
 - [witness](witness.md): why gateways no longer restore locks
+- [witness-without-guesses](witness-without-guesses.md): descent in place of clocks, and when a latch has ended
 - [restart-proof](restart-proof.md): when a restarted turbine may run
 - [durable-before-ordered](durable-before-ordered.md): what a gateway may call durable
 - [export-without-guesses](export-without-guesses.md): turbines that are born stopped, and shares after old disks

@@ -315,9 +315,9 @@ class ForcedColdStart(InAFolder):
 
     def test_ends_a_wait_for_the_locks_only_if_it_is_told_to(self):
         self.force({"whole_replicas": 2}, status=0)
-        self.assertNotIn("confirm_locks", self.orders[0])
-        self.force({"whole_replicas": 2}, status=0, flag="--confirm-locks")
-        self.assertTrue(self.orders[0]["confirm_locks"])
+        self.assertNotIn("without_gateways", self.orders[0])
+        self.force({"whole_replicas": 2}, status=0, flag="--without-gateway 1")
+        self.assertEqual(self.orders[0]["without_gateways"], [1])
 
 
 class ScriptedOrders(InAFolder):

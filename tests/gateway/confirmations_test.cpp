@@ -24,6 +24,30 @@ class AColdStart : public MaintenanceLocks {
     return more;
   }
 
+  Json order_without_1() { return order({{"without_gateways", {1}}}); }
+
+  void retune(const Tuning& tuning, const InstalledLaw& law = os::installed_laws().front()) {
+    report(1, [&](Report& it) {
+      it.newest.version.revision = it.newest.version.revision + 1;
+      it.newest.setpoints.tuning = tuning;
+      it.newest.setpoints.tuned_for = law.family();
+      count_change(it.seal);
+    });
+    serve(500ms);
+  }
+
+  void show(const Latch& latch, std::uint32_t run) {
+    report(1, [&](Report& it) {
+      it.sample.feedback.latch = latch;
+      it.sample.feedback.run = RunId{run};
+      it.restarts = it.restarts.value_or(0);
+    });
+  }
+
+  Json restart_unproven() {
+    return post(olga, "restart", {{"turbines", {1}}, {"cause", "unproven"}}).body["results"][0];
+  }
+
   Answered confirm(const Json& body, int gateway = 0, const std::string& token = site_token) {
     const auto answer = begin(token, "confirm-locks", body, gateway);
     while (answer->status == 0) serve(10ms);
@@ -128,7 +152,7 @@ TEST_F(AColdStart, IsHeldAgainWhenAGatewayThatWasLeftOutReturnsWithALock) {
   start(0, /*waits=*/false);
   serve(3s);
   ASSERT_TRUE(is_held());
-  EXPECT_EQ(confirm(order()).body["without_gateways"], Json({1}));
+  EXPECT_EQ(confirm(order_without_1()).body["without_gateways"], Json({1}));
   ASSERT_FALSE(is_held());
 
   start(1, /*waits=*/false);
@@ -143,7 +167,7 @@ TEST_F(AColdStart, RunsOnWhenAGatewayThatWasLeftOutReturnsWithNothing) {
   cut_power();
   serve(2s);
   EXPECT_EQ(confirm(order({{"without_gateways", Json::array()}})).body["unknown"], Json({1}));
-  ASSERT_EQ(confirm(order()).body["confirmed"], Json({1}));
+  ASSERT_EQ(confirm(order_without_1()).body["confirmed"], Json({1}));
   start(1, /*waits=*/false);
   serve(1s);
   EXPECT_FALSE(is_held());
@@ -194,27 +218,89 @@ TEST_F(AColdStart, WithMoreHoldersThanFitStaysLockedUntilAnEngineerHasCheckedThe
   EXPECT_FALSE(holds("unknown:displaced"));
 }
 
-TEST_F(AColdStart, FromOldDisksGetsItsParametersBackUnlessTheyAreForAnotherLaw) {
-  const InstalledLaw& law = os::installed_laws().front();
-  const Tuning tuning{law.parameters.front().maximum};
-  for (const Hash running : {law.fingerprint, Hash{7}}) {
-    report(1, [&](Report& it) {
-      it.newest.version.revision = it.newest.version.revision + 1;
-      it.newest.setpoints.tuning = tuning;
-      it.newest.setpoints.tuned_for = law.family();
-      count_change(it.seal);
-    });
-    serve(500ms);
+TEST_F(AColdStart, WaitsForAGatewayThatIsAwayUnlessTheConfirmationNamesIt) {
+  hide_from_gateway_0([&] { lock(olga, "divers", 1); });
+  kill(1);
+  cold_start_from(first_disks);
+  start(0, /*waits=*/false);
+  serve(3s);
+  const Json answer = confirm(order()).body;
+  EXPECT_EQ(answer["unknown"], Json({1}));
+  EXPECT_EQ(answer["awaits_gateways"], Json({1}));
+  EXPECT_TRUE(is_held());
+}
+
+TEST_F(AColdStart, IsSentNoConfirmationThatItCouldTakeAfterTheAnswer) {
+  kill(1);
+  cut_power();
+  serve(2s);
+  const auto answer = begin(erin, "confirm-locks", order_without_1());
+  Duration since_last{};
+  while (answer->status == 0) {
+    pass(10ms);
+    since_last += 10ms;
+    if (!std::exchange(machines[0].array.replica(1, 0).testimonies, {}).empty()) since_last = {};
+  }
+  EXPECT_EQ(answer->body["unknown"], Json({1}));
+  EXPECT_GE(since_last, 700ms);
+  machines[0].array.for_unit(1, [](auto& it) { it.testimonies.clear(); });
+  serve(3s);
+  EXPECT_TRUE(is_held());
+}
+
+TEST_F(AColdStart, FromOldDisksGetsItsParametersBackWhicheverLawRuns) {
+  const InstalledLaw& law = *find_law(os::installed_laws(), "storm_control");
+  Tuning tuning{law.parameters.front().maximum};
+  tuning.at(law.parameters.size() - 1) = law.parameters.back().maximum;
+  for (const Hash running : {law.fingerprint, os::installed_laws().front().fingerprint, Hash{7}}) {
+    retune(tuning, law);
     cold_start_from(first_disks);
     report(1, [&](Report& it) { it.law = running; });
     serve(1s);
     ASSERT_EQ(confirm(order()).body["confirmed"], Json({1}));
-    EXPECT_EQ(unit().newest.setpoints.tuning, running == law.fingerprint ? tuning : Tuning{});
-    EXPECT_EQ(unit().newest.setpoints.run, running == law.fingerprint);
+    EXPECT_EQ(unit().newest.setpoints.tuning, tuning);
+    EXPECT_TRUE(unit().newest.setpoints.run);
   }
 }
 
-TEST_F(AColdStart, FromOldDisksGetsItsLawBackOrIsSwitchedOff) {
+TEST_F(AColdStart, FromDisksOfItsOwnPastGetsItsLaterParameterBackWithNoQuestion) {
+  const Parameter& parameter = os::installed_laws().front().parameters.front();
+  retune({parameter.minimum});
+  const SealedState copy = disks();
+  cut_power();
+  serve(2s);
+  retune({parameter.maximum});
+  restart_both([&] { cold_start_from(copy); });
+  ASSERT_EQ(confirm(order()).body["confirmed"], Json({1}));
+  EXPECT_EQ(unit().newest.setpoints.tuning, Tuning{parameter.maximum});
+}
+
+TEST_F(AColdStart, FromAnotherHistoryStaysHeldUntilTheEngineerChoosesItsParameter) {
+  const Parameter& parameter = os::installed_laws().front().parameters.front();
+  for (const std::string keep : {"witnessed", "present"}) {
+    const SealedState fork = disks();
+    retune({parameter.minimum});
+    const SealedState other_history = disks();
+    restart_both([&] {
+      for (const int gateway : {0, 1}) remove(folder(gateway) / "witness-0");
+      cold_start_from(fork);
+    });
+    retune({parameter.maximum});
+    cold_start_from(other_history);
+    serve(1s);
+    const Json differences = confirm(order()).body["differences"];
+    ASSERT_TRUE(is_held());
+    EXPECT_EQ(differences.at(0)["witnessed"]["parameters"][parameter.name], parameter.maximum);
+    EXPECT_EQ(differences.at(0)["present"]["parameters"][parameter.name], parameter.minimum);
+    ASSERT_EQ(confirm(order({{"keep", keep}})).body["confirmed"], Json({1}));
+    EXPECT_EQ(unit().newest.setpoints.tuning[0],
+              keep == "present" ? parameter.minimum : parameter.maximum);
+    serve(500ms);
+    EXPECT_EQ(audited("lock.confirm")["after"]["keep"], keep);
+  }
+}
+
+TEST_F(AColdStart, FromOldDisksGetsItsLawBackOrStaysHeld) {
   const Hash older = os::installed_laws().front().fingerprint;
   const Hash newer = os::installed_laws().back().fingerprint;
   for (const bool is_able : {true, false}) {
@@ -225,12 +311,88 @@ TEST_F(AColdStart, FromOldDisksGetsItsLawBackOrIsSwitchedOff) {
     switch_law(older, Cycle{});
     serve(1s);
     EXPECT_THAT(turbine_page(shown().dump()), HasSubstr("  the law "));
-    ASSERT_EQ(confirm(order(), 0, erin).body["confirmed"], Json({1}));
+    const Json answer = confirm(order(), 0, erin).body;
+    ASSERT_EQ(answer[is_able ? "confirmed" : "unknown"], Json({1}));
+    EXPECT_EQ(answer["differences"].empty(), is_able);
     EXPECT_EQ(unit().law, is_able ? newer : older);
-    EXPECT_EQ(unit().newest.setpoints.run, is_able);
+    EXPECT_NE(is_held(), is_able);
     serve(500ms);
     EXPECT_EQ(audited("law&who=erin")["outcome"], is_able ? "done" : "unknown");
   }
+  EXPECT_EQ(confirm(order({{"keep", "present"}})).body["confirmed"], Json({1}));
+}
+
+using ALatch = AColdStart;
+
+constexpr Latch leak{Cycle{950}, StopCause::turbine_fault};
+constexpr Latch unproven{Cycle{990}, StopCause::unproven};
+
+TEST_F(ALatch, FromBeforeTheFirstPairHoldsTheUnitIfTheTurbinesDiskLosesIt) {
+  show(leak, 0);
+  restart_both([&] {
+    show({}, 2);
+    cut_power();
+  });
+  ASSERT_TRUE(is_held());
+  EXPECT_EQ(shown()["behind"]["latched"], "turbine_fault");
+  ASSERT_EQ(confirm(order()).body["confirmed"], Json({1}));
+  EXPECT_FALSE(unit().newest.setpoints.run);
+  EXPECT_EQ(shown()["earlier_cause"], "turbine_fault");
+}
+
+TEST_F(ALatch, ThatARestartLiftedWhileTheGatewaysWereAwayHoldsNothing) {
+  show(leak, 0);
+  restart_both([&] {
+    report(1, [](Report& it) { it.restarts = 1; });
+    show({}, 2);
+    cut_power();
+  });
+  EXPECT_TRUE(!is_held() && unit().newest.setpoints.run);
+}
+
+TEST_F(ALatch, ThatIsLostWithNoColdStartHasItsTurbineSwitchedOffOnce) {
+  show(leak, 0);
+  serve(500ms);
+  show({}, 2);
+  serve(500ms);
+  ASSERT_FALSE(unit().newest.setpoints.run);
+  EXPECT_THAT(audited("setpoints")["detail"].dump(), HasSubstr("turbine_fault"));
+  post(olga, "setpoints", {{"turbines", {1}}, {"run", true}});
+  serve(2s);
+  EXPECT_TRUE(unit().newest.setpoints.run);
+}
+
+// What is open of UNIT-1: a unit that owes no gateway takes no objection.
+TEST_F(ALatch, DISABLED_ThatIsLostWithNoColdStartIsLatchedAgain) {
+  show(leak, 0);
+  serve(500ms);
+  show({}, 2);
+  serve(2s);
+  EXPECT_TRUE(is_held() || unit().sample.feedback.latch.needs_restart());
+}
+
+TEST_F(ALatch, ThatOnlyTheOtherGatewaySawIsNotRestartedAsUnproven) {
+  hide_from_gateway_0([&] { show(leak, 1); });
+  show(unproven, 2);
+  pass(300ms);
+  kill(1);
+  start(0, /*waits=*/false);
+  serve(1s);
+  const Json order{{"turbines", {1}}, {"cause", "unproven"}};
+  EXPECT_EQ(post(site_token, "restart", order).body["results"][0]["reason"], "unheard");
+  start(1, /*waits=*/false);
+  wait_until_caught_up();
+  EXPECT_EQ(shown()["earlier_cause"], "turbine_fault");
+  EXPECT_EQ(restart_unproven()["reason"], "other_cause");
+}
+
+TEST_F(ALatch, ThatIsOnlyUnprovenNeedsNoOtherGatewayIfThisOneMissedNothing) {
+  kill(1);
+  show({}, 1);
+  serve(500ms);
+  show(unproven, 2);
+  serve(500ms);
+  EXPECT_EQ(restart_unproven()["outcome"], "saved");
 }
 
 TEST_F(AColdStart, FromOldDisksTakesNoOtherLawUntilItIsConfirmed) {
@@ -286,6 +448,7 @@ TEST_F(AColdStart, IsNotConfirmedWithBadInputOrTooLowARole) {
   for (const Json& bad : {Json({2}), Json({-1}), Json(1), Json({"1"})}) {
     EXPECT_EQ(confirm(order({{"without_gateways", bad}})).status, 400) << bad;
   }
+  EXPECT_EQ(confirm(order({{"keep", "both"}})).status, 400);
   EXPECT_TRUE(is_held());
 }
 
@@ -293,7 +456,7 @@ TEST_F(AColdStart, IsNotConfirmedByAnOrderForAnEarlierOneOrItsRepeat) {
   kill(1);
   cut_power();
   serve(2s);
-  const Json first = order();
+  const Json first = order_without_1();
   ASSERT_EQ(confirm(first).body["confirmed"], Json({1}));
   cut_power();
   serve(1s);
@@ -306,8 +469,10 @@ TEST_F(AColdStart, IsNotConfirmedByAnOrderThatWaitedInAGatewayThatHung) {
   kill(1);
   cut_power();
   serve(1s);
-  HttpRequest late{
-      "POST", "/api/v1/confirm-locks", {{"Authorization", "Bearer secret"}}, order().dump()};
+  HttpRequest late{"POST",
+                   "/api/v1/confirm-locks",
+                   {{"Authorization", "Bearer secret"}},
+                   order_without_1().dump()};
   late.arrived = machines[0].array.now;
   machines[0].is_paused = true;
   pass(5s);

@@ -585,7 +585,8 @@ TEST_F(ExportRoutesTest, VouchesForNoUnitThatHasLostALowerShareOfALowerOrdinal) 
   right_disks.generation_id = GenerationId{77};
   cold_start_from(right_disks);
   pass(2s);
-  EXPECT_FALSE(machines[0].array.gateway.confirm(0, GenerationId{77}, {}, machines[0].array.now));
+  EXPECT_FALSE(machines[0].array.gateway.confirm(0, GenerationId{77}, {},
+                                                 machines[0].array.now + 2s, Keep::present));
   EXPECT_FALSE(may_vouch(0, 0));
   EXPECT_EQ(status(0)["state"], "unknown");
   limit_to_half();

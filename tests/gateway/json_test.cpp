@@ -58,7 +58,7 @@ TEST(Bodies, ThatAreWrongAreRefusedByName) {
                      {R"({"turbines":"all","percent":"5"})", "percent"},
                      {R"({"turbines":"all","percent":100.1})", "percent"}});
   expect_complaints(parse_restart, {{R"({"turbines":"all","stop":0})", "\"stop\""}});
-  EXPECT_THROW(parse_forced_cold_start(R"({"revision":3})"), InputError);
+  EXPECT_THROW(parse_forced_cold_start(R"({"revision":3})", 2), InputError);
 }
 
 TEST(Bodies, WithAnIdButNoExpiryAreRefusedBecauseARetryCouldApplyTwice) {

@@ -40,7 +40,9 @@ class AnOrderJustBeforeAPowerCut : public MaintenanceLocks {
   void hang_disk_of(int gateway) {
     pass(100ms);
     Witness& witness = machines[gateway].array.gateway.witness();
-    witness.on_latch(0, StopCause::unproven, {}, machines[gateway].array.now);
+    Report latched;
+    latched.sample.feedback.latch = {Cycle{7}, StopCause::unproven};
+    witness.on_sample(0, latched, /*is_deciding=*/false);
     ASSERT_TRUE(witness.next_save());
   }
 

@@ -35,6 +35,15 @@ class AWitness : public testing::Test {
     witnesses.at(index).set_utc(UtcTime{1000h}, LocalTime{});
   }
 
+  Report report() {
+    return {.sample = {.cycle = unit.cycle, .feedback = {.latch = latch, .run = run}},
+            .decided = unit.cycle,
+            .newest = state().newest_setpoints(),
+            .restarts = state().restarts,
+            .seal = state().seal,
+            .is_seal_saved = true};
+  }
+
   // Each gateway that is up hears the unit, and the unit its testimony, until all is said.
   void talk() {
     for (int round = 0; round < 4; ++round) {
@@ -46,9 +55,8 @@ class AWitness : public testing::Test {
         }
         if (away.contains(index)) continue;
         Witness& witness = witnesses.at(index);
-        if (latch.is_set()) witness.on_latch(0, latch.cause, state().seal, now);
         witness.on_decided(0, state().sealed());
-        witness.on_feedback(0, {.latch = latch, .run = RunId{1}});
+        witness.on_sample(0, report(), /*is_deciding=*/true);
         for (ReplicaIndex disk = 0; disk < 2; ++disk) witness.on_saved({0, disk}, state().sealed());
         if (const auto testimony = witness.testimony(0, now)) apply_testimony(state(), *testimony);
       }
@@ -63,7 +71,7 @@ class AWitness : public testing::Test {
                      .expiry = unit.cycle,
                      .change = change,
                      .known_stop = state().last_stop,
-                     .clock = witnesses[0].clock_for(0, now)},
+                     .clock = witnesses[0].clock(now)},
                     unit.cycle);
     ASSERT_NE(state().version.revision, before);
     talk();
@@ -72,6 +80,7 @@ class AWitness : public testing::Test {
   void cold_start_from(SetpointState disks) {
     const HistoryPoint parent = disks.sealed().point();
     disks.generation_id = static_cast<GenerationId>(++ids);
+    run = static_cast<RunId>(ids);
     add_ancestor(disks, parent);
     disks.version.generation = unit.cycle;
     disks.configuration.format = newest_format;
@@ -80,11 +89,26 @@ class AWitness : public testing::Test {
     talk();
   }
 
-  void confirm_at(GatewayIndex index, GatewaySet left_out = {}) {
+  void confirm_at(GatewayIndex index, GatewaySet left_out = {}, Keep keep = Keep::surely_later) {
     if (const auto change = witnesses.at(index).retaking(0)) order(*change);
-    EXPECT_EQ(witnesses.at(index).confirm(0, state().generation_id, left_out, now + 2s),
+    EXPECT_EQ(witnesses.at(index).confirm(0, state().generation_id, left_out, now + 2s, keep),
               unit.is_held());
     talk();
+  }
+
+  bool differs_at(GatewayIndex index) {
+    const Witness& witness = witnesses.at(index);
+    return witness.lost_law(0, Keep::witnessed) || witness.lost_parameters(0, Keep::witnessed);
+  }
+
+  // The witnessed parameters that a confirmation neither retakes nor gives up by itself.
+  Tuning in_question_at(GatewayIndex index) {
+    Witness& witness = witnesses.at(index);
+    if (const auto change = witness.retaking(0)) order(*change);
+    EXPECT_FALSE(witness.lost_parameters(0));
+    EXPECT_FALSE(witness.confirm(0, state().generation_id, {}, now + 2s));
+    EXPECT_TRUE(unit.is_held());
+    return witness.lost_parameters(0, Keep::witnessed).value_or(Change{}).tuning;
   }
 
   SetpointState& state() { return unit.setpoint_state; }
@@ -93,6 +117,7 @@ class AWitness : public testing::Test {
   SetpointState first_disks;
   std::array<Witness, 2> witnesses{Witness{0, 2}, Witness{1, 2}};
   Latch latch;
+  RunId run{};
   GatewaySet away;
   LocalTime now;
   std::uint64_t ids = 0;
@@ -422,7 +447,9 @@ TEST_F(AWitness, ObjectsToALostLatchThoughItFirstHearsTheUnitAfterTheConfirmatio
 TEST_F(AWitness, ObjectsToALostLatchThoughItsEntryIsAsOldAsTheDisks) {
   away = GatewaySet::first(2);
   count_change(state().seal);
-  witnesses[1].on_latch(0, StopCause::no_majority, state().seal, now);
+  latch = {unit.cycle, StopCause::no_majority};
+  witnesses[1].on_sample(0, report(), /*is_deciding=*/false);
+  latch = {};
   away = {};
   cold_start_from(first_disks);
   ASSERT_TRUE(unit.is_held());
@@ -440,7 +467,7 @@ TEST_F(AWitness, OverwritesNoParameterThatWasSetWhileItWasAway) {
   order(witnesses[0].lost_parameters(0).value());
   EXPECT_EQ(state().in_force.setpoints.tuning, (Tuning{7, 9}));
   witnesses[0].on_decided(0, state().sealed());
-  EXPECT_FALSE(witnesses[0].would_run_outdated(0));
+  EXPECT_EQ(in_question_at(0), (Tuning{0, 8}));
 }
 
 TEST_F(AWitness, TrustsNoParameterOnDisksThatWereCopiedDuringAHold) {
@@ -452,7 +479,7 @@ TEST_F(AWitness, TrustsNoParameterOnDisksThatWereCopiedDuringAHold) {
   talk();
   order({.tuning = {8}, .tuned_for = LawFamily{1}});
   cold_start_from(copy);
-  EXPECT_TRUE(witnesses[0].would_run_outdated(0));
+  EXPECT_TRUE(differs_at(0));
 }
 
 TEST_F(AWitness, RetakesLostParametersButNoneThatWasSetAgainDuringTheHold) {
@@ -581,10 +608,12 @@ TEST_F(AWitness, KeepsTheLaterOfTwoParametersFromTheWrongDisks) {
   order({.tuning = {8}});
   cold_start_from(copy);
   order({.run = false});
-  EXPECT_EQ(witnesses[0].lost_parameters(0).value_or(Change{}).tuning, Tuning{8});
+  EXPECT_EQ(in_question_at(0), Tuning{8});
+  order(witnesses[0].lost_parameters(0, Keep::witnessed).value());
+  EXPECT_EQ(state().seal.retuned, 0) << "a retaken parameter passes for a person's";
 }
 
-TEST_F(AWitness, RetakesAParameterFromAfterDisksThatWereCopiedDuringAHold) {
+TEST_F(AWitness, AsksAboutAParameterFromAfterDisksThatWereCopiedDuringAHold) {
   away = gateway_1;
   cold_start_from(state());
   order({.run = false, .tuning = {7}});
@@ -593,7 +622,7 @@ TEST_F(AWitness, RetakesAParameterFromAfterDisksThatWereCopiedDuringAHold) {
   talk();
   order({.tuning = {8}});
   cold_start_from(copy);
-  EXPECT_EQ(witnesses[0].lost_parameters(0).value_or(Change{}).tuning, Tuning{8});
+  EXPECT_EQ(in_question_at(0), Tuning{8});
 }
 
 TEST_F(AWitness, ObjectsToTheLossOfALockThatAGatewayWithASlowClockGaveToTheWrongDisks) {
@@ -637,7 +666,7 @@ TEST_F(AWitness, ThatVouchedForTheWrongDisksGivesTheRightOnesNoOlderParameter) {
     if (loses_power_again) cold_start_from(state());
     cold_start_from(right_disks);
     EXPECT_EQ(witnesses[0].lost_parameters(0).value().tuning, (Tuning{0, 9}));
-    EXPECT_TRUE(witnesses[0].would_run_outdated(0));
+    EXPECT_TRUE(differs_at(0));
   }
 }
 
@@ -652,8 +681,10 @@ class WitnessesOfTwoParameters : public AWitness {
       const Witness& witness = witnesses.at(index);
       if (const auto change = witness.retaking(0)) order(*change);
       if (const auto change = witness.lost_parameters(0)) order(*change);
-      if (witness.would_run_outdated(0)) order({.run = false});
-      confirm_at(index);
+      // Only an engineer who is asked knows which is the later.
+      const Tuning asked = differs_at(index) ? in_question_at(index) : Tuning{};
+      if (asked == Tuning{8}) order(witness.lost_parameters(0, Keep::witnessed).value());
+      confirm_at(index, {}, asked == Tuning{7} ? Keep::present : Keep::surely_later);
     }
     EXPECT_FALSE(unit.is_held());
   }
@@ -680,7 +711,7 @@ TEST_F(WitnessesOfTwoParameters, RunNoTurbineOnTheOneThatASlowClockMakesTheLater
   order({.tuning = {8}});
   cold_start_from(state());
   confirm_at_both();
-  EXPECT_FALSE(state().in_force.setpoints.run);
+  EXPECT_EQ(state().in_force.setpoints.tuning, Tuning{8});
 }
 
 TEST_F(WitnessesOfTwoParameters, RunNoTurbineOnOneThatAGatewayWithAFastClockHasRetaken) {
@@ -697,9 +728,47 @@ TEST_F(WitnessesOfTwoParameters, RunNoTurbineOnOneThatAGatewayWithAFastClockHasR
   witnesses[0] = fast;
   cold_start_from(state());
   confirm_at_both();
-  const Setpoints& setpoints = state().in_force.setpoints;
-  EXPECT_TRUE(setpoints.tuning == Tuning{8} || !setpoints.run);
-  EXPECT_EQ(state().seal.retuned, 0) << "a retaken parameter passes for a person's";
+  EXPECT_EQ(state().in_force.setpoints.tuning, Tuning{8});
+}
+
+// LISTED-1. The copy has the earlier parameter, and the higher marks.
+TEST_F(AWitness, AsksAboutAParameterThatASlowClockMakesTheEarlier) {
+  away = GatewaySet::first(2);
+  cold_start_from(state());
+  order({.tuning = {7}});
+  const SetpointState copy = state();
+  away = {};
+  for (GatewayIndex index = 0; index < 2; ++index) witnesses.at(index).set_utc(UtcTime{999h}, now);
+  cold_start_from(first_disks);
+  order({.tuning = {8}});
+  cold_start_from(copy);
+  for (GatewayIndex index = 0; index < 2; ++index) EXPECT_EQ(in_question_at(index), Tuning{8});
+}
+
+// WITNESS-8. The unit owes gateway 0 a mark from long before the entry.
+TEST_F(AWitness, ThatTakesTheNumberOfARemovedGatewayHoldsNoTurbine) {
+  away = GatewaySet::first(1);
+  cold_start_from(state());
+  confirm_at(1, away);
+  order({.power_limit_w = 9});
+  witnesses[0] = {0, 1};
+  witnesses[0].load({witnesses[1].entry(0)});
+  away = gateway_1;
+  cold_start_from(state());
+  EXPECT_FALSE(unit.is_held());
+}
+
+TEST_F(AWitness, KeepsATripsCauseUnderAnUnprovenStopUnlessARestartCameBetween) {
+  for (const bool was_restarted : {false, true}) {
+    latch = {unit.cycle, StopCause::overspeed};
+    talk();
+    away = GatewaySet::first(2);
+    if (was_restarted) order({.release_stop = latch.since});
+    latch = {unit.cycle, StopCause::unproven};
+    away = {};
+    cold_start_from(state());
+    EXPECT_EQ(witnesses[0].latch(0).cause(), was_restarted ? latch.cause : StopCause::overspeed);
+  }
 }
 
 TEST_F(AWitness, SwitchesNoTurbineOffToReplaceAParameterThatNoGatewayHasAccepted) {
@@ -720,7 +789,7 @@ TEST_F(AWitness, ThatLosesItsDiskWhileItObjectsKeepsALaterParameter) {
   empty_disk_of(1);
   order({.tuning = {8}});
   cold_start_from(copy);
-  EXPECT_EQ(witnesses[1].lost_parameters(0).value_or(Change{}).tuning, Tuning{8});
+  EXPECT_EQ(in_question_at(1), Tuning{8});
 }
 
 TEST_F(AWitness, RetakesNoLawOverOneThatWasSwitchedSinceTheColdStart) {
@@ -732,7 +801,7 @@ TEST_F(AWitness, RetakesNoLawOverOneThatWasSwitchedSinceTheColdStart) {
   state().seal.has_switched_law = true;
   cold_start_from(state());
   EXPECT_FALSE(witnesses[0].lost_law(0));
-  EXPECT_TRUE(witnesses[0].would_run_outdated(0));
+  EXPECT_TRUE(differs_at(0));
 }
 
 // A restart of the unproven, through a gateway that never saw the trip, would otherwise start it.

@@ -1,6 +1,7 @@
 // The commands for maintenance locks: lock, unlock, locks and confirm-locks.
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 
 #include "apps/cli/commands.hpp"
@@ -26,6 +27,7 @@ struct LockFlags {
   std::optional<std::string> reason;
   std::optional<std::string> holder;
   std::vector<unsigned> without_gateways;
+  std::optional<std::string> keep;
 };
 
 std::string lock_result_line(const gateway::TurbineResult& one, const std::string& turbine,
@@ -206,6 +208,48 @@ void add_locks_command(CLI::App& app) {
   });
 }
 
+using Differences = std::map<TurbineId, Json>;
+
+Differences differences_in(const Json& answer) {
+  Differences found;
+  for (const Json& each : answer.value("differences", Json::array()))
+    found[each.at("turbine")] = each;
+  return found;
+}
+
+// Like "the law storm_control, cut_out_mm_s=2000".
+std::string side_text(const Json& side) {
+  std::vector<std::string> parts;
+  if (side.contains("law")) parts.push_back("the law " + side.at("law").get<std::string>());
+  const Json parameters = side.value("parameters", Json::object());
+  for (const auto& each : parameters.items())
+    parts.push_back(each.key() + '=' + each.value().dump());
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string advice_on_waiting(const Json& answer, const SiteNames& names) {
+  std::string text;
+  for (const Json& each : answer.at("differences")) {
+    text += fmt::format(
+        "turbine {} differs from what was witnessed\n  present:   {}\n  witnessed: {}\n",
+        names.turbine(each.at("turbine")), side_text(each.at("present")),
+        side_text(each.at("witnessed")));
+  }
+  if (!text.empty()) {
+    return text +
+           "Either may be the later, or the turbine cannot take the witnessed. Repeat with\n"
+           "--keep present or --keep witnessed.\n";
+  }
+  if (answer.at("unknown").empty()) return text;
+  for (const int awaited : answer.value("awaits_gateways", Json::array())) {
+    text += fmt::format(
+        "gateway {0} has not vouched; if it is away, bring it back, or check your permits "
+        "and add --without-gateway {0}\n",
+        awaited);
+  }
+  return text;
+}
+
 void merge_confirmed(Json& answer, const Json& more) {
   for (const char* field : {"confirmed", "without_gateways"}) {
     auto numbers = answer.value(field, std::set<TurbineId>{});
@@ -214,16 +258,24 @@ void merge_confirmed(Json& answer, const Json& more) {
   }
   std::set<TurbineId> unknown = answer.at("unknown");
   for (const TurbineId turbine : more.at("confirmed")) unknown.erase(turbine);
+  for (const TurbineId turbine : more.at("not_awaiting")) {
+    if (unknown.erase(turbine) > 0) answer["confirmed"].push_back(turbine);
+  }
+  std::sort(answer["confirmed"].begin(), answer["confirmed"].end());
   answer["unknown"] = unknown;
+  answer["awaits_gateways"] = more.value("awaits_gateways", Json::array());
 }
 
 // Each gateway has its own witness, so one that knows more than the first must be asked too. The
 // generations are those of the first look, so an order that is delayed confirms no later cold
-// start.
+// start. Two gateways may have witnessed different values, so a choice settles only the first
+// difference at each turbine, which is the one that the command shows without it.
 Json send_confirmation(const LockFlags& flags, gateway::Client& client) {
   const Json rows = Json::parse(body_of(client.get(gateway::status_path))).at("turbines");
-  const auto post = [&](gateway::Client& to, const std::vector<TurbineId>& turbines) {
+  const auto post = [&](gateway::Client& to, const std::vector<TurbineId>& turbines,
+                        const std::optional<std::string>& keep = {}) {
     Json request{{"turbines", turbines}, {"reason", *flags.reason}};
+    if (keep) request["keep"] = *keep;
     for (const TurbineId turbine : turbines) {
       request["if_generation"].push_back(
           turbine < rows.size() ? rows[turbine].value("generation", Json{}) : Json{});
@@ -232,6 +284,14 @@ Json send_confirmation(const LockFlags& flags, gateway::Client& client) {
     return to.send("POST", "/api/v1/confirm-locks", text_of(request));
   };
   Json answer = Json::parse(body_of(post(client, flags.order.turbines(client))));
+  const auto differences_after = [&](const gateway::Reply& reply) {
+    const Json more = Json::parse(reply.body, nullptr, false);
+    if (!more.contains("confirmed")) return Differences{};
+    merge_confirmed(answer, more);
+    return differences_in(more);
+  };
+  std::set<TurbineId> chosen;
+  Differences open;
   const gateway::Access access = flags.order.access();
   for (const std::string& url : access.gateways) {
     if (answer.at("unknown").empty()) break;
@@ -242,8 +302,18 @@ Json send_confirmation(const LockFlags& flags, gateway::Client& client) {
       return !status.contains(Json::json_pointer{fmt::format("/turbines/{}/behind", turbine)});
     });
     if (behind.empty()) continue;
-    const Json more = Json::parse(post(one, behind).body, nullptr, false);
-    if (more.contains("confirmed")) merge_confirmed(answer, more);
+    Differences found = differences_after(post(one, behind));
+    std::erase_if(behind, [&](TurbineId turbine) {
+      return !flags.keep || !found.contains(turbine) || !chosen.insert(turbine).second;
+    });
+    for (const TurbineId turbine : behind) found.erase(turbine);
+    if (!behind.empty()) found.merge(differences_after(post(one, behind, flags.keep)));
+    open.merge(found);
+  }
+  if (chosen.empty()) open.merge(differences_in(answer));
+  answer["differences"] = Json::array();
+  for (const TurbineId turbine : answer.at("unknown")) {
+    if (open.contains(turbine)) answer["differences"].push_back(open.at(turbine));
   }
   return answer;
 }
@@ -265,6 +335,7 @@ void confirm_locks(const LockFlags& flags) {
     text += fmt::format("gateway {} is left out; if it knows more, it stops them when it is back\n",
                         left_out);
   }
+  text += advice_on_waiting(answer, names);
   fmt::print("{}", flags.order.json() ? answer.dump() + '\n' : text);
   fail_unless(answer.at("unknown").empty());
 }
@@ -278,16 +349,20 @@ void add_confirm_command(CLI::App& app) {
       ->required();
   command
       ->add_option("--without-gateway", flags->without_gateways,
-                   "Leave out this gateway; by default, those that are away")
+                   "Leave out this gateway, which is away")
       ->check(CLI::Range(0U, unsigned{limits::gateways - 1}))
       ->type_name("N");
+  command->add_option("--keep", flags->keep, "Which law and parameters to keep, where it must ask")
+      ->check(CLI::IsMember({"witnessed", "present"}))
+      ->type_name("WHICH");
   command->footer(
       "Example: tidal confirm-locks --all --reason \"permits checked; nobody is out\"\n\n"
-      "For engineers. Where a unit has lost saved orders, this takes the witnessed locks, stop "
-      "and\n"
-      "lower limits again, in your name. The other turbines may start at once. A lock that only a\n"
-      "missing gateway knows of stops its turbine only when that is back, so check your permits\n"
-      "first. A gateway that has restarted alone takes only the site token.");
+      "For engineers. Where a unit has lost saved orders, this takes the witnessed ones again, in\n"
+      "your name. The other turbines may start at once. A lock that only a gateway which you "
+      "leave\n"
+      "out knows of stops its turbine only when that is back, so check your permits first. A "
+      "gateway\n"
+      "that has restarted alone takes only the site token.");
   flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
   command->callback([flags] { confirm_locks(*flags); });
 }

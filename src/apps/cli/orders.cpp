@@ -294,7 +294,7 @@ void add_parameters_command(CLI::App& app) {
 // A unit honours the order for only a second, and the order may be lost on its way. So it is
 // repeated until the unit has started. A unit that falls silent is not blocked either.
 bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen,
-                      bool confirms_locks) {
+                      const std::vector<unsigned>& without_gateways) {
   constexpr Duration retry_period = 200ms;
   constexpr int attempts = 15;
   gateway::Client client = flags.connect();
@@ -311,7 +311,7 @@ bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen
     return !status.contains("hold") && status.value("whole_replicas", 0) > 0;
   };
   Json order = Json::parse(gateway::to_json(seen));
-  if (confirms_locks) order["confirm_locks"] = true;
+  if (!without_gateways.empty()) order["without_gateways"] = without_gateways;
   bool has_started = false;
   for (int attempt = 0; !has_started && attempt < attempts; ++attempt) {
     if (blocked_at() == seen) client.post(path + "/reform", order.dump());
@@ -331,9 +331,7 @@ void add_force_cold_start_command(CLI::App& app) {
     GatewayFlags gateway;
     IdSelection turbine;
     Version seen;
-    // Gain: one command, though a gateway is away. Off, because that gateway may know of a lock.
-    // Use it once the permits show that nobody is at work. See journal/witness.md.
-    bool confirms_locks = false;
+    std::vector<unsigned> without_gateways;
   };
   const auto flags = std::make_shared<ColdStartFlags>();
   CLI::App* command = app.add_subcommand(
@@ -344,15 +342,18 @@ void add_force_cold_start_command(CLI::App& app) {
   command->add_option("--generation,--formation", flags->seen.generation.value, "Of the setpoints")
       ->required();
   command->add_option("--revision", flags->seen.revision.value, "Of the setpoints")->required();
-  command->add_flag("--confirm-locks", flags->confirms_locks,
-                    "Also leave out the gateways that are away; check your permits first");
+  command
+      ->add_option("--without-gateway", flags->without_gateways,
+                   "Leave out this gateway, which is away; check your permits first")
+      ->check(CLI::Range(0U, unsigned{limits::gateways - 1}))
+      ->type_name("N");
   flags->gateway.add_to(*command);
   command->footer(
       "Example: tidal force-cold-start --turbine A07 --generation 120345 --revision 18\n\n"
       "`tidal status --turbine N` shows the setpoints, and this command with their numbers.");
   command->callback([flags] {
     const TurbineId turbine = only_one(flags->gateway.turbines_in(flags->turbine), "turbine");
-    fail_unless(force_cold_start(flags->gateway, turbine, flags->seen, flags->confirms_locks));
+    fail_unless(force_cold_start(flags->gateway, turbine, flags->seen, flags->without_gateways));
   });
 }
 

@@ -16,8 +16,9 @@
 // An empty disk is a proof that names no run. A unit that has seen a run refuses it, and a new unit
 // does not. That is how a first start differs from a lost disk.
 //
-// If the unit's disks have gone back with the turbine's, it accepts an old proof. A gateway that
-// saw the latch then objects, and an engineer's confirmation has the unit *refute* the run.
+// The unit accepts an old proof if its disks have gone back with the turbine's, or if the stop
+// latched in a run that it never saw. A gateway that saw the latch then objects, and an engineer's
+// confirmation has the unit *refute* the run. See gateway/link/watched_latch.hpp.
 #pragma once
 
 #include <algorithm>

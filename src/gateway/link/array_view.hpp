@@ -153,8 +153,9 @@ struct TurbineView {
   bool awaits_locks = false;         // it is held, and that is current
   bool awaits_export_limit = false;  // it is held, and the limit has no room for it yet
   bool stops_often = false;          // as far as this gateway has observed
-  // Of a stop that this gateway last saw latched, and that has come back as `unproven`.
+  // Of a stop that a gateway last saw latched, and that has come back as `unproven`.
   std::optional<StopCause> earlier_cause;
+  bool awaits_earlier_cause = false;  // a gateway that may know of one has yet to answer
   ColdStartBlock blocked_by = ColdStartBlock::none;
   // If it is blocked, the newest setpoints among the replicas that a forced cold start would use.
   VersionedSetpoints best_available;
@@ -261,8 +262,9 @@ class ArrayView {
   void observe_path(HostId host, SilentNetworks silent, LocalTime arrived);
   [[nodiscard]] std::optional<SilentNetworks> silent_networks_to(HostId host, LocalTime now) const;
 
-  void set_witnessed_cause(TurbineId turbine, StopCause cause) {
+  void set_witnessed_cause(TurbineId turbine, StopCause cause, bool awaits_earlier) {
     units_[turbine].witnessed_cause = cause;
+    units_[turbine].awaits_earlier_cause = awaits_earlier;
   }
   void set_awaits_export_limit(TurbineId turbine, bool awaits) {
     units_[turbine].awaits_export_limit = awaits;
@@ -345,6 +347,7 @@ class ArrayView {
     Seal seal;
     bool awaits_export_limit = false;
     StopCause witnessed_cause = StopCause::none;
+    bool awaits_earlier_cause = false;
     Sample sample;
     LocalTime sample_taken;                       // at the earliest
     std::optional<std::uint32_t> released_stops;  // in the last sample that was current

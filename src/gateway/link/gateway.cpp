@@ -71,6 +71,10 @@ std::string advice_on(const TurbineResult& result, const Submission& submission,
     return "what may be a repeat lifts only the stops that it names; look at the turbine, and send "
            "a new order with its known_stops from /api/v1/cycles";
   }
+  if (result.reason == Reason::unheard && submission.cause) {
+    return "or a gateway that may know of an earlier cause has not answered; bring it back, or "
+           "look at the turbine and restart it by name";
+  }
   if (!result.current || submission.seen.empty()) return {};
   const GenerationId named =
       submission.seen_in.empty() ? GenerationId{} : submission.seen_in[position];
@@ -113,6 +117,7 @@ bool has_other_cause(const Submission& submission, const TurbineView& view) {
 bool changes_locks(const Change& change) { return is_lock(change) || is_unlock(change); }
 
 bool is_for_other_law(const Change& change, const TurbineView& view, Laws laws) {
+  if (change.only_in_hold) return false;  // a confirmation retakes those that are unused too
   if (change.tuning == Tuning{} || view.law == Hash{}) return false;
   const InstalledLaw* law = find_law(laws, view.law);
   return law == nullptr || !law->takes(change.tuning, change.tuned_for);
@@ -185,11 +190,14 @@ void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
   const auto observe_stop = [&](SavedStop saved) {
     if (!delivery->overtaken) view_.observe(delivery->from, saved, arrived);
   };
+  const auto is_in_order = [&](const VersionedSetpoints& values) {
+    return !delivery->overtaken || witness_.is_present(from.unit, values.generation_id);
+  };
   if (const auto* saved = std::get_if<SavedStop>(&delivery->message)) {
     observe_stop(*saved);
   } else if (const auto* sealed = std::get_if<SavedSeal>(&delivery->message)) {
     view_.observe(delivery->from.unit, sealed->state.values, arrived, /*is_deciding=*/false);
-    witness_.on_saved(delivery->from, sealed->state);
+    if (is_in_order(sealed->state.values)) witness_.on_saved(delivery->from, sealed->state);
   } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
     if (!names_only_replicas(report->membership)) return;
     const Duration delay = arrived - send_times_.note(*delivery, arrived);
@@ -197,7 +205,7 @@ void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
     if (is_prompt) view_.observe(delivery->from, *report, arrived, delay);
     observe_stop(report->saved_stop);
     if (!is_prompt) return;
-    bear_witness(delivery->from, *report, arrived);
+    if (is_in_order(report->newest)) bear_witness(delivery->from, *report, arrived);
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* signals = std::get_if<SignalReport>(&delivery->message)) {
     if (signal_listener_) signal_listener_(from.unit, *signals);
@@ -272,18 +280,19 @@ Format Gateway::format_of_array(LocalTime now) const {
 // A testimony goes only to the replica that has just reported, which passes it on to its leader.
 void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) {
   const TurbineId turbine = replica.unit;
-  // A unit that has lost its majority latches a stop, and only a replica that is left can say so.
-  if (report.sample.feedback.latch.needs_restart() &&
-      (is_deciding(report) || report.sample.cycle >= view_.turbine(turbine, now).sample.cycle)) {
-    witness_.on_latch(turbine, report.sample.feedback.latch.cause,
-                      report.is_seal_saved ? report.seal : Seal{}, now);
-  }
-  if (!is_deciding(report)) return;
   const SealedState state{report.seal, report.newest, report.configuration.law,
                           report.configuration.since, report.ancestry};
-  witness_.on_decided(turbine, state);
-  witness_.on_feedback(turbine, report.sample.feedback);
-  view_.set_witnessed_cause(turbine, witness_.entry(turbine).latched);
+  if (is_deciding(report)) witness_.on_decided(turbine, state);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (!view_.is_fresh(view_.replica(turbine, index), now)) witness_.on_silence(turbine);
+  }
+  // A unit that has lost its majority latches a stop, and only a replica that is left can say so.
+  if (is_deciding(report) || report.sample.cycle >= view_.turbine(turbine, now).sample.cycle) {
+    witness_.on_sample(turbine, report, is_deciding(report));
+    view_.set_witnessed_cause(turbine, witness_.latch(turbine).cause(),
+                              witness_.awaits_a_cause(turbine));
+  }
+  if (!is_deciding(report)) return;
   if (report.is_seal_saved) witness_.on_saved(replica, state);
   if (!report.seal.is_held && !report.seal.owes_any()) return;
 
@@ -302,10 +311,10 @@ bool Gateway::is_ready_to_vouch(TurbineId turbine, LocalTime now) const {
 }
 
 bool Gateway::confirm(TurbineId turbine, GenerationId generation, GatewaySet left_out,
-                      LocalTime now) {
+                      LocalTime until, Keep keep) {
   // A confirmation replaces the entry, which is all that shows this after a restart.
   if (export_controller_.shares().may_have_lost_order()) return false;
-  return witness_.confirm(turbine, generation, left_out, now + confirmation_lifetime);
+  return witness_.confirm(turbine, generation, left_out, until, keep);
 }
 
 void Gateway::control_export(LocalTime now) {
@@ -344,8 +353,14 @@ LocalTime Gateway::advance(LocalTime now) {
 std::optional<Datagram> Gateway::transmit(LocalTime now) {
   if (auto challenge = endpoint_.next_challenge(now)) return challenge;
   // Messages for a turbine that has just been retired are dropped, and their requests time out.
-  while (!outbox_.empty() && view_.numbers().is_retired(outbox_.front().to.unit))
-    outbox_.pop_front();
+  // So is a confirmation that has run out, as when this gateway has hung.
+  const auto is_dropped = [&](const Outgoing& it) {
+    const auto* testimony = std::get_if<Testimony>(&it.message);
+    return view_.numbers().is_retired(it.to.unit) ||
+           (testimony != nullptr && testimony->confirmation &&
+            !witness_.is_confirming(it.to.unit, now));
+  };
+  while (!outbox_.empty() && is_dropped(outbox_.front())) outbox_.pop_front();
   if (outbox_.empty()) return std::nullopt;
   const Outgoing next = outbox_.front();
   outbox_.pop_front();
@@ -541,8 +556,7 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   subrequest.is_in_two = is_sent_in_two(pending.submission, subrequest);
   subrequest.request = request_for(pending, subrequest, view);
   subrequest.request->start = start_at(pending, view.cycle, subrequest.expiry, now);
-  subrequest.request->clock =
-      witness_.clock_for(pending.submission.turbines[subrequest.position], now);
+  subrequest.request->clock = witness_.clock(now);
   subrequest.is_far_behind = pending.result.start > view.cycle + far_apart_cycles;
   subrequest.request->known_stop = undoable_stops(pending, subrequest.position).saved;
   // A replica with a slow disk can still answer for as long as it keeps the receipt.
@@ -682,6 +696,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   if (subrequest.is_overdue && !outlasts_hang) return Reason::expired;
   const TurbineView view = view_.turbine(turbine, now);
   if (has_other_cause(submission, view)) return Reason::other_cause;
+  if (submission.cause && view.awaits_earlier_cause) return Reason::unheard;
   // A retry is sent even without a majority, since the remaining replicas may know its outcome. So
   // is a stop, while the turbine may still resume by itself.
   if (is_first_attempt(submission) && view_.is_known_to_lack_majority(turbine, now) &&

@@ -85,9 +85,9 @@ class Gateway {
   Witness& witness() { return witness_; }
   [[nodiscard]] const Witness& witness() const { return witness_; }
 
-  // As Witness::confirm, for the next two seconds.
-  bool confirm(TurbineId turbine, GenerationId generation, GatewaySet left_out, LocalTime now);
-  static constexpr Duration confirmation_lifetime = 2s;
+  // As Witness::confirm.
+  bool confirm(TurbineId turbine, GenerationId generation, GatewaySet left_out, LocalTime until,
+               Keep keep);
 
   // Sends each of the unit's replicas a frame that has only the header's time stamps.
   void send_time_to(TurbineId turbine);

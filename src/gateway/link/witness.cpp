@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
-#include <tuple>
 #include <utility>
 
 #include "core/unit/ancestry.hpp"
@@ -52,73 +51,42 @@ void clear(Tuning& tuning, unsigned bits) {
   }
 }
 
-// The entry's parameters that the state lacks, but for those with a bit in `except`.
-Tuning missing_tuning(const SealedState& state, const WitnessEntry& entry, unsigned except) {
+bool has_other_family(const SealedState& state, const WitnessEntry& entry) {
+  const Setpoints& present = state.values.setpoints;
+  return present.tuning != Tuning{} && present.tuned_for != entry.values.setpoints.tuned_for;
+}
+
+// The entry's parameters that the state lacks, but for those that an order in its hold replaced.
+Tuning missing_tuning(const SealedState& state, const WitnessEntry& entry) {
+  if (state.seal.newly_retuned != 0 && has_other_family(state, entry)) return {};
   const Setpoints& witnessed = entry.values.setpoints;
   Tuning missing{};
   std::ranges::transform(state.values.setpoints.tuning_for(witnessed.tuned_for), witnessed.tuning,
                          missing.begin(),
                          [](auto had, auto wanted) { return had == wanted ? 0 : wanted; });
-  clear(missing, except);
+  clear(missing, state.seal.newly_retuned);
   return missing;
 }
 
-// Old disks may be from the middle of a hold. What they call retuned is then older than the entry.
-bool is_all_retuned_since(const WitnessEntry& entry, const Seal& seal) {
-  return seal.retuned != 0 && seal.first_retuned > std::max(entry.seal.top, entry.retuned_at);
+bool has_other_law(const SealedState& state, const WitnessEntry& entry) {
+  return entry.law != Hash{} && entry.law != state.law;
 }
 
-unsigned newer_tuning(const SealedState& state, const WitnessEntry& entry) {
-  return is_all_retuned_since(entry, state.seal) ? state.seal.retuned : state.seal.newly_retuned;
-}
-
-// An entry from the wrong disks may have the higher top, and yet the older parameters.
-unsigned possibly_newer_tuning(const SealedState& state, const WitnessEntry& entry) {
-  const Seal& seal = state.seal;
-  const bool is_named = is_all_retuned_since(entry, seal) && seal.first_retuned <= seal.retuned_by;
-  const Seal& witnessed = entry.seal;
-  // What was set in a witnessed hold does not date the parameters that the hold began with.
-  const Mark began = witnessed.is_held && witnessed.retuned != 0 ? std::ranges::min(witnessed.owed)
-                                                                 : witnessed.top;
-  if (is_named ||
-      seal.retuned_by <= std::max(std::min(witnessed.retuned_by, began), entry.retuned_at)) {
-    return newer_tuning(state, entry);
-  }
-  unsigned surely_older = seal.retuned_by < witnessed.top ? witnessed.newly_retuned : 0U;
-  if (seal.retuned_by < witnessed.first_retuned) surely_older |= witnessed.retuned;
-  return newer_tuning(state, entry) | ~surely_older;
-}
-
-// Whether these would replace a parameter of a state that another gateway has accepted. Only clocks
-// say which of the two gateways has the later one.
-bool is_disputed(const Change& parameters, const SealedState& state, GatewayIndex self) {
-  const Tuning present = state.values.setpoints.tuning_for(parameters.tuned_for);
-  const auto is_either_unset = [](auto had, auto wanted) { return had == 0 || wanted == 0; };
-  if (std::ranges::equal(present, parameters.tuning, is_either_unset)) return false;
-  for (GatewayIndex other = 0; other < limits::gateways; ++other) {
-    if (state.seal.mark_for(other) > state.seal.mark_for(self)) return true;
-  }
-  return false;
-}
-
-// A confirmation switches off a turbine whose law refuses its parameters. That is enough for other
-// gateways too, unless they have seen a parameter that the confirmed seal does not count.
 bool lacks_an_order(const SealedState& state, const WitnessEntry& entry) {
-  const bool needs_parameters =
-      state.values.setpoints.run || state.seal.spoken_for.empty() || entry.retuned_at != Mark{};
   return lacks_a_lock(state, entry) || lacks_the_stop(state, entry) ||
          lacks_a_limit(state, entry) || has_higher_share(state.values, entry.values) ||
-         (needs_parameters && missing_tuning(state, entry, newer_tuning(state, entry)) != Tuning{});
+         has_other_law(state, entry) || missing_tuning(state, entry) != Tuning{};
 }
 
 bool has_passed(const SealedState& state, HistoryPoint point) {
   return descends_from(point, state.values.generation_id, state.ancestry);
 }
 
-// Marks cannot show which of two branches has the later law or parameter.
-bool has_other_law_or_tuning(const SealedState& state, const WitnessEntry& entry) {
-  return entry.law != state.law ||
-         missing_tuning(state, entry, state.seal.newly_retuned) != Tuning{};
+// A state has its ancestry only while it owes a gateway.
+void follow_lineage(Lineage& lineage, const SealedState& state) {
+  if (state.seal.owes_any() && lineage.of.generation != state.values.generation_id) {
+    lineage = {state.point(), state.ancestry};
+  }
 }
 
 // No unit descends from all that an entry has gathered from two branches.
@@ -147,30 +115,25 @@ void add_to(WitnessEntry& entry, const SealedState& state) {
       entry.added.full() && std::ranges::count(entry.added, displaced_holders) > 0;
   if (!has_overflowed) add_holders(entry.added, others);
   if (may_have_new_orders(state, entry)) {
-    const Mark top = std::max(state.seal.top, entry.seal.top + 1);
     Setpoints& kept = entry.values.setpoints;
     const Setpoints& shown = state.values.setpoints;
     kept.run = kept.run && shown.run;
     kept.power_limit_w = std::min(kept.power_limit_w, shown.power_limit_w);
     kept.speed_limit_urad_s = std::min(kept.speed_limit_urad_s, shown.speed_limit_urad_s);
     Change retuned{.tuning = shown.tuning, .tuned_for = shown.tuned_for};
-    clear(retuned.tuning, ~newer_tuning(state, entry));
-    const Setpoints before = std::exchange(kept, with({kept}, retuned).setpoints);
-    if (kept != before) entry.retuned_at = std::max(entry.retuned_at, top);
-    entry.added_at = std::max(entry.added_at, top);
+    clear(retuned.tuning, ~unsigned{state.seal.newly_retuned});
+    kept = with({kept}, retuned).setpoints;
     note_addition(entry, state);
   }
 }
 
-// Only a share that the unit gets while it is behind is new. The one on its old disks is not. A
-// share raises no top in a hold, so the witness dates it.
-void add_new_share(WitnessEntry& entry, const VersionedSetpoints& before, const SealedState& state,
-                   Mark clock) {
+// Only a share that the unit gets while it is behind is new. The one on its old disks is not.
+void add_new_share(WitnessEntry& entry, const VersionedSetpoints& before,
+                   const SealedState& state) {
   const VersionedSetpoints& after = state.values;
   const bool is_new =
       before.generation_id == after.generation_id && before.export_order < after.export_order;
   if (!is_new || !has_higher_share(entry.values, after)) return;
-  entry.added_at = std::max(entry.added_at, clock);
   note_addition(entry, state);
   entry.values.export_order = after.export_order;
   entry.values.setpoints.export_share_w = after.setpoints.export_share_w;
@@ -200,33 +163,52 @@ Locks WitnessEntry::locks() const {
 
 // ---- The rule ----
 
-bool Witness::lacks_the_latch(const Unit& unit) {
-  return unit.entry.latched != StopCause::none && unit.latched == StopCause::none;
-}
-
 bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
   const WitnessEntry& entry = unit.entry;
   const Mark mark = state.seal.mark_for(self_);
   // A higher mark shows that this gateway has vouched since the upgrade. An inherited entry is then
   // from an old disk, and its holders may have unlocked.
   if (entry.is_inherited) return entry.seal.top >= mark && lacks_a_lock(state, entry);
-  if (entry.seal.top > mark) return true;
   const bool is_of_other_branch = state.seal.owes(self_) && !(has_passed(state, entry.taken_in) &&
                                                               has_passed(state, entry.added_in));
-  if (is_of_other_branch) {
-    return lacks_an_order(state, entry) || lacks_the_latch(unit) ||
-           has_other_law_or_tuning(state, entry);
+  if (is_of_other_branch) return entry.seal.top > mark || lacks_an_order(state, entry);
+  // Within the entry's own generation, only a disk that lags can be.
+  return state.values.generation_id == entry.taken_in.generation &&
+         state.seal.top < entry.taken_in.top && !state.seal.owes(self_);
+}
+
+// A confirmation joins two histories, but does not bring back a latch that its gateway never saw.
+bool Witness::is_on_history_of_latch(const Unit& unit) const {
+  const Seal& seal = unit.decided.seal;
+  HistoryPoint seen_at = unit.latch.note().seen_at;
+  if (seen_at == HistoryPoint{}) seen_at = unit.entry.taken_in;
+  if (seal.owes(self_))
+    return has_passed(unit.decided, seen_at) && !seal.spoken_for.contains(self_);
+  return !seal.is_held || seen_at.generation == unit.decided.values.generation_id;
+}
+
+bool Witness::has_lost_latch(const Unit& unit) const {
+  return is_loaded_ && unit.latch.is_sample_conclusive() &&
+         unit.latch.may_be_lost(is_on_history_of_latch(unit));
+}
+
+// Whether the unit started from a state in the entry's own past, and no gateway has accepted it
+// since. Whatever people have not set since then is older than the entry.
+bool Witness::has_only_gone_back(const Unit& unit) const {
+  const Seal& seal = unit.decided.seal;
+  for (GatewayIndex each = 0; each < gateways_; ++each) {
+    if (!seal.owes(each) || seal.owed[each] != seal.owed[self_]) return false;
   }
-  // The entry's seal does not count what was added to it. So if disks have gone back, as a
-  // confirmation at another gateway shows too, only the values can tell whether that is lost.
-  if (entry.added_at > mark) return lacks_an_order(state, entry) || lacks_the_latch(unit);
-  // That confirmation may have raised the mark to a fast clock's.
-  const bool has_added_a_parameter = entry.retuned_at > Mark{};
-  if (state.seal.spoken_for.contains(self_) && has_added_a_parameter &&
-      missing_tuning(state, entry, newer_tuning(state, entry)) != Tuning{}) {
-    return true;
-  }
-  return state.seal.spoken_for.contains(self_) && lacks_the_latch(unit);
+  const HistoryPoint taken = unit.entry.taken_in;
+  const Lineage& lineage = unit.of_entry;
+  const bool has_lineage = lineage.of.generation == taken.generation && lineage.of.top <= taken.top;
+  const auto is_in_its_past = [&](HistoryPoint point) {
+    if (point.generation == taken.generation) return point.top <= taken.top;
+    return has_lineage && descends_from(point, taken.generation, lineage.ancestry);
+  };
+  auto starts = unit.decided.ancestry.points;
+  starts.erase_if([&](HistoryPoint point) { return point.top != seal.owed[self_]; });
+  return seal.spoken_for.empty() && !starts.empty() && std::ranges::all_of(starts, is_in_its_past);
 }
 
 // While the unit owes this gateway, the entry must stay comparable with the mark that is owed.
@@ -239,7 +221,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
   CopiedState copied{state.values.generation_id, state.values.version.revision, state.configured};
   if (is_behind(state, unit)) {
     drop_unlocked(entry, unit.recorded, state.values);
-    add_new_share(entry, unit.recorded, state, clock(utc_set_at_));
+    add_new_share(entry, unit.recorded, state);
     add_to(entry, state);
     copied.configured = {};  // no law is added
     if (!may_have_new_orders(state, entry)) copied = unit.in_memory;
@@ -249,8 +231,8 @@ void Witness::record(Unit& unit, const SealedState& state) {
              .law = state.law,
              .configured = state.configured,
              .latched = entry.latched,
-             .added_at = entry.added_at,
              .taken_in = state.point()};
+    if (unit.of_present.of.generation == entry.taken_in.generation) unit.of_entry = unit.of_present;
     if (has_only_waited(state) && unit.checked_generation == state.values.generation_id) {
       entry.seal.top = std::max(before.seal.top, unit.checked_top);
     }
@@ -264,8 +246,6 @@ void Witness::record(Unit& unit, const SealedState& state) {
                .law = state.law,
                .configured = state.configured,
                .latched = entry.latched,
-               .added_at = std::max(entry.added_at, state.seal.top),
-               .retuned_at = std::max(entry.retuned_at, state.seal.top),
                .taken_in = entry.taken_in,
                .added_in = state.point()};
     } else {
@@ -278,9 +258,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
 
 bool Witness::objects(TurbineId turbine) const {
   const Unit& unit = of(turbine);
-  const Seal& seal = unit.decided.seal;
-  const bool is_asked = seal.owes(self_) || (seal.is_held && !seal.vouched.contains(self_));
-  return is_asked && is_behind(unit.decided, unit);
+  return unit.decided.seal.owes(self_) && (is_behind(unit.decided, unit) || has_lost_latch(unit));
 }
 
 // A gateway that has lost its disk must not withdraw an objection before an engineer has looked.
@@ -295,17 +273,17 @@ std::optional<Testimony> Witness::testimony(TurbineId turbine, LocalTime now,
   const Unit& unit = of(turbine);
   const Seal& seal = unit.decided.seal;
   if (!seal.is_held && !seal.owes(self_)) return std::nullopt;
+  // The turbine has yet to show whether it has kept its latch.
+  if (seal.owes(self_) && !objects(turbine) &&
+      unit.latch.may_be_lost(is_on_history_of_latch(unit))) {
+    return std::nullopt;
+  }
   const GenerationId generation = unit.decided.values.generation_id;
   Testimony testimony{generation, seal.round, self_, gateways_, clock(now)};
-  const std::optional<Order>& order = unit.order;
-  if (order && order->generation == generation && order->round == seal.round &&
-      now <= order->until && !retaking(turbine)) {
-    testimony.confirmation = {objects(turbine) ? unit.entry.seal : Seal{}, order->left_out,
-                              objects(turbine) && lacks_the_latch(unit),
+  if (unit.order && is_confirming(turbine, now) && is_ready_to_confirm(turbine, unit.order->keep)) {
+    testimony.confirmation = {objects(turbine) ? unit.entry.seal : Seal{}, unit.order->left_out,
+                              objects(turbine) && unit.latch.is_absent(),
                               objects(turbine) ? unit.entry.taken_in : HistoryPoint{}};
-    Mark& retuned_by = testimony.confirmation->witnessed.retuned_by;
-    if (objects(turbine)) retuned_by = std::max(retuned_by, unit.entry.retuned_at);
-    testimony.clock = std::max(testimony.clock, unit.entry.added_at);
   } else if (is_loaded_ && !has_forgotten_its_objection(unit)) {
     testimony.objects = objects(turbine);
     testimony.keeps_held = !testimony.objects && !may_release;
@@ -322,6 +300,7 @@ void Witness::on_decided(TurbineId turbine, const SealedState& state) {
   SealedState& decided = at(turbine).decided;
   const bool is_older = is_of_one_generation(state, decided) && state.seal.top < decided.seal.top;
   if (!is_older) decided = state;
+  follow_lineage(at(turbine).of_present, state);
 }
 
 // A disk holds all that came before its state, so the earlier of two states is on both disks.
@@ -330,6 +309,7 @@ void Witness::on_saved(NodeId replica, const SealedState& state) {
   SealedState& own = unit.disks[replica.index];
   if (is_of_one_generation(state, own) && position_of(state) < position_of(own)) return;
   own = state;
+  follow_lineage(unit.of_present, state);
   // Or the unit would seem to be behind its own disks, until its next report.
   if (!is_of_one_generation(state, unit.decided) || state.seal.top > unit.decided.seal.top) {
     unit.decided = state;
@@ -345,34 +325,49 @@ void Witness::on_saved(NodeId replica, const SealedState& state) {
   record(unit, *newest_first[1]);
 }
 
-// A stop that is missing during a hold, or while the unit owes this gateway, may have been lost. So
-// may one that is missing until a restarted turbine has checked its proof.
-void Witness::on_feedback(TurbineId turbine, const ActuatorFeedback& feedback) {
-  Unit& unit = at(turbine);
-  const Seal& seal = unit.decided.seal;
-  const bool is_latched = feedback.latch.needs_restart();
-  unit.latched = is_latched ? feedback.latch.cause : StopCause::none;
-  unit.has_objected |= objects(turbine);
-  if (is_latched || seal.is_held || seal.owes(self_) || feedback.run == RunId{}) return;
-  if (std::exchange(unit.entry.latched, StopCause::none) != StopCause::none) ++changes_;
+// ---- Latched stops ----
+
+void Witness::update_latch(Unit& unit, const auto& update) {
+  const std::pair before{unit.entry.latched, unit.latch.note()};
+  update(unit.latch);
+  if (!is_loaded_) return;
+  unit.entry.latched = unit.latch.cause();
+  if (before != std::pair{unit.entry.latched, unit.latch.note()}) ++changes_;
 }
 
-// An `unproven` stop may stand for the one before it, whose cause is kept. Any other that is seen
-// on old disks may be later than the entry, and so be missing if the right disks come back.
-void Witness::on_latch(TurbineId turbine, StopCause cause, const Seal& saved, LocalTime now) {
-  if (!is_loaded_) return;
+void Witness::on_sample(TurbineId turbine, const Report& report, bool is_deciding) {
   Unit& unit = at(turbine);
-  WitnessEntry& entry = unit.entry;
-  const std::tuple before{entry.latched, entry.added_at, entry.added_in};
-  if (cause != StopCause::unproven || entry.latched == StopCause::none) entry.latched = cause;
-  entry.added_at = std::max(entry.added_at, saved.mark_for(self_));
-  const GenerationId generation = unit.decided.values.generation_id;
-  if (cause != StopCause::unproven && objects(turbine) &&
-      std::exchange(unit.latch_dated_in, generation) != generation) {
-    entry.added_at = std::max({entry.added_at, entry.seal.top + 1, clock(now)});
-    note_addition(entry, unit.decided);
+  const ReportStanding standing{is_deciding, is_behind(unit.decided, unit),
+                                is_on_history_of_latch(unit)};
+  update_latch(unit, [&](WatchedLatch& latch) { latch.observe(report, standing); });
+  unit.has_objected |= objects(turbine);
+}
+
+void Witness::on_cause(TurbineId turbine, GatewayIndex gateway, Cycle since, StopCause cause) {
+  update_latch(at(turbine), [&](WatchedLatch& latch) { latch.hear(gateway, since, cause); });
+}
+
+// An engineer who leaves a gateway out gives up what that one knows.
+bool Witness::awaits_a_cause(TurbineId turbine) const {
+  const Unit& unit = of(turbine);
+  const Seal& seal = unit.decided.seal;
+  GatewaySet needed;
+  for (GatewayIndex each = 0; each < gateways_; ++each) {
+    if (!seal.owes(each) || !seal.vouched.contains(each)) needed.insert(each);
   }
-  if (before != std::tuple{entry.latched, entry.added_at, entry.added_in}) ++changes_;
+  if (is_loaded_) needed.erase(self_);
+  return !(is_loaded_ && unit.latch.has_missed_nothing()) && !unit.latch.unheard_of(needed).empty();
+}
+
+bool Witness::runs_without_its_latch(TurbineId turbine) const {
+  const Unit& unit = of(turbine);
+  return !unit.decided.seal.is_held && !unit.decided.seal.owes(self_) && has_lost_latch(unit);
+}
+
+void Witness::on_switched_off(TurbineId turbine) {
+  update_latch(at(turbine), [](WatchedLatch& latch) {
+    if (latch.is_absent()) latch.forget();
+  });
 }
 
 // ---- An engineer's confirmation ----
@@ -382,18 +377,17 @@ std::optional<Change> Witness::retaking(TurbineId turbine) const {
   const Unit& unit = of(turbine);
   const Setpoints& witnessed = unit.entry.values.setpoints;
   const Setpoints& present = unit.decided.values.setpoints;
+  // A unit whose turbine has only lost a latch may have later orders than the entry.
+  const bool has_lost_orders = is_behind(unit.decided, unit);
   Change change;
-  if (lacks_a_lock(unit.decided, unit.entry)) {
+  if (has_lost_orders && lacks_a_lock(unit.decided, unit.entry)) {
     change = {.run = false, .lock = unit.entry.locks(), .displaces = true};
   }
-  const bool hides_a_cause = unit.latched == StopCause::unproven &&
-                             unit.entry.latched != StopCause::none &&
-                             unit.entry.latched != unit.latched;
-  if ((lacks_the_latch(unit) || hides_a_cause) && present.run) change.run = false;
-  if (!unit.entry.is_inherited) {
+  const bool hides_a_cause =
+      unit.latch.shown().cause == StopCause::unproven && unit.latch.cause() != StopCause::unproven;
+  if ((unit.latch.is_absent() || hides_a_cause) && present.run) change.run = false;
+  if (has_lost_orders && !unit.entry.is_inherited) {
     if (lacks_the_stop(unit.decided, unit.entry)) change.run = false;
-    const std::optional<Change> lost = lost_parameters(turbine);
-    if (present.run && lost && is_disputed(*lost, unit.decided, self_)) change.run = false;
     if (witnessed.power_limit_w < present.power_limit_w) {
       change.power_limit_w = witnessed.power_limit_w;
     }
@@ -406,55 +400,69 @@ std::optional<Change> Witness::retaking(TurbineId turbine) const {
   return change;
 }
 
-std::optional<Hash> Witness::lost_law(TurbineId turbine) const {
+// A unit that was never configured has no order's law to lose.
+std::optional<Hash> Witness::lost_law(TurbineId turbine, Keep keep) const {
   const Unit& unit = of(turbine);
-  const bool is_lost = unit.decided.law != unit.entry.law &&
-                       unit.decided.configured < unit.entry.configured &&
-                       !unit.decided.seal.has_switched_law;
-  return is_lost && objects(turbine) ? std::optional{unit.entry.law} : std::nullopt;
+  const SealedState& state = unit.decided;
+  if (keep == Keep::present || !objects(turbine) || !is_behind(state, unit) ||
+      !has_other_law(state, unit.entry)) {
+    return std::nullopt;
+  }
+  const bool is_later =
+      !state.seal.has_switched_law && (state.configured == Cycle{} || has_only_gone_back(unit));
+  return is_later || keep == Keep::witnessed ? std::optional{unit.entry.law} : std::nullopt;
 }
 
-std::optional<Change> Witness::lost_parameters(TurbineId turbine) const {
+std::optional<Change> Witness::lost_parameters(TurbineId turbine, Keep keep) const {
   const Unit& unit = of(turbine);
-  const Tuning lost =
-      missing_tuning(unit.decided, unit.entry, possibly_newer_tuning(unit.decided, unit.entry));
-  if (lost == Tuning{} || !objects(turbine)) return std::nullopt;
+  const SealedState& state = unit.decided;
+  if (keep == Keep::present || !objects(turbine) || !is_behind(state, unit)) return std::nullopt;
+  Tuning lost = missing_tuning(state, unit.entry);
+  if (keep == Keep::surely_later) {
+    const unsigned maybe_later = has_only_gone_back(unit)
+                                     ? state.seal.retuned
+                                     : parameters_set_by({.tuning = state.values.setpoints.tuning});
+    // One family's parameter replaces all of another's.
+    clear(lost, maybe_later != 0 && has_other_family(state, unit.entry) ? ~0U : maybe_later);
+  }
+  if (lost == Tuning{}) return std::nullopt;
   return Change{.tuning = lost,
                 .tuned_for = unit.entry.values.setpoints.tuned_for,
-                .only_in_hold = unit.decided.seal.hold_number()};
+                .only_in_hold = state.seal.hold_number()};
 }
 
-bool Witness::would_run_outdated(TurbineId turbine) const {
-  const SealedState& state = of(turbine).decided;
-  const WitnessEntry& witnessed = entry(turbine);
-  const bool has_other_law = witnessed.law != Hash{} && witnessed.law != state.law;
-  return objects(turbine) && state.values.setpoints.run &&
-         (has_other_law ||
-          missing_tuning(state, witnessed, newer_tuning(state, witnessed)) != Tuning{});
+bool Witness::is_ready_to_confirm(TurbineId turbine, Keep keep) const {
+  const bool differs =
+      lost_law(turbine, Keep::witnessed) || lost_parameters(turbine, Keep::witnessed);
+  return !retaking(turbine) && (!differs || keep == Keep::present);
 }
 
 bool Witness::confirm(TurbineId turbine, GenerationId generation, GatewaySet left_out,
-                      LocalTime until) {
+                      LocalTime until, Keep keep) {
   Unit& unit = at(turbine);
   const SealedState& decided = unit.decided;
   if (!decided.seal.is_held || decided.values.generation_id != generation) return false;
-  if (retaking(turbine) || left_out.contains(self_) == is_loaded_) return false;
-  unit.order = {generation, decided.seal.round, left_out, until};
+  if (!is_ready_to_confirm(turbine, keep) || left_out.contains(self_) == is_loaded_) return false;
+  unit.order = {generation, decided.seal.round, left_out, until, keep};
   return true;
 }
 
-bool Witness::was_confirmed(TurbineId turbine) const {
+bool Witness::is_confirming(TurbineId turbine, LocalTime now) const {
   const Unit& unit = of(turbine);
   return unit.order && unit.order->generation == unit.decided.values.generation_id &&
-         unit.order->round != unit.decided.seal.round && !objects(turbine);
+         unit.order->round == unit.decided.seal.round && now <= unit.order->until;
 }
 
 // ---- The disk and the clock ----
 
-void Witness::load(const WitnessEntries& entries) {
+void Witness::load(const WitnessEntries& entries, const WitnessNotes& notes) {
   units_.resize(std::max(units_.size(), entries.size()));
   for (std::size_t turbine = 0; turbine < units_.size(); ++turbine) {
-    units_[turbine].entry = turbine < entries.size() ? entries[turbine] : WitnessEntry{};
+    Unit& unit = units_[turbine];
+    const WitnessNote note = turbine < notes.size() ? notes[turbine] : WitnessNote{};
+    unit.entry = turbine < entries.size() ? entries[turbine] : WitnessEntry{};
+    unit.of_entry = note.lineage;
+    unit.latch.load(unit.entry.latched, note.latch);
   }
   if (std::exchange(is_loaded_, true)) return;
   // An answer may be waiting for what the units have saved meanwhile.
@@ -481,6 +489,13 @@ std::optional<WitnessEntries> Witness::next_save() {
   return entries;
 }
 
+WitnessNotes Witness::notes() const {
+  WitnessNotes notes;
+  notes.reserve(units_.size());
+  for (const Unit& unit : units_) notes.push_back({unit.of_entry, unit.latch.note()});
+  return notes;
+}
+
 void Witness::save_finished(bool synced) {
   has_save_failed_ = !synced;
   if (synced && saving_) {
@@ -491,17 +506,12 @@ void Witness::save_finished(bool synced) {
 }
 
 void Witness::set_utc(UtcTime utc, LocalTime now) {
-  utc_set_at_ = now;
   utc_offset_ = utc.time_since_epoch() - now.time_since_epoch();
 }
 
 Mark Witness::clock(LocalTime now) const {
   if (!utc_offset_) return {};
   return {static_cast<std::uint64_t>(std::max(now.time_since_epoch() + *utc_offset_, 0ns) / 1us)};
-}
-
-Mark Witness::clock_for(TurbineId turbine, LocalTime now) const {
-  return std::max({clock(now), entry(turbine).seal.top + 1, entry(turbine).added_at + 1});
 }
 
 Witness::Unit& Witness::at(TurbineId turbine) {

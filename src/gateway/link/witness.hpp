@@ -1,10 +1,16 @@
 // A gateway's part in keeping a turbine from running on old disks; core/unit/seal.hpp has the
 // unit's. For each turbine the witness keeps one *entry*: the last state that it saw on two of the
 // unit's disks. After a cold start it vouches for a unit that is not behind that entry, and objects
-// to one that is. It never changes a unit by itself, and tells other gateways nothing.
+// to one that is. It never changes a unit by itself, and never guesses which history is the later:
 //
-// A unit is behind if its mark is lower than the entry's. It is also behind if it does not descend
-// from the entry (core/unit/ancestry.hpp), and lacks one of its locks, limits or other orders.
+//  1. A unit that descends from all that the entry was made of (core/unit/ancestry.hpp) is not
+//     behind.
+//  2. Any other is behind if its mark is lower, it lacks a restriction, or its law or a parameter
+//     differs. A parameter that was set in the present hold is the later.
+//  3. A confirmation unites the locks, stops and limits. It retakes a law or a parameter only where
+//     that surely replaces no later order. Otherwise it needs the engineer's choice.
+//
+// It also objects if the turbine has lost a latched stop (watched_latch.hpp).
 //
 // If no disk of a unit has gone back, the unit is behind no entry, so after a power cut the site
 // starts by itself. The gateways' disks may be empty, or as old as the unit's ancestry reaches.
@@ -12,7 +18,7 @@
 // This class touches no file and no clock. Its shell loads the entries once, and then saves them:
 //
 //   witness.load(entries)                 until then it neither vouches nor objects
-//   if (auto all = witness.next_save())   write them, sync, and call save_finished
+//   if (auto all = witness.next_save())   write `notes()` and them, sync, and call save_finished
 #pragma once
 
 #include <optional>
@@ -20,6 +26,7 @@
 
 #include "core/base/time.hpp"
 #include "core/wire/frames.hpp"
+#include "gateway/link/watched_latch.hpp"
 
 namespace tidal::gateway {
 
@@ -32,13 +39,10 @@ struct WitnessEntry {
   Locks added;
   // It was made from an earlier release's ledger, so it has only locks, and they have no mark.
   bool is_inherited = false;
-  // The cause of a stop that the turbine has latched. A unit that has gone back cannot tell that
-  // its turbine's proof is from an old disk too (core/actuator/proof.hpp).
-  StopCause latched = StopCause::none;
-  // The highest top at which a latch, or an order to a unit that was behind, has been added.
-  Mark added_at;
-  Mark retuned_at;        // likewise, for a parameter that `seal` does not count
-  HistoryPoint taken_in;  // of the state that the entry was made from
+  StopCause latched = StopCause::none;  // as WatchedLatch::cause
+  Mark added_at;                        // stored, but unused
+  Mark retuned_at;                      // likewise
+  HistoryPoint taken_in;                // of the state that the entry was made from
   HistoryPoint added_in;  // of the last state from which anything has been added since
 
   // Those of `added` and of `values`, as a unit would keep them.
@@ -48,6 +52,27 @@ struct WitnessEntry {
 };
 
 using WitnessEntries = std::vector<WitnessEntry>;  // by turbine
+
+// The ancestors that a generation had by this point.
+struct Lineage {
+  HistoryPoint of;
+  Ancestry ancestry;
+
+  friend bool operator==(const Lineage&, const Lineage&) = default;
+};
+
+// Stored beside an entry, in a file of its own, so it may be missing or of another time.
+struct WitnessNote {
+  Lineage lineage;  // of `taken_in`
+  LatchNote latch;
+
+  friend bool operator==(const WitnessNote&, const WitnessNote&) = default;
+};
+
+using WitnessNotes = std::vector<WitnessNote>;  // by turbine
+
+// Which law and parameters a confirmation keeps, where the unit's differ from the entry's.
+enum class Keep : std::uint8_t { surely_later, witnessed, present };
 
 // How far an entry has followed its unit.
 struct CopiedState {
@@ -69,11 +94,12 @@ class Witness {
   // ---- For its shell ----
 
   // An empty disk gives no entries. A disk that cannot be read must not be taken for empty.
-  void load(const WitnessEntries& entries);
+  void load(const WitnessEntries& entries, const WitnessNotes& notes = {});
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
 
   // All entries, if any has changed and no save is under way.
   std::optional<WitnessEntries> next_save();
+  [[nodiscard]] WitnessNotes notes() const;
   void save_finished(bool synced);
 
   // These two count the changes of entries. One is on disk once the second has reached the first.
@@ -90,24 +116,38 @@ class Witness {
   void on_decided(TurbineId turbine, const SealedState& state);
   // What a deciding replica has on its disk. An entry takes only what two of them have.
   void on_saved(NodeId replica, const SealedState& state);
+  // A frame that was overtaken must be dropped unless this holds, or it would replace later news.
+  [[nodiscard]] bool is_present(TurbineId turbine, GenerationId generation) const {
+    return of(turbine).decided.values.generation_id == generation;
+  }
 
-  // The turbine's feedback, from the report that was last given to `on_decided`.
-  void on_feedback(TurbineId turbine, const ActuatorFeedback& feedback);
-  // A stop that needs a restart, as any replica reports it, and the seal on that replica's disk.
-  void on_latch(TurbineId turbine, StopCause cause, const Seal& saved, LocalTime now);
+  // A report with a current sample. If its replica is deciding, call `on_decided` first.
+  void on_sample(TurbineId turbine, const Report& report, bool is_deciding);
+  // A replica is unheard, so another gateway may see what this one does not.
+  void on_silence(TurbineId turbine) { at(turbine).latch.note_silence(); }
 
   // What the unit has yet to be told, if anything.
   [[nodiscard]] std::optional<Testimony> testimony(TurbineId turbine, LocalTime now,
                                                    bool may_release = true) const;
 
-  // UTC, as a mark. Zero if the shell has not set it.
+  // UTC as a mark, for the unit's seal. Zero if the shell has not set it. No rule here reads it.
   [[nodiscard]] Mark clock(LocalTime now) const;
-  // The same for an order, which is later than the entry even if UTC is behind.
-  [[nodiscard]] Mark clock_for(TurbineId turbine, LocalTime now) const;
+
+  // ---- Latched stops ----
+
+  [[nodiscard]] const WatchedLatch& latch(TurbineId turbine) const { return of(turbine).latch; }
+  // As WatchedLatch::hear.
+  void on_cause(TurbineId turbine, GatewayIndex gateway, Cycle since, StopCause cause);
+  // Whether a gateway that may know of an earlier cause of an `unproven` stop has yet to say so.
+  [[nodiscard]] bool awaits_a_cause(TurbineId turbine) const;
+
+  // The turbine has lost a latch, and its unit takes no objection. A saved stop must stand in.
+  [[nodiscard]] bool runs_without_its_latch(TurbineId turbine) const;
+  void on_switched_off(TurbineId turbine);
 
   // ---- For an engineer ----
 
-  // Whether the unit is held or owes this gateway, and is behind the entry.
+  // Whether the unit owes this gateway, and is behind the entry or has lost a latch.
   [[nodiscard]] bool objects(TurbineId turbine) const;
   [[nodiscard]] const WitnessEntry& entry(TurbineId turbine) const { return of(turbine).entry; }
 
@@ -116,21 +156,21 @@ class Witness {
   // since the latch comes back as `unproven`, and only this gateway may know its real cause.
   [[nodiscard]] std::optional<Change> retaking(TurbineId turbine) const;
 
-  // Likewise for the law and its parameters, but for what has been set again since. The unit may
-  // be unable to take these, so `confirm` does not insist on them.
-  [[nodiscard]] std::optional<Hash> lost_law(TurbineId turbine) const;
-  [[nodiscard]] std::optional<Change> lost_parameters(TurbineId turbine) const;
-
-  // Whether it would run on a law or a parameter that may be older than the witnessed one.
-  [[nodiscard]] bool would_run_outdated(TurbineId turbine) const;
+  // Likewise for the law and its parameters. With Keep::witnessed, these are all that differ.
+  [[nodiscard]] std::optional<Hash> lost_law(TurbineId turbine,
+                                             Keep keep = Keep::surely_later) const;
+  [[nodiscard]] std::optional<Change> lost_parameters(TurbineId turbine,
+                                                      Keep keep = Keep::surely_later) const;
 
   // Has the testimonies carry an engineer's confirmation, until the unit takes it or `until`
-  // passes. False unless this generation is held, and there is nothing left to retake. A gateway
-  // that has not loaded its entries can only leave itself out.
-  bool confirm(TurbineId turbine, GenerationId generation, GatewaySet left_out, LocalTime until);
+  // passes. False unless this generation is held, there is nothing left to retake, and no law or
+  // parameter differs that the engineer does not keep. A gateway that has not loaded its entries
+  // can only leave itself out.
+  bool confirm(TurbineId turbine, GenerationId generation, GatewaySet left_out, LocalTime until,
+               Keep keep = Keep::surely_later);
 
-  // Whether the unit has taken a confirmation from this gateway in its present generation.
-  [[nodiscard]] bool was_confirmed(TurbineId turbine) const;
+  // Whether the unit has yet to take the last confirmation, and that has not run out.
+  [[nodiscard]] bool is_confirming(TurbineId turbine, LocalTime now) const;
 
   [[nodiscard]] GatewayIndex self() const { return self_; }
   [[nodiscard]] GatewayIndex gateways() const { return gateways_; }
@@ -141,6 +181,7 @@ class Witness {
     std::uint8_t round = 0;
     GatewaySet left_out;
     LocalTime until;
+    Keep keep = Keep::surely_later;
   };
 
   struct Unit {
@@ -149,8 +190,8 @@ class Witness {
     SealedState decided;
     std::array<SealedState, replicas_per_unit> disks;
     std::optional<Order> order;
-    StopCause latched = StopCause::none;  // as the turbine now shows
-    GenerationId latch_dated_in{};
+    WatchedLatch latch;
+    Lineage of_entry, of_present;
     bool has_objected = false;    // since this gateway started
     VersionedSetpoints recorded;  // the last that two disks had
     // Of the last saved state that owed this gateway and was not behind.
@@ -158,7 +199,11 @@ class Witness {
     Mark checked_top;
   };
 
-  [[nodiscard]] static bool lacks_the_latch(const Unit& unit);
+  [[nodiscard]] bool is_on_history_of_latch(const Unit& unit) const;
+  [[nodiscard]] bool has_lost_latch(const Unit& unit) const;
+  [[nodiscard]] bool has_only_gone_back(const Unit& unit) const;
+  [[nodiscard]] bool is_ready_to_confirm(TurbineId turbine, Keep keep) const;
+  void update_latch(Unit& unit, const auto& update);
   [[nodiscard]] bool is_behind(const SealedState& state, const Unit& unit) const;
   [[nodiscard]] bool has_forgotten_its_objection(const Unit& unit) const;
   void record(Unit& unit, const SealedState& state);
@@ -174,7 +219,6 @@ class Witness {
   std::uint64_t saved_changes_ = 0;
   std::optional<std::uint64_t> saving_;
   std::optional<Duration> utc_offset_;
-  LocalTime utc_set_at_;
 };
 
 }  // namespace tidal::gateway

@@ -1,6 +1,9 @@
 #include "gateway/locks/confirmations.hpp"
 
+#include <bit>
+
 #include "core/unit/interlock.hpp"
+#include "core/unit/seal.hpp"
 #include "gateway/locks/routes.hpp"
 #include "gateway/orders/json.hpp"
 #include "gateway/orders/setpoints.hpp"
@@ -11,21 +14,40 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration order_lifetime = 3s;
-constexpr Duration longest_wait_for_a_law = 1500ms;
+// After its last copy has left: for two replicas to keep it, a note to wait, and a report to come.
+constexpr std::int64_t lapse_cycles =
+    limits::request_lifetime_cycles + 3 * limits::report_period_cycles;
 
-std::optional<GatewaySet> take_gateways(Fields& fields, GatewayIndex gateways) {
-  const std::optional<Json> given = fields.take("without_gateways");
-  if (!given) return std::nullopt;
-  const auto is_gateway = [&](const Json& one) {
-    return one.is_number_unsigned() && one < gateways;
-  };
-  if (!given->is_array() || !std::all_of(given->begin(), given->end(), is_gateway)) {
-    reject("without_gateways",
-           fmt::format("must be a list of gateways, from 0 to {}", gateways - 1));
+Keep take_choice(Fields& fields) {
+  const std::optional<Json> given = fields.take("keep");
+  if (!given) return Keep::surely_later;
+  if (*given != "witnessed" && *given != "present") {
+    reject("keep", R"(must be "witnessed" or "present")");
   }
-  GatewaySet named;
-  for (const GatewayIndex gateway : *given) named.insert(gateway);
-  return named;
+  return *given == "present" ? Keep::present : Keep::witnessed;
+}
+
+// Laws of one family may each have parameters of their own, so that none takes them all.
+std::vector<Change> in_valid_parts(const Change& parameters) {
+  if (values_json(parameters).contains("parameters")) return {parameters};
+  std::vector<Change> parts;
+  for (std::size_t index = 0; index < parameters.tuning.size(); ++index) {
+    if (parameters.tuning[index] == 0) continue;
+    Tuning& alone = parts.emplace_back(parameters).tuning = {};
+    alone[index] = parameters.tuning[index];
+  }
+  return parts;
+}
+
+// A parameter that no law of this build knows is named by its position.
+Json parameters_in(const Setpoints& setpoints, const Change& named) {
+  Json all = Json::object();
+  for (const Change& part : in_valid_parts(named)) {
+    const auto first = static_cast<std::size_t>(std::countr_zero(parameters_set_by(part)));
+    const Json unnamed{{std::to_string(first), setpoints.tuning_for(part.tuned_for)[first]}};
+    all.update(values_json(setpoints, part).value("parameters", unnamed));
+  }
+  return all;
 }
 
 }  // namespace
@@ -39,13 +61,11 @@ std::vector<int> numbers_in(GatewaySet gateways) {
 }
 
 Confirmations::Confirmations(Router& router, Gateway& gateway, const EventLoop& loop,
-                             AuditLog& trail, OrderRoutes& orders, const Ledger& ledger,
-                             const LockTable& table)
+                             AuditLog& trail, OrderRoutes& orders, const LockTable& table)
     : gateway_(gateway),
       loop_(loop),
       trail_(trail),
       dispatcher_(orders.dispatcher()),
-      ledger_(ledger),
       table_(table) {
   router
       .add("POST", "/api/v1/confirm-locks", AccessRole::engineer, &Confirmations::post_confirmation,
@@ -59,10 +79,11 @@ void Confirmations::post_confirmation(const Call& call) {
   const std::vector<TurbineId> turbines = take_turbines(fields, gateway_.view().numbers());
   const std::optional<std::string> reason = take_reason(fields);
   const std::vector<GenerationId> seen = take_generations(fields, turbines.size());
-  const std::optional<GatewaySet> left_out = take_gateways(fields, witness_.gateways());
+  const GatewaySet left_out = take_gateways(fields, witness_.gateways());
+  const Keep keep = take_choice(fields);
   fields.expect_no_more();
   if (!reason) reject("reason", "is needed; say how you know that nobody is at work on them");
-  if (!witness_.is_loaded() && !left_out.value_or(GatewaySet{}).contains(witness_.self())) {
+  if (!witness_.is_loaded() && !left_out.contains(witness_.self())) {
     throw HttpError(HttpStatus::service_unavailable,
                     fmt::format("gateway {} cannot read what it has witnessed; mend its disk, or "
                                 "check your permits and name it in without_gateways",
@@ -75,7 +96,7 @@ void Confirmations::post_confirmation(const Call& call) {
            "generation from /api/v1/status");
   }
 
-  const ConfirmOrder order{{.who = call.caller.name, .from = call.request.from}, left_out};
+  const ConfirmOrder order{{.who = call.caller.name, .from = call.request.from}, left_out, keep};
   const auto act = [=, this, arrived = call.request.arrived.value_or(call.now),
                     respond = call.respond](const AuditLog::Conclude& conclude) {
     if (dispatcher_.has_waited_too_long(arrived)) {
@@ -88,13 +109,18 @@ void Confirmations::post_confirmation(const Call& call) {
       const Json body{{"confirmed", result.confirmed},
                       {"not_awaiting", result.not_awaiting},
                       {"unknown", result.unknown},
+                      {"differences", result.differences},
+                      {"awaits_gateways", numbers_in(result.awaited)},
                       {"without_gateways", numbers_in(result.left_out)}};
       conclude({result.unknown.empty() ? AuditOutcome::done : AuditOutcome::unknown, body.dump()});
       respond(json_response(body.dump()));
     };
     begin(std::move(answered), turbines, seen);
   };
-  call.audit({.action = "lock.confirm", .turbines = turbines, .after = {{"reason", *reason}}}, act);
+  AuditEvent event{.action = "lock.confirm", .turbines = turbines, .after = {{"reason", *reason}}};
+  if (keep != Keep::surely_later)
+    event.after["keep"] = keep == Keep::present ? "present" : "witnessed";
+  call.audit(event, act);
 }
 
 void Confirmations::begin(ConfirmOrder order, std::span<const TurbineId> turbines,
@@ -115,12 +141,10 @@ void Confirmations::begin(ConfirmOrder order, std::span<const TurbineId> turbine
 }
 
 // The engineer has looked at what the disks have, so two lost disks take one command and not two.
-void Confirmations::on_forced_cold_start(AuditEvent by, TurbineId turbine,
-                                         bool leaves_out_gateways) {
+void Confirmations::on_forced_cold_start(AuditEvent by, TurbineId turbine, GatewaySet left_out) {
   std::erase_if(orders_,
                 [&](const ConfirmOrder& it) { return !it.done && it.awaited.contains(turbine); });
-  ConfirmOrder& order = orders_.emplace_back(ConfirmOrder{std::move(by)});
-  if (!leaves_out_gateways) order.left_out = GatewaySet{};
+  ConfirmOrder& order = orders_.emplace_back(ConfirmOrder{std::move(by), left_out});
   order.awaited[turbine] = {};
   order.deadline = loop_.now() + order_lifetime;
 }
@@ -150,42 +174,67 @@ bool Confirmations::carry_on(ConfirmOrder& order, TurbineId turbine, TurbineProg
     order.result.confirmed.push_back(turbine);
     return true;
   }
-  if (is_late) order.result.unknown.push_back(turbine);
-  if (is_late || !is_its || progress.is_sent) return is_late;
-
-  if (!retake_all(order.by, turbine, progress)) return false;
-  GatewaySet left_out = order.left_out.value_or(away_from(view.seal)).without(view.seal.vouched);
+  if (is_late) {
+    // A failure is told only once no copy that is on its way can still be taken.
+    const bool may_be_taken =
+        progress.is_sent && witness_.is_confirming(turbine, order.deadline) &&
+        loop_.now() < order.deadline + lapse_cycles * gateway_.view().cycle_length();
+    if (!may_be_taken) give_up(order.result, turbine, view);
+    return !may_be_taken;
+  }
+  if (!is_its || progress.is_sent || !retake_all(order, turbine, progress)) return false;
+  if (order.keep != Keep::present && !difference_at(turbine, view).is_null()) {
+    give_up(order.result, turbine, view);
+    return true;
+  }
+  GatewaySet left_out = order.left_out.without(view.seal.vouched);
   if (witness_.is_loaded()) left_out.erase(witness_.self());
-  progress.is_sent = gateway_.confirm(turbine, present, left_out, loop_.now());
+  progress.is_sent = gateway_.confirm(turbine, present, left_out, order.deadline, order.keep);
   if (progress.is_sent) order.result.left_out.bits |= left_out.bits;
   return false;
 }
 
-bool Confirmations::retake_all(const AuditEvent& by, TurbineId turbine, TurbineProgress& progress) {
+void Confirmations::give_up(ConfirmResult& result, TurbineId turbine,
+                            const TurbineView& view) const {
+  result.unknown.push_back(turbine);
+  if (!view.awaits_locks) return;
+  result.awaited.bits |= GatewaySet::first(witness_.gateways()).without(view.seal.vouched).bits;
+  Json difference = difference_at(turbine, view);
+  if (!difference.is_null()) result.differences.push_back(std::move(difference));
+}
+
+Json Confirmations::difference_at(TurbineId turbine, const TurbineView& view) const {
+  Json both;
+  if (const std::optional<Hash> law = witness_.lost_law(turbine, Keep::witnessed)) {
+    both["witnessed"]["law"] = law_name(*law);
+    both["present"]["law"] = law_name(view.law);
+  }
+  if (const std::optional<Change> lost = witness_.lost_parameters(turbine, Keep::witnessed)) {
+    const Setpoints& present = view.newest.setpoints;
+    const Change all{.tuning = present.tuning, .tuned_for = present.tuned_for};
+    const bool replaces_all = all.tuning != Tuning{} && all.tuned_for != lost->tuned_for;
+    both["witnessed"]["parameters"] =
+        parameters_in(witness_.entry(turbine).values.setpoints, *lost);
+    both["present"]["parameters"] = parameters_in(present, replaces_all ? all : *lost);
+  }
+  if (!both.is_null()) both["turbine"] = turbine;
+  return both;
+}
+
+bool Confirmations::retake_all(const ConfirmOrder& order, TurbineId turbine,
+                               TurbineProgress& progress) {
   if (const std::optional<Change> change = witness_.retaking(turbine)) {
-    if (!progress.retaken) retake(by, turbine, *change);
+    if (!progress.retaken) retake(order.by, turbine, *change);
     progress.retaken = change;
     return false;
   }
-  if (const std::optional<Hash> law = witness_.lost_law(turbine); law && !progress.conclude_law) {
-    retake_law(by, turbine, *law, progress);
+  const std::optional<Hash> law = witness_.lost_law(turbine, order.keep);
+  if (law && !progress.conclude_law) retake_law(order.by, turbine, *law, progress);
+  const std::optional<Change> parameters = witness_.lost_parameters(turbine, order.keep);
+  if (parameters && !std::exchange(progress.has_sent_parameters, true)) {
+    for (const Change& part : in_valid_parts(*parameters)) retake(order.by, turbine, part);
   }
-  // Parameters are checked against the law that the view shows.
-  if (progress.conclude_law && loop_.now() < progress.law_ordered + longest_wait_for_a_law &&
-      gateway_.view().turbine(turbine, loop_.now()).law != witness_.entry(turbine).law) {
-    return false;
-  }
-  if (const std::optional<Change> change = witness_.lost_parameters(turbine)) {
-    if (!progress.law_refuses) progress.law_refuses = retake(by, turbine, *change);
-    if (!*progress.law_refuses) return false;
-  }
-  if (!witness_.would_run_outdated(turbine)) return true;
-  if (!std::exchange(progress.is_switched_off, true)) {
-    retake(by, turbine,
-           {.run = false,
-            .only_in_hold = gateway_.view().turbine(turbine, loop_.now()).seal.hold_number()});
-  }
-  return false;
+  return !law && !parameters;
 }
 
 void Confirmations::retake_law(const AuditEvent& by, TurbineId turbine, Hash law,
@@ -198,7 +247,6 @@ void Confirmations::retake_law(const AuditEvent& by, TurbineId turbine, Hash law
   event.turbines = {turbine};
   event.before = {{"law", law_name(running())}};
   event.after = {{"law", law_name(law)}};
-  progress.law_ordered = loop_.now();
   progress.conclude_law = [=, this] {
     trail_.record(event, {running() == law ? AuditOutcome::done : AuditOutcome::unknown,
                           "switched again, as old disks had lost it"});
@@ -208,8 +256,7 @@ void Confirmations::retake_law(const AuditEvent& by, TurbineId turbine, Hash law
 }
 
 // If this gateway hangs, the order is dropped, as it might otherwise meet a later hold.
-std::shared_ptr<bool> Confirmations::retake(const AuditEvent& by, TurbineId turbine,
-                                            const Change& change) {
+void Confirmations::retake(const AuditEvent& by, TurbineId turbine, const Change& change) {
   const Submission submission{.turbines = {turbine}, .change = change, .is_sent_on = true};
   const char* action = change.tuning == Tuning{} ? "setpoints" : "parameters";
   AuditEvent event =
@@ -218,25 +265,13 @@ std::shared_ptr<bool> Confirmations::retake(const AuditEvent& by, TurbineId turb
   event.who = by.who;
   event.from = by.from;
   if (is_lock(change)) event.after["retaken"] = table_.describe(turbine, ids_of(change.lock));
-  auto law_refuses = std::make_shared<bool>();
   trail_.perform(event, [=, this](const AuditLog::Conclude& conclude) {
     dispatcher_.submit(submission, [=](const Result& result) {
       AuditResult outcome = audit_result_of(result);
       outcome.detail = "taken again, as old disks had lost it; " + outcome.detail;
       conclude(outcome);
-      *law_refuses = result.count(Reason::other_law) + result.count(Reason::out_of_range) > 0;
     });
   });
-  return law_refuses;
-}
-
-// One that has objected knows something, and is left out only by name.
-GatewaySet Confirmations::away_from(const Seal& seal) const {
-  GatewaySet away;
-  for (GatewayIndex gateway = 0; gateway < limits::gateways; ++gateway) {
-    if (gateway < ledger_.gateways() && !ledger_.is_connected(gateway)) away.insert(gateway);
-  }
-  return away.without(seal.objected);
 }
 
 }  // namespace tidal::gateway

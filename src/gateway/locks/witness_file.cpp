@@ -23,18 +23,22 @@ bool can_be_read(const std::filesystem::path& path) {
 
 }  // namespace
 
-std::filesystem::path WitnessFile::path_of(std::size_t page) const {
-  return folder_ / fmt::format("witness-{}", page);
+template <typename Item>
+std::filesystem::path TurbinePages<Item>::path_of(std::size_t page) const {
+  const char* name = std::is_same_v<Item, WitnessEntry> ? "witness" : "witness-notes";
+  return folder_ / fmt::format("{}-{}", name, page);
 }
 
-WitnessFile::PageFile& WitnessFile::open(std::size_t page) {
+template <typename Item>
+auto TurbinePages<Item>::open(std::size_t page) -> PageFile& {
   while (pages_.size() <= page) pages_.emplace_back(path_of(pages_.size()));
   return pages_[page];
 }
 
-WitnessEntries WitnessFile::load() {
+template <typename Item>
+std::vector<Item> TurbinePages<Item>::load() {
   pages_.clear();
-  WitnessEntries entries;
+  std::vector<Item> entries;
   for (std::size_t page = 0; page * Page::capacity < limits::turbines; ++page) {
     const std::filesystem::path path = path_of(page);
     if (!exists(path)) continue;
@@ -47,7 +51,8 @@ WitnessEntries WitnessFile::load() {
   return entries;
 }
 
-bool WitnessFile::save(const WitnessEntries& entries) {
+template <typename Item>
+bool TurbinePages<Item>::save(const std::vector<Item>& entries) {
   for (std::size_t first = 0; first < entries.size(); first += Page::capacity) {
     Page page;
     for (std::size_t at = first; at < entries.size() && !page.full(); ++at) {
@@ -64,12 +69,16 @@ bool WitnessFile::save(const WitnessEntries& entries) {
   return true;
 }
 
+template class TurbinePages<WitnessEntry>;
+template class TurbinePages<WitnessNote>;
+
 WitnessKeeper::WitnessKeeper(Witness& witness, EventLoop& loop, const std::filesystem::path& folder)
     : witness_(witness), loop_(loop), ledger_(folder / "accounts.db") {
   if (folder.empty()) {
     witness_.load({});
   } else {
     file_.emplace(folder);
+    note_file_.emplace(folder);
   }
 }
 
@@ -82,17 +91,18 @@ void WitnessKeeper::advance(bool has_ledger_opened, bool is_awaited) {
 }
 
 void WitnessKeeper::load(bool has_ledger_opened) {
-  const auto read = [this, has_ledger_opened]() -> std::optional<WitnessEntries> {
+  using Found = std::optional<std::pair<WitnessEntries, WitnessNotes>>;
+  const auto read = [this, has_ledger_opened]() -> Found {
     WitnessEntries entries = file_->load();
     if (has_ledger_opened || std::ranges::any_of(entries, is_own) || !exists(ledger_))
-      return entries;
+      return std::pair{std::move(entries), note_file_->load()};
     return std::nullopt;
   };
   worker_.run(
       read,
-      [this](const std::optional<WitnessEntries>& entries) {
+      [this](const Found& found) {
         is_failing_ = false;
-        if (entries) return witness_.load(*entries);
+        if (found) return witness_.load(found->first, found->second);
         next_turn_ = loop_.now() + ledger_poll_period;
       },
       [this](const std::string& why) {
@@ -108,8 +118,11 @@ void WitnessKeeper::save(WitnessEntries entries) {
     if (!synced) return note_failure("cannot save what it has witnessed; check its disk");
     is_failing_ = false;
   };
-  worker_.run([this, entries = std::move(entries)] { return file_->save(entries); }, finish,
-              [finish](const std::string& /*why*/) { finish(false); });
+  worker_.run(
+      [this, entries = std::move(entries), notes = witness_.notes()] {
+        return note_file_->save(notes) && file_->save(entries);
+      },
+      finish, [finish](const std::string& /*why*/) { finish(false); });
 }
 
 void WitnessKeeper::note_failure(const std::string& why) {

@@ -12,18 +12,19 @@
 namespace tidal::gateway {
 
 // One store for each 250 turbines, so that a save rewrites only those that changed. Calls block.
-class WitnessFile {
+template <typename Item>
+class TurbinePages {
  public:
-  explicit WitnessFile(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  explicit TurbinePages(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   // A store that is missing or damaged is empty. Throws if one is there and cannot be read.
-  WitnessEntries load();
+  std::vector<Item> load();
 
   // Returns whether all of them are now on the disk.
-  bool save(const WitnessEntries& entries);
+  bool save(const std::vector<Item>& entries);
 
  private:
-  using Page = Bounded<WitnessEntry, 250>;
+  using Page = Bounded<Item, 250>;
 
   struct PageFile {
     explicit PageFile(const std::filesystem::path& path)
@@ -41,7 +42,12 @@ class WitnessFile {
   std::deque<PageFile> pages_;
 };
 
-// Runs a WitnessFile off the event loop. A disk that fails is tried again and again.
+extern template class TurbinePages<WitnessEntry>;
+extern template class TurbinePages<WitnessNote>;
+using WitnessFile = TurbinePages<WitnessEntry>;
+using WitnessNoteFile = TurbinePages<WitnessNote>;
+
+// Runs both files off the event loop. A disk that fails is tried again and again.
 class WitnessKeeper {
  public:
   // With no folder, the entries are only in memory.
@@ -65,7 +71,8 @@ class WitnessKeeper {
   Witness& witness_;
   EventLoop& loop_;
   std::filesystem::path ledger_;
-  std::optional<WitnessFile> file_;  // only the worker touches it
+  std::optional<WitnessFile> file_;           // only the worker touches it
+  std::optional<WitnessNoteFile> note_file_;  // likewise
   LocalTime next_turn_ = LocalTime::min();
   bool is_failing_ = false;
   Worker worker_{loop_};

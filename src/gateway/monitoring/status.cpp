@@ -419,8 +419,10 @@ std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_j
     View turbine = snapshot.turbines[id];
     const Latch& latch = turbine.sample.feedback.latch;
     if (turbine.is_measured() && latch.needs_restart()) {
-      stops.push_back(fmt::format(R"({{"turbine":{},"since":{},"cause":"{}"}})", id,
-                                  latch.since.value, name_of(latch.cause)));
+      std::string stop = fmt::format(R"({{"turbine":{},"since":{},"cause":"{}")", id,
+                                     latch.since.value, name_of(latch.cause));
+      if (turbine.earlier_cause) put_field(stop, "earlier_cause", name_of(*turbine.earlier_cause));
+      stops.push_back(stop + '}');
     }
     if (turbine.blocked_by != ColdStartBlock::none) held.push_back(id);
     if (turbine.stops_often) stops_often.push_back(id);

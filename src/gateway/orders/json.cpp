@@ -229,16 +229,30 @@ Submission parse_parameters(std::string_view body, const TurbineNumbers& turbine
   return complete(fields, tuning, turbines);
 }
 
-ForcedColdStart parse_forced_cold_start(std::string_view body) {
+GatewaySet take_gateways(Fields& fields, GatewayIndex gateways) {
+  const Json given = fields.take("without_gateways").value_or(Json::array());
+  const auto is_gateway = [&](const Json& one) {
+    return one.is_number_unsigned() && one < gateways;
+  };
+  if (!given.is_array() || !std::all_of(given.begin(), given.end(), is_gateway)) {
+    reject("without_gateways",
+           fmt::format("must be a list of gateways, from 0 to {}", gateways - 1));
+  }
+  GatewaySet named;
+  for (const GatewayIndex gateway : given) named.insert(gateway);
+  return named;
+}
+
+ForcedColdStart parse_forced_cold_start(std::string_view body, GatewayIndex gateways) {
   Fields fields{body};
   const auto generation = fields.ordinal<Cycle>("formation", 0);
   const auto revision = fields.ordinal<Revision>("revision", 0);
-  const bool confirms_locks = fields.flag("confirm_locks").value_or(false);
+  const GatewaySet left_out = take_gateways(fields, gateways);
   fields.expect_no_more();
   if (!generation || !revision) {
     throw InputError("give the formation and revision from the turbine's `hold`");
   }
-  return {{*generation, *revision}, confirms_locks};
+  return {{*generation, *revision}, left_out};
 }
 
 std::string_view action_of(const Change& change) {

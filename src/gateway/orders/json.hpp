@@ -17,6 +17,7 @@ class Fields;
 std::vector<TurbineId> take_turbines(Fields& fields, const TurbineNumbers& turbines);
 std::vector<KnownStops> take_known_stops(Fields& fields, std::size_t count);
 std::vector<GenerationId> take_generations(Fields& fields, std::size_t count);  // if_generation
+GatewaySet take_gateways(Fields& fields, GatewayIndex gateways);                // without_gateways
 Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,
                            const Ratings& ratings);
 Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines,
@@ -25,10 +26,10 @@ Submission parse_restart(std::string_view body, const TurbineNumbers& turbines);
 Submission parse_parameters(std::string_view body, const TurbineNumbers& turbines);
 struct ForcedColdStart {
   Version seen;
-  bool confirms_locks = false;
+  GatewaySet left_out;
 };
 
-ForcedColdStart parse_forced_cold_start(std::string_view body);
+ForcedColdStart parse_forced_cold_start(std::string_view body, GatewayIndex gateways);
 
 // The end of the path that takes such a change, and the body to post there.
 std::string_view action_of(const Change& change);

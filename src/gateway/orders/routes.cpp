@@ -205,7 +205,8 @@ void OrderRoutes::answer(const Respond& respond, const Result& result) {
 
 void OrderRoutes::post_forced_cold_start(const Call& call) {
   const auto turbine = static_cast<TurbineId>(call.index("turbine", gateway_.view().turbines()));
-  const ForcedColdStart order = parse_forced_cold_start(call.request.body);
+  const ForcedColdStart order =
+      parse_forced_cold_start(call.request.body, gateway_.witness().gateways());
   const Version seen = order.seen;
   const char* why = "the turbine's `hold` does not show this formation and revision; look again";
   if (!gateway_.is_blocked_at(turbine, seen, call.now)) throw HttpError(HttpStatus::conflict, why);
@@ -224,10 +225,12 @@ void OrderRoutes::post_forced_cold_start(const Call& call) {
       respond(problem_response(HttpStatus::conflict, why));
       return conclude({AuditOutcome::refused, why});
     }
-    if (confirm_cold_start_) confirm_cold_start_(by, turbine, order.confirms_locks);
+    if (confirm_cold_start_) confirm_cold_start_(by, turbine, order.left_out);
     respond(json_response(to_json(seen), HttpStatus::accepted));
     std::string detail = "the unit was ordered to start from these setpoints";
-    if (order.confirms_locks) detail += ", without the gateways that are away";
+    for (GatewayIndex each = 0; each < limits::gateways; ++each) {
+      if (order.left_out.contains(each)) detail += ", without gateway " + std::to_string(each);
+    }
     conclude({AuditOutcome::done, detail});
   };
   call.audit({.action = "turbines.reform",

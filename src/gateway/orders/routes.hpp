@@ -34,8 +34,8 @@ class OrderRoutes {
   [[nodiscard]] const OutcomeCounts& outcomes() const { return outcomes_; }
   [[nodiscard]] Dispatcher& dispatcher() { return dispatcher_; }
 
-  // `confirm` is told who forced which unit, and whether the gateways that are away are left out.
-  using ColdStartHook = std::function<void(AuditEvent by, TurbineId, bool)>;
+  // `confirm` is told who forced which unit, and which gateways are left out.
+  using ColdStartHook = std::function<void(AuditEvent by, TurbineId, GatewaySet)>;
   void after_forced_cold_start(ColdStartHook confirm) { confirm_cold_start_ = std::move(confirm); }
 
  private:

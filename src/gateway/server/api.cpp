@@ -64,7 +64,8 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
                     {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
                      gateway.view()},
                     copies_),
-      confirmations_(router_, gateway, loop, trail_, order_routes_, ledgers_.accounts(), locks_),
+      confirmations_(router_, gateway, loop, trail_, order_routes_, locks_),
+      lost_latches_(gateway, loop, trail_, order_routes_.dispatcher(), setup_.transport),
       lock_routes_(router_, gateway.view(), loop, credentials_, order_routes_.dispatcher(), locks_,
                    plans_),
       monitoring_routes_(router_, gateway.view(), monitoring_, locks_),
@@ -109,6 +110,7 @@ void Api::advance() {
   copies_.advance();
   lock_routes_.advance();
   confirmations_.advance();
+  lost_latches_.advance();
   plans_.advance();
   maintenance_routes_.advance();
   export_routes_.advance();

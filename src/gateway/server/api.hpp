@@ -9,6 +9,7 @@
 #include "gateway/energy/routes.hpp"
 #include "gateway/export_limit/routes.hpp"
 #include "gateway/locks/confirmations.hpp"
+#include "gateway/locks/lost_latches.hpp"
 #include "gateway/locks/routes.hpp"
 #include "gateway/locks/witness_file.hpp"
 #include "gateway/maintenance/routes.hpp"
@@ -53,6 +54,7 @@ class Api {
 
   std::string answer_gateway(std::string_view message) {
     if (message.starts_with(AwaitedCopies::prefix)) return copies_.answer(message);
+    if (message.starts_with(LostLatches::prefix)) return lost_latches_.answer(message);
     return message.starts_with(EnergyBackfill::prefix) ? backfill_.answer(message)
                                                        : ledgers_.answer(message);
   }
@@ -89,6 +91,7 @@ class Api {
   LedgerRoutes ledger_routes_;
   OrderRoutes order_routes_;
   Confirmations confirmations_;
+  LostLatches lost_latches_;
   LockRoutes lock_routes_;
   MonitoringRoutes monitoring_routes_;
   ExportRoutes export_routes_;

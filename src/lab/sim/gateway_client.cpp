@@ -84,7 +84,18 @@ void GatewayClient::confirm_locks(GatewayProcess& asked, TurbineId turbine, Gate
                   {"reason", "nobody is there"},
                   {"if_generation", gateway::text_of(view.newest.generation_id)},
                   {"without_gateways", gateway::numbers_in(left_out)}};
-  asked.program().call(post("confirm-locks", body.dump()), ignore);
+  // An engineer who is asked which parameters to keep answers at once, either way.
+  Json choice = body;
+  const bool is_even = static_cast<std::uint32_t>(view.newest.generation_id) % 2 == 0;
+  choice["keep"] = is_even ? "witnessed" : "present";
+  asked.program().call(
+      post("confirm-locks", body.dump()), [=, this, &asked](const HttpResponse& response) {
+        const Json answer = Json::parse(*response.body, nullptr, false);
+        if (!answer.contains("differences") || answer["differences"].empty() || !asked.is_running())
+          return;
+        oracle_.witness.on_engineer(turbine, left_out);
+        asked.program().call(post("confirm-locks", choice.dump()), ignore);
+      });
 }
 
 void GatewayClient::set_export_limit(GatewayProcess& asked, std::optional<std::int64_t> limit_w,

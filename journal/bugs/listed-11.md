@@ -1,0 +1,15 @@
+# LISTED-11: After two histories, a confirmation could keep the earlier law or parameter
+
+**State:** fixed
+
+**Found by:** a review of the known limits.
+
+**Showed:** The turbine was switched off, but its next start used the earlier value.
+
+**Cause:** Where its dates could not order two values, the confirmation kept one all the same, and only switched the turbine off.
+
+**Fix:** As for [LISTED-1](listed-1.md): it shows both, and needs `--keep witnessed` or `--keep present`. The audit trail has the choice.
+
+**Test:** `AColdStart.FromAnotherHistoryStaysHeldUntilTheEngineerChoosesItsParameter`, `RandomHistories.LoseNoWitnessedOrderAndHoldNoSoundUnit`.
+
+**Cost:** One more command after two histories with different values.

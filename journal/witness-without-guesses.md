@@ -1,0 +1,36 @@
+# A witness without guesses
+
+The witness dated orders by the gateways' clocks, and each bug had added a condition: `is_behind` had six ways out, and five functions
+ordered parameters. [LISTED-1](bugs/listed-1.md), [LISTED-11](bugs/listed-11.md), [WITNESS-3](bugs/witness-3.md) and
+[WITNESS-8](bugs/witness-8.md) were left. `src/gateway/link/witness.hpp` has the three rules that replace them.
+
+## Which law or parameter is the later
+
+| Option | Result |
+|---|---|
+| Switch the turbine off when in doubt | That was LISTED-11: the next start used the wrong value |
+| Ask whenever they differ | Not built. One restored backup would ask about every turbine, though only one answer is right |
+| **Retake where no later order can be lost, and ask otherwise** | Chosen. That is so if the unit never had a value, or started from the entry's own past and no gateway has accepted it |
+
+For the entry's past the gateway keeps its generation's ancestors. They are in a second file, so that the previous release still reads the first.
+
+Gateways still send their UTC, though no rule of the witness reads it. A cold start blocks for a disk with a higher mark than the best one's,
+which may be the last copy of a lock, and a gateway of the previous release needs those marks too.
+
+## When a latch has ended
+
+"Only if its own run shows that, or the count of restarts has risen" would hold a sound turbine whose restart was decided, and lost unsaved in a
+power cut. But once a unit has saved the run that latched, it refuses every proof without the latch. So only a latch in a run that the unit never
+saved needs the count. `src/gateway/link/watched_latch.hpp` has the rule.
+
+Causes pass between gateways by a question, and not by the ledger. A ledger cannot say that a gateway saw nothing, and a restart by cause needs that.
+
+## The search
+
+`TIDAL_HISTORIES=FIRST:COUNT gateway_tests --gtest_filter='RandomHistories.*'` plays histories of one to three gateways with locks, stops, limits,
+laws, parameters, shares, trips and wrong clocks. CI plays 20,000. The first run lost nothing, and objected needlessly in 17. The shortest of those was
+[HOLD-4](bugs/hold-4.md), and the judge's excuse for that had missed the cold starts that follow the return of the old disk.
+We had also thought that the ancestry reaches eight cold starts back. It reaches one fewer for each other gateway that is away.
+Nor does HOLD-4 need an old disk: a gateway that dies between its vouch and its save, and stays away that long, has as old an entry (seed 14284).
+
+It plays no late report, no unequal disks, no lost proof, and no share that is set during a hold.

@@ -1,0 +1,111 @@
+#include "gateway/link/watched_latch.hpp"
+
+#include <algorithm>
+
+namespace tidal::gateway {
+namespace {
+
+// A sample that is further behind the newest is not late: the cycles have gone back.
+constexpr std::int64_t latest_sample_cycles = 50;
+
+}  // namespace
+
+void WatchedLatch::load(StopCause cause, const LatchNote& note) {
+  has_missed_nothing_ = is_conclusive_ = false;
+  // A latch that was seen while the disk was being read is the later.
+  if (cause_ == StopCause::none) note_ = note;
+  if (cause_ == StopCause::none || (cause_ == StopCause::unproven && cause != StopCause::none)) {
+    cause_ = cause;
+  }
+}
+
+void WatchedLatch::observe(const Report& report, const ReportStanding& standing) {
+  const ActuatorFeedback& feedback = report.sample.feedback;
+  const std::int64_t behind = newest_sample_ - report.sample.cycle;
+  const bool is_late = behind > 0 && behind <= latest_sample_cycles;
+  is_conclusive_ = standing.is_deciding && !is_late && feedback.run != RunId{};
+  shown_ = feedback.latch.needs_restart() ? feedback.latch : Latch{};
+  if (standing.is_deciding) restarts_ = report.restarts;
+  if (is_late) return;
+
+  newest_sample_ = report.sample.cycle;
+  follow_unit(report, standing.is_deciding);
+  if (shown_.is_set()) return note_sighting(report, standing);
+  if (!standing.is_deciding) return;
+  const bool has_ended =
+      cause_ == StopCause::none || (standing.is_same_history && has_counted_a_restart()) ||
+      (is_conclusive_ && (feedback.run == note_.run || !may_be_lost(standing.is_same_history)));
+  if (!has_ended) return;
+  forget();
+  has_missed_nothing_ |= is_conclusive_;
+}
+
+void WatchedLatch::follow_unit(const Report& report, bool is_deciding) {
+  if (!report.is_seal_saved) return;
+  const HistoryPoint point{report.newest.generation_id, report.seal.top};
+  const bool is_same_generation = point.generation == saved_at_.generation;
+  if (is_same_generation ? point.top > saved_at_.top : is_deciding) saved_at_ = point;
+  if (!is_deciding) return;
+  if (report.sample.feedback.run != run_ || !is_same_generation) {
+    run_ = report.sample.feedback.run;
+    run_shown_in_ = report.sample.cycle;
+    is_run_saved_ = false;
+  }
+  is_run_saved_ |= run_ != RunId{} && report.decided > run_shown_in_;
+}
+
+void WatchedLatch::note_sighting(const Report& report, const ReportStanding& standing) {
+  const bool is_other_stop = cause_ == StopCause::none || shown_.since != note_.since;
+  const bool is_unproven = shown_.cause == StopCause::unproven;
+  if (is_other_stop && cause_ != StopCause::none && is_unproven) {
+    // Only a deciding replica can tell whether the last latch had ended.
+    if (!standing.is_deciding) return;
+    if (standing.is_same_history && has_counted_a_restart()) forget();
+  }
+  if (!is_unproven || cause_ == StopCause::none) cause_ = shown_.cause;
+  if (is_other_stop) heard_ = {};
+  note_.since = shown_.since;
+  note_.run = report.sample.feedback.run;
+  if (is_other_stop || (standing.is_deciding && !standing.is_same_history)) {
+    note_.is_counted = false;
+  }
+  // The wrong disks cause such a stop themselves, and the right ones need not have it.
+  if (is_unproven && standing.is_behind) return;
+
+  const bool is_run_saved = is_run_saved_ && note_.run == run_;
+  if (!note_.is_counted) {
+    // A latch still shows for a moment after its restart, so the first count is kept.
+    note_.restarts =
+        standing.is_deciding ? report.restarts : std::max(note_.restarts, report.restarts);
+    note_.is_counted = standing.is_deciding;
+    note_.is_run_unsaved = true;
+  }
+  if (note_.is_run_unsaved) note_.seen_at = saved_at_;
+  if (is_run_saved && note_.seen_at.generation != saved_at_.generation) note_.seen_at = saved_at_;
+  note_.is_run_unsaved &= !is_run_saved;
+}
+
+void WatchedLatch::hear(GatewayIndex gateway, Cycle since, StopCause cause) {
+  if (cause_ != StopCause::unproven || since != note_.since || cause == StopCause::none) return;
+  heard_.insert(gateway);
+  cause_ = cause;
+}
+
+void WatchedLatch::forget() {
+  cause_ = StopCause::none;
+  note_ = {.restarts = restarts_};
+}
+
+bool WatchedLatch::has_counted_a_restart() const {
+  return note_.restarts && restarts_ > note_.restarts;
+}
+
+bool WatchedLatch::may_be_lost(bool is_same_history) const {
+  return is_absent() && (!is_same_history || (note_.is_run_unsaved && !has_counted_a_restart()));
+}
+
+GatewaySet WatchedLatch::unheard_of(GatewaySet gateways) const {
+  return cause_ == StopCause::unproven ? gateways.without(heard_) : GatewaySet{};
+}
+
+}  // namespace tidal::gateway
