@@ -127,7 +127,7 @@ function WhyHeld({ turbine }: { turbine: Schema<"Turbine"> }) {
   return (
     <p>
       It stays stopped after its cold start, and waits for {gatewaysText(awaits_gateways)}. Bring
-      back what is away, or have an engineer use <code>tidal confirm-locks</code>.
+      back what is away, or have an engineer use <code>tidal confirm-locks --without-gateway</code>.
     </p>
   );
 }

@@ -4,7 +4,7 @@ import { callOnce, type GetBody, type Schema } from "../api/gateways";
 import { poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
 import { ratings, stopCauses, type Turbine } from "../api/turbines";
-import { turbinesInBrief } from "../format";
+import { ranges, turbinesInBrief } from "../format";
 import { selectAll, selection, useShortcut } from "../navigation";
 import { attempt, confirm, pageStop } from "../parts/Dialog";
 import { ExportShare } from "./ExportLimit";
@@ -34,7 +34,15 @@ const limitsOf = (rated: Schema<"Ratings">) =>
 function confirmRestart(latched: readonly Turbine[]) {
   const stops = latched.map((one) => one.stop!);
   const causes = new Set(stops.map((one) => stopCauses[one.cause]));
-  const facts = { ...turbinesFact(latched.map((one) => one.id)), Cause: [...causes].join("; ") };
+  const earlier = [...new Set(stops.flatMap((one) => one.earlier_cause ?? []))].map((cause) => {
+    const ids = stops.filter((one) => one.earlier_cause === cause).map((one) => one.turbine);
+    return `${ranges(ids)}: ${stopCauses[cause]}`;
+  });
+  const facts = {
+    ...turbinesFact(latched.map((one) => one.id)),
+    Cause: [...causes].join("; "),
+    ...(earlier.length > 0 && { "Stopped before that": earlier.join("; ") }),
+  };
   confirm("Restart?", facts, () => restart(stops));
 }
 

@@ -67,14 +67,22 @@ export function stop(ids: readonly number[]) {
   follow("Stop", ids, sendWithRetries());
 }
 
-/** Each request names its stop, so that it cannot release a later one that nobody has seen. */
+/**
+ * Each request names its stop, so that it cannot release a later one that nobody has seen. For
+ * several turbines it names the cause too, since another gateway may know of an earlier one.
+ */
 export function restart(stops: Frame["stops"]) {
   const idsOf = (some: Frame["stops"]) => some.map((one) => one.turbine);
+  const fieldsOf = (one: Frame["stops"][number]) => ({
+    stop: one.since,
+    ...(stops.length > 1 && { cause: one.earlier_cause ?? one.cause }),
+  });
+  const keyOf = (one: Frame["stops"][number]) => JSON.stringify(fieldsOf(one));
   async function releaseEach() {
     const outcomes: Outcome[] = [];
-    for (const since of new Set(stops.map((one) => one.since))) {
-      const ids = idsOf(stops.filter((one) => one.since === since));
-      outcomes.push(...(await send("/restart", ids, { stop: since, ...label(ids) })));
+    for (const [key, fields] of new Map(stops.map((one) => [keyOf(one), fieldsOf(one)]))) {
+      const ids = idsOf(stops.filter((one) => keyOf(one) === key));
+      outcomes.push(...(await send("/restart", ids, { ...fields, ...label(ids) })));
     }
     return outcomes;
   }
