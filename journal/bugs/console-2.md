@@ -1,15 +1,15 @@
-# CONSOLE-2: The console's Restart hides an earlier cause, and releases that stop
+# CONSOLE-2: The restart dialog hid an earlier cause, and released that stop
 
-**State:** open, not reached
+**State:** fixed
 
-**Found by:** an independent test of the console, in a browser.
+**Found by:** an independent test of the console.
 
-**Showed:** A turbine had a latched stop when the power failed and the plant's store was lost. The dialog for the twelve `unproven` stops gave only "no proof that it had no stop", and that turbine generated. `tidal restart --unproven` is documented to skip it (P6).
+**Showed:** After the plant lost its disk, the dialog for twelve `unproven` turbines did not say that one had tripped before, and that one generated.
 
-**Cause:** `confirmRestart` in console/src/orders/Operate.tsx lists only present causes, and names each stop that it releases.
+**Cause:** The live frame had no `earlier_cause`, and the console named no cause in its restart.
 
-**Fix:** None yet. To try: skip such a turbine, or name its earlier cause in the dialog.
+**Fix:** The frame has it, and the dialog lists those turbines with their causes. A restart of several turbines names the cause that was shown for each, so a gateway that knows of another skips it.
 
-**Test:** `console/test/open-bugs/restart-hides-a-cause.ts`.
+**Test:** `console/test/faults.test.ts`, "names the earlier cause of an unproven stop before it restarts that".
 
 **Cost:** none

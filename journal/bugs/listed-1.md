@@ -1,15 +1,15 @@
-# LISTED-1: After old disks twice and a wrong clock, a turbine runs on a parameter that a saved order replaced
+# LISTED-1: A wrong clock let a turbine run on a parameter that a saved order had replaced
 
-**State:** open, not reached
+**State:** fixed
 
-**Found by:** a review of the project's own record ([witness](../witness.md), [HOLD-3](hold-3.md)). It has been reproduced, as far as its test goes.
+**Found by:** a search over random histories, in 1 of 1.6 million.
 
-**Showed:** Set a parameter in a hold that no gateway records, and copy the disks. Release older ones at a gateway that is an hour behind, set it again, put the copy back, and confirm. One of 1.6 million searched histories did so. That breaks P3 and P17.
+**Showed:** A parameter was set in a hold that no gateway recorded, and the disks were copied. Older disks were released at a gateway an hour behind, and it was set again. With the copy back and confirmed, the turbine ran on the first value.
 
-**Cause:** src/gateway/link/witness.cpp trusts wall clocks to say which of two histories is later.
+**Cause:** The witness ordered two histories by marks that came from the gateways' clocks.
 
-**Fix:** None yet. To try: use no clock. Object whenever the law or a parameter differs between branches, and have the engineer choose.
+**Fix:** No rule of the witness reads a clock. Unless descent shows which value is the later, the turbine stays held until an engineer chooses. [The design](../witness-without-guesses.md).
 
-**Test:** `tests/open_bugs/cluster/a_slow_clock_brings_back_a_replaced_parameter.py`.
+**Test:** `AWitness.AsksAboutAParameterThatASlowClockMakesTheEarlier`, `RandomHistories.LoseNoWitnessedOrderAndHoldNoSoundUnit`.
 
-**Cost:** none
+**Cost:** One more command after two histories with different values.

@@ -1,15 +1,15 @@
-# LISTED-11: After two histories, a confirmation may keep the earlier parameter or law
+# LISTED-11: After two histories, a confirmation could keep the earlier law or parameter
 
-**State:** open, not reached
+**State:** fixed
 
-**Found by:** a review of the project's own record ([witness](../witness.md)). It has been reproduced, as far as its test goes.
+**Found by:** a review of the known limits.
 
-**Showed:** The turbine is switched off, but its next start uses the earlier one. That breaks P17.
+**Showed:** The turbine was switched off, but its next start used the earlier value.
 
-**Cause:** src/gateway/link/witness.cpp cannot tell which history is later, and keeps the present one.
+**Cause:** Where its dates could not order two values, the confirmation kept one all the same, and only switched the turbine off.
 
-**Fix:** None yet. To try: fail the confirmation and show both, until the engineer chooses.
+**Fix:** As for [LISTED-1](listed-1.md): it shows both, and needs `--keep witnessed` or `--keep present`. The audit trail has the choice.
 
-**Test:** `tests/open_bugs/cluster/a_confirmation_keeps_the_earlier_parameter.py`.
+**Test:** `AColdStart.FromAnotherHistoryStaysHeldUntilTheEngineerChoosesItsParameter`, `RandomHistories.LoseNoWitnessedOrderAndHoldNoSoundUnit`.
 
-**Cost:** none
+**Cost:** One more command after two histories with different values.

@@ -1,15 +1,15 @@
-# WITNESS-8: Removing a dead gateway from the config holds every turbine as having lost orders
+# WITNESS-8: Removing a dead gateway held every turbine
 
-**State:** open, not reached
+**State:** fixed
 
-**Found by:** an independent test of orders, holds and the export limit.
+**Found by:** an independent test of what the gateways decide and answer.
 
-**Showed:** Gateway 0 died, the site restarted without it, and it was removed. With every disk kept, the other gateway showed all turbines as `behind`, and held them. By P16 no gateway objects unless a disk has gone back.
+**Showed:** Gateway 0 was left out, and then removed from the config. With every disk kept, the other showed all turbines as `behind`.
 
-**Cause:** The seal's debts are kept by gateway number (src/core/unit/seal.cpp). The survivor becomes number 0, and inherits the dead one's old mark.
+**Cause:** The survivor became gateway 0, and compared its entry with the old mark that the units owed the dead one.
 
-**Fix:** None yet. To try: never object to a state that descends from both `taken_in` and `added_in` of the witness's entry.
+**Fix:** A witness never objects to a unit that descends from its entry, whatever the mark.
 
-**Test:** `tests/open_bugs/cluster/removing_a_dead_gateway_holds_the_farm.py`.
+**Test:** `AWitness.ThatTakesTheNumberOfARemovedGatewayHoldsNoTurbine`.
 
 **Cost:** none

@@ -67,16 +67,24 @@ export function stop(ids: readonly number[]) {
   follow("Stop", ids, sendWithRetries());
 }
 
-/** Every copy names the same stops, so that none can lift a later one, however late it arrives. */
+/**
+ * Every copy names the same stops, so that none can lift a later one, however late it arrives. For
+ * several turbines it names the cause too, since another gateway may know of an earlier one.
+ */
 export function restart(stops: Frame["stops"]) {
   const idsOf = (some: Frame["stops"]) => some.map((one) => one.turbine);
+  const fieldsOf = (one: Frame["stops"][number]) => ({
+    stop: one.since,
+    ...(stops.length > 1 && { cause: one.earlier_cause ?? one.cause }),
+  });
+  const keyOf = (one: Frame["stops"][number]) => JSON.stringify(fieldsOf(one));
   async function releaseEach() {
     const outcomes: Outcome[] = [];
     const known = await readKnownStops();
-    for (const since of new Set(stops.map((one) => one.since))) {
-      const ids = idsOf(stops.filter((one) => one.since === since));
+    for (const [key, fields] of new Map(stops.map((one) => [keyOf(one), fieldsOf(one)]))) {
+      const ids = idsOf(stops.filter((one) => keyOf(one) === key));
       const known_stops = ids.map((id) => known[id] ?? "0:0");
-      outcomes.push(...(await send("/restart", ids, { stop: since, known_stops, ...label(ids) })));
+      outcomes.push(...(await send("/restart", ids, { ...fields, known_stops, ...label(ids) })));
     }
     return outcomes;
   }
