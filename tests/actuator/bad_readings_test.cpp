@@ -46,7 +46,7 @@ class EachFailure : public testing::TestWithParam<std::tuple<unsigned, Failure, 
       rig.show(input, failure == Failure::zero ? 0 : failure == Failure::invalid ? NAN : 1e8);
     }
   }
-  ~EachFailure() override {
+  void TearDown() override {
     EXPECT_LT(rig.top_speed_rad_s, trip_rad_s);
     EXPECT_LT(rig.top_braked_rad_s, 2 * Ratings::braking_speed_rad_s);
   }
