@@ -887,7 +887,10 @@ TEST_F(Requests, ToRestartNameTheLatchedStopAndNoOther) {
 }
 
 TEST_F(Requests, ToRestartForOneCauseSkipATurbineWithAnother) {
+  gateway.witness().load({});
   const auto restart_unproven = [&](StopCause shown) {
+    for_unit(0, [](Replica& one) { one.report.sample.feedback = {.run = RunId{1}}; });
+    run(100ms);
     for_unit(0, [&](Replica& one) { one.report.sample.feedback.latch = {{990}, shown}; });
     run(100ms);
     gateway.submit({.turbines = {0}, .change = restart, .cause = StopCause::unproven}, now);

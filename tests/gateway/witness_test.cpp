@@ -804,6 +804,17 @@ TEST_F(AWitness, RetakesNoLawOverOneThatWasSwitchedSinceTheColdStart) {
   EXPECT_TRUE(differs_at(0));
 }
 
+// TOOLS-1. A move dates the whole configuration anew.
+TEST_F(AWitness, RetakesItsLawThoughAReplicaHasMovedDuringTheHold) {
+  state().configuration = {.since = unit.cycle, .law = Hash{7}};
+  order({.power_limit_w = 9});
+  cold_start_from(first_disks);
+  state().configuration.since = unit.cycle;
+  count_change(state().seal);
+  talk();
+  EXPECT_EQ(witnesses[0].lost_law(0), Hash{7});
+}
+
 // A restart of the unproven, through a gateway that never saw the trip, would otherwise start it.
 TEST_F(AWitness, HasATurbineSwitchedOffWhoseTripCameBackAsUnproven) {
   latch = tripped;

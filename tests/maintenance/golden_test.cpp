@@ -249,6 +249,7 @@ Pins pins_of_this_build() {
   for (Format format = first_format; format <= newest_format; ++format) {
     pin(format, "stores", shapes_of<DiskState, os::SavedTurbine>(format));
     pin(format, "witness", shapes_of<gateway::WitnessEntry>(format));
+    pin(format, "witness-notes", shapes_of<gateway::WitnessNote>(format));
     pin(format, "records", shapes_of<Entry>(format));
     if (!Formats{}.speaks(format)) continue;
     pin(format, "frames", shapes_of<Message>(format));

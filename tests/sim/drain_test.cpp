@@ -41,6 +41,14 @@ TEST(Drain, ReachesALeaderThatIsCutFromTheGateways) {
   }
 }
 
+// One check of the frame covers a switch of law, a forced cold start and a confirmation too.
+TEST(Drain, IsNotTakenFromAFrameThatTheNetworkHeldUp) {
+  const auto run = play(R"(
+      {at_s = 1.5, do = "degrade", target = "gateway:all", from = "host:all", one_way = true, delay_ms = 4000},
+      {at_s = 1.6, do = "drain", target = "host:0"})");
+  EXPECT_EQ(count(run, EventKind::drained), 0);
+}
+
 TEST(Drain, OutlivesARestartOfItsHostWithAnEmptyDisk) {
   const auto run = play(R"({at_s = 3, do = "drain", target = "host:2"},
                            {at_s = 3.5, do = "kill", target = "host:2", for_ms = 500, disk = "empty"})",

@@ -11,9 +11,17 @@ namespace tidal {
 
 namespace {
 
-// An order with no expiry may have been given up while the network held its frame.
-bool was_held_up(const Delivery& frame, const Timetable& timetable) {
-  return frame.least_round_trip > limits::request_lifetime_cycles * timetable.timing.cycle;
+// These orders carry no expiry, and may have been given up while the network held their frame. A
+// gateway repeats them, so one of its own is dropped too if the round trip is too long to measure.
+bool is_outdated(const Delivery& frame, const Timetable& timetable) {
+  const auto* testimony = std::get_if<Testimony>(&frame.message);
+  const bool has_no_expiry = (testimony != nullptr && testimony->confirmation) ||
+                             std::holds_alternative<DrainOrder>(frame.message) ||
+                             std::holds_alternative<Reconfiguration>(frame.message) ||
+                             std::holds_alternative<ForceColdStart>(frame.message);
+  if (!has_no_expiry) return false;
+  return (frame.from.is_gateway() && !frame.round_trip) ||
+         frame.least_round_trip > limits::request_lifetime_cycles * timetable.timing.cycle;
 }
 
 }  // namespace
@@ -41,6 +49,7 @@ void Replica::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
   if (frame->from.unit == topology_.self.unit)
     reporter_.on_frame_from_unit(frame->from.index, silent);
   const Cycle now = topology_.timetable.cycle_at(clock_.estimate(arrived));
+  if (is_outdated(*frame, topology_.timetable)) return;
   if (frame->from.is_gateway()) {
     on_gateway_frame(*frame, now, arrived);
   } else if (frame->from.is_turbine()) {
@@ -119,9 +128,7 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now, LocalTime arrived)
       [&](const ForwardedRequest& each) {
         requests_.receive(each.request, frame.from, now, each.checked_through);
       },
-      [&](const Testimony& testimony) {
-        if (!was_held_up(frame, topology_.timetable)) orders_.receive(testimony, true, now);
-      },
+      [&](const Testimony& testimony) { orders_.receive(testimony, true, now); },
       [&](const ExportAllowance& lease) { orders_.receive(lease.allowance, true, now); },
       [&](const DrainOrder& order) { on_drain_order(order, frame, now); },
       [&](const Reconfiguration& order) { reconfiguration_.on_forwarded_order(order, now); },
@@ -131,7 +138,6 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now, LocalTime arrived)
 }
 
 void Replica::on_drain_order(const DrainOrder& order, const Delivery& frame, Cycle now) {
-  if (was_held_up(frame, topology_.timetable)) return;
   if (order.replica && confirmed_.is_reintegrated()) persister_.test_disk(now);
   orders_.receive(order, frame.from.is_replica(), now);
 }
@@ -143,8 +149,7 @@ void Replica::on_gateway_frame(const Delivery& frame, Cycle now, LocalTime arriv
       },
       [&](const ExportAllowance& lease) { orders_.receive(lease.allowance, false, now); },
       [&](const Testimony& testimony) {
-        if (testimony.gateway == frame.from.unit && !was_held_up(frame, topology_.timetable))
-          orders_.receive(testimony, false, now);
+        if (testimony.gateway == frame.from.unit) orders_.receive(testimony, false, now);
       },
       [&](const DrainOrder& order) { on_drain_order(order, frame, now); },
       [&](const Reconfiguration& order) { reconfiguration_.on_order(order, now); },

@@ -172,6 +172,7 @@ bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
   const bool is_of_other_branch = state.seal.owes(self_) && !(has_passed(state, entry.taken_in) &&
                                                               has_passed(state, entry.added_in));
   if (is_of_other_branch) return entry.seal.top > mark || lacks_an_order(state, entry);
+  if (entry.taken_in.generation == GenerationId{}) return entry.seal.top > mark;
   // Within the entry's own generation, only a disk that lags can be.
   return state.values.generation_id == entry.taken_in.generation &&
          state.seal.top < entry.taken_in.top && !state.seal.owes(self_);
@@ -258,7 +259,9 @@ void Witness::record(Unit& unit, const SealedState& state) {
 
 bool Witness::objects(TurbineId turbine) const {
   const Unit& unit = of(turbine);
-  return unit.decided.seal.owes(self_) && (is_behind(unit.decided, unit) || has_lost_latch(unit));
+  const Seal& seal = unit.decided.seal;
+  const bool is_asked = seal.owes(self_) || (seal.is_held && !seal.vouched.contains(self_));
+  return (is_asked && is_behind(unit.decided, unit)) || (seal.owes(self_) && has_lost_latch(unit));
 }
 
 // A gateway that has lost its disk must not withdraw an objection before an engineer has looked.

@@ -147,7 +147,7 @@ class Witness {
 
   // ---- For an engineer ----
 
-  // Whether the unit owes this gateway, and is behind the entry or has lost a latch.
+  // Whether the unit is held or owes this gateway, and is behind the entry or has lost a latch.
   [[nodiscard]] bool objects(TurbineId turbine) const;
   [[nodiscard]] const WitnessEntry& entry(TurbineId turbine) const { return of(turbine).entry; }
 

@@ -329,10 +329,14 @@ class AsyncSite(Site):
     async def row(self, turbine, gateway=0):
         return await self.get(gateway, f"/turbines/{turbine}")
 
-    async def confirm_locks(self, gateway, rows, without=()):
-        """An engineer's order, for the turbines of these rows of the status."""
+    async def confirm_locks(self, gateway, rows, without=(), keep=None):
+        """An engineer's order, for the turbines of these rows of the status. `keep` answers any question about a law or parameter."""
         body = {"turbines": [row["turbine"] for row in rows], "if_generation": [row["generation"] for row in rows]}
-        return await self.call(gateway, "/confirm-locks", body | {"reason": "permits checked", "without_gateways": list(without)})
+        body |= {"reason": "permits checked", "without_gateways": list(without)}
+        call = await self.call(gateway, "/confirm-locks", body)
+        if keep and call["answer"].get("differences"):
+            return await self.call(gateway, "/confirm-locks", body | {"keep": keep})
+        return call
 
     async def is_whole(self):
         """All gateways are current and connected, every replica is reintegrated, and no turbine awaits its locks."""

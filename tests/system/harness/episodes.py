@@ -100,7 +100,7 @@ class Faults:
             rows = await site.rows(gateway)
             if behind := [row for row in rows if "behind" in row and "generation" in row]:
                 self.episode["confirmed"] += [row["turbine"] for row in behind]
-                await site.confirm_locks(gateway, behind)
+                await site.confirm_locks(gateway, behind, keep="witnessed")
             if has_lost_disks and any(row.get("awaits_export_limit") for row in rows):
                 if (await site.get(gateway, "/export-limit")).get("state") == "unknown":
                     self.clients.is_limit_lost.set()

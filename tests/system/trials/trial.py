@@ -245,7 +245,7 @@ class Trial:
             if behind := [row for row in await self.site.rows(gateway) if "behind" in row and "generation" in row]:
                 for row in behind:
                     self.demand(len(self.replaced & set(replicas(row["turbine"]))) > 1, f"P9: it lost at most one disk, but shows {row}")
-                await self.site.confirm_locks(gateway, behind)
+                await self.site.confirm_locks(gateway, behind, keep="witnessed")
         if not await self.site.is_whole() or self.unproven(row for row in await self.site.rows(0) if "locks" not in row):
             return False
         self.replaced.clear()
