@@ -101,6 +101,22 @@ describe("when controllers fail", () => {
     assert.equal((await statusOf(3)).stop, undefined);
   });
 
+  it("names the earlier cause of an unproven stop before it restarts that", async () => {
+    const page = await loggedInPage("olga", "turbine/4");
+    await page.addInitScript(() => {
+      const parse = JSON.parse;
+      const stop = { turbine: 4, since: 7, cause: "unproven", earlier_cause: "overspeed" };
+      JSON.parse = (text) => {
+        const body = parse(text);
+        return body?.awaiting_locks && body.stops ? { ...body, stops: [stop] } : body;
+      };
+    });
+    await page.reload();
+    await button(page, "Restart").click();
+    await page.getByRole("dialog").getByText("Stopped before that").waitFor();
+    assert.match((await page.getByRole("dialog").textContent())!, /4: .*speed/);
+  });
+
   it("names an operator's earlier stop in the copy of a restart", async () => {
     await array.call("/setpoints", { turbines: [3], run: false });
     await eventually("the start", async () => {
