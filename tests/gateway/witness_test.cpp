@@ -1042,6 +1042,20 @@ TEST_F(AWitness, ThatWasLeftOutRetakesNoLockWhoseRemovalItSaw) {
   EXPECT_FALSE(witnesses[1].retaking(0));
 }
 
+TEST_F(AWitness, ThatWasLeftOutRetakesNoLockWhoseRemovalItSawInAnotherHistory) {
+  order(lock(olga));
+  empty_disk_of(0);
+  away = gateway_1;
+  cold_start_from(first_disks);
+  confirm_at(0, gateway_1);
+  for (const Change& change : {lock(olga), Change{.unlock = olga}}) {
+    order(change);
+    witnesses[1].on_saved({0, 0}, state().sealed());
+    witnesses[1].on_saved({0, 1}, state().sealed());
+  }
+  EXPECT_FALSE(witnesses[1].retaking(0));
+}
+
 // As the migration leaves a unit and a witness.
 constexpr Seal first_seal{.top = Mark{1}};
 
