@@ -804,6 +804,17 @@ TEST_F(AWitness, RetakesNoLawOverOneThatWasSwitchedSinceTheColdStart) {
   EXPECT_TRUE(differs_at(0));
 }
 
+// TOOLS-1. A move dates the whole configuration anew.
+TEST_F(AWitness, RetakesItsLawThoughAReplicaHasMovedDuringTheHold) {
+  state().configuration = {.since = unit.cycle, .law = Hash{7}};
+  order({.power_limit_w = 9});
+  cold_start_from(first_disks);
+  state().configuration.since = unit.cycle;
+  count_change(state().seal);
+  talk();
+  EXPECT_EQ(witnesses[0].lost_law(0), Hash{7});
+}
+
 // A restart of the unproven, through a gateway that never saw the trip, would otherwise start it.
 TEST_F(AWitness, HasATurbineSwitchedOffWhoseTripCameBackAsUnproven) {
   latch = tripped;
@@ -1028,6 +1039,20 @@ TEST_F(AWitness, ThatWasLeftOutRetakesNoLockWhoseRemovalItSaw) {
   confirm_at(0, gateway_1);
   order({.unlock = olga});
   only_listen();
+  EXPECT_FALSE(witnesses[1].retaking(0));
+}
+
+TEST_F(AWitness, ThatWasLeftOutRetakesNoLockWhoseRemovalItSawInAnotherHistory) {
+  order(lock(olga));
+  empty_disk_of(0);
+  away = gateway_1;
+  cold_start_from(first_disks);
+  confirm_at(0, gateway_1);
+  for (const Change& change : {lock(olga), Change{.unlock = olga}}) {
+    order(change);
+    witnesses[1].on_saved({0, 0}, state().sealed());
+    witnesses[1].on_saved({0, 1}, state().sealed());
+  }
   EXPECT_FALSE(witnesses[1].retaking(0));
 }
 
