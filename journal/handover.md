@@ -26,3 +26,6 @@ A running period waits half a second before it is merged. By then our own readin
 
 The first design swept only after a restart or a lost link. That misses a gateway that was cut off from the hosts alone, so a
 gateway that leaves sets off a sweep too, and stays until that is synced.
+
+An independent test then found nine faults in all this, DISKS-1 to 9. The wrong guesses were that clocks agree, that a log's writer has it
+on disk, that any peer's copy will stay, and that a file lasts as long as its process.

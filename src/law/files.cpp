@@ -12,6 +12,7 @@
 #include "core/base/errors.hpp"
 #include "core/control/installed_law.hpp"
 #include "law/file_reading.hpp"
+#include "os/store.hpp"
 
 namespace tidal::law {
 namespace {
@@ -83,6 +84,16 @@ std::string manifest_in(const fs::path& saved) {
   return text;
 }
 
+// Each is a hash, a space and a name.
+std::vector<std::string_view> lines_of(std::string_view manifest) {
+  std::vector<std::string_view> lines;
+  while (manifest.size() > hash_digits) {
+    lines.push_back(manifest.substr(0, manifest.find('\n', hash_digits + 1)));
+    manifest.remove_prefix(std::min(lines.back().size() + 1, manifest.size()));
+  }
+  return lines;
+}
+
 Hash fingerprint_from(std::string_view manifest) {
   return hash_of(std::array{hash_of(host_version), hash_of(law_version), hash_of_text(manifest)});
 }
@@ -109,9 +120,7 @@ LawFiles::LawFiles(const fs::path& saved) : folder_(saved / inputs_prefix) {
     return InputError(path.string() + " has changed since it was installed; install the law again");
   };
   const std::string listed = manifest_in(saved);
-  for (std::string_view rest = listed; rest.size() > hash_digits;) {
-    const std::string_view line = rest.substr(0, rest.find('\n', hash_digits + 1));
-    rest.remove_prefix(std::min(line.size() + 1, rest.size()));
+  for (const std::string_view line : lines_of(listed)) {
     const std::string_view name = line.substr(hash_digits + 1);
     const fs::path path = (saved / name).lexically_normal();
     LawFile file = seal(path, std::string{name.substr(name.find('/') + 1)});
@@ -170,6 +179,17 @@ Hash claimed_fingerprint(const fs::path& saved) try {
   return manifest.empty() ? Hash{} : fingerprint_from(manifest);
 } catch (const InputError&) {
   return {};
+}
+
+bool sync_saved(const fs::path& saved) try {
+  const std::string listed = manifest_in(saved);
+  const auto sync = [&](std::string_view line) {
+    return os::sync_file_and_path((saved / line.substr(hash_digits + 1)).lexically_normal());
+  };
+  return std::ranges::all_of(lines_of(listed), sync) &&
+         os::sync_file_and_path(saved / manifest_name);
+} catch (const InputError&) {
+  return false;
 }
 
 // By snprintf, because a controller links no formatting library.

@@ -56,6 +56,9 @@ class LawFiles {
 // The fingerprint that a saved law claims to have, or zero. It reads only the list of files.
 Hash claimed_fingerprint(const std::filesystem::path& saved);
 
+// A saved law that was only copied here could come back from a power cut as empty files.
+[[nodiscard]] bool sync_saved(const std::filesystem::path& saved);
+
 std::string hex_of(Hash hash);
 
 }  // namespace tidal::law

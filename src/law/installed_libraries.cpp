@@ -10,7 +10,6 @@
 #include "core/base/errors.hpp"
 #include "core/base/limits.hpp"
 #include "core/control/law.hpp"
-#include "os/store.hpp"
 
 namespace tidal::law {
 namespace {
@@ -80,15 +79,6 @@ LawFiles InstalledLibrary::files() const {
   return found;
 }
 
-bool InstalledLibrary::sync() const {
-  std::error_code error;
-  for (fs::recursive_directory_iterator each{folder, error}, end; each != end;
-       each.increment(error)) {
-    if (each->is_regular_file(error) && !os::sync_file_and_path(*each)) return false;
-  }
-  return !error;
-}
-
 std::vector<InstalledLibrary> installed_libraries(const fs::path& laws) {
   std::vector<InstalledLibrary> all;
   std::error_code error;
@@ -115,7 +105,7 @@ InstalledLibrary install_library(const fs::path& laws, const std::string& name,
   change_folder(laws, [&](const fs::path& scratch) {
     require_room(laws, name, library.fingerprint);
     files.save(scratch);
-    if (!InstalledLibrary{.folder = scratch}.sync()) return -1;
+    if (!sync_saved(scratch)) return -1;
     const char* const target = library.folder.c_str();
     return renameat2(AT_FDCWD, scratch.c_str(), AT_FDCWD, target,
                      access(target, F_OK) == 0 ? RENAME_EXCHANGE : 0);

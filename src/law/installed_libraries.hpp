@@ -21,9 +21,7 @@ struct InstalledLibrary {
 
   // Throws an InputError unless they are exactly those of the fingerprint.
   [[nodiscard]] LawFiles files() const;
-
-  // A law that was only copied here could come back from a power cut as empty files.
-  [[nodiscard]] bool sync() const;
+  [[nodiscard]] bool sync() const { return sync_saved(folder); }
 
   friend bool operator==(const InstalledLibrary&, const InstalledLibrary&) = default;
 };

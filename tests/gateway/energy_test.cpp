@@ -333,6 +333,16 @@ TEST_F(EnergyOnDisk, WhatIsSyncedAfterAFailedSyncSurvivesAReboot) {
   EXPECT_EQ(kwh(rebooted), kwh(log));
 }
 
+TEST_F(EnergyOnDisk, ARunningPeriodFromAClockThatIsAheadAddsNoTime) {
+  observe(own, 4h, 4h + 2min);
+  observe(other, 4h - 1min, 4h + 2min, /*ahead=*/30s);
+  const UtcTime start = midnight + 4h;
+  own.merge(std::nullopt, ten_minutes,
+            other.first_period(ten_minutes, start, start + 10min).value(), start + 2min);
+  observe(own, 4h + 150s, 4h + 10min);
+  EXPECT_EQ(own.rows(ten_minutes, start, start + 10min).at(0).totals.observed_ms(), 600'000);
+}
+
 TEST_F(EnergyOnDisk, AGapIsNeitherAvailableNorZero) {
   observe(own, 1h, 2h);
   observe(own, 4h, 5h);
@@ -732,8 +742,15 @@ class EnergyReport : public Site {
   bool has_meters = true;
 };
 
-TEST_F(EnergyReport, AgreesWithTheMetersAcrossAGatewaysCrash) {
-  machines[1].answers_sweeps = false;
+// Beside a gateway that answers sweeps, and beside one that does not.
+class EnergyOfARestartedGateway : public EnergyReport, public testing::WithParamInterface<bool> {
+ protected:
+  EnergyOfARestartedGateway() { machines[1].answers_sweeps = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Sweeps, EnergyOfARestartedGateway, testing::Bool());
+
+TEST_P(EnergyOfARestartedGateway, AgreesWithTheMetersAcrossAGatewaysCrash) {
   produce_for(15'500ms);
   const double gap_before_s = report(0)["gap_s"];
   produce_for(900ms);  // which it has not written yet
@@ -745,8 +762,9 @@ TEST_F(EnergyReport, AgreesWithTheMetersAcrossAGatewaysCrash) {
   const Json steady = report(1);
   EXPECT_THAT(restarted["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.005));
   EXPECT_THAT(steady["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.005));
-  EXPECT_GT(restarted["gap_energy_kwh"], meters_kwh() / 4);
-  EXPECT_NEAR(restarted["gap_s"].get<double>() - gap_before_s, 2 * 10.5, 2);
+  const bool is_filled = GetParam();
+  EXPECT_NE(restarted["gap_energy_kwh"] > meters_kwh() / 4, is_filled);
+  EXPECT_NEAR(restarted["gap_s"].get<double>() - gap_before_s, is_filled ? 0 : 2 * 10.5, 2);
   EXPECT_EQ(steady["gap_s"], gap_before_s);
 }
 
@@ -793,8 +811,7 @@ TEST_F(EnergyReport, IntegratesPowerWhereThereIsNoMeter) {
   EXPECT_THAT(report(0)["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.01));
 }
 
-TEST_F(EnergyReport, AGatewayLearnsWhatTheOtherSawWhileItWasDown) {
-  machines[1].answers_sweeps = false;
+TEST_P(EnergyOfARestartedGateway, AGatewayLearnsWhatTheOtherSawWhileItWasDown) {
   produce_for(10s);
   leap(10min);
   produce_for(1s);
@@ -816,8 +833,7 @@ TEST_F(EnergyReport, AGatewayLearnsWhatTheOtherSawWhileItWasDown) {
   EXPECT_NEAR(report(0)["energy_kwh"], report(1)["energy_kwh"], 0.02);
 }
 
-TEST_F(EnergyReport, GatewaysStillCatchUpAfterBothClocksWereAhead) {
-  machines[1].answers_sweeps = false;
+TEST_P(EnergyOfARestartedGateway, GatewaysStillCatchUpAfterBothClocksWereAhead) {
   const auto step_clocks = [&](auto by) {
     for (Machine& machine : machines) machine.loop.step_wall_clock(by);
     leap(2min);
@@ -839,8 +855,7 @@ TEST_F(EnergyReport, GatewaysStillCatchUpAfterBothClocksWereAhead) {
   EXPECT_EQ(observed_s(0), observed_s(1));
 }
 
-TEST_F(EnergyReport, AGatewayCatchesUpThoughItWasDownUntilItsMarkWasNoLongerAhead) {
-  machines[1].answers_sweeps = false;
+TEST_P(EnergyOfARestartedGateway, AGatewayCatchesUpThoughItWasDownUntilItsMarkWasNoLongerAhead) {
   const auto step_clocks = [&](auto by) {
     for (Machine& machine : machines) machine.loop.step_wall_clock(by);
     leap(2min);
@@ -885,6 +900,28 @@ TEST_F(EnergyReport, OutlivesDisksThatAreReplacedInTurnAsSoonAsEachIsCurrent) {
     EXPECT_NEAR(after["gap_s"], before["gap_s"], 4);
     EXPECT_NEAR(report(gateway, old_day)["energy_kwh"], old_kwh, 0.001);
   }
+}
+
+TEST_F(EnergyReport, IsSweptAgainOnceItsFileHasBeenReplaced) {
+  produce_for(5s);
+  {
+    const ForgetfulDisk disk;
+    ForgetfulDisk::fail_syncs(true);
+    ASSERT_EQ(call(0, "GET", "report").status, 503);  // so the file is opened anew
+  }
+  for (const char* name : {"energy.db", "energy.db-wal", "energy.db-shm"}) remove(folder(0) / name);
+  produce_for(4s);
+  ASSERT_TRUE(is_current(0));
+  EXPECT_NEAR(report(0)["gap_s"], report(1)["gap_s"], 2);
+}
+
+TEST_F(EnergyReport, AFileThatCannotBeOpenedIsAFailingDisk) {
+  kill(0);
+  remove_all(folder(0));
+  create_directories(folder(0) / "energy.db");
+  start(0, /*waits=*/false);
+  produce_for(3s);
+  EXPECT_EQ(call(0, "GET", "gateways").body["disk"], "failing");
 }
 
 TEST_F(EnergyReport, AGatewayThatLeavesHandsOverWhatOnlyItSawOfTheRunningPeriod) {

@@ -1,4 +1,7 @@
 // When a gateway's disk may be given up, and what the gateway says of it.
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "gateway/kernel_faults.hpp"
 #include "gateway/site.hpp"
 
@@ -7,6 +10,8 @@ namespace {
 
 class ALeavingGateway : public Site {
  protected:
+  explicit ALeavingGateway(std::uint16_t gateways = 2) : Site(gateways) {}
+
   void write_note(int gateway) {
     ask(gateway, {"POST",
                   "/api/v1/logbook",
@@ -81,7 +86,41 @@ TEST_F(ALeavingGateway, DoesNotFailIfBothLeaveAtOnce) {
   EXPECT_EQ(outcome_at(0), Departure::nobody_left);
 }
 
+TEST_F(ALeavingGateway, FailsIfTheOtherHasItsOwnEntriesOnlyInMemory) {
+  rename(folder(1) / "audit.db-wal", folder(1) / "aside");
+  write_note(1);
+  pass(100ms);
+  EXPECT_EQ(leave(0), Departure::failed);
+}
+
+class TwoOfThreeGateways : public ALeavingGateway {
+ protected:
+  TwoOfThreeGateways() : ALeavingGateway(3) {}
+};
+
+TEST_F(TwoOfThreeGateways, DoNotHandOverToEachOther) {
+  machines[2].is_paused = true;
+  write_note(0);
+  machines[1].api->leave();
+  EXPECT_EQ(leave(0), Departure::failed);
+  EXPECT_EQ(outcome_at(1), Departure::failed);
+}
+
 using AGatewaysDisk = Site;
+
+// The read hangs as it opens a pipe.
+TEST_F(AGatewaysDisk, IsFailingWhileItsWitnessHangs) {
+  const std::filesystem::path page = folder(0) / "witness-0";
+  kill(0);
+  remove(page);
+  ASSERT_EQ(::mkfifo(page.c_str(), 0600), 0);
+  machines[0].hung_workers = 1;
+  start(0);
+  pass(6s);
+  EXPECT_EQ(call(0, "GET", "gateways").body["disk"], "failing");
+  const os::Descriptor pipe{::open(page.c_str(), O_RDWR | O_CLOEXEC)};
+  kill(0);
+}
 
 TEST_F(AGatewaysDisk, IsFailingWhileItsWitnessCannotBeRead) {
   const auto disk_is = [&](const char* state) {

@@ -52,6 +52,12 @@ TEST_F(Installed, ALawRunsFromACopyOfItsFolderOnItsOwnSystemLibraries) {
               AllOf(HasSubstr("copied/mine/system/libm.so.6"), HasSubstr("mine/system/libc.so.6")));
 }
 
+TEST_F(Installed, AStrayFileThatCannotBeOpenedFailsNoSync) {
+  const InstalledLibrary library = install("mine", "none");
+  fs::create_symlink("/proc/sys/vm/drop_caches", library.folder / "stray");  // nobody may read it
+  EXPECT_TRUE(library.sync());
+}
+
 TEST_F(Installed, OneNameMeansOneSetOfBytes) {
   const Hash first = install("mine", "none").fingerprint;
   EXPECT_EQ(install("mine", "none").fingerprint, first);

@@ -79,26 +79,35 @@ EnergyBackfill::EnergyBackfill(EnergyRecorder& recorder, EventLoop& loop, PeerTr
   }
 }
 
+bool EnergyBackfill::is_done(const Sweep& sweep) const {
+  return sweep.is_synced && sweep.parting == sweep.peer->partings() &&
+         sweep.reopening == recorder_.reopenings();
+}
+
 bool EnergyBackfill::has_all_of(std::uint16_t gateway) const {
   return std::ranges::any_of(sweeps_, [&](const Sweep& sweep) {
-    return sweep.peer->gateway() == gateway && sweep.is_done();
+    return sweep.peer->gateway() == gateway && is_done(sweep);
   });
 }
 
 bool EnergyBackfill::is_complete() const {
   return std::ranges::all_of(sweeps_, [&](const Sweep& sweep) {
-    return sweep.is_done() || sweep.peer->is_leaving() ||
+    return is_done(sweep) || sweep.peer->is_leaving() ||
            !ledger_.is_in_touch(sweep.peer->gateway());
   });
 }
 
 void EnergyBackfill::advance(Sweep& sweep) {
-  if (loop_.now() < sweep.due || sweep.is_done()) return;
+  if (loop_.now() < sweep.due || is_done(sweep)) return;
   if (!ledger_.is_in_touch(sweep.peer->gateway()) || !recorder_.has_room()) return;
+  if (const int reopening = recorder_.reopenings(); sweep.reopening != reopening) {
+    sweep = {.peer = sweep.peer, .reopening = reopening};
+  }
   if (sweep.parting != sweep.peer->partings()) {
     UtcTime& until = sweep.copied_until[ten_minutes];
     until = std::min(until, end_of_copying(ten_minutes, sweep.began, settling_time));
-    sweep = {sweep.peer, sweep.peer->partings(), recorder_.utc(), ten_minutes, sweep.copied_until};
+    sweep = {sweep.peer,  sweep.peer->partings(), sweep.reopening, recorder_.utc(),
+             ten_minutes, sweep.copied_until};
   }
   sweep.due = LocalTime::max();
   if (auto period = std::exchange(sweep.unmerged, {})) return merge(sweep, std::move(*period));

@@ -49,16 +49,16 @@ class EnergyBackfill {
   struct Sweep {
     const LedgerPeer* peer = nullptr;
     std::uint64_t parting = 0;  // that it follows
+    int reopening = 0;          // of the log that it fills
     UtcTime began;
     PeriodLength length = ten_minutes;  // and then days
     std::map<PeriodLength, UtcTime> copied_until;
     std::optional<EnergyPeriod> unmerged;
     LocalTime due;  // never, while a step is under way
     bool is_synced = false;
-
-    [[nodiscard]] bool is_done() const { return is_synced && parting == peer->partings(); }
   };
 
+  [[nodiscard]] bool is_done(const Sweep& sweep) const;
   void advance(Sweep& sweep);
   void ask(Sweep& sweep, UtcTime merged);
   void take(Sweep& sweep, std::optional<EnergyPeriod> period);

@@ -142,11 +142,19 @@ bool is_better(const EnergyTotals& theirs, const EnergyTotals& mine, PeriodLengt
          (mine.observed_ms() == 0 && theirs.metered_ms >= mine.metered_ms);
 }
 
+// A running period has lasted longer by a clock that is ahead, and our own readings will fill it.
+EnergyTotals at_most(const EnergyTotals& totals, UtcTime::duration so_far) {
+  const std::int64_t most_ms = std::max<std::int64_t>(so_far / 1ms, 0);
+  if (totals.observed_ms() <= most_ms) return totals;
+  return totals.scaled(static_cast<double>(most_ms) / static_cast<double>(totals.observed_ms()));
+}
+
 }  // namespace
 
 Database& EnergyLog::open() {
   if (database_ && !database_->needs_reopening()) return *database_;
   database_.reset();
+  if (log_.load()) ++reopenings_;
   Database database = Database::open_or_replace(file_, migrations);
   last_.clear();
   synced_turbines_ = 0;
@@ -482,8 +490,10 @@ void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
     std::map<TurbineId, EnergyTotals> own;
     for (const EnergyRow& row : rows(length, start, start + length)) own[row.turbine] = row.totals;
     for (const EnergyRow& row : theirs.rows) {
-      if (!is_better(row.totals, own[row.turbine], length)) continue;
-      EnergyTotals more = row.totals - own[row.turbine];
+      const EnergyTotals totals =
+          gateway ? row.totals : at_most(row.totals, counted_until(row.turbine, now) - start);
+      if (!is_better(totals, own[row.turbine], length)) continue;
+      EnergyTotals more = totals - own[row.turbine];
       if (length != one_day) more.energy_j = more.gap_energy_j = more.metered_ms = 0;
       add(length, {start, row.turbine, more});
     }

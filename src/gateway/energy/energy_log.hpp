@@ -60,6 +60,9 @@ class EnergyLog {
   // Returns once all that was recorded or merged would survive a power cut. Any thread may call it.
   void sync() const;
 
+  // How often the file may have lost records, by damage or a failed sync. Any thread may call it.
+  [[nodiscard]] int reopenings() const { return reopenings_; }
+
   // Of the periods that start in [from, to).
   std::vector<EnergyRow> rows(PeriodLength length, UtcTime from, UtcTime to,
                               std::optional<TurbineId> turbine = {});
@@ -125,6 +128,7 @@ class EnergyLog {
   LastReadings last_;                                // as committed
   UtcTime pruned_on_;                                // the day
   std::size_t synced_turbines_ = 0;
+  std::atomic<int> reopenings_ = 0;
 };
 
 }  // namespace tidal::gateway

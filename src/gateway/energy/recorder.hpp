@@ -22,6 +22,9 @@ class EnergyRecorder {
     return now <= last_reading_ + longest_observed_ && now >= reading_since_ + longest_observed_;
   }
 
+  [[nodiscard]] bool is_failing() const { return is_failing_; }
+  [[nodiscard]] int reopenings() const { return log_.reopenings(); }
+
   // No reading of a turbine that is heard is older than this.
   [[nodiscard]] Duration longest_lag() const;
 

@@ -8,6 +8,7 @@ namespace {
 // A busy farm changes some entry all the time, and the audit trail shares the disk.
 constexpr Duration least_save_period = 50ms;
 constexpr Duration retry_period = 500ms;
+constexpr Duration hung_after = 5s;
 constexpr Duration ledger_poll_period = 10ms;
 
 bool is_own(const WitnessEntry& entry) { return !entry.is_inherited && entry != WitnessEntry{}; }
@@ -73,7 +74,12 @@ WitnessKeeper::WitnessKeeper(Witness& witness, EventLoop& loop, const std::files
   }
 }
 
+bool WitnessKeeper::is_failing() const {
+  return is_failing_ || (worker_.backlog() > 0 && loop_.now() - last_idle_ > hung_after);
+}
+
 void WitnessKeeper::advance(bool has_ledger_opened, bool is_awaited) {
+  if (worker_.backlog() == 0) last_idle_ = loop_.now();
   witness_.set_utc(loop_.utc(), loop_.now());
   const bool skips_pause = is_awaited && witness_.is_loaded() && !is_failing_;
   if ((loop_.now() < next_turn_ && !skips_pause) || worker_.backlog() > 0) return;

@@ -59,8 +59,8 @@ class WitnessKeeper {
   // While a copy `is_awaited`, there is no pause between saves.
   void advance(bool has_ledger_opened, bool is_awaited);
 
-  // Whether the last load or save failed.
-  [[nodiscard]] bool is_failing() const { return is_failing_; }
+  // Whether the last load or save failed, or this one has hung.
+  [[nodiscard]] bool is_failing() const;
 
   // Whether all is saved, or the disk has refused it.
   [[nodiscard]] bool is_idle() const {
@@ -78,6 +78,7 @@ class WitnessKeeper {
   std::optional<WitnessFile> file_;           // only the worker touches it
   std::optional<WitnessNoteFile> note_file_;  // likewise
   LocalTime next_turn_ = LocalTime::min();
+  LocalTime last_idle_ = loop_.now();
   bool is_failing_ = false;
   Worker worker_{loop_};
 };

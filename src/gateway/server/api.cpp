@@ -103,7 +103,7 @@ bool Api::has_synced_own_entries() {
 }
 
 bool Api::is_disk_failing() {
-  return witness_keeper_.is_failing() ||
+  return witness_keeper_.is_failing() || energy_.is_failing() ||
          std::ranges::any_of(ledgers_.all(), [](const Ledgers::Named& each) {
            return each.ledger.persister().is_failing();
          });

@@ -259,6 +259,7 @@ bool Ledger::survives_crash(EntryRef ref) const {
 
 void Ledger::leave() {
   leaving_since_ = loop_.now();
+  held_on_leaving_ = held_;
   start_anti_entropy();
 }
 
@@ -281,14 +282,15 @@ Departure Ledger::departure() const {
   return std::ranges::any_of(peers_, should_run) ? Departure::failed : Departure::nobody_left;
 }
 
-// The logs that running gateways write never stand still, and their writers have them.
+// The logs that running gateways write never stand still, so those count as they were on leaving.
 bool Ledger::has_taken_all(const LedgerPeer& peer) const {
   VersionVector ours = held_;
   for (const LedgerPeer& writer : peers_) {
-    if (writer.is_connected()) ours.by_log.erase(writer.progress().own_log);
+    const LogId log = writer.progress().own_log;
+    if (writer.is_connected()) ours.by_log[log] = held_on_leaving_.of(log);
   }
-  return peer.last_answered_round() >= leaving_since_ && !peer.progress().wants_more &&
-         peer.progress().synced.dominates(ours);
+  return !peer.is_leaving() && peer.last_answered_round() >= leaving_since_ &&
+         !peer.progress().wants_more && peer.progress().synced.dominates(ours);
 }
 
 VersionVector Ledger::synced_everywhere() const {

@@ -205,6 +205,7 @@ class Ledger {
   std::function<void(const LedgerProgress&)> told_;
   std::function<bool(std::uint16_t)> wants_more_;
   std::optional<LocalTime> leaving_since_;
+  VersionVector held_on_leaving_;
   std::int64_t opening_tick_ = 0;
   LocalLog own_log_{loop_.random_bits()};
   TickClock clock_{loop_};

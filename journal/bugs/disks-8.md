@@ -1,0 +1,15 @@
+# DISKS-8: Beside a gateway of 3bddfc9d, a gateway is not current while the plant is off
+
+**State:** open, not reached
+
+**Found by:** an independent test of the fixes to stores and handover.
+
+**Showed:** It was still `catching_up` after 30 s. It serves meanwhile, but by the code an upgrade waits for it.
+
+**Cause:** The fix of [STORED-1](stored-1.md) waits for the other's energy records, and that release gives none while it hears no turbine. The fix stays, since the loss was worse.
+
+**Fix:** None yet. To try: let an upgrade wait only for the ledgers.
+
+**Test:** `tests/open_bugs/stored/never_current_beside_the_last_release_without_a_plant.py`.
+
+**Cost:** none
