@@ -33,4 +33,12 @@ laws, parameters, shares, trips and wrong clocks. CI plays 20,000. The first run
 We had also thought that the ancestry reaches eight cold starts back. It reaches one fewer for each other gateway that is away.
 Nor does HOLD-4 need an old disk: a gateway that dies between its vouch and its save, and stays away that long, has as old an entry (seed 14284).
 
+Then 400,000 fresh histories (100,000 from each of the seeds 1, 2, 3 and 4 million) gave 20 failures:
+
+| Count | What | State |
+|---|---|---|
+| 1 | A parameter was lost. A unit with equal values had replaced `added_in`, though it did not descend from that | Mended |
+| 9 | A trip was lost. In those that we read, a gateway lost the disk that had it, the unit was confirmed, and that disk came back | Open, in [UNIT-1](bugs/unit-1.md) |
+| 10 | A needless objection. Those that we read had a gateway's disk from many cold starts before | Not traced; probably HOLD-4, through a latch's note |
+
 It plays no late report, no unequal disks, no lost proof, and no share that is set during a hold.

@@ -232,7 +232,7 @@ class RandomHistory {
   }
 
   Change share_of(int power_w) {
-    return {.export_share_w = power_w, .export_order = static_cast<ExportOrder>(++ids_)};
+    return {.export_share_w = power_w, .export_order = ExportOrder{++ids_}};
   }
 
   bool carry_out(Machine& at, Subject subject) {
@@ -353,6 +353,16 @@ class RandomHistory {
   std::uint64_t ids_ = 0;
   std::string trace_, failure_;
 };
+
+// A state with equal values must not pass for the one in which the last of them was set.
+TEST(RandomHistories, KeepWhatWasAddedOnAnotherBranchThoughAnObjectionHasLapsed) {
+  EXPECT_EQ(RandomHistory{1'089'929}.play(), "");
+}
+
+// What is open of UNIT-1: a gateway's disk with a trip comes back after a confirmation without it.
+TEST(RandomHistories, DISABLED_KeepATripThatAConfirmationDidNotKnowOf) {
+  EXPECT_EQ(RandomHistory{3'053'781}.play(), "");
+}
 
 TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) {
   std::uint64_t first = 0;

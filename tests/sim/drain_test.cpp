@@ -44,7 +44,7 @@ TEST(Drain, ReachesALeaderThatIsCutFromTheGateways) {
 // One check of the frame covers a switch of law, a forced cold start and a confirmation too.
 TEST(Drain, IsNotTakenFromAFrameThatTheNetworkHeldUp) {
   const auto run = play(R"(
-      {at_s = 1.5, do = "degrade", target = "gateway:all", from = "host:all", one_way = true, delay_ms = 4000},
+      {at_s = 1.5, do = "degrade", target = "gateway:all", from = "host:all", one_way = true, delay_ms = 1000},
       {at_s = 1.6, do = "drain", target = "host:0"})");
   EXPECT_EQ(count(run, EventKind::drained), 0);
 }

@@ -24,7 +24,7 @@ class AWaitingOrder : public testing::Test {
       orders.discard_stale(arrived + cycles + wake);
       orders.forward(NodeId::replica(0, 0), state, outbox);
       orders.grow_older();
-      for (; Outbox::Queued* queued = outbox.next(); ++count) queued->to.pop_front();
+      for (; outbox.next() != nullptr; ++count) outbox.next()->to.pop_front();
     }
     return count;
   }

@@ -248,7 +248,8 @@ void Witness::record(Unit& unit, const SealedState& state) {
                .configured = state.configured,
                .latched = entry.latched,
                .taken_in = entry.taken_in,
-               .added_in = state.point()};
+               .added_in = entry.added_in};
+      note_addition(entry, state);
     } else {
       copied = unit.in_memory;
     }
