@@ -4,38 +4,63 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-150 are open. Of those, 16 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+178 are open. Of those, 17 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (3)
+## Open: tried, and not fixed in full (12)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
 
 **Found since the audit**
+- An old demand to run can reach a locked turbine ([DEVICE-10](device-10.md))
+- Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md))
 - A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4, LISTED-41](hold-4.md))
+- A turbine runs on a frozen speed sensor ([LISTED-4](listed-4.md))
+- The drill of bad clocks and states failed once ([LISTED-52](listed-52.md), no test yet)
+- Four sightings in real-time tests, of which a slow sync explains one ([LISTED-53](listed-53.md))
+- A lock can be confirmed though the device has taken no write ([LISTED-6](listed-6.md))
+- The limit for one percent of loss holds only on lucky draws, and the models have two gaps ([LISTED-64](listed-64.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
+- An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md))
+- An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
 
-## Open: not reached (147)
+## Open: not reached (166)
 
 **Found since the audit**
 - One subscriber's full queue keeps old OPC UA values Good for every client ([CLIENTS-1](clients-1.md))
 - `tidal restart --unproven` says that a tripped turbine "needs no restart" ([CLIENTS-10](clients-10.md))
-- A cut-off gateway's metrics give the farm 0 W ([CLIENTS-11](clients-11.md))
 - The command line never shows why an alarm was shelved ([CLIENTS-12](clients-12.md))
 - With the first gateway cut off, whoever logs in cannot stop or lock a turbine ([CLIENTS-2](clients-2.md))
-- The stream and OPC UA show a dead turbine at its last power ([CLIENTS-3](clients-3.md))
 - Modbus and OPC UA give a dead device's readings as live ([CLIENTS-4](clients-4.md))
 - After a rename, OPC UA stops the wrong turbine ([CLIENTS-5](clients-5.md))
 - `tidal restart --unproven=false` releases every safe stop ([CLIENTS-6](clients-6.md))
 - An engineer's token can take its owner's account, and so make tokens ([CLIENTS-7](clients-7.md))
 - A proxy's error in JSON keeps a stop from the sound gateway ([CLIENTS-8](clients-8.md))
 - A quiet OPC UA subscription dies when its keys are renewed ([CLIENTS-9](clients-9.md))
+- A change of the webhook's priority brings back a replaced URL and secret ([CONNECT-1](connect-1.md))
+- One message that the pager refuses keeps every later alarm from it ([CONNECT-10](connect-10.md))
+- With one gateway dead, each new alarm postpones the page ([CONNECT-11](connect-11.md))
+- A gateway that knows it is apart hides an alarm that was taken off the shelf ([CONNECT-12](connect-12.md))
+- A gateway apart lists a new lock with a removed lock's reason and date ([CONNECT-13](connect-13.md))
+- A viewer's abandoned sessions keep operators out of OPC UA ([CONNECT-14](connect-14.md))
+- Modbus gives a switched-off turbine a nonzero `SetRun`, with good quality ([CONNECT-15](connect-15.md))
+- A 33rd Modbus connection replaces the newest, whose stop is lost ([CONNECT-16](connect-16.md))
+- OPC UA refuses its own registered node ids in a Call and in a subscription ([CONNECT-17](connect-17.md))
+- `tidal alarms` calls the turbine WTG_1 "WTG 1" ([CONNECT-18](connect-18.md))
+- `TidalSpareDown` holds for a host that is drained to a spare and switched off ([CONNECT-19](connect-19.md))
+- One lost Modbus reply latches a turbine, with the default map ([CONNECT-2](connect-2.md))
+- A power cut undoes `tidal opcua distrust`, and `trust` ([CONNECT-3](connect-3.md))
+- An unlock erases the reason and date of a lock that is decided after it ([CONNECT-4](connect-4.md))
+- An unlock at a lagging gateway gets 200, and the lock stays ([CONNECT-5](connect-5.md))
+- A restart at a lagging gateway gets 200, and the stop that it names stays latched ([CONNECT-6](connect-6.md))
+- `tidal locks` says "No turbine is locked" after a lock was confirmed ([CONNECT-7](connect-7.md))
+- A leak at a turbine that has already tripped shows nowhere ([CONNECT-8](connect-8.md))
+- A PLC that reboots while a problem stands never gets its `safe` values ([CONNECT-9](connect-9.md))
 - A grouped alarm calls running turbines stopped, and shelving it silences their new stops ([CONSOLE-1](console-1.md))
 - Logging in to the console takes 16 s while the page's gateway hangs ([CONSOLE-10](console-10.md))
 - A turbine whose cold start is blocked has no Stop on its page ([CONSOLE-11](console-11.md))
 - The console's searches miss words that are on the screen ([CONSOLE-12](console-12.md))
 - In the console, a lost replica hides that a turbine is stopped ([CONSOLE-13](console-13.md))
-- The console's Restart hides an earlier cause, and releases that stop ([CONSOLE-2](console-2.md))
 - A lock from the console does not go to the other gateway ([CONSOLE-3](console-3.md))
 - An export limit from the console is dropped, with no sign for 20 s ([CONSOLE-4](console-4.md))
 - The console rewrites a lock's reason to name another turbine ([CONSOLE-5](console-5.md))
@@ -43,26 +68,24 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The trail puts an operator's orders under "a stranger" ([CONSOLE-7](console-7.md))
 - The console loses logbook text ([CONSOLE-8](console-8.md))
 - On a phone's Turbine page, a failed stop shows nothing in view ([CONSOLE-9](console-9.md))
-- Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md))
 - `tidal grow` fails for every real turbine, and blames sound replicas ([DEVICE-13, MOVES-8](device-13.md))
 - A turbine whose PLC died at speed cannot be retired ([DEVICE-14](device-14.md))
-- A torque limit in the map gets a healthy sensor blamed ([DEVICE-15](device-15.md))
 - In the safe state, `safe` values never reach a device behind a driver's library ([DEVICE-16](device-16.md))
-- A frozen pitch sensor is never found while the turbine runs ([DEVICE-8](device-8.md))
+- The rules for stuck sensors stop healthy turbines whose speed sensor is coarse ([DEVICE-17](device-17.md))
 - A clock that was once ahead brings expired sessions and tokens back at every restart ([DURABLE-1](durable-1.md))
-- A power cut after a saved rollout empties the library on every machine, and latches every turbine ([DURABLE-2](durable-2.md))
-- A power cut undoes a finished rotation's last step, and the dropped key works again ([DURABLE-3](durable-3.md))
 - A session or token that is `saved` at a gateway whose clock is behind is refused at the sound one ([DURABLE-4](durable-4.md))
-- A dead witness shows `"disk": "ok"` and no alarm, and then holds the whole farm ([DURABLE-5](durable-5.md))
 - If rebuilt gateways' clocks were behind, a restore brings back an old password ([DURABLE-6](durable-6.md))
 - A map with an IPv6 device passes its checks, but the packaged service cannot reach it ([FIELD-10](field-10.md))
 - A library that is marked for an executable stack is refused, with the wrong cause ([FIELD-11](field-11.md))
+- Disks that are mounted after their services have started are overwritten ([FIELD-12](field-12.md))
 - A site that boots with one of its two networks down holds every turbine ([FIELD-2](field-2.md))
-- Two services on one machine race to convert its data, and one stays down ([FIELD-3](field-3.md))
-- An orderly stop during a short disk stall throws away the plant's proofs ([FIELD-4](field-4.md))
 - A library is silently denied a file, and runs with other settings ([FIELD-5](field-5.md))
 - A moment of full disk breaks the OPC UA trust list for good ([FIELD-6](field-6.md))
 - A gateway whose key is of another kind than its certificate starts, and serves nobody ([FIELD-9](field-9.md))
+- After any past move, one disk that cannot sync blocks the cold start ([FRAMES-2](frames-2.md))
+- One slow host blanks the signals in the status ([FRAMES-3](frames-3.md))
+- Late reports make a timed order start early at one turbine ([FRAMES-4](frames-4.md))
+- A switch of law is answered `saved` from an old view, and is never made ([FRAMES-6](frames-6.md))
 - A leaking library latches turbines that run the shipped law ([LIBRARY-1](library-1.md))
 - The way back from ROSCO breaks the export limit ([LIBRARY-10](library-10.md))
 - A switch of law during one bad reading drops the whole load ([LIBRARY-2](library-2.md))
@@ -73,9 +96,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Each blade's demand jumps while a reading is briefly bad ([LIBRARY-7](library-7.md))
 - There is no switch back from a library that two hosts lack ([LIBRARY-8](library-8.md))
 - Half of the promised heap is refused as a leak ([LIBRARY-9](library-9.md))
-- After old disks twice and a wrong clock, a turbine runs on a parameter that a saved order replaced ([LISTED-1](listed-1.md))
 - A power cut loses the trail's entries of stops and locks ([LISTED-10](listed-10.md))
-- After two histories, a confirmation may keep the earlier parameter or law ([LISTED-11](listed-11.md))
 - At horizon 3 a deputy carries out an order that the unit then drops, or takes again ([LISTED-12](listed-12.md))
 - Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md))
 - `restore --ledgers` exits with 0 with one copy, if a gateway is down ([LISTED-14](listed-14.md))
@@ -124,7 +145,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The documents disagree with each other ([LISTED-68](listed-68.md), no test yet)
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md), no test yet)
 - A keyed order can apply twice ([LISTED-8](listed-8.md))
-- The Modbus driver takes another unit's reply ([LISTED-9](listed-9.md))
 - `tidal grow` starts new turbines in a farm where none is running ([MOVES-1](moves-1.md))
 - A repeated drain says that a dead spare runs the replicas ([MOVES-10](moves-10.md))
 - The replicas of a host that was undrained while off never return ([MOVES-11](moves-11.md))
@@ -136,7 +156,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An interrupted `tidal retire --turbine` can never be finished by repeating it ([MOVES-5](moves-5.md))
 - After a second network is added, the loss of network 0 leaves nobody able to stop a turbine ([MOVES-6](moves-6.md))
 - A drain takes another zone's spare, though its own zone's holds nothing ([MOVES-7](moves-7.md))
-- A gateway shows a lower revision than it has just acknowledged for a key ([RECORD-3](record-3.md))
 - The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md), no test yet)
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
@@ -152,21 +171,30 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - `tidal upgrade` says that every host runs the new build while the spare runs the old one ([STORED-8, MOVES-9](stored-8.md))
 - A backup that lacks turbines is not named `.partial`, unless its name was taken ([STORED-9](stored-9.md))
 - Below an MTU of 1500, one lossy network of two latches the farm ([STRESS-1](stress-1.md))
-- A plant with a slow clock source rejects timely votes, and makes safe stops ([STRESS-3](stress-3.md))
-- Every step of a plant's wall clock costs all its turbines a cycle ([STRESS-4](stress-4.md))
 - Replicas that resume from a pause hold up the healthy ones beside them ([STRESS-5](stress-5.md))
+- A stage silently undoes a config edit that was reloaded while it ran ([TOOLS-10](tools-10.md))
+- Growth rewrites the gaps and coverage of periods that were finished ([TOOLS-11](tools-11.md))
+- `stop-and-upgrade.yml` stops the whole site for a package that it cannot install ([TOOLS-12](tools-12.md))
+- Old disks lower a raised format, and the confirmation leaves it so ([TOOLS-13](tools-13.md))
+- `retire --host` advises a retirement that `retire --turbine` refuses ([TOOLS-14](tools-14.md))
+- With two gateways apart, a backup lacks what the other saved, and is called whole ([TOOLS-2](tools-2.md))
+- A restore silently loses every token of an account that was made again ([TOOLS-3](tools-3.md))
+- `tidal law remove` deletes the saved library of a held turbine ([TOOLS-4](tools-4.md))
+- `rotate-keys.yml` starts a plant that was stopped on purpose, and its turbines run ([TOOLS-5](tools-5.md))
+- `upgrade.yml` ends a maintenance drain, so two drained hosts stop the farm ([TOOLS-6](tools-6.md))
+- A repeated `tidal grow` starts a turbine whose saved stop was restored or confirmed ([TOOLS-7](tools-7.md))
+- `laws.yml -e remove=` deletes the last copies of a library that turbines run ([TOOLS-8](tools-8.md))
+- `tidal init` takes a hand-written stage, and the reload latches turbines ([TOOLS-9](tools-9.md))
 - A gateway that knows it is behind honours a revoked token ([TRACED-4](traced-4.md))
 - Cycles are commanded twice if the plant loses its disk and a host that was away boots first ([UNIT-2](unit-2.md))
 - With one host dead, another's reboot blocks its units, which then take no restart or lock ([UNIT-4](unit-4.md))
 - A leader that is cut from the gateways takes 50 orders a second, and the rest expire ([UNIT-5](unit-5.md))
 - One slow disk, the leader's, makes a busy unit refuse orders ([UNIT-6](unit-6.md))
 - A held unit takes a higher limit that comes beside a stop ([WITNESS-10, RECORD-1](witness-10.md))
-- The repeat by id of a bulk order names a false common start, and calls nothing late ([WITNESS-6, RECORD-2](witness-6.md))
 - With an Idempotency-Key, a parameter that the law lacks is `saved` ([WITNESS-7](witness-7.md))
-- Removing a dead gateway from the config holds every turbine as having lost orders ([WITNESS-8](witness-8.md))
 - One gateway's read-only disk holds the whole farm, for an export limit that was never set ([WITNESS-9, FIELD-7](witness-9.md))
 
-## Fixed (509)
+## Fixed (557)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -334,10 +362,31 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The README leaves out a worse run ([DOCS-18](docs-18.md))
 
 **Found since the audit**
+- A cut-off gateway's metrics give the farm 0 W ([CLIENTS-11](clients-11.md))
+- The stream and OPC UA show a dead turbine at its last power ([CLIENTS-3](clients-3.md))
+- The restart dialog hid an earlier cause, and released that stop ([CONSOLE-2](console-2.md))
 - Cycle numbers repeat if a turbine loses its disk while all its replicas are down ([CYCLE-1](cycle-1.md))
+- A broken speed wire passed for good, and a lock braked the rotor at speed ([DEVICE-1](device-1.md))
+- A 32-bit word was rounded to tens ([DEVICE-11](device-11.md))
+- A torque limit in the map gets a healthy sensor blamed ([DEVICE-15](device-15.md))
+- Restarted soon after a speed wire broke, a turbine never stopped again ([DEVICE-2](device-2.md))
+- One bad power sensor curtails the whole farm to zero ([DEVICE-3](device-3.md))
+- A locked, parked turbine had its brake released ([DEVICE-4](device-4.md))
+- A crash put a waiting map in force ([DEVICE-5](device-5.md))
+- A stuck power reading was shown and booked while parked ([DEVICE-6](device-6.md))
+- A restart moved a turbine whose sensor was still frozen ([DEVICE-7](device-7.md))
+- A frozen pitch sensor is never found while the turbine runs ([DEVICE-8](device-8.md))
+- Two maps could write one device's outputs ([DEVICE-9](device-9.md))
+- A power cut after a saved rollout empties the library on every machine, and latches every turbine ([DURABLE-2](durable-2.md))
+- A power cut undoes a finished rotation's last step, and the dropped key works again ([DURABLE-3](durable-3.md))
+- A dead witness shows `"disk": "ok"` and no alarm, and then holds the whole farm ([DURABLE-5](durable-5.md))
 - A gateway that missed an export limit on old disks shows the higher one before it ([EXPORT-1](export-1.md))
 - Two export limits in one hold keep turbines held, though no disk has gone back ([EXPORT-2](export-2.md))
 - A gateway that is still reading its ledger shows a lost export limit as off ([EXPORT-3](export-3.md))
+- Stores that cannot be read count as empty, and are then overwritten ([FIELD-1](field-1.md))
+- Two services on one machine race to convert its data, and one stays down ([FIELD-3](field-3.md))
+- An orderly stop during a short disk stall throws away the plant's proofs ([FIELD-4](field-4.md))
+- A ledger behind a symbolic link has the wrong file synced ([FIELD-8](field-8.md))
 - A gateway's slow clock can hide an order that was given to old disks ([HOLD-1](hold-1.md))
 - An order that is saved just before a power cut can be lost with old disks ([HOLD-2](hold-2.md))
 - After old disks, a turbine runs on a parameter that a later order had replaced ([HOLD-3](hold-3.md))
@@ -346,7 +395,17 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A replica keeps a joiner's priority for good ([LANES-3](lanes-3.md))
 - A host that was paused is told to get more cores ([LANES-4](lanes-4.md))
 - Without real-time priority, a busy machine stops every turbine ([LANES-5](lanes-5.md))
+- A wrong clock let a turbine run on a parameter that a saved order had replaced ([LISTED-1](listed-1.md))
+- After two histories, a confirmation could keep the earlier law or parameter ([LISTED-11](listed-11.md))
+- `restart --unproven` lifted a trip that only another gateway had seen ([LISTED-2](listed-2.md))
 - Two of 4,000 simulated runs with old disks lost a turbine's saved limit ([LISTED-47](listed-47.md))
+- An audit empties the second gateway's disk before the first has caught up ([LISTED-48](listed-48.md))
+- An aborted rehearsal reports saved limits as lost ([LISTED-49](listed-49.md))
+- A confirmation left out gateways that nobody had named ([LISTED-5](listed-5.md))
+- A drill accuses replicas that it has not yet paused ([LISTED-55](listed-55.md))
+- A drill's slow signals shorten its pause ([LISTED-56](listed-56.md))
+- The test of latched stops can pass without its own pause latching anything ([LISTED-57](listed-57.md))
+- The Modbus driver takes another unit's reply ([LISTED-9](listed-9.md))
 - After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-1](new-1.md))
 - Gateways that lost their disks confirm a cold start without a lock that they have just shown ([NEW-10](new-10.md))
 - Three sound disks needed an engineer, if the newest had missed a generation that only its peer remembered ([NEW-100](new-100.md))
@@ -690,3 +749,20 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - On a machine that withholds CPU, a request is dated after it arrived ([NOISE-4](noise-4.md))
 - The repeat of a keyed order is answered before a slow disk has its outcome ([NOISE-5](noise-5.md))
 - A plant whose disk fails as it starts stays down after the disk has recovered ([PROMISES-15](promises-15.md))
+- A gateway shows a lower revision than it has just acknowledged for a key ([RECORD-3](record-3.md))
+- `tidal set --run` undoes a stop that was saved after a gateway had the order ([RECORD-4](record-4.md))
+- Replacing the gateways' disks in turn loses the energy records ([STORED-1](stored-1.md))
+- One slow host silences the healthy replicas on the other hosts ([STRESS-2](stress-2.md))
+- A plant with a slow clock source rejects timely votes, and makes safe stops ([STRESS-3](stress-3.md))
+- Every step of a plant's wall clock costs all its turbines a cycle ([STRESS-4](stress-4.md))
+- The checker takes a disk for emptied that was only corrupted ([TRACED-1](traced-1.md))
+- The checker credits a former host's decisions to the spare ([TRACED-2](traced-2.md))
+- Replacing a gateway's disk by the manual's rule loses trail entries ([TRACED-3](traced-3.md))
+- A confirmation that had timed out started held turbines long afterwards ([UNIT-3](unit-3.md))
+- A lower export limit is never written, and is called replaced ([WITNESS-1](witness-1.md))
+- After a raise of the export limit, one dead unit keeps another held ([WITNESS-11](witness-11.md))
+- A confirmation dropped all saved parameters if the present law did not use one ([WITNESS-3](witness-3.md))
+- An order to run that was given up starts a turbine when its hold ends ([WITNESS-4](witness-4.md))
+- A later export order drops the saved ramp ([WITNESS-5](witness-5.md))
+- The repeat by id of a bulk order names a false common start ([WITNESS-6, RECORD-2](witness-6.md))
+- Removing a dead gateway held every turbine ([WITNESS-8](witness-8.md))
