@@ -1,0 +1,30 @@
+# Tests and judges that changed with the fixes to clocks and drills
+
+A second reading of 50bf5389 to f6d8bf91, by someone who wrote none of it. It rests on the code and the bugs' files. Only the first row's scenario was run again.
+
+| Changed | Was the old one shown wrong? | Is the new one as strict? |
+|---|---|---|
+| `OnePercentLossOnEveryLink…` ([LISTED-64](bugs/listed-64.md)) | In part. It fails on 10 of 24 other seeds, but its limit still holds on its own | **No**, at horizon 0. Yes at horizon 3 |
+| P5: the time to notice a wrong clock | No. It is argued from P6, with no run or test | **No**, in a drill. Yes in the simulator |
+| P6: a command while two replicas are down ([LISTED-55](bugs/listed-55.md)) | Yes: a signal that was held up gave 15 false breaches | Yes in the simulator, and while signals take under a cycle. **Otherwise a little weaker** |
+| P7: reintegrated before a save ([TRACED-2](bugs/traced-2.md)) | Yes, by a seed | Yes. It leaves out only decisions of a host whose disk was not the failing one |
+| P7: the end of a rejoin | By the same seed | Stricter: a rejoin ends no sooner, so more misses count against it |
+| The restart proof ([TRACED-1](bugs/traced-1.md)) | Yes, by a seed | Yes. `next_start` follows `ActiveFaults::combine`, so a disk that it no longer calls emptied never was |
+| A fault's length ([LISTED-56](bugs/listed-56.md)) | Yes: slow signals left 4 of 8 turbines unstopped | Yes. No node's fault is shorter, and no limit has changed. The simulator's faults are the same |
+| `old_disks_test.py latched` ([LISTED-57](bugs/listed-57.md)) | Yes: it passed though its pause latched nothing | Stricter. But it repeats its setup after a latch with no evidence of a stall, so a rare needless latch still passes |
+| The audit's wait for recovery ([LISTED-48](bugs/listed-48.md)) | By its code. The failed runs' records are gone | Stricter: 8 s is still a finding, and no recovery is an error |
+| The rehearsal's lost limits ([LISTED-49](bugs/listed-49.md)) | Yes, with a stand-in | Yes: `unread` fails it too |
+| `rehearse.py` | It ignored stops and ledgers | Stricter, but that a missing old build is now a skip. From 5% of steal, any stop is "not judged" |
+| The cases of STRESS-3 and STRESS-4 | They were deleted as fixed | Their unit tests cover the conversion of stamps, and not its use in the sockets |
+
+The changes to the tests of P4 and of the scenario runner keep every expectation.
+
+## What would make them as strict
+
+- **One percent of loss.** The old test allowed no miss in 40,000 cycles. The new one allows two for each turbine: up to 1,000 per million, against the scenario's 15.
+  With seed 35 and the test's size, `tidal sim` still misses none. So keep `missed_expectations` empty on that seed, beside the new rule.
+  If that is too much a matter of luck, demand 15 per million of 20 fixed seeds together, which is the scenario's 400 turbines.
+- **P5.** A node now has all the time that the drill took to set every target's clock, with no bound. Count from `clock.fault->at` again until a false breach is shown.
+  Or mark each node when its own clock has been set, and test that the very next cycle breaks P5.
+- **P6.** All nodes of one fault share two marks. So a unit that was paused first is not judged until the last has been, nor one that is woken last once the first is.
+  Mark each node after its own signal, and before its own undoing. Meanwhile its commands must still be backed by a majority's records.
