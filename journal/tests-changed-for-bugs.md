@@ -28,3 +28,5 @@ The changes to the tests of P4 and of the scenario runner keep every expectation
   Or mark each node when its own clock has been set, and test that the very next cycle breaks P5.
 - **P6.** All nodes of one fault share two marks. So a unit that was paused first is not judged until the last has been, nor one that is woken last once the first is.
   Mark each node after its own signal, and before its own undoing. Meanwhile its commands must still be backed by a majority's records.
+
+The first two were then done: the scenario's own limit is demanded again, and P5 is as it was. P6's marks are still shared, which is part of [LISTED-62](bugs/listed-62.md).

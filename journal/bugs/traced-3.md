@@ -8,7 +8,7 @@
 
 **Cause:** A gateway that shut down waited only for its own disk, and `current` allows a second's lag.
 
-**Fix:** It tells the others that it is leaving, and waits up to 20 s for them to sync all that it holds. If one should be running and none has, `tidal host` exits with 1 and says to keep the disk. See [the design](../handover.md). What a killed gateway had not passed on is [LISTED-10](listed-10.md).
+**Fix:** It tells the others that it is leaving, and waits up to 15 s for them to sync all that it holds. If one should be running and none has, `tidal host` exits with 1 and says to keep the disk. See [the design](../handover.md). What a killed gateway had not passed on is [LISTED-10](listed-10.md).
 
 **Test:** `tests/gateway/handover_test.cpp` and `tests/system/disks_test.py`. In the first case, all 6,401 saved orders outlived eight replacements.
 

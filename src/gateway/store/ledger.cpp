@@ -7,7 +7,7 @@ namespace {
 
 // How long a gateway that is leaving waits for a silent peer, and for a slow one.
 constexpr Duration longest_silence = 5s;
-constexpr Duration longest_handover = 20s;
+constexpr Duration longest_handover = 15s;
 
 bool has(const VersionVector& versions, Ledger::EntryRef ref) {
   return versions.includes(ref.stamp.log, ref.number);

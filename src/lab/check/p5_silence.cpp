@@ -41,8 +41,7 @@ void check_messages(const AnalyzedRun& run, Findings& findings) {
 // skip many cycles or stretch one.
 bool is_too_soon(const UnitRun& run, const Outage& clock, TrueTime instant) {
   if (!clock.is(FaultKind::clock)) return false;
-  const TrueTime noticed =
-      certain_part_of(run, *clock.fault).at + cycles_to_notice * run.info.timing.cycle;
+  const TrueTime noticed = clock.fault->at + cycles_to_notice * run.info.timing.cycle;
   return instant < noticed + run.info.timing.cycle &&
          contains(run.timeline.during(clock.fault->at, noticed),
                   number_of(run.timeline.cycle_at(instant)));

@@ -56,6 +56,13 @@ TEST_F(Energy, TheReportAgreesWithTheMetersAcrossAGatewaysRestarts) {
   signal_gateway(1, SIGTERM);
   let_the_meters_count(0.2);
 
+  // Each fills the other's gaps, so only one that they share remains.
+  for (const int gateway : {0, 1}) report_of(gateway);
+  for (const int gateway : {0, 1}) signal_gateway(gateway, SIGSTOP);
+  let_the_meters_count(0.4);
+  for (const int gateway : {0, 1}) signal_gateway(gateway, SIGKILL);
+  let_the_meters_count(0.2);
+
   // With the turbines at rest, it does not matter when each side is read.
   tidal({"set", "--all", "--stop"});
   ASSERT_TRUE(eventually([&] { return get("/api/v1/summary")["power_w"] == 0; }));
