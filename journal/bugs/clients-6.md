@@ -1,6 +1,6 @@
 # CLIENTS-6: `tidal restart --unproven=false` releases every safe stop
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the command line, HTTP, Modbus and OPC UA.
 
@@ -8,8 +8,8 @@
 
 **Cause:** These flags lack `disable_flag_override()` in src/apps/cli/orders.cpp, and no turbine named means all.
 
-**Fix:** None yet. To try: refuse values on such flags.
+**Fix:** Every flag of every command refuses a value other than `true`. That includes an empty one, as from `--all=$UNSET`, which CLI11 takes for true even with `disable_flag_override`.
 
-**Test:** `tests/open_bugs/clients/restart_unproven_false_releases_every_safe_stop.py`.
+**Test:** `test_bad_input_gets_one_line_and_changes_nothing`, in tests/cli.
 
-**Cost:** none
+**Cost:** A script that writes `--json=false` must leave the flag out.

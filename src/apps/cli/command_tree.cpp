@@ -9,6 +9,7 @@
 
 #include "apps/cli/selection.hpp"
 #include "client/terminal.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal {
 namespace {
@@ -268,6 +269,18 @@ std::string value_name(const CLI::Option& option) {
 void finish_command_tree(CLI::App& root) {
   root.failure_message(usage_error);
   finish_command(root);
+}
+
+void refuse_values_of_flags(const CLI::App& root, const std::vector<std::string>& words) {
+  for (const std::string& word : words) {
+    const std::string name = word.substr(0, word.find('='));
+    if (!word.starts_with("--") || word == name || word == name + "=true") continue;
+    for (const CLI::App* command : parsed_path(root)) {
+      const CLI::Option* flag = command->get_option_no_throw(name);
+      if (flag == nullptr || flag->count() == 0 || !value_name(*flag).empty()) continue;
+      throw InputError(name + " takes no value; give it alone, or leave it out");
+    }
+  }
 }
 
 std::string command_like_this_run(const CLI::App& root, const std::string& program,

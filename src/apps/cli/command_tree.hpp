@@ -24,6 +24,10 @@ std::string value_name(const CLI::Option& option);
 // wrong usage, and the checks that all flags of one kind share.
 void finish_command_tree(CLI::App& root);
 
+// CLI11 takes --all=false, and --all=$UNSET, for a flag that was given. Throws InputError for
+// those.
+void refuse_values_of_flags(const CLI::App& root, const std::vector<std::string>& words);
+
 // The command that `words` begin, as this run was started: with the program's own path, and with
 // those of this run's flags that say which array is meant.
 std::string command_like_this_run(const CLI::App& root, const std::string& program,

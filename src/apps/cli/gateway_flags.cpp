@@ -223,7 +223,7 @@ void GatewayFlags::print_for_each(const IdSelection& selection, const Fetch& fet
 void OrderFlags::add_with_turbines_to(CLI::App& command, NoTurbine no_turbine) {
   auto* choice = command.add_option_group("Turbines");
   add_selection_option(*choice, "--turbine", "TURBINES", named_turbines, "These");
-  choice->add_flag("--all")->description("Every turbine")->disable_flag_override();
+  choice->add_flag("--all")->description("Every turbine");
   choice->require_option(no_turbine == NoTurbine::means_all ? 0 : 1, 1);
   add_to(command);
   command.footer(

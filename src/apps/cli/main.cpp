@@ -51,12 +51,13 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
   const CLI::Option* parse_only =
       app.add_flag("--parse-only")
           ->description("Check how the command is written, and do not run it");
-  app.parse_complete_callback([parse_only] {
+  const std::vector<std::string> words{argv, argv + argc};
+  app.parse_complete_callback([&app, words, parse_only] {
+    refuse_values_of_flags(app, words);
     if (parse_only->count() > 0) throw CLI::Success{};
   });
   finish_command_tree(app);
 
-  const std::vector<std::string> words{argv, argv + argc};
   if (words.size() == 3 && words[1] == "--complete") {
     print_completions(app, words[2]);
     return 0;
