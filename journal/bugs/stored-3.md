@@ -1,6 +1,6 @@
 # STORED-3: A gateway left out of the upgrade from format 10 brings back a replaced export limit
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and the gateways' stored data.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Only replies are checked for their format. `Ledger::answer` takes any push, and rows that arrive after the file is marked are never converted.
 
-**Fix:** None yet. To try: refuse pushes that name no format, or pass them through `upgraded_body`.
+**Fix:** A gateway converts what another pushes, as it does its own file, unless that one's reply has named format 12 or later. To refuse such pushes was no option: the previous release names no format in them either, and a gateway that is starting pushes before it can reply.
 
-**Test:** `tests/open_bugs/stored/left_out_gateway_brings_back_an_old_export_limit.py`.
+**Test:** `BareLedgers.ConvertWhatAGatewayOfAnEarlierFormatPushes`.
 
-**Cost:** none
+**Cost:** Entries that the previous release has already taken stay as they are. Setting the export limit again mends that.

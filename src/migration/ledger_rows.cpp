@@ -8,40 +8,12 @@
 #include <tuple>
 
 #include "core/control/law.hpp"
+#include "gateway/store/old_entries.hpp"
 
 namespace tidal::migration {
 namespace {
 
 using Json = nlohmann::json;
-
-// Format 10 ranked orders by their stamps alone, as equal ordinals still do.
-void upgrade_export_order(Json& order) {
-  if (order.value("ordinal", std::uint64_t{0}) == 0) order["ordinal"] = 1;
-}
-
-// A lock dated from its entry. One without a reason is a gateway's note of a lock that it has seen.
-void upgrade_lock(Json& lock, std::int64_t utc_ms) {
-  if (!lock.value("reason", "").empty()) lock.emplace("since_utc_ms", utc_ms);
-}
-
-// An event is a list, which has grown by three items.
-void upgrade_alarm_event(Json& event) {
-  constexpr std::size_t cycle = 3;
-  constexpr std::size_t action = 4;
-  constexpr std::size_t from = 10;
-  constexpr std::size_t cycle_length_ns = 11;
-  constexpr int shelve = 3;
-  // A shelving ends if cycles have become slower than they were, and none is slower than this.
-  constexpr std::int64_t unknown_length_ns = 60'000'000'000;
-
-  if (event.size() < from) return;
-  if (event.size() == from) event.push_back(0);
-  if (event.size() == cycle_length_ns) event.push_back(0);
-  if (event.size() == cycle_length_ns + 1) event.push_back(false);
-  if (event.at(action) != shelve) return;
-  if (event[from] == 0) event[from] = event[cycle];
-  if (event[cycle_length_ns] == 0) event[cycle_length_ns] = unknown_length_ns;
-}
 
 // Backups of formats 2 and 10 name no law, but have every parameter of the one that a turbine ran.
 // Null unless exactly one of this build's laws has those.
@@ -144,16 +116,8 @@ void for_each_readable(const std::vector<LedgerRowV11>& rows, const auto& take) 
 
 }  // namespace
 
-std::string upgraded_body(std::string_view kind, std::int64_t utc_ms, const std::string& body) try {
-  if (kind != "export_limit" && kind != "alarm" && kind != "lock") return body;
-  const Json old = Json::parse(body);
-  Json json = old;
-  if (kind == "export_limit") upgrade_export_order(json);
-  if (kind == "lock") upgrade_lock(json, utc_ms);
-  if (kind == "alarm") std::for_each(json.begin(), json.end(), upgrade_alarm_event);
-  return json == old ? body : json.dump();
-} catch (const Json::exception&) {
-  return body;
+std::string upgraded_body(std::string_view kind, std::int64_t utc_ms, const std::string& body) {
+  return gateway::in_present_form(kind, utc_ms, body);
 }
 
 void upgrade_backup_line(Json& line) {

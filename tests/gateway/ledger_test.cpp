@@ -962,6 +962,22 @@ TEST_F(BareLedgers, TakeNoGatewayOfAnEarlierFormatForAPeer) {
   EXPECT_FALSE(ledger.is_connected(1));
 }
 
+TEST_F(BareLedgers, ConvertWhatAGatewayOfAnEarlierFormatPushes) {
+  using Json = nlohmann::json;
+  std::vector<Json> orders;
+  const auto start_and_listen = [&] {
+    start(0, "0.db").subscribe("export_limit",
+                               [&](const LedgerEntry& entry) { orders.push_back(entry.body); });
+    pass(1s);
+  };
+  start_and_listen();
+  const LedgerRow row{1, 1, 1, 1LL << 42U, "export_limit", R"({"limit_w":900})"};
+  ledgers[0]->answer(Json(LedgerPush{.from = 1, .segments = {{7, 0, 1, {row}}}}).dump());
+  pass(1s);
+  start_and_listen();
+  EXPECT_EQ(orders, std::vector<Json>(2, Json{{"limit_w", 900}, {"ordinal", 1}}));
+}
+
 TEST_F(BareLedgers, PassOnWhatAFailedDiskHasNotTaken) {
   start(0, "absent/0.db");
   expect_many_notes_to_reach_a_newcomer(0);

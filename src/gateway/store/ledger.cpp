@@ -1,6 +1,7 @@
 #include "gateway/store/ledger.hpp"
 
 #include "gateway/http/fields.hpp"
+#include "gateway/store/old_entries.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -180,6 +181,10 @@ std::string Ledger::answer(std::string_view message) {
                           .wants_more = push->is_leaving && wants_more_ && wants_more_(push->from)};
   for (LogSegment& segment : push->segments) {
     const LogId log = segment.log;
+    if (sender->progress().format < first_format) {  // a push names no format, and only replies do
+      for (LedgerRow& row : segment.rows)
+        row.body = in_present_form(row.kind, row.utc_ms, row.body);
+    }
     take(std::move(segment), push->is_unhurried ? setup_.commit_delay : 0ns);
     progress.held.by_log[log] = held_.of(log);
     progress.synced.by_log[log] = persister_.synced().of(log);
