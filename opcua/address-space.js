@@ -2,7 +2,7 @@
 //
 // A value comes only from the live stream, never from a write, so what a client reads is what the
 // unit has decided. A node's id has the turbine's number and not its name, which can be changed.
-import { AttributeIds, DataType, StatusCodes, VariantArrayType } from "node-opcua";
+import { AttributeIds, DataType, Range, StatusCodes, VariantArrayType } from "node-opcua";
 import { farmMethods, farmTags, turbineMethods, turbineTags } from "./tags.js";
 
 export const namespace_uri = "urn:tidal:farm";
@@ -19,6 +19,14 @@ function statusOfTotal({ stale, turbines }) {
   if (stale === turbines) return StatusCodes.BadNoCommunication;
   return stale > 0 ? StatusCodes.UncertainSubNormal : StatusCodes.Good;
 }
+
+function rangeOf(tag, summary) {
+  const [low, high] = tag.range(summary).map((end) => end / tag.unit.per);
+  return { low, high };
+}
+
+/** All that the ranges depend on. */
+const sizeOf = ({ turbines, ratings }) => JSON.stringify([turbines, ratings]);
 
 class Variable {
   #value;
@@ -48,6 +56,14 @@ class Variable {
       status,
       new Date(frame.utc_ms - age_ms),
     );
+  }
+
+  fitRange(summary) {
+    const property = this.tag.unit && this.node.getPropertyByName("EURange");
+    if (!property) return;
+    const [shown, range] = [property.readValue().value.value, rangeOf(this.tag, summary)];
+    if (shown.low === range.low && shown.high === range.high) return;
+    property.setValueFromSource({ dataType: DataType.ExtensionObject, value: new Range(range) });
   }
 
   setBad(status, utc_ms) {
@@ -110,10 +126,28 @@ export class Farm {
     this.#addMembers(object, turbineTags, turbineMethods, turbine);
   }
 
+  /** The folder finds its children by their names, so all that change leave it meanwhile. */
+  rename(names) {
+    const nameOf = (turbine) => names[turbine] ?? `${turbine}`;
+    const renamed = [...this.#turbineOf].filter(
+      ([object, turbine]) => turbine !== undefined && object.browseName.name !== nameOf(turbine),
+    );
+    const inFolder = { referenceType: "Organizes", isForward: false, nodeId: this.#folder.nodeId };
+    for (const [object] of renamed) object.removeReference({ ...inFolder });
+    for (const [object, turbine] of renamed) {
+      object.browseName.name = nameOf(turbine);
+      object.setDisplayName(nameOf(turbine));
+      object.addReference({ ...inFolder });
+    }
+  }
+
   update(frame) {
     // Either this machine was suspended, or the gateway's clock was stepped. A historian must not
     // draw a line across that.
     if (Math.abs(frame.utc_ms - this.#gatewayTime_ms) > largest_slip_ms) this.markStale();
+    if (sizeOf(frame.summary) !== sizeOf(this.#frame.summary)) {
+      for (const variable of this.#variables.values()) variable.fitRange(frame.summary);
+    }
     const now_ms = performance.now();
     this.#frame = frame;
     this.#received_ms = now_ms;
@@ -194,11 +228,10 @@ export class Farm {
       minimumSamplingInterval: 0,
     };
     if (!tag.unit) return this.#namespace.addVariable(options);
-    const [low, high] = tag.range(this.#frame.summary).map((end) => end / tag.unit.per);
     return this.#namespace.addAnalogDataItem({
       ...options,
       engineeringUnits: tag.unit.information,
-      engineeringUnitsRange: { low, high },
+      engineeringUnitsRange: rangeOf(tag, this.#frame.summary),
       acceptValueOutOfRange: true,
     });
   }

@@ -2,7 +2,14 @@
 // a whole message, on the bridge's one thread, before it asks who sent it. It also lets errors in
 // its input escape, at once or from a later callback, which would end the process.
 import { format } from "node:util";
-import { DataValue, MessageSecurityMode, setErrorLogger, StatusCodes, Variant } from "node-opcua";
+import {
+  DataValue,
+  MessageSecurityMode,
+  setErrorLogger,
+  StatusCode,
+  StatusCodes,
+  Variant,
+} from "node-opcua";
 import { log } from "./messages.js";
 
 // For all that a connection sends until it has proved a trusted certificate. That leaves room for
@@ -52,13 +59,23 @@ function guard(socket, connection) {
  */
 export function confineItem(item) {
   const record = item.recordValue.bind(item);
-  item.recordValue = (...change) => {
+  const attempt = (...change) => {
     try {
       return record(...change);
     } catch (error) {
       complain(`a client's item for ${item.itemToMonitor?.nodeId} failed: ${error.message}`);
-      return record(new DataValue({ statusCode: StatusCodes.BadInternalError }), true);
+      return undefined;
     }
+  };
+  const failure = () => new DataValue({ statusCode: StatusCodes.BadInternalError });
+  item.recordValue = (...change) => attempt(...change) ?? attempt(failure(), true) ?? false;
+
+  // The stack's own throws on any status but a plain Good, so it is left only to count.
+  const countOverflow = item._setOverflowBit.bind(item);
+  item._setOverflowBit = ({ value }) => {
+    countOverflow({});
+    if (!value) return;
+    value.statusCode = StatusCode.makeStatusCode(value.statusCode, "Overflow | InfoTypeDataValue");
   };
 }
 

@@ -31,6 +31,8 @@ import { LiveStream } from "./stream.js";
 import { Users } from "./users.js";
 
 const most_sessions = 50;
+
+const names_period_ms = 500;
 const items_per_turn = 200;
 const certificate_days = 3650;
 
@@ -205,10 +207,11 @@ async function checkToken(gateways, token) {
   log(`the bridge's token lasts until ${new Date(body.expires_utc_ms).toISOString()}`);
 }
 
-/** The array may grow while the bridge runs. A gateway of an earlier build has no names. */
-async function addNewTurbines(farm, count, gateways, token) {
-  const { status, body } = await gateways.call("/names", { token });
+/** Turbines may be added or renamed while the bridge runs. An earlier build has no names. */
+async function learnTurbines(farm, count, ask) {
+  const { status, body } = await ask("/names");
   if (status !== 200 && status !== 404) return;
+  if (status === 200) farm.rename(body.turbines);
   for (; farm.turbineCount < count; await nextTurn()) {
     farm.addTurbine(body.turbines?.[farm.turbineCount]);
   }
@@ -216,14 +219,19 @@ async function addNewTurbines(farm, count, gateways, token) {
 
 /** Resolves once the farm has all its turbines and their values. */
 function follow(stream, farm, gateways, token) {
-  let adding;
+  let learning;
+  let namesDue_ms = 0;
   stream.on("stale", () => farm.markStale());
   return new Promise((resolve) =>
-    stream.on("frame", (frame) => {
+    stream.on("frame", (frame, url) => {
       const count = frame.turbines.state.length;
       farm.update(frame);
-      if (farm.turbineCount >= count) return resolve();
-      adding ??= addNewTurbines(farm, count, gateways, token).then(() => (adding = undefined));
+      const hasAll = farm.turbineCount >= count;
+      if (hasAll) resolve();
+      if (learning || (hasAll && performance.now() < namesDue_ms)) return;
+      namesDue_ms = performance.now() + names_period_ms;
+      const ask = (path) => gateways.callAt(url, path, { token });
+      learning = learnTurbines(farm, count, ask).finally(() => (learning = undefined));
     }),
   );
 }

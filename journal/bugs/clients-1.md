@@ -1,6 +1,6 @@
 # CLIENTS-1: One subscriber's full queue keeps old OPC UA values Good for every client
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the command line, HTTP, Modbus and OPC UA.
 
@@ -8,8 +8,8 @@
 
 **Cause:** node-opcua throws when a queue overflows on a status other than Good. The fallback in opcua/connections.js throws again, which ends the loops in opcua/address-space.js.
 
-**Fix:** None yet. To try: replace `_setOverflowBit`, and catch for each item.
+**Fix:** The bridge sets the overflow bit itself, on a value of any status. No error in one client's item, or in the fallback, leaves that item.
 
-**Test:** `tests/open_bugs/clients/one_full_opcua_queue_keeps_old_values_good_with_no_gateway.py` and `tests/open_bugs/clients/one_slow_opcua_subscriber_freezes_everyones_measurements.py`.
+**Test:** "turns every value Bad, though a subscriber's queue is full", in opcua/test/surroundings.test.js.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # CLIENTS-5: After a rename, OPC UA stops the wrong turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the command line, HTTP, Modbus and OPC UA.
 
@@ -8,8 +8,8 @@
 
 **Cause:** opcua/server.js reads names only when turbines are added.
 
-**Fix:** None yet. To try: poll the names, and rename the nodes.
+**Fix:** The bridge asks the gateway that it follows for the names twice a second, and renames its nodes. Each `EURange` follows the farm's size and ratings. `tidal status --watch` reads the names for each page.
 
-**Test:** `tests/open_bugs/clients/opcua_keeps_old_names_and_stops_the_wrong_turbine.py`.
+**Test:** "finds each turbine under the name that the gateways now give it" and "widens the range of the farm's power as the farm grows", in opcua/test/surroundings.test.js.
 
-**Cost:** none
+**Cost:** Two small calls a second.

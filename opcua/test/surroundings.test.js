@@ -4,8 +4,16 @@ import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
 import dns from "node:dns";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
+import {
+  existsSync,
+  mkdirSync,
+  mkdtempSync,
+  readdirSync,
+  readFileSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
+import { createServer, request } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
@@ -168,7 +176,7 @@ describe("the bridge", () => {
       assert.ok(sourceTimestamp - Date.now() < step_s * 500);
   });
 
-  it("shows a gap where its steady clock has missed some time, as in a suspend", async () => {
+  async function farmOfOneFrame() {
     const access = JSON.parse(readFileSync(join(folder, "access.json")));
     const stream = new LiveStream(new Gateways(access), access.token);
     stream.run();
@@ -177,12 +185,90 @@ describe("the bridge", () => {
     const [frame] = await once(stream, "frame");
     const farm = new Farm(space, frame, { period_ms: 1000 });
     farm.update(frame);
+    return { space, farm, frame };
+  }
+
+  it("widens the range of the farm's power as the farm grows", async () => {
+    const { space, farm, frame } = await farmOfOneFrame();
+    farm.update({ ...frame, summary: { ...frame.summary, turbines: 6 } });
+    const range = space.findNode("ns=1;s=Farm/Power").getPropertyByName("EURange");
+    assert.equal(range.readValue().value.value.high, 3);
+  });
+
+  it("shows a gap where its steady clock has missed some time, as in a suspend", async () => {
+    const { space, farm, frame } = await farmOfOneFrame();
     const qualities = [];
     const flow = space.findNode("ns=1;s=Farm/Flow");
     flow.on("value_changed", ({ statusCode }) => qualities.push(statusCode.name));
     farm.update({ ...frame, utc_ms: frame.utc_ms + 100 });
     farm.update({ ...frame, utc_ms: frame.utc_ms + 3_600_000 });
     assert.deepEqual(qualities, ["BadNoCommunication", "Good"]);
+  });
+
+  it("turns every value Bad, though a subscriber's queue is full", async () => {
+    const paused = await session.createSubscription2({ publishingEnabled: false });
+    const queue = { samplingInterval: 0, queueSize: 2, discardOldest: false };
+    const limit = { nodeId: session.id("Turbine/0/PowerLimit"), attributeId: 13 };
+    const item = await paused.monitor(limit, queue, ua.TimestampsToReturn.Source);
+    const queued = [];
+    item.on("changed", ({ statusCode }) => queued.push(statusCode));
+    for (const limit_kw of [100, 200]) {
+      const order = { turbines: [0], power_limit_w: limit_kw * 1000 };
+      await eventually("the limit", async () => {
+        await rig.http(folder, "POST", "/setpoints", order).catch(console.error);
+        return (await read(limit.nodeId)).value.value === limit_kw;
+      });
+    }
+    await whilePaused("tidal-gateway", async () => {
+      const isBad = async () => (await read(session.id("Turbine/1/Run"))).statusCode.isBad();
+      await eventually("a later variable to turn Bad", isBad);
+      await paused.setPublishingMode(true);
+      await eventually("the queue", () => queued.length === 2);
+    });
+    assert.match(queued[1].name, /^BadNoCommunication/);
+    assert.ok(queued[1].hasOverflowBit);
+    await paused.terminate();
+  });
+
+  it("finds each turbine under the name that the gateways now give it", async (test) => {
+    const { gateways, token } = JSON.parse(readFileSync(join(folder, "access.json")));
+    let turbines = ["North", "South"];
+    const proxy = createServer((asked, response) => {
+      if (asked.url.endsWith("/names")) return response.end(JSON.stringify({ turbines }));
+      const { method, headers } = asked;
+      const passed = request(gateways[0] + asked.url, { method, headers }, (answer) =>
+        answer.pipe(response.writeHead(answer.statusCode, answer.headers)),
+      );
+      return asked.pipe(passed.on("error", () => response.destroy()));
+    });
+    await once(proxy.listen(0, "127.0.0.1"), "listening");
+    const other = join(folder, "renamed");
+    const access = { gateways: [`http://127.0.0.1:${proxy.address().port}`], token };
+    mkdirSync(other);
+    writeFileSync(join(other, "access.json"), JSON.stringify(access), { mode: 0o600 });
+    const browser = await rig.clientIn(join(other, "scada"));
+    await rig.tidal("opcua", "trust", browser.certificateFile, "--dir", other);
+    const second = await rig.startBridge(other);
+    test.after(async () => {
+      await browser.disconnect();
+      await second.stop();
+      proxy.close().closeAllConnections();
+    });
+    await browser.connect(second.url);
+    const own = await rig.logIn(browser, "olga", password);
+    const children = () => rig.childrenOf(own, [own.id("Turbines")], "Organizes");
+    const north = async () => (await children()).find((one) => one.browseName.name === "North");
+    const byPath = async () => {
+      const path = ua.makeBrowsePath(own.id("Turbines"), `/${(await north()).browseName}`);
+      return (await own.translateBrowsePath(path)).targets.map(({ targetId }) => targetId.value);
+    };
+    assert.deepEqual(await byPath(), ["Turbine/0"]);
+
+    turbines = ["South", "North"];
+    await eventually("the new name", async () => (await north()).nodeId.value === "Turbine/1");
+    assert.equal((await north()).displayName.text, "North");
+    assert.deepEqual(await byPath(), ["Turbine/1"]);
+    assert.equal((await children()).length, 2);
   });
 
   it("has a ServiceLevel that falls with what it can serve", async () => {

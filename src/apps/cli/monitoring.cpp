@@ -17,8 +17,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-[[noreturn]] void print_forever(const GatewayFlags& flags, const std::string& path,
-                                const TextPage& render) {
+[[noreturn]] void print_forever(const GatewayFlags& flags,
+                                const std::function<std::string(gateway::Client&)>& fetch_page) {
   constexpr Duration period = 500ms;
   gateway::Client client{flags.access()};
   const bool redraws = !flags.json() && ::isatty(STDOUT_FILENO) == 1;
@@ -26,7 +26,7 @@ using Json = nlohmann::json;
     std::string text;
     try {
       client.prefer_best_informed();
-      text = render(body_of(client.get(path)));
+      text = fetch_page(client);
     } catch (const InputError&) {
       throw;
     } catch (const std::runtime_error& error) {
@@ -68,13 +68,15 @@ void add_status_command(CLI::App& app) {
   command->callback([flags] {
     const std::vector<TurbineId> turbines = flags->gateway.turbines_in(flags->turbines);
     const auto show = [&](const std::string& path, NamedPage named_page) {
-      const TextPage page = flags->gateway.with_names(named_page);
-      const TextPage render = [&](std::string_view json) {
+      const auto fetch_page = [&](gateway::Client& client) {
+        const std::string json = body_of(client.get(path));
         return flags->gateway.render(
-            turbines.size() > 1 ? status_of_some(json, turbines) : std::string{json}, page);
+            turbines.size() > 1 ? status_of_some(json, turbines) : json,
+            [&](std::string_view body) { return named_page(body, fetch_names(client)); });
       };
-      if (flags->watch) print_forever(flags->gateway, path, render);
-      fmt::print("{}", render(body_of(flags->gateway.connect().get(path))));
+      if (flags->watch) print_forever(flags->gateway, fetch_page);
+      gateway::Client client = flags->gateway.connect();
+      fmt::print("{}", fetch_page(client));
     };
     if (flags->cluster) return show("/api/v1/cluster", cluster_page);
     if (turbines.size() == 1) return show(gateway::turbine_path(turbines.front()), turbine_page);
