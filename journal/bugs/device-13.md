@@ -1,6 +1,6 @@
 # DEVICE-13, MOVES-8: `tidal grow` fails for every real turbine, and blames sound replicas
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/client/stage_rollout.cpp waits for the condition `commanded`.
 
-**Fix:** None yet. To try: accept a whole unit with a latched stop, and print the next step.
+**Fix:** A whole unit whose turbine has a latched stop counts as served. The turbine gets its first order, and the command names its stop and `tidal restart`.
 
-**Test:** `tests/open_bugs/device/grow_fails_for_every_real_turbine.py`.
+**Test:** The trial `a_growth_waits_for_an_undrain_but_not_for_a_restart`.
 
 **Cost:** none

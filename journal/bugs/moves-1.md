@@ -1,6 +1,6 @@
 # MOVES-1: `tidal grow` starts new turbines in a farm where none is running
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/client/first_order.cpp tests the `run` setpoint, and not the state.
 
-**Fix:** None yet. To try: count a latched turbine as stopped.
+**Fix:** An older turbine counts as running only if it is ordered to, and is commanded. One with a latched stop counts as stopped, and any other as unknown.
 
-**Test:** `tests/open_bugs/moves/grow_starts_turbines_in_a_stopped_farm.py`.
+**Test:** `AFirstOrder.IsNotToRunBesideTurbinesThatAreOnlyOrderedTo`.
 
 **Cost:** none

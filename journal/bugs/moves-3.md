@@ -1,6 +1,6 @@
 # MOVES-3: A stage puts replicas on a drained host, so two drains stop a turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Only the units that are present at a drain know of it, and src/client/stage_rollout.cpp does not look for drains.
 
-**Fix:** None yet. To try: refuse a stage that adds to a drained host, also when it is resumed.
+**Fix:** A stage is refused, also when it is resumed, if it would give a drained host a replica. A drain could still come between that check and the reload. So a gateway also refuses to drain a host that shares a unit with one that is drained in any other unit.
 
-**Test:** `tests/open_bugs/moves/a_stage_puts_replicas_on_a_drained_host.py`.
+**Test:** The trial `a_growth_waits_for_an_undrain_but_not_for_a_restart`, and `APartialDrain.BarsASecondDrainInTheUnitsThatLackIt`.
 
-**Cost:** none
+**Cost:** A growth waits for the end of maintenance.

@@ -111,6 +111,10 @@ class Client::Impl {
     return asio::co_spawn(thread_, std::move(call), asio::use_future).get();
   }
 
+  [[nodiscard]] std::string hand_back_path() const {
+    return place_.empty() ? move_path : fmt::format("{}?place={}", move_path, place_);
+  }
+
   // Only a bug can make a call throw.
   template <typename T>
   void start(
@@ -241,7 +245,7 @@ Reply Client::reconfigure(std::string path, std::string json) {
 }
 
 Reply Client::move_replicas(std::optional<HostId> host) {
-  return reconfigure(move_path, move_body(host));
+  return reconfigure(impl_->hand_back_path(), move_body(host));
 }
 
 Reply Client::move_replicas_of_stage() {
@@ -275,7 +279,9 @@ void Client::start_reconfigure(std::string path, std::string json) {
   impl_->start(impl_->reconfigure(std::move(path), std::move(json)));
 }
 
-void Client::start_move_replicas(HostId host) { start_reconfigure(move_path, move_body(host)); }
+void Client::start_move_replicas(HostId host) {
+  start_reconfigure(impl_->hand_back_path(), move_body(host));
+}
 
 void Client::start_raise_format(Format format) {
   start_reconfigure(format_path, format_body(format));

@@ -14,15 +14,24 @@ bool has_current_orders(const Json& row) {
   return row.contains("run") && !row.value("awaits_locks", false) && !row.contains("hold");
 }
 
-// It runs if any older turbine is ordered to, or there is none. None while no order is known.
+// One that is ordered to run does not, while its stop is latched. None if that is not known.
+std::optional<bool> does_turbine_run(const Json& row) {
+  if (row.contains("stop")) return false;
+  if (!has_current_orders(row)) return std::nullopt;
+  if (row.at("run") == false) return false;
+  return row.at("condition") == "commanded" ? std::optional{true} : std::nullopt;
+}
+
+// It runs if any older turbine does, or there is none. None while that is known of no turbine.
 std::optional<bool> does_farm_run(const Json& rows, TurbineId first_added) {
   bool is_one_stopped = false;
   bool is_one_unknown = false;
   for (TurbineId id = 0; id < first_added; ++id) {
     const Json& row = rows.at(id);
     if (row.at("state") == "retired") continue;
-    if (has_current_orders(row) && row.at("run") == true) return true;
-    (has_current_orders(row) ? is_one_stopped : is_one_unknown) = true;
+    const std::optional<bool> runs = does_turbine_run(row);
+    if (runs == true) return true;
+    (runs.has_value() ? is_one_stopped : is_one_unknown) = true;
   }
   if (is_one_unknown && !is_one_stopped) return std::nullopt;
   return !is_one_stopped;

@@ -209,6 +209,7 @@ class StageRollout {
     }
     if (next.schedule.config.turbines > present.schedule.config.turbines) require_one_format();
     require_idle_spares(next.schedule.config);
+    require_undrained_targets(next.schedule);
     await("checking", [&] { return units_unable_to_move(next.schedule); });
     const std::vector<TurbineId> retiring = last_stage(next.schedule.config).retired_turbines;
     for (const TurbineId turbine : retiring) remove(folder_.note_of_silence(turbine));
@@ -250,6 +251,7 @@ class StageRollout {
     require_one_format_from(gateway::body_of(client_.get(gateway::status_path)),
                             config.earlier_stages.back().turbines);
     give_first_orders(config);
+    print_latched_stops(config);
     print_step("done", fmt::format("{} turbines on {} hosts", config.turbines_in_service().size(),
                                    config.hosts_that_are(HostRole::active).size()));
   }
@@ -257,6 +259,7 @@ class StageRollout {
  private:
   // Anything may have happened since an earlier run began the stage.
   void carry_out(const Schedule& schedule) {
+    require_undrained_targets(schedule);
     stop(last_stage(schedule.config).retired_turbines);
     withdraw_spares(schedule.config);
     distribute(schedule, "the new plan");
@@ -268,6 +271,29 @@ class StageRollout {
       Client client{access_.only(url)};
       const auto reason = gateway::unfinished_upgrade(gateway::fetch_fleet(client));
       if (reason) throw std::runtime_error(*reason);
+    }
+  }
+
+  // A drained host may be stopped at any moment, and only the units that it has know of its drain.
+  void require_undrained_targets(const Schedule& schedule) const {
+    std::set<HostId> targets;
+    for (const TurbineId id : schedule.config.turbines_in_service()) {
+      const bool is_new = id >= schedule.config.earlier_stages.back().turbines;
+      for (const ReplicaPlan& replica : schedule.units[id].replicas) {
+        if (is_new || replica.previous) targets.insert(replica.host);
+      }
+    }
+    for (const std::string& url : access_.gateways) {
+      const auto fleet =
+          gateway::fleet_from(Client{access_.only(url)}.get(gateway::hosts_path).body);
+      if (!fleet) continue;  // the stage then stops at its next reload
+      for (const gateway::HostFacts& host : fleet->hosts) {
+        if (!host.has_drain() || !targets.contains(host.host)) continue;
+        throw std::runtime_error(fmt::format(
+            "host {0} is drained, and this would give it replicas; once the work on it is over, "
+            "run `tidal undrain {0}`",
+            host.host));
+      }
     }
   }
 
@@ -477,12 +503,24 @@ class StageRollout {
     });
   }
 
+  void print_latched_stops(const ArrayConfig& config) {
+    const Json rows = turbine_rows(client_);
+    for (const TurbineId id : new_turbines(config)) {
+      if (!rows.at(id).contains("stop")) continue;
+      print_step("latched", fmt::format("turbine {0} is in a safe stop ({1}); check that it is "
+                                        "safe, and run `tidal restart --turbine {0}`",
+                                        id, rows[id]["stop"].at("cause").get<std::string>()));
+    }
+  }
+
+  // A real turbine begins with a latched stop, and obeys no command until it is restarted.
   Remainder new_turbines_not_served(const ArrayConfig& config) {
-    return unfinished_among(client_, new_turbines(config), "is not commanded by three replicas",
-                            [](const Json& turbine) {
-                              return turbine.at("condition") == "commanded" &&
-                                     turbine.at("whole_replicas") == replicas_per_unit;
-                            });
+    return unfinished_among(
+        client_, new_turbines(config), "is not commanded by three replicas",
+        [](const Json& turbine) {
+          return (turbine.at("condition") == "commanded" || turbine.contains("stop")) &&
+                 turbine.at("whole_replicas") == replicas_per_unit;
+        });
   }
 
   static Json turbine_rows(Client& client) {

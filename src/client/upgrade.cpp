@@ -232,13 +232,13 @@ class RollingUpgrade {
   // A note that outlives its drain would claim the next one, whoever makes it.
   void forget_ended_drains() {
     for (const HostFacts& host : fetch_fleet(client_).hosts) {
-      if (host.drained == 0) remove(note_of_drain(host.host));
+      if (!host.has_drain()) remove(note_of_drain(host.host));
     }
   }
 
   // Whoever drained a host may stop it at any moment, and relies on the drain until then.
   void require_no_foreign_drain(HostId host) {
-    if (fetch_fleet(client_).hosts.at(host).drained == 0 || exists(note_of_drain(host))) return;
+    if (!fetch_fleet(client_).hosts.at(host).has_drain() || exists(note_of_drain(host))) return;
     throw UpgradeFailure(fmt::format(
         "host {0} is drained, and not by an upgrade from this folder; once the work on it is "
         "over, run `tidal undrain {0} --force`",

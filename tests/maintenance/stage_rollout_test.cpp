@@ -198,7 +198,10 @@ TEST(AGrowth, IsNotDoneWhileANewTurbineIsInAnOlderFormat) {
 std::optional<gateway::Submission> first_order_beside(const char* one, const char* other) {
   auto rows = nlohmann::json::parse(fmt::format(
       R"([{}, {}, {{"run": false}}, {{"run": false, "awaits_locks": true}}])", one, other));
-  for (auto& row : rows) row.emplace("state", "parked");
+  for (auto& row : rows) {
+    row.emplace("state", "parked");
+    row.emplace("condition", "commanded");
+  }
   return first_order(rows, 2, {2, 3});
 }
 
@@ -215,6 +218,15 @@ TEST(AFirstOrder, IsToStopIfNoOlderTurbineIsKnownToRun) {
     EXPECT_EQ(order.change.run, false);
     EXPECT_THAT(order.turbines, testing::ElementsAre(2, 3));
   }
+}
+
+TEST(AFirstOrder, IsNotToRunBesideTurbinesThatAreOnlyOrderedTo) {
+  const char* latched = R"({"run": true, "condition": "stopped", "stop": {"cause": "unproven"}})";
+  const char* silent = R"({"run": true, "condition": "silent"})";
+  EXPECT_EQ(first_order_beside(latched, latched).value().change.run, false);
+  EXPECT_EQ(first_order_beside(latched, silent).value().change.run, false);
+  EXPECT_FALSE(first_order_beside(silent, silent));
+  EXPECT_EQ(first_order_beside(latched, R"({"run": true})").value().change.run, true);
 }
 
 TEST(AFirstOrder, WaitsForAnOlderTurbineUnlessAllAreRetired) {

@@ -21,7 +21,7 @@ namespace tidal {
 namespace {
 
 std::string_view service_of(const gateway::HostFacts& host) {
-  if (host.drained > 0) return host.is_wholly_drained() ? "drained" : "partly drained";
+  if (host.has_drain()) return host.is_wholly_drained() ? "drained" : "partly drained";
   if (host.replicas > 0) return "in service";
   return host.lost ? "lost" : "no replicas";
 }

@@ -45,7 +45,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, format, laws)
 // With defaults, so that `tidal upgrade` can read an earlier release, and tell what to do about it.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostFacts, host, replicas, whole, drained, leading,
                                                 planned_leading, role, lost, standing_in_for,
-                                                replaced_by, builds, lacks_format, evacuated)
+                                                replaced_by, builds, lacks_format, evacuated,
+                                                drain_noted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatFacts, format, units)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts,
                                    laws, formats, turbine_formats)

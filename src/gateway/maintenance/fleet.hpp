@@ -40,6 +40,9 @@ struct HostFacts {
   bool lacks_format = false;     // it is a spare that runs, with a build that the units refuse
   int evacuated =
       0;  // on a spare while it is drained. These count as `drained`, but not as `replicas`
+  bool drain_noted = false;  // it is drained, and the gateways keep that, since units cannot
+
+  [[nodiscard]] bool has_drain() const { return drained > 0 || drain_noted; }
 
   [[nodiscard]] bool is_reintegrated() const { return whole == replicas && !lost; }
 

@@ -129,8 +129,10 @@ void MaintenanceRoutes::advance() {
 }
 
 void MaintenanceRoutes::get_hosts(const Call& call) {
-  call.respond(
-      json_response(to_json(fleet_of(monitoring_.snapshot(), monitoring_.schedule(), own_index_))));
+  Fleet fleet = fleet_of(monitoring_.snapshot(), monitoring_.schedule(), own_index_);
+  for (HostFacts& each : fleet.hosts)
+    each.drain_noted = noted_drains_.owner_of(each.host).has_value();
+  call.respond(json_response(to_json(fleet)));
 }
 
 void MaintenanceRoutes::require_known_replicas(HostId host, LocalTime now) const {
@@ -143,6 +145,13 @@ void MaintenanceRoutes::require_known_replicas(HostId host, LocalTime now) const
                   monitoring_.names().host(host), monitoring_.names().turbine(*turbine)));
 }
 
+// Engineers share the site token, and one may run two upgrades, so the place counts too.
+DrainOwner MaintenanceRoutes::owner_for(const Call& call) const {
+  const std::string place = call.text("place").value_or("");
+  const LockId id = short_id_of(lock_id_of(credentials_.holder_of(call.caller) + '\n' + place));
+  return static_cast<DrainOwner>(static_cast<std::uint32_t>(id) % UINT16_MAX + 1);
+}
+
 void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
   const auto host =
       static_cast<HostId>(call.index("host", monitoring_.schedule().config.hosts.size()));
@@ -152,11 +161,8 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
                     "too many drains are under way; take one host at a time");
   }
   require_known_replicas(host, call.now);
-  // Engineers share the site token, and one may run two upgrades, so the place counts too.
   const std::string place = call.text("place").value_or("");
-  const LockId id = short_id_of(lock_id_of(credentials_.holder_of(call.caller) + '\n' + place));
-  const DrainCaller caller{static_cast<DrainOwner>(static_cast<std::uint32_t>(id) % UINT16_MAX + 1),
-                           !draining && call.number("force", 0, 1) == 1,
+  const DrainCaller caller{owner_for(call), !draining && call.number("force", 0, 1) == 1,
                            draining && call.number("in_place", 0, 1) == 1};
   const HostSnapshot before = monitoring_.snapshot().hosts[host];
   nlohmann::json after{{"drained_replicas", draining ? before.own_replicas() : 0}};
@@ -175,16 +181,42 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
 void MaintenanceRoutes::begin_drain(HostId host, bool draining, DrainCaller caller,
                                     const Respond& respond, const AuditLog::Conclude& conclude) {
   const LocalTime now = loop_.now();
+  const auto answer =
+      std::bind_front(&MaintenanceRoutes::answer_drain, this, host, draining, respond, conclude);
+  const std::optional<DrainOwner> noted = noted_drains_.owner_of(host);
+  DrainResult refusal{.outcome = DrainOutcome::refused};
+  if (noted && noted != caller.owner && !caller.forces) {
+    refusal.obstacles = {{.kind = ObstacleKind::other_owner, .host = host}};
+  } else if (draining) {
+    refusal.obstacles = noted_drains_.obstacles_to(host, monitoring_.snapshot());
+  }
+  if (!refusal.obstacles.empty()) return answer(refusal);
+
   caller.awaits_moves =
       !caller.in_place && can_replicas_move(host, draining, monitoring_.snapshot());
-  const Ticket ticket = gateway_.drainer().begin(
-      replicas_of_host(host, array_, monitoring_.schedule(), now), draining, now, caller, host);
-  drains_[ticket] = [this, host, draining, respond, conclude](const DrainResult& result) {
-    const MaintenanceAnswer answer = answer_for(
-        result, host, draining, monitoring_.snapshot().replica_hosts, monitoring_.names());
-    conclude({outcome_of(result), answer.detail});
-    respond(json_response(answer.json, answer.status));
+  const std::vector<NodeId> replicas = replicas_of_host(host, array_, monitoring_.schedule(), now);
+  const bool notes =
+      draining ? needs_note(host, replicas, monitoring_.schedule()) : noted.has_value();
+  const Ticket ticket = gateway_.drainer().begin(replicas, draining, now, caller, host);
+  drains_[ticket] = [=, this](const DrainResult& result) {
+    if (!notes || result.outcome != DrainOutcome::done) return answer(result);
+    const auto owner = draining ? std::optional{caller.owner} : std::nullopt;
+    noted_drains_.note(host, owner, [=](LedgerReceipt receipt) {
+      if (receipt.copies > 0) return answer(result);
+      const char* why = "no gateway's disk has taken the order; see to their disks, and repeat it";
+      conclude({AuditOutcome::unknown, why});
+      respond(problem_response(HttpStatus::gateway_timeout, why));
+    });
   };
+}
+
+void MaintenanceRoutes::answer_drain(HostId host, bool draining, const Respond& respond,
+                                     const AuditLog::Conclude& conclude,
+                                     const DrainResult& result) const {
+  const MaintenanceAnswer answer =
+      answer_for(result, host, draining, monitoring_.snapshot().replica_hosts, monitoring_.names());
+  conclude({outcome_of(result), answer.detail});
+  respond(json_response(answer.json, answer.status));
 }
 
 void MaintenanceRoutes::move_replicas(const Call& call) {
@@ -211,12 +243,19 @@ void MaintenanceRoutes::move_replicas(const Call& call) {
       ++after[fmt::format("on_host_{}", *wanted)];
     }
   }
+  // Whoever has drained a replaced host puts it back in service by handing back to it by name.
+  const bool undrains = host && schedule.config.hosts[*host].role == HostRole::active &&
+                        noted_drains_.owner_of(*host) == owner_for(call);
+  GoalWording words{.reached = "have their replicas where the plan wants them"};
+  if (undrains) {
+    words.reached += fmt::format(", and host {} is undrained", monitoring_.names().host(*host));
+  }
   reconfigure(call, goals,
               {.action = "places.move",
                .subject = host ? fmt::format("host {}", *host) : "all hosts",
                .before = before,
                .after = after},
-              {.reached = "have their replicas where the plan wants them"});
+              words, 0, undrains ? host : std::nullopt);
 }
 
 void MaintenanceRoutes::get_laws(const Call& call) const {
@@ -321,7 +360,8 @@ void MaintenanceRoutes::await_copies_of_laws(const Reconfigured& done,
 }
 
 void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& goals,
-                                    AuditEvent event, const GoalWording& words, Format format) {
+                                    AuditEvent event, const GoalWording& words, Format format,
+                                    std::optional<HostId> undrained) {
   if (reconfigurations_.size() + gateway_checks_.size() >= most_open_calls) {
     throw HttpError(HttpStatus::too_many_requests,
                     "too many changes are under way; wait until they end");
@@ -335,13 +375,15 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
       return respond(problem_response(HttpStatus::conflict, why));
     }
     if (format != 0) note_trips();
-    const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
     const Reconfigured done = [this, words, format, respond, conclude](const auto& result) {
       if (format != 0) note_trips();
       const MaintenanceAnswer answer = answer_for(result, words, monitoring_.names());
       conclude({outcome_of(result), answer.detail});
       respond(json_response(answer.json, answer.status));
     };
+    if (undrained) noted_drains_.note(*undrained, std::nullopt);
+    if (const auto refusal = noted_drains_.refusal_of(goals)) return done(*refusal);
+    const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
     const bool switches_law = !goals.empty() && goals.front().law;
     reconfigurations_[ticket] =
         switches_law ? std::bind_front(&MaintenanceRoutes::await_copies_of_laws, this, done) : done;

@@ -8,6 +8,7 @@
 #include "gateway/link/gateway.hpp"
 #include "gateway/maintenance/answers.hpp"
 #include "gateway/maintenance/fleet.hpp"
+#include "gateway/maintenance/noted_drains.hpp"
 #include "gateway/monitoring/monitoring.hpp"
 #include "gateway/orders/idempotency.hpp"
 
@@ -38,9 +39,12 @@ class MaintenanceRoutes {
   [[nodiscard]] bool try_to_finish(const GatewayCheck& check) const;
   void get_hosts(const Call& call);
   void require_known_replicas(HostId host, LocalTime now) const;
+  [[nodiscard]] DrainOwner owner_for(const Call& call) const;
   void set_drained(bool draining, const Call& call);
   void begin_drain(HostId host, bool draining, DrainCaller caller, const Respond& respond,
                    const AuditLog::Conclude& conclude);
+  void answer_drain(HostId host, bool draining, const Respond& respond,
+                    const AuditLog::Conclude& conclude, const DrainResult& result) const;
 
   void move_replicas(const Call& call);
   void get_laws(const Call& call) const;
@@ -53,8 +57,10 @@ class MaintenanceRoutes {
   void audit_unless_stale(const Call& call, AuditEvent event, const AuditLog::Act& act) const;
 
   // The event's turbines are filled in from the goals. Every gateway must speak `format`, if given.
+  // The noted drain of the host `undrained` ends once the call is audited.
   void reconfigure(const Call& call, const std::vector<Goal>& goals, AuditEvent event,
-                   const GoalWording& words, Format format = 0);
+                   const GoalWording& words, Format format = 0,
+                   std::optional<HostId> undrained = {});
 
   Gateway& gateway_;
   const ArrayView& array_ = gateway_.view();
@@ -66,6 +72,7 @@ class MaintenanceRoutes {
   Ledger& ledger_;
   std::uint16_t own_index_;
   LawTrips noted_trips_;
+  NotedDrains noted_drains_{ledger_};
   std::vector<GatewayCheck> gateway_checks_;
   std::map<Ticket, std::function<void(const DrainResult&)>> drains_;
   std::map<Ticket, Reconfigured> reconfigurations_;
