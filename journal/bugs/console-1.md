@@ -1,15 +1,15 @@
 # CONSOLE-1: A grouped alarm calls running turbines stopped, and shelving it silences their new stops
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the console, in a browser.
 
 **Showed:** After a power cut and a restart of all but a locked turbine, "11 turbines: safe stop (unproven)" stayed active while nine generated. Once it was shelved, a new stop of another cause at one of them arrived already shelved. By A1 and A3 a new stop raises an alarm of its own.
 
-**Cause:** Not traced. A group keeps its members that have cleared, and a shelving covers a turbine's stops of any cause.
+**Cause:** The gateway described and shelved every member of a group, cleared or not. And a turbine's stops shared one shelving, whatever their causes.
 
-**Fix:** None yet. To try: narrow a group to the turbines at which it stands, and shelve only those.
+**Fix:** While a group is active, its message names only the members at which it stands, and counts the rest. A shelving applies to those members alone. A shelved safe stop covers later stops of its turbine only if they have its cause.
 
-**Test:** `console/test/open-bugs/shelved-group.ts`.
+**Test:** `AFloodOfStops.NamesAndShelvesOnlyTheTurbinesThatAreStillStopped` and `AlarmTable.AShelvedStopCoversOnlyLaterStopsOfItsCause`.
 
-**Cost:** none
+**Cost:** A group that was shelved in part and never acknowledged becomes current again once its last member clears.

@@ -1,6 +1,6 @@
 # STORED-4: After a total loss, a restore acknowledges an alarm that nobody has seen
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and the gateways' stored data.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Cycles restart at 0, and src/gateway/monitoring/alarm_table.cpp reads occurrences from events in the order of their cycles.
 
-**Fix:** None yet. To try: name the history in each event, and never join events of two.
+**Fix:** If the backup's events would reach the array's cycle, or that of any alarm raised since, the restore puts them in an earlier era. Its number stands in the high bits of each point's `stop`, so no encoding changes, and the previous release keeps the two apart as well. An earlier era's alarms are ended, listed as older and forgotten first. To shift their cycles instead would change their ids, and there may be no room below the new ones.
 
-**Test:** `tests/open_bugs/stored/restore_acknowledges_a_later_alarm.py`.
+**Test:** `ARestoreOfAlarms.AcknowledgesNoLaterAlarmWhoseCyclesOverlap` and the rest of that suite.
 
-**Cost:** none
+**Cost:** If only the gateways lost their disks and a stop is still latched, the stop is listed twice, and must be acknowledged again. A gateway that was away with the original entries keeps those, so a later acknowledgement of such an old alarm may show at only one.

@@ -1,6 +1,6 @@
 # STORED-5: After a total loss, a restore undoes an acknowledgement and a shelving that were saved since
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of backups, upgrades and the gateways' stored data.
 
@@ -8,8 +8,10 @@
 
 **Cause:** The backup's clear sorts after the new raise, as in [STORED-4](stored-4.md). The shelving with the higher cycle wins, even one that has run out.
 
-**Fix:** None yet. To try: as for STORED-4, and rank shelvings by their entries' stamps.
+**Fix:** As [STORED-4](stored-4.md). The restore also leaves out an earlier era's shelvings, and ends any that has run out by the wall clock. That mends every restore.
 
-**Test:** `tests/open_bugs/stored/restore_undoes_a_later_shelving.py`.
+What remains: a gateway that returns with its disk from before the total loss brings the same events, with no restore to mark them. To tell those apart, each event must name its history when it is written, which needs a new format.
+
+**Test:** `ARestoreOfAlarms.UndoesNoLaterAcknowledgementOrShelving`. `AlarmTable.DISABLED_EndsNoAlarmByAClearFromBeforeTheCyclesBeganAgain` shows what remains.
 
 **Cost:** none

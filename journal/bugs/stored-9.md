@@ -1,6 +1,6 @@
 # STORED-9: A backup that lacks turbines is not named `.partial`, unless its name was taken
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and the gateways' stored data.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/apps/cli/backup.cpp adds the suffix only if the file exists.
 
-**Fix:** None yet. To try: always add it.
+**Fix:** It always gets the suffix.
 
-**Test:** `tests/open_bugs/stored/partial_backup_has_the_name_of_a_whole_one.py`.
+**Test:** The trial `a_backup_and_a_restore_own_up_to_what_an_absent_gateway_prevents`.
 
 **Cost:** none

@@ -8,35 +8,9 @@ namespace tidal::gateway {
 
 using Json = nlohmann::json;
 
-namespace {
-
-// Each clear comes just after the backup's last event of that point. A fault that still stands is
-// an alarm of its own. A safe stop needs none, as no later one has its point.
-void add_clears(AlarmTable in_backup, AlarmTable at_gateways, UtcTime now, LogSegment& log) {
-  in_backup.refresh();
-  at_gateways.refresh();
-  for (const auto& [point, occurrence] : in_backup.active()) {
-    if (point.kind == AlarmKind::safe_stop || at_gateways.find(id_of(occurrence.raised())))
-      continue;
-    Json clears = Json::array();
-    for (const std::uint16_t raiser : occurrence.raised_by) {
-      clears.push_back(to_json(AlarmEvent{point, in_backup.next_cycle(point, {}),
-                                          AlarmEvent::Action::clear, raiser, now}));
-    }
-    // It must not expire before the raise does, whichever clock was ahead.
-    const UtcTime at = std::max(now, occurrence.raises.back().utc);
-    log.rows.push_back({.number = ++log.through,
-                        .utc_ms = milliseconds_of(at),
-                        .expires_utc_ms = milliseconds_of(at) + alarm_events_kept / 1ms,
-                        .kind = alarm_events_kind,
-                        .body = clears.dump()});
-  }
-}
-
-}  // namespace
-
 // Each row is cut down to its subject, since a repeat must change nothing else.
 void LatestEntries::add(const LogSegment& segment) {
+  alarms.add(segment);
   for (const LedgerRow& row : segment.rows) {
     const LamportStamp stamp{row.tick, segment.log};
     const auto note = [&](const std::string& subject, LamportStamp rank, const Json& body) {
@@ -46,7 +20,6 @@ void LatestEntries::add(const LogSegment& segment) {
       latest.row.body = body.dump();
     };
     if (row.kind == webhook_settings_kind) note(row.kind, stamp, Json::parse(row.body));
-    if (row.kind == alarm_events_kind) alarms.add_entry(Json::parse(row.body));
     if (row.kind != "account") continue;
     const Json body = Json::parse(row.body);
     const std::string id = body.at("id");
@@ -87,7 +60,6 @@ LogSegment BackupHistory::repeats_of(const LatestEntries& at_gateways, UtcTime n
     repeat.number = ++repeats.through;
     repeat.tick = stamp.tick + 1;
   }
-  add_clears(latest_.alarms, at_gateways.alarms, now, repeats);
   return repeats;
 }
 

@@ -8,13 +8,10 @@
 // wins. Ticks that a wrong clock has put ahead go back when the gateways lose their disks, so a
 // backup could outrank what was saved since. Such entries are first repeated with a stamp above the
 // backup's.
-//
-// An alarm that was active at the backup would be joined by any later one of its point, which would
-// then count as acknowledged. So if the gateways no longer know it, it is first given its clears.
 #pragma once
 
+#include "client/restored_alarms.hpp"
 #include "gateway/export_limit/routes.hpp"
-#include "gateway/monitoring/alarm_table.hpp"
 
 namespace tidal::gateway {
 
@@ -29,7 +26,7 @@ struct LatestEntries {
   void add(const LogSegment& segment);
 
   std::map<std::string, Latest> by_subject;
-  AlarmTable alarms;
+  LoggedAlarms alarms;
 };
 
 class BackupHistory {
@@ -43,11 +40,12 @@ class BackupHistory {
   // Takes out the export orders that have been replaced.
   void drop_past(LogSegment& segment) const;
 
-  // A new log that repeats those of the gateways' entries which the backup would wrongly outrank,
-  // and that ends the backup's active alarms which they do not know.
+  // A new log that repeats those of the gateways' entries which the backup would wrongly outrank.
   [[nodiscard]] LogSegment repeats_of(const LatestEntries& at_gateways, UtcTime now) const;
 
   [[nodiscard]] const KnownExportOrders& orders() const { return orders_; }
+  [[nodiscard]] const LoggedAlarms& alarms() const { return latest_.alarms; }
+  [[nodiscard]] std::optional<UtcTime> taken_at() const { return taken_at_; }
 
  private:
   KnownExportOrders orders_;

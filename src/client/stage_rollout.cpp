@@ -32,6 +32,7 @@ using gateway::print_step;
 using Json = nlohmann::json;
 
 constexpr Duration poll_period = 200ms;
+constexpr std::int64_t undrain_lag_cycles = 100;  // until every gateway has heard of an undrain
 constexpr std::size_t reloads_at_once = 10;
 constexpr std::int32_t rest_speed_urad_s = 20'000;  // a turn in five minutes
 
@@ -283,18 +284,28 @@ class StageRollout {
         if (is_new || replica.previous) targets.insert(replica.host);
       }
     }
-    for (const std::string& url : access_.gateways) {
-      const auto fleet =
-          gateway::fleet_from(Client{access_.only(url)}.get(gateway::hosts_path).body);
-      if (!fleet) continue;  // the stage then stops at its next reload
-      for (const gateway::HostFacts& host : fleet->hosts) {
-        if (!host.has_drain() || !targets.contains(host.host)) continue;
+    const TrueTime end = os::true_now() + undrain_lag_cycles * schedule.config.timing.cycle;
+    while (const std::optional<HostId> host = drained_among(targets)) {
+      if (os::true_now() >= end) {
         throw std::runtime_error(fmt::format(
             "host {0} is drained, and this would give it replicas; once the work on it is over, "
             "run `tidal undrain {0}`",
-            host.host));
+            *host));
+      }
+      os::sleep_until(os::true_now() + poll_period);
+    }
+  }
+
+  [[nodiscard]] std::optional<HostId> drained_among(const std::set<HostId>& hosts) const {
+    for (const std::string& url : access_.gateways) {
+      Client client{access_.only(url)};
+      const auto fleet = gateway::fleet_from(client.get(gateway::hosts_path).body);
+      if (!fleet) continue;  // the stage then stops at its next reload
+      for (const gateway::HostFacts& host : fleet->hosts) {
+        if (host.has_drain() && hosts.contains(host.host)) return host.host;
       }
     }
+    return std::nullopt;
   }
 
   // A stage cannot be taken back, and a unit that decides nothing would never let it finish.

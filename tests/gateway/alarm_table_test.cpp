@@ -81,6 +81,30 @@ TEST(AlarmTable, AShelfHoldsRecurrencesAndRunsOutByCyclesWhateverTheWallClockSay
             table.version({.cycle = {10'005'000}, .cycle_length = 10ms}));
 }
 
+TEST(AlarmTable, AShelvedStopCoversOnlyLaterStopsOfItsCause) {
+  const auto stop = [](std::uint64_t cycle, const char* cause) {
+    return AlarmEvent{.point = {AlarmKind::safe_stop, 1, {cycle}}, .cycle = {cycle}, .note = cause};
+  };
+  AlarmEvent shelving = stop(1000, "divers");
+  shelving.action = shelve;
+  shelving.cycle_length = 10ms;
+  shelving.until = {9000};
+  const auto covers = [&](const char* cause) {
+    const AlarmTable table = table_of({stop(1000, "unproven"), shelving, stop(2000, cause)});
+    return table.shelf_of(table.alarms().back(), {{}, {}, {3000}, 10ms}) != nullptr;
+  };
+  EXPECT_TRUE(covers("unproven"));
+  EXPECT_FALSE(covers("overspeed"));
+}
+
+// STORED-5. The second pair of events comes from a gateway's disk from before a total loss.
+TEST(AlarmTable, DISABLED_EndsNoAlarmByAClearFromBeforeTheCyclesBeganAgain) {
+  std::vector events{event(raise, 500), event(acknowledge, 500), event(raise, 9000),
+                     event(clear, 9500)};
+  events[0].utc = events[1].utc = UtcTime{24h};
+  EXPECT_THAT(lines_of(table_of(events)), testing::Contains("host_lost-7-500 active acknowledged"));
+}
+
 TEST(AlarmTable, AShelvingIsNotStretchedBySlowerCycles) {
   AlarmEvent shelving = event(shelve, 50'000);
   shelving.until = {410'000};

@@ -17,8 +17,9 @@ using testing::IsEmpty;
 
 class MonitoringApi : public testing::Test, protected ScriptedArray {
  protected:
-  explicit MonitoringApi(HostId spares = 0, const SignalCatalog& signals = {})
-      : ScriptedArray(2, spares, signals) {}
+  explicit MonitoringApi(HostId spares = 0, const SignalCatalog& signals = {},
+                         TurbineId turbines = 2)
+      : ScriptedArray(turbines, spares, signals) {}
 
   // With turbine 1 stopped.
   void SetUp() override {
@@ -246,6 +247,32 @@ TEST_F(MonitoringOfSignals, ShowsSignalsWhileTheyAreCurrentAndNamesTheOneThatSto
   EXPECT_THAT(get("alarms").dump(), HasSubstr("bad sensor: gear_oil is stuck"));
 }
 
+class AFloodOfStops : public MonitoringApi {
+ protected:
+  AFloodOfStops() : MonitoringApi(0, {}, 5) {}
+
+  void set_latch(TurbineId turbine, Latch latch) {
+    for_unit(turbine, [&](Replica& one) { one.report.sample.feedback.latch = latch; });
+  }
+
+  Json current(const std::string& cause) { return get("alarms?search=" + cause)["alarms"]; }
+};
+
+TEST_F(AFloodOfStops, NamesAndShelvesOnlyTheTurbinesThatAreStillStopped) {
+  for (TurbineId id = 2; id < 5; ++id) set_latch(id, {cycle(), StopCause::unproven});
+  pass(1s);
+  for (TurbineId id = 2; id < 4; ++id) set_latch(id, {});
+  pass(6s);
+  const Json flood = current("unproven").at(0);
+  EXPECT_EQ(flood["message"], "Turbine 4: safe stop (unproven); over at 2 more");
+  call("POST", "alarms/" + flood["id"].get<std::string>() + "/shelve", R"({"for_s":3600})");
+  EXPECT_THAT(current("unproven"), IsEmpty());
+
+  set_latch(2, {cycle(), StopCause::unproven});
+  pass(1s);
+  EXPECT_EQ(current("unproven").size(), 1U);
+}
+
 class MonitoringOfASpare : public MonitoringApi {
  protected:
   MonitoringOfASpare() : MonitoringApi(1) { configure_as_planned(); }
@@ -321,6 +348,58 @@ TEST_F(MonitoringOfASpare, KeepsAReplacedHostLostUntilItSendsAgain) {
   };
   EXPECT_EQ(evaluation_if_reporting(false), Evaluation::abnormal);
   EXPECT_EQ(evaluation_if_reporting(true), Evaluation::normal);
+}
+
+class ADrainThatNoUnitKeeps : public MonitoringOfASpare {
+ protected:
+  // Unlike `call`, this lets time pass until the answer comes.
+  std::string order(const std::string& path, const std::string& body = "") {
+    std::optional<HttpResponse> response;
+    api.handle({"POST", "/api/v1/" + path, {{"Authorization", "Bearer " + token}}, body},
+               [&](HttpResponse given) { response = std::move(given); });
+    while (!response) pass(1ms);
+    return *response->body;
+  }
+};
+
+TEST_F(ADrainThatNoUnitKeeps, BarsAHandBackUntilItsOwnerEndsIt) {
+  replace_host_1();
+  EXPECT_THAT(order("hosts/1/drain"), HasSubstr("may be stopped"));
+  EXPECT_EQ(get("hosts")["hosts"][1]["drain_noted"], true);
+  EXPECT_THAT(order("places/move", "{}"), HasSubstr("host 1 is drained"));
+  EXPECT_THAT(order("places/move?place=other", R"({"host":1})"), HasSubstr("host 1 is drained"));
+  EXPECT_THAT(order("hosts/1/undrain?place=other"), HasSubstr("somebody else has drained it"));
+  EXPECT_THAT(replica(0, 0).wanted, IsEmpty());
+
+  order("hosts/1/undrain");
+  order("places/move", "{}");
+  EXPECT_THAT(replica(0, 0).wanted, testing::Not(IsEmpty()));
+}
+
+TEST_F(ADrainThatNoUnitKeeps, EndsWhenItsOwnerHandsBackToThatHostByName) {
+  replace_host_1();
+  order("hosts/1/drain");
+  EXPECT_THAT(order("places/move", R"({"host":1})"), HasSubstr("host 1 is undrained"));
+  EXPECT_EQ(get("hosts")["hosts"][1]["drain_noted"], false);
+}
+
+TEST_F(ADrainThatNoUnitKeeps, BarsASecondDrainOnceItsHostHasReplicas) {
+  EXPECT_THAT(order("hosts/3/drain"), HasSubstr("may be stopped"));
+  replace_host_1();
+  EXPECT_THAT(order("hosts/0/drain"), HasSubstr("as host 3 is drained"));
+  EXPECT_THAT(replica(0, 0).drain_orders, IsEmpty());
+}
+
+using APartialDrain = ADrainThatNoUnitKeeps;
+
+// Hosts 0 and 1 share only turbine 1, whose unit does not know of the drain.
+TEST_F(APartialDrain, BarsASecondDrainInTheUnitsThatLackIt) {
+  move({0, index}, 3);
+  const ReplicaIndex drained = schedule.replicas_on(0).at(0).index;
+  for_unit(0,
+           [&](Replica& each) { each.report.membership.drain = {.replica = drained, .host = 0}; });
+  pass(1s);
+  EXPECT_THAT(order("hosts/1/drain"), HasSubstr("as host 0 is drained"));
 }
 
 TEST_F(MonitoringOfASpare, DrainsTheReplicasThatAHostRunsAndNotThoseOfThePlan) {

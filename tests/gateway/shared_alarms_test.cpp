@@ -246,8 +246,13 @@ class AnAcknowledgedAlarmInABackup : public AlarmsOfFourGateways {
     LatestEntries at_gateways;
     for (const LogSegment& segment : backup_) history.add(segment);
     for (const LogSegment& segment : ledger()) at_gateways.add(segment);
-    call(0, "POST", "ledgers/accounts", history.repeats_of(at_gateways, machines[0].loop.utc()));
-    for (const LogSegment& segment : backup_) call(0, "POST", "ledgers/accounts", segment);
+    const RestoredAlarms restored{history.alarms(), at_gateways.alarms, machines[0].array.cycle(),
+                                  machines[0].loop.utc()};
+    call(0, "POST", "ledgers/accounts", restored.clears());
+    for (LogSegment segment : backup_) {
+      restored.adapt(segment);
+      call(0, "POST", "ledgers/accounts", segment);
+    }
     pass(2s);
   }
 

@@ -52,6 +52,10 @@ script_test(system.PromisesHoldUnderLoadAndFaults SIDE_BY_SIDE python3 faults_te
 script_test(system.PromisesHoldThroughMaintenance SIDE_BY_SIDE python3 maintenance_test.py ${tidal})
 script_test(system.PromisesHoldThroughReconfiguration SIDE_BY_SIDE
             python3 reconfiguration_test.py ${tidal})
+script_test(system.CommandsExitWith0OnlyAtTheirEndState SIDE_BY_SIDE python3 trials_test.py
+            a_backup_and_a_restore_own_up_to_what_an_absent_gateway_prevents
+            a_restore_does_not_take_an_older_backups_export_limit_for_a_later_one
+            a_growth_waits_for_an_undrain_but_not_for_a_restart)
 script_test(system.LocksHoldUnderLoadAndFaults SIDE_BY_SIDE python3 locks_test.py ${tidal})
 script_test(system.NoSetOfOldDisksUndoesAnOrder SIDE_BY_SIDE python3 old_disks_test.py old ${tidal})
 script_test(system.NoSetOfEmptyDisksUndoesAnOrder SIDE_BY_SIDE

@@ -2,35 +2,30 @@
 // back into one: each turbine's locks, law, setpoints and parameters, the accounts, and the audit
 // trail.
 //
-// A backup is lines of JSON, of which the last has the format and a hash of the others. Setpoints
-// are restored like any other change, so they are saved, audited and get new revisions. A ledger's
-// entries are restored as if they came from another gateway, so no later entry is undone. Locks are
-// only ever added, and before any setpoint is restored.
+// A backup is lines of JSON, of which the last has the format and a hash of the others. The first
+// has the turbines' values (value_restore.hpp). A ledger's entries are restored as if they came
+// from another gateway, so no later entry is undone.
 //
-// A restore checks the file, the caller and the array before it changes anything. After that, what
-// one turbine cannot take keeps only that turbine from starting.
+// A restore checks the file, the caller and the array before it changes anything.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
 #include <charconv>
-#include <deque>
 #include <fstream>
-#include <future>
 #include <set>
 #include <thread>
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
+#include "apps/cli/value_restore.hpp"
 #include "client/backup_history.hpp"
 #include "client/rereadable_file.hpp"
 #include "client/terminal.hpp"
 #include "config/config.hpp"
 #include "core/base/hash.hpp"
 #include "gateway/export_limit/routes.hpp"
-#include "gateway/maintenance/fleet.hpp"
 #include "gateway/monitoring/status.hpp"
 #include "gateway/orders/json.hpp"
-#include "gateway/orders/setpoints.hpp"
 #include "gateway/store/log.hpp"
 #include "migration/ledger_rows.hpp"
 #include "site/secrets.hpp"
@@ -40,11 +35,6 @@ namespace {
 
 using Json = nlohmann::json;
 using LineSink = std::function<void(const Json&)>;
-
-constexpr Duration backup_retry_period = 100ms;
-constexpr int backup_retries = 100;
-
-constexpr std::array parameter_parts{"parameters", "kept_parameters", "unused_parameters"};
 
 // Quoting at most doubles this, which then still fits a request's body.
 constexpr std::size_t piece_bytes = 120 * 1024;
@@ -124,514 +114,7 @@ void read_backup(RereadableFile& file, std::string_view doing, const LineSink& t
   }
 }
 
-struct BackupCounts {
-  std::size_t turbines = 0;
-  std::set<TurbineId> left_out;
-  std::size_t entries = 0;
-  std::size_t locks = 0;
-  bool keeps_export_limit = false;
-  std::map<TurbineId, std::string> not_started;  // with who has locked it
-
-  [[nodiscard]] bool print(std::string_view verb, bool json) const {
-    clear_progress();
-    if (json) {
-      Json counts{
-          {"turbines", turbines}, {"left_out", left_out}, {"entries", entries}, {"locks", locks}};
-      for (const auto& [turbine, why] : not_started) {
-        counts["not_started"].push_back({{"turbine", turbine}, {"detail", why}});
-      }
-      fmt::print("{}\n", counts.dump());
-    } else {
-      fmt::print(
-          "{} the setpoints of {} turbines, and {} entries of accounts and the audit trail.\n",
-          verb, turbines, entries);
-      if (locks > 0) fmt::print("{} {} {}.\n", verb, locks, locks == 1 ? "lock" : "locks");
-      for (const auto& [turbine, why] : not_started) {
-        fmt::print("turbine {}: not started: {}\n", turbine, why);
-      }
-      if (!left_out.empty()) {
-        const std::string which = selection_text({left_out.begin(), left_out.end()}, {});
-        fmt::print("{}",
-                   pasteable(fmt::format(
-                       "Left out: turbines {0}. See `tidal status --turbine {0}`, and try again.\n",
-                       which)));
-      }
-    }
-    return left_out.empty();
-  }
-};
-
-// Retries for a gateway whose disk is busy, or that is catching up.
-Json send_with_retries(gateway::Client& client, const std::string& method, const std::string& path,
-                       const std::string& body = {}) {
-  for (int retries = 0;; ++retries, std::this_thread::sleep_for(backup_retry_period)) {
-    gateway::Reply reply = client.send(method, path, body);
-    const gateway::HttpStatus status{reply.status};
-    const bool is_temporary = status == gateway::HttpStatus::too_many_requests ||
-                              status == gateway::HttpStatus::service_unavailable;
-    if (is_temporary && retries < backup_retries) continue;
-    return Json::parse(body_of(std::move(reply)));
-  }
-}
-
-Ratings ratings_of(gateway::Client& client) {
-  return gateway::summary_from(send_with_retries(client, "GET", gateway::summary_path).dump())
-      .value_or(gateway::Summary{})
-      .ratings;
-}
-
 std::string ledger_path(std::string_view name) { return fmt::format("/api/v1/ledgers/{}", name); }
-
-// For each turbine {"setpoints": ..., "parameters": ...}, or null if they are not known. A
-// retired turbine has an empty object. `laws` gets the name of each turbine's law, or null.
-Json values_in_force(gateway::Client& client, Json& laws) {
-  const Json status = send_with_retries(client, "GET", gateway::status_path).at("turbines");
-  const Json parameters = send_with_retries(client, "GET", "/api/v1/parameters").at("turbines");
-  Json all;
-  for (std::size_t turbine = 0; turbine < status.size(); ++turbine) {
-    const Json& shown = status[turbine];
-    Json& values = all[turbine];
-    laws[turbine] = parameters.at(turbine).value("law", Json{});
-    if (shown.value("state", "") == "retired") values = Json::object();
-    // A blocked unit shows what is on some disk, which may be older than what was saved.
-    const bool is_known = shown.value("formation", 0UL) != 0 && !shown.contains("hold") &&
-                          !shown.contains("awaits_locks");
-    if (!is_known || !parameters.at(turbine).contains("parameters")) continue;
-    for (const char* part : parameter_parts) {
-      if (parameters[turbine].contains(part))
-        values[part]["parameters"] = parameters[turbine][part];
-    }
-    gateway::for_each_setpoint(
-        [&](const char* name, auto... /*rest*/) { values["setpoints"][name] = shown.at(name); });
-  }
-  return all;
-}
-
-// The fingerprint, by name, of each of these laws that the array has and that is not built in. A
-// name alone could later be given to other files.
-Json libraries_among(const Json& laws, gateway::Client& client) {
-  Json libraries = Json::object();
-  std::set<Json> names(laws.begin(), laws.end());
-  names.erase(nullptr);
-  for (const ControlLaw& law : linked_laws()) names.erase(law.name);
-  if (names.empty()) return libraries;
-  const Json known = send_with_retries(client, "GET", gateway::laws_path).at("laws");
-  for (const Json& law : known) {
-    const std::string name = law.at("name");
-    if (names.contains(name)) libraries[name] = law.at("fingerprint");
-  }
-  return libraries;
-}
-
-// A gateway that hears no turbine cannot tell.
-// An unheard turbine's last known locks count, as a lock too many is the safer error.
-std::optional<Json> locks_in_force(gateway::Client& client) {
-  gateway::Reply reply = client.get("/api/v1/locks");
-  const gateway::HttpStatus status{reply.status};
-  if (status == gateway::HttpStatus::service_unavailable) return std::nullopt;
-  const Json answer = Json::parse(body_of(std::move(reply)));
-  Json locks = answer.at("locks");
-  for (const Json& lock : answer.value("last_known_locks", Json::array())) locks.push_back(lock);
-  return locks;
-}
-
-// Each turbine may need an order of its own, and each order takes several cycles. So many are under
-// way at once. Their answers are taken on the caller's thread, in the order of the calls.
-template <typename Answer>
-class CallWindow {
- public:
-  // Waits for room. Give the result to the client, as the call's callback.
-  std::function<void(Answer)> add(std::function<void(Answer)> take) {
-    constexpr std::size_t most_calls = 32;
-    while (calls_.size() >= most_calls) take_oldest();
-    const auto answer = std::make_shared<std::promise<Answer>>();
-    calls_.emplace_back(answer->get_future(), std::move(take));
-    return [answer](Answer given) { answer->set_value(std::move(given)); };
-  }
-
-  void finish() {
-    while (!calls_.empty()) take_oldest();
-  }
-
- private:
-  void take_oldest() {
-    calls_.front().second(calls_.front().first.get());
-    calls_.pop_front();
-  }
-
-  std::deque<std::pair<std::future<Answer>, std::function<void(Answer)>>> calls_;
-};
-
-void count_lock(const Json& lock, BackupCounts& counts, const gateway::Reply& reply) {
-  const std::optional<gateway::Result> result = gateway::result_from(reply.body);
-  if (result && result->succeeded()) {
-    ++counts.locks;
-  } else if (!result || result->count(gateway::Reason::retired) == 0) {
-    fmt::print(stderr, "The lock of {} on turbine {} is not restored: {}\n",
-               lock.at("holder").dump(), lock.at("turbine").dump(), gateway::detail_of(reply.body));
-    counts.left_out.insert(lock.at("turbine").get<TurbineId>());
-  }
-}
-
-// A turbine may lack room for all its locks, so its own are sent one after another.
-void restore_locks(gateway::Client& client, const Json& wanted, BackupCounts& counts) {
-  const Json present = locks_in_force(client).value_or(Json::array());
-  CallWindow<gateway::Reply> window;
-  std::set<TurbineId> under_way;
-  for (const Json& lock : wanted) {
-    const Json body = gateway::request_to_restore(lock);
-    const auto is_same = [&](const Json& other) {
-      return other.at("turbine") == lock.at("turbine") &&
-             (other.at("holder") == lock.at("holder") || other.at("holder") == body.at("holder")) &&
-             other.at("confirmed") == true;
-    };
-    if (std::any_of(present.begin(), present.end(), is_same)) continue;
-    if (under_way.contains(lock.at("turbine").get<TurbineId>())) {
-      window.finish();
-      under_way.clear();
-    }
-    under_way.insert(lock.at("turbine").get<TurbineId>());
-    client.send("POST", "/api/v1/lock", body.dump(),
-                window.add(std::bind_front(count_lock, std::cref(lock), std::ref(counts))));
-  }
-  window.finish();
-}
-
-// No two may name one turbine. Returns the rest of each, for the turbines that refused it because
-// they are locked.
-std::vector<gateway::Submission> restore_unless_locked(
-    gateway::Client& client, const std::vector<gateway::Submission>& submissions,
-    BackupCounts& counts) {
-  std::vector<gateway::Submission> rests;
-  CallWindow<gateway::Result> window;
-  const auto take = [&](const Change& change, const gateway::Result& result) {
-    gateway::Submission rest{.change = change};
-    rest.change.run.reset();
-    for (const gateway::TurbineResult& one : result.turbines) {
-      if (one.reason == gateway::Reason::locked) {
-        counts.not_started[one.turbine] = explain(one);
-        rest.turbines.push_back(one.turbine);
-      } else if (one.outcome != RequestOutcome::saved) {
-        counts.left_out.insert(one.turbine);
-      }
-    }
-    if (!rest.turbines.empty()) rests.push_back(std::move(rest));
-  };
-  for (const gateway::Submission& each : submissions) {
-    client.submit(each, window.add(std::bind_front(take, each.change)));
-  }
-  window.finish();
-  return rests;
-}
-
-using Groups = std::map<Json, std::vector<TurbineId>>;  // turbines that need the same change
-
-// The backup's first line, as far as it differs from what the array has.
-class ValueRestore {
- public:
-  // Changes nothing. Throws InputError if the backup is not for this array.
-  ValueRestore(gateway::Client& client, const Json& line, BackupCounts& counts)
-      : client_(client),
-        counts_(counts),
-        wanted_(line.at("turbines")),
-        wanted_laws_(line.at("laws")),
-        wanted_libraries_(line.value("libraries", Json::object())),
-        locks_(line.at("locks")),
-        ratings_(ratings_of(client)) {
-    present_ = values_in_force(client, present_laws_);
-    if (present_.size() < wanted_.size()) {
-      throw InputError(fmt::format("the backup is of {} turbines, and this array has {}",
-                                   wanted_.size(), present_.size()));
-    }
-    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
-      if (present_[turbine] == Json::object()) wanted_[turbine] = Json::object();
-      if (wanted_[turbine].is_null()) counts.left_out.insert(turbine);
-      if (wanted_[turbine].contains("setpoints")) fit_to_ratings(wanted_[turbine]["setpoints"]);
-    }
-  }
-
-  // What stops a turbine comes first, and what may start one comes last.
-  void run() {
-    restore_locks(client_, locks_, counts_);
-    restore_setpoints(/*running=*/false);
-    drop_later_parameters();
-    restore_unused_parameters();
-    restore_kept_parameters();
-    restore_laws();
-    restore_parameters();
-    restore_setpoints(/*running=*/true);
-    confirm_the_rest();
-    leave_out_what_was_misread();
-    counts_.turbines = wanted_.size() - counts_.left_out.size();
-  }
-
- private:
-  // A limit that nobody has set is the rating of its day, which may have been lowered since.
-  void fit_to_ratings(Json& setpoints) const {
-    gateway::for_each_setpoint(
-        [&](const char* name, auto /*in_setpoints*/, auto /*in_change*/, auto... range) {
-          if constexpr (sizeof...(range) > 0) {
-            setpoints[name] = std::clamp<std::int32_t>(setpoints.at(name), range...);
-          }
-        },
-        ratings_);
-  }
-
-  [[nodiscard]] Groups differing(const char* part) const {
-    Groups groups;
-    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
-      if (!wanted_[turbine].contains(part)) continue;
-      const Json& values = wanted_[turbine][part];
-      if (present_[turbine].is_null() || present_[turbine].value(part, Json{}) != values) {
-        groups[values].push_back(turbine);
-      }
-    }
-    return groups;
-  }
-
-  // A turbine that lacks its law or its parameters is not started.
-  void restore_setpoints(bool running) {
-    Groups groups;
-    for (const auto& [values, turbines] : differing("setpoints")) {
-      if (values.at("run") != running) continue;
-      for (const TurbineId turbine : turbines) {
-        Json own = values;
-        if (running && counts_.left_out.contains(turbine)) own.erase("run");
-        groups[own].push_back(turbine);
-      }
-    }
-    submit(groups);
-  }
-
-  // The status shows what was decided, perhaps by an earlier restore that could not save it. A unit
-  // saves its values and its law together, so one more saved change proves them all. It is a limit,
-  // which undoes no stop.
-  void confirm_the_rest() {
-    Groups groups;
-    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
-      const Json& wanted = wanted_[turbine];
-      if (!wanted.contains("setpoints") || counts_.left_out.contains(turbine)) continue;
-      if (present_[turbine].is_null() ||
-          present_[turbine].value("setpoints", Json{}) != wanted["setpoints"])
-        continue;
-      groups[Json{{"power_limit_w", wanted["setpoints"].at("power_limit_w")}}].push_back(turbine);
-    }
-    submit(groups);
-  }
-
-  // The first reading may have lacked a change that another gateway had just saved. This one comes
-  // after a change of its own at each turbine, and so lacks none from before.
-  void leave_out_what_was_misread() {
-    Json laws;
-    const Json values = values_in_force(client_, laws);
-    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
-      if (values.at(turbine).empty() || present_[turbine].empty()) continue;
-      const auto is_misread = [&](const auto& part) {
-        return present_[turbine].value(part.key(), Json{}) == part.value() &&
-               values[turbine].value(part.key(), Json{}) != part.value();
-      };
-      const auto parts = wanted_[turbine].items();
-      const bool has_other_law = !wanted_[turbine].empty() &&
-                                 present_laws_[turbine] == wanted_laws_[turbine] &&
-                                 laws[turbine] != wanted_laws_[turbine];
-      if (has_other_law || std::any_of(parts.begin(), parts.end(), is_misread)) {
-        counts_.left_out.insert(turbine);
-      }
-      if (!counts_.left_out.contains(turbine) &&
-          !has_unused_parameters_of(wanted_[turbine], values[turbine])) {
-        leave_out_with_its_law(turbine);
-      }
-      if (wanted_[turbine].contains("setpoints") && !wanted_[turbine].contains("kept_parameters") &&
-          !parameters_in(values[turbine], "kept_parameters").empty()) {
-        fmt::print(stderr,
-                   "Turbine {} keeps another law's parameters, which this backup does not show\n",
-                   turbine);
-      }
-    }
-  }
-
-  static Json parameters_in(const Json& values, const char* part) {
-    return values.contains(part) && !values[part].is_null() ? values[part].at("parameters")
-                                                            : Json{};
-  }
-
-  // Where the backup kept no parameters, every other law must be back on its defaults. To set the
-  // law's own parameters does that. For a law that has none, the defaults are set before the
-  // switch.
-  void drop_later_parameters() {
-    const Json listed = send_with_retries(client_, "GET", "/api/v1/parameters").at("parameters");
-    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
-      Json& wanted = wanted_[turbine];
-      Json& present = present_[turbine];
-      if (parameters_in(wanted, "kept_parameters") != Json::object() || present.empty()) continue;
-      const Json kept = parameters_in(present, "kept_parameters");
-      if (!parameters_in(wanted, "parameters").empty()) {
-        if (kept != Json::object()) present.erase("parameters");
-        continue;
-      }
-      const Json own = parameters_in(present, "parameters");
-      Json defaults = own;
-      for (const Json& each : listed) {
-        const std::string name = each.at("name");
-        if (own.contains(name)) defaults[name] = each.at("default");
-      }
-      if (own == defaults && kept.empty()) continue;
-      if (own.empty()) {
-        leave_out_with_its_law(turbine);
-      } else {
-        wanted["kept_parameters"]["parameters"] = defaults;
-      }
-    }
-  }
-
-  // A unit takes only the parameters of the law that it runs. So those that the backup's law lacks
-  // are set before the switch, if they can be. That law runs without them, so they hold up no
-  // start.
-  void restore_unused_parameters() {
-    const Json listed = send_with_retries(client_, "GET", "/api/v1/parameters").at("parameters");
-    Groups groups;
-    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
-      const Json unused = parameters_in(wanted_[turbine], "unused_parameters");
-      const Json used = parameters_in(wanted_[turbine], "parameters");
-      const Json own = parameters_in(present_[turbine], "parameters");
-      const bool is_same_family = !used.empty() && own.contains(used.begin().key());
-      if (unused.is_null() || !is_same_family) continue;
-      Json change;
-      for (const Json& each : listed) {
-        const std::string name = each.at("name");
-        if (!own.contains(name) || used.contains(name)) continue;
-        const Json value = unused.value(name, each.at("default"));
-        if (value != own[name]) change["parameters"][name] = value;
-      }
-      if (!change.empty()) groups[change].push_back(turbine);
-    }
-    submit(groups);
-  }
-
-  // The reading may still be of the law before the switch, and so have them in any part.
-  static bool has_unused_parameters_of(const Json& wanted, const Json& values) {
-    const Json unused = parameters_in(wanted, "unused_parameters");
-    if (unused.is_null() || !values.contains("unused_parameters")) return true;
-    Json all = Json::object();
-    for (const char* part : parameter_parts) {
-      if (values.contains(part)) all.update(parameters_in(values, part));
-    }
-    for (const auto& [name, value] : unused.items()) {
-      if (all.value(name, Json{}) != value) return false;
-    }
-    const Json present = parameters_in(values, "unused_parameters");
-    const auto names = present.items();
-    return std::all_of(names.begin(), names.end(), [&](const auto& each) {
-      return unused.contains(each.key()) ||
-             parameters_in(wanted, "parameters").contains(each.key());
-    });
-  }
-
-  void leave_out_with_its_law(TurbineId turbine) {
-    fmt::print(
-        stderr,
-        "Not restored: turbine {} must run its earlier law to be given that law's parameters\n",
-        turbine);
-    counts_.left_out.insert(turbine);
-    wanted_[turbine].erase("parameters");
-  }
-
-  // A unit takes them only while it runs a law of their family, as a new one most likely does. If
-  // that fails it keeps its law, so that a repeat can try again.
-  void restore_kept_parameters() {
-    Groups groups = differing("kept_parameters");
-    std::erase_if(groups, [](const auto& group) { return group.first.at("parameters").empty(); });
-    submit(groups);
-    for (const auto& [values, turbines] : groups) {
-      for (const TurbineId turbine : turbines) {
-        if (counts_.left_out.contains(turbine)) leave_out_with_its_law(turbine);
-      }
-    }
-  }
-
-  // Where another family's are kept, the law runs on its defaults, and to set those would drop the
-  // others.
-  void restore_parameters() {
-    Groups groups;
-    for (auto [values, turbines] : differing("parameters")) {
-      std::erase_if(turbines, [&](TurbineId id) {
-        return !parameters_in(wanted_[id], "kept_parameters").empty();
-      });
-      if (!turbines.empty() && !values.at("parameters").empty()) groups[values] = turbines;
-    }
-    submit(groups);
-  }
-
-  std::set<Json> missing_libraries() {
-    std::set<Json> missing;
-    if (wanted_libraries_.empty()) return missing;
-    const Json present = libraries_among(wanted_laws_, client_);
-    for (const auto& [name, fingerprint] : wanted_libraries_.items()) {
-      if (present.value(name, Json{}) == fingerprint) continue;
-      fmt::print(stderr,
-                 "Not restored: the library {} with fingerprint {} is missing; put its folder back "
-                 "in the site's laws/\n",
-                 name, fingerprint.get<std::string>());
-      missing.insert(name);
-    }
-    return missing;
-  }
-
-  void restore_laws() {
-    const std::set<Json> missing = missing_libraries();
-    Groups groups;
-    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
-      const Json& law = wanted_laws_[turbine];
-      if (!wanted_[turbine].contains("parameters") || law.is_null()) continue;
-      if (missing.contains(law)) {
-        counts_.left_out.insert(turbine);
-      } else if (law != present_laws_[turbine]) {
-        groups[law].push_back(turbine);
-      }
-    }
-    for (const auto& [law, turbines] : groups) {
-      gateway::LawSwitch order{turbines, law};
-      if (wanted_libraries_.contains(order.law))
-        order.fingerprint = wanted_libraries_[order.law].get<std::string>();
-      const gateway::Reply reply = client_.reconfigure(gateway::law_switch_path, to_json(order));
-      // Parameters are shown for the law that runs, so what was read of them no longer counts.
-      for (const TurbineId turbine : turbines) {
-        for (const char* part : parameter_parts) present_[turbine][part] = nullptr;
-      }
-      if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::ok) continue;
-      fmt::print(stderr, "Not restored: {}\n", gateway::detail_of(reply.body));
-      counts_.left_out.insert(turbines.begin(), turbines.end());
-    }
-  }
-
-  void submit(const Groups& groups) {
-    std::vector<gateway::Submission> submissions;
-    for (const auto& [values, turbines] : groups) {
-      Json body = values;
-      body["turbines"] = turbines;
-      try {
-        submissions.push_back(body.contains("parameters")
-                                  ? gateway::parse_parameters(body.dump(), numbers_)
-                                  : gateway::parse_setpoints(body.dump(), numbers_, ratings_));
-      } catch (const InputError& error) {
-        fmt::print(stderr, "Not restored: {}\n", error.what());
-        counts_.left_out.insert(turbines.begin(), turbines.end());
-      }
-    }
-    restore_unless_locked(client_, restore_unless_locked(client_, submissions, counts_), counts_);
-  }
-
-  gateway::Client& client_;
-  BackupCounts& counts_;
-  Json wanted_;
-  Json wanted_laws_;  // null where the backup does not say
-  Json wanted_libraries_;
-  Json locks_;
-  Ratings ratings_;
-  gateway::TurbineNumbers numbers_{static_cast<TurbineId>(wanted_.size())};
-  Json present_;
-  Json present_laws_;
-};
 
 void restore_segment(gateway::Client& client, const std::string& ledger, const Json& segment) {
   const std::string text = segment.dump(-1, ' ', /*ensure_ascii=*/true);
@@ -680,15 +163,16 @@ void wait_until_on_disk(gateway::Client& client, const std::string& ledger,
 // The others get restored entries only with their next round of anti-entropy. The caller may
 // have named only some gateways, and the rest are then asked after through those.
 void wait_for_every_disk(gateway::Client& client, const gateway::Access& access,
-                         const std::map<std::string, gateway::VersionVector>& restored) {
+                         const std::map<std::string, gateway::VersionVector>& restored,
+                         BackupCounts& counts) {
   const auto wait_at = [&](gateway::Client& one, const std::string& who, const char* query) {
     try {
       for (const auto& [ledger, versions] : restored)
         wait_until_on_disk(one, ledger, versions, query);
     } catch (const std::runtime_error& error) {
-      clear_progress();
-      fmt::print(stderr, "{} may not have the restored entries yet, so keep the backup: {}\n", who,
-                 error.what());
+      counts.note_unfinished(fmt::format(
+          "{} may not have the restored entries, so keep the backup and repeat this: {}", who,
+          error.what()));
     }
   };
   const Json all = send_with_retries(client, "GET", "/api/v1/gateways")["gateways"];
@@ -762,9 +246,9 @@ bool back_up(const BackupFlags& flags) {
   }
   counts.turbines = values.size() - counts.left_out.size();
 
-  // The earlier backup may be the last copy of the very setpoints that are left out.
-  if (!counts.left_out.empty() && exists(file)) {
-    fmt::print(stderr, "Keeping {0}, and writing {0}.partial instead.\n", file.string());
+  // It must neither pass for a whole backup, nor replace one.
+  if (!counts.left_out.empty()) {
+    fmt::print(stderr, "Writing {0}.partial, and not {0}.\n", file.string());
     file += ".partial";
   }
   const Json libraries = libraries_among(laws, client);
@@ -794,71 +278,144 @@ void check_rights(gateway::Client& client, const BackupFlags& flags) {
   }
 }
 
-void keep_later_entries(gateway::Client& client, const gateway::BackupHistory& history) {
-  gateway::LatestEntries at_gateways;
-  BackupCounts unused;
-  copy_ledger(
-      client, "accounts", [&](const Json& line) { at_gateways.add(line.at("stretch")); }, unused);
-  const gateway::LogSegment repeats = history.repeats_of(at_gateways, wall_clock());
-  if (repeats.rows.empty()) return;
-  restore_segment(client, "accounts", repeats);
-  wait_until_on_disk(client, "accounts", {{{repeats.log, repeats.through}}});
-}
+// The backup's other lines. The accounts ledger has the export limit, so it goes before any start.
+class LedgerRestore {
+ public:
+  LedgerRestore(gateway::Client& client, BackupCounts& counts) : client_(client), counts_(counts) {}
 
-// Export orders rank by the cycle in which they were given, and a total loss may take the cycles
-// back. So the backup's orders could displace any other, and are left out if there is one.
-void restore_ledgers(gateway::Client& client, const BackupFlags& flags, RereadableFile& file,
-                     const gateway::BackupHistory& history, BackupCounts& counts) {
-  keep_later_entries(client, history);
-  std::map<std::string, gateway::VersionVector> restored;
-  read_backup(file, "restoring", [&](const Json& line) {
-    if (!line.contains("ledger")) return;
-    gateway::LogSegment segment = line.at("stretch");
-    if (line["ledger"] == "accounts") history.drop_past(segment);
-    if (std::ranges::any_of(segment.rows, gateway::is_export_order)) {
-      const Json status = send_with_retries(client, "GET", gateway::export_limit_path);
-      history.orders().replace_followed(segment, status);
-      if (!history.orders().includes(status)) {
-        std::erase_if(segment.rows, gateway::is_export_order);
-        counts.keeps_export_limit = true;
-      }
+  // Give it every line first. Changes nothing, and returns whether gateways would take the line.
+  bool check(const Json& line) {
+    if (line.contains("utc_ms")) {
+      history_.set_taken_at(UtcTime{1ms * line["utc_ms"].get<std::int64_t>()});
     }
-    restore_segment(client, line["ledger"], segment);
-    restored[line["ledger"]].extend(segment);
-    counts.entries += segment.rows.size();
-  });
-  for (const auto& [ledger, versions] : restored) wait_until_on_disk(client, ledger, versions);
-  wait_for_every_disk(client, flags.gateway.access(), restored);
-}
+    if (!line.contains("ledger")) return true;
+    const gateway::LogSegment segment = line.at("stretch");
+    if (!gateway::is_plausible(segment)) return false;
+    if (line["ledger"] == "accounts") history_.add(accounts_.emplace_back(segment));
+    return true;
+  }
+
+  void restore_accounts() {
+    gateway::LatestEntries at_gateways;
+    BackupCounts unused;
+    copy_ledger(
+        client_, "accounts", [&](const Json& line) { at_gateways.add(line.at("stretch")); },
+        unused);
+    const gateway::RestoredAlarms alarms{history_.alarms(), at_gateways.alarms, cycle_of_array(),
+                                         wall_clock()};
+    send_ahead(history_.repeats_of(at_gateways, wall_clock()));
+    send_ahead(alarms.clears());
+    for (gateway::LogSegment& segment : accounts_) {
+      history_.drop_past(segment);
+      alarms.adapt(segment);
+      keep_later_export_limit(segment);
+      send("accounts", segment);
+    }
+  }
+
+  // Whether turbines may start under the export limit that the gateways now have. One that is dated
+  // before this backup, and is not in it, may have come from an older backup.
+  bool settle_export_limit() {
+    Json status = export_status();
+    const auto lacks_shares = [&] {
+      return !status.value("limit_w", Json{}).is_null() && status.at("in_force") == false;
+    };
+    for (int retries = 0; lacks_shares() && retries < read_back_retries; ++retries) {
+      std::this_thread::sleep_for(backup_retry_period);
+      status = export_status();
+    }
+    if (!keeps_export_limit_) return true;
+    if (status.contains("utc_ms") &&
+        UtcTime{1ms * status["utc_ms"].get<std::int64_t>()} < history_.taken_at()) {
+      counts_.note_unfinished(
+          "The export limit is not the backup's, and is dated before it; set the right one with "
+          "`tidal export-limit`, and repeat this.");
+      return false;
+    }
+    clear_progress();
+    fmt::print(stderr, "The export limit was set since the backup, and stays as it is.\n");
+    return true;
+  }
+
+  void restore_the_rest(RereadableFile& file, const gateway::Access& access) {
+    read_backup(file, "restoring", [&](const Json& line) {
+      if (line.value("ledger", "accounts") != "accounts") send(line["ledger"], line.at("stretch"));
+    });
+    for (const auto& [ledger, versions] : restored_) wait_until_on_disk(client_, ledger, versions);
+    wait_for_every_disk(client_, access, restored_, counts_);
+  }
+
+ private:
+  Json export_status() { return send_with_retries(client_, "GET", gateway::export_limit_path); }
+
+  Cycle cycle_of_array() {
+    const auto cycles =
+        gateway::cycles_from(send_with_retries(client_, "GET", "/api/v1/cycles").dump());
+    return cycles && !cycles->by_turbine.empty() ? std::ranges::max(cycles->by_turbine) : Cycle{};
+  }
+
+  // Export orders rank by the cycle in which they were given, and a total loss may take the cycles
+  // back. So the backup's orders could displace any other, and are left out if there is one.
+  void keep_later_export_limit(gateway::LogSegment& segment) {
+    if (std::ranges::none_of(segment.rows, gateway::is_export_order)) return;
+    const Json status = export_status();
+    history_.orders().replace_followed(segment, status);
+    if (history_.orders().includes(status)) return;
+    std::erase_if(segment.rows, gateway::is_export_order);
+    keeps_export_limit_ = true;
+  }
+
+  void send_ahead(const gateway::LogSegment& log) {
+    if (log.rows.empty()) return;
+    restore_segment(client_, "accounts", log);
+    restored_["accounts"].extend(log);
+    wait_until_on_disk(client_, "accounts", restored_["accounts"]);
+  }
+
+  void send(const std::string& ledger, const gateway::LogSegment& segment) {
+    restore_segment(client_, ledger, segment);
+    restored_[ledger].extend(segment);
+    counts_.entries += segment.rows.size();
+  }
+
+  gateway::Client& client_;
+  BackupCounts& counts_;
+  gateway::BackupHistory history_;
+  std::vector<gateway::LogSegment> accounts_;
+  std::map<std::string, gateway::VersionVector> restored_;
+  bool keeps_export_limit_ = false;
+};
 
 bool restore(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   BackupCounts counts;
-  std::optional<ValueRestore> values;
-  gateway::BackupHistory history;
+  CheckedRestore restore_values;
+  LedgerRestore ledgers{client, counts};
   RereadableFile file{flags.file};
   read_backup(file, "checking", [&](const Json& line) {
     require_own_backup(flags, line);
-    if (flags.setpoints && line.contains("turbines")) values.emplace(client, line, counts);
-    if (line.contains("utc_ms"))
-      history.set_taken_at(UtcTime{1ms * line["utc_ms"].get<std::int64_t>()});
-    if (!flags.ledgers || !line.contains("ledger")) return;
-    const gateway::LogSegment segment = line.at("stretch");
-    if (!gateway::is_plausible(segment)) {
+    if (flags.setpoints && line.contains("turbines")) {
+      restore_values = check_values(client, line, counts);
+    }
+    if (flags.ledgers && !ledgers.check(line)) {
       throw InputError(flags.file + " has entries that no gateway takes; nothing was restored");
     }
-    if (line["ledger"] == "accounts") history.add(segment);
   });
   check_rights(client, flags);
   try {
-    if (values) values->run();
-    if (flags.ledgers) restore_ledgers(client, flags, file, history, counts);
+    const auto restore_accounts_and_limit = [&] {
+      if (!flags.ledgers) return true;
+      ledgers.restore_accounts();
+      return ledgers.settle_export_limit();
+    };
+    if (restore_values) {
+      restore_values(restore_accounts_and_limit);
+    } else {
+      restore_accounts_and_limit();
+    }
+    if (flags.ledgers) ledgers.restore_the_rest(file, flags.gateway.access());
   } catch (const InputError& error) {  // which would promise that nothing has changed
     throw std::runtime_error(fmt::format("the restore is incomplete; repeat it: {}", error.what()));
-  }
-  if (counts.keeps_export_limit) {
-    clear_progress();
-    fmt::print(stderr, "The export limit was set since the backup, and stays as it is.\n");
   }
   return counts.print("Restored", flags.gateway.json());
 }
@@ -893,7 +450,8 @@ void add_restore_command(CLI::App& app) {
   flags->gateway.add_to(*command);
   command->footer(
       "Example: tidal restore tidal.backup --setpoints\n\n"
-      "Safe to repeat. Exits with 1 if a turbine's setpoints were not saved.");
+      "Safe to repeat. Exits with 1 unless each turbine's values were saved and read back, and "
+      "every gateway's disk has the entries.");
   command->callback([flags] { fail_unless(restore(*flags)); });
 }
 

@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "gateway/monitoring/alarm_era.hpp"
 #include "record/names.hpp"
 
 #include "config/typed_text.hpp"
@@ -47,14 +48,18 @@ Json AlarmList::describe(const Alarm& alarm, const ClockReadings& now) const {
   std::set<int> turbines;
   std::set<int> hosts;
   std::vector<std::string> stops;
+  const bool is_active = alarm.is_active();
   for (const Occurrence& one : alarm.occurrences) {
     const auto& [kind, subject, stop] = one.raised().point;
+    if (kind == AlarmKind::safe_stop && era_of(one.raised().point) == 0) {
+      stops.push_back(fmt::format("{}-{}", subject, stop.value));
+    }
+    if (is_active && one.cleared && one.acknowledged) continue;
     if (traits.subject == Subject::turbine) turbines.insert(subject);
     if (traits.subject == Subject::host) hosts.insert(subject);
     if (traits.subject == Subject::zone && subject < zones.size()) {
       hosts.insert(zones[subject].hosts.begin(), zones[subject].hosts.end());
     }
-    if (kind == AlarmKind::safe_stop) stops.push_back(fmt::format("{}-{}", subject, stop.value));
   }
   Json json{{"id", alarm.id},
             {"kind", traits.name},
@@ -126,24 +131,32 @@ std::string AlarmList::name_of_subject(const AlarmPoint& point) const {
   return is_zone ? zones[point.subject].name : std::to_string(point.subject);
 }
 
+// An active flood names only the subjects at which it still stands, and counts the others.
 std::string AlarmList::message_of(const Alarm& alarm) const {
   const AlarmTraits& traits = alarm.traits();
   const std::string noun{name_of(traits.subject)};
   if (traits.subject == Subject::array) return fmt::format("{}: {}", noun, traits.description);
   std::set<std::uint16_t> subjects;
+  std::set<std::uint16_t> all_subjects;
   std::set<std::string> causes;
+  const bool is_active = alarm.is_active();
   for (const Occurrence& one : alarm.occurrences) {
+    all_subjects.insert(one.raised().point.subject);
+    if (is_active && one.cleared) continue;
     subjects.insert(one.raised().point.subject);
     std::string cause = one.raised().note;
     std::replace(cause.begin(), std::ranges::find(cause, ':'), '_',
                  ' ');  // but not in a signal's name
     if (!cause.empty()) causes.insert(cause);
   }
-  const std::string who = subjects.size() == 1
-                              ? fmt::format("{} {}", noun, name_of_subject(alarm.raised().point))
-                              : fmt::format("{} {}s", subjects.size(), boost::to_lower_copy(noun));
+  const std::string who =
+      subjects.size() == 1
+          ? fmt::format("{} {}", noun, name_of_subject({traits.kind, *subjects.begin()}))
+          : fmt::format("{} {}s", subjects.size(), boost::to_lower_copy(noun));
   const std::string why = causes.empty() ? "" : fmt::format(" ({})", fmt::join(causes, ", "));
-  return fmt::format("{}: {}{}", who, traits.description, why);
+  const std::size_t returned = all_subjects.size() - subjects.size();
+  const std::string rest = returned == 0 ? "" : fmt::format("; over at {} more", returned);
+  return fmt::format("{}: {}{}{}", who, traits.description, why, rest);
 }
 
 // All that a search may find it by, in lower case.

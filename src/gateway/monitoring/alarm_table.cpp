@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "gateway/monitoring/alarm_era.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -19,6 +21,24 @@ constexpr std::size_t least_flood = 3;
 constexpr Duration tolerated_excess = 1min;
 
 AlarmPoint without_stop(const AlarmPoint& point) { return {point.kind, point.subject}; }
+
+// A turbine's stops share one shelving, so the stop plays no part in which is the latest.
+AlarmEvent without_stop(AlarmEvent shelving) {
+  shelving.point.stop = {};
+  return shelving;
+}
+
+// A stop of another cause is no recurrence of the one that was shelved. If that one is not known,
+// the shelving covers no stop that is later than itself.
+bool covers(const AlarmEvent& shelving, const AlarmEvent& raised,
+            const std::map<AlarmPoint, std::set<AlarmEvent>>& events) {
+  if (raised.point.kind != AlarmKind::safe_stop) return true;
+  const auto shelved = events.find(shelving.point);
+  if (shelved == events.end()) return raised.cycle <= shelving.from;
+  return std::ranges::any_of(shelved->second, [&](const AlarmEvent& event) {
+    return event.action == AlarmEvent::Action::raise && event.note == raised.note;
+  });
+}
 
 // Once cycles have gone back, nobody knows how much of a shelving is left, so it ends. Slower
 // cycles end it too.
@@ -86,10 +106,11 @@ void read_point(const std::set<AlarmEvent>& events, std::vector<Occurrence>& int
 
 std::vector<Alarm> gather_floods(std::vector<Occurrence> oldest_first) {
   std::vector<Alarm> groups;
-  std::map<AlarmKind, std::size_t> newest_group;
+  std::map<std::pair<AlarmKind, std::uint64_t>, std::size_t> newest_group;  // by kind and era
   for (Occurrence& occurrence : oldest_first) {
     const AlarmEvent& raised = occurrence.raised();
-    const auto [entry, is_first] = newest_group.try_emplace(raised.point.kind);
+    const auto [entry, is_first] =
+        newest_group.try_emplace({raised.point.kind, era_of(raised.point)});
     if (is_first || raised.cycle - groups[entry->second].raised().cycle > flood_cycles) {
       entry->second = groups.size();
       groups.emplace_back();
@@ -164,10 +185,11 @@ bool Alarm::is_acknowledged() const {
 
 void AlarmTable::add(const AlarmEvent& event) {
   if (event.action == AlarmEvent::Action::shelve) {
-    AlarmEvent shelving = event;
-    shelving.point = without_stop(event.point);
-    AlarmEvent& latest = shelves_.try_emplace(shelving.point, shelving).first->second;
-    latest = std::max(latest, shelving);
+    AlarmEvent& latest = shelves_.try_emplace(without_stop(event.point), event).first->second;
+    if (std::pair{without_stop(latest), latest.point} <
+        std::pair{without_stop(event), event.point}) {
+      latest = event;
+    }
   } else {
     events_[event.point].insert(event);
   }
@@ -185,7 +207,10 @@ void AlarmTable::refresh() {
   ++changes_;
   std::vector<Occurrence> occurrences;
   for (const auto& [point, events] : events_) read_point(events, occurrences);
-  std::ranges::stable_sort(occurrences, {}, [](const auto& one) { return one.raised().cycle; });
+  std::ranges::stable_sort(occurrences, {}, [](const Occurrence& one) {
+    const std::uint64_t era = era_of(one.raised().point);
+    return std::tuple{era == 0, era, one.raised().cycle};
+  });
   forget_oldest(occurrences);
   active_.clear();
   for (const Occurrence& one : occurrences) {
@@ -229,11 +254,15 @@ Cycle AlarmTable::next_shelving_cycle(const AlarmPoint& point, Cycle now) const 
 }
 
 const AlarmEvent* AlarmTable::shelf_of(const Alarm& alarm, const ClockReadings& now) const {
+  const bool is_active = alarm.is_active();
   const AlarmEvent* shelving = nullptr;
   for (const Occurrence& one : alarm.occurrences) {
-    const auto found = shelves_.find(without_stop(one.raised().point));
+    if (is_active && one.cleared) continue;
+    const AlarmPoint& point = one.raised().point;
+    const auto found = shelves_.find(without_stop(point));
     if (found == shelves_.end() || !is_in_force(found->second, now)) return nullptr;
-    if (one.is_latest || !alarm.is_over()) shelving = &found->second;
+    if (!covers(found->second, one.raised(), events_)) return nullptr;
+    if ((one.is_latest && era_of(point) == 0) || !alarm.is_over()) shelving = &found->second;
   }
   return shelving;
 }

@@ -1,0 +1,500 @@
+#include "apps/cli/value_restore.hpp"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "client/backup_history.hpp"
+#include "core/base/errors.hpp"
+#include "gateway/http/messages.hpp"
+#include "gateway/maintenance/fleet.hpp"
+#include "gateway/monitoring/status.hpp"
+#include "gateway/orders/json.hpp"
+#include "gateway/orders/setpoints.hpp"
+
+namespace tidal {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* needs_earlier_law =
+    "it must run its earlier law to be given that law's parameters";
+
+Ratings ratings_of(gateway::Client& client) {
+  return gateway::summary_from(send_with_retries(client, "GET", gateway::summary_path).dump())
+      .value_or(gateway::Summary{})
+      .ratings;
+}
+
+// Each turbine may need an order of its own, and each order takes several cycles. So many are under
+// way at once. Their answers are taken on the caller's thread, in the order of the calls.
+template <typename Answer>
+class CallWindow {
+ public:
+  // Waits for room. Give the result to the client, as the call's callback.
+  std::function<void(Answer)> add(std::function<void(Answer)> take) {
+    constexpr std::size_t most_calls = 32;
+    while (calls_.size() >= most_calls) take_oldest();
+    const auto answer = std::make_shared<std::promise<Answer>>();
+    calls_.emplace_back(answer->get_future(), std::move(take));
+    return [answer](Answer given) { answer->set_value(std::move(given)); };
+  }
+
+  void finish() {
+    while (!calls_.empty()) take_oldest();
+  }
+
+ private:
+  void take_oldest() {
+    calls_.front().second(calls_.front().first.get());
+    calls_.pop_front();
+  }
+
+  std::deque<std::pair<std::future<Answer>, std::function<void(Answer)>>> calls_;
+};
+
+void count_lock(const Json& lock, BackupCounts& counts, const gateway::Reply& reply) {
+  const std::optional<gateway::Result> result = gateway::result_from(reply.body);
+  if (result && result->succeeded()) {
+    ++counts.locks;
+  } else if (!result || result->count(gateway::Reason::retired) == 0) {
+    fmt::print(stderr, "The lock of {} on turbine {} is not restored: {}\n",
+               lock.at("holder").dump(), lock.at("turbine").dump(), gateway::detail_of(reply.body));
+    counts.left_out.insert(lock.at("turbine").get<TurbineId>());
+  }
+}
+
+// A turbine may lack room for all its locks, so its own are sent one after another.
+void restore_locks(gateway::Client& client, const Json& wanted, BackupCounts& counts) {
+  const Json present = locks_in_force(client).value_or(Json::array());
+  CallWindow<gateway::Reply> window;
+  std::set<TurbineId> under_way;
+  for (const Json& lock : wanted) {
+    const Json body = gateway::request_to_restore(lock);
+    const auto is_same = [&](const Json& other) {
+      return other.at("turbine") == lock.at("turbine") &&
+             (other.at("holder") == lock.at("holder") || other.at("holder") == body.at("holder")) &&
+             other.at("confirmed") == true;
+    };
+    if (std::any_of(present.begin(), present.end(), is_same)) continue;
+    if (under_way.contains(lock.at("turbine").get<TurbineId>())) {
+      window.finish();
+      under_way.clear();
+    }
+    under_way.insert(lock.at("turbine").get<TurbineId>());
+    client.send("POST", "/api/v1/lock", body.dump(),
+                window.add(std::bind_front(count_lock, std::cref(lock), std::ref(counts))));
+  }
+  window.finish();
+}
+
+// No two may name one turbine. Returns each with the turbines that refused it because they are
+// locked or held. A lock is meant to keep its turbine from starting, so that refusal is no failure.
+std::vector<gateway::Submission> restore_unless_locked(
+    gateway::Client& client, const std::vector<gateway::Submission>& submissions,
+    BackupCounts& counts) {
+  std::vector<gateway::Submission> refusals;
+  CallWindow<gateway::Result> window;
+  const auto take = [&](const Change& change, const gateway::Result& result) {
+    gateway::Submission refused{.change = change};
+    for (const gateway::TurbineResult& one : result.turbines) {
+      const bool is_locked = one.reason == gateway::Reason::locked;
+      if (is_locked) refused.turbines.push_back(one.turbine);
+      if (is_locked && !one.has_no_holder && change.run == true) {
+        counts.not_started[one.turbine] = explain(one);
+      } else if (one.outcome != RequestOutcome::saved) {
+        counts.leave_out(one.turbine, explain(one));
+      }
+    }
+    if (!refused.turbines.empty()) refusals.push_back(std::move(refused));
+  };
+  for (const gateway::Submission& each : submissions) {
+    client.submit(each, window.add(std::bind_front(take, each.change)));
+  }
+  window.finish();
+  return refusals;
+}
+
+// A held unit takes a lower limit, but not in one change with a start or with a higher limit.
+void restore_each_limit(gateway::Client& client, const std::vector<gateway::Submission>& refusals,
+                        BackupCounts& counts) {
+  for (const auto limit : {&Change::power_limit_w, &Change::speed_limit_urad_s}) {
+    std::vector<gateway::Submission> submissions;
+    for (const gateway::Submission& refused : refusals) {
+      Change change;
+      change.*limit = refused.change.*limit;
+      if (change.*limit) submissions.push_back({refused.turbines, change});
+    }
+    restore_unless_locked(client, submissions, counts);
+  }
+}
+
+using Groups = std::map<Json, std::vector<TurbineId>>;  // turbines that need the same change
+
+// The backup's first line, as far as it differs from what the array has.
+class ValueRestore {
+ public:
+  ValueRestore(gateway::Client& client, const Json& line, BackupCounts& counts)
+      : client_(client),
+        counts_(counts),
+        wanted_(line.at("turbines")),
+        wanted_laws_(line.at("laws")),
+        wanted_libraries_(line.value("libraries", Json::object())),
+        locks_(line.at("locks")),
+        ratings_(ratings_of(client)) {
+    present_ = values_in_force(client, present_laws_);
+    if (present_.size() < wanted_.size()) {
+      throw InputError(fmt::format("the backup is of {} turbines, and this array has {}",
+                                   wanted_.size(), present_.size()));
+    }
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      if (present_[turbine] == Json::object()) wanted_[turbine] = Json::object();
+      if (wanted_[turbine].is_null()) counts.left_out.insert(turbine);
+      if (wanted_[turbine].contains("setpoints")) fit_to_ratings(wanted_[turbine]["setpoints"]);
+    }
+    end_state_ = wanted_;
+  }
+
+  // What stops a turbine comes first, and what may start one comes last.
+  void run(const std::function<bool()>& may_start) {
+    restore_locks(client_, locks_, counts_);
+    restore_setpoints(/*running=*/false);
+    drop_later_parameters();
+    restore_unused_parameters();
+    restore_kept_parameters();
+    restore_laws();
+    restore_parameters();
+    read_back(&ValueRestore::difference_in_law);
+    if (!may_start()) withhold_starts();
+    restore_setpoints(/*running=*/true);
+    confirm_the_rest();
+    mention_other_parameters(read_back(&ValueRestore::any_difference));
+    counts_.turbines = wanted_.size() - counts_.left_out.size();
+  }
+
+ private:
+  // A limit that nobody has set is the rating of its day, which may have been lowered since.
+  void fit_to_ratings(Json& setpoints) const {
+    gateway::for_each_setpoint(
+        [&](const char* name, auto /*in_setpoints*/, auto /*in_change*/, auto... range) {
+          if constexpr (sizeof...(range) > 0) {
+            setpoints[name] = std::clamp<std::int32_t>(setpoints.at(name), range...);
+          }
+        },
+        ratings_);
+  }
+
+  [[nodiscard]] Groups differing(const char* part) const {
+    Groups groups;
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      if (!wanted_[turbine].contains(part)) continue;
+      const Json& values = wanted_[turbine][part];
+      if (present_[turbine].is_null() || present_[turbine].value(part, Json{}) != values) {
+        groups[values].push_back(turbine);
+      }
+    }
+    return groups;
+  }
+
+  void withhold_starts() {
+    for (const auto& [values, turbines] : differing("setpoints")) {
+      if (values.at("run") == false) continue;
+      counts_.left_out.insert(turbines.begin(), turbines.end());
+    }
+  }
+
+  // A turbine that lacks its law or its parameters is not started.
+  void restore_setpoints(bool running) {
+    Groups groups;
+    for (const auto& [values, turbines] : differing("setpoints")) {
+      if (values.at("run") != running) continue;
+      for (const TurbineId turbine : turbines) {
+        Json own = values;
+        if (running && counts_.left_out.contains(turbine)) own.erase("run");
+        groups[own].push_back(turbine);
+      }
+    }
+    submit_setpoints(groups);
+  }
+
+  // The status shows what was decided, perhaps by an earlier restore that could not save it. A unit
+  // saves its values and its law together, so one more saved change proves them all. It is a limit,
+  // which undoes no stop.
+  void confirm_the_rest() {
+    Groups groups;
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      const Json& wanted = wanted_[turbine];
+      if (!wanted.contains("setpoints") || counts_.left_out.contains(turbine)) continue;
+      if (present_[turbine].is_null() ||
+          present_[turbine].value("setpoints", Json{}) != wanted["setpoints"])
+        continue;
+      groups[Json{{"power_limit_w", wanted["setpoints"].at("power_limit_w")}}].push_back(turbine);
+    }
+    submit_setpoints(groups);
+  }
+
+  // Each of these says how a turbine's reading differs from the backup, or gives null.
+  using Comparison = const char* (ValueRestore::*)(TurbineId, const Json& values,
+                                                   const Json& law) const;
+
+  [[nodiscard]] const char* difference_in_law(TurbineId turbine, const Json& values,
+                                              const Json& law) const {
+    const Json& wanted = end_state_[turbine];
+    if (values.empty()) return "its values cannot be read back, as it is held or does not answer";
+    if (!wanted_laws_[turbine].is_null() && law != wanted_laws_[turbine]) {
+      return "it runs another law";
+    }
+    // An older backup may lack some of today's parameters.
+    const auto has = [&](const char* part) {
+      const Json backed_up = parameters_in(wanted, part);
+      const Json shown = parameters_in(values, part);
+      if (backed_up.empty()) return backed_up.is_null() || shown == backed_up;
+      Json merged = shown;
+      merged.update(backed_up);
+      return merged == shown;
+    };
+    if (!has("parameters")) return "it has other parameters";
+    return has("kept_parameters") && has_unused_parameters_of(wanted, values) ? nullptr
+                                                                              : needs_earlier_law;
+  }
+
+  [[nodiscard]] const char* any_difference(TurbineId turbine, const Json& values,
+                                           const Json& law) const {
+    if (const char* difference = difference_in_law(turbine, values, law)) return difference;
+    Json setpoints = values.at("setpoints");
+    setpoints.update(end_state_[turbine].at("setpoints"));
+    return setpoints == values["setpoints"] ? nullptr : "it has other setpoints";
+  }
+
+  // Leaves out each turbine that is not seen as in the backup. A reading may lag behind a saved
+  // change, so it is repeated for a while. Returns the last.
+  Json read_back(Comparison compare) {
+    std::map<TurbineId, const char*> open;
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      if (!end_state_[turbine].empty() && !counts_.left_out.contains(turbine)) open[turbine] = "";
+    }
+    for (int retries = 0;; ++retries, std::this_thread::sleep_for(backup_retry_period)) {
+      Json laws;
+      Json values = values_in_force(client_, laws);
+      for (auto& [turbine, difference] : open) {
+        difference = (this->*compare)(turbine, values.at(turbine), laws.at(turbine));
+      }
+      std::erase_if(open, [](const auto& each) { return each.second == nullptr; });
+      if (!open.empty() && retries < read_back_retries) continue;
+      for (const auto& [turbine, difference] : open) counts_.leave_out(turbine, difference);
+      return values;
+    }
+  }
+
+  void mention_other_parameters(const Json& values) const {
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      if (wanted_[turbine].contains("setpoints") && !wanted_[turbine].contains("kept_parameters") &&
+          !parameters_in(values[turbine], "kept_parameters").empty()) {
+        fmt::print(stderr,
+                   "Turbine {} keeps another law's parameters, which this backup does not show\n",
+                   turbine);
+      }
+    }
+  }
+
+  static Json parameters_in(const Json& values, const char* part) {
+    return values.contains(part) && !values[part].is_null() ? values[part].at("parameters")
+                                                            : Json{};
+  }
+
+  // Where the backup kept no parameters, every other law must be back on its defaults. To set the
+  // law's own parameters does that. For a law that has none, the defaults are set before the
+  // switch.
+  void drop_later_parameters() {
+    const Json listed = send_with_retries(client_, "GET", "/api/v1/parameters").at("parameters");
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      Json& wanted = wanted_[turbine];
+      Json& present = present_[turbine];
+      if (parameters_in(wanted, "kept_parameters") != Json::object() || present.empty()) continue;
+      const Json kept = parameters_in(present, "kept_parameters");
+      if (!parameters_in(wanted, "parameters").empty()) {
+        if (kept != Json::object()) present.erase("parameters");
+        continue;
+      }
+      const Json own = parameters_in(present, "parameters");
+      Json defaults = own;
+      for (const Json& each : listed) {
+        const std::string name = each.at("name");
+        if (own.contains(name)) defaults[name] = each.at("default");
+      }
+      if (own == defaults && kept.empty()) continue;
+      if (own.empty()) {
+        leave_out_with_its_law(turbine);
+      } else {
+        wanted["kept_parameters"]["parameters"] = defaults;
+      }
+    }
+  }
+
+  // A unit takes only the parameters of the law that it runs. So those that the backup's law lacks
+  // are set before the switch, if they can be.
+  void restore_unused_parameters() {
+    const Json listed = send_with_retries(client_, "GET", "/api/v1/parameters").at("parameters");
+    Groups groups;
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      const Json unused = parameters_in(wanted_[turbine], "unused_parameters");
+      const Json used = parameters_in(wanted_[turbine], "parameters");
+      const Json own = parameters_in(present_[turbine], "parameters");
+      const bool is_same_family = !used.empty() && own.contains(used.begin().key());
+      if (unused.is_null() || !is_same_family) continue;
+      Json change;
+      for (const Json& each : listed) {
+        const std::string name = each.at("name");
+        if (!own.contains(name) || used.contains(name)) continue;
+        const Json value = unused.value(name, each.at("default"));
+        if (value != own[name]) change["parameters"][name] = value;
+      }
+      if (!change.empty()) groups[change].push_back(turbine);
+    }
+    submit(groups);
+  }
+
+  // The reading may still be of the law before the switch, and so have them in any part.
+  static bool has_unused_parameters_of(const Json& wanted, const Json& values) {
+    const Json unused = parameters_in(wanted, "unused_parameters");
+    if (unused.is_null() || !values.contains("unused_parameters")) return true;
+    Json all = Json::object();
+    for (const char* part : parameter_parts) {
+      if (values.contains(part)) all.update(parameters_in(values, part));
+    }
+    for (const auto& [name, value] : unused.items()) {
+      if (all.value(name, Json{}) != value) return false;
+    }
+    const Json present = parameters_in(values, "unused_parameters");
+    const auto names = present.items();
+    return std::all_of(names.begin(), names.end(), [&](const auto& each) {
+      return unused.contains(each.key()) ||
+             parameters_in(wanted, "parameters").contains(each.key());
+    });
+  }
+
+  void leave_out_with_its_law(TurbineId turbine) {
+    counts_.left_out.erase(turbine);  // so that this is said, whatever was said before
+    counts_.leave_out(turbine, needs_earlier_law);
+    wanted_[turbine].erase("parameters");
+  }
+
+  // A unit takes them only while it runs a law of their family, as a new one most likely does. If
+  // that fails it keeps its law, so that a repeat can try again.
+  void restore_kept_parameters() {
+    Groups groups = differing("kept_parameters");
+    std::erase_if(groups, [](const auto& group) { return group.first.at("parameters").empty(); });
+    submit(groups);
+    for (const auto& [values, turbines] : groups) {
+      for (const TurbineId turbine : turbines) {
+        if (counts_.left_out.contains(turbine)) leave_out_with_its_law(turbine);
+      }
+    }
+  }
+
+  // Where another family's are kept, the law runs on its defaults, and to set those would drop the
+  // others.
+  void restore_parameters() {
+    Groups groups;
+    for (auto [values, turbines] : differing("parameters")) {
+      std::erase_if(turbines, [&](TurbineId id) {
+        return !parameters_in(wanted_[id], "kept_parameters").empty();
+      });
+      if (!turbines.empty() && !values.at("parameters").empty()) groups[values] = turbines;
+    }
+    submit(groups);
+  }
+
+  std::set<Json> missing_libraries() {
+    std::set<Json> missing;
+    if (wanted_libraries_.empty()) return missing;
+    const Json present = libraries_among(wanted_laws_, client_);
+    for (const auto& [name, fingerprint] : wanted_libraries_.items()) {
+      if (present.value(name, Json{}) == fingerprint) continue;
+      fmt::print(stderr,
+                 "Not restored: the library {} with fingerprint {} is missing; put its folder back "
+                 "in the site's laws/\n",
+                 name, fingerprint.get<std::string>());
+      missing.insert(name);
+    }
+    return missing;
+  }
+
+  void restore_laws() {
+    const std::set<Json> missing = missing_libraries();
+    Groups groups;
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      const Json& law = wanted_laws_[turbine];
+      if (!wanted_[turbine].contains("parameters") || law.is_null()) continue;
+      if (missing.contains(law)) {
+        counts_.left_out.insert(turbine);
+      } else if (law != present_laws_[turbine]) {
+        groups[law].push_back(turbine);
+      }
+    }
+    for (const auto& [law, turbines] : groups) {
+      gateway::LawSwitch order{turbines, law};
+      if (wanted_libraries_.contains(order.law))
+        order.fingerprint = wanted_libraries_[order.law].get<std::string>();
+      const gateway::Reply reply = client_.reconfigure(gateway::law_switch_path, to_json(order));
+      // Parameters are shown for the law that runs, so what was read of them no longer counts.
+      for (const TurbineId turbine : turbines) {
+        for (const char* part : parameter_parts) present_[turbine][part] = nullptr;
+      }
+      if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::ok) continue;
+      fmt::print(stderr, "Not restored: {}\n", gateway::detail_of(reply.body));
+      counts_.left_out.insert(turbines.begin(), turbines.end());
+    }
+  }
+
+  void submit(const Groups& groups) {
+    std::vector<gateway::Submission> submissions;
+    for (const auto& [values, turbines] : groups) {
+      Json body = values;
+      body["turbines"] = turbines;
+      try {
+        submissions.push_back(body.contains("parameters")
+                                  ? gateway::parse_parameters(body.dump(), numbers_)
+                                  : gateway::parse_setpoints(body.dump(), numbers_, ratings_));
+      } catch (const InputError& error) {
+        fmt::print(stderr, "Not restored: {}\n", error.what());
+        counts_.left_out.insert(turbines.begin(), turbines.end());
+      }
+    }
+    restore_each_limit(client_, restore_unless_locked(client_, submissions, counts_), counts_);
+  }
+
+  // A unit's word that it has saved a setpoint is as good as a reading, and stays so if an operator
+  // gives another order before the restore ends.
+  void submit_setpoints(const Groups& groups) {
+    submit(groups);
+    for (const auto& [values, turbines] : groups) {
+      for (const TurbineId turbine : turbines) {
+        if (counts_.left_out.contains(turbine)) continue;
+        for (const auto& each : values.items()) end_state_[turbine]["setpoints"].erase(each.key());
+      }
+    }
+  }
+
+  gateway::Client& client_;
+  BackupCounts& counts_;
+  Json wanted_;       // what is to be sent
+  Json end_state_;    // what has yet to be read back
+  Json wanted_laws_;  // null where the backup does not say
+  Json wanted_libraries_;
+  Json locks_;
+  Ratings ratings_;
+  gateway::TurbineNumbers numbers_{static_cast<TurbineId>(wanted_.size())};
+  Json present_;
+  Json present_laws_;
+};
+
+}  // namespace
+
+CheckedRestore check_values(gateway::Client& client, const Json& line, BackupCounts& counts) {
+  return std::bind_front(&ValueRestore::run, std::make_shared<ValueRestore>(client, line, counts));
+}
+
+}  // namespace tidal
