@@ -14,6 +14,8 @@ inline constexpr unsigned era_shift = 48;
 // Zero is the present era. The earlier ones count up from the oldest.
 constexpr std::uint64_t era_of(const AlarmPoint& point) { return point.stop.value >> era_shift; }
 
+constexpr Cycle without_era(Cycle stop) { return {stop.value % (std::uint64_t{1} << era_shift)}; }
+
 // For a point of the present era.
 constexpr AlarmPoint in_era(std::uint64_t era, AlarmPoint point) {
   point.stop.value |= era << era_shift;

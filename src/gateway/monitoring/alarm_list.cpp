@@ -51,8 +51,8 @@ Json AlarmList::describe(const Alarm& alarm, const ClockReadings& now) const {
   const bool is_active = alarm.is_active();
   for (const Occurrence& one : alarm.occurrences) {
     const auto& [kind, subject, stop] = one.raised().point;
-    if (kind == AlarmKind::safe_stop && era_of(one.raised().point) == 0) {
-      stops.push_back(fmt::format("{}-{}", subject, stop.value));
+    if (kind == AlarmKind::safe_stop) {
+      stops.push_back(fmt::format("{}-{}", subject, without_era(stop).value));
     }
     if (is_active && one.cleared && one.acknowledged) continue;
     if (traits.subject == Subject::turbine) turbines.insert(subject);
