@@ -183,7 +183,7 @@ void MonitoringRoutes::post_shelve(const Call& call) {
   }
   std::vector<AlarmEvent> events;
   for (const Occurrence& one : alarm.occurrences) {
-    if (*seconds > 0 && one.cleared && alarm.is_active()) continue;  // it no longer stands there
+    if (one.cleared && alarm.is_active() && *seconds > 0) continue;  // it no longer stands there
     events.push_back(
         {.point = one.raised().point,
          .cycle = alarms_.table().next_shelving_cycle(one.raised().point, now.cycle),
