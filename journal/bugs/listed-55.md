@@ -8,7 +8,7 @@
 
 **Cause:** The judge was wrong, and the system right. A fault is dated from before its first signal until after its last, and the checker allowed one cycle for sending them.
 
-**Fix:** A drill also records when the last signal had been sent, and when it began to undo the fault. The whole span still excuses, but only the time between those two accuses. P5 times a clock fault likewise. The same drill now passes. [The options](../drills-under-steal.md#a-pause-that-is-recorded-too-early).
+**Fix:** A drill also records when the last signal had been sent, and when it began to undo the fault. The whole span still excuses, but only the time between those two accuses. The same drill now passes. [The options](../drills-under-steal.md#a-pause-that-is-recorded-too-early).
 
 **Test:** `P6WithSlowSignals.BelievesAMajorityWhileSignalsAreBeingSent`, and its two siblings, which demand a breach in the very next cycle at either end.
 
