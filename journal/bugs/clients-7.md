@@ -1,6 +1,6 @@
 # CLIENTS-7: An engineer's token can take its owner's account, and so make tokens
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the command line, HTTP, Modbus and OPC UA.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `change_account` and `add_account` in src/gateway/accounts/routes.cpp do not refuse a token.
 
-**Fix:** None yet. To try: demand a session or the site token to set passwords, add accounts or raise roles.
+**Fix:** A token gives nobody access. It gets 403 for making a token or an account, setting a password, and raising a role. It can still lower a role and remove an account.
 
-**Test:** `tests/open_bugs/clients/an_engineers_token_takes_its_owners_account_and_makes_tokens.py`.
+**Test:** `AnEngineer.GivesNoAccessWithHerTokenButCanTakeItAway`.
 
-**Cost:** none
+**Cost:** A program that makes accounts must log in, or use the site token.

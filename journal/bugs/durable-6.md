@@ -1,6 +1,6 @@
 # DURABLE-6: If rebuilt gateways' clocks were behind, a restore brings back an old password
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of power cuts on ext4, failing disks and wrong clocks.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/client/backup_history.cpp takes an entry with an earlier date for an earlier backup's.
 
-**Fix:** None yet. To try: mark restored logs, and keep all entries of other logs.
+**Fix:** A restore first records which entries it brings, in a ledger entry of the kind `restore`. Dates decide only against those. Anything else that the gateways have, and the backup lacks, is kept whatever its date.
 
-**Test:** `tests/open_bugs/stored/restore_at_a_slow_clock_brings_back_an_old_password.py`.
+**Test:** `ABackup.OutranksNoEntryThatTheGatewaysSavedUnderAClockThatWasBehind`. The test of [NEW-158](new-158.md) demanded this very loss, so its entries now come from a restore.
 
-**Cost:** none
+**Cost:** One entry for each restore, which an older build keeps and ignores. What an older build restored has no record, so a later backup that lacks it does not replace it.

@@ -1,6 +1,6 @@
 # FIELD-9: A gateway whose key is of another kind than its certificate starts, and serves nobody
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of surroundings that sites meet in the field.
 
@@ -8,8 +8,8 @@
 
 **Cause:** OpenSSL compares a key only with a certificate of its own kind (src/gateway/http/server.cpp). The doctor reads only the dates.
 
-**Fix:** None yet. To try: call `SSL_CTX_check_private_key` in both.
+**Fix:** The gateway and the doctor both check that the key fits the certificate, and name the file if it does not.
 
-**Test:** `tests/open_bugs/field/key_of_another_kind_goes_unnoticed.py`.
+**Test:** `Tls.AKeyOfAnotherKindThanItsCertificateIsRefusedByName`.
 
 **Cost:** none

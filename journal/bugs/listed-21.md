@@ -1,6 +1,6 @@
 # LISTED-21: A gateway that has lost its peers honours revoked accounts and tokens without a time limit
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([docs/security.md](../../docs/security.md)). It has been reproduced.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/gateway/accounts trusts its own copy for as long as it runs.
 
-**Fix:** None yet. To try: take only stops and locks once a lease has run out.
+**Fix:** The revocations are fixed by the rule of [TRACED-4](traced-4.md). For wrong clocks, a gateway that has held a credential for its whole lifetime records its end ([DURABLE-1](durable-1.md)). What remains: if every gateway restarted during that lifetime, one that starts with its clock behind still honours the credential, for one more lifetime at most. To take the word of the clock that is further on would let one clock that is ahead end every token for good. To try: tell the gateways each other's clocks, and take only stops where they disagree about a credential.
 
-**Test:** `tests/open_bugs/cluster/cut_off_gateway_honours_a_revoked_token.py`.
+**Test:** `AWrongWallClock.DISABLED_ThatIsBehindRevivesNoSessionThatEndedDuringAnOutage` shows the remainder. The suites AThirdGateway and AWrongWallClock guard the rest.
 
-**Cost:** none
+**Cost:** Those of the two fixes.

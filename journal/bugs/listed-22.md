@@ -1,6 +1,6 @@
 # LISTED-22: A power cut and damage to the log's tail undo a revocation at a lone gateway
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([ORDERS-15](orders-15.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The ledger's `.count` file is not synced (src/gateway/store/ledger_file.cpp).
 
-**Fix:** None yet. To try: sync the count before answering.
+**Fix:** A site's only gateway syncs the count of each of its three ledgers, and that file's name, before a write counts as on disk. With more gateways, one that starts gets a lost tail back from the others.
 
-**Test:** `tests/open_bugs/cluster/a_power_cut_and_damage_undo_a_revocation.py`.
+**Test:** `APowerCut.HidesNoDamageToTheLastRevocationOfAnOnlyGateway`.
 
-**Cost:** none
+**Cost:** A second sync for each write at a site's only gateway, so its disk may be only half as slow before orders get 503.

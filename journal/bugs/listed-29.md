@@ -1,6 +1,6 @@
 # LISTED-29: A process that hangs before its first answer is never killed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([communication-controller](../communication-controller.md)). It has been reproduced.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/site/supervisor/hang_watch.cpp watches a process only once it has answered.
 
-**Fix:** None yet. To try: add a deadline for the start.
+**Fix:** `StartTimer` follows each replica and communication controller from every start to its first progress. A plain deadline would kill a start that is slow among 1,200 others. So it counts only polls at which the process is asleep or stopped, and the CPU time that it has used: ten seconds of either is a hang. Each start that is killed doubles that for the next.
 
-**Test:** `tests/open_bugs/cluster/replica_that_hangs_at_its_start_is_never_restarted.py`.
+**Test:** `HangWatch.KillsAReplicaAndACommunicationControllerThatHangAsTheyStart` and `StartTimer.RingsForEachStartThatSleepsOrSpinsAndNotForOneThatAwaitsACoreOrADisk`.
 
-**Cost:** none
+**Cost:** Four reads of /proc a second for each process that is starting. One that waits for a hung disk is left waiting, as its successor would wait too.

@@ -1,6 +1,6 @@
 # TRACED-4: A gateway that knows it is behind honours a revoked token
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of suspected losses.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `ReplicationStatus::update` in src/gateway/store/replication.cpp never leaves `current`. Entries are only pushed, so the gateway can fetch none.
 
-**Fix:** None yet. To try: carry missing entries in replies, or take only stops and locks while the accounts' backlog is overdue.
+**Fix:** A gateway among three or more must have shown within the last 3 s that it holds all that was saved. Otherwise sessions and tokens get 503 for all but stops, locks, lower limits, and the logins and viewers' reads that those need. The router refuses by default, so a new route is covered. Carrying entries in replies would have mended only a cut in one direction.
 
-**Test:** `tests/open_bugs/cluster/gateway_that_knows_it_is_behind_honours_a_revoked_token.py`.
+**Test:** `AThirdGateway.StartsNothingForARevokedTokenWhileOnlyItsOwnCallsGetThrough` and the rest of that suite, and the trial `a_gateway_that_may_lack_a_revocation_only_stops_turbines`.
 
-**Cost:** none
+**Cost:** A revoked token can still read, stop, lock and curtail at such a gateway. The last of three needs `tidal account trust` or the site token to start a turbine. So do two of three, if one of them has restarted while the third was away, and three of five. A stop that also raises a limit is refused whole.

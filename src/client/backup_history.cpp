@@ -10,6 +10,8 @@ using Json = nlohmann::json;
 
 namespace {
 
+constexpr const char* restore_kind = "restore";
+
 // Each clear comes just after the backup's last event of that point. A fault that still stands is
 // an alarm of its own. A safe stop needs none, as no later one has its point.
 void add_clears(AlarmTable in_backup, AlarmTable at_gateways, UtcTime now, LogSegment& log) {
@@ -37,6 +39,7 @@ void add_clears(AlarmTable in_backup, AlarmTable at_gateways, UtcTime now, LogSe
 
 // Each row is cut down to its subject, since a repeat must change nothing else.
 void LatestEntries::add(const LogSegment& segment) {
+  versions.extend(segment);
   for (const LedgerRow& row : segment.rows) {
     const LamportStamp stamp{row.tick, segment.log};
     const auto note = [&](const std::string& subject, LamportStamp rank, const Json& body) {
@@ -47,6 +50,9 @@ void LatestEntries::add(const LogSegment& segment) {
     };
     if (row.kind == webhook_settings_kind) note(row.kind, stamp, Json::parse(row.body));
     if (row.kind == alarm_events_kind) alarms.add_entry(Json::parse(row.body));
+    if (row.kind == restore_kind) {
+      for (const Json& brought : Json::parse(row.body)) restored.push_back(brought);
+    }
     if (row.kind != "account") continue;
     const Json body = Json::parse(row.body);
     const std::string id = body.at("id");
@@ -64,6 +70,26 @@ void LatestEntries::add(const LogSegment& segment) {
   }
 }
 
+bool LatestEntries::was_restored(const Latest& entry) const {
+  return std::ranges::any_of(restored, [&](const LogSegment& brought) {
+    return brought.log == entry.stamp.log && brought.after < entry.row.number &&
+           entry.row.number <= brought.through;
+  });
+}
+
+void BackupHistory::add_record_of_restore(const LatestEntries& at_gateways, LogSegment& log) const {
+  std::vector<LogSegment> brought;
+  for (const auto& [id, through] : versions_.by_log) {
+    const std::int64_t held = at_gateways.versions.of(id);
+    if (held < through) brought.push_back({id, held, through});
+  }
+  if (brought.empty()) return;
+  log.rows.push_back({.number = ++log.through,
+                      .expires_utc_ms = forever / 1ms,
+                      .kind = restore_kind,
+                      .body = Json(brought).dump()});
+}
+
 void BackupHistory::add(const LogSegment& segment) {
   versions_.extend(segment);
   latest_.add(segment);
@@ -72,7 +98,7 @@ void BackupHistory::add(const LogSegment& segment) {
 
 void BackupHistory::drop_past(LogSegment& segment) const { orders_.drop_replaced(segment); }
 
-// What the gateways have may also be from an earlier backup, which its date then shows. The
+// What the gateways have may also be from another backup, and then the later date wins. The
 // backup's entry is no later than the backup, whatever date a clock that was ahead has given it.
 LogSegment BackupHistory::repeats_of(const LatestEntries& at_gateways, UtcTime now) const {
   LogSegment repeats{LocalLog{}.id()};
@@ -82,7 +108,8 @@ LogSegment BackupHistory::repeats_of(const LatestEntries& at_gateways, UtcTime n
     const auto& [rank, stamp, row] = found->second;
     if (stamp <= theirs.stamp || versions_.includes(theirs.stamp.log, theirs.row.number)) continue;
     const std::int64_t latest_ms = std::min(row.utc_ms, milliseconds_of(taken_at_.value_or(now)));
-    if (theirs.row.utc_ms < latest_ms && row.utc_ms <= milliseconds_of(now)) continue;
+    const bool is_earlier = theirs.row.utc_ms < latest_ms && row.utc_ms <= milliseconds_of(now);
+    if (is_earlier && at_gateways.was_restored(theirs)) continue;
     LedgerRow& repeat = repeats.rows.emplace_back(theirs.row);
     repeat.number = ++repeats.through;
     repeat.tick = stamp.tick + 1;

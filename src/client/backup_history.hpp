@@ -7,7 +7,7 @@
 // Of two accounts with one name, two passwords or two settings of the webhook, the higher stamp
 // wins. Ticks that a wrong clock has put ahead go back when the gateways lose their disks, so a
 // backup could outrank what was saved since. Such entries are first repeated with a stamp above the
-// backup's.
+// backup's. Only between two backups do dates decide, so a restore records which entries it brings.
 //
 // An alarm that was active at the backup would be joined by any later one of its point, which would
 // then count as acknowledged. So if the gateways no longer know it, it is first given its clears.
@@ -28,6 +28,10 @@ struct LatestEntries {
 
   void add(const LogSegment& segment);
 
+  [[nodiscard]] bool was_restored(const Latest& entry) const;
+
+  VersionVector versions;
+  std::vector<LogSegment> restored;  // without their rows
   std::map<std::string, Latest> by_subject;
   AlarmTable alarms;
 };
@@ -39,6 +43,9 @@ class BackupHistory {
 
   // By the clock of whoever took it. An older build's backup does not say.
   void set_taken_at(UtcTime time) { taken_at_ = time; }
+
+  // Adds to `log` the record of which entries the restore brings, if it brings any.
+  void add_record_of_restore(const LatestEntries& at_gateways, LogSegment& log) const;
 
   // Takes out the export orders that have been replaced.
   void drop_past(LogSegment& segment) const;

@@ -308,6 +308,15 @@ std::chrono::days validity_left(const fs::path& file) {
   if (!certificate) {
     throw InputError(file.string() + " holds no certificate; copy it from the site's folder");
   }
+  // A certificate is valid for nothing without its key.
+  BIO_reset(text.get());
+  std::string no_passphrase;
+  const Owned<EVP_PKEY> key{
+      PEM_read_bio_PrivateKey(text.get(), nullptr, nullptr, no_passphrase.data())};
+  if (!key || X509_check_private_key(certificate.get(), key.get()) != 1) {
+    throw InputError(file.string() +
+                     " holds no key that fits its certificate; put the right one there");
+  }
   int days = 0;
   ASN1_TIME_diff(&days, nullptr, nullptr, X509_get0_notAfter(certificate.get()));
   return std::chrono::days{days};

@@ -241,19 +241,40 @@ TEST_F(Accounts, APasswordThatWasSetSinceABackupOutlastsItsRestore) {
   EXPECT_EQ(call(0, "POST", "session", {{"name", "ada"}, {"password", password}}).status, 201);
 }
 
+LogSegment password_at(std::int64_t utc_ms) {
+  const nlohmann::json reset{{"id", "ada"}, {"password_hash", std::to_string(utc_ms)}};
+  LogSegment segment{LocalLog{}.id(), 0, 1, {{1, utc_ms * 1'000, utc_ms, 1LL << 42U, "account"}}};
+  segment.rows[0].body = reset.dump();
+  return segment;
+}
+
+void restore_into(LatestEntries& at_gateways, const LogSegment& backup) {
+  BackupHistory history;
+  history.add(backup);
+  LogSegment record{LocalLog{}.id()};
+  history.add_record_of_restore(at_gateways, record);
+  at_gateways.add(record);
+  at_gateways.add(backup);
+}
+
+TEST(ABackup, OutranksNoEntryThatTheGatewaysSavedUnderAClockThatWasBehind) {
+  BackupHistory history;
+  history.add(password_at(30'000));
+  const LogSegment saved_since = password_at(5'000);
+  LatestEntries at_gateways;
+  at_gateways.add(saved_since);
+  EXPECT_EQ(history.repeats_of(at_gateways, UtcTime{40s}).rows.size(), 1);
+  restore_into(at_gateways, saved_since);  // which brings nothing
+  EXPECT_EQ(history.repeats_of(at_gateways, UtcTime{40s}).rows.size(), 1);
+}
+
 TEST(ABackup, OutranksNoEntryFromAfterItWasTakenWhateverDatesItsOwnHave) {
-  const auto password_at = [](std::int64_t utc_ms) {
-    const nlohmann::json reset{{"id", "ada"}, {"password_hash", std::to_string(utc_ms)}};
-    LogSegment segment{LocalLog{}.id(), 0, 1, {{1, utc_ms * 1'000, utc_ms, 1LL << 42U, "account"}}};
-    segment.rows[0].body = reset.dump();
-    return segment;
-  };
   BackupHistory history;
   history.add(password_at(30'000));
   history.set_taken_at(UtcTime{10s});
   for (const std::int64_t utc_ms : {5'000, 20'000}) {
     LatestEntries at_gateways;
-    at_gateways.add(password_at(utc_ms));
+    restore_into(at_gateways, password_at(utc_ms));
     EXPECT_EQ(history.repeats_of(at_gateways, UtcTime{40s}).rows.size(), utc_ms > 10'000 ? 1 : 0);
   }
 }

@@ -29,6 +29,7 @@ struct Kernel {
   std::atomic<Duration> tick_lag{};
   std::mutex mutex;
   std::map<fs::path, std::vector<Byte>> logs;
+  std::map<fs::path, std::string> synced_counts;
 };
 
 Kernel& kernel() {
@@ -36,11 +37,15 @@ Kernel& kernel() {
   return only;
 }
 
+fs::path path_of(int file) {
+  std::error_code error;
+  return fs::read_symlink("/proc/self/fd/" + std::to_string(file), error);
+}
+
 // Whether the file is a log that is being followed, in which case `change` has had its bytes.
 bool change_log(int file, const auto& change) {
   if (!kernel().follows_logs) return false;
-  std::error_code error;
-  const fs::path path = fs::read_symlink("/proc/self/fd/" + std::to_string(file), error);
+  const fs::path path = path_of(file);
   if (!path.string().ends_with("-wal")) return false;
   const std::scoped_lock lock{kernel().mutex};
   change(kernel().logs[path]);
@@ -55,7 +60,16 @@ ssize_t write_at(int file, const void* bytes, std::size_t count, off_t offset) {
   return ::syscall(SYS_pwrite64, file, bytes, count, offset);
 }
 
+void note_if_count(int file) {
+  if (!kernel().follows_logs) return;
+  const fs::path path = path_of(file);
+  if (path.extension() != ".count") return;
+  const std::scoped_lock lock{kernel().mutex};
+  std::getline(std::ifstream{path}, kernel().synced_counts[path]);
+}
+
 int sync_data(int file) {
+  note_if_count(file);
   const bool fails = kernel().fails_syncs;
   const bool is_log = change_log(file, [&](std::vector<Byte>& log) {
     std::ranges::replace(log, Byte::waiting, fails ? Byte::lost : Byte::durable);
@@ -102,6 +116,11 @@ void ForgetfulDisk::fail_syncs(bool fails) { kernel().fails_syncs = fails; }
 void ForgetfulDisk::copy_durable(const fs::path& folder, const fs::path& to) {
   const std::scoped_lock lock{kernel().mutex};
   fs::copy(folder, to);
+  for (const auto& entry : fs::directory_iterator{fs::canonical(folder)}) {
+    const fs::path& path = entry.path();
+    if (path.extension() != ".count") continue;
+    std::ofstream{to / path.filename()} << kernel().synced_counts[path];
+  }
   for (const auto& [path, log] : kernel().logs) {
     if (path.parent_path() != fs::canonical(folder)) continue;
     std::fstream copy{to / path.filename()};

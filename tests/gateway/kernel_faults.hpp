@@ -10,7 +10,8 @@
 namespace tidal::gateway {
 
 // While it lives, it follows which bytes of SQLite's write-ahead logs have reached the disk. A sync
-// that fails loses those that were waiting, though they can still be read.
+// that fails loses those that were waiting, though they can still be read. It follows ledgers'
+// counts too.
 class ForgetfulDisk {
  public:
   ForgetfulDisk();

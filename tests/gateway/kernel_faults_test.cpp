@@ -78,6 +78,23 @@ TEST_F(ALinkedLedger, StaysOnItsDiskWhenItIsSetAsideAsDamaged) {
   EXPECT_TRUE(fs::exists(folders / "target.damaged"));
 }
 
+using APowerCut = AFailedSync;
+
+TEST_F(APowerCut, HidesNoDamageToTheLastRevocationOfAnOnlyGateway) {
+  const Json token = call(0, "POST", "tokens", {{"name", "scada"}}).body;
+  const auto bytes_before = fs::file_size(folder(0) / "accounts.db-wal");
+  ASSERT_EQ(call(0, "DELETE", "tokens/" + token["id"].get<std::string>()).body["outcome"], "saved");
+  machines[0].loop.wait_for_workers(0);
+  ForgetfulDisk::copy_durable(folder(0), folders / "damaged");
+  fs::resize_file(folders / "damaged" / "accounts.db-wal", bytes_before);
+  kill(0);
+  fs::remove_all(folder(0));
+  fs::rename(folders / "damaged", folder(0));
+  start(0);
+  EXPECT_EQ(status_with(0, token["token"]), 401);
+  EXPECT_TRUE(fs::exists(folder(0) / "accounts.db.damaged"));
+}
+
 TEST_F(AFailedSync, IsNotMadeGoodByAnotherSync) {
   ASSERT_EQ(add("ada"), "saved");
   ForgetfulDisk::fail_syncs(true);

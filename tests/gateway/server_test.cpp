@@ -1,6 +1,7 @@
 // Streams, connection limits, TLS and the transport between gateways, on real sockets.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <openssl/pem.h>
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/post.hpp>
@@ -10,6 +11,7 @@
 #include <boost/asio/use_future.hpp>
 #include <boost/asio/write.hpp>
 #include <deque>
+#include <fstream>
 #include <future>
 #include <list>
 #include <thread>
@@ -482,6 +484,23 @@ TEST(Tls, ARequestShowsThatItsSenderHasBegunToClose) {
   client.async_shutdown([](auto /*error*/) {});
   for (int turns = 0; turns < 1000 && has_left() != true; ++turns) io.run_for(5ms);
   EXPECT_EQ(has_left(), true);
+}
+
+TEST(Tls, AKeyOfAnotherKindThanItsCertificateIsRefusedByName) {
+  const ScratchFolder site;
+  issue_certificate(site.path(), {"127.0.0.1"}, site.path());
+  const std::filesystem::path mixed = site / "mixed.pem";
+  EVP_PKEY* key = EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519");
+  BIO* file = BIO_new_file(mixed.c_str(), "w");
+  PEM_write_bio_PrivateKey(file, key, nullptr, nullptr, 0, nullptr, nullptr);
+  BIO_free(file);
+  EVP_PKEY_free(key);
+  std::ofstream{mixed, std::ios::app} << std::ifstream{site / authority_file_name}.rdbuf();
+
+  asio::io_context io;
+  const auto names_the_file = testing::ThrowsMessage<InputError>(HasSubstr("mixed.pem"));
+  EXPECT_THAT([&] { HttpServer(io, "127.0.0.1", 0, {}, {}, mixed); }, names_the_file);
+  EXPECT_THAT([&] { validity_left(mixed); }, names_the_file) << "as the doctor asks";
 }
 
 TEST(Tls, IsTakenOnlyFromTheSitesAuthorityAndForTheRightName) {

@@ -1,7 +1,9 @@
 // The supervisor's decisions that need no processes. tests/system has the tests with real ones.
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <fstream>
 #include <numeric>
 #include <set>
@@ -245,6 +247,45 @@ TEST(HangTimer, RingsOnceForATaskThatNeverEndsAndNotForAnIdleOrBusyProcess) {
   EXPECT_EQ(rings([](std::uint64_t) { return 7; }), 1);
   EXPECT_EQ(rings([](std::uint64_t) { return std::nullopt; }), 0);
   EXPECT_EQ(rings([](std::uint64_t poll) { return poll / HangTimer::polls_to_hang; }), 0);
+}
+
+// The polls at which a process that makes no progress is called hung.
+std::vector<int> rings_of(StartTimer& timer, pid_t process, ProcessActivity activity) {
+  std::vector<int> rings;
+  for (int poll = 0; poll < 1000; ++poll) {
+    if (timer.is_starting(process, 7) && timer.has_hung([&](pid_t) { return activity; })) {
+      rings.push_back(poll);
+    }
+  }
+  return rings;
+}
+
+TEST(StartTimer, RingsForEachStartThatSleepsOrSpinsAndNotForOneThatAwaitsACoreOrADisk) {
+  StartTimer timer;
+  EXPECT_EQ(rings_of(timer, 0, {}), std::vector<int>{});
+  EXPECT_EQ(rings_of(timer, 1, {true, 1s}), std::vector<int>{});
+  EXPECT_EQ(rings_of(timer, 2, {}), std::vector{HangTimer::polls_to_hang});
+  EXPECT_EQ(rings_of(timer, 3, {}), std::vector{2 * HangTimer::polls_to_hang});
+  EXPECT_TRUE(timer.is_starting(4, 7));
+  EXPECT_FALSE(timer.is_starting(4, 8));
+  EXPECT_EQ(rings_of(timer, 5, {true, 11s}), std::vector{0});
+}
+
+TEST(HangWatch, KillsAReplicaAndACommunicationControllerThatHangAsTheyStart) {
+  const SharedPid stopped = ::fork();
+  if (stopped == 0) ::_exit(std::raise(SIGSTOP));
+  ASSERT_GT(stopped, 0);
+  const auto mailbox = std::make_unique<os::Mailbox>();
+  const auto lane = std::make_unique<os::LaneStatus>();
+  mailbox->bell = 1;
+  std::atomic<int> kills = 0;
+  HangWatch watch{os::allowed_cores(), [&](Instance) { ++kills; }};
+  watch.watch_replica({}, *mailbox, stopped);
+  watch.watch_lane(lanes_of_host(0), {}, *lane, stopped);
+  for (int waits = 0; kills < 2 && waits < 1'000; ++waits) std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(kills, 2);
+  ::kill(stopped, SIGKILL);
+  ::waitpid(stopped, nullptr, 0);
 }
 
 TEST(LoadWarningTimer, IsDueOnceForALastingLoadAndNotForAPause) {

@@ -13,6 +13,7 @@ import time
 import unittest
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from harness.bridged_site import CLONE_NEWNET, LIBC, BridgedSite, Machine, checked, ip
 from harness.client import call, tls_context
@@ -152,6 +153,26 @@ class TwoNetworks(OnBridges):
         with self.site.inside(host):
             ip("address add 10.0.1.3/16 dev eth0")
         self.await_alarms()
+
+    def test_a_gateway_starts_without_the_address_at_which_it_serves(self) -> None:
+        gateway = ("gateway", 1)
+        urls, token = self.site.access["gateways"], self.site.access["token"]
+        address = f"{urlsplit(urls[1]).hostname}/16 dev eth1"
+
+        def is_in_touch(url: str) -> bool:
+            status, text = call(url, token, "/api/v1/gateways")[:2]
+            return status == 200 and all(each["in_touch"] for each in json.loads(text)["gateways"])
+
+        self.site.terminate(gateway)
+        self.assertTrue(wait_until(lambda: not is_in_touch(urls[0]), LONG_WAIT_S, 0.1))
+        with self.site.inside(gateway):
+            ip(f"address del {address}")
+        self.site.launch(gateway)
+        self.assertTrue(wait_until(lambda: is_in_touch(urls[0]), START_LIMIT_S, 0.1))
+        self.assertIn("until this machine has that address", self.site.log(gateway))
+        with self.site.inside(gateway):
+            ip(f"address add {address}")
+        self.assertTrue(wait_until(lambda: is_in_touch(urls[1]), LONG_WAIT_S, 0.1))
 
     def test_a_plant_that_only_fails_to_receive_is_noticed(self) -> None:
         rules = "table ip deaf { chain in { type filter hook input priority 0; iif eth1 drop; }; }"

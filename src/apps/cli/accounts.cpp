@@ -226,7 +226,8 @@ void add_trust_command(CLI::App& account) {
           "A gateway that starts while no other answers honours only the site token, because "
           "its disk may lack a revocation. If the others will be down for long, run this "
           "with the site token, and revoke again whatever was revoked while it was away. "
-          "One that is left alone of three needs it too, for the logbook and backups.")
+          "One that is left alone of three needs it too, or it takes only stops, locks and "
+          "lower limits from accounts, and gives no logbook or backup.")
       .example("account trust --gateway http://127.0.0.1:8080 --token-file gateway.token")
       .runs([](const AccountFlags& flags) {
         flags.send("POST", "/api/v1/trust", {}, [](std::string_view) {

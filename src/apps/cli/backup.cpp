@@ -799,7 +799,8 @@ void keep_later_entries(gateway::Client& client, const gateway::BackupHistory& h
   BackupCounts unused;
   copy_ledger(
       client, "accounts", [&](const Json& line) { at_gateways.add(line.at("stretch")); }, unused);
-  const gateway::LogSegment repeats = history.repeats_of(at_gateways, wall_clock());
+  gateway::LogSegment repeats = history.repeats_of(at_gateways, wall_clock());
+  history.add_record_of_restore(at_gateways, repeats);
   if (repeats.rows.empty()) return;
   restore_segment(client, "accounts", repeats);
   wait_until_on_disk(client, "accounts", {{{repeats.log, repeats.through}}});

@@ -16,6 +16,9 @@ constexpr std::size_t id_digits = 16;
 // clock is wrong, no disk drops the logout while it still holds the session.
 constexpr Duration logout_kept_for = 30 * 24h;
 
+constexpr Duration review_period = 250ms;
+constexpr auto usual_clock_error = 1min;
+
 AccessRole role_in(const Json& role) { return named(role.get<std::string>(), AccessRole::none); }
 
 // Tokens that were made with the site token go to many programs, which have no account in common.
@@ -56,6 +59,7 @@ Credentials::Credentials(EventLoop& loop, Ledger& ledger, std::string_view site_
   ledger.subscribe("account", std::bind_front(&Credentials::apply_account, this));
   ledger.subscribe("credential", std::bind_front(&Credentials::apply_credential, this));
   ledger.subscribe("revocation", std::bind_front(&Credentials::apply_revocation, this));
+  ledger.subscribe("sighting", std::bind_front(&Credentials::apply_sighting, this));
 }
 
 Caller Credentials::identify(std::string_view secret) const {
@@ -72,7 +76,55 @@ bool Credentials::has_ended(std::string_view secret) const {
   const auto found = credentials_.find(digest_of(secret).substr(0, id_digits));
   return was_revoked(secret) ||
          (found != credentials_.end() &&
-          (found->second.has_expired(loop_) || revoked_.contains(found->second.account)));
+          (has_expired(found->second) || revoked_.contains(found->second.account)));
+}
+
+// Of two gateways, both have whatever is saved.
+bool Credentials::may_lack_revocation() const {
+  return may_be_left_out() && !ledger_.status().holds_all_saved_by(loop_.now() - revocation_delay);
+}
+
+void Credentials::advance() {
+  if (loop_.now() < next_review_ || !is_current()) return;
+  next_review_ = loop_.now() + review_period;
+  const std::uint16_t own = ledger_.own_gateway();
+  for (const auto& [id, one] : credentials_) {
+    if (revoked_.contains(id)) continue;
+    if (has_run_out(one)) {
+      revoke(one, {});
+    } else if (is_dated_ahead(one) && !sightings_[id].gateways.contains(own)) {
+      ledger_.append("sighting", {{"id", id}, {"gateway", own}}, time_to_expiry_date(one));
+    }
+  }
+}
+
+Duration Credentials::time_to_expiry_date(const Credential& credential) const {
+  return std::clamp(credential.expires - loop_.utc(), UtcTime::duration{},
+                    std::chrono::floor<UtcTime::duration>(forever));
+}
+
+bool Credentials::is_dated_ahead(const Credential& credential) const {
+  return credential.made > loop_.utc() + usual_clock_error;
+}
+
+// This ends a credential everywhere and for good, so one wrong clock must never make it true. A
+// sighting may come from a clock that was behind. So it counts only while this clock finds the date
+// ahead too, or if every gateway's did, and by too little to end the credential at once.
+bool Credentials::has_run_out(const Credential& credential) const {
+  if (loop_.now() - credential.received >= credential.lifetime()) return true;
+  const auto seen = sightings_.find(credential.id);
+  if (seen == sightings_.end() || seen->second.gateways.empty()) return false;
+  const UtcTime end = seen->second.earliest + credential.lifetime();
+  const bool is_agreed =
+      seen->second.gateways.size() >= ledger_.gateways() && end > credential.made;
+  return loop_.utc() >= end &&
+         (is_dated_ahead(credential) || (is_agreed && loop_.utc() < credential.expires));
+}
+
+// As far as this gateway can tell, whose wall clock may be wrong.
+bool Credentials::has_expired(const Credential& credential) const {
+  return loop_.now() >= credential.deadline || has_run_out(credential) ||
+         (credential.was_received_late && loop_.utc() >= credential.expires);
 }
 
 AccessRole Credentials::present_role(const Caller& caller) const {
@@ -137,7 +189,7 @@ const Credential* Credentials::credential(const std::string& id) const {
   if (found == credentials_.end() || revoked_.contains(id)) return nullptr;
   const Credential& credential = found->second;
   const auto owner = accounts_.find(credential.account);
-  if (credential.has_expired(loop_) || owner == accounts_.end() || !is_live(owner->second)) {
+  if (has_expired(credential) || owner == accounts_.end() || !is_live(owner->second)) {
     return nullptr;
   }
   const bool is_outdated = credential.is_session() && id != owner->second.spared_session &&
@@ -238,8 +290,7 @@ void Credentials::issue(Json body, Duration lifetime, const std::string& secret,
 }
 
 void Credentials::revoke(const Credential& credential, Ledger::Settled settled) {
-  const Duration left = std::clamp(credential.expires - loop_.utc(), UtcTime::duration{},
-                                   std::chrono::floor<UtcTime::duration>(forever));
+  const Duration left = time_to_expiry_date(credential);
   ledger_.append("revocation", {{"id", credential.id}, {"is_logout", credential.is_session()}},
                  credential.is_session() ? left + logout_kept_for : forever, std::move(settled));
 }
@@ -271,6 +322,9 @@ void Credentials::apply_credential(const LedgerEntry& entry) {
   const LocalTime now = loop_.now();
   if (now >= next_sweep_) {
     next_sweep_ = now + 1h;
+    for (const auto& [id, one] : credentials_) {
+      if (one.deadline < now) sightings_.erase(id);
+    }
     std::erase_if(credentials_, [&](const auto& one) { return one.second.deadline < now; });
     std::erase_if(revoked_, [&](const auto& one) { return one.second < now; });
   }
@@ -289,9 +343,16 @@ void Credentials::apply_credential(const LedgerEntry& entry) {
       .expires = entry.at + lifetime,
       .stamp = entry.stamp,
       .deadline = now + (lifetime - age),
+      .received = now,
       .was_received_late = !is_current()};
   Credential& known = credentials_.try_emplace(credential.id, credential).first->second;
   if (credential.stamp > known.stamp) known = credential;
+}
+
+void Credentials::apply_sighting(const LedgerEntry& entry) {
+  Sightings& sightings = sightings_[entry.body.at("id")];
+  sightings.gateways.insert(entry.body.at("gateway").get<std::uint16_t>());
+  sightings.earliest = std::min(sightings.earliest, entry.at);
 }
 
 void Credentials::apply_revocation(const LedgerEntry& entry) {

@@ -5,6 +5,10 @@
 // role or a password, or two issues of one token, the last writer wins, except that a password
 // which the holder set herself gives way to one that somebody else set without her gateway knowing.
 // No secret is stored, only its hash.
+//
+// After a restart only wall clocks can give a credential's age, and the one that dated it may have
+// been wrong. So gateways record what they learn while they run: that a credential has run out, as
+// a revocation, and that its date had yet to come, as a *sighting*.
 #pragma once
 
 #include <fmt/format.h>
@@ -90,15 +94,14 @@ struct Credential {
   UtcTime expires;
   LamportStamp stamp;
   LocalTime deadline;  // `expires`, safe from steps of the wall clock
+  LocalTime received;
 
   // The entry arrived while catching up, so only the wall clock gave its age, and that clock may
   // have been behind. So its expiry is checked against the wall clock as well.
   bool was_received_late = false;
 
   [[nodiscard]] bool is_session() const { return !password_digest.empty(); }
-  [[nodiscard]] bool has_expired(const EventLoop& loop) const {
-    return loop.now() >= deadline || (was_received_late && loop.utc() >= expires);
-  }
+  [[nodiscard]] UtcTime::duration lifetime() const { return expires - made; }
 };
 
 class Credentials : public Authenticator {
@@ -108,11 +111,15 @@ class Credentials : public Authenticator {
   [[nodiscard]] Caller identify(std::string_view secret) const override;
   [[nodiscard]] bool is_current() const override { return ledger_.status().is_current(); }
   [[nodiscard]] bool has_ended(std::string_view secret) const override;
+  [[nodiscard]] bool may_lack_revocation() const override;
   [[nodiscard]] bool may_be_left_out() const override { return ledger_.may_be_left_out(); }
   void fetch_saved(std::function<void(bool)> fetched) const override {
     ledger_.fetch_saved(std::move(fetched));
   }
   [[nodiscard]] std::uint64_t version() const override { return version_; }
+
+  // Records sightings, and the ends of credentials. Call this in each turn of the loop.
+  void advance();
 
   // The role that a caller has now, who was identified earlier.
   [[nodiscard]] AccessRole present_role(const Caller& caller) const;
@@ -148,10 +155,20 @@ class Credentials : public Authenticator {
   void revoke(const Credential& credential, Ledger::Settled settled);
 
  private:
+  struct Sightings {
+    UtcTime earliest = UtcTime::max();
+    std::set<std::uint16_t> gateways;
+  };
+
   void issue(nlohmann::json body, Duration lifetime, const std::string& secret, Issued issued);
   void apply_account(const LedgerEntry& entry);
   void apply_credential(const LedgerEntry& entry);
   void apply_revocation(const LedgerEntry& entry);
+  void apply_sighting(const LedgerEntry& entry);
+  [[nodiscard]] Duration time_to_expiry_date(const Credential& credential) const;
+  [[nodiscard]] bool is_dated_ahead(const Credential& credential) const;
+  [[nodiscard]] bool has_run_out(const Credential& credential) const;
+  [[nodiscard]] bool has_expired(const Credential& credential) const;
   [[nodiscard]] bool is_live(const Account& account) const;
   [[nodiscard]] bool is_contested(const NameClaim& claim) const;
 
@@ -159,14 +176,16 @@ class Credentials : public Authenticator {
   Ledger& ledger_;
   std::string site_token_hash_;
 
-  // All four by id.
+  // All five by id.
   std::map<std::string, std::string> claimed_names_;
   std::map<std::string, Account> accounts_;
   std::map<std::string, Credential> credentials_;
   std::map<std::string, LocalTime> revoked_;  // with how long each must be remembered
+  std::map<std::string, Sightings> sightings_;
 
   std::uint64_t version_ = 0;
   LocalTime next_sweep_ = LocalTime::min();
+  LocalTime next_review_ = LocalTime::min();
 };
 
 }  // namespace tidal::gateway

@@ -38,6 +38,13 @@ void require_no_wait(Duration wait) {
                   fmt::format("too many attempts; try again in {} s", seconds.count()), seconds);
 }
 
+// If a token could give access, a thief could keep that after the stolen token was revoked.
+void forbid_token(const Call& call, std::string_view action) {
+  if (call.caller.token_name.empty()) return;
+  throw HttpError(HttpStatus::forbidden,
+                  fmt::format("a token cannot {}; log in, or use the site token", action));
+}
+
 // Anonymous callers may send such a body, so it must be short.
 Fields account_fields(const Call& call) {
   if (call.request.body.size() <= longest_body) return Fields{call.request.body};
@@ -216,8 +223,9 @@ AccountRoutes::AccountRoutes(Router& router, Credentials& credentials, PasswordH
   router.add("POST", "/api/v1/session", AccessRole::none, &AccountRoutes::log_in, this)
       .takes_repeats = true;
   router.add("GET", "/api/v1/session", AccessRole::view, &AccountRoutes::get_identity, this);
-  router.add("DELETE", "/api/v1/session", AccessRole::view, &AccountRoutes::log_out, this)
-      .takes_repeats = true;
+  Route& logout =
+      router.add("DELETE", "/api/v1/session", AccessRole::view, &AccountRoutes::log_out, this);
+  logout.takes_repeats = logout.may_restrain = true;
   router.add("POST", "/api/v1/session/password", AccessRole::view, &AccountRoutes::change_password,
              this);
   add(router, "GET", "/api/v1/accounts", AccessRole::engineer, &AccountRoutes::get_accounts);
@@ -335,6 +343,7 @@ void AccountRoutes::add_account(const Call& call) {
   const std::optional<std::string> password = take_new_password(fields, "password");
   fields.expect_no_more();
   if (!role || !password) throw InputError("give a name, a role and a password");
+  forbid_token(call, "make an account");
   require_room(passwords_.has_room({}));
 
   const auto may_add = [name, this](const AccountChange& change) {
@@ -364,6 +373,8 @@ void AccountRoutes::change_account(const Call& call) {
   const std::optional<std::string> password = take_new_password(fields, "password");
   fields.expect_no_more();
   if (!role && !password) throw InputError("give a role or a password");
+  if (password) forbid_token(call, "set a password");
+  if (role > account.role) forbid_token(call, "raise a role");
 
   AuditEvent event{.action = "account.change", .subject = account.name};
   if (role) {
@@ -423,8 +434,7 @@ void AccountRoutes::add_token(const Call& call) {
   const int days = fields.integer("days", 1, most_token_days).value_or(usual_token_days);
   const std::string secret = take_token_secret(call, fields);
   fields.expect_no_more();
-  // If a token could make another, a thief could keep access after the stolen one was revoked.
-  if (!caller.token_name.empty()) throw HttpError(HttpStatus::forbidden, "a token cannot make one");
+  forbid_token(call, "make one");
   if (role > caller.role) {
     call.require_all_saved();
     throw HttpError(HttpStatus::forbidden, "that role is above your own");

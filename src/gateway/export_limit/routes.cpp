@@ -159,8 +159,7 @@ ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& lo
   controller_.set_has_read_orders(false);
   router.add({"GET", export_limit_path, AccessRole::view,
               [this](const Call& call) { call.respond(json_response(status_json().dump())); }});
-  router.add("POST", export_limit_path, AccessRole::operate, &ExportRoutes::post_order, this)
-      .takes_repeats = true;
+  router.add_restraining(export_limit_path, std::bind_front(&ExportRoutes::post_order, this));
 }
 
 void ExportRoutes::post_order(const Call& call) {
@@ -186,6 +185,10 @@ void ExportRoutes::post_order(const Call& call) {
                     "is in force, and send it again if it is still wanted");
   }
   require_ready(array_, call.now);
+  if (before.state == ExportState::unknown || !limit_w ||
+      limit_w > before.limit_w.value_or(before.rated_w)) {
+    require_unrevoked(call);
+  }
   const std::optional<LimitOrder> order =
       controller_.order_for(array_, limit_w, ramp_w_s, arrived, call.now);
   if (!order) {

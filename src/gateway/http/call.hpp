@@ -114,6 +114,9 @@ struct Call {
   [[nodiscard]] bool holds_all_saved() const;
   void require_all_saved() const;
 
+  // The caller has a session or token, and this gateway may have missed its revocation.
+  bool may_be_revoked = false;
+
   [[nodiscard]] std::string_view header(std::string_view name) const {
     return header_in(request.headers, name);
   }

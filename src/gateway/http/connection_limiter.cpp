@@ -22,9 +22,8 @@ constexpr std::size_t reserved_for_anonymous = 16;
 
 }  // namespace
 
-tcp::acceptor listen_on(asio::io_context& io, const std::string& address, std::uint16_t port,
-                        bool may_be_missing) try {
-  const tcp::endpoint endpoint{asio::ip::make_address(address), port};
+tcp::acceptor open_acceptor(asio::io_context& io, const tcp::endpoint& endpoint,
+                            bool may_be_missing) {
   tcp::acceptor acceptor{io, endpoint.protocol()};
   acceptor.set_option(tcp::acceptor::reuse_address{true});
   if (const int yes = 1; may_be_missing) {
@@ -33,6 +32,11 @@ tcp::acceptor listen_on(asio::io_context& io, const std::string& address, std::u
   acceptor.bind(endpoint);
   acceptor.listen();
   return acceptor;
+}
+
+tcp::acceptor listen_on(asio::io_context& io, const std::string& address, std::uint16_t port,
+                        bool may_be_missing) try {
+  return open_acceptor(io, {asio::ip::make_address(address), port}, may_be_missing);
 } catch (const boost::system::system_error& error) {
   throw InputError(
       fmt::format("cannot listen on TCP {}:{}: {}; free it, or give the gateway another address",

@@ -19,6 +19,11 @@ namespace tidal::gateway {
 boost::asio::ip::tcp::acceptor listen_on(boost::asio::io_context& io, const std::string& address,
                                          std::uint16_t port, bool may_be_missing = false);
 
+// The same, but it throws Boost's system_error.
+boost::asio::ip::tcp::acceptor open_acceptor(boost::asio::io_context& io,
+                                             const boost::asio::ip::tcp::endpoint& endpoint,
+                                             bool may_be_missing);
+
 class ConnectionLimiter {
   using Socket = boost::asio::ip::tcp::socket;
 

@@ -35,6 +35,12 @@ std::string action_of(const Route& route) {
   return boost::join(words, ".");
 }
 
+// Whoever is to stop a turbine must also be able to log in, and to see the turbines.
+bool is_needed_to_stop(const Route& route) {
+  return route.may_restrain || route.required_role == AccessRole::none ||
+         (route.method == "GET" && route.required_role == AccessRole::view);
+}
+
 // A browser asks with OPTIONS what it may send. The headers that Origins adds are the answer.
 HttpResponse response_to_other_method(std::string_view method,
                                       std::span<const Route* const> routes) {
@@ -124,6 +130,14 @@ void require_current(const Authenticator& authenticator) {
       "this gateway has not caught up with the others, so it cannot use or change accounts; "
       "try another, or if none is left see `tidal account trust --help`",
       1s);
+}
+
+void require_unrevoked(const Call& call) {
+  if (!call.may_be_revoked) return;
+  throw HttpError(HttpStatus::service_unavailable,
+                  "this gateway may have missed a revocation, so it takes only stops, locks and "
+                  "lower limits; try another, or if none is left see `tidal account trust --help`",
+                  1s);
 }
 
 void refuse_idempotency_key(const Call& call) {
@@ -226,6 +240,8 @@ void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
   decode(call.path);
   origins_.admit(request);
   authorize(call, exchange);
+  call.may_be_revoked = !call.caller.credential.empty() && authenticator_.may_lack_revocation();
+  if (!is_needed_to_stop(route)) require_unrevoked(call);
   call.query = query_of(request.target);
   if (route.method == "GET") return route.serve(call);
   if (call.caller.role != AccessRole::none && call.query.contains("call")) {

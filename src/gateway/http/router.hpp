@@ -44,7 +44,13 @@ struct Route {
   // A repeat or a late copy of a call does no harm, or the route guards against it. Otherwise the
   // router refuses a change that has an Idempotency-Key, or has waited in a gateway that hung.
   bool takes_repeats = false;
+  // It may be called to stop or curtail, or to log out, so it serves a caller who `may_be_revoked`.
+  // For anything else that it does, it must call `require_unrevoked` itself.
+  bool may_restrain = false;
 };
+
+// Long enough for a gateway to ask the others again after two messages have been lost.
+inline constexpr Duration revocation_delay = 3s;
 
 // Says who is calling. accounts/credentials.hpp implements it.
 class Authenticator {
@@ -60,6 +66,10 @@ class Authenticator {
   // Whether the secret is known to have been revoked, or to have expired.
   [[nodiscard]] virtual bool has_ended(std::string_view secret) const = 0;
 
+  // Whether other gateways may have saved a revocation, over `revocation_delay` ago, that this one
+  // lacks. That goes for a lower role and a new password too.
+  [[nodiscard]] virtual bool may_lack_revocation() const = 0;
+
   // As in Ledger, for the one that has the accounts.
   [[nodiscard]] virtual bool may_be_left_out() const = 0;
   virtual void fetch_saved(std::function<void(bool)> fetched) const = 0;
@@ -70,6 +80,9 @@ class Authenticator {
 
 // Throws a 503 while the accounts may be out of date.
 void require_current(const Authenticator& authenticator);
+
+// Throws a 503 if the caller `may_be_revoked`.
+void require_unrevoked(const Call& call);
 
 // For a change that cannot tell its repeat. Throws InputError if the call has that header.
 void refuse_idempotency_key(const Call& call);
@@ -86,6 +99,11 @@ class Router {
   Route& add(std::string_view method, std::string path, AccessRole required_role, Member serve,
              Group* group) {
     return add({method, std::move(path), required_role, std::bind_front(serve, group)});
+  }
+
+  // An operator's POST that `takes_repeats` and `may_restrain`.
+  void add_restraining(std::string path, std::function<void(const Call&)> serve) {
+    add({"POST", std::move(path), AccessRole::operate, std::move(serve), true, true});
   }
 
   // A GET whose answer never changes.

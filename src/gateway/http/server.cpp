@@ -76,6 +76,12 @@ asio::ssl::context tls_context(const std::filesystem::path& certificate) try {
   asio::ssl::context context{asio::ssl::context::tlsv13_server};
   context.use_certificate_chain_file(certificate);
   context.use_private_key_file(certificate, asio::ssl::context::pem);
+  // So far, OpenSSL has compared the key only with a certificate of its own kind.
+  if (SSL_CTX_check_private_key(context.native_handle()) != 1) {
+    throw InputError(
+        fmt::format("the key in {} does not fit its certificate; put the right one there",
+                    certificate.string()));
+  }
   return context;
 } catch (const boost::system::system_error& error) {
   throw InputError(fmt::format("{} must hold a key and its certificate, as PEM: {}",
@@ -200,7 +206,9 @@ asio::awaitable<void> close_gracefully(SecureStream& stream) {
 
 HttpServer::HttpServer(asio::io_context& io, const std::string& address, std::uint16_t port,
                        Handler handler, HttpLimits limits, const std::filesystem::path& certificate)
-    : acceptor_(listen_on(io, address, port)), handler_(std::move(handler)), limits_(limits) {
+    : acceptor_(listen_on(io, address, port, /*may_be_missing=*/true)),
+      handler_(std::move(handler)),
+      limits_(limits) {
   if (!certificate.empty()) tls_ = tls_context(certificate);
   asio::co_spawn(io,
                  limiter_.accept(acceptor_, limits.connections,

@@ -54,8 +54,7 @@ LockRoutes::LockRoutes(Router& router, const ArrayView& array, const EventLoop& 
       table_(table),
       plans_(plans) {
   router.add("GET", "/api/v1/locks", AccessRole::view, &LockRoutes::get_locks, this);
-  router.add("POST", "/api/v1/lock", AccessRole::operate, &LockRoutes::post_lock, this)
-      .takes_repeats = true;
+  router.add_restraining("/api/v1/lock", std::bind_front(&LockRoutes::post_lock, this));
   router.add("POST", "/api/v1/unlock", AccessRole::operate, &LockRoutes::post_unlock, this)
       .takes_repeats = true;
   dispatcher_.set_annotator(std::bind_front(&LockRoutes::name_holders, this));

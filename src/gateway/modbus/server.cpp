@@ -10,6 +10,7 @@
 #include <boost/asio/write.hpp>
 #include <deque>
 
+#include "gateway/http/connection_limiter.hpp"
 #include "gateway/http/event_loop.hpp"
 #include "os/sender_watch.hpp"
 #include "os/tcp_arrival.hpp"
@@ -85,7 +86,7 @@ Server::Server(asio::io_context& io, const std::string& address, std::uint16_t p
       scope_of_(std::move(scope_of)),
       refused_(std::move(refused)) {
   try {
-    acceptor_ = tcp::acceptor{io, {asio::ip::make_address(address), port}};
+    acceptor_ = open_acceptor(io, {asio::ip::make_address(address), port}, /*may_be_missing=*/true);
   } catch (const boost::system::system_error& error) {
     throw InputError(
         fmt::format("cannot serve Modbus on {}:{}: {}; free it, or choose another modbus_port",

@@ -30,6 +30,14 @@ bool only_curtails(const Change& change, const Setpoints& present) {
          change.speed_limit_urad_s <= present.speed_limit_urad_s;
 }
 
+bool only_restrains(const Submission& submission, const ArrayView& array, LocalTime now) {
+  Change besides_stop = submission.change;
+  if (is_stop(besides_stop)) besides_stop.run.reset();
+  return std::ranges::all_of(submission.turbines, [&](TurbineId turbine) {
+    return only_curtails(besides_stop, array.turbine(turbine, now).newest.setpoints);
+  });
+}
+
 Json stop_cycles_of(const Result& result) {
   if (!is_stop(result.change) && !is_unlock(result.change)) return {};
   Json cycles;
@@ -108,7 +116,8 @@ OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledg
     const auto serve = [=, this](const Call& call) {
       post_order(action, submission_in(call, parse), call);
     };
-    router.add({"POST", "/api/v1/" + action, least, serve}).takes_repeats = true;
+    Route& route = router.add({"POST", "/api/v1/" + action, least, serve});
+    route.takes_repeats = route.may_restrain = true;
   };
   const auto rated = [this](auto parse) {
     return [=, this](std::string_view body, const TurbineNumbers& turbines) {
@@ -145,6 +154,9 @@ Submission OrderRoutes::submission_in(const Call& call, const Parse& parse) cons
 }
 
 void OrderRoutes::post_order(const std::string& action, Submission submission, const Call& call) {
+  if (call.may_be_revoked && !only_restrains(submission, gateway_.view(), call.now)) {
+    require_unrevoked(call);
+  }
   Dispatcher::date(submission, call);
   const std::optional<KeyedCall> keyed = keyed_call_of(call, submission);
   // This comes before the audit trail, which records only a few such refusals a second, and before

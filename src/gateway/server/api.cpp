@@ -122,6 +122,7 @@ Handover Api::handover() {
 // it need not wait for a turn of the loop at each step.
 void Api::advance() {
   ledgers_.accounts().advance();
+  credentials_.advance();
   ledgers_.audit().advance();
   trail_.advance();
   ledgers_.keys().advance();

@@ -1,6 +1,8 @@
 #include "gateway/store/ledger_file.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <array>
 #include <fstream>
@@ -55,13 +57,20 @@ std::string count_line(std::uint64_t count) {
   return fmt::format("{:020} {:020}", count, static_cast<std::uint64_t>(hash_of(count)));
 }
 
-// It is written in place, which even a full disk allows. It needs no sync, as it follows that of
-// the entries, and so is never too high.
+// It is written in place, which even a full disk allows. It follows the sync of the entries, and so
+// is never too high.
 void write_count(const std::filesystem::path& file, std::uint64_t count) {
   std::fstream stream{file};
   if (!stream) stream.open(file, std::ios::out);
   if (!(stream << count_line(count) << std::flush)) {
     throw DiskError(file.string() + " cannot be written", false);
+  }
+}
+
+void sync_name_of(const std::filesystem::path& file) {
+  const std::filesystem::path folder = absolute(file).parent_path();
+  if (!os::sync_folder_and_path(folder)) {
+    throw DiskError(folder.string() + " cannot be synced", false);
   }
 }
 
@@ -80,10 +89,17 @@ Database& LedgerFile::database() {
 void LedgerFile::sync_what_was_found() {
   if (count_file_.empty()) return;
   database().sync();
-  const std::filesystem::path folder = absolute(count_file_).parent_path();
-  if (!os::sync_folder_and_path(folder)) {
-    throw DiskError(folder.string() + " cannot be synced", false);
+  sync_name_of(count_file_);
+}
+
+void LedgerFile::sync_count() {
+  if (count_file_.empty()) return;
+  const os::Descriptor count{::open(count_file_.c_str(), O_WRONLY | O_CLOEXEC)};
+  if (::fdatasync(count.number()) != 0) {
+    throw DiskError(count_file_.string() + " cannot be synced", false);
   }
+  if (!is_count_name_synced_) sync_name_of(count_file_);
+  is_count_name_synced_ = true;
 }
 
 // A power cut may leave half of a count.

@@ -41,6 +41,9 @@ class LedgerFile {
   // Returns once they are synced. A segment that would leave a gap is skipped.
   void write(const std::vector<LogSegment>& segments);
 
+  // Without this, a power cut may leave FILE.count short of the last writes.
+  void sync_count();
+
   // The next segment of a log; it is empty if there are no more entries.
   LogSegment read(LogId log, std::int64_t after);
 
@@ -74,6 +77,7 @@ class LedgerFile {
 
   std::filesystem::path file_;
   std::filesystem::path count_file_;  // empty for a ledger in memory
+  bool is_count_name_synced_ = false;
   std::optional<Database> database_;
 };
 

@@ -160,8 +160,11 @@ void LedgerPersister::write() {
     fail(why);
     prune();  // which may make room
   };
-  worker_.run([this, batch] { on_file([&](LedgerFile& file) { file.write(*batch); }); }, written,
-              failed);
+  const auto job = [this, batch](LedgerFile& file) {
+    file.write(*batch);
+    if (retention_.is_only_copy) file.sync_count();
+  };
+  worker_.run([this, job] { on_file(job); }, written, failed);
 }
 
 // Only the last note of each short span is kept, so an entry may stay that much longer.

@@ -21,6 +21,9 @@ struct Retention {
   // writer's wall clock or its own may be wrong.
   Duration grace{};
   std::int64_t long_file_bytes = std::int64_t{256} << 20U;  // two seconds' scrubbing
+  // No other gateway could bring back what the file loses, so a loss must never go unnoticed. That
+  // takes a second sync for each write.
+  bool is_only_copy = false;
 };
 
 class LedgerPersister {

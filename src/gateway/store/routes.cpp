@@ -38,6 +38,7 @@ constexpr Duration audit_commit_delay = 10ms;
 LedgerSetup setup_of(std::string_view name, Retention retention,
                      const std::filesystem::path& folder, LedgerSetup setup) {
   setup.retention = retention;
+  setup.retention.is_only_copy = setup.gateways == 1;
   if (name == audit_name) setup.commit_delay = audit_commit_delay;
   if (!folder.empty()) setup.file = (folder / name) += ".db";
   setup.transport = [name, shared = setup.transport](auto gateway, std::string message,

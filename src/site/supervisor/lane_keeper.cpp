@@ -14,11 +14,11 @@ LaneKeeper::ReplicaWindows LaneKeeper::add(Instance replica, Address lane, const
                          cores.fallback_of.contains(lane)
                              ? std::optional{cores.fallback_of.at(lane)}
                              : std::nullopt);
-    hangs_.watch_lane(controller, lane, status);
+    hangs_.watch_lane(controller, lane, status, pid_of(controller));
   }
   const auto [window, memory] = allocate(sizeof(os::Mailbox));
   guardian_.watch_replica(lane, replica, os::Mailbox::in(memory), pid_of(replica));
-  hangs_.watch_replica(replica, os::Mailbox::in(memory));
+  hangs_.watch_replica(replica, os::Mailbox::in(memory), pid_of(replica));
   return {window, statuses_.at(lane)};
 }
 

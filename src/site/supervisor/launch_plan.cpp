@@ -42,6 +42,17 @@ void require_certificate(std::uint16_t gateway, const LaunchPlan& launch) {
       gateway, config.http_address, launch.certificate.string()));
 }
 
+// Turbines wait for every gateway's witness, so a gateway must run while its clients' network is
+// down.
+void require_free_if_present(const std::string& address, std::uint16_t port) try {
+  os::reserve_tcp({parse_ip(address).value_or(0), port});
+} catch (const os::AddressMissing&) {
+  os::warn(
+      fmt::format("the gateway serves nobody at {}:{} until this machine has that address; bring "
+                  "its network up, or correct the config",
+                  address, port));
+}
+
 std::string gateway_folder_name(std::size_t gateway) { return fmt::format("gateway-{}", gateway); }
 
 constexpr const char* site_file = "site";
@@ -270,10 +281,9 @@ void prepare(const ProcessSpec& spec, const Schedule& schedule,
   }
   if (const NodeId node = spec.first(); node.is_gateway()) {
     const GatewayConfig& gateway = schedule.config.gateways[node.unit];
-    os::reserve_tcp({parse_ip(gateway.http_address).value_or(0), gateway.http_port});
-    if (gateway.modbus.port != 0) {
-      os::reserve_tcp({parse_ip(gateway.modbus.address).value_or(0), gateway.modbus.port});
-    }
+    require_free_if_present(gateway.http_address, gateway.http_port);
+    if (gateway.modbus.port != 0)
+      require_free_if_present(gateway.modbus.address, gateway.modbus.port);
     return claim_gateway_folder(node.unit, spec.data_folder, spec.site_id, schedule);
   }
   os::lock_folder(spec.data_folder);

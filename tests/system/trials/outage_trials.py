@@ -123,6 +123,21 @@ async def a_saved_revocation_holds_at_a_third_gateway_that_restarts(t):
         await asyncio.sleep(0.05)
 
 
+@trial("C3", gateways=3)
+async def a_gateway_that_may_lack_a_revocation_only_stops_turbines(t):
+    site = t.site
+    deaf, keeper = t.draw.sample(range(3), 2)
+    removed, kept = await t.user("ada", "operator"), await t.user("bob", "operator")
+    with site.cut(site.link(site.gateways[deaf])):
+        await asyncio.sleep(3)
+        await t.must("/accounts/ada", gateway=keeper, method="DELETE")
+        await asyncio.sleep(3)
+        stop = await site.call(deaf, "/setpoints", STOP, token=kept)
+        start = await site.call(deaf, "/setpoints", RUN, token=removed)
+    t.demand(start["status"] in (401, 503), f"3 s after a saved removal, {told(start)}")
+    t.demand(not (await t.settled(0))["run"], f"it runs after {told(stop)} and {told(start)}")
+
+
 @trial("O2 O6", gateways=3)
 async def a_key_applies_once_whichever_of_three_gateways_is_away(t):
     site = t.site

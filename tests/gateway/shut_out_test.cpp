@@ -1,0 +1,204 @@
+// Whoever has been shut out stays out: at a gateway that is cut off, and under wrong wall clocks.
+#include "gateway/site.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+class AnEngineer : public Site {
+ protected:
+  explicit AnEngineer(std::uint16_t gateways = 2) : Site(gateways) {
+    add_account(0, "eve", "engineer");
+    token = make_token(365);
+    pass(200ms);
+  }
+
+  Json make_token(int days) {
+    return call(0, "POST", "tokens", {{"name", "scada"}, {"days", days}}, log_in(0, "eve")).body;
+  }
+
+  // The scripted units save nothing, so a call that is taken has no answer yet.
+  unsigned first_status(int gateway, const std::string& path, const Json& body) {
+    const Headers headers{{"Authorization", "Bearer " + token["token"].get<std::string>()}};
+    return ask(gateway, {"POST", "/api/v1/" + path, headers, body.dump()})->status;
+  }
+  unsigned try_to_start(int gateway) {
+    return first_status(gateway, "setpoints", {{"turbines", {1}}, {"run", true}});
+  }
+
+  static constexpr unsigned taken = 0;
+  Json token;
+};
+
+TEST_F(AnEngineer, GivesNoAccessWithHerTokenButCanTakeItAway) {
+  add_account(0, "ada", "operator");
+  const auto status = [&](const char* method, const char* path, const Json& body) {
+    return call(0, method, path, body, token["token"]).status;
+  };
+  EXPECT_EQ(status("PATCH", "accounts/eve", {{"password", "a thief's own words"}}), 403);
+  EXPECT_EQ(status("PATCH", "accounts/ada", {{"password", "a thief's own words"}}), 403);
+  EXPECT_EQ(status("PATCH", "accounts/ada", {{"role", "engineer"}}), 403);
+  EXPECT_EQ(
+      status("POST", "accounts", {{"name", "door"}, {"role", "viewer"}, {"password", password}}),
+      403);
+  EXPECT_EQ(status("PATCH", "accounts/ada", {{"role", "viewer"}}), 200);
+  EXPECT_EQ(status("DELETE", "accounts/ada", {}), 200);
+}
+
+TEST_F(AnEngineer, StartsTurbinesAtTheLastOfTwoGateways) {
+  kill(0);
+  pass(revocation_delay + 1s);
+  EXPECT_EQ(try_to_start(1), taken);
+}
+
+class AThirdGateway : public AnEngineer {
+ protected:
+  AThirdGateway() : AnEngineer(3) {
+    for (const TurbineId id : every_turbine(2)) {
+      machines[2].array.configure(id, {.format = newest_format});
+    }
+  }
+
+  void revoke_without_it() {
+    pass(1500ms);
+    const std::string id = token["id"];
+    ASSERT_EQ(call(0, "DELETE", "tokens/" + id).body["outcome"], "saved");
+    pass(revocation_delay);
+  }
+};
+
+TEST_F(AThirdGateway, StartsNothingForARevokedTokenWhileOnlyItsOwnCallsGetThrough) {
+  for (const int other : {0, 1}) block(other, 2);
+  revoke_without_it();
+  EXPECT_EQ(try_to_start(2), 503);
+  heal();
+  pass(1500ms);
+  EXPECT_EQ(try_to_start(2), 401);
+}
+
+TEST_F(AThirdGateway, RefusesEveryOtherChangeWhileItIsCutOff) {
+  for (const int other : {0, 1}) cut(other, 2);
+  revoke_without_it();
+  const Headers headers{{"Authorization", "Bearer " + token["token"].get<std::string>()}};
+  std::vector<std::string> served;
+  for (const Route& route : machines[2].api->routes()) {
+    if (route.method == "GET" && route.required_role <= AccessRole::view) continue;
+    const auto answer = ask(2, {std::string{route.method}, route.path, headers});
+    if (answer->status != 503) served.push_back(route.path.substr(route.path.rfind('/') + 1));
+  }
+  EXPECT_THAT(served,
+              testing::UnorderedElementsAre("session", "session", "lock", "setpoints", "curtail",
+                                            "restart", "parameters", "export-limit"));
+  EXPECT_EQ(try_to_start(2), 503);
+  EXPECT_EQ(first_status(2, "restart", {{"turbines", {1}}}), 503);
+  EXPECT_EQ(first_status(2, "export-limit", {{"limit_w", nullptr}}), 503);
+}
+
+TEST_F(AThirdGateway, TakesStopsLocksAndLowerLimitsWhileItIsCutOff) {
+  for (const int other : {0, 1}) cut(other, 2);
+  machines[2].array.for_unit(1, [](ScriptedArray::Replica& replica) {
+    replica.report.newest.version.revision = replica.report.newest.version.revision + 1;
+    replica.report.newest.setpoints.power_limit_w = 200'000;
+  });
+  revoke_without_it();
+  const auto set = [&](Json values) {
+    values["turbines"] = {1};
+    return first_status(2, "setpoints", values);
+  };
+  EXPECT_EQ(set({{"power_limit_w", 300'000}}), 503);
+  EXPECT_EQ(set({{"power_limit_w", 300'000}, {"run", false}}), 503);
+  EXPECT_EQ(set({{"power_limit_w", 100'000}}), taken);
+  EXPECT_EQ(set({{"run", false}}), taken);
+  EXPECT_EQ(first_status(2, "lock", {{"turbines", {1}}, {"reason", "divers"}}), taken);
+  EXPECT_EQ(first_status(2, "export-limit", {{"limit_w", 100'000}}), taken);
+}
+
+TEST_F(AThirdGateway, TakesEveryOrderWithOneOtherOrOnceItIsTrusted) {
+  kill(0);
+  pass(revocation_delay + 1s);
+  EXPECT_EQ(try_to_start(2), taken);
+  kill(1);
+  pass(revocation_delay + 1ms);
+  EXPECT_EQ(try_to_start(2), 503);
+  EXPECT_EQ(call(2, "POST", "tokens", {{"name", "new"}}).status, 201) << "with the site token";
+  ASSERT_EQ(call(2, "POST", "trust").status, 200);
+  EXPECT_EQ(try_to_start(2), taken);
+}
+
+class AWrongWallClock : public AnEngineer {
+ protected:
+  static constexpr auto year = 365 * 24h;
+
+  void restart_both_after(Duration outage) {
+    pass(500ms);
+    for (const int gateway : {0, 1}) kill(gateway);
+    leap(outage);
+    for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+    for (const int gateway : {0, 1}) {
+      ASSERT_TRUE(until([&] { return call(gateway, "GET", "accounts").status == 200; }));
+    }
+  }
+
+  void expect_at_both(const std::string& secret, unsigned status) {
+    for (const int gateway : {0, 1}) EXPECT_EQ(status_with(gateway, secret), status) << gateway;
+  }
+};
+
+TEST_F(AWrongWallClock, ThatWasAheadGivesNoNewLifetimeAtEachRestart) {
+  machines[0].loop.step_wall_clock(year);
+  const std::string session = log_in(0, "eve");
+  const std::string for_a_day = make_token(1)["token"];
+  machines[0].loop.step_wall_clock(-year);
+  restart_both_after(11h);
+  expect_at_both(session, 200);
+  restart_both_after(2h);
+  expect_at_both(session, 401);
+  expect_at_both(for_a_day, 200);
+  restart_both_after(12h);
+  expect_at_both(for_a_day, 401);
+  restart_both_after(year - 24h);  // their dates have come
+  expect_at_both(session, 401);
+  expect_at_both(for_a_day, 401);
+}
+
+TEST_F(AWrongWallClock, ThatWasHoursAheadLengthensNoSession) {
+  machines[0].loop.step_wall_clock(6h);
+  const std::string session = log_in(0, "eve");
+  machines[0].loop.step_wall_clock(-6h);
+  restart_both_after(13h);
+  expect_at_both(session, 401);
+}
+
+TEST_F(AWrongWallClock, ThatWasBehindEverywhereEndsNoToken) {
+  for (Machine& machine : machines) machine.loop.step_wall_clock(-50 * year);
+  restart_both_after(1h);
+  expect_at_both(token["token"], 200);
+  pass(500ms);
+  for (Machine& machine : machines) machine.loop.step_wall_clock(50 * year);
+  restart_both_after(1h);
+  expect_at_both(token["token"], 200);
+}
+
+TEST_F(AWrongWallClock, ThatIsBehindRevivesNoSessionThatAnotherGatewaySawEnd) {
+  const std::string session = log_in(0, "eve");
+  kill(1);
+  leap(13h);
+  pass(1500ms);
+  machines[1].loop.step_wall_clock(-55h);
+  start(1);
+  expect_at_both(session, 401);
+}
+
+TEST_F(AWrongWallClock, DISABLED_ThatIsBehindRevivesNoSessionThatEndedDuringAnOutage) {
+  const std::string session = log_in(0, "eve");
+  machines[1].loop.step_wall_clock(-2h);
+  kill(1);
+  kill(0);
+  leap(13h);
+  start(0, /*waits=*/false);
+  start(1);
+  pass(500ms);
+  expect_at_both(session, 401);
+}
+
+}  // namespace
+}  // namespace tidal::gateway
