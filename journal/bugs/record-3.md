@@ -1,15 +1,15 @@
 # RECORD-3: A gateway shows a lower revision than it has just acknowledged for a key
 
-**State:** open, not reached
+**State:** fixed
 
-**Found by:** an independent check of clients' requests against the promises.
+**Found by:** an independent check of clients' requests against the promises, on real processes.
 
-**Showed:** A keyed limit was saved at gateway 0. Gateway 1 answered its repeat with revision 1 and 300 kW, and then showed revision 0 and 500 kW as current. By S2 a gateway never shows a lower revision than it has acknowledged.
+**Showed:** A gateway that had missed reports for under 0.4 s replayed the other's answer, with revision 1. Its next status showed revision 0 as current.
 
-**Cause:** src/gateway/orders/routes.cpp replays the other gateway's answer, and does not tell `ArrayView` of that revision. The judge's `revisions_shown_never_fall` skips replays.
+**Cause:** A replayed answer never reached the gateway's view. The judge skipped replays.
 
-**Fix:** None yet. To try: keep the highest replayed revision of each generation, and leave out setpoints below it.
+**Fix:** The view notes the replayed revision, and leaves out that turbine's setpoints until it has heard as much. The judge's exception is gone.
 
-**Test:** `tests/open_bugs/record/status_falls_below_replayed_answer.py`.
+**Test:** `IdempotencyKeys.ThatAreReplayedLeaveNoLowerRevisionInTheStatus`, and `revisions_shown_never_fall` in the judge.
 
 **Cost:** none
