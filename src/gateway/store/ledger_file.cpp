@@ -94,7 +94,7 @@ void LedgerFile::sync_what_was_found() {
 
 void LedgerFile::sync_count() {
   if (count_file_.empty()) return;
-  const os::Descriptor count{::open(count_file_.c_str(), O_WRONLY | O_CLOEXEC)};
+  const os::Descriptor count{::open(count_file_.c_str(), O_RDWR | O_CLOEXEC)};
   if (::fdatasync(count.number()) != 0) {
     throw DiskError(count_file_.string() + " cannot be synced", false);
   }
