@@ -303,7 +303,9 @@ class LedgerRestore {
         unused);
     const gateway::RestoredAlarms alarms{history_.alarms(), at_gateways.alarms, cycle_of_array(),
                                          wall_clock()};
-    send_ahead(history_.repeats_of(at_gateways, wall_clock()));
+    gateway::LogSegment repeats = history_.repeats_of(at_gateways, wall_clock());
+    history_.add_record_of_restore(at_gateways, repeats);
+    send_ahead(repeats);
     send_ahead(alarms.clears());
     for (gateway::LogSegment& segment : accounts_) {
       history_.drop_past(segment);

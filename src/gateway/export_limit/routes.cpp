@@ -166,8 +166,7 @@ ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& lo
   controller_.set_has_read_orders(false);
   router.add({"GET", export_limit_path, AccessRole::view,
               [this](const Call& call) { call.respond(json_response(status_json().dump())); }});
-  router.add("POST", export_limit_path, AccessRole::operate, &ExportRoutes::post_order, this)
-      .takes_repeats = true;
+  router.add_restraining(export_limit_path, std::bind_front(&ExportRoutes::post_order, this));
 }
 
 void ExportRoutes::post_order(const Call& call) {
@@ -196,6 +195,7 @@ void ExportRoutes::post_order(const Call& call) {
   const bool is_known = before.state != ExportState::unknown;
   const bool is_raise = is_known ? limit_w.value_or(INT64_MAX) > before.limit_w.value_or(INT64_MAX)
                                  : controller_.raises_shares(array_, limit_w);
+  if (!limit_w || is_raise) require_unrevoked(call);
   if (is_raise && !ramp_w_s && !controller_.knows_ramp(array_)) {
     throw HttpError(HttpStatus::conflict,
                     "nothing was changed, as this gateway lacks an earlier order, and so does not "

@@ -124,6 +124,7 @@ Departure Api::departure() {
 // it need not wait for a turn of the loop at each step.
 void Api::advance() {
   ledgers_.accounts().advance();
+  credentials_.advance();
   ledgers_.audit().advance();
   trail_.advance();
   ledgers_.keys().advance();
