@@ -180,6 +180,29 @@ TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {
   EXPECT_EQ(open_driver(maps.at(0))->read().at(standard_input::power).value, -2'000);
 }
 
+TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {
+  create_directory(folder / "maps");
+  put("maps/0.toml", replaced(map(), TIDAL_DRIVERS "/", ""));
+  for (const char* file : {"maps/libfiles.so", "maps/libvendor.so.1", "licence"}) put(file, "old");
+  const PinnedMaps pinned = pin_maps(folder.path(), std::array<TurbineId, 1>{}, reference_model,
+                                     catalog_of(parsed(map()).declared.signals));
+  put("maps/libvendor.so.1", "new");
+  put("maps/libfiles.so", "new");
+  std::vector maps{parse_turbine_map(pinned.files.begin()->second, folder / "maps/0.toml")};
+  restore_pinned_libraries(pinned.files, maps);
+
+  const auto word_in = [](const std::filesystem::path& file) {
+    std::string word;
+    std::ifstream{file} >> word;
+    return word;
+  };
+  const std::filesystem::path loaded = std::get<DriverLibrary>(maps[0].device).path;
+  for (const char* file : {"libfiles.so", "libvendor.so.1", "../licence"}) {
+    EXPECT_EQ(word_in(loaded.parent_path() / file), "old") << file;
+  }
+  EXPECT_EQ(word_in(folder / "maps/libvendor.so.1"), "new");
+}
+
 TEST_F(FilesDriver, NeverChangesAFileThatTheDeviceIsReading) {
   const auto driver = open_driver(parsed(map()));
   driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());

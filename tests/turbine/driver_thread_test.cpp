@@ -39,6 +39,7 @@ struct ScriptedDevice {
   std::atomic<bool> hangs = false;
   std::atomic<bool> is_hanging = false;
   std::atomic<bool> write_hangs = false;
+  bool needs_two_requests = false;  // of which the first gives one channel
   std::atomic<int> reads = 0;
   std::atomic<int> refusals = 0;
   std::mutex mutex;
@@ -68,11 +69,16 @@ class ScriptedDriver final : public Driver {
   explicit ScriptedDriver(ScriptedDevice& device) : device_(device) {}
 
   std::vector<ChannelRead> read() override {
+    if (device_.needs_two_requests) between_requests_();
     while (device_.hangs) {
       device_.is_hanging = true;
       std::this_thread::sleep_for(1ms);
     }
     return {standard_input::count + 1, ChannelRead{++device_.reads}};
+  }
+  void between_requests(const std::function<void()>& work) override { between_requests_ = work; }
+  [[nodiscard]] std::vector<ChannelRead> read_so_far() const override {
+    return {ChannelRead{device_.reads + 1}};
   }
   DeviceProblem write(std::span<const double> outputs, WriteDeadline /*deadline*/) override {
     while (device_.write_hangs) {
@@ -85,6 +91,7 @@ class ScriptedDriver final : public Driver {
 
  private:
   ScriptedDevice& device_;
+  std::function<void()> between_requests_;
 };
 
 std::unique_ptr<DriverThread> start(ScriptedDevice& device, Duration demand_lifetime = 1h) {
@@ -225,6 +232,17 @@ TEST(DriverThread, FollowsAPlcThroughSlowRepliesDropsAndExceptions) {
   EXPECT_EQ(plc.ask("get holding 100 4"), "9000 4 0 0");
 }
 
+TEST(DriverThread, PublishesEachRequestsValuesBeforeThePollEnds) {
+  ScriptedDevice device;
+  device.needs_two_requests = true;
+  DriverThread thread{
+      std::make_unique<ScriptedDriver>(device), standard_signals(reference_model), {}};
+  EXPECT_TRUE(device.is_polled_again() && device.hang());
+  EXPECT_EQ(thread.values().channels[0].value, device.reads + 1);
+  EXPECT_EQ(thread.values().channels[1].value, device.reads.load());
+  device.hangs = false;
+}
+
 TEST(DeviceTurbine, WaitsForItsDeviceButNotForEver) {
   ScriptedDevice device;
   device.hangs = true;
@@ -292,6 +310,20 @@ TEST_F(ATurbineBehindAPlc, GivesAReceiptOnlyOnceItHasTakenAWriteEvenIfItIsLeftAl
     plc.ask("set holding 103 0");
     EXPECT_TRUE(eventually([&] { return turbine->has_receipt(); }));
   }
+}
+
+TEST_F(ATurbineBehindAPlc, GivesNoReceiptWhileItsProgramIsFrozen) {
+  start_turbine();
+  plc.ask("count");
+  plc.ask("set holding 103 7");
+  turbine->ask_for_receipt();
+  EXPECT_TRUE(eventually([&] { return plc.ask("get holding 103 1") == "0"; }));
+  plc.ask("set holding 3 0 5");
+  EXPECT_TRUE(
+      eventually([&] { return thread->values().channels[standard_input::torque].value == 5; }));
+  EXPECT_FALSE(turbine->has_receipt());
+  plc.ask("count 8");
+  EXPECT_TRUE(eventually([&] { return turbine->has_receipt(); }));
 }
 
 TEST_F(ATurbineBehindAPlc, IsNotWrittenToForAReceiptUntilItsProgramHasRun) {

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "turbine/fixtures.hpp"
+#include "turbine/setup/pinned_maps.hpp"
 
 namespace tidal {
 namespace {
@@ -147,6 +148,16 @@ TEST(TurbineMap, RefusesASignalThatWouldBeRounded) {
   EXPECT_THAT(
       refusal_of(std::string{library} + "[[output]]\nname='w'\nunit='Pa'\nmin=0\nmax=4e9\nsafe=6"),
       HasSubstr("`output.safe` would be written as 10"));
+}
+
+TEST(TurbineMap, ThatRoundsAMeasurementStillServesAPlantWithAWarning) {
+  const std::string text =
+      example_map() + "[[input]]\nname='w'\naddress=104\nunit='kWh'\nmin=0\nmax=4294967295\ntype=";
+  const auto maps = read_pinned_maps({{"site/maps/0.toml", text + "'uint32'"}}, "site",
+                                     std::array<TurbineId, 1>{}, reference_model,
+                                     catalog_of(parsed(text + "'float32'").declared.signals));
+  EXPECT_THAT(maps.at(0).declared.warnings,
+              testing::ElementsAre(HasSubstr("would round w to steps of 10")));
 }
 
 TEST(TurbineMap, MayNotGiveALibraryAnotherTurbinesSettings) {

@@ -45,6 +45,8 @@ class Driver {
 
   // A driver that needs several requests for a read calls `work` between them. That may write.
   virtual void between_requests(const std::function<void()>& /*work*/) {}
+  // For `work`: what the read in progress will give, with no value for what is yet to be asked.
+  [[nodiscard]] virtual std::vector<ChannelRead> read_so_far() const { return {}; }
 
   // Takes a value for each output, in its unit and within its range. A write that succeeds also
   // feeds the device's own watchdog.

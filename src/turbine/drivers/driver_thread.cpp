@@ -11,10 +11,7 @@ using std::chrono::steady_clock;
 DriverThread::DriverThread(std::unique_ptr<Driver> driver, SignalSet signals, PollTiming timing)
     : signals_(std::move(signals)), timing_(timing), driver_(std::move(driver)) {
   ::sem_init(&wake_, 0, 0);
-  // Otherwise a poll of many requests would starve the device's watchdog, and keep a stop waiting.
-  driver_->between_requests([this] {
-    if (steady_clock::now() - wrote_at_ >= timing_.demand_lifetime / 4) write_what_is_due();
-  });
+  driver_->between_requests([this] { between_requests(); });
   thread_ = std::thread{[this] { run(); }};
 }
 
@@ -31,7 +28,8 @@ DeviceValues DriverThread::values() {
   DeviceValues values{.write_failed = device.write_failed};
   for (std::size_t index = 0; index < signals_.channels(); ++index) {
     const PolledChannel& channel = device.channels[index];
-    if (channel.value) values.channels[index] = {channel.value, now - channel.measured};
+    if (!channel.value) continue;
+    values.channels[index] = {channel.value, now - std::min(channel.measured, device.alive_until)};
   }
   return values;
 }
@@ -48,7 +46,7 @@ void DriverThread::let_go() {
 
 bool DriverThread::has_taken(std::uint64_t demand) {
   const PolledDevice& device = from_device_.newest();
-  return device.demand_taken >= demand && !device.write_failed;
+  return device.demand_scanned >= demand && !device.write_failed;
 }
 
 std::string_view DriverThread::problem() { return from_device_.newest().problem.data(); }
@@ -89,8 +87,9 @@ void DriverThread::write_what_is_due() {
   if (demand.number == 0) return;
 
   const Instant deadline = demand.posted + timing_.demand_lifetime;
-  const bool is_taken = demand.number == device_.demand_taken;
-  if (steady_clock::now() > deadline) {
+  const bool is_taken = demand.number == demand_taken_;
+  const Instant began = steady_clock::now();
+  if (began > deadline) {
     if ((is_safe_ && is_taken) || !may_enter_safe_state()) return;
     write_problem_ = driver_->enter_safe_state();
     is_safe_ = !write_problem_;
@@ -105,28 +104,63 @@ void DriverThread::write_what_is_due() {
     write_problem_ = driver_->write(outputs, deadline);
   }
   wrote_at_ = steady_clock::now();
-  if (!write_problem_) device_.demand_taken = demand.number;
+  write_took_ = write_problem_ ? 0ns : wrote_at_ - began;
+  if (!write_problem_) demand_taken_ = demand.number;
   publish();
 }
 
 void DriverThread::read_channels() {
-  // Ages count from the question, because the answer may have been long on its way.
-  const Instant asked = steady_clock::now();
+  given_.reset();
+  asked_at_ = steady_clock::now();
   const std::vector<ChannelRead> reads = driver_->read();
   const ChannelRead& counter = reads.at(signals_.channels());
-  scans_.observe(counter.value, asked.time_since_epoch());
+  if (!counter.value) take_scan_count(std::nullopt);
+  take_new_values(reads);
   read_problem_.reset();
-  for (std::size_t index = 0; index < signals_.channels(); ++index) {
-    const ChannelRead& read = reads.at(index);
-    if (read.value && scans_.has_changed()) {
-      const Duration age{static_cast<Duration::rep>(read.age_ms * 1e6)};
-      device_.channels[index] = {read.value, asked - std::max(age, scans_.unchanged_for())};
-    } else if (!read.value && !read_problem_) {
-      read_problem_ = signals_.channel_name(index) + ": " + read.problem;
-    }
+  for (std::size_t index = 0; index < signals_.channels() && !read_problem_; ++index) {
+    const ChannelRead& read = reads[index];
+    if (!read.value) read_problem_ = signals_.channel_name(index) + ": " + read.problem;
   }
   if (!read_problem_) read_problem_ = problem_with_scans(counter);
   publish();
+}
+
+// A poll of many requests would starve the device's watchdog, and keep a stop waiting. Writes get
+// at most half of its time, and no value waits for its end. So none grows older than it would in a
+// poll that was published whole, with no write inside.
+void DriverThread::between_requests() {
+  take_new_values(driver_->read_so_far());
+  publish();
+  if (steady_clock::now() - wrote_at_ >= std::max(timing_.demand_lifetime / 4, write_took_)) {
+    write_what_is_due();
+  }
+  asked_at_ = steady_clock::now();
+}
+
+// A frozen program's server takes writes too. Only two counts that differ, and were both read after
+// a write, show that the program has run since.
+void DriverThread::take_scan_count(std::optional<double> count) {
+  const std::optional<double> before = scans_.count();
+  scans_.observe(count, asked_at_.time_since_epoch());
+  const bool has_run = scans_.count() != before;
+  device_.alive_until = has_run ? Instant::max() : asked_at_ - scans_.unchanged_for();
+  if (has_run) device_.demand_scanned = taken_at_last_count_;
+  if (count && count == scans_.count()) taken_at_last_count_ = demand_taken_;
+}
+
+// Ages count from the question, because the answer may have been long on its way.
+void DriverThread::take_new_values(std::span<const ChannelRead> reads) {
+  const auto is_new = [&](std::size_t index) {
+    if (index >= reads.size() || !reads[index].value || given_[index]) return false;
+    given_.set(index);
+    return true;
+  };
+  if (is_new(signals_.channels())) take_scan_count(reads[signals_.channels()].value);
+  for (std::size_t index = 0; index < signals_.channels(); ++index) {
+    if (!is_new(index) || !scans_.has_changed()) continue;
+    const Duration age{static_cast<Duration::rep>(reads[index].age_ms * 1e6)};
+    device_.channels[index] = {reads[index].value, asked_at_ - age};
+  }
 }
 
 DeviceProblem DriverThread::problem_with_scans(const ChannelRead& counter) const {

@@ -42,7 +42,7 @@ class DriverThread {
   DeviceValues values();
   void demand(const OutputCounts& outputs);
   void let_go();  // demands the safe state
-  // Whether the device has taken the demand of this number, or a later one.
+  // Whether the device's program has run since it took the demand of this number, or a later one.
   bool has_taken(std::uint64_t demand);
   std::string_view problem();  // empty if all is well; valid until the next call of any of them
 
@@ -58,8 +58,9 @@ class DriverThread {
   };
   struct PolledDevice {
     std::array<PolledChannel, max_input_signals + max_turbine_faults> channels{};
+    Instant alive_until = Instant::max();  // while the scan counter stands, when it last changed
     bool write_failed = false;
-    std::uint64_t demand_taken = 0;  // or the safe state in its place
+    std::uint64_t demand_scanned = 0;
     std::array<char, 256> problem{};
   };
   struct PostedDemand {
@@ -72,6 +73,9 @@ class DriverThread {
   void write_what_is_due();
   [[nodiscard]] bool may_enter_safe_state() const;
   void read_channels();
+  void between_requests();
+  void take_scan_count(std::optional<double> count);
+  void take_new_values(std::span<const ChannelRead> reads);
   [[nodiscard]] DeviceProblem problem_with_scans(const ChannelRead& counter) const;
   void publish();
   void wait_until(Instant time);
@@ -88,7 +92,12 @@ class DriverThread {
   ScanWatch scans_;
   DeviceProblem read_problem_;
   DeviceProblem write_problem_;
+  Instant asked_at_;  // when the request in progress began
+  std::bitset<max_input_signals + max_turbine_faults + 1> given_;  // in this poll
   Instant wrote_at_;
+  Duration write_took_{};
+  std::uint64_t demand_taken_ = 0;  // or the safe state in its place
+  std::uint64_t taken_at_last_count_ = 0;
   bool is_safe_ = false;
 
   // Shared.

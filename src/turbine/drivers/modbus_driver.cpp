@@ -39,12 +39,18 @@ ModbusDriver::ModbusDriver(ModbusDevice device, const SignalSet& signals)
 }
 
 std::vector<ChannelRead> ModbusDriver::read() {
-  last_read_ = read_points(device_.channels, read_blocks_);
+  read_points(device_.channels, read_blocks_, last_read_);
+  return read_so_far();
+}
+
+std::vector<ChannelRead> ModbusDriver::read_so_far() const {
   return decoded(device_.channels, last_read_);
 }
 
 std::vector<ChannelRead> ModbusDriver::read_back() {
-  return decoded(written_, read_points(written_, write_blocks_));
+  std::vector<PointRead> reads;
+  read_points(written_, write_blocks_, reads);
+  return decoded(written_, reads);
 }
 
 DeviceProblem ModbusDriver::write(std::span<const double> outputs, WriteDeadline deadline) {
@@ -96,15 +102,18 @@ std::vector<OtherDecoding> ModbusDriver::other_decodings(std::size_t channel) co
   return others;
 }
 
-std::vector<ModbusDriver::PointRead> ModbusDriver::read_points(
-    std::span<const ModbusPoint> points, std::span<const ModbusBlock> blocks) {
-  std::vector<PointRead> reads(points.size());
+void ModbusDriver::read_points(std::span<const ModbusPoint> points,
+                               std::span<const ModbusBlock> blocks, std::vector<PointRead>& reads) {
+  reads.assign(points.size(), {});
   // Once the device is silent, the remaining requests would each wait for a timeout of their own.
   std::optional<ModbusFailure> silence;
   const auto fetch = [&](const ModbusBlock& block) {
     auto failure = silence ? silence : read_block(points, block, reads);
     if (failure && failure->exception == 0) silence = failure;
-    for (const std::size_t index : block.points) reads[index].failure = failure;
+    for (const std::size_t index : block.points) {
+      reads[index].failure = failure;
+      reads[index].is_asked = true;
+    }
     return failure ? failure->exception : 0;
   };
   for (const ModbusBlock& block : blocks) {
@@ -115,7 +124,6 @@ std::vector<ModbusDriver::PointRead> ModbusDriver::read_points(
       fetch({block.table, points[index].address, points[index].width(), {index}});
     }
   }
-  return reads;
 }
 
 std::optional<ModbusFailure> ModbusDriver::read_block(std::span<const ModbusPoint> points,
@@ -141,7 +149,7 @@ std::vector<ChannelRead> ModbusDriver::decoded(std::span<const ModbusPoint> poin
   for (std::size_t index = 0; index < points.size(); ++index) {
     if (const auto& failure = reads[index].failure) {
       channels[index].problem = explained(*failure, points[index]);
-    } else {
+    } else if (reads[index].is_asked) {
       channels[index].value = points[index].decode(reads[index].words);
     }
   }

@@ -26,6 +26,7 @@ class ModbusDriver final : public Driver {
 
   std::vector<ChannelRead> read() override;
   void between_requests(const std::function<void()>& work) override { between_requests_ = work; }
+  [[nodiscard]] std::vector<ChannelRead> read_so_far() const override;
   DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override;
   DeviceProblem enter_safe_state() override;
   std::vector<ChannelRead> read_back() override;
@@ -35,10 +36,11 @@ class ModbusDriver final : public Driver {
   struct PointRead {
     PointWords words{};
     std::optional<ModbusFailure> failure;
+    bool is_asked = false;
   };
 
-  std::vector<PointRead> read_points(std::span<const ModbusPoint> points,
-                                     std::span<const ModbusBlock> blocks);
+  void read_points(std::span<const ModbusPoint> points, std::span<const ModbusBlock> blocks,
+                   std::vector<PointRead>& reads);
   std::optional<ModbusFailure> read_block(std::span<const ModbusPoint> points,
                                           const ModbusBlock& block, std::span<PointRead> reads);
   std::optional<ModbusFailure> write_point(const ModbusPoint& point, double value);

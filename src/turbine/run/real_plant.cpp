@@ -55,6 +55,9 @@ std::vector<TurbineMap> read_maps(const os::PlantArgs& args) {
       read_pinned_maps(args.map_files, args.config_folder, turbines,
                        args.turbines.at(0).node_config.ratings, args.signals);
   restore_pinned_libraries(args.map_files, maps);
+  for (const TurbineMap& map : maps) {
+    for (const std::string& warning : map.declared.warnings) os::warn(warning);
+  }
   return maps;
 }
 

@@ -9,6 +9,11 @@
 
 namespace tidal {
 
+// What becomes of a map whose range for a measurement is too wide to keep its register's last
+// digit. A range changes only with the whole array stopped, so a plant must go on with the one it
+// has.
+enum class RoundedInputs : std::uint8_t { refused, warned_of };
+
 struct SignalDeclarations {
   SignalSet signals;
   Ratings ratings;
@@ -16,6 +21,8 @@ struct SignalDeclarations {
   // Each signal's section, in which a driver may have keys too. A standard signal may have none.
   std::vector<std::optional<TomlTable>> channel_sections;
   std::vector<std::optional<TomlTable>> output_sections;
+
+  std::vector<std::string> warnings{};
 };
 
 // `poll` is how often the device is read. The caller must refuse the sections' other keys.

@@ -95,15 +95,14 @@ void refuse_a_coarse_pitch(const TomlTable& section, const ModbusPoint& point,
 }
 
 // An owner's signal travels as a whole number of counts, whose size follows from its range.
-void refuse_lost_steps(const TomlTable& section, const ModbusPoint& point,
-                       const SignalScale& signal) {
+std::optional<std::string> lost_steps(const ModbusPoint& point, const SignalScale& signal) {
   const double step = std::fabs(point.scale);
-  if (point.type == PointType::float32 || step * signal.counts_per_unit > 1 - 1e-9) return;
-  section.refuse("max",
-                 fmt::format("would round {} to steps of {:g}, but the device's are {:g}: {}",
-                             signal.name, signal.from_counts(1), step,
-                             step < 1e-6 ? "give it a smaller `unit`"
-                                         : "narrow its range, or map it as two of 16 bits"));
+  if (point.type == PointType::float32 || step * signal.counts_per_unit > 1 - 1e-9) return {};
+  return fmt::format(
+      "would round {} to steps of {:g}, but the device's are {:g}: {}, here and in the site's "
+      "config, whose signals change only while the array is stopped",
+      signal.name, signal.from_counts(1), step,
+      step < 1e-6 ? "give it a smaller `unit`" : "narrow its range, or map it as two of 16 bits");
 }
 
 // A register that wraps around in normal running would look fine on a parked turbine.
@@ -161,7 +160,8 @@ class PointReader {
 
 }  // namespace
 
-ModbusDevice read_modbus_device(TomlTable& section, SignalDeclarations& declared) {
+ModbusDevice read_modbus_device(TomlTable& section, SignalDeclarations& declared,
+                                RoundedInputs rounded) {
   const SignalSet& signals = declared.signals;
   ModbusDevice device{read_server(section)};
   device.max_gap = static_cast<int>(section.integer("max_gap", 0, 123, 0));
@@ -175,7 +175,11 @@ ModbusDevice read_modbus_device(TomlTable& section, SignalDeclarations& declared
     device.channels.push_back(reader.read(own, signals.channel_name(index), use));
     if (use == PointUse::fault) continue;
     if (index >= standard_input::count) {
-      refuse_lost_steps(*own, device.channels.back(), signals.inputs[index]);
+      const InputSignal& input = signals.inputs[index];
+      if (const auto loss = lost_steps(device.channels.back(), input)) {
+        if (rounded == RoundedInputs::refused || input.unit.empty()) own->refuse("max", *loss);
+        declared.warnings.push_back(fmt::format("{}: `input.max` {}", own->place("max"), *loss));
+      }
       continue;
     }
     refuse_unless_it_holds(*own, device.channels.back(), signals.inputs[index],
@@ -189,7 +193,7 @@ ModbusDevice read_modbus_device(TomlTable& section, SignalDeclarations& declared
     refuse_unless_it_holds(*own, device.outputs.back(), output, output.max);
     refuse_a_coarse_pitch(*own, device.outputs.back(), output);
     if (device.outputs.size() > standard_output::count) {
-      refuse_lost_steps(*own, device.outputs.back(), output);
+      if (const auto loss = lost_steps(device.outputs.back(), output)) own->refuse("max", *loss);
     }
   }
   return device;

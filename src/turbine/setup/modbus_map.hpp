@@ -7,6 +7,7 @@
 namespace tidal {
 
 // `section` is [modbus].
-ModbusDevice read_modbus_device(TomlTable& section, SignalDeclarations& declared);
+ModbusDevice read_modbus_device(TomlTable& section, SignalDeclarations& declared,
+                                RoundedInputs rounded);
 
 }  // namespace tidal

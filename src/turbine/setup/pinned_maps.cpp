@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <fstream>
+#include <list>
 #include <sstream>
 
 #include "config/config.hpp"
@@ -29,6 +31,62 @@ std::string copy_into_memory(const std::string& content) {
   return path;
 }
 
+// Those that are deployed with the maps, and so with a driver that may link them.
+void pin_libraries_in(const fs::path& folder, PinnedFiles& files) {
+  std::error_code unreadable;
+  for (const fs::path& file : fs::directory_iterator{folder, unreadable}) {
+    if ((file.filename().string() + '.').find(".so.") == std::string::npos) continue;
+    if (const std::optional<std::string> code = content_of(file)) files.emplace(file, *code);
+  }
+}
+
+// A temporary tree of links that looks like the whole file system, but for the files that are
+// replaced in it. A library finds others relative to the path by which it was loaded ($ORIGIN).
+class MirroredFiles {
+ public:
+  MirroredFiles() {
+    std::string name = fs::temp_directory_path() / "tidal-drivers-XXXXXX";
+    if (::mkdtemp(name.data()) == nullptr) {
+      throw std::system_error{errno, std::generic_category(), "cannot create " + name};
+    }
+    top_ = name;
+    fs::create_symlink("/", top_ / "root");
+  }
+  MirroredFiles(const MirroredFiles&) = delete;
+  MirroredFiles& operator=(const MirroredFiles&) = delete;
+  ~MirroredFiles() {
+    std::error_code ignored;
+    fs::remove_all(top_, ignored);
+  }
+
+  // Returns the path of `file` in the mirror.
+  fs::path replace(const fs::path& file, const std::string& content) {
+    fs::path at = top_ / "root";
+    for (const fs::path& name :
+         (weakly_canonical(file.parent_path()) / file.filename()).relative_path()) {
+      make_own_folder(at);
+      at /= name;
+    }
+    fs::remove(at);
+    fs::create_symlink(copy_into_memory(content), at);
+    return at;
+  }
+
+ private:
+  // Turns a link to a folder into a folder of links, so that no change reaches the original.
+  static void make_own_folder(const fs::path& at) {
+    std::error_code absent;
+    const fs::path original = fs::read_symlink(at, absent);
+    if (is_symlink(at)) fs::remove(at);
+    if (!fs::create_directory(at)) return;
+    for (const fs::path& entry : fs::directory_iterator{original, absent}) {
+      fs::create_symlink(entry, at / entry.filename());
+    }
+  }
+
+  fs::path top_;
+};
+
 }  // namespace
 
 PinnedMaps pin_maps(const fs::path& folder, std::span<const TurbineId> turbines,
@@ -45,6 +103,7 @@ PinnedMaps pin_maps(const fs::path& folder, std::span<const TurbineId> turbines,
       const std::optional<std::string> code = content_of(library->path);
       if (!code) return {std::move(files), false};
       files.emplace(library->path, *code);
+      pin_libraries_in(absolute(folder) / maps_folder_name, files);
     }
   } catch (const InputError&) {
     return {std::move(files), false};
@@ -63,28 +122,35 @@ std::vector<TurbineMap> read_pinned_maps(const PinnedFiles& files, const fs::pat
       read_text_file(file);  // which says why it cannot be read, if that is still so
       throw InputError{file.string() + " came after the service had started: reload the service"};
     }
-    require_fit(maps.emplace_back(parse_turbine_map(text->second, file)), ratings, signals);
+    maps.push_back(parse_turbine_map(text->second, file, RoundedInputs::warned_of));
+    require_fit(maps.back(), ratings, signals);
   }
   require_separate_devices(maps);
   return maps;
 }
 
 void restore_pinned_libraries(const PinnedFiles& files, std::span<TurbineMap> maps) {
-  std::map<std::string, std::string> to_load;
+  const auto is_map = [](const fs::path& file) { return file.extension() == ".toml"; };
+  const bool has_changed = std::ranges::any_of(files, [&](const auto& file) {
+    return !is_map(file.first) && content_of(file.first) != file.second;
+  });
+  std::map<std::string, std::string> copies;
+  if (has_changed) {
+    static std::list<MirroredFiles> mirrors;  // a driver may load a library at any time
+    MirroredFiles& mirror = mirrors.emplace_back();
+    for (const auto& [file, content] : files) {
+      if (!is_map(file)) copies.emplace(file, mirror.replace(file, content));
+    }
+  }
   for (TurbineMap& map : maps) {
     auto* library = std::get_if<DriverLibrary>(&map.device);
     if (library == nullptr) continue;
-    const auto code = files.find(library->path);
-    if (code == files.end()) {
+    if (!files.contains(library->path)) {
       map.device_section.refuse(
           "path", fmt::format("cannot be loaded: {} could not be read as the service started",
                               library->path));
     }
-    const auto [path, is_new] = to_load.try_emplace(library->path, library->path);
-    if (is_new && content_of(library->path) != code->second) {
-      path->second = copy_into_memory(code->second);
-    }
-    library->path = path->second;
+    if (has_changed) library->path = copies.at(library->path);
   }
 }
 

@@ -26,8 +26,9 @@ std::vector<TurbineMap> read_pinned_maps(const PinnedFiles& files,
                                          std::span<const TurbineId> turbines,
                                          const Ratings& ratings, const SignalCatalog& signals);
 
-// Points each map whose library has changed on the disk to a copy of the pinned one. An unchanged
-// library keeps its path, by which it may find others. The copies last as long as the process.
+// If any pinned library has changed on the disk, points the maps to copies of the pinned ones,
+// which find each other and all else by the same relative paths. The copies last as long as the
+// process.
 void restore_pinned_libraries(const PinnedFiles& files, std::span<TurbineMap> maps);
 
 }  // namespace tidal

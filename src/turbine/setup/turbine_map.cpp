@@ -67,7 +67,8 @@ void require_separate_points(const TurbineMap& map, const TurbineMap& earlier) {
 
 }  // namespace
 
-TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path& file) {
+TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path& file,
+                             RoundedInputs rounded) {
   TomlTable root = TomlTable::parse(text, file.string());
   const bool is_modbus = root.has("modbus");
   const bool is_library = root.has("library");
@@ -82,7 +83,7 @@ TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path&
   TurbineMap map{read_declarations(root, timing.poll), timing, {}, section};
   map.boot = read_milliseconds(section, "boot_ms", 1ms, 10min, map.boot);
   if (is_modbus) {
-    map.device = read_modbus_device(section, map.declared);
+    map.device = read_modbus_device(section, map.declared, rounded);
   } else {
     map.device = DriverLibrary{absolute(file).parent_path() / section.text("path"),
                                section.text("settings", "")};

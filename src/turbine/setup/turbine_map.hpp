@@ -22,7 +22,8 @@ struct TurbineMap {
 };
 
 // Throws an InputError that names the line. A library's path is relative to the folder of `file`.
-TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path& file);
+TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path& file,
+                             RoundedInputs rounded = RoundedInputs::refused);
 
 // Never waits for the device. Throws InputError if a library cannot be loaded.
 std::unique_ptr<Driver> make_driver(const TurbineMap& map);
