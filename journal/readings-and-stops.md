@@ -47,6 +47,19 @@ Each row is 50 runs, frozen for ten minutes.
 At 0.5% the rotors that were not found rose by 0.055 rad/s at most, so there was little to find. The crossed test found one more case: a speed that froze early in a stop,
 followed by a start, reached 1.52 rad/s within the second that the older rule waits. So a rise of 10% in power needs only 100 ms.
 
+## A speed that fails low
+
+Rules for a reading of rest left out all other wrong values ([READINGS-6](bugs/readings-6.md)). Each row is 80 runs: eight readings from 0 to 1 rad/s, steady or noisy, in five flows.
+
+| Speed measured every | Passed the trip speed, before | After | Of those never stopped, before | After |
+|---|---|---|---|---|
+| 20 ms | 5 | 0 | 3 | 0 |
+| 200 ms | 49 | 12 | 36 | 0 |
+| 500 ms | 49 | 30 | 36 | 0 |
+
+Healthy runs stopped exactly as often as before: 36 runs of 20 minutes for each of 13 devices. Two devices that the first table lacks stop falsely either way:
+27 of 36 as "power is stuck" if the torque alone is measured once a second, and 2 as "rotor_speed is stuck" if the power alone is.
+
 ## Confirming a lock
 
 A sample has one set of locks, which both confirms them and gives them back to a unit with old disks. Format 12 has no room for another.

@@ -8,7 +8,7 @@
 
 **Cause:** A signal travels as 32 signed bits, in steps that follow from its range. Nothing compared those with the register's.
 
-**Fix:** A map is refused if that would round an integer register, a signal with no unit, or a `safe` value.
+**Fix:** A map is refused if that would round an integer register, a signal with no unit, or a `safe` value. A plant itself only warns of a rounded input that has a unit: [READINGS-5](readings-5.md).
 
 **Test:** `TurbineMap.RefusesASignalThatWouldBeRounded`.
 

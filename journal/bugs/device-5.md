@@ -12,4 +12,4 @@
 
 **Test:** `FilesDriver.IsLoadedAsItWasPinnedWhateverIsDeployedLater`, and `a_crash_puts_no_waiting_map_in_force` in `tests/system/real_turbine_test.py`.
 
-**Cost:** A few copies of the maps and drivers in memory. Libraries that a driver itself links are not pinned.
+**Cost:** A few copies of the maps and drivers in memory. Libraries that a driver itself links are pinned only if they are in the folder of maps ([READINGS-2](readings-2.md)).

@@ -26,6 +26,19 @@ bool stays_parked(DeviceRig& rig, Duration span) {
   return !rig.run_until([&] { return !rig.is_parked(); }, span);
 }
 
+// The input freezes and stops the turbine. `later`, the plant is restarted, and then the turbine.
+bool starts_with_frozen(std::size_t input, Duration later) {
+  DeviceRig rig;
+  rig.run_for(40s);
+  rig.freeze(input);
+  rig.flow_factor = 0.7;
+  EXPECT_TRUE(rig.stops_within(30s));
+  rig.run_for(later);
+  rig.restart_plant();
+  rig.restart();
+  return rig.run_until([&] { return rig.written && !rig.written->brake; }, 20s);
+}
+
 enum class Failure : std::uint8_t { invalid, out_of_range, zero, frozen };
 enum class Phase : std::uint8_t { start, full_power, curtailment, stop, parked };
 
@@ -190,6 +203,75 @@ TEST(BadReadings, ARestartMovesNothingAndNothingIsBookedWhileASensorIsFrozen) {
       EXPECT_EQ(rig.control.energy_j(), booked_j);
       EXPECT_TRUE(rig.control.sensors().is_suspect(static_cast<unsigned>(input)));
     }
+  }
+}
+
+TEST(BadReadings, ARestartJustAfterThePlantsMovesNothingWhileASensorIsFrozen) {
+  for (const std::size_t input : {rotor_speed, torque, power}) {
+    EXPECT_FALSE(starts_with_frozen(input, 30s)) << input;
+  }
+}
+
+TEST(BadReadings, DISABLED_AFrozenSensorIsRememberedThoughThePlantRestartsDuringItsStop) {
+  EXPECT_FALSE(starts_with_frozen(rotor_speed, 3s));
+}
+
+TEST(BadReadings, ASpeedThatFallsToAnyLowValueStartsNoRunaway) {
+  for (const double reading : {0.12, 0.25, 0.35, 0.5}) {
+    for (const double flow_factor : {0.6, 1.0}) {
+      SCOPED_TRACE(fmt::format("{} at {}", reading, flow_factor));
+      DeviceRig rig{slow_plcs().back()};
+      rig.flow_factor = flow_factor;
+      rig.run_for(40s);
+      rig.show(rotor_speed, reading);
+      EXPECT_TRUE(rig.stops_within(5s));
+      rig.run_for(15s);
+      EXPECT_LT(rig.top_speed_rad_s, trip_rad_s);
+    }
+  }
+}
+
+TEST(BadReadings, DISABLED_ASlowSpeedSensorThatFailsALittleLowStartsNoRunaway) {
+  DeviceRig rig{slow_plcs().back()};
+  rig.run_for(40s);
+  rig.show(rotor_speed, 0.8);
+  rig.run_for(15s);
+  EXPECT_LT(rig.top_speed_rad_s, trip_rad_s);
+}
+
+TEST(BadReadings, ASpeedThatStaysJustAboveRestAtAStartIsFoundThoughItIsNoisy) {
+  DeviceRig rig;
+  rig.flow_factor = 0.45;
+  rig.run_for(2s);
+  rig.faults[rotor_speed] = [](double last) { return last > 0.121 ? 0.12 : 0.122; };
+  EXPECT_TRUE(rig.stops_within(30s));
+  EXPECT_EQ(rig.reason(), "rotor_speed is stuck");
+  EXPECT_LT(rig.top_speed_rad_s, trip_rad_s);
+}
+
+TEST(OrdinaryReadings, IncludeAMendedTorqueThatHasAnOffsetAtRest) {
+  DeviceRig rig;
+  const auto with_offset = [&](double) { return rig.rotor.torque_nm() + 100; };
+  rig.faults[torque] = with_offset;
+  rig.run_for(40s);
+  rig.show(torque, 100);
+  EXPECT_TRUE(rig.stops_within(5s));
+  rig.run_for(15s);
+  rig.faults[torque] = with_offset;
+  rig.restart();
+  rig.run_for(50s);
+  EXPECT_GT(rig.rotor.power_w(), 450'000) << rig.reason();
+}
+
+TEST(OrdinaryReadings, IncludeARotorThatItsDeviceStoppedDuringAnOutage) {
+  for (Duration outage = 500ms; outage < 6s; outage += 250ms) {
+    DeviceRig rig{{.stale_after = 6s}};
+    rig.flow_factor = 0.85;
+    rig.run_for(40s);
+    rig.is_link_down = true;
+    rig.run_for(outage);
+    rig.is_link_down = false;
+    EXPECT_FALSE(rig.stops_within(30s)) << in_s(outage) << " s: " << rig.reason();
   }
 }
 

@@ -20,6 +20,7 @@ struct PlcTraits {
   Duration poll = 10ms;  // an answer arrives as the next question is asked
   double flow_sign = 1;
   double flow_noise_m_s = 0;
+  Duration stale_after = least_patience;
 };
 
 class DeviceRig {
@@ -73,6 +74,7 @@ class DeviceRig {
   DeviceControl control{signals()};
   Setpoints setpoints;
   double flow_factor = 1;
+  bool is_link_down = false;
   std::array<std::function<double(double)>, 5> faults;  // from the last reading to the next
   std::optional<Demand> written;                        // nothing while the PLC is left alone
   double top_speed_rad_s = 0;
@@ -83,7 +85,7 @@ class DeviceRig {
     SignalSet all = standard_signals(reference_model);
     for (std::size_t index = 0; InputSignal & input : all.inputs) {
       input.update = traits_.update.at(index++);
-      input.stale_after = std::max({least_patience, 3 * input.update, 3 * traits_.poll});
+      input.stale_after = std::max({traits_.stale_after, 3 * input.update, 3 * traits_.poll});
       input.stuck_after = std::max(input.stuck_after, 3 * input.update);
     }
     return all;
@@ -117,6 +119,10 @@ class DeviceRig {
 
   void advance_plc() {
     const bool is_slow = rotor.speed_rad_s() < Ratings::braking_speed_rad_s;
+    if (is_link_down) {
+      written.reset();
+      asked_ = {};
+    }
     rotor.obey(written.value_or(is_slow ? Demand{} : Demand{90, rotor.torque_nm(), false}));
     sea_.advance(in_s(cycle));
     const double flow_m_s = sea_.flow_m_s() * flow_factor;
@@ -132,7 +138,7 @@ class DeviceRig {
         measured_[input] = std::round(value / traits_.step[input]) * traits_.step[input];
       }
       values_.channels[input].age += cycle;
-      if (now_ % traits_.poll != 0ns) continue;
+      if (is_link_down || now_ % traits_.poll != 0ns) continue;
       values_.channels[input] = {asked_[input].value_or(measured_[input]), traits_.poll};
       asked_[input] = measured_[input];
     }

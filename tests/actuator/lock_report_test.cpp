@@ -49,6 +49,13 @@ TEST_F(ShownLocks, LackEachNewOneUntilTheDeviceHasTakenAWrite) {
   EXPECT_FALSE(after_a_pair_with(enforced).holds(ann));
 }
 
+TEST_F(ShownLocks, LackAnUntakenOneAfterAStallOfTheTurbine) {
+  lock(ann);
+  EXPECT_FALSE(after_a_pair_with(enforced).holds(ann));
+  cycle = cycle + 50;
+  EXPECT_FALSE(after_no_pair().holds(ann));
+}
+
 TEST_F(ShownLocks, AreWholeWheneverTheUnitMayHaveLostOne) {
   lock(ann);
   EXPECT_FALSE(after_a_pair_with(enforced).holds(ann));

@@ -27,7 +27,12 @@ void DeviceControl::on_long_pause(Duration length) {
 
 std::optional<OutputCounts> DeviceControl::advance(Duration cycle, const Demand& demand) {
   energy_j_ += power_w_ * in_s(cycle);
-  if (handover_.passes(demand)) return instruments_.advance(cycle, demand);
+  // Whatever the law, no brake is released on a bad reading.
+  const bool must_wait = !is_running_ && !demand.brake && sensors_.suspect != 0;
+  const Demand allowed = must_wait ? Demand{} : demand;
+  const bool passes = handover_.passes(allowed);
+  is_running_ = passes && !allowed.brake;
+  if (passes) return instruments_.advance(cycle, allowed);
   // No sensor is to be blamed for a demand that the device never got, or for this program's pause.
   instruments_.advance(handover_.is_after_pause() ? 0ns : cycle, Demand{});
   return std::nullopt;

@@ -31,6 +31,7 @@ class DeviceControl {
   Instruments instruments_;
   Handover handover_;
   Sensors sensors_;
+  bool is_running_ = false;  // the device was last told to release its brake
   double power_w_ = 0;
   double energy_j_ = 0;
 };

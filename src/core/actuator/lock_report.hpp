@@ -3,10 +3,12 @@
 // and saves it from the start.
 //
 // Samples also give a unit back the locks that it has lost (core/unit/interlock.hpp). So a lock is
-// left out only while the unit's own commands keep proving that it has the same set.
+// left out only while the unit's own commands keep proving that it has the same set. A unit
+// cannot answer a sample that was never sent, so a stall of the turbine counts for nothing.
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/limits.hpp"
 #include "core/wire/frames.hpp"
@@ -16,7 +18,8 @@ namespace tidal {
 class LockReport {
  public:
   void on_pair(Cycle cycle, const LockSet& locks) {
-    paired_in_ = cycle;
+    last_cycle_ = cycle;
+    unanswered_ = 0;
     of_unit_ = locks;
   }
 
@@ -32,8 +35,9 @@ class LockReport {
     confirmed_.held = still_held;
     if (!adds_a_holder(enforced, confirmed_) || device.has_receipt()) confirmed_ = enforced;
 
+    if (std::exchange(last_cycle_, cycle) != cycle) ++unanswered_;
     const bool unit_has_them =
-        log_has_base && of_unit_ == enforced && cycle - paired_in_ <= limits::watchdog_cycles;
+        log_has_base && of_unit_ == enforced && unanswered_ <= limits::watchdog_cycles;
     return unit_has_them ? confirmed_ : enforced;
   }
 
@@ -42,7 +46,8 @@ class LockReport {
     return !std::ranges::all_of(locks.held, [&](LockId id) { return before.holds(id); });
   }
 
-  Cycle paired_in_;
+  Cycle last_cycle_;
+  std::int64_t unanswered_ = 0;  // samples since the last pair
   LockSet of_unit_;
   LockSet asked_;
   LockSet confirmed_;

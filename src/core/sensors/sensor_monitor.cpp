@@ -115,11 +115,13 @@ SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCoun
     raise(debounce(index, sample.inputs[index], elapsed));
   }
   for (std::size_t index = 0; index < inputs; ++index) {
-    if (!is_stuck(index, sample.inputs, demands, elapsed)) continue;
+    const bool is_certain = is_stuck(index, sample.inputs, demands, elapsed);
+    if (!is_certain && !is_unproven(index, sample.inputs, demands)) continue;
     Measurement& measurement = sample.inputs[index];
     if (measurement.quality == MeasurementQuality::good) {
       measurement.quality = MeasurementQuality::stuck;
     }
+    if (!is_certain) continue;
     raise(SensorAlarm{SensorRule::stuck, static_cast<std::uint8_t>(index), measurement.counts});
   }
 
@@ -152,10 +154,17 @@ Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channe
       history.last_good_age - std::min(channel.age, history.arrival_age) + signal.update;
   // Waiting must not make a jump plausible: a broken wire reads zero for good.
   const Duration within = history.jump_within.value_or(std::max(between, signal.update));
+  const double fall = history.last_good.value_or(value) - value;
+  // A slow reply holds up the demands too, so the load meanwhile is not known.
+  const bool is_load_known =
+      speed_.is_driven() && channel.age <= history.arrival_age + signal.update;
+  const bool outruns_its_load = input == standard_input::rotor_speed &&
+                                (is_load_known || history.jump_within) &&
+                                signal.to_counts(fall) / 1e6 > speed_.deepest_fall_rad_s(within);
   if (!signal.is_in_range(value)) {
     measurement.quality = MeasurementQuality::out_of_range;
-  } else if (signal.max_change_per_s && history.last_good &&
-             std::fabs(value - *history.last_good) > *signal.max_change_per_s * in_s(within)) {
+  } else if (outruns_its_load || (signal.max_change_per_s &&
+                                  std::fabs(fall) > *signal.max_change_per_s * in_s(within))) {
     measurement.quality = MeasurementQuality::jumped;
     history.jump_within = within;
   } else {
@@ -195,8 +204,21 @@ std::optional<SensorAlarm> SensorMonitor::debounce(std::size_t channel,
 
 bool SensorMonitor::may_be_parked_value(std::size_t input, const InputMeasurements& all) const {
   const ParkedCounts& parked = signals_.inputs[input].parked;
-  return parked.least <= all[input].counts && all[input].counts <= parked.most &&
+  const auto fits_with = [&](std::int64_t offset) {
+    const std::int64_t counts = all[input].counts - offset;
+    return parked.least <= counts && counts <= parked.most;
+  };
+  return (fits_with(0) || fits_with(histories_[input].at_rest)) &&
          (input != standard_input::rotor_speed || shows_idle_blades(all));
+}
+
+// It may have been stuck before the program began. It is not trusted while that is being found out.
+bool SensorMonitor::is_unproven(std::size_t input, const InputMeasurements& all,
+                                const OutputCounts& demands) const {
+  const InputSignal& signal = signals_.inputs[input];
+  return signal.stuck_after > 0ns && !histories_[input].has_moved &&
+         demands[standard_output::brake] != 0 && all[input].counts > signal.parked.stuck_above &&
+         (input == standard_input::rotor_speed ? shows_idle_blades(all) : shows_rest(all));
 }
 
 // This needs no memory, so it finds a frozen input again after the program has restarted. A device
@@ -225,6 +247,11 @@ bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
     return history.unmoved.is_raised();
   }
   if (history.unmoved_at != all[input].counts) {
+    if (demands[standard_output::brake] != 0 && shows_rest(all) &&
+        all[input].counts <= signals_.inputs[input].parked.stuck_above) {
+      history.at_rest = all[input].counts;
+    }
+    history.has_moved = history.unmoved_at.has_value();
     history.unmoved_at = all[input].counts;
     history.unmoved = {};
     history.others_then = {};

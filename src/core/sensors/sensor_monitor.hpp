@@ -84,6 +84,8 @@ class SensorMonitor {
 
     LeakyBucket unmoved;
     std::optional<std::int32_t> unmoved_at;
+    bool has_moved = false;
+    std::int32_t at_rest = 0;  // the last value that it went to under the brake
     std::array<std::optional<std::int32_t>, max_cross_checks> others_then{};
     std::int32_t torque_then = 0;
   };
@@ -91,6 +93,8 @@ class SensorMonitor {
   Measurement measure(std::size_t input, const ChannelValue& channel, Duration elapsed);
   [[nodiscard]] bool has_speed_jumped(const InputMeasurements& all) const;
   [[nodiscard]] bool may_be_parked_value(std::size_t input, const InputMeasurements& all) const;
+  [[nodiscard]] bool is_unproven(std::size_t input, const InputMeasurements& all,
+                                 const OutputCounts& demands) const;
   [[nodiscard]] bool belies_parking(std::size_t input, const InputMeasurements& all) const;
   void time_pitch_lead(const InputMeasurements& all, const OutputCounts& demands, Duration elapsed);
   bool is_stuck(std::size_t input, const InputMeasurements& all, const OutputCounts& demands,

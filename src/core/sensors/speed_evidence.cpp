@@ -12,6 +12,12 @@ namespace {
 using namespace standard_input;
 
 constexpr std::int32_t idle_pitch_mdeg = 75'000;
+constexpr std::int32_t fine_pitch_mdeg = 5'000;
+
+// A device that has been out of reach for so long may have stopped the rotor by itself.
+constexpr Duration outage = 1s;
+// A rise that is more than noise.
+constexpr double telling_rise_rad_s = Ratings::braking_speed_rad_s / 4;
 
 // The mean flow is compared only once it has forgotten what came before the steady spell.
 constexpr Duration flow_mean_time = 4s;
@@ -22,6 +28,19 @@ constexpr double telling_flow_share = 0.04;
 constexpr double least_pitch_deg_per_m_s = 3;
 
 bool is_good(const Measurement& one) { return one.quality == MeasurementQuality::good; }
+
+bool are_good(const InputMeasurements& all) {
+  return std::all_of(all.begin(), all.begin() + count, is_good);
+}
+
+double most_torque_nm(const InputMeasurements& all, const OutputCounts& demands) {
+  return std::max(all[torque].counts, demands[standard_output::torque_demand]);
+}
+
+bool explains_power(const Ratings& rated, const InputMeasurements& all, double torque_nm) {
+  const double fastest_rad_s = all[rotor_speed].counts / 1e6 + rated.speed_rad_s() / 5;
+  return all[power].counts < rated.watts_per_torque_and_speed() * torque_nm * fastest_rad_s;
+}
 
 }  // namespace
 
@@ -51,9 +70,11 @@ void SpeedEvidence::observe(const InputMeasurements& all, const OutputCounts& de
   // One value says nothing about a whole pause.
   const Duration step = std::clamp(elapsed, Duration{}, least_patience);
   watch_rest(all, demands, step);
+  watch_dawdling(all, demands, step);
   watch_steadiness(all, demands, step);
   watch_flow(all, step);
   watch_power(all, step);
+  watch_generator(all, demands, step);
 }
 
 // In a weaker flow even an unloaded rotor stays below its rated speed, and a real one may not
@@ -74,8 +95,9 @@ void SpeedEvidence::watch_rest(const InputMeasurements& all, const OutputCounts&
                     rated_.best_torque_per_flow_squared() * squared(flow_m_s) *
                         (1 - pitch_deg / Ratings::feathered_deg);
 
-  if (demands[standard_output::brake] != 0 || pitch_deg >= working_pitch_deg ||
-      flow_m_s < strong_flow_m_s()) {
+  is_driven_ = demands[standard_output::brake] == 0 && pitch_deg < working_pitch_deg &&
+               flow_m_s >= strong_flow_m_s();
+  if (!is_driven_) {
     was_turning_ = false;
     at_rest_for_.reset();
   } else if (shows_rest(all)) {
@@ -84,13 +106,42 @@ void SpeedEvidence::watch_rest(const InputMeasurements& all, const OutputCounts&
     was_turning_ = was_turning_ || all[rotor_speed].counts / 1e6 >= turning_rad_s;
     at_rest_for_.reset();
   }
+  if (all[rotor_speed].age_ms * 1ms > outage) was_turning_ = false;
+}
+
+// The share of the rated speed allows for a lull, noise and a coarse sensor.
+double SpeedEvidence::deepest_fall_rad_s(Duration within) const {
+  return rated_.speed_rad_s() / 4 +
+         rated_.peak_torque_nm() * rated_.load_factor() / rated_.inertia_kg_m2 * in_s(within);
+}
+
+// Times how long a lightly loaded rotor at fine pitch has stayed far below its best speed. A law
+// may hold one there in stall, but then the generator's power bears the reading out.
+void SpeedEvidence::watch_dawdling(const InputMeasurements& all, const OutputCounts& demands,
+                                   Duration step) {
+  const double speed_rad_s = all[rotor_speed].counts / 1e6;
+  const double flow_m_s = last_good_.flow_mm_s / 1e3;
+  const double torque_nm = most_torque_nm(all, demands);
+  const bool is_borne_out =
+      torque_nm > rated_.torque_nm / 50 && explains_power(rated_, all, torque_nm);
+  const bool should_rise = is_driven_ && are_good(all) && all[rotor_speed].age_ms * 1ms <= outage &&
+                           all[pitch].counts <= fine_pitch_mdeg && !is_borne_out &&
+                           rated_.matching_flow_m_s(speed_rad_s) < 0.75 * flow_m_s &&
+                           torque_nm * rated_.load_factor() <
+                               rated_.best_torque_per_flow_squared() * squared(flow_m_s) / 2;
+  dawdled_for_ += step;
+  if (!should_rise || speed_rad_s > dawdles_at_rad_s_ + telling_rise_rad_s) {
+    dawdled_for_ = 0ns;
+    dawdles_at_rad_s_ = speed_rad_s;
+  }
 }
 
 // A heavy rotor gets twice the time that it should need in the weakest of the strong flows.
 bool SpeedEvidence::fails_to_start(Duration patience) const {
-  if (!at_rest_for_ || *at_rest_for_ < patience) return false;
+  const Duration waited = std::max(at_rest_for_.value_or(0ns), dawdled_for_);
+  if (waited < patience) return false;
   const double water_nm = rated_.best_torque_per_flow_squared() * squared(strong_flow_m_s());
-  return water_nm / rated_.inertia_kg_m2 * in_s(*at_rest_for_) >= 2 * Ratings::braking_speed_rad_s;
+  return water_nm / rated_.inertia_kg_m2 * in_s(waited) >= 2 * Ratings::braking_speed_rad_s;
 }
 
 // Times how long speed and torque have stood still, with the rotor at work and every input good.
@@ -98,9 +149,8 @@ void SpeedEvidence::watch_steadiness(const InputMeasurements& all, const OutputC
                                      Duration step) {
   const std::int32_t speed_urad_s = all[rotor_speed].counts;
   steady_for_ += step;
-  if (!std::all_of(all.begin(), all.begin() + count, is_good) ||
-      speed_steps_.has_changed_to(speed_urad_s) || speed_urad_s / 1e6 < turning_rad_s ||
-      demands[standard_output::brake] != 0 ||
+  if (!are_good(all) || speed_steps_.has_changed_to(speed_urad_s) ||
+      speed_urad_s / 1e6 < turning_rad_s || demands[standard_output::brake] != 0 ||
       std::fabs(1.0 * all[torque].counts - torque_then_nm_) >= rated_.torque_nm / 100) {
     steady_for_ = 0ns;
     torque_then_nm_ = all[torque].counts;
@@ -140,6 +190,23 @@ void SpeedEvidence::watch_power(const InputMeasurements& all, Duration step) {
   const bool is_ahead = rise_w > rated_.power_w / 20.0 &&
                         rise_w > settled_power_w_ * (telling_power_share + unresolved_share(all));
   outrun_for_ = is_ahead ? outrun_for_ + step : 0ns;
+}
+
+// Power over torque is a second measure of the speed, whatever the law does to the torque. A slow
+// power meter overstates it too while the load falls, so the power must also be rising.
+void SpeedEvidence::watch_generator(const InputMeasurements& all, const OutputCounts& demands,
+                                    Duration step) {
+  const double speed_rad_s = all[rotor_speed].counts / 1e6;
+  const double power_w = all[power].counts;
+  const double torque_nm = most_torque_nm(all, demands);
+  if (!are_good(all) || torque_nm < rated_.torque_nm / 10 ||
+      speed_rad_s > belied_at_rad_s_ + telling_rise_rad_s ||
+      explains_power(rated_, all, torque_nm)) {
+    belied_at_rad_s_ = speed_rad_s;
+    least_power_w_ = power_w;
+  }
+  least_power_w_ = std::min(least_power_w_, power_w);
+  belied_for_ = power_w > least_power_w_ + rated_.power_w / 100.0 ? belied_for_ + step : 0ns;
 }
 
 }  // namespace tidal

@@ -23,16 +23,22 @@ class SpeedEvidence {
   // Call this once for each sample. The answers below are for the last one.
   void observe(const InputMeasurements& all, const OutputCounts& demands, Duration elapsed);
 
-  // Both mean that it shows rest with the brake off, the blades at work and a strong flow.
+  // The brake is off, the blades are at work and the flow is strong. Then only the generator slows
+  // the rotor much, so its speed cannot fall by more than this.
+  [[nodiscard]] bool is_driven() const { return is_driven_; }
+  [[nodiscard]] double deepest_fall_rad_s(Duration within) const;
+
+  // It is driven, and yet shows rest.
   [[nodiscard]] bool has_fallen_to_rest() const {
     return was_turning_ && !may_be_stalled_ && at_rest_for_.has_value();
   }
+  // It is driven, and stays at rest, or at a low speed at which neither pitch nor load holds it.
   [[nodiscard]] bool fails_to_start(Duration patience) const;
 
   // It has not changed, though the mean flow has, by more than pitch and torque make up for.
   [[nodiscard]] bool ignores_the_flow() const { return ignores_the_flow_; }
-  // It has not changed, though the generator makes far more power from the same torque.
-  [[nodiscard]] bool is_outrun() const { return outrun_for_ >= lag_; }
+  // It has not changed, though the generator makes far more power for its torque.
+  [[nodiscard]] bool is_outrun() const { return std::max(outrun_for_, belied_for_) >= lag_; }
 
  private:
   // An input's resolution is the least by which it has been seen to change.
@@ -48,18 +54,23 @@ class SpeedEvidence {
   };
 
   void watch_rest(const InputMeasurements& all, const OutputCounts& demands, Duration step);
+  void watch_dawdling(const InputMeasurements& all, const OutputCounts& demands, Duration step);
   void watch_steadiness(const InputMeasurements& all, const OutputCounts& demands, Duration step);
   void watch_flow(const InputMeasurements& all, Duration step);
   void watch_power(const InputMeasurements& all, Duration step);
+  void watch_generator(const InputMeasurements& all, const OutputCounts& demands, Duration step);
   [[nodiscard]] double unresolved_share(const InputMeasurements& all) const;
   [[nodiscard]] double strong_flow_m_s() const;
 
   Ratings rated_;
   Duration lag_;  // by which one input may show a change later than another
   WorkingPoint last_good_;
+  bool is_driven_ = false;
   bool was_turning_ = false;
   bool may_be_stalled_ = false;  // by its load
   std::optional<Duration> at_rest_for_;
+  double dawdles_at_rad_s_ = 0;
+  Duration dawdled_for_{};
 
   SeenSteps speed_steps_;
   SeenSteps flow_steps_;
@@ -71,6 +82,9 @@ class SpeedEvidence {
   bool ignores_the_flow_ = false;
   double settled_power_w_ = 0;
   Duration outrun_for_{};
+  double belied_at_rad_s_ = 0;
+  double least_power_w_ = 0;  // since the generator began to belie the speed
+  Duration belied_for_{};
 };
 
 }  // namespace tidal
