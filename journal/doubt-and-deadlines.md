@@ -21,7 +21,7 @@ The same case then gives 0.80 MW. These options were weighed by reading, and not
 Each stage of an order started its own timer, and most counted only after a hang. A start was taken 85 cycles after it arrived, where the manual
 says 45 ([WITNESS-4](bugs/witness-4.md)). The router now fixes a `CallDeadline` on arrival, and each stage passes it on.
 
-Three guesses were wrong.
+Four guesses were wrong.
 
 - **That the gateway need no longer notice its own hangs.** The kernel gives only a lower bound on a request's arrival. It can be seconds early if
   another request follows closely, or after a slow TLS handshake. So the bound is used as it is after a hang. Otherwise the arrival is at most 0.1 s
@@ -30,5 +30,8 @@ Three guesses were wrong.
   and the webhook get that wait on top. An export order is dated by its arrival, so a later one wins all the same.
 - **That a curtailment with failed disks would still pass.** It waited the whole second for the other gateway's disk, and then expired.
   `TwoGateways.SendALowerLimitButNoHigherOneWhileEveryDiskIsFull` showed it. It now waits 150 ms.
+- **That every wait should count.** With syncs of 0.5 s, none of 8 lower limits applied ([DEADLINE-6](bugs/deadline-6.md)), and six Modbus writes in a row
+  lost the last ([DEADLINE-7](bugs/deadline-7.md)). The deadline now stands still while a call awaits its turn, in a gateway that runs and watches
+  its sender. Each such wait ends within a second. To send the order before its sync would have served too, but allows a change with no entry.
 
 [WITNESS-2](bugs/witness-2.md) lists what no deadline at the gateway can mend.

@@ -79,6 +79,26 @@ class ACallsDeadline : public MaintenanceLocks {
     });
   }
 
+  void hang(Duration length) {
+    machines[0].is_paused = true;
+    pass(length);
+    machines[0].is_paused = false;
+  }
+
+  // All that is sent before the sender leaves is lost.
+  std::shared_ptr<Answered> abandon_once_sent(const ChangingCall& change) {
+    pass(1s);
+    auto answer = ask(0, request_for(change));
+    pass(100ms);
+    *has_left = true;
+    machines[0].array.for_unit(1, [](ScriptedArray::Replica& it) {
+      EXPECT_FALSE(it.requests.empty() && it.wanted.empty());
+      it.requests.clear();
+      it.wanted.clear();
+    });
+    return answer;
+  }
+
   void hold(bool is_held) {
     report(1, [=](Report& it) { it.seal.is_held = is_held; });
     pass(110ms);
@@ -153,16 +173,71 @@ TEST_P(AChange, IsDroppedAfterAHangThoughItsConnectionStaysOpen) {
   expect_dropped(answer);
 }
 
+TEST_P(AChange, OutlastsASlowDiskWhileItsSenderWaits) {
+  std::shared_ptr<Answered> answer;
+  stall_the_trail([&] {
+    answer = ask(0, request_for(change));
+    pass(800ms);
+    expect_nothing_sent();
+  });
+  serve(1s);
+  EXPECT_THAT(answer->body.dump(),
+              testing::Not(AnyOf(HasSubstr("expired"), HasSubstr("waited too long"))));
+}
+
 INSTANTIATE_TEST_SUITE_P(OfEachKind, AChange,
                          testing::Range<std::size_t>(0, changing_calls.size()));
 
-TEST_F(ACallsDeadline, CountsTheWaitForTheAuditTrail) {
+TEST_F(ACallsDeadline, CountsAHangDuringTheWaitForTheAuditTrail) {
   std::shared_ptr<Answered> answer;
   stall_the_trail([&] {
     answer = ask(0, request_for(limit));
-    pass(600ms);
+    hang(500ms);
+    pass(100ms);
   });
   expect_dropped(answer);
+}
+
+TEST_F(ACallsDeadline, IsPutOffByTheWaitForTheAuditTrailAndNoMore) {
+  Cycle last;
+  stall_the_trail([&] {
+    HttpRequest request = request_for(limit);
+    request.arrived_by = request.arrived;
+    pass(200ms);
+    ask(0, request);
+    pass(600ms);
+    last = machines[0].array.cycle() + (lifetime_cycles - 20);
+  });
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+  EXPECT_LE(std::abs(requests(0, 1).back().expiry - last), 1);
+}
+
+TEST_F(ACallsDeadline, EndsTheResendsOfAChangeWhoseSenderHasLeft) {
+  abandon_once_sent(limit);
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); })) << "it must ask for the outcome";
+  EXPECT_GT(machines[0].array.cycle(), requests(0, 1).back().expiry);
+}
+
+TEST_F(ACallsDeadline, EndsASwitchOfLawWhoseSenderHasLeft) {
+  const auto answer =
+      abandon_once_sent({"POST", "laws/switch", R"({"turbines":[1],"law":"storm_control"})"});
+  pass(1s);
+  expect_nothing_sent();
+  EXPECT_GE(answer->status, 400);
+}
+
+// DEADLINE-5: the stop must be sent again, and its id stands for the values too.
+TEST_F(ACallsDeadline, DISABLED_EndsTheResendsOfTheValuesBesideAStop) {
+  abandon_once_sent({"POST", "setpoints", R"({"turbines":[1],"run":false,"power_limit_w":7})"});
+  serve(1s);
+  EXPECT_FALSE(unit().newest.setpoints.run);
+  EXPECT_NE(unit().newest.setpoints.power_limit_w, 7);
+}
+
+TEST_F(ACallsDeadline, DoesNotEndTheResendsOfAStop) {
+  abandon_once_sent({"POST", "setpoints", R"({"turbines":[1],"run":false})"});
+  pass(100ms);
+  EXPECT_FALSE(requests(0, 1).empty());
 }
 
 TEST_F(ACallsDeadline, IsTheExpiryThatTheUnitGets) {
@@ -232,16 +307,18 @@ TEST_F(ACallsDeadline, HoldsForAModbusWrite) {
     const LocalTime now = machines[0].array.now;
     device.handle(
         limit_of_turbine_1, client_address, now - waited, now,
-        [](const modbus::Frame& /*reply*/) {}, [left = has_left] { return *left; }, now - waited);
+        [](const modbus::Frame& /*reply*/) {}, [left = has_left] { return *left; });
     pass(100ms);
   };
   pass(1s);
+  hang(600ms);
   write_limit(600ms);
   *has_left = true;
   write_limit(0ms);
   expect_nothing_sent();
   *has_left = false;
-  write_limit(0ms);
+  pass(1s);
+  write_limit(600ms);  // behind earlier writes
   EXPECT_FALSE(requests(0, 1).empty());
 }
 

@@ -88,7 +88,7 @@ using UrlParameters = std::map<std::string, std::string, std::less<>>;
 struct SavedEntriesNeeded : std::exception {};
 
 // An audit entry may wait this long for a disk. A change that no unit's cycle dates gets it on top
-// of its deadline, so that a slow disk keeps nobody from lowering the export limit, say.
+// of its deadline, so that a short hang keeps nobody from lowering the export limit, say.
 inline constexpr Duration slow_disk_grace = 1s;
 
 struct Call {
@@ -105,7 +105,8 @@ struct Call {
 
   CallDeadline deadline;
 
-  // Calls `proceed` with the time, once it is known whether the sender has left.
+  // Calls `proceed` once it is known whether the sender has left, with the time as the deadline
+  // counts it: without the wait for the call's audit entry.
   using Proceed = std::function<void(LocalTime)>;
   std::function<void(Proceed)> await_sender;
 

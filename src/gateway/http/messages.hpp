@@ -106,13 +106,12 @@ struct HttpRequest {
   std::string target;
   Headers headers;
   std::string body;
-  std::string from;                  // the client's address
-  std::optional<Caller> caller;      // only in a call that the gateway makes itself, for Modbus
-  std::optional<LocalTime> arrived;  // a lower bound; none if it came through no socket
-  SenderCheck has_sender_left;       // empty likewise
-  std::string too_large;             // if the server has refused it for its size, what it said
-  // An upper bound on its arrival, for one that has waited behind others on its connection.
-  std::optional<LocalTime> arrived_by;
+  std::string from;                     // the client's address
+  std::optional<Caller> caller;         // only in a call that the gateway makes itself, for Modbus
+  std::optional<LocalTime> arrived;     // a lower bound; none if it came through no socket
+  SenderCheck has_sender_left;          // empty likewise
+  std::string too_large;                // if the server has refused it for its size, what it said
+  std::optional<LocalTime> arrived_by;  // an upper bound; by default, when it is handled
 };
 
 struct HttpResponse {

@@ -197,7 +197,11 @@ void Router::attempt(const HttpRequest& request, const CallDeadline& deadline,
   call.respond = [this, exchange](HttpResponse response) {
     answer(*exchange, std::move(response));
   };
-  call.audit = [this, exchange](AuditEvent event, const AuditLog::Act& act) {
+  // The trail bounds the wait for a disk, and the sender is watched meanwhile. So that wait does
+  // not count against the deadline, or a slow disk would refuse every order. A hang in it does
+  // count.
+  const auto uncounted = std::make_shared<Duration>();
+  call.audit = [this, exchange, uncounted](AuditEvent event, const AuditLog::Act& act) {
     exchange->unaudited.reset();
     if (event.who.empty()) event.who = exchange->caller.name;
     event.from = exchange->from;
@@ -206,10 +210,15 @@ void Router::attempt(const HttpRequest& request, const CallDeadline& deadline,
       answer(*exchange,
              HttpError{HttpStatus::service_unavailable, no_disk_for_the_trail, 1s}.response());
     };
-    trail_.perform(event, act);
+    trail_.perform(event, [this, uncounted, act, begun = loop_.now()](const auto& conclude) {
+      if (!has_hung_since(advanced_)) *uncounted = loop_.now() - std::max(begun, woken_);
+      act(conclude);
+    });
   };
   call.deadline = deadline;
-  call.await_sender = std::bind_front(&Router::await_sender, this, deadline);
+  call.await_sender = [this, deadline, uncounted](const Call::Proceed& proceed) {
+    await_sender(deadline, [uncounted, proceed](LocalTime now) { proceed(now - *uncounted); });
+  };
   call.is_given_up = [this, deadline, since = call.now + slow_disk_grace] {
     return deadline.is_abandoned() ||
            (has_hung_since(since) && loop_.now() > since + call_lifetime_);

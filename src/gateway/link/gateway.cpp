@@ -62,6 +62,15 @@ bool is_overdue(const Submission& submission, LocalTime now) {
   return !is_stop(submission.change) && submission.deadline.is_abandoned();
 }
 
+// By the unit's own word, since the gateway's guess of its cycle may be ahead.
+bool has_decided_past(Cycle expiry, TurbineId turbine, const ArrayView& array) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& received = array.replica(turbine, index);
+    if (received && received->report.decided > expiry) return true;
+  }
+  return false;
+}
+
 // Whether this expiry is that of a stop whose key no gateway has claimed.
 bool is_unclaimed(const Submission& submission, Cycle expiry) {
   return expiry == only_ask && is_keyed(submission);
@@ -652,8 +661,12 @@ void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
     }
     return conclude(entry, subrequest.tally.result(), now);
   }
+  // Once its sender has left, a change is sent only when it can no longer apply, for its outcome.
+  const bool may_send = is_stop(subrequest.request->change) ||
+                        !submissions_.at(entry->first.second).submission.deadline.is_abandoned() ||
+                        has_decided_past(subrequest.request->expiry, entry->first.first, view_);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    if (subrequest.tally.awaits(index)) {
+    if (may_send && subrequest.tally.awaits(index)) {
       outbox_.push_back({NodeId::replica(entry->first.first, index), *subrequest.request});
     }
   }

@@ -191,7 +191,7 @@ std::vector<Goal> within_stage(std::vector<Goal> goals, const Schedule& schedule
 }
 
 bool ReconfigurationJob::poll(const ArrayView& array, LocalTime now, Orders& orders) {
-  if (pace.has_hung) {
+  if (pace.has_hung || deadline.is_abandoned()) {
     for (const UnitTask& task : tasks) {
       result.failures.push_back({task.goal.turbine, FailureKind::interrupted});
     }

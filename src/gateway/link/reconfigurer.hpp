@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "gateway/link/call_deadline.hpp"
 #include "gateway/link/job_list.hpp"
 
 namespace tidal::gateway {
@@ -48,7 +49,7 @@ enum class FailureKind : std::uint8_t {
   unreachable,  // the replicas receive nothing from a candidate on `host`
   not_ready,    // a replica lacks the law or the format
   superseded,   // the unit had the law, and another engineer's order has replaced it
-  interrupted,  // this gateway has hung or lost sight of the unit, and orders nothing more
+  interrupted,  // its sender has left, or this gateway has hung or lost sight of the unit
   held,         // no gateway has vouched for the unit's disks, or one objects
   unwitnessed,  // the unit has the law, but no gateway has that on its disk
   last = unwitnessed,
@@ -83,6 +84,7 @@ struct ReconfigurationJob {
   std::vector<Goal> waiting;  // the last is next
   std::vector<UnitTask> tasks;
   JobPace pace;
+  CallDeadline deadline;  // a job that has begun outlasts its time, but not its sender
   ReconfigurationResult result;
 
   bool poll(const ArrayView& array, LocalTime now, UnitOrders<Reconfiguration>& orders);
@@ -90,8 +92,8 @@ struct ReconfigurationJob {
 
 class Reconfigurer : public JobList<ReconfigurationJob, Reconfiguration> {
  public:
-  Ticket begin(const std::vector<Goal>& goals, LocalTime now) {
-    return add({.waiting = {goals.rbegin(), goals.rend()}}, now);
+  Ticket begin(const std::vector<Goal>& goals, LocalTime now, const CallDeadline& deadline = {}) {
+    return add({.waiting = {goals.rbegin(), goals.rend()}, .deadline = deadline}, now);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include "core/unit/interlock.hpp"
 #include "gateway/link/lock_holder.hpp"
+#include "gateway/orders/audited_order.hpp"
 #include "gateway/orders/json.hpp"
 
 namespace tidal::gateway {
@@ -174,13 +175,15 @@ void LockRoutes::post_unlock(const Call& call) {
   submission.change.unlock = lock_id_of(holder);
   Dispatcher::date(submission, call);
 
-  call.audit({.action = "unlock",
-              .turbines = submission.turbines,
-              .before = {{"holder", holder}},
-              .after = reason ? Json{{"reason", *reason}} : Json{}},
-             [=, this, respond = call.respond](const AuditLog::Conclude& conclude) {
-               unlock({submission, {holder}, respond, conclude});
-             });
+  audit_order(call, loop_,
+              {.action = "unlock",
+               .turbines = submission.turbines,
+               .before = {{"holder", holder}},
+               .after = reason ? Json{{"reason", *reason}} : Json{}},
+              submission,
+              [=, this, respond = call.respond](const Submission& order, const auto& conclude) {
+                unlock({order, {holder}, respond, conclude});
+              });
 }
 
 // A text without a lock is what a lock leaves behind when its outcome is unknown. An unlock is

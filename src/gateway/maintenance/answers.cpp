@@ -86,7 +86,8 @@ std::string explain(const GoalFailure& failure, const GoalWording& words, const 
       return fmt::format("its unit cannot reach host {}; start that host, or fix its link", host);
     case superseded: return "another engineer has switched its law meanwhile; look again";
     case interrupted:
-      return "this gateway hung or lost its link before it knew the outcome; look again";
+      return "this gateway hung, or lost its link or caller, before it knew the outcome; look "
+             "again";
     case held: return "it may have lost saved orders; give `tidal confirm-locks` first";
     case unwitnessed: return std::string{explain(Reason::unwitnessed)};
     case not_ready: break;

@@ -352,8 +352,9 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
                     "too many changes are under way; wait until they end");
   }
   for (const Goal& goal : goals) event.turbines.push_back(goal.turbine);
-  const auto begin = [=, this, respond = call.respond](const AuditLog::Conclude& conclude,
-                                                       const std::optional<std::string>& obstacle) {
+  const auto begin = [=, this, respond = call.respond, deadline = call.deadline](
+                         const AuditLog::Conclude& conclude,
+                         const std::optional<std::string>& obstacle) {
     if (obstacle) {
       const std::string why = "nothing was changed, as " + *obstacle;
       conclude({AuditOutcome::refused, why});
@@ -368,7 +369,7 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
     };
     if (undrained) noted_drains_.note(*undrained, std::nullopt);
     if (const auto refusal = noted_drains_.refusal_of(goals)) return done(*refusal);
-    const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
+    const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now(), deadline);
     const bool switches_law = !goals.empty() && goals.front().law;
     reconfigurations_[ticket] =
         switches_law ? std::bind_front(&MaintenanceRoutes::await_copies_of_laws, this, done) : done;

@@ -35,8 +35,7 @@ class Device {
 
   // `request` is as long as its prefix says. It reached the socket no earlier than `arrived`.
   void handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
-              const Reply& reply, const SenderCheck& has_sender_left = {},
-              std::optional<LocalTime> arrived_by = {});
+              const Reply& reply, const SenderCheck& has_sender_left = {});
 
   // Call often. It sends the stops that have waited long enough.
   void advance(LocalTime now);

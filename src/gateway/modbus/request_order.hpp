@@ -28,7 +28,6 @@ class RequestOrder {
     std::uint64_t number = 0;
     bool has_begun = false;
     bool is_overdue = false;  // a write whose sender may have given up, so it must be refused
-    LocalTime arrived_by;
   };
 
   void add(OpenRequest request);

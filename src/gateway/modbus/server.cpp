@@ -136,11 +136,8 @@ asio::awaitable<void> Server::read_requests(Link link) {
     ++link->unanswered;
     co_await take_turn();
     const Scope scope = scope_of_(request);
-    link->requests.add({.frame = std::move(request),
-                        .scope = scope,
-                        .arrived = arrived,
-                        .read = Clock::now(),
-                        .arrived_by = local(link->arrival.latest())});
+    link->requests.add(
+        {.frame = std::move(request), .scope = scope, .arrived = arrived, .read = Clock::now()});
     link->changed.cancel();
   } while (acceptor_.is_open());
   link->has_read_all = true;
@@ -181,7 +178,7 @@ void Server::start_due_requests(const Link& link) {
       const auto has_left = [link, watch = std::make_shared<os::SenderWatch>()] {
         return watch->has_left(link->socket.native_handle());
       };
-      handler_(due->frame, {link->from, has_left, due->arrived_by}, due->arrived, reply);
+      handler_(due->frame, {link->from, has_left}, due->arrived, reply);
     }
   }
 }

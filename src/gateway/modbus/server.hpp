@@ -18,7 +18,6 @@ class Server {
   struct Master {
     std::string address;
     SenderCheck has_left;
-    LocalTime sent_by;  // its request may since have waited behind earlier ones
   };
   using Handler =
       std::function<void(const Frame&, const Master&, LocalTime arrived, const Device::Reply&)>;

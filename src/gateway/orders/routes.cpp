@@ -2,6 +2,7 @@
 
 #include "core/unit/interlock.hpp"
 #include "core/unit/setpoint_state.hpp"
+#include "gateway/orders/audited_order.hpp"
 #include "gateway/orders/json.hpp"
 #include "gateway/orders/setpoints.hpp"
 
@@ -168,9 +169,11 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
   }
   // Over Modbus, which names its own caller, a stop may be queued behind this order's answer.
   const bool may_await_disk = !call.request.caller;
-  call.audit(audit_event_of(action, submission, gateway_.view(), call.now),
-             std::bind_front(&OrderRoutes::carry_out, this, submission, keyed, may_await_disk,
-                             call.respond));
+  audit_order(call, loop_, audit_event_of(action, submission, gateway_.view(), call.now),
+              submission,
+              [=, this, respond = call.respond](const Submission& order, const auto& conclude) {
+                carry_out(order, keyed, may_await_disk, respond, conclude);
+              });
 }
 
 void OrderRoutes::carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,

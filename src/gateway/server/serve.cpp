@@ -118,8 +118,7 @@ class GatewayServer : public EventLoop {
     modbus_.emplace(
         io_, config.address, config.port,
         [this](const auto& request, const auto& master, LocalTime arrived, const auto& reply) {
-          device_->handle(request, master.address, arrived, now(), reply, master.has_left,
-                          master.sent_by);
+          device_->handle(request, master.address, arrived, now(), reply, master.has_left);
         },
         std::bind_front(&modbus::Device::scope_of, &*device_),
         std::bind_front(&modbus::Device::audit_refusal, &*device_));

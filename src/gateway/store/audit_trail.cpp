@@ -14,7 +14,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration longest_wait_for_a_disk = 1s;
-// For another gateway's, once its own has failed. It must still meet its deadline after that.
+// For another gateway's, once its own has failed. A client's expiry must outlast that.
 constexpr Duration curtailments_wait_for_a_disk = 150ms;
 
 // Gateways' wall clocks differ by this much even when they are right.
