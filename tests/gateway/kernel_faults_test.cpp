@@ -95,6 +95,25 @@ TEST_F(APowerCut, HidesNoDamageToTheLastRevocationOfAnOnlyGateway) {
   EXPECT_TRUE(fs::exists(folder(0) / "accounts.db.damaged"));
 }
 
+// LISTED-22: the trail's count is not synced.
+TEST_F(APowerCut, DISABLED_HidesNoDamageToTheLastAuditEntryOfAnOnlyGateway) {
+  call(0, "POST", "tokens", {{"name", "scada"}});
+  pass(100ms);
+  const auto bytes_before = fs::file_size(folder(0) / "audit.db-wal");
+  call(0, "POST", "tokens", {{"name", "historian"}});
+  pass(100ms);
+  machines[0].loop.wait_for_workers(0);
+  ForgetfulDisk::copy_durable(folder(0), folders / "damaged");
+  ASSERT_GT(fs::file_size(folders / "damaged" / "audit.db-wal"), bytes_before);
+  fs::resize_file(folders / "damaged" / "audit.db-wal", bytes_before);
+  kill(0);
+  fs::remove_all(folder(0));
+  fs::rename(folders / "damaged", folder(0));
+  start(0);
+  pass(100ms);
+  EXPECT_TRUE(fs::exists(folder(0) / "audit.db.damaged"));
+}
+
 TEST_F(AFailedSync, IsNotMadeGoodByAnotherSync) {
   ASSERT_EQ(add("ada"), "saved");
   ForgetfulDisk::fail_syncs(true);

@@ -38,7 +38,8 @@ constexpr Duration audit_commit_delay = 10ms;
 LedgerSetup setup_of(std::string_view name, Retention retention,
                      const std::filesystem::path& folder, LedgerSetup setup) {
   setup.retention = retention;
-  setup.retention.is_only_copy = setup.gateways == 1;
+  // Orders wait for the other two ledgers, and a second sync there would expire them.
+  setup.retention.is_only_copy = setup.gateways == 1 && name == accounts_name;
   if (name == audit_name) setup.commit_delay = audit_commit_delay;
   if (!folder.empty()) setup.file = (folder / name) += ".db";
   setup.transport = [name, shared = setup.transport](auto gateway, std::string message,
