@@ -12,6 +12,6 @@
 
 Values that have left in one request with a stop are still sent again with it, for its 45 cycles. The stop must not wait, and its id stands for the values too. Under a new id it could apply twice. To try: always send the stop first, which costs a second revision.
 
-**Test:** `ACallsDeadline.EndsTheResendsOfAChangeWhoseSenderHasLeft` and `ACallsDeadline.DoesNotEndTheResendsOfAStop`. `ACallsDeadline.DISABLED_EndsTheResendsOfTheValuesBesideAStop` shows what is open.
+**Test:** `ACallsDeadline.EndsTheResendsOfAChangeWhoseSenderHasLeft` and `ACallsDeadline.DoesNotEndTheResendsOfAStop`. `ACallsDeadline.DISABLED_EndsTheResendsOfTheValuesBesideAStop` and `tests/open_bugs/cluster/an_abandoned_limit_is_sent_again_with_its_stop.py` show what is open.
 
 **Cost:** If the unit's answers to an abandoned change are lost, the trail has its outcome half a second later.
