@@ -1,5 +1,6 @@
 // The export limit through the HTTP interface, with real ledgers and scripted units.
 #include "apps/cli/status_pages.hpp"
+#include "core/unit/export_allowance.hpp"
 #include "core/unit/seal.hpp"
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/export_limit/routes.hpp"
@@ -792,6 +793,132 @@ TEST_F(AGatewayThatMissedARamp, LowersTheLimitAndKeepsThatRampOnceItLearnsOfIt) 
     EXPECT_EQ(status(gateway)["limit_w"], 400'000);
     EXPECT_EQ(status(gateway)["ramp_w_s"], 5'000);
   }
+}
+
+// Each of the four turbines gives all that its cap allows, until it is stopped.
+class AFarmAtItsExportLimit : public ExportLimitWithUnitsAway {
+ protected:
+  static constexpr std::uint8_t every_input = 0b11111;
+
+  AFarmAtItsExportLimit() { generate(5s); }
+
+  std::int32_t power_w(TurbineId id) {
+    const TurbineView turbine = machines[0].array.view(id);
+    return turbine.sample.feedback.latch.is_set() ? 0 : export_cap_of(turbine).value_or(500'000);
+  }
+
+  // Returns the farm's output at the end.
+  double generate(Duration span) {
+    for (; span > 0s; span -= 50ms) {
+      serve(50ms);
+      for (const TurbineId id : every_turbine(units)) follow_allowance(id);
+    }
+    return power_w(0) + power_w(1) + power_w(2) + power_w(3);
+  }
+
+  void follow_allowance(TurbineId id) {
+    std::optional<Allowance> allowance = unit(id).report.allowance;
+    for (Machine& machine : machines) {
+      machine.array.for_unit(id, [&](auto& it) {
+        if (it.granted && rank_of(*it.granted) >= rank_of(allowance.value_or(Allowance{})))
+          allowance = it.granted;
+        it.granted.reset();
+      });
+    }
+    change(id, [&](auto& it) {
+      it.report.allowance = allowance;
+      it.report.sample.sensors.power_w = power_w(id);
+    });
+  }
+
+  void stop_for_bad(std::uint8_t inputs, TurbineId id) {
+    change(id, [&](auto& it) {
+      it.report.sample.sensors.suspect = inputs;
+      it.report.sample.feedback.latch.since = machines[0].array.cycle();
+    });
+  }
+
+  void begin_ramp_that_gateway_1_misses(std::int64_t limit_w) {
+    cut(0, 1);
+    order({{"limit_w", limit_w}, {"ramp_w_s", 5'000}});
+    generate(4s);
+  }
+};
+
+TEST_F(AFarmAtItsExportLimit, UsesTheRoomOfADeadDeviceOnceItHasHadTimeToStop) {
+  stop_for_bad(every_input, 0);
+  EXPECT_NEAR(generate(8s), 300'000, 8'000);
+  EXPECT_NEAR(generate(12s), 397'000, 5'000);
+}
+
+TEST_F(AFarmAtItsExportLimit, CountsAStoppedTurbineWithABadPowerSensorByItsTorqueAndSpeed) {
+  stop_for_bad(1U << standard_input::power, 0);
+  EXPECT_NEAR(generate(5s), 397'000, 5'000);
+  change(0, [](auto& it) {
+    it.report.sample.sensors.torque_nm = 1'000;
+    it.report.sample.sensors.rotor_speed_urad_s = 1'000'000;
+  });
+  EXPECT_NEAR(generate(20s), 344'000, 5'000);
+}
+
+TEST_F(AFarmAtItsExportLimit, FollowsTheRampOfALiftWithOneDeadDevice) {
+  stop_for_bad(every_input, 0);
+  generate(15s);
+  order({{"limit_w", nullptr}, {"ramp_w_s", 2'000}});
+  EXPECT_NEAR(generate(15s), 427'000, 8'000);
+}
+
+TEST_F(AFarmAtItsExportLimit, FollowsTheRampOfALiftWithMostDevicesDead) {
+  for (const TurbineId id : every_turbine(3)) stop_for_bad(every_input, id);
+  generate(15s);
+  order({{"limit_w", nullptr}, {"ramp_w_s", 2'000}});
+  EXPECT_NEAR(generate(15s), 427'000, 8'000);
+}
+
+TEST_F(AFarmAtItsExportLimit, GoesOnWithARisingRampAtAGatewayThatMissedIt) {
+  begin_ramp_that_gateway_1_misses(1'800'000);
+  order_at_other({{"limit_w", 1'600'000}, {"ramp_w_s", 5'000}});
+  EXPECT_NEAR(generate(10s), 460'000, 15'000);
+}
+
+TEST_F(AFarmAtItsExportLimit, GoesOnWithAFallingRampAtAGatewayThatMissedIt) {
+  begin_ramp_that_gateway_1_misses(100'000);
+  order_at_other({{"limit_w", 50'000}, {"ramp_w_s", 5'000}});
+  EXPECT_NEAR(generate(10s), 335'000, 15'000);
+}
+
+TEST_F(AFarmAtItsExportLimit, DoesNotRiseUntilItsGatewayKnowsTheRate) {
+  begin_ramp_that_gateway_1_misses(1'800'000);
+  order_at_other({{"limit_w", 1'600'000}});
+  const double paused_w = generate(20s);
+  EXPECT_NEAR(paused_w, 415'000, 15'000);
+  heal();
+  EXPECT_NEAR(generate(10s) - paused_w, 40'000, 12'000);
+}
+
+// Release 3bddfc9d reads an order without a rate as one with the default rate.
+TEST_F(AFarmAtItsExportLimit, StoresTheRateThatAnOrderKeepsAfterOneWasAbandoned) {
+  ask(0, {.method = "POST",
+          .target = "/api/v1/export-limit",
+          .headers = {{"Authorization", "Bearer secret"}},
+          .body = R"({"limit_w": 900000})",
+          .has_sender_left = [] { return true; }});
+  generate(1s);
+  ASSERT_EQ(status(0)["limit_w"], 400'000);
+  order({{"limit_w", 800'000}});
+  generate(1s);
+  const LimitOrder& stored = machines[1].array.gateway.export_controller().history().last();
+  EXPECT_EQ(stored.limit_w, 800'000);
+  EXPECT_EQ(stored.ramp_w_s, 1'000'000);
+}
+
+TEST_F(AFarmAtItsExportLimit, StoresTheRateThatAnOrderKeepsFromOneThatOverlapsIt) {
+  order({{"limit_w", 900'000}, {"ramp_w_s", 5'000}});
+  order({{"limit_w", 800'000}});
+  generate(1s);
+  const LimitOrder& stored = machines[1].array.gateway.export_controller().history().last();
+  EXPECT_EQ(stored.limit_w, 800'000);
+  EXPECT_EQ(stored.ramp_w_s, 5'000);
 }
 
 // The lower limit was set on old disks, whose cycles had gone back.

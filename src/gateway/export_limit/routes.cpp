@@ -81,6 +81,22 @@ std::string name_of_order(const LedgerEntry* entry, const ArrayView& array, Loca
   return name;
 }
 
+// An earlier release follows only the rate in the order itself, so a rate that is kept is written
+// out if it is sure. That is decided as the order enters the ledger, since those taken before it
+// may be refused until then.
+LimitOrder with_kept_ramp(LimitOrder order, const ExportController& controller,
+                          const ArrayView& array, LocalTime now) {
+  if (order.ramp_w_s > 0 || !controller.knows_ramp(array)) return order;
+  const OrderHistory& history = controller.history();
+  for (const TurbineId id : array.numbers().in_service()) {
+    // An order's first allowances come before its shares.
+    const ExportOrder granted = array.turbine(id, now).allowance.value_or(Allowance{}).order;
+    if (granted > controller.followed() && !history.stands(granted)) return order;
+  }
+  order.ramp_w_s = history.ramp_w_s(controller.followed());
+  return order;
+}
+
 LimitOrder order_of(const LedgerEntry& entry) {
   const Json& body = entry.body;
   LimitOrder order{.ordinal = ordinal_of(entry),
@@ -229,7 +245,8 @@ void ExportRoutes::post_order(const Call& call) {
 void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, const Respond& respond,
                              const AuditLog::Conclude& conclude) {
   --auditing_;
-  ledger_.append(order_kind, entry_of(order, by), forever,
+  const Json entry = entry_of(with_kept_ramp(order, controller_, array_, loop_.now()), by);
+  ledger_.append(order_kind, entry, forever,
                  [=, this, ordinal = order.ordinal](LedgerReceipt receipt) {
                    if (controller_.history().stands(ordinal)) controller_.insist(loop_.now());
                    open_.push_back({ordinal, receipt, respond, conclude});

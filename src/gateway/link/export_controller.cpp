@@ -42,14 +42,52 @@ std::int64_t output_of(std::span<const TurbineView> turbines) {
   return output_w;
 }
 
-// The most that the saved shares allow.
-std::int64_t sum_of_shares(std::span<const TurbineView> turbines, const Ratings& ratings) {
+// How far the units' order has come, for a gateway that lacks it. The shares are for the end of its
+// ramp, so until then only the allowances tell.
+std::int64_t allowed_by_units_w(std::span<const TurbineView> turbines, const Ratings& ratings) {
+  const bool is_ramping = std::ranges::any_of(turbines, [](const TurbineView& turbine) {
+    const Allowance lapsed = turbine.lapsed_allowance.value_or(Allowance{});
+    return turbine.is_measured() && turbine.allowance.value_or(lapsed).ramp_left_kw != 0;
+  });
   std::int64_t sum_w = 0;
   for (const TurbineView& turbine : turbines) {
     if (turbine.state == TurbineState::retired) continue;
-    sum_w += turbine.newest.setpoints.export_share_w.value_or(ratings.power_w);
+    const std::optional<std::int32_t> cap_w =
+        is_ramping ? export_cap_of(turbine) : turbine.newest.setpoints.export_share_w;
+    sum_w += cap_w.value_or(ratings.power_w);
   }
   return sum_w;
+}
+
+// The most that a turbine with a bad power reading may be giving, if that was `last_w` a round ago.
+// While it runs it follows its cap. In a safe stop it follows none, and generates until its blades
+// have turned. A device that has lost its link makes that stop by itself.
+double unmetered_w(const ArrayView& array, const TurbineView& turbine, double last_w,
+                   double shed_w) {
+  const double rated_w = array.ratings().power_w;
+  const Latch& latch = turbine.sample.feedback.latch;
+  if (!latch.is_set()) {
+    return std::max(last_w - shed_w, std::min<double>(power_limit_of(turbine), rated_w));
+  }
+  const auto torque_nm = turbine.reading(standard_input::torque);
+  const auto speed_urad_s = turbine.reading(standard_input::rotor_speed);
+  if (torque_nm && speed_urad_s) {
+    const double generator_rad_s = 1e-6 * *speed_urad_s * array.ratings().gear_ratio;
+    return std::clamp(generator_rad_s * *torque_nm, 0.0, rated_w);
+  }
+  const std::int64_t stopping_cycles =
+      longest_shedding({&turbine, 1}, array.ratings()) / array.cycle_length();
+  return turbine.sample.cycle - latch.since < stopping_cycles ? last_w : 0;
+}
+
+// The turbines as the loop counts them: each bad power reading is replaced by that bound.
+std::vector<TurbineView> with_bounds(std::span<const TurbineView> turbines, const auto& unseen) {
+  std::vector<TurbineView> counted{turbines.begin(), turbines.end()};
+  for (std::size_t id = 0; id < std::min(counted.size(), unseen.size()); ++id) {
+    if (counted[id].is_metered()) continue;
+    counted[id].sample.sensors = {.power_w = rounded(unseen[id].output_w)};
+  }
+  return counted;
 }
 
 std::optional<std::uint32_t> highest_priority(std::span<const TurbineView> turbines) {
@@ -83,13 +121,13 @@ bool is_behind(const TurbineView& turbine, const LimitOrder& order) {
 // A limit that has been lifted leaves such allowances, until another replaces them.
 bool is_held_back(const TurbineView& turbine) {
   const Allowance allowance = turbine.allowance.value_or(Allowance{});
-  return turbine.is_metered() &&
+  return turbine.is_measured() &&
          (turbine.lapsed_allowance || allowance.hold_cycles > 0 || allowance.ramp_left_kw != 0);
 }
 
-bool is_most_silent(const ArrayView& array, std::span<const TurbineView> turbines) {
-  return 2 * std::ranges::count_if(turbines, &TurbineView::is_metered) <
-         std::ssize(array.numbers().in_service());
+bool are_under_half(const ArrayView& array, std::span<const TurbineView> turbines,
+                    auto is_counted) {
+  return 2 * std::ranges::count_if(turbines, is_counted) < std::ssize(array.numbers().in_service());
 }
 
 int replicas_heard(const ArrayView& array, TurbineId turbine, LocalTime now) {
@@ -165,18 +203,16 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
   const std::int64_t new_w = limit_w.value_or(rated_w(array));
   const bool is_known = has_order_ && !shares_.may_be_replaced();
   const std::int64_t old_w = is_known ? target_w(array, turbines, now).value_or(rated_w(array))
-                                      : sum_of_shares(turbines, array.ratings());
-  const std::int64_t output_w = output_of(turbines) + silent_w(array, turbines, now);
+                                      : allowed_by_units_w(turbines, array.ratings());
+  const std::int64_t output_w =
+      output_of(with_bounds(turbines, unseen_)) + silent_w(array, turbines, now);
   const double part_of_rated =
       static_cast<double>(new_w) / static_cast<double>(std::max<std::int64_t>(rated_w(array), 1));
-  // An earlier release follows only the rate in the order itself, so that is given if it is sure.
-  const bool is_ramp_sure = highest_ == order_.ordinal && knows_ramp(array);
-  const std::int64_t kept_w_s = is_ramp_sure ? order_.ramp_w_s : 0;
   note_ordinal(ordinal_for(std::max(tick_of(highest_) + 1, arrived_in), part_of_rated, gateway_),
                arrived);
   return LimitOrder{.ordinal = highest_,
                     .limit_w = limit_w,
-                    .ramp_w_s = ramp_w_s.value_or(kept_w_s),
+                    .ramp_w_s = ramp_w_s.value_or(0),
                     .from_w = std::min(old_w, std::max(new_w, output_w)),
                     .replaces = history_.to_replace(turbines),
                     .outranks_earlier = all_have_vouched(turbines),
@@ -213,6 +249,11 @@ void ExportController::add_order(const ArrayView& array, const LimitOrder& order
     if (std::exchange(order_.ramp_w_s, rate_w_s) != rate_w_s) ramp_.reset();
     return;
   }
+  // An order that names none later than the one before it opens no new gap in the ledger.
+  const auto is_later = [&](ExportOrder named) { return named > order_.ordinal; };
+  if (caught_up_at_ >= followed_since_ && std::ranges::none_of(order.replaces, is_later)) {
+    caught_up_at_ = now;
+  }
   followed_ = lowest.ordinal;
   order_ = history_.in_force();
   followed_since_ = now;
@@ -223,7 +264,7 @@ void ExportController::add_order(const ArrayView& array, const LimitOrder& order
 }
 
 void ExportController::note_caught_up(LocalTime at) {
-  caught_up_at_ = at;
+  caught_up_at_ = std::max(caught_up_at_, at);
   if (at >= followed_since_) shares_.accept_gaps();
 }
 
@@ -268,7 +309,9 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   const bool has_work = target || (is_known && std::ranges::any_of(turbines, is_held_back));
   if (has_work && take_turn(array, turbines, now)) {
     const bool is_first_grant = !ramp_;
-    ramp_ = present_ramp(array, turbines, now);
+    const Ramp ramp = present_ramp(array, turbines, now);
+    // A rise that waits for its rate does not make up for that time afterwards.
+    ramp_ = ramp.left_w > 0 && !knows_ramp(array) ? Ramp{ramp.left_w, now} : ramp;
     grant(array, turbines, target.value_or(rated_w(array)), now);
     // The shares are for the end of the ramp, so the first allowances must be in force before them.
     if (is_first_grant) return std::nullopt;
@@ -286,7 +329,8 @@ void ExportController::note_output(const ArrayView& array, Turbines turbines,
                                    std::optional<std::int64_t> target_w, LocalTime now) {
   std::erase_if(outputs_, [&](const auto& each) { return !target_w || now - each.at > mean_span; });
   if (!target_w) return;
-  outputs_.push_back({now, output_of(turbines), *target_w, is_most_silent(array, turbines)});
+  const bool is_partial = are_under_half(array, turbines, &TurbineView::is_metered);
+  outputs_.push_back({now, output_of(turbines), *target_w, is_partial});
 }
 
 // Another gateway may reach a turbine that this one does not hear. It writes each order's share
@@ -298,7 +342,7 @@ void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbine
       share_of(order_, array.turbines(), array.ratings()).value_or(array.ratings().power_w);
   std::optional<std::int32_t> rivals_w;
   for (const TurbineView& turbine : turbines) {
-    if (!turbine.is_metered() || !turbine.allowance) continue;
+    if (!turbine.is_measured() || !turbine.allowance) continue;
     if (turbine.allowance->priority % limits::gateways == gateway_) continue;
     rivals_w = std::max(rivals_w.value_or(0), turbine.allowance->power_w);
   }
@@ -310,10 +354,10 @@ void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbine
   }
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     UnseenCaps& caps = unseen_[id];
-    const bool is_heard = turbines[id].is_metered() || turbines[id].has_setpoints;
+    const bool is_heard = turbines[id].is_measured() || turbines[id].has_setpoints;
     if (is_heard && !is_behind(turbines[id], order_)) caps.share_w = 0;
-    if (!turbines[id].is_metered()) caps.share_w = std::max(caps.share_w, share_w);
-    if (turbines[id].is_metered() || !rivals_w) continue;
+    if (!turbines[id].is_measured()) caps.share_w = std::max(caps.share_w, share_w);
+    if (turbines[id].is_measured() || !rivals_w) continue;
     caps.allowance_w = std::max(*rivals_w, now < caps.allowance_until ? caps.allowance_w : 0);
     caps.allowance_until = now + period(array) * periods_per_lease;
   }
@@ -324,10 +368,13 @@ void ExportController::note_shedding(const ArrayView& array, Turbines turbines, 
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     double& output_w = unseen_[id].output_w;
     const double shed_w = shedding_w_s() * in_s(round_due_ - now);
-    const std::optional<std::int32_t> power_w = turbines[id].power_w();
-    output_w = power_w
-                   ? *power_w
-                   : std::max<double>(output_w - shed_w, highest_cap_w(array, turbines, id, now));
+    if (const std::optional<std::int32_t> power_w = turbines[id].power_w()) {
+      output_w = *power_w;
+    } else if (turbines[id].is_measured()) {
+      output_w = unmetered_w(array, turbines[id], output_w, shed_w);
+    } else {
+      output_w = std::max<double>(output_w - shed_w, highest_cap_w(array, turbines, id, now));
+    }
   }
 }
 
@@ -343,8 +390,8 @@ bool ExportController::take_turn(const ArrayView& array, Turbines turbines, Loca
   };
   const bool has_rival = std::ranges::any_of(turbines, is_rival);
   const bool overtakes = hears_more_than_rival(array, turbines, now) && has_rival;
-  if (is_most_silent(array, turbines) || !has_quorum(array, turbines, now) ||
-      (has_rival && !overtakes)) {
+  if (are_under_half(array, turbines, &TurbineView::is_measured) ||
+      !has_quorum(array, turbines, now) || (has_rival && !overtakes)) {
     acts_from_ = now + period(array) * (1 + gateway_);
     return false;
   }
@@ -370,8 +417,8 @@ bool ExportController::hears_more_than_rival(const ArrayView& array, Turbines tu
   std::int64_t lead = 0;
   for (const TurbineId id : array.numbers().in_service()) {
     const TurbineView& turbine = turbines[id];
-    if (!turbine.is_metered()) --lead;
-    if (turbine.is_metered() && leader_of(turbine) && !turbine.allowance) {
+    if (!turbine.is_measured()) --lead;
+    if (turbine.is_measured() && leader_of(turbine) && !turbine.allowance) {
       ++lead;
     }
   }
@@ -384,9 +431,9 @@ bool ExportController::hears_more_than_rival(const ArrayView& array, Turbines tu
 void ExportController::grant(const ArrayView& array, Turbines turbines, std::int64_t target_w,
                              LocalTime now) {
   if (!allocator_) allocator_.emplace();
-  const std::vector<std::int32_t> allowances =
-      allocator_->allocate(turbines, static_cast<double>(silent_w(array, turbines, now)),
-                           static_cast<double>(target_w), array.ratings());
+  const std::vector<std::int32_t> allowances = allocator_->allocate(
+      with_bounds(turbines, unseen_), static_cast<double>(silent_w(array, turbines, now)),
+      static_cast<double>(target_w), array.ratings());
   // Once a limit has been lifted, nothing is left to hold back.
   const Duration hold = order_.limit_w ? longest_shedding(turbines, array.ratings()) : 0s;
   const auto hold_cycles =
@@ -395,7 +442,7 @@ void ExportController::grant(const ArrayView& array, Turbines turbines, std::int
   const auto batches = static_cast<std::int64_t>(turbines.size() / allowances_per_batch);
   const Duration spacing = period(array) / std::max(batches_per_period, 4 * batches);
   for (std::size_t id = 0; id < turbines.size(); ++id) {
-    if (!turbines[id].is_metered()) continue;
+    if (!turbines[id].is_measured()) continue;
     const Allowance allowance{
         .power_w = allowances[id],
         .until = turbines[id].cycle + periods_per_lease * period_cycles(array),
@@ -496,7 +543,7 @@ std::int64_t ExportController::silent_w(const ArrayView& array, Turbines turbine
                                         LocalTime now) const {
   std::int64_t sum_w = 0;
   for (const TurbineId id : array.numbers().in_service()) {
-    if (turbines[id].is_metered()) continue;
+    if (turbines[id].is_measured()) continue;
     sum_w += std::max(highest_cap_w(array, turbines, id, now),
                       id < unseen_.size() ? rounded(unseen_[id].output_w) : 0);
   }
@@ -550,9 +597,11 @@ ExportController::Ramp ExportController::present_ramp(const ArrayView& array, Tu
   return {end_w(array) - std::min(order_.from_w, std::max(end_w(array), output_of(turbines))), now};
 }
 
+// The target never rises at a rate that is only a guess.
 std::int64_t ExportController::ramp_left_w(const ArrayView& array, Turbines turbines,
                                            LocalTime now) const {
   const auto [left_w, at] = present_ramp(array, turbines, now);
+  if (left_w > 0 && !knows_ramp(array)) return left_w;
   const double reach_w = static_cast<double>(ramp_w_s(array)) * in_s(std::max(now - at, 0ns));
   const auto before_w = static_cast<double>(left_w);
   return std::llround(before_w - std::clamp(before_w, -reach_w, reach_w));
