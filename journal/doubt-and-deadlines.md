@@ -16,6 +16,18 @@ The same case then gives 0.80 MW. These options were weighed by reading, and not
 | In doubt, lower held units too | The share would release the unit, at a limit that may be too high. It gets one only from an order that was just taken. |
 | Refuse every order without a ramp at a gateway that lacks the last one | It would refuse a curtailment. A lower limit stores no rate instead, and the ledger supplies it. |
 
+## A bad reading is not silence
+
+We first counted a turbine with a bad power reading as silent, and so at its share. That was a wrong guess. A share is for the end of a ramp, so
+lifting the limit took three sound turbines from 298 kW to nothing ([DEADLINE-1](bugs/deadline-1.md)). Such a unit is heard and takes allowances.
+Now only its power is replaced, by a bound. The other options were weighed by reading:
+
+| Count it | Why not |
+|---|---|
+| At its last reading, as 3bddfc9d did | A device that died at 500 kW takes the whole of a 400 kW limit, for good. |
+| At zero as soon as it stops | A rotor generates until its blades have turned, so the others would rise too early. |
+| At its allowance, also in a stop | A safe stop follows no allowance. |
+
 ## One deadline
 
 Each stage of an order started its own timer, and most counted only after a hang. A start was taken 85 cycles after it arrived, where the manual

@@ -8,8 +8,8 @@
 
 **Cause:** The export limit took the raw reading, whatever its quality.
 
-**Fix:** `TurbineView::reading` gives nothing for a reading that is old or bad, and the export limit uses only that. It treats such a turbine as silent, and counts it at its cap.
+**Fix:** `TurbineView::reading` gives nothing for a reading that is old or bad, and the export limit uses only that. Such a turbine is counted at the most that it may give. The first fix treated it as silent, which caused [DEADLINE-1](deadline-1.md) and [DEADLINE-8](deadline-8.md).
 
 **Test:** `ExportRoutesTest.CountsATurbineWithABadPowerReadingAtItsShare` and `ExportRoutesTest.NeitherRaisesNorHidesThatAlarmForABadPowerReading`.
 
-**Cost:** The farm gives up that turbine's share until its sensor is mended, though it is stopped.
+**Cost:** That of [DEADLINE-1](deadline-1.md).
