@@ -8,8 +8,8 @@
 // this needs the gateways to reach each other.
 //
 // A gateway acts only while it hears a quorum of the units decide, so any two that act meet at a
-// unit. It counts a turbine at its cap if it does not hear it, or if its power reading is bad. One
-// that is sure to hear more of the farm than the acting one takes over from it.
+// unit. It counts a turbine that is unheard, or has a bad power reading, at the most that it may
+// give. A gateway that is sure to hear more of the farm than the acting one takes over from it.
 #pragma once
 
 #include <deque>
