@@ -20,7 +20,7 @@ class Rotor:
         self.pitch_mdeg = FEATHERED_MDEG
         self.torque_nm = 0
         self.commanded_torque_nm = 0
-        self.is_parked = True
+        self.is_parked = False
 
     def obey(self, command, seconds):
         self.is_parked = command.brake and (self.is_parked or self.speed_rad_s < BRAKE_BELOW_RAD_S)

@@ -1,6 +1,6 @@
 # DEADLINE-3: A gateway of 3bddfc9d beside this build loses the export ramp
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the export limit, on real processes.
 
@@ -8,10 +8,8 @@
 
 **Cause:** A fix of this round caused it: that of [WITNESS-5](witness-5.md). A gateway that is unsure of the rate stores none, which 3bddfc9d reads as the default. It was also unsure after any order of its own that was refused or still waiting.
 
-**Fix:** The rate is now filled in as the order enters the ledger, when the earlier ones have been stored or refused. That mends the case above, and overlapping orders.
+**Fix:** The rate is filled in as the order enters the ledger, when the earlier ones have been stored or refused. A gateway that truly lacks an order stores its last rate with the key `is_ramp_guessed`. 3bddfc9d ignores that key, and this build ignores that rate.
 
-One case remains, of the same cause, and only while a gateway runs 3bddfc9d. A gateway that truly lacks an order, as when the link is down, still stores a lower limit with no rate. To store its last rate would bring WITNESS-5 back. The order must hold that rate and also say that it is a guess, which needs a new stored field.
-
-**Test:** `AFarmAtItsExportLimit.StoresTheRateThatAnOrderKeepsAfterOneWasAbandoned` and `AFarmAtItsExportLimit.StoresTheRateThatAnOrderKeepsFromOneThatOverlapsIt`. `tests/open_bugs/cluster/an_earlier_release_loses_the_ramp_of_a_cut_off_gateway.py` shows what is open.
+**Test:** `AFarmAtItsExportLimit.StoresTheRateThatAnOrderKeepsAfterOneWasAbandoned`, `AFarmAtItsExportLimit.StoresTheRateThatAnOrderKeepsFromOneThatOverlapsIt` and `AFarmAtItsExportLimit.StoresItsLastRateAsAGuessWhileItLacksAnOrder`.
 
 **Cost:** None.

@@ -8,7 +8,7 @@
 
 **Cause:** Where its dates could not order two values, the confirmation kept one all the same, and only switched the turbine off.
 
-**Fix:** As for [LISTED-1](listed-1.md): it shows both, and needs `--keep witnessed` or `--keep present`. The audit trail has the choice.
+**Fix:** As for [LISTED-1](listed-1.md): it shows both, and needs `--choose witnessed` or `--choose present`. The audit trail has the choice.
 
 **Test:** `AColdStart.FromAnotherHistoryStaysHeldUntilTheEngineerChoosesItsParameter`, `RandomHistories.LoseNoWitnessedOrderAndHoldNoSoundUnit`.
 

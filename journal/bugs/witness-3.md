@@ -8,7 +8,7 @@
 
 **Cause:** The gateway refused its own retaking as `other_law`. The confirmation took that refusal as leave to go on, and the witness then forgot the parameters.
 
-**Fix:** A retaking is not checked against the running law, and is split if no one law takes it all. A law or parameter that still differs fails the confirmation, which shows both sides. Only `--keep present` gives it up.
+**Fix:** A retaking is not checked against the running law, and is split if no one law takes it all. A law or parameter that still differs fails the confirmation, which shows both sides. Only `--choose present` gives it up.
 
 **Test:** `AColdStart.FromOldDisksGetsItsParametersBackWhicheverLawRuns`, `AColdStart.FromOldDisksGetsItsLawBackOrStaysHeld`.
 

@@ -10,7 +10,7 @@
 
 **Fix:** A gateway that lacks an order refuses a raise that names no ramp. It takes a lower limit, and stores no rate with it. Such an order has the last rate named before it, so it gets the right one when the ledger catches up. A backup writes that rate out. The console no longer fills in the rate of a gateway that shows `unknown`.
 
-That alone kept the rate but not the ramp's place, which [DEADLINE-2](deadline-2.md) mends. It also caused [DEADLINE-3](deadline-3.md), of which a part is open while a gateway runs 3bddfc9d.
+That alone kept the rate but not the ramp's place, which [DEADLINE-2](deadline-2.md) mends. It also caused [DEADLINE-3](deadline-3.md).
 
 **Test:** `AGatewayThatMissedARamp.*`.
 

@@ -912,6 +912,29 @@ TEST_F(AFarmAtItsExportLimit, StoresTheRateThatAnOrderKeepsAfterOneWasAbandoned)
   EXPECT_EQ(stored.ramp_w_s, 1'000'000);
 }
 
+// An earlier release would take no rate for the default.
+TEST_F(AFarmAtItsExportLimit, StoresItsLastRateAsAGuessWhileItLacksAnOrder) {
+  cut(0, 1);
+  ask(1, {"POST",
+          "/api/v1/export-limit",
+          {{"Authorization", "Bearer secret"}},
+          R"({"limit_w": 900000, "ramp_w_s": 5000})"});
+  generate(3s);
+  order({{"limit_w", 300'000}});
+  generate(3s);
+  Json stored;
+  const VersionVector logs = call(0, "GET", "ledgers/accounts").body;
+  for (const auto& [log, through] : logs.by_log) {
+    const LogSegment segment = call(0, "GET", "ledgers/accounts?life=" + std::to_string(log)).body;
+    for (const LedgerRow& row : segment.rows) {
+      const Json body = Json::parse(row.body);
+      if (row.kind == "export_limit" && body["limit_w"] == 300'000) stored = body;
+    }
+  }
+  EXPECT_EQ(stored["ramp_w_s"], 1'000'000);
+  EXPECT_EQ(stored["is_ramp_guessed"], true);
+}
+
 TEST_F(AFarmAtItsExportLimit, StoresTheRateThatAnOrderKeepsFromOneThatOverlapsIt) {
   order({{"limit_w", 900'000}, {"ramp_w_s", 5'000}});
   order({{"limit_w", 800'000}});

@@ -238,7 +238,7 @@ std::string advice_on_waiting(const Json& answer, const SiteNames& names) {
   if (!text.empty()) {
     return text +
            "Either may be the later, or the turbine cannot take the witnessed. Repeat with\n"
-           "--keep present or --keep witnessed.\n";
+           "--choose present or --choose witnessed.\n";
   }
   if (answer.at("unknown").empty()) return text;
   for (const int awaited : answer.value("awaits_gateways", Json::array())) {
@@ -352,7 +352,8 @@ void add_confirm_command(CLI::App& app) {
                    "Leave out this gateway, which is away")
       ->check(CLI::Range(0U, unsigned{limits::gateways - 1}))
       ->type_name("N");
-  command->add_option("--keep", flags->keep, "Which law and parameters to keep, where it must ask")
+  command
+      ->add_option("--choose", flags->keep, "Which law and parameters to keep, where it must ask")
       ->check(CLI::IsMember({"witnessed", "present"}))
       ->type_name("WHICH");
   command->footer(

@@ -106,6 +106,7 @@ LimitOrder order_of(const LedgerEntry& entry) {
                    .in_service = body.at("in_service"),
                    .numbered = body.at("numbered"),
                    .given_in = body.value("given_in", Generations{})};
+  if (body.contains("is_ramp_guessed")) order.ramp_w_s = 0;
   if (!body.at("limit_w").is_null()) order.limit_w = body["limit_w"].get<std::int64_t>();
   for (const Json& each : body.value("replaces", Json::array())) {
     order.replaces.push_back({each.get<std::uint64_t>()});
@@ -146,6 +147,7 @@ void KnownExportOrders::drop_replaced(LogSegment& segment) const {
     if (!is_export_order(row)) continue;
     LedgerEntry entry{.body = Json::parse(row.body)};
     entry.body["ramp_w_s"] = history_.ramp_w_s(ordinal_of(entry));
+    entry.body.erase("is_ramp_guessed");
     row.body = entry.body.dump();
   }
 }
@@ -245,7 +247,12 @@ void ExportRoutes::post_order(const Call& call) {
 void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, const Respond& respond,
                              const AuditLog::Conclude& conclude) {
   --auditing_;
-  const Json entry = entry_of(with_kept_ramp(order, controller_, array_, loop_.now()), by);
+  Json entry = entry_of(with_kept_ramp(order, controller_, array_, loop_.now()), by);
+  // An earlier release would read no rate as the default, so it is given the last one known here.
+  const std::int64_t known_w_s = controller_.history().ramp_w_s(controller_.followed());
+  if (entry["ramp_w_s"] == 0 && known_w_s > 0) {
+    entry.update({{"ramp_w_s", known_w_s}, {"is_ramp_guessed", true}});
+  }
   ledger_.append(order_kind, entry, forever,
                  [=, this, ordinal = order.ordinal](LedgerReceipt receipt) {
                    if (controller_.history().stands(ordinal)) controller_.insist(loop_.now());

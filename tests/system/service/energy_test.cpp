@@ -53,6 +53,8 @@ TEST_F(Energy, TheReportAgreesWithTheMetersAcrossAGatewaysRestarts) {
   let_the_meters_count(0.4);
   signal_gateway(0, SIGKILL);
   let_the_meters_count(0.2);
+  const auto gap_kwh = [&](int gateway) -> double { return report_of(gateway)["gap_energy_kwh"]; };
+  EXPECT_TRUE(eventually([&] { return gap_kwh(0) < gap_kwh(1) + 0.2; }));
   signal_gateway(1, SIGTERM);
   let_the_meters_count(0.2);
 
