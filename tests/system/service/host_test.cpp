@@ -258,7 +258,7 @@ TEST_F(Host, APlantDoesNotTakeAnIntactStoreThatItCannotReadForAnEmptyOne) {
 TEST_F(Host, APlantThatCannotSaveAtItsStartWaitsForItsDisk) {
   const std::filesystem::path store = folder_ / "data/plant-0" / os::store_file_name;
   create_directories(store.parent_path());
-  create_symlink(folder_ / "no/such/folder", store);
+  create_symlink("/dev/full", store);
   const RunningTidal plant{share("--plant", 0)};
   const RunningTidal gateway_machine{share("--gateway", 0)};
   std::deque<RunningTidal> hosts;

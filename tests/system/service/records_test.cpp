@@ -82,6 +82,7 @@ TEST_F(Records, OnAFullDiskAreReportedLostWhileEveryTurbineRunsOn) {
     return gateway::Client{access_}.submit({{0, 1}, change}).succeeded();
   };
   EXPECT_TRUE(eventually([&] { return is_saved({.run = false}); }));
+  EXPECT_TRUE(eventually([&] { return is_saved(gateway::curtailment(40, reference_model)); }));
   // Any other order needs room for its audit entry.
   EXPECT_FALSE(is_saved(gateway::curtailment(50, reference_model)));
   EXPECT_TRUE(eventually([&] {
