@@ -10,6 +10,6 @@
 
 **Fix:** A replica drops a testimony or a drain ten cycles after its arrival, or if its round trip shows that the network held it up. It forwards each once. The turbine drops a note if its next entry is over 50 cycles later. A gateway sends nothing after the deadline, and answers `unknown` only once the last copy has lapsed. The case was rerun with the absent gateway named, as [LISTED-5](listed-5.md) now demands.
 
-**Test:** `AWaitingOrder.IsDroppedAfterAPauseOrIfTheCyclesGoBack`, `ASampleLog.DropsANoteThatWaitedThroughAPauseOfThePlant`, `AColdStart.IsSentNoConfirmationThatItCouldTakeAfterTheAnswer`.
+**Test:** `AnOrderWithNoExpiry.IsDroppedAfterAPauseOrIfTheCyclesGoBack`, `ASampleLog.DropsANoteThatWaitedThroughAPauseOfThePlant`, `AColdStart.IsSentNoConfirmationThatItCouldTakeAfterTheAnswer`.
 
 **Cost:** The answer about a silent unit comes 80 cycles later. The turbine's part acts only once its plant has been restarted.

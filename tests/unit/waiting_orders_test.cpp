@@ -1,13 +1,116 @@
+// How orders reach the log, and when they must not.
 #include "core/unit/waiting_orders.hpp"
 
 #include <gtest/gtest.h>
 
-namespace tidal {
+#include "fuzz/insider.hpp"
+
+namespace tidal::fuzz {
 namespace {
 
 class AWaitingOrder : public testing::Test {
  protected:
-  AWaitingOrder() { begin_hold(state.setpoint_state.seal); }
+  [[nodiscard]] gateway::TurbineView view() const {
+    return unit.gateway().view().turbine(Rig::unit, unit.now());
+  }
+
+  Insider unit = Insider::running();
+  Cycle now = unit.rig().last_obeyed().cycle;
+};
+
+TEST_F(AWaitingOrder, IsSentOnlyOnceToAHealthyUnit) {
+  int requests = 0;
+  const auto count = [&](const Rig::Frame& frame, const Message& /*message*/) {
+    requests += frame.as<Request>() ? 1 : 0;
+  };
+  for (int order = 0; order < 10; ++order) {
+    unit.perform(Change{.power_limit_w = order}, count);
+    unit.run(101ms, count);
+  }
+  EXPECT_EQ(unit.rig().last_obeyed().revision, Revision{11});
+  EXPECT_EQ(requests, 10 * replicas_per_unit);
+}
+
+TEST_F(AWaitingOrder, ReachesALeaderThatIsCutOffFromTheGateway) {
+  unit.rig().keep_logs();
+  const Allowance allowance{100'000, now + 100};
+  for (int cycle = 0; cycle < 20; cycle += 4) {
+    for (const Message& order :
+         {Message{Request{RequestId{7}, now + 40, {.power_limit_w = 5}}},
+          Message{ExportAllowance{allowance}}, Message{DrainOrder{0, view().drain.since}}}) {
+      for (const ReplicaIndex to : {ReplicaIndex{1}, ReplicaIndex{2}})
+        unit.perform(Forge{.from = Insider::gateway_id, .to = to, .message = order});
+    }
+    unit.run(40ms);
+  }
+  EXPECT_EQ(unit.rig().last_step(0).setpoints.power_limit_w, 5);
+  EXPECT_EQ(unit.rig().logged<AllowanceGranted>().at(0).allowance, allowance);
+  EXPECT_EQ(view().drain.replica, 0);
+}
+
+TEST_F(AWaitingOrder, ThatIsForwardedBringsBackNoAllowanceThatTheLeaderHasReplaced) {
+  unit.rig().keep_logs();
+  const Allowance older{100'000, now + 100, 4};
+  const Allowance newer{200'000, now + 120, 4};
+  for (const Allowance& each : {newer, older}) {
+    unit.perform(Forge{.from = {Rig::unit, 1}, .to = 0, .message = ExportAllowance{each}});
+    unit.run(50ms);
+  }
+  const auto granted = unit.rig().logged<AllowanceGranted>();
+  ASSERT_EQ(granted.size(), replicas_per_unit);
+  EXPECT_EQ(granted.back().allowance, newer);
+}
+
+TEST_F(AWaitingOrder, ToChangeTheLawIsWantedOnlyWhileAllThreeArePresent) {
+  for (const bool all_present : {true, false}) {
+    unit = Insider::running();
+    if (!all_present) unit.stall(2, 1h);
+    unit.run(50ms);
+    Configuration wanted = view().configuration;
+    wanted.law = Rig::shipped_laws().back().fingerprint;
+    unit.tell_replicas(Reconfiguration{wanted});
+    bool is_wanted = false;
+    unit.run(200ms, [&](const Rig::Frame& frame, const Message& /*message*/) {
+      is_wanted |= frame.as<Heartbeat>().value_or(Heartbeat{}).wanted == wanted;
+    });
+    EXPECT_EQ(is_wanted, all_present);
+    EXPECT_EQ(view().law == wanted.law, all_present);
+  }
+}
+
+TEST_F(AWaitingOrder, ToMoveThatThePeersChoseBeforeADrainOfAnotherReplicaIsNotNotedAfterIt) {
+  const NodeId self{Rig::unit, 0};
+  const Topology topology{node_config_of(self, Rig::schedule(), Rig::site_key)};
+  const Build build;
+  const Endpoint endpoint = Rig::endpoint_of(self);
+  const Configuration wanted = view().configuration;
+  GroundState state{.setpoint_state = {.configuration = wanted}};
+  state.setpoint_state.configuration.assignment.hosts[0] = 99;
+  state.seated = state.configuration().assignment;
+  const SetpointPersister persister{state.setpoint_state};
+  HeardPeers heard;
+  for (const ReplicaIndex peer : topology.peers)
+    heard.on_heartbeat(peer, {.healthy = true, .wanted = wanted});
+  const Sample sample{now};
+  const Outlook replica{
+      topology, build, endpoint, heard, persister, sample, {}, now, ClockState::synchronized, true};
+  ReconfigurationPolicy policy;
+  policy.on_order({wanted}, now);
+
+  const auto noted = [&] {
+    policy.choose(replica, state.membership);
+    Note note;
+    policy.write(note, replica, state);
+    return note.reconfiguration;
+  };
+  EXPECT_EQ(noted(), wanted);
+  state.membership.drain.replica = 1;
+  EXPECT_EQ(noted(), std::nullopt);
+}
+
+class AnOrderWithNoExpiry : public testing::Test {
+ protected:
+  AnOrderWithNoExpiry() { begin_hold(state.setpoint_state.seal); }
 
   void receive_both(bool is_forwarded) {
     const Testimony confirmed{
@@ -34,7 +137,7 @@ class AWaitingOrder : public testing::Test {
   WaitingOrders orders;
 };
 
-TEST_F(AWaitingOrder, IsForwardedOnceAndByOneReplica) {
+TEST_F(AnOrderWithNoExpiry, IsForwardedOnceAndByOneReplica) {
   for (const bool is_forwarded : {false, true}) {
     receive_both(is_forwarded);
     EXPECT_EQ(forwarded_after(0), is_forwarded ? 0 : 2);
@@ -42,7 +145,7 @@ TEST_F(AWaitingOrder, IsForwardedOnceAndByOneReplica) {
   }
 }
 
-TEST_F(AWaitingOrder, IsDroppedAfterAPauseOrIfTheCyclesGoBack) {
+TEST_F(AnOrderWithNoExpiry, IsDroppedAfterAPauseOrIfTheCyclesGoBack) {
   for (const std::int64_t cycles : {2000, -2000}) {
     receive_both(/*is_forwarded=*/false);
     EXPECT_EQ(forwarded_after(cycles), 0);
@@ -51,4 +154,4 @@ TEST_F(AWaitingOrder, IsDroppedAfterAPauseOrIfTheCyclesGoBack) {
 }
 
 }  // namespace
-}  // namespace tidal
+}  // namespace tidal::fuzz
