@@ -10,6 +10,6 @@
 
 **Fix:** A replica drops a gateway's switch, move, drain, force or confirmation if the frame's round trip is over 50 cycles, or too long to measure. That mends the case above. A frame that waits for less is still taken, so the order can apply up to 50 cycles after it should have lapsed. An expiry in the frame would end that, and needs a new format.
 
-**Test:** None yet. What is open was found by reading: it needs a frame that is late by under 50 cycles, at a unit that becomes able to switch just after the failure is told. `Drain.IsNotTakenFromAFrameThatTheNetworkHeldUp` guards the check.
+**Test:** `AWaitingOrder.ToChangeTheLawIsNotTakenFromAFrameThatWasHeldUp`. What is open: `AWaitingOrder.DISABLED_ToChangeTheLawLapsesOnItsWay`. `Drain.IsNotTakenFromAFrameThatTheNetworkHeldUp` guards the check.
 
 **Cost:** A gateway whose round trip to a unit is that long cannot give it such orders.

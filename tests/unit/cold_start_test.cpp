@@ -59,6 +59,18 @@ TEST_F(AForcedColdStart, StartsAUnitFromTwoDisks) {
   EXPECT_EQ(started_from, older);
 }
 
+// What is open of FRAMES-5: a copy that comes late starts the order's second anew.
+TEST_F(AForcedColdStart, DISABLED_LapsesASecondAfterItWasSent) {
+  Version seen = unit.gateway().view().turbine(Rig::unit, unit.now()).newest.version;
+  seen.revision = older;
+  Forge late{.from = Insider::gateway_id, .message = ForceColdStart{seen}};
+  late.held_longer = -400ms;
+  play({}, 400ms);
+  play({late}, 700ms);
+  play({Mute{1}}, 200ms);
+  EXPECT_NE(started_from, older);
+}
+
 TEST_F(AForcedColdStart, IsVoidOnceTheMissingReplicaHasReportedSomethingNewer) {
   let_third_report();
   play({Mute{2}, Mute{1}}, 100ms);

@@ -14,6 +14,16 @@ class AWaitingOrder : public testing::Test {
     return unit.gateway().view().turbine(Rig::unit, unit.now());
   }
 
+  bool switches_law_by_a_frame_that_took(Duration delay) {
+    Configuration wanted = view().configuration;
+    wanted.law = Rig::shipped_laws().back().fingerprint;
+    Forge frame{.from = Insider::gateway_id, .message = Reconfiguration{wanted}};
+    frame.held_longer = -delay;
+    for (frame.to = 0; frame.to < replicas_per_unit; ++frame.to) unit.perform(frame);
+    unit.run(200ms);
+    return view().law == wanted.law;
+  }
+
   Insider unit = Insider::running();
   Cycle now = unit.rig().last_obeyed().cycle;
 };
@@ -76,6 +86,16 @@ TEST_F(AWaitingOrder, ToChangeTheLawIsWantedOnlyWhileAllThreeArePresent) {
     EXPECT_EQ(is_wanted, all_present);
     EXPECT_EQ(view().law == wanted.law, all_present);
   }
+}
+
+TEST_F(AWaitingOrder, ToChangeTheLawIsNotTakenFromAFrameThatWasHeldUp) {
+  EXPECT_FALSE(switches_law_by_a_frame_that_took(600ms));
+  EXPECT_TRUE(switches_law_by_a_frame_that_took(0ms));
+}
+
+// What is open of FRAMES-1: the order lives for 30 cycles, but they are counted from its arrival.
+TEST_F(AWaitingOrder, DISABLED_ToChangeTheLawLapsesOnItsWay) {
+  EXPECT_FALSE(switches_law_by_a_frame_that_took(400ms));
 }
 
 TEST_F(AWaitingOrder, ToMoveThatThePeersChoseBeforeADrainOfAnotherReplicaIsNotNotedAfterIt) {
