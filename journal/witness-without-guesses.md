@@ -10,7 +10,7 @@ ordered parameters. [LISTED-1](bugs/listed-1.md), [LISTED-11](bugs/listed-11.md)
 |---|---|
 | Switch the turbine off when in doubt | That was LISTED-11: the next start used the wrong value |
 | Ask whenever they differ | Not built. One restored backup would ask about every turbine, though only one answer is right |
-| **Retake where no later order can be lost, and ask otherwise** | Chosen. That is so if the unit never had a value, or started from the entry's own past and no gateway has accepted it |
+| **Retake where no later order can be lost, and ask otherwise** | Chosen. That is so for a parameter that the unit never had. It is also so if no gateway has accepted the unit, and it started from the entry's own past or never had its law set |
 
 For the entry's past the gateway keeps its generation's ancestors. They are in a second file, so that the previous release still reads the first.
 
@@ -22,6 +22,9 @@ which may be the last copy of a lock, and a gateway of the previous release need
 "Only if its own run shows that, or the count of restarts has risen" would hold a sound turbine whose restart was decided, and lost unsaved in a
 power cut. But once a unit has saved the run that latched, it refuses every proof without the latch. So only a latch in a run that the unit never
 saved needs the count. `src/gateway/link/watched_latch.hpp` has the rule.
+
+We first let a higher count end any latch at once. That lifted two trips, since a count may be older than the latch that it is kept with
+([LATCH-1](bugs/latch-1.md), [LATCH-2](bugs/latch-2.md)). Now it must be a deciding replica's, in a note that is no older than its entry.
 
 Causes pass between gateways by a question, and not by the ledger. A ledger cannot say that a gateway saw nothing, and a restart by cause needs that.
 

@@ -10,6 +10,6 @@
 
 **Fix:** The frame has it, and the dialog lists those turbines with their causes. A restart of several turbines names the cause that was shown for each, so a gateway that knows of another skips it.
 
-**Test:** `console/test/faults.test.ts`, "names the earlier cause of an unproven stop before it restarts that".
+**Test:** `console/test/faults.test.ts`, "names the earlier cause of an unproven stop before it restarts that". `ALatch.ThatCameBackAsUnprovenHasItsCauseInTheConsolesFrame` guards the gateway's side.
 
 **Cost:** none

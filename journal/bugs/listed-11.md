@@ -8,7 +8,7 @@
 
 **Cause:** Where its dates could not order two values, the confirmation kept one all the same, and only switched the turbine off.
 
-**Fix:** As for [LISTED-1](listed-1.md): it shows both, and needs `--keep witnessed` or `--keep present`. The audit trail has the choice.
+**Fix:** As for [LISTED-1](listed-1.md): it shows both, and needs `--keep witnessed` or `--keep present`. The audit trail has the choice. That was not the whole fix: it missed a unit that was never configured, which [LATCH-3](latch-3.md) mends.
 
 **Test:** `AColdStart.FromAnotherHistoryStaysHeldUntilTheEngineerChoosesItsParameter`, `RandomHistories.LoseNoWitnessedOrderAndHoldNoSoundUnit`.
 

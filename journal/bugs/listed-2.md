@@ -12,4 +12,4 @@
 
 **Test:** `ALatch.ThatOnlyTheOtherGatewaySawIsNotRestartedAsUnproven`.
 
-**Cost:** While such a gateway is away, or runs the previous release, turbines must be restarted by name.
+**Cost:** While such a gateway is away, or runs the previous release, turbines must be restarted by name. Outside a hold it cannot be left out: [LATCH-5](latch-5.md).

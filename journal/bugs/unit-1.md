@@ -10,8 +10,8 @@
 
 **Fix:** A gateway forgets a latch only once it is shown to have ended. Otherwise it objects, the turbine stays held, and a confirmation latches it again. That mends the case above. [The design](../witness-without-guesses.md).
 
-Three parts are open. If the unit makes no cold start, it takes no objection. The gateway then switches the turbine off, with an audit entry, but the turbine is commanded until that stop applies, and an order to run lifts it. A latch needs the step to take a refutation at any time, and so a new format. A latch raises no mark, so a gateway whose disk with the trip comes back after a confirmation without it takes the joined history for its own. And if no gateway saw the trip, nothing notices: the turbine would have to have its run saved before it reads a sensor.
+It does not cover a trip that only a gateway of 3bddfc9d saw. Three parts are open. If the unit makes no cold start, it takes no objection. The gateway then switches the turbine off, with an audit entry, but the turbine is commanded until that stop applies, and an order to run lifts it. A latch needs the step to take a refutation at any time, and so a new format. A latch raises no mark, so a gateway whose disk with the trip comes back after a confirmation without it takes the joined history for its own. And if no gateway saw the trip, nothing notices: the turbine would have to have its run saved before it reads a sensor.
 
 **Test:** `ALatch.FromBeforeTheFirstPairHoldsTheUnitIfTheTurbinesDiskLosesIt`, `ALatch.ThatIsLostWithNoColdStartHasItsTurbineSwitchedOffOnce`. What is open: `ALatch.DISABLED_ThatIsLostWithNoColdStartIsLatchedAgain`, `RandomHistories.DISABLED_KeepATripThatAConfirmationDidNotKnowOf`.
 
-**Cost:** Gateways keep the files `witness-notes-N`, with one more sync after a cold start, a latch or a restart.
+**Cost:** Gateways keep the files `witness-notes-N`, with one more sync after a cold start, a latch or a restart. The fix caused [LATCH-1](latch-1.md), [LATCH-2](latch-2.md) and [LATCH-6](latch-6.md), which are fixed, and [LATCH-4](latch-4.md), which is open.

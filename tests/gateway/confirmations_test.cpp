@@ -5,6 +5,8 @@
 #include "apps/cli/status_pages.hpp"
 #include "gateway/locks/witness_file.hpp"
 #include "gateway/locks_fixture.hpp"
+#include "gateway/monitoring/snapshot.hpp"
+#include "gateway/monitoring/status.hpp"
 #include "gateway/store/database.hpp"
 #include "os/law_guard.hpp"
 
@@ -384,6 +386,17 @@ TEST_F(ALatch, ThatOnlyTheOtherGatewaySawIsNotRestartedAsUnproven) {
   wait_until_caught_up();
   EXPECT_EQ(shown()["earlier_cause"], "turbine_fault");
   EXPECT_EQ(restart_unproven()["reason"], "other_cause");
+}
+
+// CONSOLE-2. The console's dialog has only the frame to go by.
+TEST_F(ALatch, ThatCameBackAsUnprovenHasItsCauseInTheConsolesFrame) {
+  show(leak, 1);
+  serve(500ms);
+  show(unproven, 2);
+  serve(500ms);
+  const ScriptedArray& array = machines[0].array;
+  const Snapshot seen = take_snapshot(array.gateway.view(), array.schedule, array.now, {});
+  EXPECT_EQ(Json::parse(frame_json(seen, "0"))["stops"][0]["earlier_cause"], "turbine_fault");
 }
 
 TEST_F(ALatch, ThatIsOnlyUnprovenNeedsNoOtherGatewayIfThisOneMissedNothing) {

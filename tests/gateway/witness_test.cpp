@@ -550,7 +550,9 @@ TEST_F(AWitnessOfAHold, ObjectsToAnotherHistoryThatLacksItsLaw) {
   count_change(state().seal);
   talk();
   put_back_the_other_history();
-  EXPECT_EQ(witnesses[0].lost_law(0), Hash{7});
+  EXPECT_EQ(witnesses[0].lost_law(0, Keep::witnessed), Hash{7});
+  EXPECT_FALSE(witnesses[0].lost_law(0)) << "the gateway that vouched may know of a later order";
+  EXPECT_FALSE(witnesses[0].confirm(0, state().generation_id, {}, now + 2s));
   EXPECT_TRUE(unit.is_held());
 }
 
@@ -674,6 +676,7 @@ TEST_F(AWitness, ThatVouchedForTheWrongDisksGivesTheRightOnesNoOlderParameter) {
 class WitnessesOfTwoParameters : public AWitness {
  protected:
   void confirm_at_both() {
+    int questions = 0;
     for (GatewayIndex index = 0; index < 2; ++index) {
       away = {};
       talk();
@@ -683,10 +686,12 @@ class WitnessesOfTwoParameters : public AWitness {
       if (const auto change = witness.lost_parameters(0)) order(*change);
       // Only an engineer who is asked knows which is the later.
       const Tuning asked = differs_at(index) ? in_question_at(index) : Tuning{};
+      questions += asked == Tuning{} ? 0 : 1;
       if (asked == Tuning{8}) order(witness.lost_parameters(0, Keep::witnessed).value());
       confirm_at(index, {}, asked == Tuning{7} ? Keep::present : Keep::surely_later);
     }
     EXPECT_FALSE(unit.is_held());
+    EXPECT_EQ(questions, 1) << "only the gateway with the other value cannot tell which is later";
   }
 };
 
@@ -802,6 +807,122 @@ TEST_F(AWitness, RetakesNoLawOverOneThatWasSwitchedSinceTheColdStart) {
   cold_start_from(state());
   EXPECT_FALSE(witnesses[0].lost_law(0));
   EXPECT_TRUE(differs_at(0));
+}
+
+// LATCH-3.
+TEST_F(AWitness, AsksAboutALawThatAnotherGatewayMayHaveSeenWithdrawn) {
+  first_disks.configuration.law = Hash{6};
+  for (const Hash law : {Hash{7}, Hash{6}}) {
+    state().configuration = {.since = unit.cycle, .law = law};
+    count_change(state().seal);
+    talk();
+    away = gateway_1;
+    cold_start_from(state());
+    confirm_at(0, gateway_1);
+  }
+  away = {};
+  cold_start_from(first_disks);
+  confirm_at(0);
+  EXPECT_FALSE(witnesses[1].lost_law(0));
+  EXPECT_TRUE(differs_at(1) && unit.is_held());
+  confirm_at(1, {}, Keep::present);
+  EXPECT_FALSE(unit.is_held());
+}
+
+// The turbine has tripped and been restarted once, and has just tripped again, as yet unseen.
+class AWitnessOfASecondTrip : public AWitness {
+ protected:
+  AWitnessOfASecondTrip() {
+    latch = {unit.cycle, StopCause::no_majority};
+    talk();
+    first_entry = witness.entry(0);
+    first_notes = witness.notes();
+    order({.release_stop = latch.since});
+    latch = {};
+    talk();
+    between_trips = state();
+    order({.power_limit_w = 9});
+    latch = {unit.cycle, StopCause::overspeed};
+  }
+
+  void reboot_with(const WitnessNotes& notes) {
+    const WitnessEntries entries{witness.entry(0)};
+    witness = {0, 2};
+    witness.load(entries, notes);
+  }
+
+  void hear_a_lagging_replica() {
+    Report lagging = report();
+    lagging.restarts = 0;
+    witness.on_sample(0, lagging, /*is_deciding=*/false);
+  }
+
+  void restart_the_plant_with(const Latch& found) {
+    latch = {};
+    run = {};  // until it has checked its proof
+    talk();
+    latch = found;
+    run = static_cast<RunId>(++ids);
+    talk();
+  }
+
+  Witness& witness = witnesses[0];
+  WitnessEntry first_entry;
+  WitnessNotes first_notes;
+  SetpointState between_trips;
+};
+
+// LATCH-1.
+TEST_F(AWitnessOfASecondTrip, KeepsTheCauseThatALaggingReplicaShowed) {
+  reboot_with({});
+  hear_a_lagging_replica();
+  restart_the_plant_with({unit.cycle + 1, StopCause::unproven});
+  EXPECT_EQ(witness.latch(0).cause(), StopCause::overspeed);
+}
+
+TEST_F(AWitnessOfASecondTrip, MissesTheLatchThatALaggingReplicaShowed) {
+  reboot_with({});
+  hear_a_lagging_replica();
+  restart_the_plant_with({});
+  EXPECT_TRUE(witness.runs_without_its_latch(0));
+}
+
+// LATCH-2.
+TEST_F(AWitnessOfASecondTrip, KeepsItsCauseThoughTheNotesAreOfTheFirst) {
+  talk();
+  reboot_with(first_notes);
+  restart_the_plant_with({unit.cycle, StopCause::unproven});
+  EXPECT_EQ(witness.latch(0).cause(), StopCause::overspeed);
+}
+
+TEST_F(AWitnessOfASecondTrip, LatchesItAgainAfterOldDisksThoughTheNotesAreOfTheFirst) {
+  away = gateway_1;
+  talk();
+  reboot_with(first_notes);
+  latch = {};
+  cold_start_from(between_trips);
+  confirm_at(0, gateway_1);
+  EXPECT_TRUE(latch.is_set());
+}
+
+// The earlier release may have changed nothing in the entry but its cause.
+TEST_F(AWitnessOfASecondTrip, KeepsItsCauseThoughAllElseIsOfTheFirst) {
+  first_entry.latched = latch.cause;
+  witness = {0, 2};
+  witness.load({first_entry}, first_notes);
+  restart_the_plant_with({unit.cycle, StopCause::unproven});
+  EXPECT_EQ(witness.latch(0).cause(), StopCause::overspeed);
+}
+
+// LATCH-6.
+TEST_F(AWitnessOfASecondTrip, ObjectsToItsLossWhicheverReplicaReportedLast) {
+  run = {};
+  talk();
+  latch = {};
+  cold_start_from(state());
+  ASSERT_TRUE(witness.objects(0));
+  hear_a_lagging_replica();
+  EXPECT_TRUE(witness.objects(0));
 }
 
 // TOOLS-1. A move dates the whole configuration anew.

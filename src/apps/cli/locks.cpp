@@ -268,14 +268,15 @@ void merge_confirmed(Json& answer, const Json& more) {
 
 // Each gateway has its own witness, so one that knows more than the first must be asked too. The
 // generations are those of the first look, so an order that is delayed confirms no later cold
-// start. Two gateways may have witnessed different values, so a choice settles only the first
-// difference at each turbine, which is the one that the command shows without it.
+// start. Two gateways may have witnessed different values, so `witnessed` settles only the first
+// difference at each turbine, which is the one that the command shows without it. `present` goes to
+// every gateway, or one would change what is present before the next has asked.
 Json send_confirmation(const LockFlags& flags, gateway::Client& client) {
   const Json rows = Json::parse(body_of(client.get(gateway::status_path))).at("turbines");
   const auto post = [&](gateway::Client& to, const std::vector<TurbineId>& turbines,
-                        const std::optional<std::string>& keep = {}) {
+                        bool chooses = false) {
     Json request{{"turbines", turbines}, {"reason", *flags.reason}};
-    if (keep) request["keep"] = *keep;
+    if (chooses || flags.keep == "present") request["keep"] = *flags.keep;
     for (const TurbineId turbine : turbines) {
       request["if_generation"].push_back(
           turbine < rows.size() ? rows[turbine].value("generation", Json{}) : Json{});
@@ -307,7 +308,7 @@ Json send_confirmation(const LockFlags& flags, gateway::Client& client) {
       return !flags.keep || !found.contains(turbine) || !chosen.insert(turbine).second;
     });
     for (const TurbineId turbine : behind) found.erase(turbine);
-    if (!behind.empty()) found.merge(differences_after(post(one, behind, flags.keep)));
+    if (!behind.empty()) found.merge(differences_after(post(one, behind, /*chooses=*/true)));
     open.merge(found);
   }
   if (chosen.empty()) open.merge(differences_in(answer));
@@ -352,7 +353,7 @@ void add_confirm_command(CLI::App& app) {
                    "Leave out this gateway, which is away")
       ->check(CLI::Range(0U, unsigned{limits::gateways - 1}))
       ->type_name("N");
-  command->add_option("--keep", flags->keep, "Which law and parameters to keep, where it must ask")
+  command->add_option("--keep", flags->keep, "Which law and parameters to keep, where they differ")
       ->check(CLI::IsMember({"witnessed", "present"}))
       ->type_name("WHICH");
   command->footer(

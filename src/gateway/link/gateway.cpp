@@ -80,8 +80,8 @@ std::string advice_on(const TurbineResult& result, const Submission& submission,
            "a new order with its known_stops from /api/v1/cycles";
   }
   if (result.reason == Reason::unheard && submission.cause) {
-    return "or a gateway that may know of an earlier cause has not answered; bring it back, or "
-           "look at the turbine and restart it by name";
+    return "the turbine, or a gateway that may know of an earlier cause, has not answered; bring "
+           "it back, or look at the turbine and restart it by name";
   }
   if (!result.current || submission.seen.empty()) return {};
   const GenerationId named =

@@ -1,7 +1,5 @@
 #include "gateway/link/watched_latch.hpp"
 
-#include <algorithm>
-
 namespace tidal::gateway {
 namespace {
 
@@ -23,17 +21,26 @@ void WatchedLatch::observe(const Report& report, const ReportStanding& standing)
   const ActuatorFeedback& feedback = report.sample.feedback;
   const std::int64_t behind = newest_sample_ - report.sample.cycle;
   const bool is_late = behind > 0 && behind <= latest_sample_cycles;
-  is_conclusive_ = standing.is_deciding && !is_late && feedback.run != RunId{};
-  shown_ = feedback.latch.needs_restart() ? feedback.latch : Latch{};
+  const Latch shown = feedback.latch.needs_restart() ? feedback.latch : Latch{};
+  const bool repeats_a_conclusion = is_conclusive_ && shown == shown_ && feedback.run == run_;
+  is_conclusive_ =
+      feedback.run != RunId{} && ((standing.is_deciding && !is_late) || repeats_a_conclusion);
+  // A stored count may be an earlier latch's, so only one that was just in sight can be replaced.
+  const bool replaces_the_noted = shown_.since == note_.since && shown.since != note_.since;
+  shown_ = shown;
   if (standing.is_deciding) restarts_ = report.restarts;
   if (is_late) return;
 
   newest_sample_ = report.sample.cycle;
   follow_unit(report, standing.is_deciding);
-  if (shown_.is_set()) return note_sighting(report, standing);
+  if (shown_.is_set()) {
+    const bool can_tell = replaces_the_noted && standing.is_deciding && standing.is_same_history;
+    if (can_tell && has_counted_a_restart()) forget();
+    return note_sighting(report, standing);
+  }
   if (!standing.is_deciding) return;
   const bool has_ended =
-      cause_ == StopCause::none || (standing.is_same_history && has_counted_a_restart()) ||
+      cause_ == StopCause::none ||
       (is_conclusive_ && (feedback.run == note_.run || !may_be_lost(standing.is_same_history)));
   if (!has_ended) return;
   forget();
@@ -57,11 +64,8 @@ void WatchedLatch::follow_unit(const Report& report, bool is_deciding) {
 void WatchedLatch::note_sighting(const Report& report, const ReportStanding& standing) {
   const bool is_other_stop = cause_ == StopCause::none || shown_.since != note_.since;
   const bool is_unproven = shown_.cause == StopCause::unproven;
-  if (is_other_stop && cause_ != StopCause::none && is_unproven) {
-    // Only a deciding replica can tell whether the last latch had ended.
-    if (!standing.is_deciding) return;
-    if (standing.is_same_history && has_counted_a_restart()) forget();
-  }
+  // Only a deciding replica can tell in which history this stop has taken the last one's place.
+  if (is_other_stop && cause_ != StopCause::none && is_unproven && !standing.is_deciding) return;
   if (!is_unproven || cause_ == StopCause::none) cause_ = shown_.cause;
   if (is_other_stop) heard_ = {};
   note_.since = shown_.since;
@@ -75,8 +79,7 @@ void WatchedLatch::note_sighting(const Report& report, const ReportStanding& sta
   const bool is_run_saved = is_run_saved_ && note_.run == run_;
   if (!note_.is_counted) {
     // A latch still shows for a moment after its restart, so the first count is kept.
-    note_.restarts =
-        standing.is_deciding ? report.restarts : std::max(note_.restarts, report.restarts);
+    note_.restarts = report.restarts;
     note_.is_counted = standing.is_deciding;
     note_.is_run_unsaved = true;
   }
@@ -93,11 +96,12 @@ void WatchedLatch::hear(GatewayIndex gateway, Cycle since, StopCause cause) {
 
 void WatchedLatch::forget() {
   cause_ = StopCause::none;
-  note_ = {.restarts = restarts_};
+  note_ = {};
 }
 
+// A replica that is not deciding may lack restarts from before the latch.
 bool WatchedLatch::has_counted_a_restart() const {
-  return note_.restarts && restarts_ > note_.restarts;
+  return note_.is_counted && note_.restarts && restarts_ > note_.restarts;
 }
 
 bool WatchedLatch::may_be_lost(bool is_same_history) const {

@@ -69,7 +69,8 @@ Tuning missing_tuning(const SealedState& state, const WitnessEntry& entry) {
 }
 
 bool has_other_law(const SealedState& state, const WitnessEntry& entry) {
-  return entry.law != Hash{} && entry.law != state.law;
+  const bool is_of_a_state = !entry.is_inherited && entry.values.generation_id != GenerationId{};
+  return (is_of_a_state || entry.law != Hash{}) && entry.law != state.law;
 }
 
 bool lacks_an_order(const SealedState& state, const WitnessEntry& entry) {
@@ -82,11 +83,29 @@ bool has_passed(const SealedState& state, HistoryPoint point) {
   return descends_from(point, state.values.generation_id, state.ancestry);
 }
 
+// By any gateway, since the oldest cold start for which the unit still owes one.
+bool has_been_accepted(const Seal& seal, GatewayIndex gateways) {
+  for (GatewayIndex each = 0; each < gateways; ++each) {
+    if (!seal.owes(each) || seal.owed[each] != seal.owed[0]) return true;
+  }
+  return false;
+}
+
 // A state has its ancestry only while it owes a gateway.
 void follow_lineage(Lineage& lineage, const SealedState& state) {
   if (state.seal.owes_any() && lineage.of.generation != state.values.generation_id) {
     lineage = {state.point(), state.ancestry};
   }
+}
+
+Lineage up_to(HistoryPoint point, const Lineage& known) {
+  const bool applies = known.of.generation == point.generation && known.of.top <= point.top;
+  return {point, applies ? known.ancestry : Ancestry{}};
+}
+
+bool reaches(const Lineage& lineage, HistoryPoint point) {
+  if (point.generation == lineage.of.generation) return point.top <= lineage.of.top;
+  return descends_from(point, lineage.of.generation, lineage.ancestry);
 }
 
 // No unit descends from all that an entry has gathered from two branches.
@@ -197,16 +216,8 @@ bool Witness::has_lost_latch(const Unit& unit) const {
 // since. Whatever people have not set since then is older than the entry.
 bool Witness::has_only_gone_back(const Unit& unit) const {
   const Seal& seal = unit.decided.seal;
-  for (GatewayIndex each = 0; each < gateways_; ++each) {
-    if (!seal.owes(each) || seal.owed[each] != seal.owed[self_]) return false;
-  }
-  const HistoryPoint taken = unit.entry.taken_in;
-  const Lineage& lineage = unit.of_entry;
-  const bool has_lineage = lineage.of.generation == taken.generation && lineage.of.top <= taken.top;
-  const auto is_in_its_past = [&](HistoryPoint point) {
-    if (point.generation == taken.generation) return point.top <= taken.top;
-    return has_lineage && descends_from(point, taken.generation, lineage.ancestry);
-  };
+  if (has_been_accepted(seal, gateways_)) return false;
+  const auto is_in_its_past = std::bind_front(reaches, up_to(unit.entry.taken_in, unit.of_entry));
   auto starts = unit.decided.ancestry.points;
   starts.erase_if([&](HistoryPoint point) { return point.top != seal.owed[self_]; });
   return seal.spoken_for.empty() && !starts.empty() && std::ranges::all_of(starts, is_in_its_past);
@@ -404,7 +415,8 @@ std::optional<Change> Witness::retaking(TurbineId turbine) const {
   return change;
 }
 
-// A unit that was never configured has no order's law to lose.
+// A unit that was never configured has no order's law to lose, until a gateway accepts it. That one
+// may have witnessed an order to go back to the first law.
 std::optional<Hash> Witness::lost_law(TurbineId turbine, Keep keep) const {
   const Unit& unit = of(turbine);
   const SealedState& state = unit.decided;
@@ -412,8 +424,9 @@ std::optional<Hash> Witness::lost_law(TurbineId turbine, Keep keep) const {
       !has_other_law(state, unit.entry)) {
     return std::nullopt;
   }
-  const bool is_later =
-      !state.seal.has_switched_law && (state.configured == Cycle{} || has_only_gone_back(unit));
+  const bool is_unordered =
+      state.configured == Cycle{} && !has_been_accepted(state.seal, gateways_);
+  const bool is_later = !state.seal.has_switched_law && (is_unordered || has_only_gone_back(unit));
   return is_later || keep == Keep::witnessed ? std::optional{unit.entry.law} : std::nullopt;
 }
 
@@ -466,7 +479,9 @@ void Witness::load(const WitnessEntries& entries, const WitnessNotes& notes) {
     const WitnessNote note = turbine < notes.size() ? notes[turbine] : WitnessNote{};
     unit.entry = turbine < entries.size() ? entries[turbine] : WitnessEntry{};
     unit.of_entry = note.lineage;
-    unit.latch.load(unit.entry.latched, note.latch);
+    // A note that is older than its entry may be about an earlier latch.
+    const bool is_stale = !reaches(note.lineage, unit.entry.taken_in);
+    unit.latch.load(unit.entry.latched, is_stale ? LatchNote{} : note.latch);
   }
   if (std::exchange(is_loaded_, true)) return;
   // An answer may be waiting for what the units have saved meanwhile.
@@ -496,7 +511,12 @@ std::optional<WitnessEntries> Witness::next_save() {
 WitnessNotes Witness::notes() const {
   WitnessNotes notes;
   notes.reserve(units_.size());
-  for (const Unit& unit : units_) notes.push_back({unit.of_entry, unit.latch.note()});
+  for (const Unit& unit : units_) {
+    // Only a latch's note names its entry, so that other turbines' orders need no second sync.
+    const bool is_latched = unit.entry.latched != StopCause::none;
+    notes.push_back({is_latched ? up_to(unit.entry.taken_in, unit.of_entry) : unit.of_entry,
+                     unit.latch.note()});
+  }
   return notes;
 }
 
