@@ -12,4 +12,4 @@
 
 **Test:** `AFloodOfStops.NamesAndShelvesOnlyTheTurbinesThatAreStillStopped` and `AlarmTable.AShelvedStopCoversOnlyLaterStopsOfItsCause`.
 
-**Cost:** A group that was shelved in part and never acknowledged becomes current again once its last member clears.
+**Cost:** The fix caused [MENDED-11](mended-11.md) and [MENDED-14](mended-14.md).

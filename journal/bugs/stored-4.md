@@ -12,4 +12,4 @@
 
 **Test:** `ARestoreOfAlarms.AcknowledgesNoLaterAlarmWhoseCyclesOverlap` and the rest of that suite.
 
-**Cost:** If only the gateways lost their disks and a stop is still latched, the stop is listed twice, and must be acknowledged again. A gateway that was away with the original entries keeps those, so a later acknowledgement of such an old alarm may show at only one.
+**Cost:** The fix caused [MENDED-1](mended-1.md) and [MENDED-2](mended-2.md). If only the gateways lost their disks, but the clock does not show that the cycles have gone on, a stop that they learn of again is listed twice, and must be acknowledged again. A gateway that was away with the original entries keeps those, so a later acknowledgement of such an old alarm may show at only one.

@@ -8,7 +8,7 @@
 
 **Cause:** The backup's clear sorts after the new raise, as in [STORED-4](stored-4.md). The shelving with the higher cycle wins, even one that has run out.
 
-**Fix:** As [STORED-4](stored-4.md). The restore also leaves out an earlier era's shelvings, and ends any that has run out by the wall clock. That mends every restore.
+**Fix:** As [STORED-4](stored-4.md). The restore also leaves out the shelvings if the cycles have gone back, and ends any that has run out by the wall clock. That mends every restore.
 
 What remains: a gateway that returns with its disk from before the total loss brings the same events, with no restore to mark them. To tell those apart, each event must name its history when it is written, which needs a new format.
 

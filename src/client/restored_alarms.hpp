@@ -5,6 +5,10 @@
 // events are then put in an earlier era (gateway/monitoring/alarm_era.hpp), and their shelvings are
 // left out, as any shelving ends when the cycles go back.
 //
+// A stop is raised at its own cycle, however late a gateway learns of it, so a low one does not
+// show that the cycles went back. The shelvings then stay, and the events are kept apart unless the
+// clock shows that the cycles have gone on.
+//
 // An alarm that was active at the backup would be joined by any later one of its point, which would
 // then count as acknowledged. So if the gateways no longer know it, it is first given its clears.
 #pragma once
@@ -36,7 +40,7 @@ class RestoredAlarms {
  public:
   // `cycle` is the array's, or zero if the gateway does not hear it.
   RestoredAlarms(const LoggedAlarms& in_backup, const LoggedAlarms& at_gateways, Cycle cycle,
-                 UtcTime now);
+                 UtcTime now, Duration cycle_length);
 
   // A new log, to be sent before the backup's segments.
   [[nodiscard]] const LogSegment& clears() const { return clears_; }
@@ -49,7 +53,8 @@ class RestoredAlarms {
   void add_clears(const LoggedAlarms& in_backup);
 
   UtcTime now_;
-  std::uint64_t era_;                                     // zero unless the cycles have gone back
+  bool have_cycles_gone_back_;
+  std::uint64_t era_;                                     // zero if the cycles have gone on
   std::set<std::pair<AlarmPoint, Cycle>> shared_raises_;  // both have these, in the same era
   LogSegment clears_{LocalLog{}.id()};
 };

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "gateway/monitoring/alarm_era.hpp"
 #include "gateway/monitoring/alarm_table.hpp"
 
 namespace tidal::gateway {
@@ -95,6 +96,65 @@ TEST(AlarmTable, AShelvedStopCoversOnlyLaterStopsOfItsCause) {
   };
   EXPECT_TRUE(covers("unproven"));
   EXPECT_FALSE(covers("overspeed"));
+}
+
+TEST(AlarmTable, KeepsAShelvingForEachCauseOfATurbinesStops) {
+  std::vector<AlarmEvent> events;
+  const auto shelve_stop = [&](std::uint64_t stop, std::uint64_t cycle, std::uint64_t until) {
+    events.push_back({.point = {AlarmKind::safe_stop, 1, {stop}},
+                      .cycle = {cycle},
+                      .action = shelve,
+                      .until = {until},
+                      .cycle_length = 10ms});
+  };
+  const auto stop = [&](std::uint64_t cycle, const char* cause) {
+    events.push_back(
+        {.point = {AlarmKind::safe_stop, 1, {cycle}}, .cycle = {cycle}, .note = cause});
+  };
+  const auto shelved = [&] {
+    std::ranges::reverse(events);
+    const AlarmTable table = table_of(events);
+    std::string marks;
+    for (const Alarm& alarm : table.alarms()) {
+      marks += table.shelf_of(alarm, {{}, {}, {4000}, 10ms}) != nullptr ? 'S' : '-';
+    }
+    return marks;
+  };
+  stop(1000, "unproven");
+  shelve_stop(1000, 1100, 9000);
+  stop(2000, "overspeed");
+  shelve_stop(2000, 2100, 5000);
+  stop(3000, "unproven");
+  EXPECT_EQ(shelved(), "SSS");
+  const ClockReadings later{{}, {}, {6000}, 10ms};
+  events.push_back(table_of(events).shelving_ends(later, later, false).at(0));
+  EXPECT_EQ(shelved(), "S-S");
+  shelve_stop(3000, 3100, 0);
+  EXPECT_EQ(shelved(), "---");
+}
+
+TEST(AlarmTable, AFloodStaysShelvedWithoutOnlyThoseThatWereOverWhenItWasShelved) {
+  const auto is_shelved_at = [](std::uint64_t cycle) {
+    std::vector events{event(raise, 1000, 0, 1), event(clear, 2000, 0, 1), event(raise, 1000, 0, 2),
+                       event(clear, 2000, 0, 2), event(raise, 1000),       event(clear, 3000),
+                       event(shelve, cycle)};
+    events.back().until = {9000};
+    events.back().cycle_length = 10ms;
+    const AlarmTable table = table_of(events);
+    return table.shelf_of(table.alarms().back(), {{}, {}, {4000}, 10ms}) != nullptr;
+  };
+  EXPECT_TRUE(is_shelved_at(2500));
+  EXPECT_FALSE(is_shelved_at(500));
+  EXPECT_FALSE(is_shelved_at(3500));
+}
+
+TEST(AlarmTable, GivesAlarmsOfTwoErasIdsOfTheirOwn) {
+  std::vector events{event(raise, 1000), event(clear, 1001), event(raise, 1000)};
+  events[0].point = events[1].point = in_era(1, events[0].point);
+  const AlarmTable table = table_of(events);
+  EXPECT_THAT(lines_of(table), ElementsAre("host_lost-7-1000-era1", "host_lost-7-1000 active"));
+  EXPECT_TRUE(table.find("host_lost-7-1000").value().is_active());
+  EXPECT_FALSE(table.find("host_lost-7-1000-era1").value().is_active());
 }
 
 // STORED-5. The second pair of events comes from a gateway's disk from before a total loss.

@@ -34,7 +34,7 @@ class ARestoreOfAlarms : public testing::Test {
     take(since);
     LoggedAlarms in_backup;
     in_backup.add(backup);
-    const RestoredAlarms restored{in_backup, at_gateways_, now.cycle, now.utc};
+    const RestoredAlarms restored{in_backup, at_gateways_, now.cycle, now.utc, now.cycle_length};
     take(restored.clears());
     LogSegment sent = backup;
     sent.through = std::min(sent.through, rows);
@@ -118,6 +118,28 @@ TEST_F(ARestoreOfAlarms, BringsBackAShelvingIfTheCyclesHaveGoneOn) {
   write(since, Action::raise, 3000);
   restore();
   EXPECT_EQ(listed().back(), "3000 active shelved");
+}
+
+TEST_F(ARestoreOfAlarms, JoinsAStopThatWasLearnedAgainIfTheCyclesKeptPaceWithTheClock) {
+  point = {AlarmKind::safe_stop, 2, {40}};
+  write(backup, Action::raise, 40);
+  write(backup, Action::acknowledge, 40);
+  write(since, Action::raise, 40);
+  now.utc = UtcTime{50s};
+  restore();
+  EXPECT_THAT(listed(), testing::ElementsAre("40 active acknowledged"));
+}
+
+TEST_F(ARestoreOfAlarms, DropsNoShelvingForAStopThatMayHaveBeenLearnedAgain) {
+  write(backup, Action::raise, 100);
+  shelve(backup, 200, 360'200);
+  write(since, Action::raise, 3000);
+  point = {AlarmKind::safe_stop, 2, {40}};
+  write(backup, Action::raise, 40);
+  shelve(backup, 300, 360'300);
+  write(since, Action::raise, 40);
+  restore();
+  EXPECT_THAT(listed(), testing::IsSupersetOf({"40 active shelved", "3000 active shelved"}));
 }
 
 TEST_F(ARestoreOfAlarms, ThatBrokeOffIsFinishedInTheSameEra) {

@@ -247,7 +247,7 @@ class AnAcknowledgedAlarmInABackup : public AlarmsOfFourGateways {
     for (const LogSegment& segment : backup_) history.add(segment);
     for (const LogSegment& segment : ledger()) at_gateways.add(segment);
     const RestoredAlarms restored{history.alarms(), at_gateways.alarms, machines[0].array.cycle(),
-                                  machines[0].loop.utc()};
+                                  machines[0].loop.utc(), 10ms};
     call(0, "POST", "ledgers/accounts", restored.clears());
     for (LogSegment segment : backup_) {
       restored.adapt(segment);

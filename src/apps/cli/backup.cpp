@@ -301,8 +301,9 @@ class LedgerRestore {
     copy_ledger(
         client_, "accounts", [&](const Json& line) { at_gateways.add(line.at("stretch")); },
         unused);
-    const gateway::RestoredAlarms alarms{history_.alarms(), at_gateways.alarms, cycle_of_array(),
-                                         wall_clock()};
+    const auto [cycle, cycle_length] = cycle_and_length();
+    const gateway::RestoredAlarms alarms{history_.alarms(), at_gateways.alarms, cycle, wall_clock(),
+                                         cycle_length};
     gateway::LogSegment repeats = history_.repeats_of(at_gateways, wall_clock());
     history_.add_record_of_restore(at_gateways, repeats);
     send_ahead(repeats);
@@ -350,10 +351,11 @@ class LedgerRestore {
  private:
   Json export_status() { return send_with_retries(client_, "GET", gateway::export_limit_path); }
 
-  Cycle cycle_of_array() {
+  std::pair<Cycle, Duration> cycle_and_length() {
     const auto cycles =
         gateway::cycles_from(send_with_retries(client_, "GET", "/api/v1/cycles").dump());
-    return cycles && !cycles->by_turbine.empty() ? std::ranges::max(cycles->by_turbine) : Cycle{};
+    if (!cycles || cycles->by_turbine.empty()) return {};
+    return {std::ranges::max(cycles->by_turbine), cycles->length};
   }
 
   // Export orders rank by the cycle in which they were given, and a total loss may take the cycles

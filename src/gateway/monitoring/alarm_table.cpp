@@ -22,10 +22,23 @@ constexpr Duration tolerated_excess = 1min;
 
 AlarmPoint without_stop(const AlarmPoint& point) { return {point.kind, point.subject}; }
 
-// A turbine's stops share one shelving, so the stop plays no part in which is the latest.
+// A shelving's end has its cycle, but names no stop.
 AlarmEvent without_stop(AlarmEvent shelving) {
   shelving.point.stop = {};
   return shelving;
+}
+
+// Every shelving of a turbine's stops is kept, as their causes may differ, and be learned later.
+AlarmPoint shelf_for(const AlarmEvent& shelving) {
+  const AlarmPoint& point = shelving.point;
+  return {point.kind, point.subject, point.kind == AlarmKind::safe_stop ? shelving.cycle : Cycle{}};
+}
+
+// The shelvings of this point's kind and subject.
+auto latest_first(const std::map<AlarmPoint, AlarmEvent>& shelves, const AlarmPoint& point) {
+  const AlarmPoint last{point.kind, point.subject, {std::numeric_limits<std::uint64_t>::max()}};
+  return std::pair{std::make_reverse_iterator(shelves.upper_bound(last)),
+                   std::make_reverse_iterator(shelves.lower_bound(without_stop(point)))};
 }
 
 // A stop of another cause is no recurrence of the one that was shelved. If that one is not known,
@@ -131,6 +144,20 @@ std::vector<Alarm> gather_floods(std::vector<Occurrence> oldest_first) {
   return alarms;
 }
 
+// Two eras may have used the same cycle. The later alarm keeps the plain id.
+void tell_eras_apart(std::vector<Alarm>& oldest_first) {
+  if (oldest_first.empty() || era_of(oldest_first.front().raised().point) == 0) return;
+  std::set<std::string> taken;
+  std::for_each(oldest_first.rbegin(), oldest_first.rend(), [&](Alarm& alarm) {
+    if (!taken.insert(alarm.id).second) {
+      alarm.id += fmt::format("-era{}", era_of(alarm.raised().point));
+    }
+    for (const Occurrence& one : alarm.occurrences) {
+      for (const AlarmEvent& raise : one.raises) taken.insert(id_of(raise));
+    }
+  });
+}
+
 }  // namespace
 
 std::string id_of(const AlarmEvent& raise) {
@@ -185,11 +212,10 @@ bool Alarm::is_acknowledged() const {
 
 void AlarmTable::add(const AlarmEvent& event) {
   if (event.action == AlarmEvent::Action::shelve) {
-    AlarmEvent& latest = shelves_.try_emplace(without_stop(event.point), event).first->second;
-    if (std::pair{without_stop(latest), latest.point} <
-        std::pair{without_stop(event), event.point}) {
-      latest = event;
-    }
+    AlarmEvent& latest = shelves_.try_emplace(shelf_for(event), event).first->second;
+    const AlarmPoint shelved = std::max(latest.point, event.point);
+    latest = std::max(without_stop(latest), without_stop(event));
+    latest.point = shelved;
   } else {
     events_[event.point].insert(event);
   }
@@ -217,6 +243,7 @@ void AlarmTable::refresh() {
     if (!one.cleared) active_.emplace(one.raised().point, one);
   }
   alarms_ = gather_floods(std::move(occurrences));
+  tell_eras_apart(alarms_);
 }
 
 void AlarmTable::forget_oldest(std::vector<Occurrence>& occurrences) {
@@ -233,14 +260,15 @@ void AlarmTable::forget_oldest(std::vector<Occurrence>& occurrences) {
 }
 
 std::optional<Alarm> AlarmTable::find(std::string_view id) const {
+  std::optional<Alarm> latest;
   for (const Alarm& alarm : alarms_) {
-    if (alarm.id == id) return alarm;
     if (!id.starts_with(alarm.traits().name)) continue;
+    if (alarm.id == id) return alarm;
     for (const Occurrence& one : alarm.occurrences) {
-      if (std::ranges::count(one.raises, id, id_of) > 0) return Alarm{id_of(one.raised()), {one}};
+      if (std::ranges::count(one.raises, id, id_of) > 0) latest = Alarm{id_of(one.raised()), {one}};
     }
   }
-  return std::nullopt;
+  return latest;
 }
 
 Cycle AlarmTable::next_cycle(const AlarmPoint& point, Cycle now) const {
@@ -249,22 +277,33 @@ Cycle AlarmTable::next_cycle(const AlarmPoint& point, Cycle now) const {
 }
 
 Cycle AlarmTable::next_shelving_cycle(const AlarmPoint& point, Cycle now) const {
-  const auto found = shelves_.find(without_stop(point));
-  return found == shelves_.end() ? now : std::max(now, found->second.cycle + 1);
+  const auto [latest, end] = latest_first(shelves_, point);
+  return latest == end ? now : std::max(now, latest->second.cycle + 1);
 }
 
+// Every member of a flood needs a shelving, but for those that were over when it was shelved.
 const AlarmEvent* AlarmTable::shelf_of(const Alarm& alarm, const ClockReadings& now) const {
-  const bool is_active = alarm.is_active();
-  const AlarmEvent* shelving = nullptr;
+  const AlarmEvent* shown = nullptr;
+  Cycle shelved_at;
+  Cycle rest_over_at;
   for (const Occurrence& one : alarm.occurrences) {
-    if (is_active && one.cleared) continue;
     const AlarmPoint& point = one.raised().point;
-    const auto found = shelves_.find(without_stop(point));
-    if (found == shelves_.end() || !is_in_force(found->second, now)) return nullptr;
-    if (!covers(found->second, one.raised(), events_)) return nullptr;
-    if ((one.is_latest && era_of(point) == 0) || !alarm.is_over()) shelving = &found->second;
+    const auto [latest, end] = latest_first(shelves_, point);
+    const auto found = std::find_if(latest, end, [&](const auto& shelf) {
+      return covers(shelf.second, one.raised(), events_);
+    });
+    if (found == end || !is_in_force(found->second, now)) {
+      if (!one.cleared) return nullptr;
+      rest_over_at = std::max(rest_over_at, one.cleared->cycle);
+      continue;
+    }
+    const AlarmEvent& shelving = found->second;
+    const bool stood_then = !one.cleared || shelving.cycle <= one.cleared->cycle;
+    if (stood_then) shelved_at = std::max(shelved_at, shelving.cycle);
+    if (one.cleared && alarm.is_active()) continue;
+    if ((one.is_latest && era_of(point) == 0) || !alarm.is_over()) shown = &shelving;
   }
-  return shelving;
+  return rest_over_at <= shelved_at ? shown : nullptr;
 }
 
 // An end sorts just after its own shelving, and so before a newer one that is still on its way.
@@ -277,7 +316,7 @@ std::vector<AlarmEvent> AlarmTable::shelving_ends(const ClockReadings& now,
       if (const auto shortened = shortened_at(start, shelving)) ends.push_back(*shortened);
       continue;
     }
-    ends.push_back({point, shelving.cycle, AlarmEvent::Action::shelve,
+    ends.push_back({without_stop(point), shelving.cycle, AlarmEvent::Action::shelve,
                     std::numeric_limits<std::uint16_t>::max(), now.utc});
   }
   return ends;

@@ -181,12 +181,16 @@ void MonitoringRoutes::post_shelve(const Call& call) {
         HttpStatus::service_unavailable,
         "this gateway does not hear the array, so it cannot time a shelving; try another");
   }
+  Cycle after_clears = now.cycle;
+  for (const Occurrence& one : alarm.occurrences) {
+    if (one.cleared) after_clears = std::max(after_clears, one.cleared->cycle);
+  }
   std::vector<AlarmEvent> events;
   for (const Occurrence& one : alarm.occurrences) {
     if (one.cleared && alarm.is_active() && *seconds > 0) continue;  // it no longer stands there
     events.push_back(
         {.point = one.raised().point,
-         .cycle = alarms_.table().next_shelving_cycle(one.raised().point, now.cycle),
+         .cycle = alarms_.table().next_shelving_cycle(one.raised().point, after_clears),
          .action = AlarmEvent::Action::shelve,
          .utc = now.utc,
          .until = *seconds == 0 ? Cycle{} : now.cycle + 1s * *seconds / now.cycle_length,
