@@ -2,6 +2,7 @@
 
 #include "gateway/http/fields.hpp"
 #include "gateway/link/lock_holder.hpp"
+#include "gateway/maintenance/noted_drains.hpp"
 #include "gateway/shift/webhook.hpp"
 
 namespace tidal::gateway {
@@ -73,7 +74,10 @@ void BackupHistory::add(const LogSegment& segment) {
   orders_.add(segment);
 }
 
-void BackupHistory::drop_past(LogSegment& segment) const { orders_.drop_replaced(segment); }
+void BackupHistory::drop_past(LogSegment& segment) const {
+  orders_.drop_replaced(segment);
+  std::erase_if(segment.rows, [](const LedgerRow& row) { return row.kind == noted_drain_kind; });
+}
 
 // What the gateways have may also be from another backup, and then the later date wins. The
 // backup's entry is no later than the backup, whatever date a clock that was ahead has given it.

@@ -44,7 +44,7 @@ class BackupHistory {
   // Adds to `log` the record of which entries the restore brings, if it brings any.
   void add_record_of_restore(const LatestEntries& at_gateways, LogSegment& log) const;
 
-  // Takes out the export orders that have been replaced.
+  // Takes out the export orders that have been replaced, and all drains.
   void drop_past(LogSegment& segment) const;
 
   // A new log that repeats those of the gateways' entries which the backup would wrongly outrank.

@@ -208,7 +208,7 @@ class RollingUpgrade {
       if (host.replicas == 0 && host.role == HostRole::retired) continue;
       if (host.is_absent() && host.drained == 0) {
         skip(host.host);
-      } else if (!host.is_reintegrated() || host.drained > 0) {
+      } else if (!host.is_reintegrated() || host.has_drain()) {
         degraded.push_back(host.host);
       } else if (options_.even_if_current || !is_current(host) || is_standing_by(host)) {
         healthy.push_back(host.host);

@@ -390,6 +390,57 @@ TEST_F(ADrainThatNoUnitKeeps, BarsASecondDrainOnceItsHostHasReplicas) {
   EXPECT_THAT(replica(0, 0).drain_orders, IsEmpty());
 }
 
+TEST_F(ADrainThatNoUnitKeeps, EndsWithAHandBackOfTheSameAccountThatNamesNoPlace) {
+  replace_host_1();
+  order("hosts/1/drain?place=desk");
+  log_in_as("engineer");
+  EXPECT_THAT(order("places/move", R"({"host":1})"), HasSubstr("host 1 is drained"));
+  token = "secret";
+  EXPECT_THAT(order("places/move", R"({"host":1})"), HasSubstr("host 1 is undrained"));
+}
+
+TEST_F(ADrainThatNoUnitKeeps, EndsOnlyWithALaterUndrainOrHandBackThatTheTrailShows) {
+  // Another gateway's entry comes, dated this far from now.
+  const auto outlasts = [&](Json entry, const Json& changes, Duration offset = {}) {
+    order("hosts/1/drain");
+    pass(100ms);
+    entry.update({{"subject", "host 1"}, {"cycle", cycle().value}});
+    entry.update(changes);
+    const std::int64_t utc_ms = (loop.utc() + offset).time_since_epoch() / 1ms;
+    const LedgerRow row{1, utc_ms * 1'000, utc_ms, 1LL << 42U, "deed", entry.dump()};
+    order("ledgers/audit", Json(LogSegment{LocalLog{}.id(), 0, 1, {row}}).dump());
+    pass(2s);
+    return get("hosts")["hosts"][1]["drain_noted"] == true;
+  };
+  replace_host_1();
+  const Json undrain{{"action", "host.undrain"}, {"outcome", "done"}};
+  EXPECT_TRUE(outlasts(undrain, {{"outcome", "refused"}}));
+  EXPECT_TRUE(outlasts(undrain, {{"subject", "host 10"}}));
+  EXPECT_TRUE(outlasts(undrain, {{"cycle", 1}}, 10s));
+  EXPECT_TRUE(outlasts(undrain, Json::object(), -1s));
+  EXPECT_FALSE(outlasts(undrain, Json::object()));
+  const Json hand_back{{"action", "places.move"}, {"outcome", "saved"}};
+  EXPECT_TRUE(outlasts(hand_back, {{"after", {{"on_host_2", 1}}}}));
+  EXPECT_FALSE(outlasts(hand_back, {{"after", {{"on_host_1", 1}}}}));
+}
+
+TEST_F(ADrainThatNoUnitKeeps, BarsAnEvacuationWhileItsSpareRuns) {
+  order("hosts/3/drain");
+  EXPECT_THAT(order("hosts/0/drain"), HasSubstr("host 3, a spare that is drained"));
+  EXPECT_THAT(replica(0, 0).drain_orders, IsEmpty());
+
+  replica(3, NodeId::monitor(3).index).reports = false;
+  pass(20s);
+  order("hosts/0/drain");
+  EXPECT_THAT(replica(0, 0).drain_orders, testing::Not(IsEmpty()));
+}
+
+TEST_F(ADrainThatNoUnitKeeps, BarsNoDrainInPlaceWhileItsSpareIsIdle) {
+  order("hosts/3/drain");
+  order("hosts/0/drain?in_place=1");
+  EXPECT_THAT(replica(0, 0).drain_orders, testing::Not(IsEmpty()));
+}
+
 using APartialDrain = ADrainThatNoUnitKeeps;
 
 // Hosts 0 and 1 share only turbine 1, whose unit does not know of the drain.

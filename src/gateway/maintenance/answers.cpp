@@ -133,6 +133,16 @@ MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draini
   return answer;
 }
 
+MaintenanceAnswer refusal_to_evacuate(HostId host, HostId drained_spare, const SiteNames& names) {
+  const std::string detail = fmt::format(
+      "host {} must not be stopped: its replicas might move to host {}, a spare that is drained "
+      "but still runs; stop or undrain that first, or drain with --in-place",
+      names.host(host), names.host(drained_spare));
+  Json json = problem(HttpStatus::conflict, detail);
+  json.update({{"host", host}, {"outcome", "refused"}});
+  return {HttpStatus::conflict, detail, json.dump()};
+}
+
 MaintenanceAnswer answer_for(const ReconfigurationResult& result, const GoalWording& words,
                              const SiteNames& names) {
   const std::size_t asked = result.reached.size() + result.failures.size() + result.untried.size();

@@ -91,14 +91,16 @@ std::optional<std::string> reason_to_keep_laws(const std::vector<Goal>& goals,
 
 MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                                      const Monitoring& monitoring, const Credentials& credentials,
-                                     AwaitedCopies& copies, Ledger& ledger, std::uint16_t own_index)
+                                     AwaitedCopies& copies, Ledger& ledger, Ledger& trail,
+                                     std::uint16_t own_index)
     : gateway_(gateway),
       loop_(loop),
       monitoring_(monitoring),
       credentials_(credentials),
       copies_(copies),
       ledger_(ledger),
-      own_index_(own_index) {
+      own_index_(own_index),
+      noted_drains_(ledger, trail) {
   using Self = MaintenanceRoutes;
   ledger.subscribe(law_trips_kind, [this](const LedgerEntry& entry) {
     for (const nlohmann::json& trip : entry.body.at("trips")) {
@@ -117,6 +119,7 @@ MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const Eve
 }
 
 void MaintenanceRoutes::advance() {
+  noted_drains_.advance(loop_);
   std::erase_if(gateway_checks_, [this](const GatewayCheck& each) { return try_to_finish(each); });
   for (const ReconfigurationResult& result : gateway_.reconfigurer().take_finished()) {
     if (auto call = reconfigurations_.extract(result.ticket)) call.mapped()(result);
@@ -150,6 +153,12 @@ DrainOwner MaintenanceRoutes::owner_for(const Call& call) const {
   return static_cast<DrainOwner>(static_cast<std::uint32_t>(id) % UINT16_MAX + 1);
 }
 
+// A hand-back need not say where it comes from. Then only the account counts.
+bool MaintenanceRoutes::owns_noted_drain(HostId host, const Call& call) const {
+  return call.text("place") ? noted_drains_.owner_of(host) == owner_for(call)
+                            : noted_drains_.is_held_by(host, credentials_.holder_of(call.caller));
+}
+
 void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
   const auto host =
       static_cast<HostId>(call.index("host", monitoring_.schedule().config.hosts.size()));
@@ -172,11 +181,13 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
        .subject = fmt::format("host {}", host),
        .before = {{"drained_replicas", before.drained_replicas}},
        .after = after},
-      std::bind_front(&MaintenanceRoutes::begin_drain, this, host, draining, caller, call.respond));
+      std::bind_front(&MaintenanceRoutes::begin_drain, this, host, draining, caller,
+                      credentials_.holder_of(call.caller), call.respond));
 }
 
 void MaintenanceRoutes::begin_drain(HostId host, bool draining, DrainCaller caller,
-                                    const Respond& respond, const AuditLog::Conclude& conclude) {
+                                    const std::string& holder, const Respond& respond,
+                                    const AuditLog::Conclude& conclude) {
   const LocalTime now = loop_.now();
   const auto answer =
       std::bind_front(&MaintenanceRoutes::answer_drain, this, host, draining, respond, conclude);
@@ -188,6 +199,12 @@ void MaintenanceRoutes::begin_drain(HostId host, bool draining, DrainCaller call
     refusal.obstacles = noted_drains_.obstacles_to(host, monitoring_.snapshot());
   }
   if (!refusal.obstacles.empty()) return answer(refusal);
+  const auto spare = noted_drains_.drained_spare_for(host, monitoring_.snapshot());
+  if (draining && !caller.in_place && spare) {
+    const MaintenanceAnswer why = refusal_to_evacuate(host, *spare, monitoring_.names());
+    conclude({AuditOutcome::refused, why.detail});
+    return respond(json_response(why.json, why.status));
+  }
 
   caller.awaits_moves =
       !caller.in_place && can_replicas_move(host, draining, monitoring_.snapshot());
@@ -197,8 +214,9 @@ void MaintenanceRoutes::begin_drain(HostId host, bool draining, DrainCaller call
   const Ticket ticket = gateway_.drainer().begin(replicas, draining, now, caller, host);
   drains_[ticket] = [=, this](const DrainResult& result) {
     if (!notes || result.outcome != DrainOutcome::done) return answer(result);
-    const auto owner = draining ? std::optional{caller.owner} : std::nullopt;
-    noted_drains_.note(host, owner, [=](LedgerReceipt receipt) {
+    std::optional<NotedDrain> drain;
+    if (draining) drain = {caller.owner, holder, array_.clocks(loop_.now(), loop_.utc()).cycle};
+    noted_drains_.note(host, drain, [=](LedgerReceipt receipt) {
       if (receipt.copies > 0) return answer(result);
       const char* why = "no gateway's disk has taken the order; see to their disks, and repeat it";
       conclude({AuditOutcome::unknown, why});
@@ -242,7 +260,7 @@ void MaintenanceRoutes::move_replicas(const Call& call) {
   }
   // Whoever has drained a replaced host puts it back in service by handing back to it by name.
   const bool undrains = host && schedule.config.hosts[*host].role == HostRole::active &&
-                        noted_drains_.owner_of(*host) == owner_for(call);
+                        owns_noted_drain(*host, call);
   GoalWording words{.reached = "have their replicas where the plan wants them"};
   if (undrains) {
     words.reached += fmt::format(", and host {} is undrained", monitoring_.names().host(*host));

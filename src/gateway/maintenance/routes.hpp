@@ -18,7 +18,7 @@ class MaintenanceRoutes {
  public:
   MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                     const Monitoring& monitoring, const Credentials& credentials,
-                    AwaitedCopies& copies, Ledger& ledger, std::uint16_t own_index);
+                    AwaitedCopies& copies, Ledger& ledger, Ledger& trail, std::uint16_t own_index);
 
   // Answers the calls whose jobs have ended.
   void advance();
@@ -39,9 +39,10 @@ class MaintenanceRoutes {
   void get_hosts(const Call& call);
   void require_known_replicas(HostId host, LocalTime now) const;
   [[nodiscard]] DrainOwner owner_for(const Call& call) const;
+  [[nodiscard]] bool owns_noted_drain(HostId host, const Call& call) const;
   void set_drained(bool draining, const Call& call);
-  void begin_drain(HostId host, bool draining, DrainCaller caller, const Respond& respond,
-                   const AuditLog::Conclude& conclude);
+  void begin_drain(HostId host, bool draining, DrainCaller caller, const std::string& holder,
+                   const Respond& respond, const AuditLog::Conclude& conclude);
   void answer_drain(HostId host, bool draining, const Respond& respond,
                     const AuditLog::Conclude& conclude, const DrainResult& result) const;
 
@@ -67,7 +68,7 @@ class MaintenanceRoutes {
   Ledger& ledger_;
   std::uint16_t own_index_;
   LawTrips noted_trips_;
-  NotedDrains noted_drains_{ledger_};
+  NotedDrains noted_drains_;
   std::vector<GatewayCheck> gateway_checks_;
   std::map<Ticket, std::function<void(const DrainResult&)>> drains_;
   std::map<Ticket, Reconfigured> reconfigurations_;
