@@ -1,6 +1,6 @@
 # DURABLE-1: A clock that was once ahead brings expired sessions and tokens back at every restart
 
-**State:** fixed
+**State:** open, tried
 
 **Found by:** an independent test of power cuts on ext4, failing disks and wrong clocks.
 
@@ -8,8 +8,10 @@
 
 **Cause:** src/gateway/accounts/credentials.cpp clamps a future date to age zero, so each start grants a new lifetime.
 
-**Fix:** A gateway that finds a credential dated over a minute ahead records a *sighting*, from which the lifetime then counts. Once that has run out, or a gateway has held the credential for its whole lifetime by the steady clock, it records a revocation. To believe every sighting would let one boot in 1970 end all tokens. So one counts only while the reader's clock finds the date ahead too, or if every gateway's did, by less than the lifetime.
+**Fix:** In part. A gateway that finds a credential dated over a minute ahead records a *sighting*. The lifetime counts from that, at any gateway whose clock finds the date ahead too. One that has held a credential for its whole lifetime, by the steady clock, records a revocation.
 
-**Test:** `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeAtEachRestart`, `AWrongWallClock.ThatWasHoursAheadLengthensNoSession` and `AWrongWallClock.ThatWasBehindEverywhereEndsNoToken`.
+If no gateway runs that long, a restart still believes the date once it has come. The same holds if the clocks never agree that it was ahead. To revoke by sightings mended some of this, but slow clocks then ended good tokens ([MENDED-3](mended-3.md), [MENDED-4](mended-4.md)). To try: add up each run's steady time in the ledger, which may help [DURABLE-4](durable-4.md) too.
 
-**Cost:** One more entry for each session that expires. An older build keeps sightings and ignores them. If all clocks are behind, or are behind twice by different amounts, recent credentials may end early. Where the clocks never agree that a date was ahead, or no gateway runs between the true end and that date, a restart still believes the date: that is the cause of [DURABLE-4](durable-4.md).
+**Test:** `AWrongWallClock.DISABLED_ThatWasAheadGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.DISABLED_ThatWasHoursAheadLengthensNoSession`. The fixed part has `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeAtEachRestart`.
+
+**Cost:** One more entry for each session that expires. An older build keeps sightings and ignores them. A gateway whose clock is behind, after one was further behind, may refuse recent credentials until it is set.

@@ -12,4 +12,4 @@
 
 **Test:** `ABackup.OutranksNoEntryThatTheGatewaysSavedUnderAClockThatWasBehind`. The test of [NEW-158](new-158.md) demanded this very loss, so its entries now come from a restore.
 
-**Cost:** One entry for each restore, which an older build keeps and ignores. What an older build restored has no record, so a later backup that lacks it does not replace it.
+**Cost:** One entry for each restore, which an older build keeps and ignores. What an older build restored has no record, so a later backup that lacks it does not replace it: see [MENDED-13](mended-13.md).

@@ -28,6 +28,7 @@ const reasons: Record<NonNullable<Progress["reason"]>, string> = {
   not_locked: "it has no such lock",
   too_many_locks: "it has as many locks as it can hold",
   unwitnessed: "applied, but no gateway has it on disk",
+  not_allowed: "this gateway may have missed a revocation, so it raises no limit",
   expired: "it was not decided in time; try again",
   one_disk: "decided, but only one disk is known to hold it",
   disk_failed: "decided, but a controller's disk could not save it",

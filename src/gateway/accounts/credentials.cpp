@@ -79,9 +79,12 @@ bool Credentials::has_ended(std::string_view secret) const {
           (has_expired(found->second) || revoked_.contains(found->second.account)));
 }
 
-// Of two gateways, both have whatever is saved.
+// What is saved is on two gateways, so it is enough to keep up with all but one. Of two gateways,
+// both have it.
 bool Credentials::may_lack_revocation() const {
-  return may_be_left_out() && !ledger_.status().holds_all_saved_by(loop_.now() - revocation_delay);
+  return may_be_left_out() &&
+         !ledger_.status().holds_all_saved_by(loop_.now() - revocation_delay) &&
+         ledger_.with_gaps_named(Json::object())["may_lack_entries_of"].size() > 1;
 }
 
 void Credentials::advance() {
@@ -107,24 +110,19 @@ bool Credentials::is_dated_ahead(const Credential& credential) const {
   return credential.made > loop_.utc() + usual_clock_error;
 }
 
-// This ends a credential everywhere and for good, so one wrong clock must never make it true. A
-// sighting may come from a clock that was behind. So it counts only while this clock finds the date
-// ahead too, or if every gateway's did, and by too little to end the credential at once.
+// This ends a credential everywhere and for good, so no wall clock has a say in it.
 bool Credentials::has_run_out(const Credential& credential) const {
-  if (loop_.now() - credential.received >= credential.lifetime()) return true;
-  const auto seen = sightings_.find(credential.id);
-  if (seen == sightings_.end() || seen->second.gateways.empty()) return false;
-  const UtcTime end = seen->second.earliest + credential.lifetime();
-  const bool is_agreed =
-      seen->second.gateways.size() >= ledger_.gateways() && end > credential.made;
-  return loop_.utc() >= end &&
-         (is_dated_ahead(credential) || (is_agreed && loop_.utc() < credential.expires));
+  return loop_.now() - credential.received >= credential.lifetime();
 }
 
-// As far as this gateway can tell, whose wall clock may be wrong.
+// As far as this gateway can tell, whose wall clock may be wrong. A sighting may come from a clock
+// that was behind, so it counts only while this one finds the date ahead too.
 bool Credentials::has_expired(const Credential& credential) const {
-  return loop_.now() >= credential.deadline || has_run_out(credential) ||
-         (credential.was_received_late && loop_.utc() >= credential.expires);
+  if (loop_.now() >= credential.deadline) return true;
+  if (credential.was_received_late && loop_.utc() >= credential.expires) return true;
+  const auto seen = sightings_.find(credential.id);
+  return seen != sightings_.end() && is_dated_ahead(credential) &&
+         loop_.utc() - credential.lifetime() >= seen->second.earliest;
 }
 
 AccessRole Credentials::present_role(const Caller& caller) const {

@@ -214,10 +214,12 @@ Worker::Failed AccountChange::when_failed() const {
 template <typename Member>
 void AccountRoutes::add(Router& router, std::string_view method, std::string path, AccessRole least,
                         Member serve) {
-  router.add({method, std::move(path), least, [this, serve](const Call& call) {
-                require_current(credentials_);
-                (this->*serve)(call);
-              }});
+  Route& route = router.add({method, std::move(path), least, [this, serve](const Call& call) {
+                               require_current(credentials_);
+                               (this->*serve)(call);
+                             }});
+  // A POST gives access. The rest are needed to find out who has it, and to take it away.
+  route.may_restrain = method != "POST";
 }
 
 AccountRoutes::AccountRoutes(Router& router, Credentials& credentials, PasswordHasher& passwords)
@@ -377,6 +379,7 @@ void AccountRoutes::change_account(const Call& call) {
   if (!role && !password) throw InputError("give a role or a password");
   if (password) forbid_token(call, "set a password");
   if (role > account.role) forbid_token(call, "raise a role");
+  if (password || role > account.role) require_unrevoked(call);
 
   AuditEvent event{.action = "account.change", .subject = account.name};
   if (role) {

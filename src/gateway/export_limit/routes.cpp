@@ -34,6 +34,17 @@ void require_ready(const ArrayView& array, LocalTime now) {
   }
 }
 
+// Whether the ramp of an order that raises no limit is sure to keep the target from being higher,
+// at any time, than it would have been. A new one must also serve to lower it, as it is kept.
+bool ramp_only_restrains(const ExportStatus& before, std::int64_t limit_w, std::int64_t ramp_w_s) {
+  if (before.state == ExportState::unknown) return false;
+  if (ramp_w_s == before.ramp_w_s) return true;
+  const std::int64_t old_limit_w = before.limit_w.value_or(INT64_MAX);
+  const std::int64_t target_w = before.target_w.value_or(old_limit_w);
+  return ramp_w_s > before.ramp_w_s ? limit_w < target_w
+                                    : limit_w < old_limit_w && target_w <= old_limit_w;
+}
+
 Json entry_of(const LimitOrder& order, const std::string& by) {
   Json replaces = Json::array();
   for (const ExportOrder each : order.replaces) replaces.push_back(each.value);
@@ -196,6 +207,13 @@ void ExportRoutes::post_order(const Call& call) {
   const bool is_raise = is_known ? limit_w.value_or(INT64_MAX) > before.limit_w.value_or(INT64_MAX)
                                  : controller_.raises_shares(array_, limit_w);
   if (!limit_w || is_raise) require_unrevoked(call);
+  if (call.may_be_revoked && limit_w && ramp_w_s &&
+      !ramp_only_restrains(before, *limit_w, *ramp_w_s)) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway may have missed a revocation, so it takes no ramp that could let "
+                    "the farm export more; leave out the ramp, or try another gateway",
+                    1s);
+  }
   if (is_raise && !ramp_w_s && !controller_.knows_ramp(array_)) {
     throw HttpError(HttpStatus::conflict,
                     "nothing was changed, as this gateway lacks an earlier order, and so does not "

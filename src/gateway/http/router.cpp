@@ -135,8 +135,9 @@ void require_current(const Authenticator& authenticator) {
 void require_unrevoked(const Call& call) {
   if (!call.may_be_revoked) return;
   throw HttpError(HttpStatus::service_unavailable,
-                  "this gateway may have missed a revocation, so it takes only stops, locks and "
-                  "lower limits; try another, or if none is left see `tidal account trust --help`",
+                  "this gateway may have missed a revocation, so it takes only stops, locks, lower "
+                  "limits and revocations; try another, or if none is left see `tidal account "
+                  "trust --help`",
                   1s);
 }
 

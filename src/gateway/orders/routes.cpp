@@ -3,6 +3,7 @@
 #include "core/unit/interlock.hpp"
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/orders/json.hpp"
+#include "gateway/orders/restraint.hpp"
 #include "gateway/orders/setpoints.hpp"
 
 namespace tidal::gateway {
@@ -22,20 +23,6 @@ AuditResult audit_result_of_repeat(const KeyedCall& call, const Result& result) 
   return {first == AuditOutcome::saved ? AuditOutcome::done : first,
           "a repeat of request " + to_text(id_for(call.key, call.body)) +
               ": answered as before, and not applied again: " + describe(result)};
-}
-
-bool only_curtails(const Change& change, const Setpoints& present) {
-  return change == Change{change.power_limit_w, change.speed_limit_urad_s} &&
-         change.power_limit_w <= present.power_limit_w &&
-         change.speed_limit_urad_s <= present.speed_limit_urad_s;
-}
-
-bool only_restrains(const Submission& submission, const ArrayView& array, LocalTime now) {
-  Change besides_stop = submission.change;
-  if (is_stop(besides_stop)) besides_stop.run.reset();
-  return std::ranges::all_of(submission.turbines, [&](TurbineId turbine) {
-    return only_curtails(besides_stop, array.turbine(turbine, now).newest.setpoints);
-  });
 }
 
 Json stop_cycles_of(const Result& result) {
@@ -154,8 +141,17 @@ Submission OrderRoutes::submission_in(const Call& call, const Parse& parse) cons
 }
 
 void OrderRoutes::post_order(const std::string& action, Submission submission, const Call& call) {
+  Respond respond = call.respond;
   if (call.may_be_revoked && !only_restrains(submission, gateway_.view(), call.now)) {
-    require_unrevoked(call);
+    const std::optional<KeyedCall> whole = keyed_call_of(call, submission);
+    respond = [respond, submission, has_key = whole.has_value()](HttpResponse to_part) {
+      respond(answer_to_whole(submission, has_key, std::move(to_part)));
+    };
+    submission = restraining_part(std::move(submission), gateway_.view(), call.now);
+    // A key that stands for the whole order cannot stand for a part of it too.
+    const bool is_bound =
+        whole && idempotency_.is_claimed(*whole) && !idempotency_.is_misused(*whole);
+    if (submission.turbines.empty() || is_bound) require_unrevoked(call);
   }
   Dispatcher::date(submission, call);
   const std::optional<KeyedCall> keyed = keyed_call_of(call, submission);
@@ -164,13 +160,13 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
   const bool is_new = keyed ? !idempotency_.is_claimed(*keyed) : is_first_attempt(submission);
   if (is_new && gateway_.has_no_room_for(submission)) {
     const RequestOutcome outcome = keyed ? RequestOutcome::unknown : RequestOutcome::refused;
-    return answer(call.respond, unsent(submission, outcome, Reason::busy));
+    return answer(respond, unsent(submission, outcome, Reason::busy));
   }
   // Over Modbus, which names its own caller, a stop may be queued behind this order's answer.
   const bool may_await_disk = !call.request.caller;
-  call.audit(audit_event_of(action, submission, gateway_.view(), call.now),
-             std::bind_front(&OrderRoutes::carry_out, this, submission, keyed, may_await_disk,
-                             call.respond));
+  call.audit(
+      audit_event_of(action, submission, gateway_.view(), call.now),
+      std::bind_front(&OrderRoutes::carry_out, this, submission, keyed, may_await_disk, respond));
 }
 
 void OrderRoutes::carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
