@@ -101,7 +101,7 @@ void NotedDrains::note(HostId host, const std::optional<NotedDrain>& drain,
 
 std::optional<HostId> NotedDrains::drained_spare_for(HostId host, const Snapshot& snapshot) const {
   if (snapshot.hosts[host].role != HostRole::active) return std::nullopt;
-  for (HostId id = 0; id < snapshot.hosts.size(); ++id) {
+  for (HostId id = 0; id < static_cast<HostId>(snapshot.hosts.size()); ++id) {
     const HostSnapshot& spare = snapshot.hosts[id];
     const bool may_be_chosen = spare.role == HostRole::spare && spare.state != HostHealth::lost &&
                                !spare.lacks_format() && !snapshot.hosts[host].turbines.empty();
