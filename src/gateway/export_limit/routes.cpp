@@ -45,6 +45,14 @@ bool ramp_only_restrains(const ExportStatus& before, std::int64_t limit_w, std::
                                     : limit_w < old_limit_w && target_w <= old_limit_w;
 }
 
+void require_restraint(const ExportStatus& before, std::int64_t limit_w, std::int64_t ramp_w_s) {
+  if (ramp_only_restrains(before, limit_w, ramp_w_s)) return;
+  throw HttpError(HttpStatus::service_unavailable,
+                  "this gateway may have missed a revocation, so it takes no ramp that could let "
+                  "the farm export more; leave out the ramp, or try another gateway",
+                  1s);
+}
+
 Json entry_of(const LimitOrder& order, const std::string& by) {
   Json replaces = Json::array();
   for (const ExportOrder each : order.replaces) replaces.push_back(each.value);
@@ -207,13 +215,7 @@ void ExportRoutes::post_order(const Call& call) {
   const bool is_raise = is_known ? limit_w.value_or(INT64_MAX) > before.limit_w.value_or(INT64_MAX)
                                  : controller_.raises_shares(array_, limit_w);
   if (!limit_w || is_raise) require_unrevoked(call);
-  if (call.may_be_revoked && limit_w && ramp_w_s &&
-      !ramp_only_restrains(before, *limit_w, *ramp_w_s)) {
-    throw HttpError(HttpStatus::service_unavailable,
-                    "this gateway may have missed a revocation, so it takes no ramp that could let "
-                    "the farm export more; leave out the ramp, or try another gateway",
-                    1s);
-  }
+  if (call.may_be_revoked && limit_w && ramp_w_s) require_restraint(before, *limit_w, *ramp_w_s);
   if (is_raise && !ramp_w_s && !controller_.knows_ramp(array_)) {
     throw HttpError(HttpStatus::conflict,
                     "nothing was changed, as this gateway lacks an earlier order, and so does not "
