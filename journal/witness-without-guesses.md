@@ -10,7 +10,10 @@ ordered parameters. [LISTED-1](bugs/listed-1.md), [LISTED-11](bugs/listed-11.md)
 |---|---|
 | Switch the turbine off when in doubt | That was LISTED-11: the next start used the wrong value |
 | Ask whenever they differ | Not built. One restored backup would ask about every turbine, though only one answer is right |
-| **Retake where no later order can be lost, and ask otherwise** | Chosen. That is so for a parameter that the unit never had. It is also so if no gateway has accepted the unit, and it started from the entry's own past or never had its law set |
+| **Retake where no later order can be lost, and ask otherwise** | Chosen. That is so for a parameter that the unit never had. It is also so if no gateway has accepted the unit, and it started from the entry's own past |
+
+We also retook any law at a unit that was never configured, which was [LATCH-3](bugs/latch-3.md). Doing so only until a gateway had accepted
+the unit still lost a law in 18 of 400,000 histories: an engineer's `--choose present` leaves a unit unconfigured.
 
 For the entry's past the gateway keeps its generation's ancestors. They are in a second file, so that the previous release still reads the first.
 

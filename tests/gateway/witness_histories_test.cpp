@@ -359,6 +359,11 @@ TEST(RandomHistories, KeepWhatWasAddedOnAnotherBranchThoughAnObjectionHasLapsed)
   EXPECT_EQ(RandomHistory{1'089'929}.play(), "");
 }
 
+// LATCH-3: an engineer keeps the unit's first law, and a gateway's old disk then has another.
+TEST(RandomHistories, KeepAFirstLawThatAnEngineerHasChosen) {
+  EXPECT_EQ(RandomHistory{1'000'702}.play(), "");
+}
+
 // What is open of UNIT-1: a gateway's disk with a trip comes back after a confirmation without it.
 TEST(RandomHistories, DISABLED_KeepATripThatAConfirmationDidNotKnowOf) {
   EXPECT_EQ(RandomHistory{3'053'781}.play(), "");

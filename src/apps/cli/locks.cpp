@@ -273,10 +273,9 @@ void merge_confirmed(Json& answer, const Json& more) {
 // every gateway, or one would change what is present before the next has asked.
 Json send_confirmation(const LockFlags& flags, gateway::Client& client) {
   const Json rows = Json::parse(body_of(client.get(gateway::status_path))).at("turbines");
-  const auto post = [&](gateway::Client& to, const std::vector<TurbineId>& turbines,
-                        bool chooses = false) {
+  const auto post = [&](gateway::Client& to, const std::vector<TurbineId>& turbines, bool chooses) {
     Json request{{"turbines", turbines}, {"reason", *flags.reason}};
-    if (chooses || flags.keep == "present") request["keep"] = *flags.keep;
+    if (chooses) request["keep"] = *flags.keep;
     for (const TurbineId turbine : turbines) {
       request["if_generation"].push_back(
           turbine < rows.size() ? rows[turbine].value("generation", Json{}) : Json{});
@@ -284,7 +283,8 @@ Json send_confirmation(const LockFlags& flags, gateway::Client& client) {
     if (!flags.without_gateways.empty()) request["without_gateways"] = flags.without_gateways;
     return to.send("POST", "/api/v1/confirm-locks", text_of(request));
   };
-  Json answer = Json::parse(body_of(post(client, flags.order.turbines(client))));
+  const bool keeps_present = flags.keep == "present";
+  Json answer = Json::parse(body_of(post(client, flags.order.turbines(client), keeps_present)));
   const auto differences_after = [&](const gateway::Reply& reply) {
     const Json more = Json::parse(reply.body, nullptr, false);
     if (!more.contains("confirmed")) return Differences{};
@@ -303,7 +303,7 @@ Json send_confirmation(const LockFlags& flags, gateway::Client& client) {
       return !status.contains(Json::json_pointer{fmt::format("/turbines/{}/behind", turbine)});
     });
     if (behind.empty()) continue;
-    Differences found = differences_after(post(one, behind));
+    Differences found = differences_after(post(one, behind, keeps_present));
     std::erase_if(behind, [&](TurbineId turbine) {
       return !flags.keep || !found.contains(turbine) || !chosen.insert(turbine).second;
     });

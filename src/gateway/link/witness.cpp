@@ -83,14 +83,6 @@ bool has_passed(const SealedState& state, HistoryPoint point) {
   return descends_from(point, state.values.generation_id, state.ancestry);
 }
 
-// By any gateway, since the oldest cold start for which the unit still owes one.
-bool has_been_accepted(const Seal& seal, GatewayIndex gateways) {
-  for (GatewayIndex each = 0; each < gateways; ++each) {
-    if (!seal.owes(each) || seal.owed[each] != seal.owed[0]) return true;
-  }
-  return false;
-}
-
 // A state has its ancestry only while it owes a gateway.
 void follow_lineage(Lineage& lineage, const SealedState& state) {
   if (state.seal.owes_any() && lineage.of.generation != state.values.generation_id) {
@@ -216,7 +208,9 @@ bool Witness::has_lost_latch(const Unit& unit) const {
 // since. Whatever people have not set since then is older than the entry.
 bool Witness::has_only_gone_back(const Unit& unit) const {
   const Seal& seal = unit.decided.seal;
-  if (has_been_accepted(seal, gateways_)) return false;
+  for (GatewayIndex each = 0; each < gateways_; ++each) {
+    if (!seal.owes(each) || seal.owed[each] != seal.owed[self_]) return false;
+  }
   const auto is_in_its_past = std::bind_front(reaches, up_to(unit.entry.taken_in, unit.of_entry));
   auto starts = unit.decided.ancestry.points;
   starts.erase_if([&](HistoryPoint point) { return point.top != seal.owed[self_]; });
@@ -415,8 +409,7 @@ std::optional<Change> Witness::retaking(TurbineId turbine) const {
   return change;
 }
 
-// A unit that was never configured has no order's law to lose, until a gateway accepts it. That one
-// may have witnessed an order to go back to the first law.
+// Even the law that a unit has always had may be the later, if people have gone back to it.
 std::optional<Hash> Witness::lost_law(TurbineId turbine, Keep keep) const {
   const Unit& unit = of(turbine);
   const SealedState& state = unit.decided;
@@ -424,9 +417,7 @@ std::optional<Hash> Witness::lost_law(TurbineId turbine, Keep keep) const {
       !has_other_law(state, unit.entry)) {
     return std::nullopt;
   }
-  const bool is_unordered =
-      state.configured == Cycle{} && !has_been_accepted(state.seal, gateways_);
-  const bool is_later = !state.seal.has_switched_law && (is_unordered || has_only_gone_back(unit));
+  const bool is_later = !state.seal.has_switched_law && has_only_gone_back(unit);
   return is_later || keep == Keep::witnessed ? std::optional{unit.entry.law} : std::nullopt;
 }
 
