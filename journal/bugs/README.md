@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-177 are open. Of those, 19 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+180 are open. Of those, 19 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (30)
 
@@ -42,7 +42,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md))
 - An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
 
-## Open: not reached (147)
+## Open: not reached (150)
 
 **Found since the audit**
 - `tidal restart --unproven` says that a tripped turbine "needs no restart" ([CLIENTS-10](clients-10.md))
@@ -161,6 +161,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An interrupted `tidal retire --turbine` can never be finished by repeating it ([MOVES-5](moves-5.md))
 - After a second network is added, the loss of network 0 leaves nobody able to stop a turbine ([MOVES-6](moves-6.md))
 - A drain takes another zone's spare, though its own zone's holds nothing ([MOVES-7](moves-7.md))
+- One high reading of a slow speed sensor latches its turbine ([RETEST-11](retest-11.md))
+- A power that freezes with the speed stays good at a parked turbine ([RETEST-12](retest-12.md))
+- A demand that takes 110 ms to write starves the heartbeat, and the status shows nothing ([RETEST-13](retest-13.md))
 - The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md), no test yet)
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))

@@ -1,0 +1,15 @@
+# RETEST-11: One high reading of a slow speed sensor latches its turbine
+
+**State:** open, not reached
+
+**Found by:** an independent test of the fixes to readings and the export limit, against a mock PLC.
+
+**Showed:** With `update_ms = 100`, one reading of 1.40 rad/s at a true 0.85 latched "rotor_speed is jumping". By R3 and docs/turbine-map.md an input must be bad for three updates. One that is as much too low stops nothing.
+
+**Cause:** This round's fix of [READINGS-6](readings-6.md) caused it: 3bddfc9d goes on. src/core/sensors/sensor_monitor.cpp now allows a smaller fall than rise. So the spike becomes the last good value, and every true reading after it is a jump.
+
+**Fix:** None yet. To try: let the speed return to the good value before the last.
+
+**Test:** `tests/open_bugs/device/one_high_speed_reading_latches_a_turbine.py`.
+
+**Cost:** none
