@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-180 are open. Of those, 19 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+181 are open. Of those, 19 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (30)
 
@@ -42,7 +42,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md))
 - An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
 
-## Open: not reached (150)
+## Open: not reached (151)
 
 **Found since the audit**
 - `tidal restart --unproven` says that a tripped turbine "needs no restart" ([CLIENTS-10](clients-10.md))
@@ -164,6 +164,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - One high reading of a slow speed sensor latches its turbine ([RETEST-11](retest-11.md))
 - A power that freezes with the speed stays good at a parked turbine ([RETEST-12](retest-12.md))
 - A demand that takes 110 ms to write starves the heartbeat, and the status shows nothing ([RETEST-13](retest-13.md))
+- A spare "may be stopped" while a drained host's replicas move to it ([RETEST-14](retest-14.md))
 - The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md), no test yet)
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
