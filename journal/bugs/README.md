@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-183 are open. Of those, 19 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+181 are open. Of those, 19 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (30)
 
@@ -42,7 +42,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md))
 - An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
 
-## Open: not reached (153)
+## Open: not reached (151)
 
 **Found since the audit**
 - `tidal restart --unproven` says that a tripped turbine "needs no restart" ([CLIENTS-10](clients-10.md))
@@ -161,8 +161,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An interrupted `tidal retire --turbine` can never be finished by repeating it ([MOVES-5](moves-5.md))
 - After a second network is added, the loss of network 0 leaves nobody able to stop a turbine ([MOVES-6](moves-6.md))
 - A drain takes another zone's spare, though its own zone's holds nothing ([MOVES-7](moves-7.md))
-- A stop with a limit applies twice under one id, and undoes a later run ([RETEST-1](retest-1.md))
-- One high reading of a slow speed sensor latches its turbine ([RETEST-11](retest-11.md))
 - A power that freezes with the speed stays good at a parked turbine ([RETEST-12](retest-12.md))
 - A demand that takes 110 ms to write starves the heartbeat, and the status shows nothing ([RETEST-13](retest-13.md))
 - A spare "may be stopped" while a drained host's replicas move to it ([RETEST-14](retest-14.md))
@@ -199,7 +197,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - With an Idempotency-Key, a parameter that the law lacks is `saved` ([WITNESS-7](witness-7.md))
 - One gateway's read-only disk holds the whole farm, for an export limit that was never set ([WITNESS-9, FIELD-7](witness-9.md))
 
-## Fixed (608)
+## Fixed (610)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -802,6 +800,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A lock was confirmed at a PLC that had been found frozen ([READINGS-8](readings-8.md))
 - A gateway shows a lower revision than it has just acknowledged for a key ([RECORD-3](record-3.md))
 - `tidal set --run` undoes a stop that was saved after a gateway had the order ([RECORD-4](record-4.md))
+- A stop with a limit applies twice under one id, and undoes a later run ([RETEST-1](retest-1.md))
+- One high reading of a slow speed sensor latches its turbine ([RETEST-11](retest-11.md))
 - Replacing the gateways' disks in turn loses the energy records ([STORED-1](stored-1.md))
 - A restore exits with 0 without a held turbine's limits, and the turbine then runs uncurtailed ([STORED-2](stored-2.md))
 - A gateway left out of the upgrade from format 10 brings back a replaced export limit ([STORED-3](stored-3.md))

@@ -1,6 +1,6 @@
 # RETEST-1: A stop with a limit applies twice under one id, and undoes a later run
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to revocations, on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The fix of [MENDED-6](mended-6.md) caused it, and 3bddfc9d answers the repeat with revision 2. `restraining_part` in src/gateway/orders/restraint.cpp keeps the client's id but sends a bare stop, so the unit takes the whole order for another request. Every gateway must send one body under one id.
 
-**Fix:** None yet.
+**Fix:** A stop that has an id is sent whole, as 3bddfc9d sent it.
 
-**Test:** `tests/open_bugs/cluster/a_stop_with_a_limit_applies_twice_under_one_id.py`.
+**Test:** `AThirdGateway.SendsAStopThatHasAnIdAsAnyOtherWould`.
 
-**Cost:** None yet.
+**Cost:** At such a gateway a revoked token can raise the limit of a turbine that it stops. That is part of [TRACED-4](traced-4.md).

@@ -1,6 +1,6 @@
 # RETEST-11: One high reading of a slow speed sensor latches its turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to readings and the export limit, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** This round's fix of [READINGS-6](readings-6.md) caused it: 3bddfc9d goes on. src/core/sensors/sensor_monitor.cpp now allows a smaller fall than rise. So the spike becomes the last good value, and every true reading after it is a jump.
 
-**Fix:** None yet. To try: let the speed return to the good value before the last.
+**Fix:** A fall is measured from the lower of the last two good values.
 
-**Test:** `tests/open_bugs/device/one_high_speed_reading_latches_a_turbine.py`.
+**Test:** `OrdinaryReadings.IncludeOneHighValueOfASlowSpeedSensor`.
 
 **Cost:** none

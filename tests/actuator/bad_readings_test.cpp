@@ -249,6 +249,16 @@ TEST(BadReadings, ASpeedThatStaysJustAboveRestAtAStartIsFoundThoughItIsNoisy) {
   EXPECT_LT(rig.top_speed_rad_s, trip_rad_s);
 }
 
+TEST(OrdinaryReadings, IncludeOneHighValueOfASlowSpeedSensor) {
+  DeviceRig rig{slow_plcs().back()};
+  rig.flow_factor = 0.5;
+  rig.run_for(60s);
+  rig.show(rotor_speed, rig.rotor.speed_rad_s() + 0.6);
+  rig.run_for(slow_plcs().back().update[rotor_speed]);
+  rig.faults[rotor_speed] = {};
+  EXPECT_FALSE(rig.stops_within(10s)) << rig.reason();
+}
+
 TEST(OrdinaryReadings, IncludeAMendedTorqueThatHasAnOffsetAtRest) {
   DeviceRig rig;
   const auto with_offset = [&](double) { return rig.rotor.torque_nm() + 100; };

@@ -160,6 +160,25 @@ TEST_F(AThirdGateway, TakesThePartOfAnOrderThatRestrainsWhileItIsCutOff) {
   EXPECT_EQ(sent, (std::set{Json{{"power_limit_w", 100'000}}, Json{{"run", false}}}));
 }
 
+TEST_F(AThirdGateway, SendsAStopThatHasAnIdAsAnyOtherWould) {
+  for (const int other : {0, 1}) cut(other, 2);
+  pass(revocation_delay + 1s);
+  Json order{{"run", false}, {"power_limit_w", 400'000}};
+  const Json change = order;
+  machines[2].array.for_unit(0, [](auto& it) {
+    it.report.newest.setpoints.power_limit_w = 50'000;
+    it.report.newest.version.revision = it.report.newest.version.revision + 1;
+  });
+  pass(500ms);
+  order.update({{"turbines", {0}},
+                {"id", "00000000000000a1"},
+                {"expires_cycle", machines[2].array.cycle().value + 40}});
+  call(2, "POST", "setpoints", order, token["token"]);
+  ASSERT_EQ(call(2, "POST", "trust").status, 200);
+  pass(500ms);
+  EXPECT_EQ(trail(2, "action=setpoints").at(0)["after"], change);
+}
+
 TEST_F(AThirdGateway, StartsTurbinesWithOneOtherThatHasRestarted) {
   kill(0);
   kill(1);

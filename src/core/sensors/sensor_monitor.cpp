@@ -155,12 +155,14 @@ Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channe
   // Waiting must not make a jump plausible: a broken wire reads zero for good.
   const Duration within = history.jump_within.value_or(std::max(between, signal.update));
   const double fall = history.last_good.value_or(value) - value;
+  // The last good value may have been a spike, and the way back from one is no fall.
+  const double net_fall = std::min(fall, history.good_before.value_or(value + fall) - value);
   // A slow reply holds up the demands too, so the load meanwhile is not known.
   const bool is_load_known =
       speed_.is_driven() && channel.age <= history.arrival_age + signal.update;
-  const bool outruns_its_load = input == standard_input::rotor_speed &&
-                                (is_load_known || history.jump_within) &&
-                                signal.to_counts(fall) / 1e6 > speed_.deepest_fall_rad_s(within);
+  const bool outruns_its_load =
+      input == standard_input::rotor_speed && (is_load_known || history.jump_within) &&
+      signal.to_counts(net_fall) / 1e6 > speed_.deepest_fall_rad_s(within);
   if (!signal.is_in_range(value)) {
     measurement.quality = MeasurementQuality::out_of_range;
   } else if (outruns_its_load || (signal.max_change_per_s &&
@@ -168,7 +170,7 @@ Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channe
     measurement.quality = MeasurementQuality::jumped;
     history.jump_within = within;
   } else {
-    history.last_good = value;
+    if (history.last_good != value) history.good_before = std::exchange(history.last_good, value);
     history.last_good_age = channel.age;
     history.jump_within.reset();
     if (has_just_arrived) history.arrival_age = channel.age;

@@ -77,6 +77,7 @@ class SensorMonitor {
     SensorAlarm latest_breach;
 
     std::optional<double> last_good;
+    std::optional<double> good_before;  // the last that differed from it
     Duration last_good_age{};
     Duration last_age{};                  // of the value in the last sample
     Duration arrival_age{};               // how old a good value is when it is first seen

@@ -143,7 +143,10 @@ Submission OrderRoutes::submission_in(const Call& call, const Parse& parse) cons
 
 void OrderRoutes::post_order(const std::string& action, Submission submission, const Call& call) {
   Respond respond = call.respond;
-  if (call.may_be_revoked && !only_restrains(submission, gateway_.view(), call.now)) {
+  // Every gateway must send one body under one id, and a stop is never refused.
+  const bool stays_whole = submission.label && is_stop(submission.change);
+  if (call.may_be_revoked && !stays_whole &&
+      !only_restrains(submission, gateway_.view(), call.now)) {
     const std::optional<KeyedCall> whole = keyed_call_of(call, submission);
     respond = [respond, submission, has_key = whole.has_value()](HttpResponse to_part) {
       respond(answer_to_whole(submission, has_key, std::move(to_part)));
