@@ -1,4 +1,4 @@
-# Tests and judges that changed with the fixes to clocks and drills
+# Tests and judges that changed with the fixes
 
 A second reading of 50bf5389 to f6d8bf91, by someone who wrote none of it. It rests on the code and the bugs' files. Only the first row's scenario was run again.
 
@@ -30,3 +30,20 @@ The changes to the tests of P4 and of the scenario runner keep every expectation
   Mark each node after its own signal, and before its own undoing. Meanwhile its commands must still be backed by a majority's records.
 
 The first two were then done: the scenario's own limit is demanded again, and P5 is as it was. P6's marks are still shared, which is part of [LISTED-62](bugs/listed-62.md).
+
+## The other fixes
+
+Each group of fixes had a tester who wrote none of it, and who also read its changed tests. They found these weaker:
+
+| Test | Since then |
+|---|---|
+| Four tests of energy ran only beside a gateway that answers no sweep | They run both ways. |
+| The real-time test of energy no longer checked a gateway's own gap | It does again. |
+| Five tests of waiting orders had been overwritten, and a planted bug swapped | All are back. |
+| `OutranksNoEntryFromAfterItWasTaken…` covers only restores that left a record | The rest is [MENDED-13](bugs/mended-13.md). |
+| Two new tests of wall clocks are now expected to fail | They show [DURABLE-1](bugs/durable-1.md). |
+| Two new tests of deadlines were reversed | They had demanded [DEADLINE-6](bugs/deadline-6.md) and [DEADLINE-7](bugs/deadline-7.md). |
+| Two new tests of a gateway that is cut off let more through | That is the fix of [MENDED-5](bugs/mended-5.md) and [MENDED-6](bugs/mended-6.md). |
+
+`PromisesHoldUnderLoadAndFaults` failed twice at a load average over 100, as an emptied gateway took over 8 s to catch up. It passed on the quiet machine.
+Why it was slow was not traced; see [LISTED-34](bugs/listed-34.md).
