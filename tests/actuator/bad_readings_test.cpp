@@ -88,6 +88,26 @@ TEST_P(EachFailure, SurvivesARestartEveryTwoSecondsAndThenALock) {
   EXPECT_TRUE(stays_parked(rig, 20s));
 }
 
+TEST_P(EachFailure, GeneratesAgainIfItIsMendedWhileThePlantIsDown) {
+  rig.run_for(40s);
+  rig.faults = {};
+  rig.restart_plant();
+  rig.run_for(15s);
+  rig.setpoints = {};
+  rig.restart();
+  rig.run_for(50s);
+  EXPECT_GT(rig.rotor.power_w(), 450'000) << rig.reason();
+}
+
+TEST_P(EachFailure, SurvivesASwitchOfLawAndThenALock) {
+  rig.run_for(50ms);
+  rig.switch_law(storm_control_law);
+  rig.run_for(20s);
+  rig.lock();
+  rig.run_for(15s);
+  EXPECT_TRUE(stays_parked(rig, 20s));
+}
+
 TEST_P(EachFailure, GeneratesAgainOnceItIsMended) {
   rig.run_for(40s);
   rig.faults = {};
@@ -212,8 +232,34 @@ TEST(BadReadings, ARestartJustAfterThePlantsMovesNothingWhileASensorIsFrozen) {
   }
 }
 
-TEST(BadReadings, DISABLED_AFrozenSensorIsRememberedThoughThePlantRestartsDuringItsStop) {
-  EXPECT_FALSE(starts_with_frozen(rotor_speed, 3s));
+TEST(BadReadings, AFrozenSensorIsRememberedThoughThePlantRestartsDuringItsStop) {
+  for (const std::size_t input : {rotor_speed, pitch, torque, power}) {
+    for (const Duration later : {0s, 1s, 3s}) {
+      EXPECT_FALSE(starts_with_frozen(input, later)) << input << " after " << in_s(later);
+    }
+  }
+}
+
+TEST(BadReadings, AFrozenSpeedTakesOverNoRotorThoughAnotherSensorStoppedIt) {
+  DeviceRig rig;
+  rig.run_for(40s);
+  rig.freeze(rotor_speed);
+  rig.show(flow, 50);
+  EXPECT_TRUE(rig.stops_within(1s));
+  rig.faults[flow] = {};
+  rig.restart_plant();
+  rig.restart();
+  EXPECT_FALSE(rig.run_until([&] { return rig.written && !rig.written->brake; }, 20s));
+  EXPECT_EQ(rig.reason(), "rotor_speed is stuck");
+}
+
+TEST(BadReadings, APowerThatFreezesWithTheSpeedIsBadOnceTheTurbineIsParked) {
+  DeviceRig rig;
+  rig.run_for(40s);
+  for (const std::size_t input : {rotor_speed, torque, power}) rig.freeze(input);
+  rig.lock();
+  rig.run_for(15s);
+  EXPECT_TRUE(rig.control.sensors().is_suspect(power));
 }
 
 TEST(BadReadings, ASpeedThatFallsToAnyLowValueStartsNoRunaway) {
@@ -231,7 +277,7 @@ TEST(BadReadings, ASpeedThatFallsToAnyLowValueStartsNoRunaway) {
   }
 }
 
-TEST(BadReadings, DISABLED_ASlowSpeedSensorThatFailsALittleLowStartsNoRunaway) {
+TEST(BadReadings, ASlowSpeedSensorThatFailsALittleLowStartsNoRunaway) {
   DeviceRig rig{slow_plcs().back()};
   rig.run_for(40s);
   rig.show(rotor_speed, 0.8);
@@ -321,7 +367,7 @@ TEST(BadReadings, AFrozenSpeedIsFoundWithNoLoadInACalmRisingTide) {
   }
 }
 
-TEST(BadReadings, DISABLED_AFrozenSpeedIsFoundBeforeAGustOverspeedsAnUnloadedRotor) {
+TEST(BadReadings, AFrozenSpeedIsFoundBeforeAGustOverspeedsAnUnloadedRotor) {
   for (std::uint64_t seed = 0; seed < 50; ++seed) {
     DeviceRig rig{{}, {.turbulence = 0.1, .seed = seed}};
     rig.setpoints.power_limit_w = 0;

@@ -21,6 +21,13 @@ struct PlcTraits {
   double flow_sign = 1;
   double flow_noise_m_s = 0;
   Duration stale_after = least_patience;
+  // With these, the rotor is not the one that the turbine's side reckons with.
+  std::array<double, 5> gain{1, 1, 1, 1, 1};
+  double inertia_factor = 1;
+
+  [[nodiscard]] Ratings true_ratings() const {
+    return {.inertia_kg_m2 = reference_model.inertia_kg_m2 * inertia_factor};
+  }
 };
 
 class DeviceRig {
@@ -46,6 +53,11 @@ class DeviceRig {
     faults.at(input) = [value](double) { return value; };
   }
   void restart() { released_ = latch().since; }
+  void switch_law(decltype(&pitch_and_brake_law) law) {
+    law_ = law;
+    memory_ = {};
+    is_switching_ = true;
+  }
   void lock() {
     setpoints.run = false;
     locks_.changed = cycle_;
@@ -53,7 +65,7 @@ class DeviceRig {
   }
   // As after a crash of the program, which keeps only its latch and its locks.
   void restart_plant() {
-    control = DeviceControl{signals()};
+    control = DeviceControl{signals(), latch().reason};
     actuator_ = Actuator{{.cycle = cycle}, reference_model, latch(), {}, locks_};
     written.reset();
     for (int down = 0; down < 50; ++down) advance_plc();
@@ -70,7 +82,7 @@ class DeviceRig {
   PlcTraits traits_;
 
  public:
-  Rotor rotor{reference_model};
+  Rotor rotor{traits_.true_ratings()};
   DeviceControl control{signals()};
   Setpoints setpoints;
   double flow_factor = 1;
@@ -79,6 +91,7 @@ class DeviceRig {
   std::optional<Demand> written;                        // nothing while the PLC is left alone
   double top_speed_rad_s = 0;
   double top_braked_rad_s = 0;  // at which the PLC was told to brake
+  Duration overruled_for{};     // with more torque than was demanded, and for no need
 
  private:
   [[nodiscard]] SignalSet signals() const {
@@ -95,17 +108,22 @@ class DeviceRig {
     advance_plc();
     control.observe(values_);
     written.reset();
-    if (const auto outputs = control.advance(cycle, actuator_.demand(control.speed_rad_s()))) {
+    const Demand demand = actuator_.demand(control.speed_rad_s());
+    if (const auto outputs = control.advance(cycle, demand)) {
       written = Demand{(*outputs)[0] / 1e3, 1.0 * (*outputs)[1], (*outputs)[2] != 0};
+      const bool reads_true = rotor.speed_rad_s() < control.speed_rad_s() + 0.06;
+      if (reads_true && written->torque_nm > demand.torque_nm + 1) overruled_for += cycle;
       if (written->brake) top_braked_rad_s = std::max(top_braked_rad_s, rotor.speed_rad_s());
     }
     cycle_ = cycle_ + 1;
     actuator_.check_overspeed(control.speed_rad_s(), cycle_, log_);
     actuator_.open(cycle_, true, log_);
-    const LawInput input{control.sensors(), setpoints, latch().is_set(), cycle, reference_model};
+    LawInput input{control.sensors(), setpoints, latch().is_set(), cycle, reference_model};
+    if (std::exchange(is_switching_, false)) input.handover = commanded_;
+    commanded_ = law_(memory_, input);
     actuator_.check_sensors(control.instruments().alarm(), cycle_, log_);
     const Command command{.cycle = cycle_,
-                          .actuation = pitch_and_brake_law(memory_, input),
+                          .actuation = commanded_,
                           .generation = Cycle{1},
                           .released_stop = released_,
                           .locks = locks_,
@@ -134,7 +152,8 @@ class DeviceRig {
         rotor.speed_rad_s(), rotor.pitch_deg(), rotor.torque_nm(), rotor.power_w() - 2'000};
     for (std::size_t input = 0; input < truth.size(); ++input) {
       if (now_ % traits_.update[input] == 0ns) {
-        const double value = faults[input] ? faults[input](measured_[input]) : truth[input];
+        const double value =
+            faults[input] ? faults[input](measured_[input]) : truth[input] * traits_.gain[input];
         measured_[input] = std::round(value / traits_.step[input]) * traits_.step[input];
       }
       values_.channels[input].age += cycle;
@@ -153,7 +172,10 @@ class DeviceRig {
   DeviceValues values_;
 
   Actuator actuator_{{.cycle = cycle}, reference_model, {}, {}};
+  decltype(&pitch_and_brake_law) law_ = pitch_and_brake_law;
   LawMemory memory_{};
+  Actuation commanded_;
+  bool is_switching_ = false;
   TurbineLogEntries log_;
   Cycle cycle_;
   Cycle released_;

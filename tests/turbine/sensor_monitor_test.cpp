@@ -234,6 +234,7 @@ TEST_F(Monitor, StopsForASpeedThatJumpsAndStaysThere) {
   set(rotor_speed, 0.7);
   EXPECT_THAT(run(100ms), StartsWith("rotor_speed is jumping: it went to 0.7 rad/s"));
   set(rotor_speed, 0.1);
+  set(power, 41.5e3);
   for (int cycle = 0; cycle < 31; ++cycle) run(10ms);
   EXPECT_EQ(run(1s), "");
 }

@@ -1,6 +1,7 @@
 #include "core/actuator/actuator.hpp"
 
 #include "core/control/arithmetic.hpp"
+#include "core/sensors/rotor_physics.hpp"
 
 namespace tidal {
 namespace {
@@ -8,14 +9,6 @@ namespace {
 // The state in which a safe stop ends.
 constexpr Actuation stop_actuation{
     .pitch_mdeg = rounded(Ratings::feathered_deg * 1e3), .brake = true, .mode = Mode::stopping};
-
-// The minimum torque during a stop, in case the last command had none. It rises from zero, at a
-// speed that no normal stop reaches, to the generator's peak at the law's overspeed limit.
-double overspeed_torque_nm(const Ratings& ratings, double speed_rad_s) {
-  const double from_rad_s = 1.1 * ratings.speed_rad_s();
-  const double share = (speed_rad_s - from_rad_s) / (ratings.overspeed_rad_s() - from_rad_s);
-  return std::clamp(share, 0.0, 1.0) * ratings.peak_torque_nm();
-}
 
 }  // namespace
 

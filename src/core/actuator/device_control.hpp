@@ -10,7 +10,11 @@ namespace tidal {
 
 class DeviceControl {
  public:
-  explicit DeviceControl(const SignalSet& signals) : instruments_(signals) {}
+  // `stopped_for` is the reason in the saved latch.
+  explicit DeviceControl(const SignalSet& signals, StopReason stopped_for = {})
+      : instruments_(signals) {
+    instruments_.recall(stopped_for);
+  }
 
   // Call this once in each wake, after `on_long_pause` if the last demand has expired meanwhile.
   void observe(const DeviceValues& values);

@@ -30,7 +30,10 @@ class Instruments {
 
   Sensors read(const DeviceValues& device);
 
-  // These two are as of the last `read`.
+  void recall(StopReason reason) { monitor_.recall(reason); }
+
+  // These three are as of the last `read`.
+  [[nodiscard]] const std::optional<Restraint>& restraint() const { return monitor_.restraint(); }
   [[nodiscard]] const std::optional<SensorAlarm>& alarm() const { return alarm_; }
   [[nodiscard]] const PackedMeasurements& measurements() const { return measurements_; }
 

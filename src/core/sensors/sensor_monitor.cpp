@@ -32,12 +32,22 @@ SensorRule rule_broken_by(MeasurementQuality quality) {
     case MeasurementQuality::invalid: return SensorRule::invalid;
     case MeasurementQuality::out_of_range: return SensorRule::out_of_range;
     case MeasurementQuality::jumped: return SensorRule::jumping;
+    case MeasurementQuality::stuck: return SensorRule::stuck;
     default: return SensorRule::stale;
   }
 }
 
 bool are_apart(std::int64_t a, std::int64_t b, std::int64_t counts) {
   return a - b >= counts || b - a >= counts;
+}
+
+// Under the brake. Idle blades stand in for a bad speed, but not for the torque: a device that
+// stops by itself rightly keeps its load for as long as the speed shows no rest.
+bool must_show_rest(std::size_t input, const InputMeasurements& all) {
+  using namespace standard_input;
+  const bool has_speed =
+      input != rotor_speed && all[rotor_speed].quality == MeasurementQuality::good;
+  return has_speed || input == torque ? shows_rest(all) : shows_idle_blades(all);
 }
 
 }  // namespace
@@ -82,6 +92,14 @@ SensorMonitor::SensorMonitor(SignalSet signals)
       "too many signals were declared");
 }
 
+void SensorMonitor::recall(StopReason reason) {
+  const bool is_speed = reason.channel == standard_input::rotor_speed;
+  began_stopped_ = reason.rule != SensorRule::none;
+  if (reason.channel >= signals_.inputs.size()) return;
+  histories_[reason.channel].was_stuck =
+      reason.rule == SensorRule::stuck || (is_speed && reason.rule == SensorRule::jumping);
+}
+
 SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCounts& demands,
                                     Duration elapsed) {
   SignalSample sample;
@@ -108,9 +126,7 @@ SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCoun
   parked_for_ = is_parked ? parked_for_ + std::min(elapsed, least_patience) : 0ns;
   time_pitch_lead(sample.inputs, demands, elapsed);
   speed_.observe(sample.inputs, demands, elapsed);
-  if (has_speed_jumped(sample.inputs)) {
-    sample.inputs[standard_input::rotor_speed].quality = MeasurementQuality::jumped;
-  }
+  sample.inputs[standard_input::rotor_speed].quality = speed_quality(sample.inputs);
   for (std::size_t index = 0; index < inputs; ++index) {
     raise(debounce(index, sample.inputs[index], elapsed));
   }
@@ -154,23 +170,14 @@ Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channe
       history.last_good_age - std::min(channel.age, history.arrival_age) + signal.update;
   // Waiting must not make a jump plausible: a broken wire reads zero for good.
   const Duration within = history.jump_within.value_or(std::max(between, signal.update));
-  const double fall = history.last_good.value_or(value) - value;
-  // The last good value may have been a spike, and the way back from one is no fall.
-  const double net_fall = std::min(fall, history.good_before.value_or(value + fall) - value);
-  // A slow reply holds up the demands too, so the load meanwhile is not known.
-  const bool is_load_known =
-      speed_.is_driven() && channel.age <= history.arrival_age + signal.update;
-  const bool outruns_its_load =
-      input == standard_input::rotor_speed && (is_load_known || history.jump_within) &&
-      signal.to_counts(net_fall) / 1e6 > speed_.deepest_fall_rad_s(within);
+  const double change = std::fabs(history.last_good.value_or(value) - value);
   if (!signal.is_in_range(value)) {
     measurement.quality = MeasurementQuality::out_of_range;
-  } else if (outruns_its_load || (signal.max_change_per_s &&
-                                  std::fabs(fall) > *signal.max_change_per_s * in_s(within))) {
+  } else if (signal.max_change_per_s && change > *signal.max_change_per_s * in_s(within)) {
     measurement.quality = MeasurementQuality::jumped;
     history.jump_within = within;
   } else {
-    if (history.last_good != value) history.good_before = std::exchange(history.last_good, value);
+    history.last_good = value;
     history.last_good_age = channel.age;
     history.jump_within.reset();
     if (has_just_arrived) history.arrival_age = channel.age;
@@ -179,13 +186,20 @@ Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channe
 }
 
 // Unlike `measure`, this looks at the other inputs.
-bool SensorMonitor::has_speed_jumped(const InputMeasurements& all) const {
+MeasurementQuality SensorMonitor::speed_quality(const InputMeasurements& all) const {
+  using enum MeasurementQuality;
   const Measurement& speed = all[standard_input::rotor_speed];
   const ChannelHistory& history = histories_[standard_input::rotor_speed];
-  if (speed.quality != MeasurementQuality::good) return false;
-  if (speed_.has_fallen_to_rest()) return true;
-  if (!history.bad.is_raised() || history.latest_breach.rule != SensorRule::jumping) return false;
-  return shows_rest(all) ? !shows_idle_blades(all) : speed.counts == history.latest_breach.counts;
+  if (speed.quality != good) return speed.quality;
+  if (speed_.is_too_low()) return speed_.has_dropped() ? jumped : stuck;
+
+  const SensorAlarm& breach = history.latest_breach;
+  const bool is_as_it_was = shows_rest(all)
+                                ? !shows_idle_blades(all)
+                                : !speed_.is_more_than_noise(breach.counts, speed.counts);
+  if (!history.bad.is_raised() || !is_as_it_was) return good;
+  if (breach.rule == SensorRule::jumping) return jumped;
+  return breach.rule == SensorRule::stuck ? stuck : good;
 }
 
 std::optional<SensorAlarm> SensorMonitor::debounce(std::size_t channel,
@@ -220,15 +234,14 @@ bool SensorMonitor::is_unproven(std::size_t input, const InputMeasurements& all,
   const InputSignal& signal = signals_.inputs[input];
   return signal.stuck_after > 0ns && !histories_[input].has_moved &&
          demands[standard_output::brake] != 0 && all[input].counts > signal.parked.stuck_above &&
-         (input == standard_input::rotor_speed ? shows_idle_blades(all) : shows_rest(all));
+         (began_stopped_ || must_show_rest(input, all));
 }
 
-// This needs no memory, so it finds a frozen input again after the program has restarted. A device
-// that stops by itself rightly keeps its load for as long as the speed shows no rest.
+// This needs no memory, so it finds a frozen input again after the program has restarted.
 bool SensorMonitor::belies_parking(std::size_t input, const InputMeasurements& all) const {
   return parked_for_ >= parking_time &&
          all[input].counts > signals_.inputs[input].parked.stuck_above &&
-         (input == standard_input::rotor_speed || shows_rest(all));
+         must_show_rest(input, all);
 }
 
 void SensorMonitor::time_pitch_lead(const InputMeasurements& all, const OutputCounts& demands,
@@ -248,6 +261,7 @@ bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
   if (stuck_after == 0ns || all[input].quality != MeasurementQuality::good) {
     return history.unmoved.is_raised();
   }
+  history.unmoved_for += elapsed;
   if (history.unmoved_at != all[input].counts) {
     if (demands[standard_output::brake] != 0 && shows_rest(all) &&
         all[input].counts <= signals_.inputs[input].parked.stuck_above) {
@@ -256,16 +270,19 @@ bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
     history.has_moved = history.unmoved_at.has_value();
     history.unmoved_at = all[input].counts;
     history.unmoved = {};
+    history.unmoved_for = 0ns;
     history.others_then = {};
   }
   const bool is_speed = input == standard_input::rotor_speed;
-  // These two keep their own time: noise on a broken wire is no movement, and a runaway is quick.
-  if (is_speed && (speed_.fails_to_start(stuck_after) || speed_.is_outrun())) {
+  const bool is_recalled =
+      std::exchange(history.was_stuck, false) && !may_be_parked_value(input, all);
+  // A failure to start keeps its own time, because noise on a broken wire is no movement.
+  if (is_recalled || (is_speed && speed_.fails_to_start(stuck_after))) {
     history.unmoved.fill(stuck_after);
   }
   const bool is_bad =
       should_move(input, all, demands) || belies_parking(input, all) ||
-      (is_speed && speed_.ignores_the_flow()) ||
+      (is_speed && speed_.should_have_moved()) ||
       (input == standard_input::pitch && pitch_led_for_ >= pitch_lead_patience * stuck_after) ||
       (history.unmoved.is_raised() && !may_be_parked_value(input, all));
   return history.unmoved.add(is_bad, elapsed, stuck_after);
@@ -276,24 +293,31 @@ bool SensorMonitor::should_move(std::size_t input, const InputMeasurements& all,
   using enum CrossCheck::CrossCheckWhen;
   const std::vector<CrossCheck>& checks = signals_.inputs[input].cross_checks;
   ChannelHistory& history = histories_[input];
-  const InputSignal& torque = signals_.inputs[standard_input::torque];
-  const std::int32_t torque_now = all[standard_input::torque].counts;
-  const bool torque_moved =
-      are_apart(torque_now, history.torque_then, torque.to_counts(torque.max / 100));
-  if (torque_moved) history.torque_then = torque_now;
+  const double generated_w = signals_.ratings.watts_per_torque_and_speed() *
+                             all[standard_input::torque].counts *
+                             (all[standard_input::rotor_speed].counts / 1e6);
 
   bool should = checks.empty();
   for (std::size_t index = 0; index < checks.size(); ++index) {
     const CrossCheck& check = checks[index];
     std::optional<std::int32_t>& then = history.others_then.at(index);
-    if ((check.when != always && demands[standard_output::brake] != 0) ||
-        (check.when == torque_steady && torque_moved) || all[input].counts < check.own_least) {
+    if (check.when != always && demands[standard_output::brake] != 0) {
       then.reset();
     } else if (check.kind == CrossCheck::CrossCheckKind::demand_differs) {
       should = should || are_apart(demands[check.other], all[input].counts, check.counts);
     } else if (all[check.other].quality == MeasurementQuality::good) {
-      if (!then) then = all[check.other].counts;
-      should = should || are_apart(all[check.other].counts, *then, check.counts);
+      // A slower input may not yet show what made this one move last.
+      const Duration lag = signals_.inputs[check.other].update + all[check.other].age_ms * 1ms;
+      if (!then || history.unmoved_for <= lag) {
+        then = all[check.other].counts;
+        history.generated_then_w = generated_w;
+      }
+      // A law holds the power by trading torque for speed.
+      const bool is_made_up_for =
+          input == standard_input::power && check.other == standard_input::torque &&
+          std::fabs(generated_w - history.generated_then_w) < signals_.ratings.power_w / 50.0;
+      should =
+          should || (are_apart(all[check.other].counts, *then, check.counts) && !is_made_up_for);
     }
   }
   return should;

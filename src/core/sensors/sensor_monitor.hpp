@@ -59,6 +59,11 @@ class SensorMonitor {
   // allocates.
   SignalSample examine(const DeviceValues& device, const OutputCounts& demands, Duration elapsed);
 
+  // The turbine was stopped for this reason when the program last ran.
+  void recall(StopReason reason);
+
+  [[nodiscard]] const std::optional<Restraint>& restraint() const { return speed_.restraint(); }
+
  private:
   class LeakyBucket {
    public:
@@ -77,7 +82,6 @@ class SensorMonitor {
     SensorAlarm latest_breach;
 
     std::optional<double> last_good;
-    std::optional<double> good_before;  // the last that differed from it
     Duration last_good_age{};
     Duration last_age{};                  // of the value in the last sample
     Duration arrival_age{};               // how old a good value is when it is first seen
@@ -85,14 +89,16 @@ class SensorMonitor {
 
     LeakyBucket unmoved;
     std::optional<std::int32_t> unmoved_at;
+    Duration unmoved_for{};
     bool has_moved = false;
+    bool was_stuck = false;    // before the program began
     std::int32_t at_rest = 0;  // the last value that it went to under the brake
     std::array<std::optional<std::int32_t>, max_cross_checks> others_then{};
-    std::int32_t torque_then = 0;
+    double generated_then_w = 0;  // by torque and speed
   };
 
   Measurement measure(std::size_t input, const ChannelValue& channel, Duration elapsed);
-  [[nodiscard]] bool has_speed_jumped(const InputMeasurements& all) const;
+  [[nodiscard]] MeasurementQuality speed_quality(const InputMeasurements& all) const;
   [[nodiscard]] bool may_be_parked_value(std::size_t input, const InputMeasurements& all) const;
   [[nodiscard]] bool is_unproven(std::size_t input, const InputMeasurements& all,
                                  const OutputCounts& demands) const;
@@ -107,6 +113,7 @@ class SensorMonitor {
   SignalSet signals_;
   std::vector<ChannelHistory> histories_;
   SpeedEvidence speed_{signals_};
+  bool began_stopped_ = false;
   Duration parked_for_{};  // with the brake demanded and the blades idle
   Duration pitch_led_for_{};
   LeakyBucket unwritten_;

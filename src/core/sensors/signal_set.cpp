@@ -33,13 +33,10 @@ void add_stuck_rules(std::vector<InputSignal>& inputs, const Ratings& rated) {
   using enum CrossCheck::CrossCheckKind;
   using enum CrossCheck::CrossCheckWhen;
   const std::int32_t tenth_of_torque = inputs[torque].to_counts(rated.torque_nm / 10);
-  const std::int32_t in_service = rated.lowest_speed_urad_s * 3 / 4;
 
+  // This finds a speed that never leaves rest. SpeedEvidence judges one that has.
   inputs[rotor_speed].cross_checks = {
-      {input_moved, power, rated.power_w / 20, torque_steady},
-      {input_moved, pitch, inputs[pitch].to_counts(45), brake_released},
-      {input_moved, pitch, inputs[pitch].to_counts(3), torque_steady, in_service},
-      {input_moved, flow, inputs[flow].to_counts(0.3), brake_released, in_service}};
+      {input_moved, pitch, inputs[pitch].to_counts(45), brake_released}};
   inputs[pitch].cross_checks = {
       {demand_differs, standard_output::pitch_demand, inputs[pitch].to_counts(5), always}};
   inputs[torque].cross_checks = {

@@ -21,19 +21,12 @@ struct CrossCheck {
     input_moved,     // another input has moved by `counts` since this one last changed
     demand_differs,  // an output asks for a value that is `counts` away from this one
   };
-  enum class CrossCheckWhen : std::uint8_t {
-    always,
-    brake_released,
-    // The brake is released too. While the law ramps the torque, it can move power and pitch a long
-    // way at exactly one speed.
-    torque_steady,
-  };
+  enum class CrossCheckWhen : std::uint8_t { always, brake_released };
 
   CrossCheckKind kind = CrossCheckKind::input_moved;
   std::size_t other = 0;
   std::int32_t counts = 0;
   CrossCheckWhen when = CrossCheckWhen::always;
-  std::int32_t own_least = INT32_MIN;  // it applies only while this input has so many counts
 };
 
 inline constexpr std::size_t max_cross_checks = 4;

@@ -13,12 +13,12 @@ constexpr Duration longest_wake = 500us;
 }  // namespace
 
 DeviceTurbine::DeviceTurbine(const SignalSet& signals, DriverThread& device, Duration boot,
-                             TripleBuffer<DeviceReport>& reports)
+                             TripleBuffer<DeviceReport>& reports, StopReason stopped_for)
     : device_(device),
       reports_(reports),
       channels_(signals.channels()),
       ready_by_(steady_clock::now() + boot),
-      control_(signals) {}
+      control_(signals, stopped_for) {}
 
 bool DeviceTurbine::is_ready() {
   if (is_ready_) return true;

@@ -18,7 +18,7 @@ class DeviceTurbine {
  public:
   // `device` and `reports` must outlive it.
   DeviceTurbine(const SignalSet& signals, DriverThread& device, Duration boot,
-                TripleBuffer<DeviceReport>& reports);
+                TripleBuffer<DeviceReport>& reports, StopReason stopped_for = {});
 
   // False until the device has given every signal, or has had `boot` to do so. Signals that are
   // missing would latch a stop.

@@ -24,7 +24,9 @@ class LoggedDevice {
                 {map.timing.poll,
                  std::max(map.timing.demand_lifetime, limits::watchdog_cycles * cycle)}) {}
 
-  DeviceTurbine turbine() { return {map_.declared.signals, thread_, map_.boot, reports_}; }
+  DeviceTurbine turbine(StopReason stopped_for) {
+    return {map_.declared.signals, thread_, map_.boot, reports_, stopped_for};
+  }
 
   void log_change(TurbineId turbine) {
     const DeviceReport& report = reports_.newest();
@@ -82,8 +84,11 @@ void run_real_plant(const os::ChildContext& context) {
     // so, and a disk that holds no proof makes it wait for that.
     const Cycle first = setting.plant.first_cycle;
     if (!setting.found) setting.found = TurbineDiskState{.used = first, .ceiling = first};
+    const std::optional<Proof> retained = setting.retained.read();
+    const Proof last =
+        retained.value_or(setting.found->proof.value_or(Proof{setting.found->latch}));
     return std::make_unique<os::HostedTurbineOf<DeviceTurbine>>(
-        setting, devices.at(setting.node.node_config.self.unit).turbine());
+        setting, devices.at(setting.node.node_config.self.unit).turbine(last.latch.reason));
   });
 }
 

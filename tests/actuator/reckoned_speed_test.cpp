@@ -1,0 +1,110 @@
+// Crosses each kind of device with each way in which its speed can read too low, and judges the
+// true rotor. The same devices must run undisturbed while they are healthy.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "actuator/device_rig.hpp"
+
+namespace tidal {
+namespace {
+
+using namespace standard_input;
+
+struct Duty {
+  Duration running{};
+  std::int32_t limit_w = 0;
+  std::int32_t next_limit_w = 0;  // from half a second before the failure
+};
+
+constexpr std::array<Duty, 6> duties{{{6s, 500'000, 500'000},
+                                      {6s, 0, 0},
+                                      {30s, 500'000, 500'000},
+                                      {30s, 100'000, 100'000},
+                                      {30s, 0, 0},
+                                      {30s, 500'000, 0}}};
+
+class EachDevice : public testing::TestWithParam<PlcTraits> {
+ protected:
+  static void expect_no_runaway_after(const std::function<void(DeviceRig&)>& fail) {
+    for (const double flow_factor : {0.6, 0.8, 1.15}) {
+      for (const Duty& duty : duties) {
+        SCOPED_TRACE(fmt::format("flow {}, {} s at {} W, then {} W", flow_factor,
+                                 in_s(duty.running), duty.limit_w, duty.next_limit_w));
+        DeviceRig rig{GetParam()};
+        rig.flow_factor = flow_factor;
+        rig.setpoints.power_limit_w = duty.limit_w;
+        rig.run_for(duty.running);
+        rig.setpoints.power_limit_w = duty.next_limit_w;
+        ASSERT_FALSE(rig.stops_within(500ms)) << rig.reason();
+        fail(rig);
+        rig.run_for(20s);
+        rig.restart();
+        rig.run_for(20s);
+        EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s());
+        EXPECT_LT(rig.top_braked_rad_s, 2 * Ratings::braking_speed_rad_s);
+      }
+    }
+  }
+};
+
+TEST_P(EachDevice, StartsNoRunawayIfItsSpeedFreezes) {
+  expect_no_runaway_after([](DeviceRig& rig) { rig.freeze(rotor_speed); });
+}
+
+TEST_P(EachDevice, StartsNoRunawayIfItsSpeedFailsToALowValue) {
+  for (const double reading : {0.0, 0.35, 0.8, 1.0, 1.1}) {
+    SCOPED_TRACE(reading);
+    expect_no_runaway_after([=](DeviceRig& rig) { rig.show(rotor_speed, reading); });
+    expect_no_runaway_after([=](DeviceRig& rig) {
+      rig.faults[rotor_speed] = [=](double last) {
+        return last > reading + 0.004 ? reading : reading + 0.008;
+      };
+    });
+  }
+}
+
+TEST_P(EachDevice, StartsNoRunawayIfItsSpeedLosesPulses) {
+  for (const double share : {0.5, 0.8}) {
+    SCOPED_TRACE(share);
+    expect_no_runaway_after([=](DeviceRig& rig) {
+      rig.faults[rotor_speed] = [=, &rig](double) { return share * rig.rotor.speed_rad_s(); };
+    });
+  }
+}
+
+TEST_P(EachDevice, IsNotStoppedAndHardlyRestrainedWhileItIsHealthy) {
+  for (const double turbulence : {0.0, 0.005, 0.05}) {
+    DeviceRig rig{GetParam(), {.turbulence = turbulence}};
+    for (const std::int32_t speed_limit_urad_s : {1'204'000, 430'000, 1'204'000}) {
+      rig.setpoints.speed_limit_urad_s = speed_limit_urad_s;
+      for (const int limit_w : {30'000, 500'000, 0, 250'000, -1, 30'000}) {
+        rig.setpoints.run = limit_w >= 0;
+        if (limit_w >= 0) rig.setpoints.power_limit_w = limit_w;
+        ASSERT_FALSE(rig.stops_within(1min)) << rig.reason() << " at " << limit_w;
+      }
+    }
+    EXPECT_LE(in_s(rig.overruled_for), 2) << turbulence;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    ThatIs, EachDevice,
+    testing::Values(PlcTraits{}, PlcTraits{.name = "slow_to_reply", .poll = 50ms},
+                    PlcTraits{.name = "slow_in_speed", .update = {20ms, 200ms, 20ms, 20ms, 20ms}},
+                    PlcTraits{.name = "slower_in_speed", .update = {20ms, 500ms, 20ms, 20ms, 20ms}},
+                    PlcTraits{.name = "slow_in_pitch", .update = {20ms, 20ms, 500ms, 20ms, 20ms}},
+                    PlcTraits{.name = "slow_in_torque", .update = {20ms, 20ms, 20ms, 1s, 20ms}},
+                    PlcTraits{.name = "slow_in_power", .update = {20ms, 20ms, 20ms, 20ms, 1s}},
+                    PlcTraits{.name = "noisy_on_the_ebb", .flow_sign = -1, .flow_noise_m_s = 0.1},
+                    PlcTraits{.name = "coarse", .step = {0.1, 0.010472, 0.1, 10, 1'000}},
+                    PlcTraits{.name = "in_whole_rpm", .step = {0.001, 0.10472, 0.01, 1, 10}},
+                    PlcTraits{.name = "slower_than_the_model",
+                              .gain = {1.2, 1, 1, 1, 1.05},
+                              .inertia_factor = 2},
+                    PlcTraits{.name = "faster_than_the_model",
+                              .gain = {0.9, 1, 1, 1, 1},
+                              .inertia_factor = 0.9}),
+    [](const auto& test) { return test.param.name; });
+
+}  // namespace
+}  // namespace tidal
