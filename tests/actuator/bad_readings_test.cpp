@@ -331,6 +331,28 @@ TEST(OrdinaryReadings, IncludeARotorThatItsDeviceStoppedDuringAnOutage) {
   }
 }
 
+// As in the program, a wake reads first, and then makes up for the cycles that it slept through.
+TEST(OrdinaryReadings, IncludeThoseThatGrewOldWhileThePlantStoodStill) {
+  for (const Duration stall : {60ms, 190ms, 900ms}) {
+    DeviceControl control{standard_signals(reference_model)};
+    DeviceValues values{{{{2.0}, {0.0}, {90.0}, {0.0}, {0.0}}}};
+    const auto has_alarm_after = [&](Duration slept) {
+      for (ChannelValue& channel : values.channels) channel.age += slept;
+      if (slept > 200ms) control.on_long_pause(slept);
+      control.observe(values);
+      for (slept = std::min<Duration>(slept, 200ms); slept > 0ms; slept -= 10ms) {
+        control.advance(10ms, {});
+      }
+      return control.instruments().alarm().has_value();
+    };
+    EXPECT_FALSE(has_alarm_after(10ms) || has_alarm_after(stall));
+    Duration awake{};
+    while (awake < 1s && !has_alarm_after(10ms)) awake += 10ms;
+    EXPECT_GE(awake / 1ms, 150) << in_ms(stall);
+    EXPECT_LE(awake / 1ms, 400) << "a dead device must still be found";
+  }
+}
+
 TEST(BadReadings, AFrozenPitchIsFoundAtAStartAndInAFallingTide) {
   for (const Duration running : {10ms, 40'000ms}) {
     DeviceRig rig;

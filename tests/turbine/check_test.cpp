@@ -1,5 +1,6 @@
 // The commissioning check, with each driver, and the program around it.
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -93,6 +94,15 @@ TEST(Check, FindsADeviceThatIsTooSlowAndACounterThatStandsStill) {
               ElementsAre("map.toml:39: gearbox_oil is stuck: it did not change within 4000 ms"));
 }
 
+TEST(Check, CountsTheRequestsOfADemand) {
+  Plc plc;
+  plc.ask("set holding 50 0 0 0");
+  const std::string apart = replaced(replaced(plc.map(), "= 103", "= 50"), "= 101", "= 52");
+  EXPECT_THAT(check(apart, 20ms).problems, IsEmpty());
+  EXPECT_THAT(check(apart, 40ms).problems, testing::Contains(HasSubstr("flow would be stale")));
+  EXPECT_THAT(check(apart, 80ms).problems, testing::Contains(HasSubstr("would be 200 ms apart")));
+}
+
 TEST(Check, FindsAProgramThatDoesNotRunAndAScanCounterThatIsNotThere) {
   Plc plc;
   plc.ask("count");
@@ -159,6 +169,27 @@ TEST_F(FilesDriver, GetsNoDemandAfterItsDeadline) {
   const auto driver = open_driver(parsed(map()));
   EXPECT_TRUE(driver->write(std::vector{9.25, 8300.0, 0.0}, std::chrono::steady_clock::now()));
   EXPECT_FALSE(exists(folder / "heartbeat"));
+}
+
+TEST_F(FilesDriver, FeathersInTheSafeStateButLeavesTheTorque) {
+  const auto driver = open_driver(parsed(map()));
+  driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
+  EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
+  EXPECT_EQ(get("pitch_demand") + get("torque_demand"), "90\n8300\n");
+}
+
+// The driver's draft is a pipe, so it waits there until the test opens the other end.
+TEST_F(FilesDriver, DropsADemandThatExpiresInsideIt) {
+  const auto driver = open_driver(parsed(map()));
+  ASSERT_EQ(::mkfifo((folder / ".tidal-draft").c_str(), 0600), 0);
+  const WriteDeadline deadline = std::chrono::steady_clock::now() + 50ms;
+  std::jthread writer{[&] {
+    EXPECT_TRUE(driver->write(std::vector{9.25, 8300.0, 0.0}, deadline));
+  }};
+  std::this_thread::sleep_until(deadline);
+  const std::fstream other_end{folder / ".tidal-draft"};
+  writer.join();
+  EXPECT_FALSE(exists(folder / "pitch_demand") || exists(folder / "heartbeat"));
 }
 
 TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {

@@ -157,22 +157,34 @@ TEST(DriverThread, WritesTheSafeStateAndNotADemandThatWaitedTooLong) {
   EXPECT_EQ(device.written(), "safe;safe;safe;");
 }
 
-// Like a driver in a library, this one cannot be given a deadline.
-TEST(DriverThread, DISABLED_ADemandThatExpiresInsideADriverNeverReachesTheDevice) {
-  ScriptedDevice device;
-  device.write_hangs = true;
-  auto thread = start(device, 50ms);
-  EXPECT_TRUE(eventually([&] {
-    thread->demand({1'000});
-    return device.is_hanging.load();
-  }));
-  std::this_thread::sleep_for(100ms);
-  device.write_hangs = false;
-  thread.reset();
-  EXPECT_EQ(device.written(), "safe;");
+TEST(DriverThread, WritesTheSafeStateAgainOnceTheDeviceIsBack) {
+  Plc plc;
+  const TurbineMap map = parsed(plc.map());
+  DriverThread thread{open_driver(map), map.declared.signals, map.timing};
+  plc.ask("set holding 100 0");
+  thread.let_go();
+  for (const char* outage : {"next drop", "next drop drop drop drop"}) {
+    EXPECT_TRUE(eventually([&] { return plc.ask("get holding 100 1") == "9000"; }));
+    plc.ask("set holding 100 0");
+    plc.ask(outage);
+  }
+  EXPECT_TRUE(eventually([&] { return plc.ask("get holding 100 1") == "9000"; }));
 }
 
-TEST(DriverThread, DISABLED_ALostReplyToAReadKeepsNoDemandWaiting) {
+TEST(DriverThread, SaysSoIfASlowReadHasStarvedTheWatchdog) {
+  ScriptedDevice device;
+  const auto thread = start(device, 100ms);
+  EXPECT_TRUE(eventually([&] {
+    device.hangs = true;
+    std::this_thread::sleep_for(110ms);
+    thread->demand({});
+    device.hangs = false;
+    std::this_thread::sleep_for(20ms);
+    return thread->values().write_failed && thread->problem().ends_with("over 100 ms apart");
+  }));
+}
+
+TEST(DriverThread, ALostReplyToAReadKeepsNoDemandWaiting) {
   Plc plc;
   plc.ask("next late");
   const TurbineMap map = parsed(replaced(plc.map(), "60000", "3000"));
@@ -295,6 +307,14 @@ TEST_F(ATurbineBehindAPlc, LeavesTheStopToItOnceTheSpeedIsBad) {
       eventually([&] { return heartbeat_after_a_wake({}) == "0" && reports.newest().alarm; }));
   EXPECT_EQ(reports.newest().alarm,
             (SensorAlarm{SensorRule::out_of_range, standard_input::rotor_speed, 30'000'000}));
+}
+
+TEST_F(ATurbineBehindAPlc, GetsItsSafeValuesThoughItIsNeverDriven) {
+  plc.ask("set holding 7 8");
+  plc.ask("set holding 100 0");
+  start_turbine();
+  EXPECT_TRUE(eventually(
+      [&] { return heartbeat_after_a_wake({}) == "0" && plc.ask("get holding 100 1") == "9000"; }));
 }
 
 TEST_F(ATurbineBehindAPlc, GivesAReceiptOnlyOnceItHasTakenAWriteEvenIfItIsLeftAlone) {

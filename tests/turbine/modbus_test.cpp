@@ -260,6 +260,15 @@ TEST(ModbusDriver, LetsAWriteInBetweenTheRequestsOfARead) {
   EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff100064000408039d206c00000001 ff0400140001");
 }
 
+TEST(ModbusDriver, InServiceAsksOnceMoreForALostReply) {
+  Plc plc;
+  const auto driver = open_driver(parsed(plc.map()));
+  driver->between_requests([] {});
+  plc.ask("next drop well drop");
+  EXPECT_EQ(driver->read().at(standard_input::pitch).value, 90);
+  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0300000009 ff0400140001");
+}
+
 TEST(ModbusDriver, FeathersInTheSafeStateButLeavesTorqueAndBrakeToThePlc) {
   Plc plc;
   const auto driver = open_driver(parsed(plc.map()));

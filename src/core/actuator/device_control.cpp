@@ -1,10 +1,12 @@
 #include "core/actuator/device_control.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidal {
 
-void DeviceControl::observe(const DeviceValues& values) {
+void DeviceControl::observe(DeviceValues values) {
+  values.paused = std::exchange(paused_, std::nullopt).value_or(0ns);
   sensors_ = instruments_.read(values);
   const auto if_good = [&](unsigned input, double value) {
     return sensors_.is_suspect(input) ? std::nullopt : std::optional{value};
@@ -22,10 +24,12 @@ void DeviceControl::observe(const DeviceValues& values) {
 
 void DeviceControl::on_long_pause(Duration length) {
   handover_.on_long_pause();
+  paused_ = length;
   instruments_.advance(length, Demand{});  // what changed meanwhile is no jump
 }
 
 std::optional<OutputCounts> DeviceControl::advance(Duration cycle, const Demand& demand) {
+  paused_ = paused_ ? *paused_ + cycle : 0ns;
   energy_j_ += power_w_ * in_s(cycle);
   // Whatever the law, no brake is released on a bad reading.
   const bool must_wait = !is_running_ && !demand.brake && sensors_.suspect != 0;

@@ -17,7 +17,7 @@ class DeviceControl {
   }
 
   // Call this once in each wake, after `on_long_pause` if the last demand has expired meanwhile.
-  void observe(const DeviceValues& values);
+  void observe(DeviceValues values);
   void on_long_pause(Duration length);
 
   // One cycle has passed. Returns what to write, or nothing if the device must stop by itself.
@@ -35,7 +35,8 @@ class DeviceControl {
   Instruments instruments_;
   Handover handover_;
   Sensors sensors_;
-  bool is_running_ = false;  // the device was last told to release its brake
+  bool is_running_ = false;         // the device was last told to release its brake
+  std::optional<Duration> paused_;  // the time beyond one cycle since the last wake
   double power_w_ = 0;
   double energy_j_ = 0;
 };

@@ -42,6 +42,7 @@ Sensors Instruments::read(const DeviceValues& device) {
   const SignalSample sample = monitor_.examine(device, outputs_, std::exchange(since_read_, 0ns));
   const InputMeasurements& inputs = sample.inputs;
   alarm_ = sample.alarm;
+  faults_ = static_cast<std::uint32_t>(sample.faults.to_ulong());
   measurements_.clear();
   for (std::size_t index = 0; index < measurements_per_sample(); ++index) {
     measurements_.push_back(inputs[index]);

@@ -32,7 +32,8 @@ class Instruments {
 
   void recall(StopReason reason) { monitor_.recall(reason); }
 
-  // These three are as of the last `read`.
+  // These four are as of the last `read`.
+  [[nodiscard]] std::uint32_t faults() const { return faults_; }  // a bit for each
   [[nodiscard]] const std::optional<Restraint>& restraint() const { return monitor_.restraint(); }
   [[nodiscard]] const std::optional<SensorAlarm>& alarm() const { return alarm_; }
   [[nodiscard]] const PackedMeasurements& measurements() const { return measurements_; }
@@ -49,6 +50,7 @@ class Instruments {
   Duration since_read_{};
   std::optional<std::int32_t> good_flow_mm_s_;
   std::optional<SensorAlarm> alarm_;
+  std::uint32_t faults_ = 0;
   OutputCounts outputs_{};
   PackedMeasurements measurements_;
 };

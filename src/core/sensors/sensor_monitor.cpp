@@ -116,7 +116,8 @@ SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCoun
       sample.faults[index - inputs] = true;
       raise(SensorAlarm{SensorRule::reported, static_cast<std::uint8_t>(index)});
     }
-    if (const auto alarm = debounce(index, {.quality = quality}, elapsed)) unreadable_fault = alarm;
+    if (const auto alarm = debounce(index, {.quality = quality}, device, elapsed))
+      unreadable_fault = alarm;
   }
 
   for (std::size_t index = 0; index < inputs; ++index) {
@@ -128,7 +129,7 @@ SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCoun
   speed_.observe(sample.inputs, demands, elapsed);
   sample.inputs[standard_input::rotor_speed].quality = speed_quality(sample.inputs);
   for (std::size_t index = 0; index < inputs; ++index) {
-    raise(debounce(index, sample.inputs[index], elapsed));
+    raise(debounce(index, sample.inputs[index], device, elapsed));
   }
   for (std::size_t index = 0; index < inputs; ++index) {
     const bool is_certain = is_stuck(index, sample.inputs, demands, elapsed);
@@ -204,8 +205,16 @@ MeasurementQuality SensorMonitor::speed_quality(const InputMeasurements& all) co
 
 std::optional<SensorAlarm> SensorMonitor::debounce(std::size_t channel,
                                                    const Measurement& measurement,
-                                                   Duration elapsed) {
+                                                   const DeviceValues& device, Duration elapsed) {
   ChannelHistory& history = histories_[channel];
+  // No device is to be blamed for the time in which this program asked it nothing.
+  const bool is_stale = measurement.quality == MeasurementQuality::stale;
+  history.paused += device.paused;
+  if (!is_stale && device.channels[channel].age < history.paused) history.paused = 0ns;
+  if (is_stale && !history.bad.is_raised() &&
+      device.channels[channel].age - history.paused <= signals_.stale_after(channel)) {
+    return std::nullopt;
+  }
   const bool is_bad = measurement.quality != MeasurementQuality::good;
   if (is_bad) {
     history.latest_breach = {rule_broken_by(measurement.quality),

@@ -29,6 +29,7 @@ struct ChannelValue {
 struct DeviceValues {
   std::array<ChannelValue, max_input_signals + max_turbine_faults> channels{};
   bool write_failed = false;  // the last attempt to write the outputs
+  Duration paused{};          // how long this program stood still since the last sample
 };
 
 struct SensorAlarm {
@@ -80,6 +81,7 @@ class SensorMonitor {
   struct ChannelHistory {
     LeakyBucket bad;
     SensorAlarm latest_breach;
+    Duration paused{};  // since the value was last fresh
 
     std::optional<double> last_good;
     Duration last_good_age{};
@@ -108,7 +110,7 @@ class SensorMonitor {
                 Duration elapsed);
   bool should_move(std::size_t input, const InputMeasurements& all, const OutputCounts& demands);
   std::optional<SensorAlarm> debounce(std::size_t channel, const Measurement& measurement,
-                                      Duration elapsed);
+                                      const DeviceValues& device, Duration elapsed);
 
   SignalSet signals_;
   std::vector<ChannelHistory> histories_;

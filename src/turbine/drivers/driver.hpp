@@ -29,6 +29,11 @@ struct OtherDecoding {
   double value = 0;
 };
 
+struct RequestCounts {
+  int to_read = 1;
+  int to_write = 0;  // or unknown
+};
+
 class Driver {
  public:
   Driver() = default;
@@ -44,9 +49,12 @@ class Driver {
   virtual std::vector<ChannelRead> read() = 0;
 
   // A driver that needs several requests for a read calls `work` between them. That may write.
+  // From then on it also asks a second time, once in each read, for a reply that was lost.
   virtual void between_requests(const std::function<void()>& /*work*/) {}
   // For `work`: what the read in progress will give, with no value for what is yet to be asked.
   [[nodiscard]] virtual std::vector<ChannelRead> read_so_far() const { return {}; }
+  // A read waits for no reply beyond this, if the driver can help it.
+  virtual void give_up_reading_at(std::chrono::steady_clock::time_point /*deadline*/) {}
 
   // Takes a value for each output, in its unit and within its range. A write that succeeds also
   // feeds the device's own watchdog.
@@ -55,12 +63,13 @@ class Driver {
   // Tells the device to stop the turbine by itself.
   virtual DeviceProblem enter_safe_state() = 0;
 
-  // These two serve the commissioning check, and a driver may lack them. The first gives what the
+  // These three serve the commissioning check, and a driver may lack them. The first gives what the
   // outputs hold now, and then what the heartbeat holds. The second refers to the last read.
   virtual std::vector<ChannelRead> read_back() { return {}; }
   [[nodiscard]] virtual std::vector<OtherDecoding> other_decodings(std::size_t /*channel*/) const {
     return {};
   }
+  [[nodiscard]] virtual RequestCounts requests() const { return {}; }
 };
 
 }  // namespace tidal

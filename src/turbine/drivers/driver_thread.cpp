@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace tidal {
 
@@ -25,7 +26,7 @@ DriverThread::~DriverThread() {
 DeviceValues DriverThread::values() {
   const PolledDevice& device = from_device_.newest();
   const Instant now = steady_clock::now();
-  DeviceValues values{.write_failed = device.write_failed};
+  DeviceValues values{.write_failed = device.write_failed || device.is_beat_late};
   for (std::size_t index = 0; index < signals_.channels(); ++index) {
     const PolledChannel& channel = device.channels[index];
     if (!channel.value) continue;
@@ -78,9 +79,7 @@ void DriverThread::run() {
 }
 
 // A device that has never shown life may be the wrong one, or may not have loaded its program.
-bool DriverThread::may_enter_safe_state() const {
-  return scans_.has_changed() || wrote_at_ != Instant{};
-}
+bool DriverThread::may_enter_safe_state() const { return scans_.has_changed() || has_written_; }
 
 void DriverThread::write_what_is_due() {
   const PostedDemand& demand = to_device_.newest();
@@ -90,6 +89,7 @@ void DriverThread::write_what_is_due() {
   const bool is_taken = demand.number == demand_taken_;
   const Instant began = steady_clock::now();
   if (began > deadline) {
+    schedule_.on_demands_ceased();
     if ((is_safe_ && is_taken) || !may_enter_safe_state()) return;
     write_problem_ = driver_->enter_safe_state();
     is_safe_ = !write_problem_;
@@ -101,17 +101,19 @@ void DriverThread::write_what_is_due() {
       outputs.push_back(std::clamp(value, signal.min, signal.max));
     }
     is_safe_ = false;  // even a write that fails may have reached the device
-    write_problem_ = driver_->write(outputs, deadline);
+    write_problem_ = driver_->write(outputs, std::min(deadline, schedule_.write_deadline(began)));
+    if (!write_problem_) schedule_.on_demand_taken(began, steady_clock::now());
   }
-  wrote_at_ = steady_clock::now();
-  write_took_ = write_problem_ ? 0ns : wrote_at_ - began;
+  has_written_ = true;
+  if (write_problem_) schedule_.on_write_failed(steady_clock::now());
   if (!write_problem_) demand_taken_ = demand.number;
   publish();
 }
 
 void DriverThread::read_channels() {
   given_.reset();
-  asked_at_ = steady_clock::now();
+  slowest_reply_ = 0ns;
+  begin_request();
   const std::vector<ChannelRead> reads = driver_->read();
   const ChannelRead& counter = reads.at(signals_.channels());
   if (!counter.value) take_scan_count(std::nullopt);
@@ -121,20 +123,38 @@ void DriverThread::read_channels() {
     const ChannelRead& read = reads[index];
     if (!read.value) read_problem_ = signals_.channel_name(index) + ": " + read.problem;
   }
-  if (!read_problem_) read_problem_ = problem_with_scans(counter);
+  if (read_problem_) {
+    schedule_.on_poll_failed();
+  } else {
+    schedule_.on_poll(slowest_reply_);
+  }
+  const DeviceProblem scans_problem = problem_with_scans(counter);
+  if (!read_problem_) read_problem_ = scans_problem;
+  if (std::exchange(may_have_rebooted_, scans_problem.has_value()) && !scans_problem) {
+    is_safe_ = false;
+  }
   publish();
 }
 
-// A poll of many requests would starve the device's watchdog, and keep a stop waiting. Writes get
-// at most half of its time, and no value waits for its end. So none grows older than it would in a
-// poll that was published whole, with no write inside.
+// A poll of many requests would starve the device's watchdog, and keep a stop waiting. No value
+// waits for its end either.
 void DriverThread::between_requests() {
+  const std::size_t given = given_.count();
   take_new_values(driver_->read_so_far());
+  may_have_rebooted_ |= given_.count() == given && !read_problem_;
   publish();
-  if (steady_clock::now() - wrote_at_ >= std::max(timing_.demand_lifetime / 4, write_took_)) {
-    write_what_is_due();
-  }
+  if (schedule_.is_write_due(steady_clock::now())) write_what_is_due();
+  begin_request();
+}
+
+void DriverThread::begin_request() {
   asked_at_ = steady_clock::now();
+  std::optional<Instant> next_stale;
+  for (std::size_t index = 0; index < signals_.channels(); ++index) {
+    const Instant stale_at = device_.channels[index].measured + signals_.stale_after(index);
+    if (stale_at > asked_at_) next_stale = std::min(next_stale.value_or(stale_at), stale_at);
+  }
+  driver_->give_up_reading_at(schedule_.read_deadline(asked_at_, next_stale));
 }
 
 // A frozen program's server takes writes too. Only two counts that differ, and were both read after
@@ -150,9 +170,11 @@ void DriverThread::take_scan_count(std::optional<double> count) {
 
 // Ages count from the question, because the answer may have been long on its way.
 void DriverThread::take_new_values(std::span<const ChannelRead> reads) {
+  const Duration reply = steady_clock::now() - asked_at_;
   const auto is_new = [&](std::size_t index) {
     if (index >= reads.size() || !reads[index].value || given_[index]) return false;
     given_.set(index);
+    slowest_reply_ = std::max(slowest_reply_, reply);
     return true;
   };
   if (is_new(signals_.channels())) take_scan_count(reads[signals_.channels()].value);
@@ -173,9 +195,14 @@ DeviceProblem DriverThread::problem_with_scans(const ChannelRead& counter) const
 
 void DriverThread::publish() {
   device_.write_failed = write_problem_.has_value();
+  DeviceProblem problem = write_problem_ ? write_problem_ : read_problem_;
+  device_.is_beat_late = schedule_.was_beat_late();
+  if (device_.is_beat_late && !problem) {
+    problem = fmt::format("the device is so slow that its demands are over {:g} ms apart",
+                          in_ms(timing_.demand_lifetime));
+  }
   device_.problem = {};
-  write_problem_.value_or(read_problem_.value_or(""))
-      .copy(device_.problem.data(), device_.problem.size() - 1);
+  problem.value_or("").copy(device_.problem.data(), device_.problem.size() - 1);
   from_device_.put(device_);
 }
 

@@ -17,6 +17,7 @@
 
 #include "core/sensors/sensor_monitor.hpp"
 #include "turbine/drivers/driver.hpp"
+#include "turbine/drivers/request_schedule.hpp"
 #include "turbine/drivers/scan_watch.hpp"
 #include "turbine/drivers/triple_buffer.hpp"
 
@@ -60,6 +61,7 @@ class DriverThread {
     std::array<PolledChannel, max_input_signals + max_turbine_faults> channels{};
     Instant alive_until = Instant::max();  // while the scan counter stands, when it last changed
     bool write_failed = false;
+    bool is_beat_late = false;
     std::uint64_t demand_scanned = 0;
     std::array<char, 256> problem{};
   };
@@ -74,6 +76,7 @@ class DriverThread {
   [[nodiscard]] bool may_enter_safe_state() const;
   void read_channels();
   void between_requests();
+  void begin_request();
   void take_scan_count(std::optional<double> count);
   void take_new_values(std::span<const ChannelRead> reads);
   [[nodiscard]] DeviceProblem problem_with_scans(const ChannelRead& counter) const;
@@ -94,11 +97,13 @@ class DriverThread {
   DeviceProblem write_problem_;
   Instant asked_at_;  // when the request in progress began
   std::bitset<max_input_signals + max_turbine_faults + 1> given_;  // in this poll
-  Instant wrote_at_;
-  Duration write_took_{};
+  Duration slowest_reply_{};                                       // in this poll
+  RequestSchedule schedule_{timing_.demand_lifetime};
+  bool has_written_ = false;
   std::uint64_t demand_taken_ = 0;  // or the safe state in its place
   std::uint64_t taken_at_last_count_ = 0;
   bool is_safe_ = false;
+  bool may_have_rebooted_ = false;  // and so have lost its safe state
 
   // Shared.
   TripleBuffer<PolledDevice> from_device_;

@@ -23,6 +23,16 @@ ChannelRead channel_from(const TidalValue& given) {
           std::isnan(given.age_ms) ? oldest_ms : std::clamp(given.age_ms, 0.0, oldest_ms)};
 }
 
+struct TimedSetup : TidalSetup {
+  WriteDeadline deadline;
+};
+
+double ms_left(const TidalSetup* setup) {
+  const Duration left =
+      static_cast<const TimedSetup*>(setup)->deadline - std::chrono::steady_clock::now();
+  return in_ms(std::max(left, 0ns));
+}
+
 class LibraryDriver final : public Driver {
  public:
   LibraryDriver(DriverLibrary library, SignalSet signals)
@@ -30,9 +40,12 @@ class LibraryDriver final : public Driver {
     load();
     for (const auto& input : signals_.inputs) inputs_.push_back(declared(input));
     for (const auto& fault : signals_.faults) inputs_.push_back({fault.name.c_str(), ""});
-    for (const auto& output : signals_.outputs) outputs_.push_back(declared(output));
-    setup_ = {library_.settings.c_str(), static_cast<int>(inputs_.size()), inputs_.data(),
-              static_cast<int>(outputs_.size()), outputs_.data()};
+    for (const auto& output : signals_.outputs) {
+      outputs_.push_back(declared(output));
+      safe_.push_back({output.safe.value_or(0), 0, output.safe ? TIDAL_GOOD : TIDAL_NO_VALUE});
+    }
+    setup_ = {{library_.settings.c_str(), static_cast<int>(inputs_.size()), inputs_.data(),
+               static_cast<int>(outputs_.size()), outputs_.data(), safe_.data(), ms_left}};
   }
 
   ~LibraryDriver() override {
@@ -60,6 +73,7 @@ class LibraryDriver final : public Driver {
   DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override {
     if (DeviceProblem problem = open()) return problem;
     if (std::chrono::steady_clock::now() >= deadline) return "the demand is too old to write";
+    setup_.deadline = deadline;
     return call(write_, outputs.data());
   }
 
@@ -87,7 +101,7 @@ class LibraryDriver final : public Driver {
     };
     const int* version = nullptr;
     find(version, "tidal_driver_version");
-    if (*version != TIDAL_DRIVER_VERSION) {
+    if (*version < 1 || *version > TIDAL_DRIVER_VERSION) {
       throw InputError{fmt::format("is for version {} of tidal_driver.h: build it for version {}",
                                    *version, TIDAL_DRIVER_VERSION)};
     }
@@ -98,12 +112,13 @@ class LibraryDriver final : public Driver {
     find(close_, "tidal_driver_close");
   }
 
-  // The driver may keep pointers into these five.
+  // The driver may keep pointers into these six.
   const DriverLibrary library_;
   const SignalSet signals_;
   std::vector<TidalSignal> inputs_;
   std::vector<TidalSignal> outputs_;
-  TidalSetup setup_{};
+  std::vector<TidalValue> safe_;
+  TimedSetup setup_{};
 
   decltype(&tidal_driver_open) open_ = nullptr;
   decltype(&tidal_driver_read) read_ = nullptr;

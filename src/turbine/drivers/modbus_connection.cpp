@@ -121,14 +121,15 @@ ModbusConnection::ModbusConnection(ModbusServerAddress server)
 ModbusConnection::~ModbusConnection() { context_->disconnect(); }
 
 std::optional<ModbusFailure> ModbusConnection::read(ModbusTable table, int address,
-                                                    std::span<std::uint16_t> words) {
+                                                    std::span<std::uint16_t> words,
+                                                    WriteDeadline deadline) {
   constexpr std::array<std::uint8_t, 4> functions{
       MODBUS_FC_READ_HOLDING_REGISTERS, MODBUS_FC_READ_INPUT_REGISTERS, MODBUS_FC_READ_COILS,
       MODBUS_FC_READ_DISCRETE_INPUTS};
   const Pdu request = head_of(functions.at(static_cast<std::size_t>(table)), address, words.size());
   Pdu data(bytes_for(table, words.size()));
   const Pdu echo{request[0], static_cast<std::uint8_t>(data.size())};
-  if (auto failure = ask(request, echo, data, WriteDeadline::max())) return failure;
+  if (auto failure = ask(request, echo, data, deadline)) return failure;
   for (std::size_t at = 0; at < words.size(); ++at) {
     words[at] = static_cast<std::uint16_t>(
         holds_bits(table) ? data[at / 8] >> (at % 8) & 1 : data[2 * at] << 8 | data[2 * at + 1]);
@@ -196,7 +197,8 @@ std::optional<ModbusFailure> ModbusConnection::prepare(WriteDeadline deadline) {
     if (auto failure = connect(left)) return failure;
   }
   timeout_ = std::chrono::floor<std::chrono::milliseconds>(time_left());
-  if (timeout_ == 0ns) return ModbusFailure{"the device is so slow that the demand grew too old"};
+  if (timeout_ == 0ns)
+    return ModbusFailure{"the device is so slow that no time was left to ask it"};
   ::modbus_set_response_timeout(context_->modbus.get(), static_cast<std::uint32_t>(timeout_ / 1s),
                                 static_cast<std::uint32_t>(timeout_ % 1s / 1us));
   return std::nullopt;

@@ -40,7 +40,8 @@ class ModbusConnection {
   ~ModbusConnection();
 
   // A bit takes a whole element, which is 0 or 1.
-  std::optional<ModbusFailure> read(ModbusTable table, int address, std::span<std::uint16_t> words);
+  std::optional<ModbusFailure> read(ModbusTable table, int address, std::span<std::uint16_t> words,
+                                    WriteDeadline deadline = WriteDeadline::max());
   // Nothing is sent after the deadline, and what is still unanswered then is discarded.
   std::optional<ModbusFailure> write(ModbusTable table, int address,
                                      std::span<const std::uint16_t> words,

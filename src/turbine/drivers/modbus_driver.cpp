@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace tidal {
 namespace {
@@ -107,8 +108,17 @@ void ModbusDriver::read_points(std::span<const ModbusPoint> points,
   reads.assign(points.size(), {});
   // Once the device is silent, the remaining requests would each wait for a timeout of their own.
   std::optional<ModbusFailure> silence;
+  bool is_first = true;
+  bool may_ask_again = between_requests_ != nullptr;
+  const auto ask = [&](const ModbusBlock& block) {
+    if (!std::exchange(is_first, false) && between_requests_) between_requests_();
+    return read_block(points, block, reads);
+  };
   const auto fetch = [&](const ModbusBlock& block) {
-    auto failure = silence ? silence : read_block(points, block, reads);
+    auto failure = silence ? silence : ask(block);
+    if (failure && failure->exception == 0 && std::exchange(may_ask_again, false)) {
+      failure = ask(block);
+    }
     if (failure && failure->exception == 0) silence = failure;
     for (const std::size_t index : block.points) {
       reads[index].failure = failure;
@@ -117,7 +127,6 @@ void ModbusDriver::read_points(std::span<const ModbusPoint> points,
     return failure ? failure->exception : 0;
   };
   for (const ModbusBlock& block : blocks) {
-    if (&block != &blocks.front() && !silence) between_requests_();
     if (fetch(block) != ModbusConnection::illegal_address || block.points.size() == 1) continue;
     // Find out which address is missing, so that its neighbours are not blamed.
     for (const std::size_t index : block.points) {
@@ -130,7 +139,8 @@ std::optional<ModbusFailure> ModbusDriver::read_block(std::span<const ModbusPoin
                                                       const ModbusBlock& block,
                                                       std::span<PointRead> reads) {
   std::vector<std::uint16_t> words(block.count);
-  if (auto failure = connection_.read(block.table, block.address, words)) return failure;
+  if (auto failure = connection_.read(block.table, block.address, words, read_deadline_))
+    return failure;
   for (const std::size_t index : block.points) {
     std::copy_n(words.begin() + (points[index].address - block.address), points[index].width(),
                 reads[index].words.begin());

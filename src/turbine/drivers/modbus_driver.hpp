@@ -27,10 +27,14 @@ class ModbusDriver final : public Driver {
   std::vector<ChannelRead> read() override;
   void between_requests(const std::function<void()>& work) override { between_requests_ = work; }
   [[nodiscard]] std::vector<ChannelRead> read_so_far() const override;
+  void give_up_reading_at(WriteDeadline deadline) override { read_deadline_ = deadline; }
   DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override;
   DeviceProblem enter_safe_state() override;
   std::vector<ChannelRead> read_back() override;
   [[nodiscard]] std::vector<OtherDecoding> other_decodings(std::size_t channel) const override;
+  [[nodiscard]] RequestCounts requests() const override {
+    return {static_cast<int>(read_blocks_.size()), static_cast<int>(write_blocks_.size())};
+  }
 
  private:
   struct PointRead {
@@ -54,7 +58,8 @@ class ModbusDriver final : public Driver {
   std::vector<ModbusBlock> write_blocks_;
   ModbusConnection connection_;
   std::vector<PointRead> last_read_;
-  std::function<void()> between_requests_ = [] {};
+  std::function<void()> between_requests_;
+  WriteDeadline read_deadline_ = WriteDeadline::max();
   int heartbeat_ = 0;
 };
 

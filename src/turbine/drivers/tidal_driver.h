@@ -15,20 +15,12 @@
 extern "C" {
 #endif
 
-#define TIDAL_DRIVER_VERSION 1
+/* Version 2 added `safe` and `ms_left`. A driver that was built for version 1 is still loaded. */
+#define TIDAL_DRIVER_VERSION 2
 
 struct TidalSignal {
   const char* name;
   const char* unit; /* as in the map; "" if it has none */
-};
-
-/* This and all that it points to stay valid until tidal_driver_close. */
-struct TidalSetup {
-  const char* settings; /* from the map, for the driver to interpret */
-  int input_count;
-  const struct TidalSignal* inputs; /* the map's inputs, and then its faults */
-  int output_count;
-  const struct TidalSignal* outputs;
 };
 
 #define TIDAL_NO_VALUE 0 /* nothing was read this time, so the last value grows older */
@@ -39,6 +31,19 @@ struct TidalValue {
   double value;  /* in the signal's unit; a fault is present unless this is 0 */
   double age_ms; /* how long ago it was measured, if the device says */
   int quality;
+};
+
+/* This and all that it points to stay valid until tidal_driver_close. */
+struct TidalSetup {
+  const char* settings; /* from the map, for the driver to interpret */
+  int input_count;
+  const struct TidalSignal* inputs; /* the map's inputs, and then its faults */
+  int output_count;
+  const struct TidalSignal* outputs;
+  /* Each output's value in the safe state. One with TIDAL_NO_VALUE is to be left alone. */
+  const struct TidalValue* safe;
+  /* For tidal_driver_write: how long its demand may still reach the device. Pass this setup. */
+  double (*ms_left)(const struct TidalSetup* setup);
 };
 
 /* Define this as TIDAL_DRIVER_VERSION. */
@@ -59,11 +64,15 @@ const char* tidal_driver_read(void* handle, struct TidalValue* inputs,
                               struct TidalValue* scan_counter);
 
 /* Gets one value for each output, within its range. Feed the device's watchdog here and nowhere
- * else, so that the device stops the turbine by itself if Tidal dies. */
+ * else, so that the device stops the turbine by itself if Tidal dies.
+ *
+ * An old demand could move a turbine that has been locked since. So make `ms_left` the timeout of
+ * each wait, and once it is 0, discard what has not been sent, and fail. */
 const char* tidal_driver_write(void* handle, const double* outputs);
 
-/* Makes the device stop the turbine by itself. It is called when demands have ceased, again and
- * again until it succeeds, and once when Tidal ends after a demand. */
+/* Makes the device stop the turbine by itself, and writes the `safe` values. It is called when
+ * demands have ceased, again and again until it succeeds, again if the device has been away since,
+ * and once when Tidal ends after a demand. */
 const char* tidal_driver_safe_state(void* handle);
 
 /* Like tidal_driver_open, it must change nothing in the device. */

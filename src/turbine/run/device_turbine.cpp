@@ -36,7 +36,7 @@ void DeviceTurbine::advance(Duration cycle, const Demand& demand) {
   const bool was_driving = std::exchange(is_driving_, outputs.has_value());
   if (outputs) {
     device_.demand(*outputs);
-  } else if (was_driving) {
+  } else if (was_driving || device_.last_demand() == 0) {
     device_.let_go();
   }
 }

@@ -14,9 +14,6 @@ bool must_keep_moving(const InputSignal& input) {
   return input.stuck_after != 0ns && input.cross_checks.empty();
 }
 
-// A value is in use from the start of its own read until the end of the next.
-Duration time_in_use(Duration read, Duration poll) { return std::max(read, poll) + read; }
-
 // A float whose words are swapped is often so small that it passes for zero.
 bool is_vanishing(double value) { return value != 0 && std::fabs(value) < 1e-20; }
 
@@ -47,6 +44,7 @@ Commissioning::Commissioning(const TurbineMap& map, Driver& driver)
 
 void Commissioning::add(const std::vector<ChannelRead>& reads, Duration took, Duration at) {
   slowest_ = std::max(slowest_, took);
+  quickest_ = std::min(quickest_, took);
   watched_ = at;
   const ChannelRead& counter = reads.at(channels_.size());
   scans_.observe(counter.value, at);
@@ -63,6 +61,34 @@ void Commissioning::add(const std::vector<ChannelRead>& reads, Duration took, Du
   }
 }
 
+// A value is in use from the start of its own read until the end of the next. In service, demands
+// come in between, and each of their requests is taken to last as long as one of a read's.
+Duration Commissioning::time_in_use(Duration read) const {
+  const auto [to_read, to_write] = driver_.requests();
+  const Duration reply = read / to_read;
+  RequestSchedule schedule{map_.timing.demand_lifetime};
+  schedule.on_poll(reply);
+  RequestSchedule::Instant now;
+  for (int request = 0; request < to_read; ++request, now += reply) {
+    if (request > 0 && !schedule.is_write_due(now)) continue;
+    schedule.on_demand_taken(now, now + to_write * reply);
+    now += to_write * reply;
+  }
+  return std::max(std::max(read, map_.timing.poll) + read, now.time_since_epoch() + reply);
+}
+
+void Commissioning::report_heartbeat(CommissioningReport& report) const {
+  const auto [to_read, to_write] = driver_.requests();
+  const Duration beat = quickest_ / to_read * (1 + to_write);
+  const Duration limit = RequestSchedule{map_.timing.demand_lifetime}.longest_beat();
+  if (beat <= limit) return;
+  report.problems.push_back(located(
+      {},
+      fmt::format("the device is too slow for its watchdog: demands would be {:g} ms apart, and "
+                  "the most is {:g}; put the outputs side by side, or make it answer sooner",
+                  std::ceil(in_ms(beat)), in_ms(limit))));
+}
+
 std::string Commissioning::problem_with(std::size_t channel, const ChannelRead& read,
                                         Duration took) const {
   if (!read.value) return "cannot be read: " + read.problem;
@@ -73,7 +99,7 @@ std::string Commissioning::problem_with(std::size_t channel, const ChannelRead& 
   } else if (*read.value != 0) {
     return std::isfinite(*read.value) ? "is reported by the turbine" : "is invalid";
   }
-  const double oldest_ms = read.age_ms + in_ms(time_in_use(took, map_.timing.poll));
+  const double oldest_ms = read.age_ms + in_ms(time_in_use(took));
   const double limit_ms = in_ms(signals_.stale_after(channel));
   if (oldest_ms <= limit_ms) return "";
   return fmt::format(
@@ -111,6 +137,7 @@ CommissioningReport Commissioning::finish() {
   report_channels(report);
   report_scans(report);
   report_outputs(report);
+  if (device_answers()) report_heartbeat(report);
   report.table += fmt::format("\nThe slowest read took {:.1f} ms.\n", in_ms(slowest_));
   return report;
 }
@@ -161,7 +188,7 @@ std::string Commissioning::scans_problem() const {
   for (std::size_t index = 1; index < channels_.size(); ++index) {
     limit = std::min(limit, signals_.stale_after(index));
   }
-  const Duration oldest = longest_scan_ + time_in_use(slowest_, map_.timing.poll);
+  const Duration oldest = longest_scan_ + time_in_use(slowest_);
   if (longest_scan_ == 0ns || oldest <= limit) return "";
   return fmt::format(
       "changes too seldom: values would be up to {:g} ms old, but `stale_after_ms` is {:g}",

@@ -42,6 +42,8 @@ class Commissioning {
   [[nodiscard]] bool device_answers() const;
   [[nodiscard]] std::string scans_problem() const;
   void report_scans(CommissioningReport& report) const;
+  [[nodiscard]] Duration time_in_use(Duration read) const;
+  void report_heartbeat(CommissioningReport& report) const;
   void report_outputs(CommissioningReport& report);
   [[nodiscard]] std::string located(const std::optional<TomlTable>& section,
                                     const std::string& problem, std::string_view key = "") const;
@@ -53,6 +55,7 @@ class Commissioning {
   ScanWatch scans_;
   std::string scans_unread_;  // why, the first time
   Duration longest_scan_{};
+  Duration quickest_ = Duration::max();
   Duration slowest_{};
   Duration watched_{};
 };
