@@ -7,6 +7,7 @@
 #include "config/config.hpp"
 #include "core/base/errors.hpp"
 #include "os/this_build.hpp"
+#include "turbine/run/driver_process.hpp"
 #include "turbine/run/real_plant.hpp"
 #include "turbine/setup/commissioning.hpp"
 
@@ -101,6 +102,9 @@ int main(int argc, char** argv) {
   // A supervisor gives its child one argument, the title.
   if (argc == 2 && std::string_view{argv[1]}.starts_with("plant ")) {
     return tidal::os::run_child("tidal-turbine", tidal::run_real_plant);
+  }
+  if (argc == 2 && std::string_view{argv[1]}.starts_with(tidal::driver_title)) {
+    return tidal::serve_driver();
   }
   try {
     const int status = tidal::run_command_line({argv + 1, argv + argc});

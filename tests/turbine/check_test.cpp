@@ -6,6 +6,7 @@
 
 #include "os/scratch_folder.hpp"
 #include "turbine/fixtures.hpp"
+#include "turbine/run/driver_process.hpp"
 #include "turbine/setup/commissioning.hpp"
 #include "turbine/setup/pinned_maps.hpp"
 
@@ -149,6 +150,10 @@ class FilesDriver : public testing::Test {
     return replaced(replaced(example, "libfiles.so", TIDAL_DRIVERS "/" + library), "/run/turbine",
                     folder.path().string());
   }
+  static std::unique_ptr<Driver> in_process(const TurbineMap& map) {
+    return driver_in_process(TIDAL_TURBINE, 0, std::get<DriverLibrary>(map.device),
+                             map.declared.signals);
+  }
 
   ScratchFolder folder;
 };
@@ -192,6 +197,48 @@ TEST_F(FilesDriver, DropsADemandThatExpiresInsideIt) {
   EXPECT_FALSE(exists(folder / "pitch_demand") || exists(folder / "heartbeat"));
 }
 
+TEST_F(FilesDriver, WorksTheSameInAProcessOfItsOwn) {
+  put("pitch", "broken");
+  const auto driver = in_process(parsed(map()));
+  EXPECT_EQ(driver->read().at(standard_input::power).value, -2'000);
+  EXPECT_THAT(driver->read().at(standard_input::pitch).value, testing::Optional(testing::IsNan()));
+  EXPECT_EQ(driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max()), std::nullopt);
+  EXPECT_TRUE(driver->write(std::vector{1.0, 2.0, 0.0}, std::chrono::steady_clock::now()));
+  EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
+  EXPECT_EQ(get("pitch_demand") + get("torque_demand") + get("heartbeat"), "90\n8300\n0\n");
+  EXPECT_THAT(in_process(parsed(map("libno_safe_state.so")))->read().at(0).problem,
+              HasSubstr("lacks tidal_driver_safe_state"));
+}
+
+TEST_F(FilesDriver, ThatCrashesIsStartedAgainAndHarmsNoOther) {
+  const auto other = in_process(parsed(map()));
+  const auto driver = in_process(parsed(map("libcrashes_in_a_write.so")));
+  const auto answers = [](Driver& one) { return one.read().at(0).value.has_value(); };
+  EXPECT_TRUE(answers(*other) && answers(*driver));
+  EXPECT_EQ(driver->enter_safe_state(), "the driver crashed (Aborted)");
+  EXPECT_TRUE(answers(*other));
+  EXPECT_TRUE(eventually([&] { return answers(*driver); }));
+}
+
+TEST_F(FilesDriver, ServesBesideMapsThatAreBrokenMissingOrForOneDevice) {
+  create_directory(folder / "maps");
+  put("maps/0.toml", replaced(map(), "settings", "setings"));
+  put("maps/2.toml", map("absent.so"));
+  put("maps/3.toml", map());
+  for (const char* twin : {"maps/4.toml", "maps/5.toml"}) {
+    put(twin, replaced(map(), folder.path().string(), "/run/twins"));
+  }
+  const SignalCatalog signals = catalog_of(parsed(map()).declared.signals);
+  const std::array<TurbineId, 6> turbines{0, 1, 2, 3, 4, 5};
+  const PinnedMaps pinned = pin_maps(folder.path(), turbines, reference_model, signals);
+  EXPECT_TRUE(pinned.are_sound);
+  const PlantMaps maps =
+      read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
+  EXPECT_THAT(maps.sound, ElementsAre(testing::Key(3)));
+  EXPECT_THAT(maps.refused.at(0), HasSubstr("setings"));
+  EXPECT_THAT(maps.refused.at(4), HasSubstr("is the same device as in"));
+}
+
 TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {
   const SignalCatalog signals = catalog_of(parsed(map()).declared.signals);
   const std::array<TurbineId, 1> turbines{0};
@@ -208,7 +255,8 @@ TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {
   put("maps/libfiles.so", "not a library");
   auto maps = read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
   restore_pinned_libraries(pinned.files, maps);
-  EXPECT_EQ(open_driver(maps.at(0))->read().at(standard_input::power).value, -2'000);
+  EXPECT_EQ(open_driver(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
+  EXPECT_EQ(in_process(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
 }
 
 TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {
@@ -219,7 +267,7 @@ TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {
                                      catalog_of(parsed(map()).declared.signals));
   put("maps/libvendor.so.1", "new");
   put("maps/libfiles.so", "new");
-  std::vector maps{parse_turbine_map(pinned.files.begin()->second, folder / "maps/0.toml")};
+  PlantMaps maps{{{0, parse_turbine_map(pinned.files.begin()->second, folder / "maps/0.toml")}}};
   restore_pinned_libraries(pinned.files, maps);
 
   const auto word_in = [](const std::filesystem::path& file) {
@@ -227,7 +275,7 @@ TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {
     std::ifstream{file} >> word;
     return word;
   };
-  const std::filesystem::path loaded = std::get<DriverLibrary>(maps[0].device).path;
+  const std::filesystem::path loaded = std::get<DriverLibrary>(maps.sound.at(0).device).path;
   for (const char* file : {"libfiles.so", "libvendor.so.1", "../licence"}) {
     EXPECT_EQ(word_in(loaded.parent_path() / file), "old") << file;
   }

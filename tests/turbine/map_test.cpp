@@ -156,7 +156,7 @@ TEST(TurbineMap, ThatRoundsAMeasurementStillServesAPlantWithAWarning) {
   const auto maps = read_pinned_maps({{"site/maps/0.toml", text + "'uint32'"}}, "site",
                                      std::array<TurbineId, 1>{}, reference_model,
                                      catalog_of(parsed(text + "'float32'").declared.signals));
-  EXPECT_THAT(maps.at(0).declared.warnings,
+  EXPECT_THAT(maps.sound.at(0).declared.warnings,
               testing::ElementsAre(HasSubstr("would round w to steps of 10")));
 }
 

@@ -76,6 +76,7 @@ void DriverThread::run() {
   }
   if (to_device_.newest().number != 0 && !is_safe_ && may_enter_safe_state())
     driver_->enter_safe_state();
+  driver_.reset();  // a driver's process would not outlive this thread to close its device
 }
 
 // A device that has never shown life may be the wrong one, or may not have loaded its program.

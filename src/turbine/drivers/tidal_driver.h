@@ -2,8 +2,8 @@
  * examples/driver has a whole driver.
  *
  * Tidal makes one turbine's calls one at a time, and never on the thread that runs the cycle, so a
- * call may wait for the device. It must return in the end, and must not throw. One library may
- * serve several turbines at once, so keep all state behind the handle.
+ * call may wait for the device. It must return in the end, and must not throw. Each turbine's
+ * driver runs in a process of its own, so turbines share no state.
  *
  * A call that can fail returns NULL on success, and otherwise a message for the operator, which
  * must stay valid until the next call for that turbine.

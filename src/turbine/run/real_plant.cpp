@@ -7,6 +7,7 @@
 #include "os/shell/hosted_turbine.hpp"
 #include "os/system.hpp"
 #include "turbine/run/device_turbine.hpp"
+#include "turbine/run/driver_process.hpp"
 #include "turbine/setup/pinned_maps.hpp"
 
 namespace tidal {
@@ -15,12 +16,42 @@ namespace {
 // So a device that keeps failing and recovering cannot flood the log.
 constexpr Duration log_period = 200ms;
 
+// A turbine whose map was refused. It sends nothing, and passes on what its last run left.
+class UnmappedTurbine final : public os::HostedTurbine {
+ public:
+  UnmappedTurbine(const os::TurbineSetting& setting, const TurbineDiskState& found)
+      : HostedTurbine(setting.node.node_config.self.unit),
+        state_(found),
+        energy_j_(setting.energy_j) {
+    if (const std::optional<Proof> retained = setting.retained.read()) state_.proof = retained;
+  }
+
+  void prepare() override {}
+  void deliver(const UnpackedFrame& /*frame*/, TrueTime /*at*/) override {}
+  [[nodiscard]] os::SavedTurbine to_save() const override { return {id(), state_}; }
+  void confirm_saved(const TurbineDiskState& /*state*/) override {}
+  [[nodiscard]] std::uint64_t energy_j() const override { return energy_j_; }
+  void shut_down() override {}
+
+ private:
+  TrueTime advance(os::Semaphore& /*saver*/) override { return os::true_now() + log_period; }
+
+  TurbineDiskState state_;
+  std::uint64_t energy_j_;
+};
+
+std::unique_ptr<Driver> driver_in_service(TurbineId turbine, const TurbineMap& map) {
+  const auto* library = std::get_if<DriverLibrary>(&map.device);
+  if (library == nullptr) return make_driver(map);
+  return driver_in_process("/proc/self/exe", turbine, *library, map.declared.signals);
+}
+
 // The driver of one turbine, and what the log has been told about it.
 class LoggedDevice {
  public:
-  LoggedDevice(const TurbineMap& map, Duration cycle)
+  LoggedDevice(TurbineId turbine, const TurbineMap& map, Duration cycle)
       : map_(map),
-        thread_(make_driver(map), map.declared.signals,
+        thread_(driver_in_service(turbine, map), map.declared.signals,
                 {map.timing.poll,
                  std::max(map.timing.demand_lifetime, limits::watchdog_cycles * cycle)}) {}
 
@@ -49,15 +80,20 @@ class LoggedDevice {
   bool has_logged_alarm_ = false;
 };
 
-std::vector<TurbineMap> read_maps(const os::PlantArgs& args) {
+PlantMaps read_maps(const os::PlantArgs& args) {
   std::vector<TurbineId> turbines;
   turbines.reserve(args.turbines.size());
   for (const os::NodeArgs& each : args.turbines) turbines.push_back(each.node_config.self.unit);
-  std::vector<TurbineMap> maps =
-      read_pinned_maps(args.map_files, args.config_folder, turbines,
-                       args.turbines.at(0).node_config.ratings, args.signals);
+  PlantMaps maps = read_pinned_maps(args.map_files, args.config_folder, turbines,
+                                    args.turbines.at(0).node_config.ratings, args.signals);
+  if (maps.sound.empty()) throw InputError{maps.refused.begin()->second};
+  for (const auto& [turbine, reason] : maps.refused) {
+    os::warn(fmt::format(
+        "turbine {} stays stopped until its map is mended and the service is restarted: {}",
+        turbine, reason));
+  }
   restore_pinned_libraries(args.map_files, maps);
-  for (const TurbineMap& map : maps) {
+  for (const auto& [turbine, map] : maps.sound) {
     for (const std::string& warning : map.declared.warnings) os::warn(warning);
   }
   return maps;
@@ -67,29 +103,31 @@ std::vector<TurbineMap> read_maps(const os::PlantArgs& args) {
 
 void run_real_plant(const os::ChildContext& context) {
   const auto args = context.args<os::PlantArgs>();
-  const std::vector<TurbineMap> maps = read_maps(args);
+  const PlantMaps maps = read_maps(args);
+  const Duration cycle = args.turbines.at(0).node_config.timetable.timing.cycle;
   std::map<TurbineId, LoggedDevice> devices;
-  for (std::size_t index = 0; index < maps.size(); ++index) {
-    const NodeConfig& config = args.turbines[index].node_config;
-    devices.try_emplace(config.self.unit, maps[index], config.timetable.timing.cycle);
-  }
+  for (const auto& [turbine, map] : maps.sound) devices.try_emplace(turbine, turbine, map, cycle);
   const std::jthread logger{[&devices](const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(log_period)) {
       for (auto& [turbine, device] : devices) device.log_change(turbine);
     }
   }};
 
-  os::run_turbines(context, [&devices](os::TurbineSetting setting) {
-    // A model with an empty disk starts by itself. A real rotor must not turn until a person says
-    // so, and a disk that holds no proof makes it wait for that.
-    const Cycle first = setting.plant.first_cycle;
-    if (!setting.found) setting.found = TurbineDiskState{.used = first, .ceiling = first};
-    const std::optional<Proof> retained = setting.retained.read();
-    const Proof last =
-        retained.value_or(setting.found->proof.value_or(Proof{setting.found->latch}));
-    return std::make_unique<os::HostedTurbineOf<DeviceTurbine>>(
-        setting, devices.at(setting.node.node_config.self.unit).turbine(last.latch.reason));
-  });
+  os::run_turbines(
+      context, [&devices](os::TurbineSetting setting) -> std::unique_ptr<os::HostedTurbine> {
+        // A model with an empty disk starts by itself. A real rotor must not turn until a person
+        // says so, and a disk that holds no proof makes it wait for that.
+        const Cycle first = setting.plant.first_cycle;
+        if (!setting.found) setting.found = TurbineDiskState{.used = first, .ceiling = first};
+        const auto device = devices.find(setting.node.node_config.self.unit);
+        if (device == devices.end())
+          return std::make_unique<UnmappedTurbine>(setting, *setting.found);
+        const std::optional<Proof> retained = setting.retained.read();
+        const Proof last =
+            retained.value_or(setting.found->proof.value_or(Proof{setting.found->latch}));
+        return std::make_unique<os::HostedTurbineOf<DeviceTurbine>>(
+            setting, device->second.turbine(last.latch.reason));
+      });
 }
 
 }  // namespace tidal

@@ -24,7 +24,9 @@ std::optional<std::string> content_of(const fs::path& file) {
 }
 
 std::string copy_into_memory(const std::string& content) {
-  std::string path = fmt::format("/proc/self/fd/{}", ::memfd_create("tidal-driver", MFD_CLOEXEC));
+  // A driver's process opens it too.
+  std::string path = fmt::format("/proc/{}/fd/{}", fs::read_symlink("/proc/self").string(),
+                                 ::memfd_create("tidal-driver", MFD_CLOEXEC));
   if (!(std::ofstream{path} << content << std::flush)) {
     throw std::runtime_error{"cannot copy a driver into memory: raise the service's limits"};
   }
@@ -87,49 +89,80 @@ class MirroredFiles {
   fs::path top_;
 };
 
+// Keeps a turbine's first reason.
+void refuse_on_error(PlantMaps& maps, TurbineId turbine, const std::function<void()>& check) {
+  try {
+    check();
+  } catch (const InputError& error) {
+    maps.refused.emplace(turbine, error.what());
+  }
+}
+
+PlantMaps parse_maps(const PinnedFiles& files, const fs::path& folder,
+                     std::span<const TurbineId> turbines) {
+  PlantMaps maps;
+  for (const TurbineId turbine : turbines) {
+    refuse_on_error(maps, turbine, [&] {
+      const fs::path file = map_file_in(folder, turbine);
+      const auto text = files.find(file);
+      if (text == files.end()) {
+        read_text_file(file);  // which says why it cannot be read, if that is still so
+        throw InputError{file.string() +
+                         " came after the service had started: restart the service"};
+      }
+      maps.sound.emplace(turbine, parse_turbine_map(text->second, file, RoundedInputs::warned_of));
+    });
+  }
+  return maps;
+}
+
+void require_pinned_library(const PinnedFiles& files, const TurbineMap& map) {
+  const auto* library = std::get_if<DriverLibrary>(&map.device);
+  if (library == nullptr || files.contains(library->path)) return;
+  map.device_section.refuse(
+      "path",
+      fmt::format("cannot be loaded: {} could not be read as the service started", library->path));
+}
+
 }  // namespace
 
 PinnedMaps pin_maps(const fs::path& folder, std::span<const TurbineId> turbines,
                     const Ratings& ratings, const SignalCatalog& signals) {
   PinnedFiles files;
-  try {
-    for (const TurbineId turbine : turbines) {
-      const fs::path file = map_file_in(folder, turbine);
-      files.emplace(file, read_text_file(file));
-    }
-    for (const TurbineMap& map : read_pinned_maps(files, folder, turbines, ratings, signals)) {
-      const auto* library = std::get_if<DriverLibrary>(&map.device);
-      if (library == nullptr || files.contains(library->path)) continue;
-      const std::optional<std::string> code = content_of(library->path);
-      if (!code) return {std::move(files), false};
-      files.emplace(library->path, *code);
-      pin_libraries_in(absolute(folder) / maps_folder_name, files);
-    }
-  } catch (const InputError&) {
-    return {std::move(files), false};
+  for (PlantMaps unread; const TurbineId turbine : turbines) {
+    const fs::path file = map_file_in(folder, turbine);
+    refuse_on_error(unread, turbine, [&] { files.emplace(file, read_text_file(file)); });
   }
-  return {std::move(files), true};
+  const PlantMaps parsed = parse_maps(files, folder, turbines);
+  for (const auto& [turbine, map] : parsed.sound) {
+    const auto* library = std::get_if<DriverLibrary>(&map.device);
+    if (library == nullptr || files.contains(library->path)) continue;
+    if (const auto code = content_of(library->path)) files.emplace(library->path, *code);
+    pin_libraries_in(absolute(folder) / maps_folder_name, files);
+  }
+  const bool is_any_sound =
+      !read_pinned_maps(files, folder, turbines, ratings, signals).sound.empty();
+  return {std::move(files), is_any_sound};
 }
 
-std::vector<TurbineMap> read_pinned_maps(const PinnedFiles& files, const fs::path& folder,
-                                         std::span<const TurbineId> turbines,
-                                         const Ratings& ratings, const SignalCatalog& signals) {
-  std::vector<TurbineMap> maps;
-  for (const TurbineId turbine : turbines) {
-    const fs::path file = map_file_in(folder, turbine);
-    const auto text = files.find(file);
-    if (text == files.end()) {
-      read_text_file(file);  // which says why it cannot be read, if that is still so
-      throw InputError{file.string() + " came after the service had started: reload the service"};
-    }
-    maps.push_back(parse_turbine_map(text->second, file, RoundedInputs::warned_of));
-    require_fit(maps.back(), ratings, signals);
+PlantMaps read_pinned_maps(const PinnedFiles& files, const fs::path& folder,
+                           std::span<const TurbineId> turbines, const Ratings& ratings,
+                           const SignalCatalog& signals) {
+  PlantMaps maps = parse_maps(files, folder, turbines);
+  for (const auto& one : maps.sound) {
+    refuse_on_error(maps, one.first, [&] {
+      require_fit(one.second, ratings, signals);
+      require_pinned_library(files, one.second);
+      for (const auto& other : maps.sound) {
+        if (other.first != one.first) require_separate_devices(one.second, other.second);
+      }
+    });
   }
-  require_separate_devices(maps);
+  std::erase_if(maps.sound, [&](const auto& one) { return maps.refused.contains(one.first); });
   return maps;
 }
 
-void restore_pinned_libraries(const PinnedFiles& files, std::span<TurbineMap> maps) {
+void restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps) {
   const auto is_map = [](const fs::path& file) { return file.extension() == ".toml"; };
   const bool has_changed = std::ranges::any_of(files, [&](const auto& file) {
     return !is_map(file.first) && content_of(file.first) != file.second;
@@ -142,15 +175,9 @@ void restore_pinned_libraries(const PinnedFiles& files, std::span<TurbineMap> ma
       if (!is_map(file)) copies.emplace(file, mirror.replace(file, content));
     }
   }
-  for (TurbineMap& map : maps) {
+  for (auto& [turbine, map] : maps.sound) {
     auto* library = std::get_if<DriverLibrary>(&map.device);
-    if (library == nullptr) continue;
-    if (!files.contains(library->path)) {
-      map.device_section.refuse(
-          "path", fmt::format("cannot be loaded: {} could not be read as the service started",
-                              library->path));
-    }
-    if (has_changed) library->path = copies.at(library->path);
+    if (library != nullptr && has_changed) library->path = copies.at(library->path);
   }
 }
 

@@ -13,22 +13,27 @@ using PinnedFiles = std::map<std::string, std::string>;  // the content at each 
 
 struct PinnedMaps {
   PinnedFiles files;
-  bool are_sound = false;  // if not, no process has run on them, so they may be read again
+  bool are_sound = false;  // or else no turbine has run on them, so they may be read again
 };
 
 // Leaves it to `read_pinned_maps` to say what is wrong with them.
 PinnedMaps pin_maps(const std::filesystem::path& folder, std::span<const TurbineId> turbines,
                     const Ratings& ratings, const SignalCatalog& signals);
 
-// Throws InputError unless all are there, fit the site, and name separate devices.
-std::vector<TurbineMap> read_pinned_maps(const PinnedFiles& files,
-                                         const std::filesystem::path& folder,
-                                         std::span<const TurbineId> turbines,
-                                         const Ratings& ratings, const SignalCatalog& signals);
+// A bad map keeps only its own turbine stopped. Of two that name one device, either may be wrong.
+struct PlantMaps {
+  std::map<TurbineId, TurbineMap> sound;
+  std::map<TurbineId, std::string> refused;  // with the reason
+};
+
+// A sound map is there with its library, fits the site, and names a device of its own.
+PlantMaps read_pinned_maps(const PinnedFiles& files, const std::filesystem::path& folder,
+                           std::span<const TurbineId> turbines, const Ratings& ratings,
+                           const SignalCatalog& signals);
 
 // If any pinned library has changed on the disk, points the maps to copies of the pinned ones,
 // which find each other and all else by the same relative paths. The copies last as long as the
 // process.
-void restore_pinned_libraries(const PinnedFiles& files, std::span<TurbineMap> maps);
+void restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps);
 
 }  // namespace tidal

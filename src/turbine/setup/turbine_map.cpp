@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <map>
-
 #include "config/config.hpp"
 #include "config/signal_sections.hpp"
 #include "core/base/errors.hpp"
@@ -138,17 +136,19 @@ TurbineMap read_fitting_map(const std::filesystem::path& folder, TurbineId turbi
   return map;
 }
 
+void require_separate_devices(const TurbineMap& map, const TurbineMap& other) {
+  require_separate_points(map, other);
+  const auto* own = std::get_if<DriverLibrary>(&map.device);
+  const auto* theirs = std::get_if<DriverLibrary>(&other.device);
+  if (own == nullptr || theirs == nullptr || identity_of(*own) != identity_of(*theirs)) return;
+  map.device_section.refuse("settings",
+                            fmt::format("is the same device as in {}: give each turbine its own",
+                                        other.device_section.place("settings")));
+}
+
 void require_separate_devices(std::span<const TurbineMap> maps) {
-  std::map<std::string, const TurbineMap*> by_library;
   for (std::size_t index = 0; const TurbineMap& map : maps) {
-    for (const TurbineMap& earlier : maps.first(index++)) require_separate_points(map, earlier);
-    const auto* library = std::get_if<DriverLibrary>(&map.device);
-    if (library == nullptr) continue;
-    const auto [first, is_new] = by_library.try_emplace(identity_of(*library), &map);
-    if (is_new) continue;
-    map.device_section.refuse("settings",
-                              fmt::format("is the same device as in {}: give each turbine its own",
-                                          first->second->device_section.place("settings")));
+    for (const TurbineMap& earlier : maps.first(index++)) require_separate_devices(map, earlier);
   }
 }
 

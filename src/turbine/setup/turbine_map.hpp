@@ -41,6 +41,7 @@ TurbineMap read_fitting_map(const std::filesystem::path& folder, TurbineId turbi
 
 // A map that was copied and not edited would let one turbine's commands run another, even a locked
 // one. Throws InputError.
+void require_separate_devices(const TurbineMap& map, const TurbineMap& other);
 void require_separate_devices(std::span<const TurbineMap> maps);
 
 }  // namespace tidal

@@ -1,0 +1,191 @@
+#include "turbine/run/driver_process.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "core/base/errors.hpp"
+#include "os/launch_args.hpp"
+#include "os/pack.hpp"
+#include "os/system.hpp"
+
+namespace tidal {
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr Duration least_between_starts = 1s;
+
+// The first message. The second and later are DriverCalls, and each gets a DriverReply.
+struct DriverLaunch {
+  struct LaunchedSignal {
+    std::string name;
+    std::string unit;
+    std::optional<double> safe;
+  };
+
+  DriverLibrary library;
+  std::vector<LaunchedSignal> channels;
+  std::vector<LaunchedSignal> outputs;
+};
+
+enum class DriverFunction : std::uint8_t { read, write, safe_state, last = safe_state };
+
+struct DriverCall {
+  DriverFunction function = DriverFunction::read;
+  std::vector<double> outputs;
+  Duration deadline{};
+};
+
+struct DriverReply {
+  bool has_failed = false;
+  std::string problem;
+  std::vector<ChannelRead> reads;
+};
+
+DriverReply reply_of(const DeviceProblem& problem) {
+  return {problem.has_value(), problem.value_or("")};
+}
+
+DeviceProblem problem_of(const DriverReply& reply) {
+  return reply.has_failed ? DeviceProblem{reply.problem} : std::nullopt;
+}
+
+bool send_to(int socket, const auto& message) {
+  std::vector<std::byte> bytes;
+  os::pack(message, bytes);
+  return TEMP_FAILURE_RETRY(::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL)) > 0;
+}
+
+bool receive_from(int socket, auto& message) {
+  const auto size = TEMP_FAILURE_RETRY(::recv(socket, nullptr, 0, MSG_PEEK | MSG_TRUNC));
+  if (size <= 0) return false;
+  std::vector<std::byte> bytes(size);
+  if (::recv(socket, bytes.data(), bytes.size(), 0) != size) return false;
+  Decoder decoder{bytes};
+  return os::unpack(decoder, message);
+}
+
+class DriverProcess final : public Driver {
+ public:
+  DriverProcess(const std::filesystem::path& program, TurbineId turbine, DriverLaunch launch)
+      : program_(program),
+        title_(fmt::format("{}{}", driver_title, turbine)),
+        launch_(std::move(launch)) {}
+
+  // The driver closes its device when it sees the end of its calls.
+  ~DriverProcess() override {
+    socket_ = {};
+    if (child_) TEMP_FAILURE_RETRY(::waitpid(*child_, nullptr, 0));
+  }
+
+  std::vector<ChannelRead> read() override {
+    const DriverReply reply = call({DriverFunction::read});
+    const std::size_t count = launch_.channels.size() + 1;
+    return reply.reads.size() == count ? reply.reads
+                                       : std::vector(count, ChannelRead{.problem = reply.problem});
+  }
+
+  DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override {
+    return problem_of(call(
+        {DriverFunction::write, {outputs.begin(), outputs.end()}, deadline.time_since_epoch()}));
+  }
+
+  DeviceProblem enter_safe_state() override {
+    return problem_of(call({DriverFunction::safe_state}));
+  }
+
+ private:
+  DriverReply call(const DriverCall& request) {
+    if (!child_ && steady_clock::now() >= next_start_) start();
+    DriverReply reply;
+    if (child_ && !(send_to(socket_.number(), request) && receive_from(socket_.number(), reply))) {
+      bury(*child_);
+    }
+    return child_ ? reply : reply_of(why_down_);
+  }
+
+  void start() {
+    next_start_ = steady_clock::now() + least_between_starts;
+    const os::Descriptor program{::open(program_.c_str(), O_PATH | O_CLOEXEC)};
+    std::array<int, 2> ends{};
+    if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) == 0) {
+      socket_ = os::Descriptor{ends[0]};
+      const os::Descriptor theirs{ends[1]};
+      child_ = os::spawn({"tidal-driver", title_, program.number(), theirs.number()});
+    }
+    why_down_ = fmt::format("the driver's process cannot be started: {}", os::raise_limits);
+    send_to(socket_.number(), launch_);
+  }
+
+  // It may be alive, and only have closed or spoilt its socket.
+  void bury(pid_t child) {
+    int status = 0;
+    ::kill(child, SIGKILL);
+    TEMP_FAILURE_RETRY(::waitpid(child, &status, 0));
+    child_.reset();
+    why_down_ = WIFSIGNALED(status)
+                    ? fmt::format("the driver crashed ({})", ::strsignal(WTERMSIG(status)))
+                    : fmt::format("the driver exited with status {}", WEXITSTATUS(status));
+    os::warn(fmt::format("{}: {}, and is started again", title_, why_down_));
+  }
+
+  std::filesystem::path program_;
+  std::string title_;
+  DriverLaunch launch_;
+  os::Descriptor socket_;
+  std::optional<pid_t> child_;
+  std::string why_down_;
+  steady_clock::time_point next_start_;
+};
+
+DriverReply carry_out(const DriverCall& call, Driver& driver) {
+  if (call.function == DriverFunction::read) return {.reads = driver.read()};
+  return reply_of(call.function == DriverFunction::write
+                      ? driver.write(call.outputs, WriteDeadline{call.deadline})
+                      : driver.enter_safe_state());
+}
+
+}  // namespace
+
+std::unique_ptr<Driver> driver_in_process(const std::filesystem::path& program, TurbineId turbine,
+                                          const DriverLibrary& library, const SignalSet& signals) {
+  DriverLaunch launch{library};
+  for (const auto& input : signals.inputs) launch.channels.push_back({input.name, input.unit});
+  for (const auto& fault : signals.faults) launch.channels.push_back({fault.name});
+  for (const auto& out : signals.outputs) launch.outputs.push_back({out.name, out.unit, out.safe});
+  return std::make_unique<DriverProcess>(program, turbine, std::move(launch));
+}
+
+int serve_driver() {
+  constexpr int socket = os::inherited::args;
+  ::prctl(PR_SET_NAME, "tidal-driver");
+  ::fcntl(socket, F_SETFD, FD_CLOEXEC);  // or a program that the driver runs would hide its death
+  os::catch_termination();               // the plant still has the safe state to write
+  DriverLaunch launch;
+  if (!receive_from(socket, launch)) return 1;
+  SignalSet signals;
+  for (const auto& each : launch.channels) signals.inputs.push_back({{each.name, each.unit}});
+  for (const auto& each : launch.outputs) {
+    signals.outputs.push_back({{each.name, each.unit}, each.safe});
+  }
+
+  std::unique_ptr<Driver> driver;
+  DeviceProblem unloaded;
+  try {
+    driver = load_driver(launch.library, signals);
+  } catch (const InputError& error) {
+    unloaded = fmt::format("the driver {}", error.what());
+  }
+  for (DriverCall call; receive_from(socket, call);) {
+    if (!send_to(socket, driver ? carry_out(call, *driver) : reply_of(unloaded))) return 1;
+  }
+  return 0;
+}
+
+}  // namespace tidal
