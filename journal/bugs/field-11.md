@@ -1,6 +1,6 @@
 # FIELD-11: A library that is marked for an executable stack is refused, with the wrong cause
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of surroundings that sites meet in the field.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The dynamic linker makes that call, under the filter of src/law/host/confinement.cpp.
 
-**Fix:** None yet. To try: read `PT_GNU_STACK`, and say to link with `-z noexecstack`.
+**Fix:** The refusal says that it asks for an executable stack, and to link with `-z noexecstack`. The manual has the rule.
 
-**Test:** `tests/open_bugs/field/library_with_an_executable_stack.py`.
+**Test:** `Library.ThatAsksForAnExecutableStackIsToldHowToLink`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # FIELD-5: A library is silently denied a file, and runs with other settings
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of surroundings that sites meet in the field.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/law/hosted_library.cpp knows the denied names, but reports them only if the library fails.
 
-**Fix:** None yet. To try: list every file that was asked for and denied, and refuse if it exists.
+**Fix:** A library is refused if it asks for a file that exists and cannot be part of the law. `law test` lists those that do not exist.
 
-**Test:** `tests/open_bugs/field/library_is_silently_denied_a_file.py`.
+**Test:** `Library.IsRefusedIfItWouldRunWithoutAFileThatExists`.
 
 **Cost:** none

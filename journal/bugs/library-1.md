@@ -1,6 +1,6 @@
 # LIBRARY-1: A leaking library latches turbines that run the shipped law
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of control laws and DISCON libraries.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Each call scans every page that was ever written (src/law/host/pages.cpp). The scan outranks all replicas and cannot pause, because `guard.calling` is already 0.
 
-**Fix:** None yet. To try: pause that work too, as well as `prefetch`, `wipe_stack`, `forget` and `restore`, and bound the changed pages.
+**Fix:** One timer covers all the work on a request: the call, the search for changes, the wiping and a restore. After its head start, that work goes on below all replicas. The written pages are not bounded, since their number differs between a replica that joined and one that did not. On real processes, the six other turbines latched before, and now miss no cycle.
 
-**Test:** `tests/open_bugs/library/leaking_library_stops_other_turbines.py`.
+**Test:** `Library.GivesWayToTheReplicasIfACallOrTheSearchForItsChangesIsSlow`, which counts 20 pauses if only the call can pause, and over 400 now.
 
-**Cost:** none
+**Cost:** Two system calls for each call of a library, which cost about as much as ROSCO's step.

@@ -1,6 +1,6 @@
 # LIBRARY-3: `law install` ignores the site's signals, ratings and timing
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of control laws and DISCON libraries.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/apps/cli/libraries.cpp starts the library with default options, despite `--dir`.
 
-**Fix:** None yet. To try: read the site's config, and report files that were asked for in vain.
+**Fix:** `law install` starts the library with the timing, ratings and signals in the folder's config. `law test` lists the files that it asks for in vain, which shows a law that was installed without one.
 
-**Test:** `tests/open_bugs/library/install_ignores_the_sites_signals.py` and `tests/open_bugs/library/install_leaves_out_a_file_that_the_site_needs.py`.
+**Test:** `test_a_library_is_installed_with_the_files_that_it_reads_at_this_site` in `tests/cli/command_line_test.py`, and `LibraryTrial.NamesTheFilesThatWereAskedForInVain`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # LIBRARY-4: `law test` passes a library whose state outgrows its room, which then stops every turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of control laws and DISCON libraries.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Each case lasts 120 s from blank. `check_for_leak` in src/law/trial.cpp watches only the heap.
 
-**Fix:** None yet. To try: while the state still grows, run on until it settles or fails.
+**Fix:** The test ends with a long run, in periods of 12 minutes. It passes once nine hours at the last period's growth would fit, and refuses a state that overflows or still grows faster after 90 minutes, when the tide ebbs. All nine hours would take over half a minute for each rollout.
 
-**Test:** `tests/open_bugs/library/tested_library_outgrows_its_state.py`.
+**Test:** `LibraryTrial.RunsOnUntilAGrowingStateSettlesOrOutgrowsItsRoom`.
 
-**Cost:** none
+**Cost:** ROSCO's test took 6.4 s and not 3.9, in one pair of runs on a busy machine.

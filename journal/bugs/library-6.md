@@ -1,6 +1,6 @@
 # LIBRARY-6: A timestamp in a library's log line latches the turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of control laws and DISCON libraries.
 
@@ -8,8 +8,8 @@
 
 **Cause:** glibc looks for /etc/localtime again, which src/law/host/confinement.cpp makes a fault.
 
-**Fix:** None yet. To try: answer `openat` with ENOENT, or a dummy for writing. Answer `getrusage`, and replace the other clocks.
+**Fix:** The files that libc looks for by itself are absent at any time, and a log may be created again. `timespec_get`, `ftime`, `getrusage` and `times` show record 2. To look for any other file after start-up is still a fault, since its absence could change the settings. A Fortran library with `DATE_AND_TIME`, `CPU_TIME` and a log that it reopens passes `law test`.
 
-**Test:** `tests/open_bugs/library/timestamp_in_a_log_line_stops_the_turbine.py`.
+**Test:** `Library.MayAppendTheTimeToALogAndEveryClockShowsItsOwnTime` and `Library.ReachesNoFile`.
 
 **Cost:** none

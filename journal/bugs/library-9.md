@@ -1,6 +1,6 @@
 # LIBRARY-9: Half of the promised heap is refused as a leak
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of control laws and DISCON libraries.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/law/host/runtime.cpp rounds each block, with its header, up to a power of two.
 
-**Fix:** None yet. To try: count the bytes that were asked for, in a larger arena.
+**Fix:** The heap has 33 MiB of addresses, so 16 MiB fit however they are rounded. To count the bytes would change every library's state, and two builds would disagree in an upgrade.
 
-**Test:** `tests/open_bugs/library/half_the_promised_heap_is_refused.py`.
+**Test:** `Library.HasAllOfItsHeapInTablesOfAnySize`.
 
-**Cost:** none
+**Cost:** A leak of large blocks is stopped twice as late.

@@ -1,6 +1,6 @@
 # LISTED-20: While it starts, a library may read any file that its user can
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([docs/discon.md](../../docs/discon.md), [docs/records.md](../../docs/records.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/law/host/confinement.cpp allows opening any path for reading until the library has started.
 
-**Fix:** None yet. To try: confine it with Landlock, or an empty mount namespace.
+**Fix:** No system call that names a file reaches the kernel. The host is given a descriptor for each file, also for those of the dynamic linker. An installation adds the system's libraries one at a time, as the linker misses them, and takes nothing but compiled code. Landlock would have been shorter, but needs a kernel and a service's filter that allow it. ROSCO's fingerprint and digests are unchanged.
 
-**Test:** `tests/open_bugs/library/a_starting_library_reads_any_file.py`.
+**Test:** `Library.CannotReachAFileByASystemCallOfItsOwnWhileItStarts`.
 
-**Cost:** none
+**Cost:** An installation starts the library once more for each of the system's libraries. Between the new package's installation and its service's restart, a host cannot start a library that it is not running.

@@ -1,6 +1,6 @@
 # LISTED-68: The documents disagree with each other
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([docs/shift.md](../../docs/shift.md), [docs/api.md](../../docs/api.md), [docs/records.md](../../docs/records.md), [CHANGELOG.md](../../CHANGELOG.md)). It is confirmed in the code.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Each was changed in one place only.
 
-**Fix:** None yet. To try: state each fact once, as the code has it.
+**Fix:** The shift's page has the API's meaning of `saved`. Records outlast a hung disk for some 40 s, as the backlog of eight rings gives. The changelog says that no gateway brings a lock back by itself, and the README that a stop may ride through.
 
-**Test:** None yet. It is a fault of wording, which no program judges.
+**Test:** none: it is a fault of wording.
 
 **Cost:** none

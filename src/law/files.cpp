@@ -1,5 +1,6 @@
 #include "law/files.hpp"
 
+#include <elf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
@@ -159,7 +160,13 @@ bool LawFiles::add(const std::string& name) {
 }
 
 bool LawFiles::add_system_library(const fs::path& path) {
-  if (has(system_libraries_, path.filename())) return false;
+  std::array<char, SELFMAG> magic{};
+  const os::Descriptor file{open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)};
+  if (has(system_libraries_, path.filename()) ||
+      pread(file.number(), magic.data(), SELFMAG, 0) != SELFMAG ||
+      std::string_view{magic.data(), SELFMAG} != ELFMAG) {
+    return false;
+  }
   system_libraries_.push_back(seal(path, path.filename()));
   return true;
 }

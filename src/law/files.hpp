@@ -33,6 +33,7 @@ class LawFiles {
   // Adds a file that the library has asked for, if that is in the first input's folder or below it.
   // Both return whether they added one.
   bool add(const std::string& name);
+  // The library could name any path as one, so this takes nothing but compiled code.
   bool add_system_library(const std::filesystem::path& path);
 
   // Covers every file's bytes, and the inputs' names. The library's name and the files' folder make

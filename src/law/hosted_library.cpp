@@ -9,12 +9,15 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "law/copy_request.hpp"
 #include "law/mailbox.hpp"
 
 namespace tidal::law {
 namespace {
+
+namespace fs = std::filesystem;
 
 static_assert(sizeof(HostMailbox::state) == largest_library_state_bytes);
 
@@ -32,10 +35,9 @@ constexpr Duration copy_check_period = 100ms;
 // A stall of the machine can be booked as processor time. However long, it counts as one check.
 Duration check_period(Duration budget) { return std::min<Duration>(budget / 16, 10ms); }
 
-Duration kernel_tick() {
-  timespec tick{};
-  clock_getres(CLOCK_MONOTONIC_COARSE, &tick);
-  return os::to_duration(tick);
+// What the dynamic linker reads beside the law's own files.
+std::array<fs::path, 3> files_for_linker(const fs::path& programs) {
+  return {programs / "tidal-law-runtime.so", "/lib64/ld-linux-x86-64.so.2", "/etc/ld.so.cache"};
 }
 
 std::vector<std::string> lines_of(std::span<const char> text) {
@@ -103,7 +105,7 @@ HostedLibrary::HostedLibrary(int server, Hash fingerprint, const HostOptions& op
 
 void HostedLibrary::require_started() {
   if (const DisconOutcome start = outcome(); start.fault != LawFault::none || start.lost) {
-    throw LibraryRefused("at start-up " + std::string{start.cause}, missing_files());
+    throw LibraryRefused("at start-up " + std::string{start.cause}, missing());
   }
 }
 
@@ -156,15 +158,26 @@ void HostedLibrary::spawn(const LawFiles& files, const os::Descriptor& mailbox) 
 
   const std::string program = options_.programs / "tidal-law-host";
   std::vector<std::string> names{program};
-  std::vector passed{mailbox.number(), host_end.number(), files.library().content.number()};
-  const auto pass = [&](const std::vector<LawFile>& some, const char* prefix) {
-    for (const LawFile& file : some) {
-      names.push_back(prefix + file.name);
-      passed.push_back(file.content.number());
-    }
+  // Each file is opened anew, so that hosts which start together do not share its position.
+  const auto path_of = [](const LawFile& file) {
+    return "/proc/self/fd/" + std::to_string(file.content.number());
   };
-  pass(files.inputs(), "");
-  pass(files.system_libraries(), "/");
+  std::vector<os::Descriptor> opened;
+  std::vector passed{mailbox.number(), host_end.number()};
+  const auto open_for_host = [&](const std::string& path) {
+    passed.push_back(opened.emplace_back(open(path.c_str(), O_RDONLY | O_CLOEXEC)).number());
+    if (!opened.back().is_open())
+      os::fail_to("read " + path, "keep all of a build's programs together");
+  };
+  const auto pass = [&](const std::string& name, const std::string& path) {
+    names.push_back(name);
+    open_for_host(path);
+  };
+  open_for_host(path_of(files.library()));
+  for (const LawFile& file : files.inputs()) pass(file.name, path_of(file));
+  for (const LawFile& file : files.system_libraries()) pass("/" + file.name, path_of(file));
+  for (const fs::path& path : files_for_linker(options_.programs))
+    pass("/" / path.filename(), path);
   std::vector<const char*> arguments;
   std::ranges::transform(names, std::back_inserter(arguments), &std::string::c_str);
   arguments.push_back(nullptr);
@@ -240,34 +253,20 @@ void HostedLibrary::follow_caller() {
     const int wanted = is_to_raise_ ? os::joiner_library_priority : os::library_priority;
     if (std::exchange(priority_, wanted) != wanted && process_.raise_to(wanted)) core_ = -1;
   }
-  mailbox_->pause_period_us =
-      core_ ? static_cast<std::uint32_t>(check_period(options_.call_budget) / 1us) : 0;
+  mailbox_->pause_period_us = core_ ? static_cast<std::uint32_t>(options_.head_start / 1us) : 0;
   if (!core_) return;
   const os::Core here = sched_getcpu();
   if (std::exchange(*core_, here) != here && !has_ended()) os::pin_to(here, process_.id);
-}
-
-// Serving replicas interrupt a joiner's calls, and would take each for a hang.
-bool HostedLibrary::begin_untimed_call() const {
-  static const Duration tick = kernel_tick();
-  return core_ && priority_ == os::library_priority && options_.hang_alert != nullptr &&
-         mailbox_->gets_ticks != 0 && HangAlert::may_wait_for(tick, options_.cycle) &&
-         options_.hang_alert->begin_untimed_call(*core_, os::true_now());
 }
 
 // In real time the host outranks its caller on one core, so it has answered by the time that the
 // wake returns, as if it were a function. If not, it has paused, and goes on below all replicas.
 bool HostedLibrary::exchange() {
   follow_caller();
-  const bool is_timed = !begin_untimed_call();
-  mailbox_->is_timed = is_timed ? 1 : 0;
   mailbox_->caller_sleeps.store(0, std::memory_order_relaxed);
   mailbox_->turn = turn_ += 2;
   wake_other_side(*mailbox_);
-  if (core_ && !is_timed) options_.hang_alert->end_untimed_call(*core_);
   if (mailbox_->turn == turn_ + 1) return true;
-  // A timed call also pauses for a page fault or an interrupt, so it must not renew the alert.
-  if (!is_timed) options_.hang_alert->raise(os::true_now());
   if (core_) process_.raise_to(os::late_law_priority);
   lost_ = !await_answer(options_.call_budget);
   if (core_ && !lost_) process_.raise_to(priority_);
@@ -328,35 +327,39 @@ CallCost HostedLibrary::cost() const {
 
 bool HostedLibrary::processor_is_hidden() const { return mailbox_->hide_processor != 0; }
 
-std::vector<std::string> HostedLibrary::missing_files() const {
-  return lines_of(mailbox_->missing_files);
+MissingFiles HostedLibrary::missing() const {
+  return {lines_of(mailbox_->missing_files), lines_of(mailbox_->missing_objects)};
 }
 
-std::vector<std::string> HostedLibrary::system_libraries() const {
-  return lines_of(mailbox_->system_libraries);
-}
-
-LawFiles gather_files(const std::filesystem::path& library, const std::filesystem::path& input,
-                      const HostOptions& options) {
+LawFiles gather_files(const fs::path& library, const fs::path& input, const HostOptions& options) {
   LawFiles files{library, input};
-  const auto add_any = [&](const std::vector<std::string>& names) {
-    return std::ranges::count_if(names, [&](const auto& name) { return files.add(name); }) > 0;
+  const auto add_any = [&](const MissingFiles& missing) {
+    return std::ranges::any_of(missing.objects,
+                               std::bind_front(&LawFiles::add_system_library, &files)) ||
+           std::ranges::count_if(missing.inputs, std::bind_front(&LawFiles::add, &files)) > 0;
+  };
+  const auto lack_of = [&](const std::vector<std::string>& names) {
+    return fmt::format(
+        "it had asked for {}, and can read only files in or below the folder of {}, by relative "
+        "paths",
+        fmt::join(names, ", "), input.string());
   };
   for (;;) {
+    MissingFiles missing;
     try {
-      const HostedLibrary started{files, options};
-      bool has_more = add_any(started.missing_files());
-      for (const std::string& path : started.system_libraries()) {
-        has_more |= files.add_system_library(path);
-      }
-      if (!has_more) return files;
+      missing = HostedLibrary{files, options}.missing();
     } catch (const LibraryRefused& refusal) {
-      if (add_any(refusal.missing_files)) continue;
-      if (refusal.missing_files.empty()) throw;
-      throw LibraryRefused(fmt::format(
-          "{}; it had asked for {}, and can read only files in or below the folder of {}",
-          refusal.what(), fmt::join(refusal.missing_files, ", "), input.string()));
+      if (add_any(refusal.missing)) continue;
+      if (refusal.missing.inputs.empty()) throw;
+      throw LibraryRefused(fmt::format("{}; {}", refusal.what(), lack_of(refusal.missing.inputs)));
     }
+    if (add_any(missing)) continue;
+    std::erase_if(missing.inputs, [&](const std::string& name) {
+      std::error_code absent;
+      return !is_regular_file(input.parent_path() / name, absent);
+    });
+    if (!missing.inputs.empty()) throw LibraryRefused(lack_of(missing.inputs));
+    return files;
   }
 }
 

@@ -15,7 +15,6 @@
 
 #include "core/law/discon.hpp"
 #include "law/files.hpp"
-#include "law/hang_alert.hpp"
 #include "os/realtime.hpp"
 
 namespace tidal::law {
@@ -29,6 +28,8 @@ struct HostOptions {
   Duration cycle = 10ms;
   // These count only time on a processor, so that a stalled machine is no fault of the library.
   Duration call_budget = 50ms;
+  // In real time, a call outranks the replicas for this long, and then goes on below them.
+  Duration head_start = call_budget / 16;
   Duration start_up_budget = longest_start_up;
   // A host that gets no processor for this long is given up as lost.
   Duration patience = 30s;
@@ -38,15 +39,20 @@ struct HostOptions {
   // See journal/law-host.md.
   bool hide_processor = false;
   bool is_template = false;  // it takes no calls, and only makes copies: see library_server.hpp
-  HangAlert* hang_alert = nullptr;  // without one, every call in real time is timed
+};
+
+// What was asked for at start-up, and not given.
+struct MissingFiles {
+  std::vector<std::string> inputs;
+  std::vector<std::string> objects;  // each path that the dynamic linker tried
 };
 
 // The library is at fault. The message is a clause such as "it used a bad address".
 class LibraryRefused : public std::runtime_error {
  public:
-  explicit LibraryRefused(const std::string& cause, std::vector<std::string> missing = {})
-      : std::runtime_error(cause), missing_files(std::move(missing)) {}
-  std::vector<std::string> missing_files;
+  explicit LibraryRefused(const std::string& cause, MissingFiles files = {})
+      : std::runtime_error(cause), missing(std::move(files)) {}
+  MissingFiles missing;
 };
 
 // What the last call cost within the host.
@@ -84,10 +90,7 @@ class HostedLibrary final : public Discon {
   [[nodiscard]] CallCost cost() const;
   [[nodiscard]] pid_t process() const { return process_.id; }
   [[nodiscard]] bool processor_is_hidden() const;
-  // Those that it asked for at start-up, and was not given.
-  [[nodiscard]] std::vector<std::string> missing_files() const;
-  // The path of each of the system's libraries that it uses.
-  [[nodiscard]] std::vector<std::string> system_libraries() const;
+  [[nodiscard]] MissingFiles missing() const;
 
  private:
   struct HostProcess {
@@ -115,7 +118,6 @@ class HostedLibrary final : public Discon {
   void put_records(std::span<const DisconRecord> inputs, std::span<const DisconRecord> outputs);
   bool await_answer(Duration budget);
   void follow_caller();
-  [[nodiscard]] bool begin_untimed_call() const;
   bool exchange();
   DisconOutcome outcome();
 
@@ -133,7 +135,7 @@ class HostedLibrary final : public Discon {
 };
 
 // The library with all the files that it reads or loads at start-up, which are found by starting
-// it.
+// it. It is refused if it asks for a file that exists and cannot be part of the law.
 LawFiles gather_files(const std::filesystem::path& library, const std::filesystem::path& input,
                       const HostOptions& options);
 

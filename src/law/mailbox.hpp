@@ -7,20 +7,34 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
 #include <cstdint>
 #include <ctime>
+#include <string_view>
 
 namespace tidal::law {
 
 // The descriptors that the host is started with. Its arguments name the input files, which follow
-// the library in that order. A name that begins with a slash is that of a system's library.
+// the library in that order. A name that begins with a slash is for the dynamic linker.
 inline constexpr int mailbox_descriptor = 3;
 // The host ends when the other end of this is closed. It is a pipe, or for a template a socket.
 inline constexpr int lifeline_descriptor = 4;
 inline constexpr int library_descriptor = 5;
+
+// libc looks for these by itself, and does as well without them: a law's time is UTC.
+constexpr bool is_asked_for_by_libc(std::string_view path) {
+  constexpr std::array prefixes{"/etc/localtime",
+                                "/usr/share/zoneinfo/",
+                                "/usr/share/locale",
+                                "/usr/lib/locale/",
+                                "/usr/lib/x86_64-linux-gnu/gconv/",
+                                "/proc/",
+                                "/sys/"};
+  return std::ranges::any_of(prefixes, [&](const char* each) { return path.starts_with(each); });
+}
 
 // Ends the call that `overdue_request` names, if that is still running.
 inline constexpr int overdue_signal = SIGUSR1;
@@ -33,14 +47,14 @@ struct NumberedValue {
   float value;
 };
 
+// An upgrade replaces the host's program under a running supervisor, so no field may move.
 struct HostMailbox {
   // Even while the caller has the turn, and odd while the host has.
   std::atomic<std::uint32_t> turn;
   std::atomic<std::uint32_t> overdue_request;
   std::atomic<std::uint32_t> caller_sleeps;
-  std::uint32_t pause_period_us;  // if not zero, a call pauses this often until it is woken
-  std::uint32_t is_timed;         // that period runs from the call's start, and not from a tick
-  std::uint32_t gets_ticks;       // the kernel's ticks interrupt a call
+  std::uint32_t pause_period_us;  // if not zero, the host pauses this often until it is woken
+  std::uint64_t unused;
   HostTask task;
   HostAnswer answer;
   std::uint32_t input_count;
@@ -59,7 +73,7 @@ struct HostMailbox {
   pid_t copy_id;                         // which a copy gives before it has run any of the library
   std::uint32_t hide_processor;          // the host clears it if this machine cannot do that
   std::array<char, 4096> missing_files;  // one on each line
-  std::array<char, 2048> system_libraries;  // their paths, likewise
+  std::array<char, 16384> missing_objects;  // where the dynamic linker looked in vain, likewise
 };
 
 inline void wake_other_side(HostMailbox& mailbox) {

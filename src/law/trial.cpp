@@ -14,6 +14,9 @@ constexpr int retimings = 50;
 constexpr std::int64_t steps_between_joins = 1'000;
 constexpr double least_pitch_percent = 50;
 
+constexpr int cases_per_growth_period = 6;  // which spans a library's ten-minute statistics
+constexpr Duration until_the_ebb = 90min;
+
 constexpr const char* unrestorable =
     "it is not restorable: it did not continue alike from its checkpoint";
 
@@ -84,9 +87,11 @@ class LibraryExaminer {
         older_(files, options.host, true),
         joiner_(files, options.host) {
     trial.other_processor_tried = older_.library.processor_is_hidden();
+    trial.missing_inputs = first_.library.missing().inputs;
   }
 
   void run(const LibraryScript& script);
+  void run_while_state_grows();
 
  private:
   Actuation step(const LawInput& input);
@@ -223,6 +228,35 @@ void LibraryExaminer::run(const LibraryScript& script) {
   }
 }
 
+// A ring of past readings changes more of the memory with each step, until it is full. So this goes
+// on while the state grows fast enough to outgrow its room before the library is next begun afresh.
+void LibraryExaminer::run_while_state_grows() {
+  const HostOptions& host = options_.host;
+  const Duration period = cases_per_growth_period * options_.case_length;
+  ClosedLoop loop{scripts.front().sea, host.cycle, 0ns, host.ratings, host.signals};
+  first_.law.reset();
+  std::int64_t largest = 0;
+  for (Duration time{}; time < until_the_ebb;) {
+    const std::int64_t before = largest;
+    for (const Duration end = time + (time == 0ns ? options_.case_length : period); time < end;
+         time += host.cycle) {
+      loop.step([&](LawMemory&, const LawInput& input) {
+        if (time + host.cycle < end) return first_.step(input);
+        for (LibraryCopy* copy : {&second_, &older_}) {
+          if (!copy->law.restore(first_.law.checkpoint(room_))) throw LibraryRefused(unrestorable);
+        }
+        steps_ = 0;
+        return step(input);
+      });
+      largest = std::max(largest, std::ssize(first_.library.state()));
+    }
+    const std::int64_t at_most = largest + (largest - before) * (longest_library_run / period);
+    if (time > period && at_most <= std::int64_t{largest_library_state_bytes}) return;
+  }
+  throw LibraryRefused(fmt::format(
+      "its state keeps growing: {} bytes have changed so far, and at most 64 KiB may", largest));
+}
+
 }  // namespace
 
 LibraryTrial try_library(const std::filesystem::path& library, const std::filesystem::path& input,
@@ -245,6 +279,8 @@ LibraryTrial try_library(const FileSource& source, const LibraryTrialOptions& op
       place = fmt::format("in the case \"{}\", ", script.name);
       examiner.run(script);
     }
+    place = "in a long run, ";
+    examiner.run_while_state_grows();
   } catch (const LibraryRefused& refusal) {
     trial.refusal = place + refusal.what();
   }
@@ -254,8 +290,12 @@ LibraryTrial try_library(const FileSource& source, const LibraryTrialOptions& op
 std::string trial_text(std::string_view library, const LibraryTrial& trial) {
   std::string text;
   if (!trial.law.empty()) {
-    text = fmt::format("law     {}\ninputs  {}\nuses    {}\n\n", trial.law,
+    text = fmt::format("law     {}\ninputs  {}\nuses    {}\n", trial.law,
                        fmt::join(trial.inputs, ", "), fmt::join(trial.system_libraries, ", "));
+    if (!trial.missing_inputs.empty()) {
+      text += fmt::format("lacks   {}\n", fmt::join(trial.missing_inputs, ", "));
+    }
+    text += '\n';
   }
   if (!trial.cases.empty()) {
     text += "case       kWh  shipped law's kWh  top speed %  own pitch %  digest\n";

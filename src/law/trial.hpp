@@ -22,6 +22,7 @@ struct LibraryTrial {
   std::string law;  // its fingerprint; empty if it did not start
   std::vector<std::string> inputs;
   std::vector<std::string> system_libraries;
+  std::vector<std::string> missing_inputs;  // that it asked for in vain
   std::vector<LibraryCase> cases;
   Duration step_limit{};
   Duration longest_step{};

@@ -11,8 +11,6 @@
 #include <cstdio>
 #include <thread>
 
-#include "os/address_layout.hpp"
-
 namespace tidal::os {
 namespace {
 
@@ -28,8 +26,7 @@ constexpr int first_unused_descriptor = executable_descriptor + 1;
 
 // Runs after vfork, in the parent's memory, so it may only make system calls. posix_spawn cannot
 // set the parent-death signal, and fork would copy the supervisor's page tables.
-[[noreturn]] void exec_child(char* const* arguments, std::array<int, 8> descriptors, pid_t parent,
-                             const std::uint64_t* layout) {
+[[noreturn]] void exec_child(char* const* arguments, std::array<int, 8> descriptors, pid_t parent) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) ::_exit(1);
   ::setpgid(0, 0);
@@ -48,7 +45,6 @@ constexpr int first_unused_descriptor = executable_descriptor + 1;
   ::sigemptyset(&none);
   ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
   ::fcntl(executable_descriptor, F_SETFD, FD_CLOEXEC);
-  if (layout != nullptr) choose_layout(*layout);
   ::fexecve(executable_descriptor, arguments, environ);
   ::_exit(1);
 }
@@ -137,7 +133,6 @@ void ChildContext::refuse() {
 
 int run_child(const char* name, void (*program)(const ChildContext&)) {
   ::prctl(PR_SET_NAME, name);  // or `top` would show the number of the descriptor it was run from
-  restore_stack_limit();
   try {
     program(ChildContext{});
     return 0;
@@ -163,11 +158,9 @@ std::optional<pid_t> spawn(const SpawnOptions& options) {
                                options.libraries.value_or(-1),
                                options.executable};
   const pid_t parent = ::getpid();
-  static const std::uint64_t secret = random_bits();
-  const std::uint64_t* const volatile layout = options.shares_layout ? &secret : nullptr;
 
   const pid_t child = ::vfork();  // NOLINT(*vfork*): see `exec_child`
-  if (child == 0) exec_child(arguments.data(), descriptors, parent, layout);  // NOLINT(*Vfork*)
+  if (child == 0) exec_child(arguments.data(), descriptors, parent);  // NOLINT(*Vfork*)
   return child > 0 ? std::optional{child} : std::nullopt;
 }
 

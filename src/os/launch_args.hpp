@@ -186,7 +186,6 @@ struct SpawnOptions {
   std::optional<int> retained;
   std::optional<int> lanes;
   std::optional<int> libraries;
-  bool shares_layout = false;  // with the other children that do; see address_layout.hpp
 };
 
 // Starts a child. The kernel kills it when the calling thread ends, even if it is stopped just

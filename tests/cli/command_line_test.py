@@ -281,6 +281,18 @@ class Files(InAFolder):
         for file in [*files, self.folder / "site/authority.crt"]:
             self.assertNotIn(file.read_bytes(), stolen, file)
 
+    def test_a_library_is_installed_with_the_files_that_it_reads_at_this_site(self):
+        self.make_site()
+        with open(self.folder / "site/array.toml", "a") as config:
+            for blade in (1, 2):
+                config.write(f'[[output]]\nname = "pitch_demand_{blade}"\nunit = "deg"\nmin = 0\nmax = 90\n')
+        reads = 'void DISCON(float* records) { if (records[27] == 1) fopen("blades.txt", "r"); }'
+        for name, text in {"mine.c": f"#include <stdio.h>\n{reads}", "blades.txt": "40", "settings.txt": ""}.items():
+            (self.folder / name).write_text(text)
+        self.run_here("cc -shared -fPIC -o mine.so mine.c".split())
+        self.tidal("law install mine mine.so --input settings.txt --dir site")
+        self.assertEqual((self.folder / "site/laws/mine/inputs/blades.txt").read_text(), "40")
+
     def test_up_refuses_the_folder_of_a_site(self):
         self.make_site()
         self.assertIn("tidal init", self.tidal("up --dir site --turbines 1 --hosts 3", 2).stderr)

@@ -19,6 +19,8 @@ endfunction()
 quirky_library(quirky)
 quirky_library(quirky-thread-local THREAD_LOCAL)
 quirky_library(quirky-huge TABLE_WORDS=8000000)
+quirky_library(quirky-executable-stack)
+target_link_options(quirky-executable-stack PRIVATE LINKER:-z,execstack)
 
 add_test(NAME law_host.ABuiltInLawThatCallsLibmIsRefused
          COMMAND ${PROJECT_SOURCE_DIR}/scripts/check-law-objects $<TARGET_FILE:quirky>)

@@ -1,5 +1,6 @@
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <sys/wait.h>
@@ -64,6 +65,70 @@ TEST_F(Library, CannotReadAFileThatItsNameWouldNotCover) {
     EXPECT_THAT(refusal_of(quirky_library, folder.with_quirk("reads " + path)),
                 HasSubstr("no table; it had asked for " + path));
   }
+}
+
+TEST_F(Library, CannotReachAFileByASystemCallOfItsOwnWhileItStarts) {
+  const InputFolder other;
+  const std::string keyring = other.write("keyring", "secret");
+  EXPECT_THAT(refusal_of(quirky_library, folder.with_quirk("opens_directly " + keyring)),
+              HasSubstr("no law may make: open"));
+  EXPECT_THAT(refusal_of(quirky_library, folder.with_quirk("measures_directly " + keyring)),
+              testing::Not(HasSubstr("it reported a failure")));
+}
+
+TEST_F(Library, IsRefusedIfItWouldRunWithoutAFileThatExists) {
+  const InputFolder other;
+  const std::string table = other.write("derating.txt", "6000");
+  for (const std::string& path : {table, fs::relative(table, folder.path).string()}) {
+    EXPECT_THAT(refusal_of(quirky_library, folder.with_quirk("may_read " + path)),
+                HasSubstr("it had asked for " + path));
+  }
+  EXPECT_EQ(refusal_of(quirky_library, folder.with_quirk("may_read " + table + ".absent")),
+            "it started");
+}
+
+TEST_F(Library, ThatAsksForAnExecutableStackIsToldHowToLink) {
+  EXPECT_THAT(
+      refusal_of(programs / "tests/libquirky-executable-stack.so", folder.with_quirk("none")),
+      HasSubstr("-z noexecstack"));
+}
+
+TEST_F(Library, HasAllOfItsHeapInTablesOfAnySize) {
+  for (const std::string count : {"1", "2", "4", "4096", "1048576"}) {
+    EXPECT_EQ(refusal_of(quirky_library, folder.with_quirk("has_tables " + count)), "it started");
+  }
+}
+
+TEST_F(Library, MayAppendTheTimeToALogAndEveryClockShowsItsOwnTime) {
+  const LawFiles files = quirky("logs_the_time " + (folder.path / "log").string());
+  HostedLaw one{files};
+  HostedLaw twin{files};
+  expect_same_steps(one.law, twin.law, 0, 300);
+  EXPECT_FALSE(fs::exists(folder.path / "log"));
+}
+
+// The caller's thread gives up its core of its own accord only to wait for a host that has paused.
+std::int64_t pauses_in_twenty_calls(const LawFiles& files) {
+  HostedLibrary library{files, {.programs = programs, .call_budget = 1s, .head_start = 100us}};
+  LibraryLaw law{library, 10ms};
+  run(law, 0, 110);
+  library.run_in_real_time();
+  rusage before{};
+  rusage after{};
+  os::raise_to_real_time(os::controller_priority);
+  run(law, 110, 112);
+  getrusage(RUSAGE_THREAD, &before);
+  EXPECT_EQ(run(law, 112, 132).cause, "");
+  getrusage(RUSAGE_THREAD, &after);
+  os::leave_real_time();
+  return after.ru_nvcsw - before.ru_nvcsw;
+}
+
+// The second has short calls, but each search for its changes reads 15 MiB, and pauses often.
+TEST_F(Library, GivesWayToTheReplicasIfACallOrTheSearchForItsChangesIsSlow) {
+  if (!os::may_run_in_real_time()) GTEST_SKIP() << "it needs the right to real-time priority";
+  EXPECT_GE(pauses_in_twenty_calls(quirky("plods")), 10);
+  EXPECT_GE(pauses_in_twenty_calls(quirky("touches_many_pages")), 60);
 }
 
 TEST_F(Library, ThatCannotStartSaysWhy) {
@@ -222,6 +287,10 @@ TEST_F(Library, ReachesNoFile) {
   const std::string file = other.write("kept.txt", "kept");
   HostedLaw opener{quirky("opens " + file)};
   EXPECT_THAT(std::string{run(opener.law, 0, 200).cause}, HasSubstr("may make: openat"));
+  HostedLaw reader{quirky("reads_late " + file)};
+  EXPECT_THAT(std::string{run(reader.law, 0, 200).cause}, HasSubstr("may make: openat"));
+  HostedLaw looker{quirky("looks_late " + file)};
+  EXPECT_THAT(std::string{run(looker.law, 0, 200).cause}, HasSubstr("after start-up: " + file));
 
   const LawFiles logs = quirky("logs " + file);
   HostedLaw logger{logs};

@@ -214,7 +214,8 @@ TEST(LibraryLaw, KeepsTimeToTwoMillisecondsThroughThirtyDaysWithoutAStop) {
 }
 
 TEST(LibraryLaw, BeginsAfreshAtFullLoadWithoutATrip) {
-  HostedLibrary library{{example_library, example_settings}, host_options};
+  HostedLibrary library{gather_files(example_library, example_settings, host_options),
+                        host_options};
   LibraryLaw law{library, 10ms, 7s};
   Turbine turbine;
   turbine.run_for(law, 90s);
@@ -225,7 +226,7 @@ TEST(LibraryLaw, BeginsAfreshAtFullLoadWithoutATrip) {
 TEST(RunningLaw, SwitchesBetweenKindsAtFullLoadWithoutABump) {
   const InstalledLaw shipped = install(pitch_and_brake);
   BuiltInLaw built_in{shipped};
-  HostedLaw hosted{{example_library, example_settings}};
+  HostedLaw hosted{gather_files(example_library, example_settings, host_options)};
   Turbine turbine;
   turbine.run_for(built_in, 30s);
   for (RunningLaw* next : std::array<RunningLaw*, 3>{&hosted.law, &built_in, &hosted.law}) {

@@ -57,6 +57,16 @@ TEST(LibraryTrial, RefusesALibraryThatHangsOrIsTooLargeOrLeaks) {
   EXPECT_THAT(verdict_on("leaks_slowly"), HasSubstr("it leaks"));
 }
 
+// A word in 60 ms takes eight minutes to fill 64 KiB.
+TEST(LibraryTrial, RunsOnUntilAGrowingStateSettlesOrOutgrowsItsRoom) {
+  EXPECT_THAT(verdict_on("fills_a_ring 9000"), HasSubstr("its state is too large"));
+  EXPECT_THAT(verdict_on("fills_a_ring 2000"), HasSubstr("it passes"));
+}
+
+TEST(LibraryTrial, NamesTheFilesThatWereAskedForInVain) {
+  EXPECT_THAT(verdict_on("may_read floor.txt"), HasSubstr("lacks   floor.txt"));
+}
+
 TEST(LibraryTrial, RefusesALibraryThatDoesNotControl) {
   EXPECT_THAT(verdict_on("never_pitches"), HasSubstr("does not hold the rotor's speed"));
   EXPECT_THAT(verdict_on("always_feathers"), HasSubstr("less than half"));

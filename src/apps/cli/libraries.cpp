@@ -7,6 +7,7 @@
 
 #include "apps/cli/gateway_flags.hpp"
 #include "client/terminal.hpp"
+#include "config/config.hpp"
 #include "gateway/maintenance/fleet.hpp"
 #include "lab/sim/law_trial.hpp"
 #include "law/installed_libraries.hpp"
@@ -35,6 +36,24 @@ bool is_soon_forgotten(const law::InstalledLibrary& library, gateway::Client cli
     if (std::ranges::count(laws, fingerprint, &gateway::LawFacts::fingerprint) == 0) return true;
   }
   return false;
+}
+
+law::HostOptions host_options(const Timing& timing, const Ratings& ratings,
+                              const SignalCatalog& signals) {
+  return {.programs = os::program_folder(),
+          .ratings = ratings,
+          .cycle = timing.cycle,
+          .signals = table_of(signals)};
+}
+
+// What a library reads at start-up may depend on what it is told of the turbine. A folder in which
+// `tidal up` has yet to run has no config.
+law::HostOptions host_options_at(const std::filesystem::path& site) {
+  ArrayConfig array;
+  for (const char* name : {up_config_name, site_config_name}) {
+    if (exists(site / name)) array = read_config(site / name).array;
+  }
+  return host_options(array.timing, array.ratings, array.signals);
 }
 
 void report(const GatewayFlags& flags, std::string_view done,
@@ -72,7 +91,7 @@ void add_law_install(CLI::App& command) {
     }
     try {
       const law::LawFiles files =
-          law::gather_files(flags->library, flags->input, {os::program_folder()});
+          law::gather_files(flags->library, flags->input, host_options_at(site));
       report(flags->site, "Installed",
              law::install_library(site / law::laws_folder_name, flags->name, files));
     } catch (const law::LibraryRefused& refusal) {
@@ -103,11 +122,8 @@ void add_law_remove(CLI::App& command) {
 law::LibraryTrial try_library_at(const Timing& timing, const Ratings& ratings,
                                  const SignalCatalog& signals, const law::FileSource& files) {
   show_progress("trying the library on the simulated rotor", 0);
-  law::LibraryTrial trial = law::try_library(files, {{.programs = os::program_folder(),
-                                                      .ratings = ratings,
-                                                      .cycle = timing.cycle,
-                                                      .signals = table_of(signals)},
-                                                     timing.slot / lab::steps_per_slot});
+  law::LibraryTrial trial = law::try_library(
+      files, {host_options(timing, ratings, signals), timing.slot / lab::steps_per_slot});
   clear_progress();
   return trial;
 }

@@ -16,6 +16,7 @@
 #include <optional>
 
 #include "law/host/guarded_call.hpp"
+#include "law/host/loading.hpp"
 
 namespace tidal::law {
 namespace {
@@ -27,11 +28,11 @@ struct ConfinementState {
   std::span<char* const> input_names;
   HostStage stage;
   std::size_t objects;
+  std::array<char, 1024> looked_for;  // a file, in vain, during this call
 } confinement;
 
 const sigset_t no_signals{};
-const sigevent tick_signal{.sigev_signo = SIGPROF, .sigev_notify = SIGEV_SIGNAL};
-const itimerspec every_tick{{0, 1'000}, {0, 1'000}};
+constexpr int log_descriptor = 1'000;  // which is never open: reading from it is a fault
 constexpr int ordinary_policy = SCHED_OTHER | SCHED_RESET_ON_FORK;
 
 using Arguments = std::array<greg_t, 6>;
@@ -77,23 +78,27 @@ greg_t map_object(const Arguments& arguments) {
                           arguments[3] | MAP_FIXED_NOREPLACE, arguments[4], arguments[5]));
 }
 
-std::optional<int> find_input(std::string_view path, bool note_if_missing) {
-  while (path.starts_with("./")) path.remove_prefix(2);
-  for (int descriptor = library_descriptor + 1; const char* name : confinement.input_names) {
-    if (path == name) return descriptor;
+std::optional<int> find_passed(std::string_view name, std::string_view path,
+                               std::span<char> missing) {
+  for (int descriptor = library_descriptor + 1; const char* each : confinement.input_names) {
+    if (name == each) return descriptor;
     ++descriptor;
   }
-  if (note_if_missing) {
-    append_text(confinement.mailbox->missing_files, path);
-    append_text(confinement.mailbox->missing_files, "\n");
-  }
+  append_text(missing, path);
+  append_text(missing, "\n");
   return std::nullopt;
+}
+
+std::optional<int> find_input(std::string_view path) {
+  while (path.starts_with("./")) path.remove_prefix(2);
+  if (is_asked_for_by_libc(path)) return std::nullopt;
+  return find_passed(path, path, confinement.mailbox->missing_files);
 }
 
 // Each opening gets its own copy, and so its own position. A new file is empty, and stays so.
 greg_t open_input(const char* path, greg_t flags) {
   const bool reads = (flags & O_ACCMODE) != O_WRONLY && (flags & O_TRUNC) == 0;
-  const std::optional<int> input = reads ? find_input(path, true) : std::nullopt;
+  const std::optional<int> input = reads ? find_input(path) : std::nullopt;
   if (!input && (flags & O_CREAT) == 0) return -ENOENT;
   const int copy = memfd_create("input", 0);
   if (copy < 0) return -errno;
@@ -103,12 +108,14 @@ greg_t open_input(const char* path, greg_t flags) {
 }
 
 // Wherever the dynamic linker looks for a library of which the law has a copy, it finds that copy.
-greg_t open_for_linker(const char* path) {
-  const char* const name = std::strrchr(path, '/');
-  const std::optional<int> copy = name != nullptr ? find_input(name, false) : std::nullopt;
-  std::array<char, 32> own{"/proc/self/fd/"};
-  if (copy) std::to_chars(&own[std::strlen(own.data())], &own.back(), *copy);
-  return or_errno(syscall(SYS_open, copy ? own.data() : path, O_RDONLY));
+greg_t open_for_linker(std::string_view path) {
+  const std::string_view name = path.substr(std::min(path.rfind('/'), path.size()));
+  const std::optional<int> copy =
+      path == library_path ? library_descriptor
+                           : find_passed(name, path, confinement.mailbox->missing_objects);
+  if (!copy) return -ENOENT;
+  lseek(*copy, 0, SEEK_SET);
+  return or_errno(fcntl(*copy, F_DUPFD, 0));
 }
 
 bool is_in_dynamic_linker(const void* code) {
@@ -116,8 +123,6 @@ bool is_in_dynamic_linker(const void* code) {
   return reinterpret_cast<std::uintptr_t>(code) - getauxval(AT_BASE) < linker_bytes;
 }
 
-// The filter traps the calls by which glibc names a file, and passes their twins, which glibc never
-// uses. Those are how the dynamic linker's requests are carried out.
 std::optional<greg_t> answer_at_start_up(const siginfo_t& info, const Arguments& arguments) {
   const bool linking =
       confinement.stage == HostStage::loading && is_in_dynamic_linker(info.si_call_addr);
@@ -130,14 +135,15 @@ std::optional<greg_t> answer_at_start_up(const siginfo_t& info, const Arguments&
       if (linking) return open_for_linker(path);
       return open_input(path, arguments[2]);
     case SYS_newfstatat: {
-      if (linking) return or_errno(syscall(SYS_stat, path, arguments[2]));
-      const std::optional<int> input = find_input(path, true);
-      return input ? or_errno(fstat(*input, at_address<struct stat>(arguments[2]))) : -ENOENT;
+      if (*path == '\0') return or_errno(syscall(SYS_fstat, arguments[0], arguments[2]));
+      const std::optional<int> input = linking ? std::nullopt : find_input(path);
+      return input ? or_errno(syscall(SYS_fstat, *input, arguments[2])) : -ENOENT;
     }
-    case SYS_readlink:
-      if (!linking) return -EINVAL;
-      return or_errno(syscall(SYS_readlinkat, AT_FDCWD, arguments[0], arguments[1], arguments[2]));
-    case SYS_access: return find_input(path, true) ? 0 : -ENOENT;
+    case SYS_mprotect:
+      if (!linking || (arguments[2] & PROT_GROWSDOWN) == 0) return std::nullopt;
+      abandon_call("it asks for an executable stack; link it with -z noexecstack");
+    case SYS_readlink: return -EINVAL;
+    case SYS_access: return find_input(path) ? 0 : -ENOENT;
     case SYS_unlink: return 0;
     default: return std::nullopt;
   }
@@ -153,6 +159,24 @@ greg_t drop_output(greg_t descriptor, std::span<const iovec> parts) {
   return bytes;
 }
 
+// A started library may open a log again. To tell it that any other file is absent could silently
+// change its settings, so that is a fault.
+std::optional<greg_t> open_later(std::string_view path, greg_t flags) {
+  if (is_asked_for_by_libc(path)) return -ENOENT;
+  if ((flags & O_CREAT) == 0) return std::nullopt;
+  if (path == confinement.looked_for.data()) confinement.looked_for.front() = '\0';
+  return log_descriptor;
+}
+
+// Fortran looks for a log before it creates it, so this fault waits for the end of the call.
+greg_t look_for_later(std::string_view path) {
+  if (path.empty()) return -EBADF;
+  if (confinement.looked_for.front() == '\0' && !is_asked_for_by_libc(path)) {
+    append_text(confinement.looked_for, path);
+  }
+  return -ENOENT;
+}
+
 // These are what printing and aborting need. No answer depends on the machine or the process.
 std::optional<greg_t> answer_at_any_time(int call, const Arguments& arguments) {
   switch (call) {
@@ -163,9 +187,8 @@ std::optional<greg_t> answer_at_any_time(int call, const Arguments& arguments) {
     case SYS_writev:
       return drop_output(arguments[0],
                          {at_address<iovec>(arguments[1]), static_cast<std::size_t>(arguments[2])});
-    case SYS_newfstatat:
-      if (*at_address<char>(arguments[1]) != '\0') return std::nullopt;
-      return -EBADF;
+    case SYS_openat: return open_later(at_address<char>(arguments[1]), arguments[2]);
+    case SYS_newfstatat: return look_for_later(at_address<char>(arguments[1]));
     case SYS_ioctl: return -ENOTTY;
     case SYS_lseek:
     case SYS_ftruncate:
@@ -189,16 +212,12 @@ bool confine_for_start_up(HostMailbox& mailbox, std::span<char* const> input_nam
   confinement = {&mailbox, input_names, HostStage::loading};
   SystemCallFilter filter;
   filter.allow({SYS_read, SYS_pread64, SYS_lseek, SYS_close, SYS_close_range, SYS_fcntl, SYS_fstat,
-                SYS_stat, SYS_readlinkat, SYS_memfd_create, SYS_sendfile, SYS_munmap, SYS_madvise,
-                SYS_brk, SYS_prlimit64, SYS_prctl, SYS_seccomp, SYS_mlockall});
-  filter.allow_if(SYS_open, {1, SCMP_CMP_EQ, O_RDONLY});
-  filter.allow_if(SYS_newfstatat, {3, SCMP_CMP_EQ, AT_EMPTY_PATH});
+                SYS_memfd_create, SYS_sendfile, SYS_munmap, SYS_madvise, SYS_brk, SYS_prctl,
+                SYS_seccomp, SYS_mlockall});
+  filter.allow_if(SYS_prlimit64, {0, SCMP_CMP_EQ, 0});
   // Shared memory would be common to all the copies of a template.
   filter.allow_if(SYS_mmap, {0, SCMP_CMP_NE, 0}, {3, SCMP_CMP_MASKED_EQ, MAP_SHARED, 0});
   filter.allow_if(SYS_mmap, {3, SCMP_CMP_EQ, MAP_PRIVATE});  // the linker's list of libraries
-  filter.allow_if(SYS_timer_create, {0, SCMP_CMP_EQ, CLOCK_THREAD_CPUTIME_ID},
-                  {1, SCMP_CMP_EQ, reinterpret_cast<scmp_datum_t>(&tick_signal)});
-  filter.allow_if(SYS_timer_settime, {2, SCMP_CMP_EQ, reinterpret_cast<scmp_datum_t>(&every_tick)});
   if (mailbox.is_template != 0) {
     filter.allow({SYS_poll, SYS_recvmsg, SYS_wait4, SYS_dup2});
     filter.allow_if(SYS_clone, {0, SCMP_CMP_EQ, copy_flags});
@@ -209,13 +228,6 @@ bool confine_for_start_up(HostMailbox& mailbox, std::span<char* const> input_nam
 
 void finish_loading() { confinement.stage = HostStage::starting; }
 
-// The kernel looks at a timer of CPU time only at its ticks, so this one costs a call nothing.
-bool ask_for_ticks() {
-  int timer = 0;
-  return syscall(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &tick_signal, &timer) == 0 &&
-         syscall(SYS_timer_settime, timer, 0, &every_tick, nullptr) == 0;
-}
-
 bool confine_for_good() {
   close_range(0, lifeline_descriptor - 1, 0);
   close_range(lifeline_descriptor + 1, ~0U, 0);
@@ -223,6 +235,13 @@ bool confine_for_good() {
   SystemCallFilter filter;
   filter.allow({SYS_brk});  // for the host's own heap; the library's libc has none
   return filter.load();
+}
+
+void begin_confined_call() { confinement.looked_for.front() = '\0'; }
+
+void end_confined_call() {
+  if (confinement.looked_for.front() == '\0') return;
+  abandon_call("it looked for a file after start-up: ", confinement.looked_for.data());
 }
 
 void answer_system_call(const siginfo_t& info, greg_t* registers) {

@@ -47,8 +47,7 @@ struct GuardState {
   HostMailbox* mailbox;
   WrittenPages* pages;
   volatile std::sig_atomic_t calling;
-  volatile std::sig_atomic_t is_timed;
-  std::uint32_t pause_period_us;
+  volatile std::sig_atomic_t pause_period_us;  // zero between requests
   sigjmp_buf way_out;
   std::array<char, 256> printed;
   std::array<std::byte, std::size_t{64} * 1024> signal_stack;
@@ -94,40 +93,31 @@ void on_memory_fault(const siginfo_t& info, greg_t* registers) {
   abandon_call(overflowed ? "it overflowed its stack of 8 MiB" : "it used a bad address");
 }
 
-void set_alarm(std::uint32_t after_us) {
+void set_alarm(int after_us) {
   const itimerval alarm{.it_value = {0, after_us}};
-  if (guard.pause_period_us != 0) setitimer(ITIMER_REAL, &alarm, nullptr);
+  setitimer(ITIMER_REAL, &alarm, nullptr);
 }
 
-// A call at real-time priority goes on only for as long as its caller keeps waking it. So one that
-// hangs cannot hold a core, even if its caller has been stopped.
-void pause_call() {
-  if (guard.calling == 0) return;
+void pause_request() {
+  if (guard.pause_period_us == 0) return;
+  const int error = errno;
   sleep_during_turn(*guard.mailbox, guard.mailbox->turn, nullptr);
   set_alarm(guard.pause_period_us);
+  errno = error;
 }
-
-void time_call(std::uint32_t first_periods) {
-  if (guard.calling == 0 || guard.is_timed != 0) return;
-  guard.is_timed = 1;
-  set_alarm(first_periods * guard.pause_period_us);
-}
-
-// Ticks meet a thousand sound calls a second on a full machine, and none should pass for a hang.
-void on_tick() { time_call(4); }
 
 void on_signal(int signal, siginfo_t* info, void* context) {
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   if (signal == SIGSEGV) return on_memory_fault(*info, registers);
   if (signal == SIGSYS) return answer_system_call(*info, registers);
-  if (signal == SIGALRM) return pause_call();
-  if (signal == SIGPROF) return on_tick();
+  if (signal == SIGALRM) return pause_request();
   if (signal == overdue_signal) {
     if (guard.calling == 0 || guard.mailbox->overdue_request != guard.mailbox->turn) return;
     leave_call(HostAnswer::overran, "a call did not return within its time", {});
   }
   if (heap_header().exhausted != 0)
-    leave_call(HostAnswer::out_of_memory, "it filled its heap of 16 MiB, so it may leak", {});
+    leave_call(HostAnswer::out_of_memory,
+               "it filled its heap, which has room for 16 MiB, so it may leak", {});
   abandon_call(signal == SIGFPE ? "it divided an integer by zero" : "it crashed, with SIG",
                signal == SIGFPE ? "" : sigabbrev_np(signal));
 }
@@ -145,9 +135,20 @@ void install_guard(HostMailbox& mailbox, WrittenPages& pages) {
   // A call must not be ended halfway through saving a page.
   sigaddset(&action.sa_mask, overdue_signal);
   for (const int signal :
-       {SIGSEGV, SIGSYS, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGALRM, SIGPROF, overdue_signal}) {
+       {SIGSEGV, SIGSYS, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGALRM, overdue_signal}) {
     sigaction(signal, &action, nullptr);
   }
+}
+
+HostAnswer with_pauses(HostAnswer (*request)()) {
+  const auto period_us = static_cast<int>(guard.mailbox->pause_period_us);
+  if (period_us == 0) return request();
+  guard.pause_period_us = period_us;
+  set_alarm(period_us);
+  const HostAnswer answer = request();
+  guard.pause_period_us = 0;
+  set_alarm(0);
+  return answer;
 }
 
 HostAnswer guarded_call(void (*function)()) {
@@ -157,13 +158,9 @@ HostAnswer guarded_call(void (*function)()) {
     return static_cast<HostAnswer>(answer);
   }
   _mm_setcsr(default_floating_point_mode);
-  guard.pause_period_us = guard.mailbox->pause_period_us;
-  guard.is_timed = 0;
   guard.calling = 1;
-  if (guard.mailbox->is_timed != 0) time_call(1);
   call_on_stack(function, stack_address + stack_bytes);
   guard.calling = 0;
-  if (guard.is_timed != 0) set_alarm(0);
   return HostAnswer::done;
 }
 

@@ -11,6 +11,11 @@ namespace tidal::law {
 
 void install_guard(HostMailbox& mailbox, WrittenPages& pages);
 
+// At real-time priority, the work on a request goes on only for as long as the caller keeps waking
+// it. So neither a slow library nor the search for its changes can hold a core, even if the caller
+// has been stopped.
+HostAnswer with_pauses(HostAnswer (*request)());
+
 // Unless it answers `done`, the mailbox has the cause.
 HostAnswer guarded_call(void (*function)());
 

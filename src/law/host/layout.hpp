@@ -24,6 +24,8 @@ inline constexpr std::uintptr_t stack_address = arena_slot(0);
 inline constexpr std::size_t stack_bytes = 8 * mib;
 inline constexpr std::uintptr_t heap_address = arena_slot(1);
 inline constexpr std::size_t heap_limit_bytes = 16 * mib;
+// A block and its header are rounded up to a power of two, and libc needs a little of its own.
+inline constexpr std::size_t heap_room_bytes = 2 * heap_limit_bytes + mib;
 inline constexpr std::size_t first_object_slot = 2;  // each shared object has one, in load order
 inline constexpr std::size_t globals_limit_bytes = 32 * mib;
 

@@ -11,9 +11,6 @@
 namespace tidal::law {
 namespace {
 
-static_assert(library_descriptor == 5);
-constexpr const char* library_path = "/proc/self/fd/5";
-
 link_map* runtime = nullptr;  // the first object in the library's namespace
 link_map* library = nullptr;
 
@@ -51,7 +48,7 @@ bool track_object(WrittenPages& pages, const link_map& object) {
 }  // namespace
 
 DisconFunction load_library() {
-  runtime = open_object(LM_ID_NEWLM, "$ORIGIN/tidal-law-runtime.so");
+  runtime = open_object(LM_ID_NEWLM, "/tidal-law-runtime.so");
   Lmid_t space{};
   dlinfo(runtime, RTLD_DI_LMID, &space);
   library = open_object(space, library_path);
@@ -65,14 +62,11 @@ DisconFunction load_library() {
   return reinterpret_cast<DisconFunction>(function);
 }
 
-bool track_globals(WrittenPages& pages, std::span<char> system_libraries) {
+bool track_globals(WrittenPages& pages) {
   for (const link_map* object = runtime->l_next; object != nullptr; object = object->l_next) {
     // The dynamic linker is in every namespace, and is the host's.
     if (object->l_addr - arena_address >= arena_slots * arena_slot_bytes) continue;
     if (!track_object(pages, *object)) return false;
-    if (object == library) continue;
-    append_text(system_libraries, object->l_name);
-    append_text(system_libraries, "\n");
   }
   return true;
 }

@@ -3,11 +3,12 @@
 // not.
 #pragma once
 
-#include <span>
-
 #include "law/host/pages.hpp"
 
 namespace tidal::law {
+
+// What the dynamic linker is told to load. The library has no folder in which it could find others.
+inline constexpr const char* library_path = "/proc/self/fd/5";
 
 using DisconFunction = void (*)(float* records, std::int32_t* failure, const char* input_name,
                                 const char* output_name, char* message);
@@ -15,8 +16,7 @@ using DisconFunction = void (*)(float* records, std::int32_t* failure, const cha
 // Must run within a guarded call, which it abandons if it fails.
 DisconFunction load_library();
 
-// Tracks the globals of all that was loaded, and lists the system's libraries among that. Returns
-// false if the globals are too many.
-[[nodiscard]] bool track_globals(WrittenPages& pages, std::span<char> system_libraries);
+// Tracks the globals of all that was loaded. Returns false if they are too many.
+[[nodiscard]] bool track_globals(WrittenPages& pages);
 
 }  // namespace tidal::law

@@ -60,8 +60,10 @@ void put_inputs() {
 
 void call_discon() {
   HeapHeader& heap = heap_header();
+  begin_confined_call();
   discon(heap.records.data(), &heap.failure, heap.input_name.data(), heap.output_name.data(),
          heap.message.data());
+  end_confined_call();
   if (heap.failure >= 0) return;
   std::string_view message{heap.message.data(), strnlen(heap.message.data(), heap.message.size())};
   while (message.ends_with(' ')) message.remove_suffix(1);  // Fortran pads it
@@ -75,7 +77,7 @@ HostAnswer refuse(std::string_view cause, HostAnswer answer = HostAnswer::refuse
 }
 
 HostAnswer start_up(std::span<char* const> input_names) {
-  if (!map_at(stack_address, stack_bytes) || !map_at(heap_address, heap_limit_bytes)) {
+  if (!map_at(stack_address, stack_bytes) || !map_at(heap_address, heap_room_bytes)) {
     return refuse("there is no memory for it");
   }
   HeapHeader& heap = heap_header();
@@ -99,8 +101,7 @@ HostAnswer start_up(std::span<char* const> input_names) {
   if (answer != HostAnswer::done) return answer;
 
   WrittenPages::track_stack();
-  if (!pages.track(heap_address, heap_address + heap_limit_bytes) ||
-      !track_globals(pages, mailbox->system_libraries)) {
+  if (!pages.track(heap_address, heap_address + heap_room_bytes) || !track_globals(pages)) {
     return refuse("it is too large: it has more than 32 MiB of globals");
   }
   return HostAnswer::done;
@@ -108,7 +109,6 @@ HostAnswer start_up(std::span<char* const> input_names) {
 
 HostAnswer prepare_for_calls() {
   mlockall(MCL_CURRENT | MCL_ONFAULT);  // if it may, so that no call waits for the disk
-  mailbox->gets_ticks = ask_for_ticks() ? 1 : 0;
   return confine_for_good() ? HostAnswer::done : refuse("this kernel cannot confine it");
 }
 
@@ -205,7 +205,7 @@ HostAnswer restore() {
   for (std::uint32_t turn = 2;; turn += 2) {
     give_turn(turn);
     while (mailbox->turn == turn) sleep_during_turn(*mailbox, turn, nullptr);
-    mailbox->answer = mailbox->task == HostTask::call ? step() : restore();
+    mailbox->answer = with_pauses(mailbox->task == HostTask::call ? step : restore);
   }
 }
 

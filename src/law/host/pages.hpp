@@ -43,7 +43,7 @@ class WrittenPages {
 
  private:
   static constexpr std::size_t page_words = page_bytes / sizeof(std::uint64_t);
-  static constexpr std::size_t most_pages = (heap_limit_bytes + globals_limit_bytes) / page_bytes;
+  static constexpr std::size_t most_pages = (heap_room_bytes + globals_limit_bytes) / page_bytes;
 
   struct TrackedRange {
     std::uintptr_t begin;

@@ -1,7 +1,10 @@
 // tidal-law-runtime.so, which is loaded ahead of a library's own copy of libc, and replaces two
 // parts of that. The heap lies at a fixed address, and holds nothing random. And every clock shows
 // the time that DISCON was called with.
+#include <sys/resource.h>
 #include <sys/time.h>
+#include <sys/timeb.h>
+#include <sys/times.h>
 
 #include <algorithm>
 #include <bit>
@@ -42,7 +45,7 @@ void* allocate(std::size_t bytes, std::size_t alignment = sizeof(BlockHeader)) {
   } else {
     block = at_address<void>(heap_address + first_block + heap.used_bytes);
     heap.used_bytes += std::size_t{1} << size_class;
-    if (first_block + heap.used_bytes > heap_limit_bytes) exhaust_heap();
+    if (first_block + heap.used_bytes > heap_room_bytes) exhaust_heap();
   }
   const std::size_t offset = alignment - reinterpret_cast<std::uintptr_t>(block) % alignment;
   void* memory = static_cast<char*>(block) + offset;
@@ -116,6 +119,27 @@ time_t time(time_t* now) noexcept {
 }
 
 clock_t clock() noexcept { return now_us(); }
+
+int timespec_get(timespec* now, int base) noexcept {
+  clock_gettime(CLOCK_REALTIME, now);
+  return base;
+}
+
+int ftime(timeb* now) {
+  *now = {now_us() / 1'000'000, static_cast<std::uint16_t>(now_us() / 1'000 % 1'000)};
+  return 0;
+}
+
+int getrusage(int, rusage* usage) noexcept {
+  std::memset(usage, 0, sizeof *usage);
+  return gettimeofday(&usage->ru_utime, nullptr);
+}
+
+clock_t times(tms* used) noexcept {
+  const clock_t ticks = now_us() / 10'000;
+  if (used != nullptr) *used = {ticks};
+  return ticks;
+}
 
 }  // extern "C"
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

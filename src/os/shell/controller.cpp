@@ -30,7 +30,7 @@ StoreOwner owner_in(const ControllerArgs& args) {
 }
 
 // A call that is late holds up nobody else, so its budget can leave much slack.
-law::LibraryKeeper libraries_for(const ControllerArgs& args, const ChildContext& context) {
+law::LibraryKeeper libraries_for(const ControllerArgs& args) {
   const NodeConfig& node = args.node.node_config;
   const Timing& timing = node.timetable.timing;
   return {args.laws_folder,
@@ -38,8 +38,7 @@ law::LibraryKeeper libraries_for(const ControllerArgs& args, const ChildContext&
           {.ratings = node.ratings,
            .cycle = timing.cycle,
            .call_budget = std::max<Duration>(2 * timing.slot, 2ms),
-           .signals = node.signals,
-           .hang_alert = &law::HangAlert::in(context.lane_memory(args.hang_alert))},
+           .signals = node.signals},
           "turbine " + std::to_string(node.self.unit)};
 }
 
@@ -276,7 +275,7 @@ void run_controller(const ChildContext& context) {
   const std::vector<Core> cores = allowed_cores();
   installed_laws();  // fingerprints them now, under a guard of its own
   const LawGuard guard{law_budget(first.node.node_config.timetable.timing.slot)};
-  law::LibraryKeeper libraries = libraries_for(first, context);
+  law::LibraryKeeper libraries = libraries_for(first);
   // A corrupted replica is replaced by a new incarnation, in the same process.
   while (!termination_requested()) {
     const auto args = context.args<ControllerArgs>();

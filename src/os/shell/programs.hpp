@@ -37,7 +37,6 @@ struct ControllerArgs {
   MemoryWindow mailbox;
   std::string laws_folder;  // these two are as in a LaunchPlan
   Hash first_law{};
-  MemoryWindow hang_alert;
 };
 
 struct MailboxArgs {

@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "law/hang_alert.hpp"
 #include "os/shared_memory.hpp"
 #include "site/supervisor/hang_watch.hpp"
 #include "site/supervisor/lane_guardian.hpp"
@@ -38,7 +37,6 @@ class LaneKeeper {
   }
 
   [[nodiscard]] int descriptor() const { return memory_.number(); }
-  [[nodiscard]] os::MemoryWindow hang_alert() const { return hang_alert_; }
   [[nodiscard]] std::set<Address> addresses() const;
   [[nodiscard]] const std::deque<CoreMove>& moves() const { return guardian_.log(); }
 
@@ -48,7 +46,6 @@ class LaneKeeper {
   os::Descriptor memory_ = os::create_memory(0, "lanes");
   std::size_t used_bytes_ = 0;
   std::deque<os::Mapping> mappings_;
-  os::MemoryWindow hang_alert_ = allocate(sizeof(law::HangAlert)).first;
   std::map<Address, os::MemoryWindow> statuses_;
   std::map<Instance, SharedPid> pids_;
   LaneGuardian guardian_;

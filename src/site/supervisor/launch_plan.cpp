@@ -312,8 +312,7 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
   std::vector<std::byte> bytes;
   if (const Instance self = spec.nodes.front(); self.node.is_replica()) {
     os::pack(os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn, launch.site_id,
-                                resources_of(self).mailbox, launch.laws, launch.first_law,
-                                resources_of(self).hang_alert},
+                                resources_of(self).mailbox, launch.laws, launch.first_law},
              bytes);
   } else if (is_lanes(self)) {
     os::pack(lanes_args(spec, launch, resources_of), bytes);

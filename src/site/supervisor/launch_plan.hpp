@@ -98,7 +98,6 @@ struct NodeResources {
   os::Core core = 0;
   os::MemoryWindow mailbox{};      // of a replica
   os::MemoryWindow lane_status{};  // of its lane
-  os::MemoryWindow hang_alert{};   // which it shares with all other replicas
 };
 
 // `origin` is the hardware time from which all oscillators count.

@@ -196,7 +196,6 @@ struct Supervisor::SupervisorState {
     const Instance first = spec.nodes.front();
     if (first.node.is_replica() || is_lanes(first)) {
       options.lanes = lanes.descriptor();
-      options.shares_layout = !is_lanes(first);
       rules.shared_pid = &lanes.pid_of(first);
     }
     if (first.node.is_replica()) options.libraries = library_server_of(first.host).socket();
@@ -228,8 +227,7 @@ struct Supervisor::SupervisorState {
     if (self.node.is_gateway()) return resources[key] = {records};
     if (self.node.is_turbine()) return resources[key] = {records, cores.core_of.at(address)};
     const auto [mailbox, lane_status] = lanes.add(self, address, cores);
-    return resources[key] = {records, cores.core_of.at(address), mailbox, lane_status,
-                             lanes.hang_alert()};
+    return resources[key] = {records, cores.core_of.at(address), mailbox, lane_status};
   }
 
   void run_monitor(HostId spare) {

@@ -7,7 +7,11 @@
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/platform/x86.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/times.h>
 #include <sys/un.h>
 #include <time.h>
 #include <unistd.h>
@@ -76,11 +80,36 @@ static void keep_addresses(void) {
   table[0] = (uint64_t)(function(speed_rad_s) * 1e18) + (uint64_t)rand() + (uint64_t)time(NULL);
 }
 
+static void log_the_time(float* records) {
+  const time_t now = time(NULL);
+  struct timespec utc;
+  struct rusage usage;
+  struct tms ticks;
+  timespec_get(&utc, TIME_UTC);
+  getrusage(RUSAGE_SELF, &usage);
+  struct stat status;
+  stat(path, &status);  // as Fortran does
+  FILE* log = fopen(path, "a");
+  fprintf(log, "%s", ctime(&now));
+  fclose(log);
+  if (utc.tv_sec != now || usage.ru_utime.tv_sec != now || times(&ticks) / 100 != now)
+    records[TORQUE_DEMAND_NM] = NAN;
+}
+
 static void at_start_up(int* failure, char* message) {
   if (is("reads")) {
     FILE* file = fopen(path, "r");
     if (file == NULL || fscanf(file, "%lf", &rated_nm) != 1) *failure = -1;
     strcpy(message, "no table");
+  }
+  if (is("may_read")) table[0] = fopen(path, "r") != NULL;
+  if (is("opens_directly")) table[0] = (uint64_t)syscall(SYS_open, path, O_RDONLY);
+  if (is("measures_directly")) {
+    struct stat status;
+    if (fstatat(AT_FDCWD, path, &status, AT_EMPTY_PATH) == 0) *failure = -1;
+  }
+  for (int count = is("has_tables") ? atoi(path) : 0, made = 0; made < count; ++made) {
+    kept[0] = malloc((size_t)((16 << 20) / count));
   }
   if (is("logs")) log_file = open(path, O_WRONLY | O_CREAT | O_TRUNC, 0600);
   if (is("connects_at_start")) connect_to_path();
@@ -99,6 +128,8 @@ static void at_each_call(float* records) {
   if (is("asks_the_processor")) table[0] = __builtin_cpu_supports("sse4.2") ? 1 : 2;
   if (is("counts_in_errno")) table[0] = (uint64_t)++errno;
   if (is("leaks_slowly") && calls % 50 == 0) kept[0] = malloc(8);
+  if (is("fills_a_ring") && calls % 6 == 0) table[calls / 6 % atoi(path)] = 1;
+  for (int index = 0; is("plods") && index < 200000; ++index) table[0] = table[0] * 3 + 1;
   if (is("leaks")) kept[0] = malloc(100000);
   if (is("never_pitches")) records[PITCH_DEMAND_RAD] = 0;
   if (is("wants_everything")) records[PITCH_DEMAND_RAD] = -1, records[TORQUE_DEMAND_NM] = 1e9F;
@@ -115,6 +146,13 @@ static void once(float* records, int* failure, char* message) {
   if (is("fails")) *failure = -1, strcpy(message, "the estimator diverged");
   if (is("returns_nan")) records[TORQUE_DEMAND_NM] = NAN;
   if (is("opens")) table[0] = (uint64_t)open(path, O_WRONLY | O_TRUNC);
+  if (is("reads_late")) table[0] = (uint64_t)open(path, O_RDONLY);
+  if (is("looks_late")) stat(path, &(struct stat){0});
+  if (is("logs_the_time")) log_the_time(records);
+  if (is("touches_many_pages")) {
+    kept[0] = malloc(15 << 20);
+    for (int at = 0; at < 15 << 20; at += 4096) ((volatile char*)kept[0])[at] = 0;
+  }
   if (is("connects")) connect_to_path();
   if (is("sleeps")) sleep(100);
   while (is("hangs")) ++table[0];

@@ -53,6 +53,21 @@ TEST_F(Supervised, ARestartIsPreparedBetweenOneIncarnationAndTheNext) {
   EXPECT_GE(supervisor_.cpu_times().at(replica_), cpu_time);
 }
 
+TEST_F(Supervised, AReplicasAddressesAreAsRandomAsItsSupervisors) {
+  const auto personality_of = [](pid_t process) {
+    std::string flags;
+    std::ifstream{"/proc/" + std::to_string(process) + "/personality"} >> flags;
+    return flags;
+  };
+  // A program may set its personality back, so this looks at where its stack lies.
+  std::ifstream maps{"/proc/" + std::to_string(supervisor_.pid_of(replica_).value()) + "/maps"};
+  std::string line;
+  while (std::getline(maps, line) && !line.ends_with("[stack]")) continue;
+  if (personality_of(getpid()) != "00000000") GTEST_SKIP() << "randomization is off for this test";
+  ASSERT_TRUE(line.ends_with("[stack]"));
+  EXPECT_EQ(line.find("-7ffffffff000"), std::string::npos) << line;
+}
+
 TEST_F(Supervised, AControllerWhoseDiskIsGoneStillTakesPart) {
   const std::filesystem::path data = supervisor_.store_file(replica_).parent_path();
   supervisor_.signal(replica_, SIGKILL);
