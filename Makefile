@@ -45,6 +45,7 @@ run: programs
 test: test-packages
 	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units test-deploy tidy test-sanitized test-fuzz test-builds test-mutants test-open-bugs last-release
 	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-realtime
+	@scripts/step test-open-bugs-alone tests/open_bugs/run --alone --seconds 90
 	@scripts/list-skipped $(patsubst %,build/test-%.xml,units sanitized fuzz realtime)
 	@grep '^Open bugs:' build/test-open-bugs.txt || true
 	@echo "All other checks and tests passed."
@@ -147,7 +148,7 @@ test-builds: everything sanitized
 test-deploy: everything opcua/node_modules
 	@$(STEP) deploy/check-all build
 
-# These cases are expected to fail, so the step only reports.
+# These cases are expected to fail, so only one that is broken fails the step.
 test-open-bugs: everything rosco console/node_modules opcua/node_modules
 	@$(STEP) bash -o pipefail -c 'tests/open_bugs/run --seconds $(OPEN_BUGS_SECONDS) | tee build/$@.txt'
 

@@ -24,6 +24,7 @@ class Outcome(Enum):
     TIMED_OUT = "timed out"
     NOT_RUN = "not run"
     NO_CASE = "no case"
+    BROKEN = "broken"  # the case itself, which no busy machine explains
 
 
 @dataclass
@@ -52,6 +53,8 @@ def judge_script(status: int, output: str) -> tuple[Outcome, str]:
     verdict = re.search(r"(?m)^BUG: (.*)", output)
     if status == 1 and verdict:
         return Outcome.SHOWS, verdict[1]
+    if mistake := re.search(r"\b(Import|ModuleNotFound|Name|Syntax)Error\b.*", output):
+        return Outcome.BROKEN, mistake[0]
     return Outcome.NOT_SET_UP if status else Outcome.DID_NOT_SHOW, last_line(output)
 
 
@@ -87,9 +90,13 @@ def programs_of_disabled_tests() -> dict[str, str]:
     }
 
 
-def disabled_test(name: str) -> Case | None:
+def missing(name: str) -> Case:
+    return Case(name, ["true"], lambda *_: (Outcome.BROKEN, "it is missing"), needs_sandbox=False)
+
+
+def disabled_test(name: str) -> Case:
     if not (program := programs_of_disabled_tests().get(name)):
-        return None
+        return missing(name)
     patterns = f"*{name}:*{name}.*:*{name}/*"
     command = [program, "--gtest_also_run_disabled_tests", f"--gtest_filter={patterns}"]
     return Case(name, command, judge_disabled_test, needs_sandbox=False)
@@ -100,8 +107,10 @@ def case_of(quoted: str) -> Case | None:
     if disabled := re.search(r"DISABLED_\w+", quoted):
         return disabled_test(disabled[0])
     file = ROOT / quoted
-    if not re.fullmatch(r"[\w./-]+", quoted) or not file.is_file():
+    if not re.fullmatch(r"[\w./-]+", quoted) or file.is_dir():
         return None
+    if not file.exists():
+        return missing(file.stem) if re.search("open[_-]bugs/", quoted) else None
     stated = re.search(r"(?m)^(?:# |// )?Needs: (.+?)\.?$", file.read_text(errors="replace"))
     needs = stated[1] if stated else ""
     if re.fullmatch(r"tests/open_bugs/.+\.py", quoted):

@@ -334,7 +334,9 @@ class AsyncSite(Site):
         body = {"turbines": [row["turbine"] for row in rows], "if_generation": [row["generation"] for row in rows]}
         body |= {"reason": "permits checked", "without_gateways": list(without)}
         call = await self.call(gateway, "/confirm-locks", body)
-        if keep and call["answer"].get("differences"):
+        differences = call["answer"].get("differences", [])
+        assert all(each["witnessed"] != each["present"] for each in differences), f"P17: a question about nothing: {differences}"
+        if keep and differences:
             return await self.call(gateway, "/confirm-locks", body | {"keep": keep})
         return call
 
