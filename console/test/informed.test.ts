@@ -19,7 +19,7 @@ it("finds a gateway that hears more turbines, and stays with one that hears as m
 });
 
 it("goes on to the next gateway when a proxy answers in place of the first", async (test) => {
-  for (const page of ["<h1>Bad Gateway</h1>", '{"message": "no upstream"}']) {
+  for (const page of ["<h1>Bad Gateway</h1>", '{"message": "no upstream"}', '{"detail": "none"}']) {
     test.mock.method(globalThis, "fetch", async (url: string) =>
       url.startsWith("proxy") ? new Response(page, { status: 502 }) : new Response("7"),
     );

@@ -22,3 +22,18 @@ it("gives a conflict's present value in a sentence of its own after the gateway'
     "Conflict: look at the turbine again. It now has 200 kW. Yours was not applied",
   );
 });
+
+it("puts names for a gateway's numbers, but never for those that a person typed", async (test) => {
+  const { fetchNames, withNames } = await import("../src/api/names");
+  const names = { turbines: ["A01", "A02", "A03"], hosts: ["ctl-01"] };
+  test.mock.method(globalThis, "fetch", () => Promise.resolve(new Response(JSON.stringify(names))));
+  await fetchNames();
+  const [first, second] = [
+    "refused: locked by turbine 1 crew (a) divers (team 2) at turbine 2; host 0)",
+    "refused: turbine 2 crew holds no lock on it; it is not locked",
+  ];
+  assert.equal(
+    withNames(`1 saved; turbine 0 ${first}; turbine 1 ${second}; saved at [2]`),
+    `1 saved; turbine A01 ${first}; turbine A02 ${second}; saved at A03`,
+  );
+});

@@ -402,6 +402,18 @@ TEST_F(Accounts, ABodyOfManyObjectsIsRefusedBeforeItIsAllParsed) {
   EXPECT_THAT(answered->body.dump(), testing::HasSubstr("too many objects"));
 }
 
+TEST_F(Accounts, ARefusalWhileCatchingUpIsRecordedUnderItsCallersName) {
+  const std::string session = log_in(0, "ada");
+  kill(1);
+  start(0, /*waits=*/false);
+  pass(1s);
+  const Json stop{{"turbines", {0}}, {"run", false}};
+  EXPECT_EQ(call(0, "POST", "setpoints", stop, session).status, 503);
+  start(1, /*waits=*/false);
+  pass(3s);
+  EXPECT_EQ(call(0, "GET", "audit?action=setpoints").body["entries"][0]["who"], "ada");
+}
+
 TEST_F(Accounts, BadRequestsChangeNothing) {
   for (const Json& body : std::vector<Json>{
            {{"name", "bob"}, {"role", "viewer"}, {"password", "short"}},

@@ -7,18 +7,30 @@ import { hostName, turbineName, withNames } from "./names";
 
 export type Entry = Schema<"AuditEntry"> & { times: number };
 type Page = GetBody<"/api/v1/audit">;
+export type FoldedPage = Omit<Page, "entries"> & { entries: Entry[] };
 
-/**
- * A request that went to two gateways is in the trail twice, and must not look like two changes.
- * Each gateway dates a refusal by its own cycle, so the cycle does not tell requests apart.
- */
+/** One copy that was saved outweighs another that then found nothing to do. */
+const byWeight: readonly Entry["outcome"][] = ["refused", "unknown", "partial", "done", "saved"];
+
+function together(one: Entry, other: Entry): Entry {
+  const times = one.times + other.times;
+  const best = byWeight.indexOf(one.outcome) > byWeight.indexOf(other.outcome) ? one : other;
+  const rest = best === one ? other : one;
+  // Each may have reached turbines that the other did not.
+  if (best.outcome !== "partial" || rest.outcome !== "partial") return { ...best, times };
+  const details = new Set([best, rest].flatMap(({ detail = "" }) => detail.split(". Also ")));
+  return { ...best, times, detail: [...details].join(". Also ") };
+}
+
+/** A request that went to two gateways is in the trail twice, and must not look like two changes. */
 export function withRepeatsFolded(entries: readonly Schema<"AuditEntry">[]): Entry[] {
   const folded = new Map<string, Entry>();
   for (const entry of entries) {
-    const { id, who, turbines, detail, after } = entry;
-    const isRequest = detail?.startsWith("request ");
-    const key = isRequest ? JSON.stringify([who, turbines, detail, after]) : id;
-    folded.set(key, { ...entry, times: (folded.get(key)?.times ?? 0) + 1 });
+    const { id, who, action, turbines, detail, after } = entry;
+    const request = detail?.match(/^request (?!0+:)(\w+):/)?.[1];
+    const key = request ? JSON.stringify([request, who, action, turbines, after]) : id;
+    const [later, copy] = [folded.get(key), { ...entry, times: 1 }];
+    folded.set(key, later ? together(later, copy) : copy);
   }
   return [...folded.values()];
 }
@@ -46,7 +58,7 @@ function describe(value: unknown): string {
 }
 
 /** Each of an entry's cells. */
-export const wordsOf = (entry: Schema<"AuditEntry">) => ({
+export const wordsOf = (entry: Entry) => ({
   time: dateAndTime(entry.utc_ms),
   cycle: number(entry.cycle),
   who: entry.who,
@@ -56,14 +68,16 @@ export const wordsOf = (entry: Schema<"AuditEntry">) => ({
     : withNames(entry.subject ?? ""),
   before: describe(entry.before),
   after: describe(entry.after),
-  outcome: entry.outcome === "begun" ? "Begun; no outcome on record" : words(entry.outcome),
+  outcome:
+    (entry.outcome === "begun" ? "Begun; no outcome on record" : words(entry.outcome)) +
+    (entry.times > 1 ? `; sent ${entry.times} times` : ""),
   detail: withNames(entry.detail ?? ""),
 });
 
 const inOneCase = (text: string) => text.normalize("NFKC").toLowerCase();
 
 /** Whether it has every word. "A01–A20" has "A07", and a cycle is found without its commas. */
-function matches(entry: Schema<"AuditEntry">, search: string): boolean {
+function matches(entry: Entry, search: string): boolean {
   const implied = [entry.from, entry.cycle, entry.action, entry.turbines?.map(turbineName)];
   const text = inOneCase([...Object.values(wordsOf(entry)), ...implied].join(" "));
   return inOneCase(search)
@@ -79,15 +93,20 @@ const calls_per_search = 10;
 export async function searchTrail(
   search: string,
   { turbine, before }: { turbine?: number; before?: string },
-): Promise<Page> {
-  if (!search) return get(`/audit${query({ turbine, before })}`);
-  let found: Page = { entries: [], next: before };
-  for (let calls = 0; calls < calls_per_search && found.entries.length < entries_wanted; calls++) {
-    const asked = { turbine, before: found.next, limit: entries_per_call };
-    const page = await get<Page>(`/audit${query(asked)}`);
-    const entries = [...found.entries, ...page.entries.filter((one) => matches(one, search))];
-    found = { ...found, ...page, entries, next: page.next };
-    if (!page.next) break;
+): Promise<FoldedPage> {
+  const limit = search ? entries_per_call : undefined;
+  const verdicts = new Map<string, boolean>(); // so that no entry is put into words twice
+  function isFound(entry: Entry) {
+    const key = `${entry.id} ${entry.times}`;
+    if (!verdicts.has(key)) verdicts.set(key, matches(entry, search));
+    return verdicts.get(key);
   }
-  return found;
+  let read: Page = { entries: [], next: before };
+  for (let calls = 1; ; calls++) {
+    const page = await get<Page>(`/audit${query({ turbine, before: read.next, limit })}`);
+    read = { ...read, ...page, entries: [...read.entries, ...page.entries], next: page.next };
+    const entries = withRepeatsFolded(read.entries).filter(isFound);
+    const isEnough = !search || entries.length >= entries_wanted || calls === calls_per_search;
+    if (isEnough || !page.next) return { ...read, entries };
+  }
 }

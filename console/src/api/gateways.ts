@@ -1,6 +1,7 @@
 // The array's gateways, and calls to them. Every gateway can answer every call, so a call that gets
 // no answer goes to the next one. Only the live stream changes which gateway is asked first.
 import { signal } from "@preact/signals";
+import { hedge } from "./hedge";
 import type { components, paths } from "./schema";
 
 /**
@@ -18,6 +19,8 @@ export type GetBody<Path extends keyof paths> = paths[Path] extends {
 const default_timeout_ms = 3000;
 // A gateway may wait for 8 s until a report is on its disk.
 const report_timeout_ms = 10_000;
+const probe_period_ms = 300;
+const probe_timeout_ms = 1000;
 
 export const gateways = signal<readonly string[]>([location.origin]);
 
@@ -47,12 +50,22 @@ export function moveTo(gateway: string) {
   gateways.value = [gateway, ...gateways.value.filter((other) => other !== gateway)];
 }
 
+/** How many turbines a gateway hears. None, if it does not answer or does not know the session. */
+export async function heardAt(gateway: string, token?: string): Promise<number> {
+  const { cycles = [], unheard = [] } = await cyclesAt(gateway, token);
+  return cycles.some(Boolean) ? cycles.length - unheard.length : 0;
+}
+
+async function cyclesAt(gateway: string, token?: string): Promise<Partial<Schema<"Cycles">>> {
+  const response = await callAt(gateway, "/cycles", { token }).catch(() => undefined);
+  return (await response?.json().catch(() => ({}))) ?? {};
+}
+
 /** A gateway that is cut off from units still answers. Gives one that hears more, if any does. */
 export async function betterInformedThan(gateway: string): Promise<string | undefined> {
   const unheardAt = async (one: string) => {
-    const response = await callAt(one, "/cycles").catch(() => undefined);
-    const body: Partial<Schema<"Cycles">> = (await response?.json().catch(() => ({}))) ?? {};
-    return body.cycles?.some(Boolean) ? (body.unheard?.length ?? 0) : Infinity;
+    const { cycles, unheard = [] } = await cyclesAt(one);
+    return cycles?.some(Boolean) ? unheard.length : Infinity;
   };
   const own = await unheardAt(gateway);
   const others = own === 0 ? [] : gateways.value.filter((other) => other !== gateway);
@@ -72,6 +85,8 @@ export interface Call {
   method?: "GET" | "POST" | "PATCH" | "DELETE";
   body?: object;
   timeout_ms?: number;
+  /** In place of the page's own. */
+  token?: string;
   /** Replaces the timeout, for a stream. */
   signal?: AbortSignal;
 }
@@ -89,23 +104,29 @@ export async function callAt(gateway: string, path: string, call: Call = {}): Pr
   const isChange = (call.method ?? "GET") !== "GET";
   const name = isChange ? `${path.includes("?") ? "&" : "?"}call=${randomId()}` : "";
   const timeout_ms = path.startsWith("/report") ? report_timeout_ms : default_timeout_ms;
+  const bearer = call.token ?? token.value;
   const response = await fetch(`${gateway}/api/v1${path}${name}`, {
     method: call.method,
     body: call.body && JSON.stringify(call.body),
     headers: {
-      ...(token.value && { Authorization: `Bearer ${token.value}` }),
+      ...(bearer && { Authorization: `Bearer ${bearer}` }),
       ...(call.body && { "Content-Type": "application/json" }),
     },
     signal: call.signal ?? AbortSignal.timeout(call.timeout_ms ?? timeout_ms),
   });
-  if (response.status >= 500 && !(await isFromGateway(response))) {
+  if (!response.ok && !(await isFromGateway(response))) {
     throw new Error(`A proxy answered ${response.status} in place of ${gateway}`);
   }
   return response;
 }
 
-/** A gateway's errors have a `detail`. A proxy's do not, and leave open whether it acted. */
+/**
+ * A proxy's error leaves open whether the gateway acted. A gateway's errors have a `detail`, and vary
+ * by origin. A page cannot see that of another origin, whose proxy's errors it cannot read either.
+ */
 async function isFromGateway(response: Response): Promise<boolean> {
+  const varies = response.type === "cors" || /origin/i.test(response.headers.get("Vary") ?? "");
+  if (response.status >= 500 && !varies) return false;
   const body = await response
     .clone()
     .json()
@@ -113,22 +134,43 @@ async function isFromGateway(response: Response): Promise<boolean> {
   return typeof body?.detail === "string";
 }
 
-async function problemOf(response: Response): Promise<Problem> {
+export async function problemOf(response: Response): Promise<Problem> {
   const { detail } = await response.json();
   return new Problem(response.status, detail.charAt(0).toUpperCase() + detail.slice(1));
 }
 
-/** For calls that are safe to repeat. One gateway may be catching up, or lack what another has. */
-export async function callAny(path: string, call: Call = {}, among = gateways.value) {
-  let failure = new Error("No gateway answered");
-  for (const gateway of among) {
-    const response = await callAt(gateway, path, call).catch(() => undefined);
-    if (!response) continue;
-    if (response.ok) return response;
-    failure = await problemOf(response);
-    if (response.status !== 503 && response.status !== 404) break;
+/** A slow call's silence shows nothing, so its gateway is asked something quick meanwhile. */
+export async function untilSilent(gateway: string, ended: AbortSignal) {
+  for (await sleep(probe_period_ms); !ended.aborted; await sleep(probe_period_ms)) {
+    const probe = callAt(gateway, "/gateways", { timeout_ms: probe_timeout_ms });
+    if (!(await probe.then((response) => response.text()).catch(() => ""))) return;
   }
-  throw failure;
+}
+
+/** One gateway may be catching up or lack what another has, and a proxy has rules of its own. */
+const local_refusals = [403, 404, 421, 503];
+
+/** For calls that are safe to repeat. */
+export async function callAny(path: string, call: Call = {}, among = gateways.value) {
+  const isChange = (call.method ?? "GET") !== "GET";
+  const answers: (Response | Problem)[] = [];
+  let asked = 0;
+  await hedge(among, {
+    async attempt(gateway) {
+      asked++;
+      const response = await callAt(gateway, path, call).catch(() => undefined);
+      if (response) answers.push(response.ok ? response : await problemOf(response));
+      return !!response && !local_refusals.includes(response.status);
+    },
+    // Reads are many, and begin again when the stream moves on.
+    patience: isChange ? untilSilent : () => new Promise(() => {}),
+  });
+  const last = answers.at(-1);
+  if (last instanceof Response) return last;
+  const mayBeDone = isChange && answers.length < asked && last?.status !== 504;
+  if (!mayBeDone) throw last ?? new Error("No gateway answered");
+  const who = last ? "One gateway did not answer, and another refused" : "No gateway answered";
+  throw new Error(`${who}, so it is unknown whether this was done`);
 }
 
 /** For calls that are not safe to repeat, which therefore go to one gateway only. */

@@ -22,18 +22,27 @@ export const turbineCalled = (typed: string, count: number) =>
 export const hostCalled = (typed: string) => idCalled(typed, names.value.hosts, Infinity);
 
 /**
+ * What people typed: a lock's holder and reason, which may hold brackets of their own and so end
+ * only at the gateway's next clause, and whatever else stands in brackets.
+ */
+const typed = [
+  /locked by .*?(?=; turbine \d+ (?:saved|refused|unknown): |; saved at \[[\d,]+\]$|$)/,
+  /(?<=^|turbine \d+ refused: )(?:(?!turbine \d+ refused: ).)* holds no lock on it/,
+  /\([^)]*\)/,
+];
+const numbered = [/\b(host|turbine) (\d+)(?![\w-])/, /(?<=saved at )\[([\d,]+)\]/];
+const typedOrNumbered = RegExp([...typed, ...numbered].map((one) => one.source).join("|"), "gi");
+
+/**
  * A gateway's sentence, with names for its numbers. Those count from zero, so "host 2" would be
- * read as ctl-02 and mean ctl-03. What stands in brackets was typed by a person, and stays.
+ * read as ctl-02 and mean ctl-03. What a person typed stays.
  */
 export const withNames = (sentence: string) =>
-  sentence.replace(
-    /\([^)]*\)|\b(host|turbine) (\d+)(?![\w-])|(?<=saved at )\[([\d,]+)\]/gi,
-    (all, kind?: string, id?: string, list?: string) => {
-      if (list) return list.split(",").map(Number).map(turbineName).join(", ");
-      if (!kind) return all;
-      return `${kind} ${(kind.toLowerCase() === "host" ? hostName : turbineName)(Number(id))}`;
-    },
-  );
+  sentence.replace(typedOrNumbered, (all, kind?: string, id?: string, list?: string) => {
+    if (list) return list.split(",").map(Number).map(turbineName).join(", ");
+    if (!kind) return all;
+    return `${kind} ${(kind.toLowerCase() === "host" ? hostName : turbineName)(Number(id))}`;
+  });
 
 /** A gateway of an older build has no names, and then those that are known stay. */
 export async function fetchNames() {

@@ -1,12 +1,10 @@
 // Who is logged in, and with which role.
 import { batch, signal } from "@preact/signals";
-import { callAny, get, Problem, token, type Schema } from "./gateways";
+import { callAny, gateways, get, heardAt, moveTo, Problem, token, type Schema } from "./gateways";
+import { openSession } from "./login";
 
 export type Role = Schema<"AccountRole">;
 export const roles: readonly Role[] = ["viewer", "operator", "engineer"];
-
-/** Passwords are slow to hash, on purpose, and a gateway queues them. */
-export const hashing_timeout_ms = 15_000;
 
 export const identity = signal<Schema<"Identity"> | undefined>(undefined);
 
@@ -18,13 +16,9 @@ export const may = (least: Role) =>
   roles.indexOf(identity.value?.role ?? "viewer") >= roles.indexOf(least);
 
 export async function logIn(name: string, password: string) {
-  const response = await callAny("/session", {
-    method: "POST",
-    body: { name, password },
-    timeout_ms: hashing_timeout_ms,
-  });
-  const session: Schema<"Identity"> & { token: string } = await response.json();
+  const { gateway, session } = await openSession(name, password);
   batch(() => {
+    moveTo(gateway);
     token.value = session.token;
     identity.value = session;
   });
@@ -39,8 +33,10 @@ export async function checkSession() {
     const answer = await get<Schema<"Identity">>("/session");
     if (token.value === asked) identity.value = answer;
   } catch (error) {
-    const hasEnded = error instanceof Problem && error.status === 401;
-    if (hasEnded && asked && token.value === asked) forget("Your session has ended.");
+    if (!asked || !(error instanceof Problem) || error.status !== 401) return;
+    // A gateway that is cut off may never have learnt of it.
+    const heard = await Promise.all(gateways.value.map((gateway) => heardAt(gateway, asked)));
+    if (!heard.some(Boolean) && token.value === asked) forget("Your session has ended.");
   }
 }
 

@@ -64,17 +64,12 @@ const states: Record<Schema<"TurbineState">, State> = {
   retired: { label: "Retired" },
 };
 
-export function stateOf(turbine: Turbine): State {
-  const shown = stateApartFromLocks(turbine);
-  if (!turbine.locked) return shown;
-  return { ...shown, label: shown === states.switched_off ? "Locked" : `${shown.label}, locked` };
-}
-
-function stateApartFromLocks({ state, whole_replicas = 0 }: Turbine): State {
+export function stateOf({ state, locked, whole_replicas = 0 }: Turbine): State {
   if (!state) return { label: "No current data" };
   // A page that has moved to a newer gateway may receive a state that it does not know.
-  const shown = states[state] ?? { label: words(state), severity: "unknown" };
-  if (state === "retired") return shown;
-  if (whole_replicas === 3 || (shown.severity && shown.severity !== "low")) return shown;
-  return { label: `${whole_replicas} of 3 replicas`, severity: "medium" };
+  const { label, severity } = states[state] ?? { label: words(state), severity: "unknown" };
+  const doing = !locked ? label : state === "switched_off" ? "Locked" : `${label}, locked`;
+  const isMild = state !== "retired" && (!severity || severity === "low");
+  if (whole_replicas === 3 || !isMild) return { label: doing, severity };
+  return { label: `${doing}, ${whole_replicas} of 3 replicas`, severity: "medium" };
 }

@@ -19,7 +19,7 @@ export function Changes() {
       {changes.value.length === 0 && <p class="empty">None since you logged in</p>}
       <ul class="entries" aria-live="polite">
         {changes.value.map((change) => (
-          <li key={change.key}>
+          <li key={change.key} data-change={change.key}>
             <button onClick={() => open(change.key)}>
               <strong>{change.title}</strong>
               <time>{timeSeenFrom(utc_ms.peek(), change.utc_ms)}</time>

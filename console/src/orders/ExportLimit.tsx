@@ -1,11 +1,11 @@
 // The farm's export limit against its output, and the dialogs that change it.
-import { callOnce, type Schema } from "../api/gateways";
+import { callAny, type Schema } from "../api/gateways";
 import { frame } from "../api/live";
 import { poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
 import type { Turbine } from "../api/turbines";
 import { exportMegawatts, kilowatts, megawattsPerMinute, span, turbinesInBrief } from "../format";
-import { ask, attempt, confirm } from "../parts/Dialog";
+import { ask, attempt, confirm, inform } from "../parts/Dialog";
 import { Field } from "../parts/Field";
 import { Mark, Panel, type Severity } from "../parts/Panel";
 
@@ -17,10 +17,12 @@ const timeout_ms = 20_000;
 const limitOf = ({ state, limit_w }: Status) =>
   state === "unknown" ? "Unknown" : limit_w === null ? "Off" : `${exportMegawatts(limit_w)} MW`;
 
-/** All that was confirmed is sent, and only replaces the order that was `shown`. */
+/** All that was confirmed is sent. No copy replaces any order but the one that was `shown`. */
 function send(done: string, shown: Status, limit_w: number | null, ramp_w_s?: number) {
   const body: Schema<"ExportOrder"> = { limit_w, ramp_w_s, if_order: shown.order };
-  return attempt(done, callOnce("/export-limit", { method: "POST", body, timeout_ms }));
+  const call = callAny("/export-limit", { method: "POST", body, timeout_ms });
+  inform("Export limit: pending…", call);
+  return attempt(done, call);
 }
 
 function askForLimit(status: Status) {

@@ -1,20 +1,18 @@
 // One turbine's maintenance locks: who holds them, why and since when.
-import { callOnce, get, Problem, type GetBody, type Schema } from "../api/gateways";
-import type { Resource } from "../api/resource";
+import { callOnce, get, type GetBody, type Schema } from "../api/gateways";
+import { editCount, type Resource } from "../api/resource";
 import { identity, may } from "../api/session";
 import { dateAndTime, turbinesInBrief } from "../format";
-import { announce, ask, warn } from "../parts/Dialog";
+import { announce, ask, inform, warn } from "../parts/Dialog";
 import { Field } from "../parts/Field";
 import { Facts, Mark, Panel } from "../parts/Panel";
-import { describeValues } from "./wording";
+import { lock_timeout_ms, sendLock } from "./send";
+import { describeValues, verdictOn } from "./wording";
 
 type Lock = Schema<"Lock">;
 
 const isolation = "A lock does not replace physical isolation.";
 const longest_reason = 200;
-
-/** A gateway waits for the unit, and then for the turbine's feedback and its own disk. */
-const timeout_ms = 10_000;
 
 export function Padlock() {
   return (
@@ -29,18 +27,14 @@ export function Padlock() {
 
 async function placeLock(id: number, reason: string) {
   const name = turbinesInBrief([id]);
-  const call = callOnce("/lock", { method: "POST", body: { turbines: [id], reason }, timeout_ms });
-  const answer = await announce<Schema<"Result">>(
-    `${name} has confirmed your lock`,
-    call.then(async (response) => {
-      const { results }: Schema<"Result"> = await response.clone().json();
-      if (results[0]!.confirmed) return response;
-      throw new Error(`${name} has not confirmed your lock, and may not have stopped`);
-    }),
-  );
-  if (answer.record?.outcome !== "saved") {
-    warn(new Error(`${name} is locked, but who and why are not on two gateways' disks yet`));
+  const one = await sendLock(id, reason);
+  editCount.value++;
+  if (one.outcome !== "saved") throw new Error(`Lock · ${name} · ${verdictOn(one).text}`);
+  if (!one.confirmed) {
+    throw new Error(`${name} has not confirmed your lock, and may not have stopped`);
   }
+  if (one.record?.outcome === "saved") inform(`${name} has confirmed your lock`);
+  else warn(new Error(`${name} is locked, but who and why are not on two gateways' disks yet`));
 }
 
 function confirmLock(id: number) {
@@ -70,12 +64,12 @@ async function removeLock(id: number, shown: Lock, reason: unknown) {
   const { locks } = await get<Schema<"Turbine">>(`/turbines/${id}`);
   const held = locks?.find((lock) => lock.holder === holder) ?? shown;
   if (held.since_utc_ms !== shown.since_utc_ms || held.reason !== shown.reason) {
-    throw new Problem(409, `${holder} has locked it again meanwhile. Look at that lock first`);
+    throw new Error(`${holder} has locked it again meanwhile. Look at that lock first`);
   }
   return callOnce("/unlock", {
     method: "POST",
     body: { turbines: [id], holder, reason, known_stops: known_stops?.slice(id, id + 1) },
-    timeout_ms,
+    timeout_ms: lock_timeout_ms,
   });
 }
 

@@ -76,6 +76,16 @@ export function OnlyStop({ turbine }: { turbine?: number }) {
   );
 }
 
+/** For a turbine that takes no other order. */
+export function StopButton({ turbine }: { turbine: number }) {
+  useStopEverywhere([turbine]);
+  return (
+    <button class="primary" onClick={() => stop([turbine])}>
+      Stop
+    </button>
+  );
+}
+
 export function Operate({ chosen }: { chosen: readonly Turbine[] }) {
   const latched = chosen.filter((one) => one.stop);
   const halted = chosen.filter((one) => one.run === false);

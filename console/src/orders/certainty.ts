@@ -3,6 +3,7 @@ import type { Schema } from "../api/gateways";
 
 export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
   reason?: Schema<"TurbineResult">["reason"] | "no_gateway" | "rejected";
+  record?: Schema<"Result">["record"]; // of a lock's holder and reason
 };
 
 /** The replicas' own refusals. Any other comes from one gateway, and another gateway may differ. */
@@ -38,3 +39,9 @@ export function isSettled(one: Outcome, isOnlyAttempt: boolean, hasId: boolean):
   if (one.outcome !== "refused") return one.outcome === "saved";
   return isOnlyAttempt ? one.reason !== "unheard" : isFinal(one, hasId);
 }
+
+const lastingReasons: readonly Outcome["reason"][] = ["rejected", "retired", "too_many_locks"];
+
+/** Whether a stop or a lock needs no further attempt. */
+export const endsRestraint = ({ outcome, reason }: Outcome): boolean =>
+  outcome === "saved" || (outcome === "refused" && lastingReasons.includes(reason));

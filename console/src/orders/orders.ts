@@ -4,7 +4,10 @@ import { cycleOffsetOf, frame, readKnownStops, utc_ms, type Frame } from "../api
 import { editCount } from "../api/resource";
 import { whenSessionEnds } from "../api/session";
 import { turbines, type Turbine } from "../api/turbines";
-import { label, send, type Outcome } from "./send";
+import { turbinesInBrief } from "../format";
+import { warn } from "../parts/Dialog";
+import { label, send, sendStop, type Outcome } from "./send";
+import { groupsOf } from "./wording";
 
 export interface Order {
   title: string;
@@ -22,11 +25,27 @@ export interface Change extends Pick<Order, "title" | "turbines"> {
 }
 
 const changes_kept = 50;
-const stop_attempts = 3;
 
 /** Newest first. */
 export const changes = signal<readonly Change[]>([]);
 let lastKey = 0;
+
+function isInView(element: Element | null): boolean {
+  if (!element) return false;
+  const { left, width, top, bottom } = element.getBoundingClientRect();
+  const isSeenAt = (y: number) => element.contains(document.elementFromPoint(left + width / 2, y));
+  return isSeenAt(top + 2) && isSeenAt(bottom - 2);
+}
+
+/** The list of changes may be off a phone's screen, behind a dialog, or on another page. */
+function warnIfUnseen(key: number, title: string, outcomes: readonly Outcome[]) {
+  const [worst, ...others] = groupsOf(outcomes).filter((group) => group.severity);
+  const isOwn = changes.value.some((change) => change.key === key);
+  if (!worst || !isOwn || isInView(document.querySelector(`[data-change="${key}"]`))) return;
+  const rest = others.flatMap((group) => group.turbines).sort((a, b) => a - b);
+  const more = rest.length > 0 ? `. Look also at: ${turbinesInBrief(rest)}` : "";
+  warn(new Error(`${title} · ${turbinesInBrief(worst.turbines)} · ${worst.text}${more}`));
+}
 
 function follow(title: string, turbines: readonly number[], outcomes: Promise<Outcome[]>) {
   const key = ++lastKey;
@@ -37,6 +56,7 @@ function follow(title: string, turbines: readonly number[], outcomes: Promise<Ou
   void outcomes.then((outcomes) => {
     changes.value = changes.value.map((one) => (one.key === key ? { ...one, outcomes } : one));
     editCount.value++;
+    setTimeout(() => warnIfUnseen(key, title, outcomes)); // once it has been drawn
   });
 }
 
@@ -44,28 +64,12 @@ export function placeOrder({ title, path, turbines, fields }: Order) {
   follow(
     title,
     turbines,
-    send(path, turbines, { ...fields, ...label(turbines, turbines.length > 1) }),
+    send(turbines, { path, fields: { ...fields, ...label(turbines, turbines.length > 1) } }),
   );
 }
 
-/** A stop needs no confirmation. Stopping twice does no harm, so it is retried where it failed. */
-export function stop(ids: readonly number[]) {
-  async function sendWithRetries() {
-    const outcomes = new Map<number, Outcome>();
-    let left = ids;
-    for (let attempt = 0; attempt < stop_attempts && left.length > 0; attempt++) {
-      // On a slow link a label expires on its way, and a late stop is better than none.
-      const fields = { run: false, ...(attempt === 0 && label(left)) };
-      for (const one of await send("/setpoints", left, fields)) {
-        const mayHaveStopped = outcomes.get(one.turbine)?.outcome === "unknown";
-        if (one.outcome === "saved" || !mayHaveStopped) outcomes.set(one.turbine, one);
-      }
-      left = ids.filter((id) => outcomes.get(id)!.outcome !== "saved");
-    }
-    return [...outcomes.values()];
-  }
-  follow("Stop", ids, sendWithRetries());
-}
+/** A stop needs no confirmation. */
+export const stop = (ids: readonly number[]) => follow("Stop", ids, sendStop(ids));
 
 /**
  * Every copy names the same stops, so that none can lift a later one, however late it arrives. For
@@ -84,7 +88,8 @@ export function restart(stops: Frame["stops"]) {
     for (const [key, fields] of new Map(stops.map((one) => [keyOf(one), fieldsOf(one)]))) {
       const ids = idsOf(stops.filter((one) => keyOf(one) === key));
       const known_stops = ids.map((id) => known[id] ?? "0:0");
-      outcomes.push(...(await send("/restart", ids, { ...fields, known_stops, ...label(ids) })));
+      const labelled = { ...fields, known_stops, ...label(ids) };
+      outcomes.push(...(await send(ids, { path: "/restart", fields: labelled })));
     }
     return outcomes;
   }

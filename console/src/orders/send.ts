@@ -1,9 +1,18 @@
 // Sends one change to the array, hedged over the gateways as in src/client. With an id and an
 // expiry, the change applies at most once however many gateways receive it, and a gateway that
 // hangs cannot apply it much later.
-import { callAt, gateways, randomId, sleep, type Schema } from "../api/gateways";
+import {
+  callAt,
+  gateways,
+  randomId,
+  sleep,
+  untilSilent,
+  type Call,
+  type Schema,
+} from "../api/gateways";
+import { hedge, type Hedge } from "../api/hedge";
 import { cycle_ms, cycleNow, cycleOffsetOf } from "../api/live";
-import { isSettled, moreCertain, type Outcome } from "./certainty";
+import { endsRestraint, isSettled, moreCertain, type Outcome } from "./certainty";
 
 export type { Outcome };
 
@@ -15,14 +24,24 @@ const start_lead_cycles = 18;
 const hedge_delay_cycles = 15;
 const timed_hedge_delay_cycles = start_lead_cycles + 8;
 
-async function ask(gateway: string, path: string, body: { turbines: readonly number[] }) {
+const restraint_rounds = 3;
+const longest_way_ms = 2000; // of a lock's first copies
+
+/** For a lock, a gateway waits for the unit, and then for the turbine's feedback and its own disk. */
+export const lock_timeout_ms = 10_000;
+
+async function ask(gateway: string, path: string, turbines: readonly number[], call: Call) {
   const forAll = (outcome: Omit<Outcome, "turbine">): Outcome[] =>
-    body.turbines.map((turbine) => ({ turbine, ...outcome }));
+    turbines.map((turbine) => ({ turbine, ...outcome }));
   try {
-    const response = await callAt(gateway, path, { method: "POST", body });
+    const response = await callAt(gateway, path, { method: "POST", ...call });
+    const { status } = response;
     const answer: Partial<Schema<"Result"> & Schema<"Problem">> = await response.json();
-    const reason = response.status === 503 ? "unheard" : "rejected";
-    return answer.results ?? forAll({ outcome: "refused", reason, detail: answer.detail });
+    const { results, record, detail } = answer;
+    if (results) return results.map((one): Outcome => ({ ...one, record }));
+    if (status === 400) return forAll({ outcome: "refused", reason: "rejected", detail });
+    const isRefusal = status === 503 || (status > 400 && status < 500);
+    return forAll({ outcome: isRefusal ? "refused" : "unknown", reason: "unheard", detail });
   } catch {
     return forAll({ outcome: "unknown", reason: "no_gateway" });
   }
@@ -41,32 +60,62 @@ export function label(turbines: readonly number[], together = false) {
   };
 }
 
+interface Round extends Partial<Pick<Hedge, "patience">> {
+  path: string;
+  fields: object;
+  timeout_ms?: number;
+}
+
 /** The outcome at each of `turbines`, in their order. */
 export async function send(
-  path: string,
   turbines: readonly number[],
-  fields: object,
+  { path, fields, timeout_ms, patience }: Round,
+  settles = isSettled,
 ): Promise<Outcome[]> {
-  const body = { ...fields, turbines };
-  const hasId = "id" in body;
-  const hedge_delay_ms =
-    cycle_ms.value * ("start_cycle" in body ? timed_hedge_delay_cycles : hedge_delay_cycles);
-
+  const hasId = "id" in fields;
+  const delay_cycles = "start_cycle" in fields ? timed_hedge_delay_cycles : hedge_delay_cycles;
   let known: Outcome[] | undefined;
-  const attempts: Promise<void>[] = [];
-  let settle = () => {};
-  const settled = new Promise<"settled">((resolve) => (settle = () => resolve("settled")));
-
-  for (const gateway of gateways.value) {
-    const forAttempt = hasId && attempts.length === 0 && { first_attempt: true };
-    const attempt = ask(gateway, path, { ...body, ...forAttempt }).then((outcomes) => {
+  let attempts = 0;
+  await hedge(gateways.value, {
+    async attempt(gateway) {
+      const isFirst = ++attempts === 1;
+      const body = { ...fields, turbines, ...(hasId && isFirst && { first_attempt: true }) };
+      const outcomes = await ask(gateway, path, turbines, { body, timeout_ms });
       known = outcomes.map((one, index) => (known ? moreCertain(known[index]!, one, hasId) : one));
-      const isOnlyAttempt = attempts.length === 1;
-      if (known.every((one) => isSettled(one, isOnlyAttempt, hasId))) settle();
-    });
-    attempts.push(attempt);
-    if ((await Promise.race([settled, attempt, sleep(hedge_delay_ms)])) === "settled") break;
-  }
-  await Promise.race([settled, Promise.all(attempts)]);
+      return known.every((one) => settles(one, attempts === 1, hasId));
+    },
+    patience: patience ?? (() => sleep(cycle_ms.value * delay_cycles)),
+  });
   return known!;
+}
+
+/**
+ * To stop or lock twice does no harm, so every gateway is tried, and again where that failed. The
+ * `first` round expires, so that a copy which is held up cannot undo what follows the answer. On a
+ * slow link it expires on its way, and then a late stop is better than none.
+ */
+async function restrain(turbines: readonly number[], first: Round, later: Round) {
+  const outcomes = new Map<number, Outcome>();
+  let left = turbines;
+  for (let round = 0; round < restraint_rounds && left.length > 0; round++) {
+    for (const one of await send(left, round === 0 ? first : later, endsRestraint)) {
+      const mayHaveStopped = outcomes.get(one.turbine)?.outcome === "unknown";
+      if (one.outcome === "saved" || !mayHaveStopped) outcomes.set(one.turbine, one);
+    }
+    left = turbines.filter((id) => !endsRestraint(outcomes.get(id)!));
+  }
+  return [...outcomes.values()];
+}
+
+export function sendStop(turbines: readonly number[]) {
+  const stop = { path: "/setpoints", fields: { run: false } };
+  return restrain(turbines, { ...stop, fields: { run: false, ...label(turbines) } }, stop);
+}
+
+export async function sendLock(turbine: number, reason: string) {
+  const fields = { reason };
+  const lock = { path: "/lock", fields, timeout_ms: lock_timeout_ms, patience: untilSilent };
+  const last = cycleNow() + cycleOffsetOf(turbine) + Math.floor(longest_way_ms / cycle_ms.value);
+  const first = { ...lock, path: `/lock?unless_hung=1&last_cycle=${last}` };
+  return (await restrain([turbine], first, lock))[0]!;
 }

@@ -1,7 +1,8 @@
 // One's own password and tokens; for an engineer, everyone's accounts and tokens.
 import { callOnce, type Call, type GetBody, type Schema } from "../api/gateways";
 import { slow_poll_ms, useResource } from "../api/resource";
-import { hashing_timeout_ms, identity, may, roles } from "../api/session";
+import { hashing_timeout_ms } from "../api/login";
+import { identity, may, roles } from "../api/session";
 import { dateAndTime, words } from "../format";
 import { announce, ask, attempt, confirm, show } from "../parts/Dialog";
 import { Field } from "../parts/Field";

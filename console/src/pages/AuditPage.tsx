@@ -1,7 +1,6 @@
 // Who changed what, from what, and at which cycle.
 import { useState } from "preact/hooks";
-import { searchTrail, withRepeatsFolded, wordsOf, type Entry } from "../api/audit";
-import type { GetBody } from "../api/gateways";
+import { searchTrail, wordsOf, type Entry, type FoldedPage } from "../api/audit";
 import { slow_poll_ms, useResource } from "../api/resource";
 import { ranges } from "../format";
 import { no_such_turbine, Search, TurbineInput } from "../parts/Field";
@@ -16,13 +15,12 @@ const search_poll_ms = 15_000;
 const subject = ({ turbines = [], shown }: Row) =>
   shown.subject && <span title={ranges(turbines)}>{shown.subject}</span>;
 
-const outcome = ({ outcome, times, shown }: Row) => (
+const outcome = ({ outcome, shown }: Row) => (
   <>
     <p class="marked">
       {(outcome === "refused" || outcome === "partial") && <Mark severity="medium" hollow />}
       {(outcome === "unknown" || outcome === "begun") && <Mark severity="unknown" hollow />}
       {shown.outcome}
-      {times > 1 && `; sent ${times} times`}
     </p>
     <p class="muted wrapped">{shown.detail}</p>
   </>
@@ -44,7 +42,7 @@ export function AuditPage() {
   const [pages, setPages] = useState<string[]>([]); // where each page after the first begins
   const { text, turbine } = filter;
   const before = pages.at(-1);
-  const source = useResource<GetBody<"/api/v1/audit">>(
+  const source = useResource<FoldedPage>(
     JSON.stringify({ ...filter, before }),
     text ? search_poll_ms : slow_poll_ms,
     0,
@@ -73,7 +71,7 @@ export function AuditPage() {
       <Panel title="Audit trail" source={source} tools={tools}>
         <Table
           label="Audit trail"
-          rows={entries && withRepeatsFolded(entries).map((it) => ({ ...it, shown: wordsOf(it) }))}
+          rows={entries?.map((it) => ({ ...it, shown: wordsOf(it) }))}
           keyOf={(row) => row.id}
           empty={turbine === null ? no_such_turbine : nothing}
           columns={columns}

@@ -1,15 +1,14 @@
 // What one shift leaves for the next.
-import { useRef, useState } from "preact/hooks";
-import { callAny, query, randomId, type GetBody, type Schema } from "../api/gateways";
+import { useState } from "preact/hooks";
+import { query, type GetBody, type Schema } from "../api/gateways";
 import { turbineName } from "../api/names";
 import { slow_poll_ms, useResource } from "../api/resource";
-import { may } from "../api/session";
 import { dateAndTime } from "../format";
 import { linkTo } from "../navigation";
-import { attempt } from "../parts/Dialog";
-import { no_such_turbine, Search, turbineIn, TurbineInput } from "../parts/Field";
+import { no_such_turbine, Search, TurbineInput } from "../parts/Field";
 import { Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
+import { NewEntry } from "./LogbookEntryForm";
 
 const subject = ({ turbine }: Schema<"LogbookEntry">) =>
   turbine !== undefined && <a href={linkTo("turbine", turbine)}>{turbineName(turbine)}</a>;
@@ -67,46 +66,5 @@ export function LogbookPage() {
         <NewEntry />
       </aside>
     </div>
-  );
-}
-
-/** The text stays until a gateway has taken it, and its key makes sending it again harmless. */
-function NewEntry() {
-  const key = useRef(randomId());
-  async function submit(event: SubmitEvent) {
-    event.preventDefault();
-    const form = event.currentTarget as HTMLFormElement;
-    const fields = new FormData(form);
-    const body = {
-      text: fields.get("text"),
-      turbine: turbineIn(fields.get("turbine")),
-      key: key.current,
-    };
-    if (!(await attempt("Written", callAny("/logbook", { method: "POST", body })))) return;
-    key.current = randomId();
-    form.reset();
-  }
-  return (
-    <Panel title="New entry">
-      {may("operator") ? (
-        <form class="operate" onSubmit={submit}>
-          <textarea
-            name="text"
-            aria-label="Text"
-            required
-            maxLength={2000}
-            placeholder="What should the next shift know?"
-          />
-          <label class="field">
-            <span>About a turbine (optional)</span>
-            <TurbineInput />
-          </label>
-          <button class="primary">Write</button>
-          <small>An entry can never be changed. To correct one, write another.</small>
-        </form>
-      ) : (
-        <p class="empty">Only operators and engineers may write.</p>
-      )}
-    </Panel>
   );
 }

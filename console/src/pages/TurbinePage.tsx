@@ -21,7 +21,7 @@ import {
 import { go, linkTo, openTurbine, useShortcut } from "../navigation";
 import { Changes } from "../orders/Changes";
 import { Locks } from "../orders/Locks";
-import { Demo, Operate } from "../orders/Operate";
+import { Demo, Operate, StopButton } from "../orders/Operate";
 import { describeRevision, describeValues } from "../orders/wording";
 import { attempt, confirm } from "../parts/Dialog";
 import { Choice, Mark, Panel, type Severity } from "../parts/Panel";
@@ -228,6 +228,7 @@ function BlockedColdStart({ id, hold }: { id: number; hold: NonNullable<Unit["ho
       ) : (
         <p class="muted">An engineer can force a cold start.</p>
       )}
+      {may("operator") && <StopButton turbine={id} />}
     </div>
   );
 }

@@ -2,7 +2,7 @@
 import { signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useId, useLayoutEffect, useRef } from "preact/hooks";
-import type { Schema } from "../api/gateways";
+import { Problem, sleep, type Schema } from "../api/gateways";
 import { withNames } from "../api/names";
 import { editCount } from "../api/resource";
 import { route } from "../navigation";
@@ -114,18 +114,27 @@ export function dismissAll() {
   question.value = notice.value = undefined;
 }
 
+/** Only a gateway's own sentences have numbers in place of names. */
+const textOf = (error: Error) =>
+  error instanceof Problem ? withNames(error.message) : error.message;
+
 export function warn(error: Error) {
-  notice.value = { text: withNames(error.message), isWarning: true };
+  notice.value = { text: textOf(error), isWarning: true };
+}
+
+/** It goes after a few seconds, or when `until` is over. */
+export function inform(text: string, until: Promise<unknown> = sleep(notice_ms)) {
+  const shown = (notice.value = { text, isWarning: false });
+  void Promise.allSettled([until]).then(() => notice.value === shown && (notice.value = undefined));
 }
 
 /** Shows that a call has succeeded, and rejects if it has not. For the action of a dialog. */
 export async function announce<Body = object>(done: string, call: Promise<Response>) {
   try {
     const body: Body & Partial<Schema<"Receipt">> = await (await call).json();
-    const isWarning = body.outcome === "one_copy" || body.outcome === "memory_only";
-    const caveat = isWarning ? ", but it is not on two gateways' disks yet" : "";
-    const shown = (notice.value = { text: done + caveat, isWarning });
-    setTimeout(() => notice.value === shown && !isWarning && (notice.value = undefined), notice_ms);
+    const isUnsaved = body.outcome === "one_copy" || body.outcome === "memory_only";
+    if (isUnsaved) warn(new Error(`${done}, but it is not on two gateways' disks yet`));
+    else inform(done);
     return body;
   } finally {
     editCount.value++;
@@ -145,7 +154,7 @@ async function answer(form: FormData) {
     if (question.value === pending) question.value = undefined;
   } catch (error) {
     if (question.value !== pending) return warn(error as Error);
-    question.value = { ...asked, failure: withNames((error as Error).message) };
+    question.value = { ...asked, failure: textOf(error as Error) };
   }
 }
 

@@ -1,6 +1,6 @@
 // Labelled inputs.
 import type { InputHTMLAttributes } from "preact";
-import { useEffect, useId, useMemo, useRef } from "preact/hooks";
+import { useEffect, useId, useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import { turbineCount } from "../api/live";
 import { turbineCalled, turbineName } from "../api/names";
 import { upTo } from "../format";
@@ -39,6 +39,7 @@ export const no_such_turbine = "There is no such turbine.";
 
 interface TurbineProps {
   required?: boolean;
+  value?: string;
   /** Gets null for a word that names no turbine, and nothing if the field is empty. */
   onChoose?: (id?: number | null) => void;
 }
@@ -48,14 +49,19 @@ export function TurbineInput(props: TurbineProps) {
   const list = useId();
   const names = upTo(turbineCount.value).map(turbineName);
   const options = useMemo(() => names.map((name) => <option value={name} />), [names.join()]);
-  function check({ currentTarget: input }: { currentTarget: HTMLInputElement }) {
-    const id = input.value ? (turbineIn(input.value) ?? null) : undefined;
-    input.setCustomValidity(id === null ? no_such_turbine : "");
+  const input = useRef<HTMLInputElement>(null);
+  function check() {
+    const { value } = input.current!;
+    const id = value ? (turbineIn(value) ?? null) : undefined;
+    input.current!.setCustomValidity(id === null ? no_such_turbine : "");
     props.onChoose?.(id);
   }
+  useLayoutEffect(() => void (props.value !== undefined && check()), [props.value, options]);
   return (
     <>
       <input
+        ref={input}
+        value={props.value}
         name="turbine"
         aria-label="Turbine"
         placeholder="Turbine"

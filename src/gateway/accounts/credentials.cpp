@@ -66,8 +66,10 @@ Caller Credentials::identify(std::string_view secret) const {
   const std::string hash = digest_of(secret);
   if (hash == site_token_hash_) return {site_token_name, AccessRole::engineer};
   const Credential* found = credential(hash.substr(0, id_digits));
-  if (!is_current() || found == nullptr || found->hash != hash) return {};
+  if (found == nullptr || found->hash != hash) return {};
   const Account& owner = owner_of(*found);
+  // It may have been revoked, so it gives no role. But the trail can say whose call was refused.
+  if (!is_current()) return {owner.name, AccessRole::none};
   return {owner.name, std::min(owner.role, found->max_role), found->id, found->name,
           owner.adds_id ? owner.id : ""};
 }

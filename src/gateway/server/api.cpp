@@ -74,7 +74,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       export_routes_(router_, gateway, loop, ledgers_.accounts()),
       maintenance_routes_(router_, gateway, loop, monitoring_, credentials_, copies_,
                           ledgers_.accounts(), ledgers_.audit(), setup_.index),
-      logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config),
+      logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config, setup_.names),
       webhook_(loop, ledgers_.accounts(), monitoring_, setup_.index, setup_.post),
       webhook_routes_(router_, webhook_),
       energy_routes_(router_, gateway.view(), loop, energy_),

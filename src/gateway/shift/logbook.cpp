@@ -43,8 +43,9 @@ std::string digest_of_entry(Json body) {
 
 }  // namespace
 
-LogbookRoutes::LogbookRoutes(Router& router, Ledger& ledger, const ArrayConfig& config)
-    : ledger_(ledger), config_(config) {
+LogbookRoutes::LogbookRoutes(Router& router, Ledger& ledger, const ArrayConfig& config,
+                             const SiteNames& names)
+    : ledger_(ledger), config_(config), names_(names) {
   ledger.subscribe(ledger_kind, std::bind_front(&LogbookRoutes::apply, this));
   ledger.subscribe(choice_kind, std::bind_front(&LogbookRoutes::apply_choice, this));
   router.add("GET", "/api/v1/logbook", AccessRole::view, &LogbookRoutes::get_entries, this);
@@ -109,7 +110,8 @@ void LogbookRoutes::get_entries(const Call& call) const {
     const auto& [stamp, copies] = *each;
     const LogbookEntry& entry = copies->by_stamp.at(stamp);
     if (turbine && entry.turbine != turbine) continue;
-    if (!is_found_in(entry.text) && !is_found_in(entry.author)) continue;
+    const bool is_about_it = entry.turbine && is_found_in(names_.turbine(*entry.turbine));
+    if (!is_about_it && !is_found_in(entry.text) && !is_found_in(entry.author)) continue;
     has_more = found.size() == limit;
     if (!has_more) found.push_back(describe(*copies));
   }

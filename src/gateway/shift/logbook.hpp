@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "config/site_names.hpp"
 #include "gateway/http/router.hpp"
 #include "gateway/store/ledger.hpp"
 
@@ -11,7 +12,7 @@ namespace tidal::gateway {
 
 class LogbookRoutes {
  public:
-  LogbookRoutes(Router& router, Ledger& ledger, const ArrayConfig& config);
+  LogbookRoutes(Router& router, Ledger& ledger, const ArrayConfig& config, const SiteNames& names);
 
  private:
   struct LogbookEntry {
@@ -43,6 +44,7 @@ class LogbookRoutes {
 
   Ledger& ledger_;
   const ArrayConfig& config_;
+  const SiteNames& names_;
   std::map<std::string, Copies> copies_by_digest_;
   std::map<std::string, const Copies*> copies_by_id_;
   std::map<LamportStamp, const Copies*> entries_;  // by the stamp of the copy that shows
