@@ -15,9 +15,11 @@ const largest_slip_ms = 5000;
 // The ranges of OPC 10000-4, 6.6.2.4.2.
 const service_levels = { no_data: 1, least_degraded: 2, most_degraded: 199, healthy: 255 };
 
-function statusOfTotal({ stale, turbines }) {
-  if (stale === turbines) return StatusCodes.BadNoCommunication;
-  return stale > 0 ? StatusCodes.UncertainSubNormal : StatusCodes.Good;
+function statusOfTotal({ measured }, { summary, turbines }) {
+  if (summary.stale === summary.turbines) return StatusCodes.BadNoCommunication;
+  const isUnknown = (power_w, turbine) => power_w === null && turbines.state[turbine] !== "retired";
+  const isPartial = summary.stale > 0 || (measured && turbines.power_w.some(isUnknown));
+  return isPartial ? StatusCodes.UncertainSubNormal : StatusCodes.Good;
 }
 
 function rangeOf(tag, summary) {
@@ -45,7 +47,7 @@ class Variable {
       const status = isRetired ? StatusCodes.BadOutOfService : StatusCodes.BadNoCommunication;
       return this.setBad(status, frame.utc_ms);
     }
-    const status = tag.isTotal ? statusOfTotal(frame.summary) : StatusCodes.Good;
+    const status = tag.isTotal ? statusOfTotal(tag, frame) : StatusCodes.Good;
     if (status.isBad()) return this.setBad(status, frame.utc_ms);
     if (status === this.#status && (value === this.#value || (tag.measured && !isDue))) return;
     this.#value = value;

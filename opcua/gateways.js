@@ -28,9 +28,15 @@ function withdraw(request) {
   if (tcp && !tcp.pending && !request.destroyed) tcp.resetAndDestroy();
 }
 
-/** A proxy answers for a gateway that is dead, and may do so in JSON. */
-const isFromGateway = (status, body) =>
-  body && (status < 300 || (status !== 502 && typeof body.detail === "string"));
+/**
+ * A proxy answers for a gateway that is dead, and may do so in a gateway's form. But every release's
+ * answers vary by origin, and a proxy must pass that on.
+ */
+function isFromGateway({ statusCode: status, headers }, body) {
+  if (status < 300) return Boolean(body);
+  if (status === 502 || (status >= 500 && !/origin/i.test(headers.vary ?? ""))) return false;
+  return typeof body?.detail === "string";
+}
 
 export class Gateways {
   #routes;
@@ -102,7 +108,7 @@ export class Gateways {
       const response = await this.open(url, path, { ...request, signal: late.signal });
       const { statusCode: status } = response;
       const body = await json(response).catch(() => undefined);
-      if (isFromGateway(status, body)) return { url, status, body };
+      if (isFromGateway(response, body)) return { url, status, body };
       throw new Error(`its answer, ${status}, is cut short or not a gateway's`);
     } catch (error) {
       this.demote(url);

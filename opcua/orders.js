@@ -236,7 +236,8 @@ export class Orders {
         return attempt;
       }
       if (status !== unknown) status = attempt;
-      if (attempt === StatusCodes.BadUserAccessDenied) break;
+      // One gateway may lack a login or a role that another has, and a proxy has rules of its own.
+      if (attempt === StatusCodes.BadUserAccessDenied && user.role === "viewer") break;
     }
     // No gateway has saved it, and a late stop is better than none.
     const lastResort = { path: order.path, body, mayArriveLate: true };

@@ -22,15 +22,18 @@ import {
 } from "node-opcua";
 import { Farm } from "./address-space.js";
 import { confineConnections, confineItem } from "./connections.js";
+import "./current-keys.js";
 import { Gateways } from "./gateways.js";
 import { applicationUri, ownAddresses, untilMachineHas } from "./identity.js";
 import { InputError, log } from "./messages.js";
 import { Orders } from "./orders.js";
+import { leastNeeded } from "./session-room.js";
 import "./steady-keys.js";
 import { LiveStream } from "./stream.js";
 import { Users } from "./users.js";
 
 const most_sessions = 50;
+const most_logging_in = 10; // beside those; who wants a session is known only once it exists
 
 const names_period_ms = 500;
 const items_per_turn = 200;
@@ -105,6 +108,31 @@ class BridgeServer extends OPCUAServer {
     }
   }
 
+  /** The stack's aliases for registered nodes work only in some services. The plain ids do in all. */
+  createSession(options) {
+    return Object.assign(super.createSession(options), { registerNode: (nodeId) => nodeId });
+  }
+
+  /** Ends a session if `newcomer`, which has just logged in, is one too many. */
+  #makeRoomFor(newcomer) {
+    const held = this.engine.getSessions().flatMap((session) => {
+      const user = this.#users.of(session);
+      if (!user) return [];
+      const { name, role } = user;
+      const quiet_ms = session === newcomer ? -Infinity : session.clientLastContactTime;
+      return [{ session, name, role, quiet_ms, isConnected: !session.aborted }];
+    });
+    if (held.length <= most_sessions) return StatusCodes.Good;
+    const { session, name } = leastNeeded(held);
+    if (session === newcomer) {
+      this.#users.logOut(session);
+      return StatusCodes.BadTooManySessions;
+    }
+    log(`ending a session of ${name}, because all ${most_sessions} are taken`);
+    this.engine.closeSession(session.authenticationToken, true, "Forcing");
+    return StatusCodes.Good;
+  }
+
   async createDefaultCertificate() {
     if (existsSync(this.certificateFile)) return;
     await this.serverCertificateManager.createSelfSignedCertificate({
@@ -123,6 +151,7 @@ class BridgeServer extends OPCUAServer {
     this.userManager.isValidUser = async (session, name, password) => {
       let status = await this.#users.logIn(session, name, password);
       if (!this.isOpen(session)) status = StatusCodes.BadSessionClosed;
+      if (status.isGood()) status = this.#makeRoomFor(session);
       this.#refusals.set(session, status);
       return status.isGood();
     };
@@ -191,12 +220,16 @@ function serverOptions({ state, listen, port }, trust) {
     buildInfo: { productName: "Tidal", manufacturerName: "Tidal" },
     onCreateMonitoredItem: itemStarter(),
     maxConnectionsPerEndpoint: 2 * most_sessions,
-    serverCapabilities: { maxSessions: most_sessions },
+    serverCapabilities: { maxSessions: most_sessions + most_logging_in },
   };
 }
 
 async function checkToken(gateways, token) {
-  const { status, body } = await gateways.call("/session", { token });
+  // A gateway that is cut off may lack a new token.
+  const ask = (url) => gateways.callAt(url, "/session", { token });
+  const replies = await Promise.all(gateways.urls.map(ask));
+  const replyWith = (status) => replies.find((reply) => reply.status === status);
+  const { status, body } = replyWith(200) ?? replyWith(401) ?? replies[0];
   if (status === 401) {
     throw new InputError(
       "the gateways refuse the bridge's token; make one with `tidal token add opcua --role viewer`",

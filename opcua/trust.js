@@ -1,8 +1,8 @@
 // Which client programs may connect. Each is trusted by its exact certificate, never by its issuer.
 // The folders are read at every check, so a change needs no restart.
-import { X509Certificate } from "node:crypto";
+import { randomUUID, X509Certificate } from "node:crypto";
 import * as fs from "node:fs";
-import { join } from "node:path";
+import { dirname, join, resolve } from "node:path";
 import { hint, InputError, log, printable } from "./messages.js";
 
 const most_refused = 100; // anyone can connect, and must not be able to fill the disk
@@ -24,18 +24,48 @@ function firstOf(bytes) {
   return certificate;
 }
 
+function syncFolder(folder) {
+  const descriptor = fs.openSync(folder);
+  try {
+    fs.fsyncSync(descriptor);
+  } finally {
+    fs.closeSync(descriptor);
+  }
+}
+
+function makeFolder(folder, mode) {
+  if (fs.existsSync(folder)) return;
+  fs.mkdirSync(folder, { recursive: true, mode });
+  fs.chmodSync(folder, mode); // whatever the umask
+}
+
+/** After a power cut or a full disk, the file is either whole or as it was. All may read it. */
+function writeWhole(file, bytes) {
+  const draft = join(dirname(dirname(file)), `draft-${randomUUID()}`);
+  const descriptor = fs.openSync(draft, "wx");
+  try {
+    fs.fchmodSync(descriptor, 0o644);
+    fs.writeFileSync(descriptor, bytes);
+    fs.fsyncSync(descriptor);
+    fs.renameSync(draft, file);
+  } finally {
+    fs.closeSync(descriptor);
+    fs.rmSync(draft, { force: true });
+  }
+  syncFolder(dirname(file));
+}
+
 export class TrustList {
   #state;
 
   constructor(state) {
-    this.#state = state;
+    this.#state = resolve(state);
   }
 
   /** "trusted", "expired" or "refused". Throws for what is no certificate. */
   check(bytes) {
     const certificate = firstOf(bytes);
-    const file = this.#file("trusted", certificate);
-    if (!fs.existsSync(file) || !fs.readFileSync(file).equals(certificate.raw)) return "refused";
+    if (!this.#has("trusted", certificate)) return "refused";
     const now = new Date();
     const isValid = new Date(certificate.validFrom) <= now && now <= new Date(certificate.validTo);
     return isValid ? "trusted" : "expired";
@@ -44,11 +74,13 @@ export class TrustList {
   /** Keeps a refused certificate, so that it can be trusted by its thumbprint. */
   noteRefusal(bytes) {
     const certificate = firstOf(bytes);
-    if (fs.existsSync(this.#file("refused", certificate))) return;
+    if (this.#has("refused", certificate)) return;
     const age = (file) => -fs.statSync(file).mtimeMs;
     const newestFirst = this.#files("refused").sort((one, other) => age(one) - age(other));
     for (const file of newestFirst.slice(most_refused - 1)) fs.rmSync(file);
-    this.#store("refused", certificate);
+    // A stranger must not make the bridge wait for its disk. A damaged file is written anew.
+    this.#makeFolder("refused");
+    fs.writeFileSync(this.#file("refused", certificate), certificate.raw);
     const command = hint(`trust ${thumbprintOf(certificate)}`);
     log(`refused the client ${describe(certificate)}; ${command} admits it`);
   }
@@ -67,7 +99,9 @@ export class TrustList {
   /** `client` is a file in PEM or DER, or the thumbprint of a certificate that was refused. */
   add(client) {
     const certificate = this.#find("refused", client);
-    this.#store("trusted", certificate);
+    this.#makeFolder("trusted");
+    [dirname(this.#state), this.#state].forEach(syncFolder);
+    writeWhole(this.#file("trusted", certificate), certificate.raw);
     fs.rmSync(this.#file("refused", certificate), { force: true });
     return describe(certificate);
   }
@@ -77,6 +111,7 @@ export class TrustList {
     const file = this.#file("trusted", certificate);
     if (!fs.existsSync(file)) throw new InputError(`${client} is not trusted`);
     fs.rmSync(file);
+    syncFolder(dirname(file));
     return describe(certificate);
   }
 
@@ -98,12 +133,14 @@ export class TrustList {
   }
 
   /** Root may do this for a bridge that runs as another user, so all may read the result. */
-  #store(status, certificate) {
-    fs.mkdirSync(this.#state, { recursive: true, mode: 0o700 });
-    const umask = process.umask(0o022);
-    fs.mkdirSync(join(this.#state, status), { recursive: true });
-    fs.writeFileSync(this.#file(status, certificate), certificate.raw);
-    process.umask(umask);
+  #makeFolder(status) {
+    makeFolder(this.#state, 0o700);
+    makeFolder(join(this.#state, status), 0o755);
+  }
+
+  #has(status, certificate) {
+    const file = this.#file(status, certificate);
+    return fs.existsSync(file) && fs.readFileSync(file).equals(certificate.raw);
   }
 
   #file(status, certificate) {
@@ -116,6 +153,13 @@ export class TrustList {
   }
 
   #certificates(status) {
-    return this.#files(status).map((file) => new X509Certificate(fs.readFileSync(file)));
+    return this.#files(status).flatMap((file) => {
+      try {
+        return [new X509Certificate(fs.readFileSync(file))];
+      } catch {
+        log(`cannot read a certificate from ${file}, so it admits nobody; delete it`);
+        return [];
+      }
+    });
   }
 }

@@ -38,7 +38,7 @@ export class Users {
     const user = { name, password, queues: new Map() };
     const status = await this.#renew(user);
     if (status !== 201) return refusals[status] ?? StatusCodes.BadResourceUnavailable;
-    this.#logOut(session);
+    this.logOut(session);
     this.#bySession.set(session, user);
     return StatusCodes.Good;
   }
@@ -46,7 +46,7 @@ export class Users {
   /** Ends each session whose login has ended, or for which `isTrusted` has become false. */
   watch({ isOpen, isTrusted, close }) {
     const check = async (session, user) => {
-      if (!isOpen(session)) return this.#logOut(session);
+      if (!isOpen(session)) return this.logOut(session);
       const reason = isTrusted(session) ? await this.#checkLogin(user) : "its client is distrusted";
       if (!reason || !isOpen(session) || this.of(session) !== user) return;
       log(`ending a session of ${user.name}, because ${reason}`);
@@ -61,7 +61,7 @@ export class Users {
   }
 
   logOutAll() {
-    return Promise.all([...this.#bySession.keys()].map((session) => this.#logOut(session)));
+    return Promise.all([...this.#bySession.keys()].map((session) => this.logOut(session)));
   }
 
   /** While no gateway answers, a session goes on: it can then neither read nor change anything. */
@@ -86,7 +86,7 @@ export class Users {
     return status;
   }
 
-  async #logOut(session) {
+  async logOut(session) {
     const user = this.of(session);
     this.#bySession.delete(session);
     if (user) await this.#gateways.call("/session", { method: "DELETE", token: user.token });

@@ -53,10 +53,18 @@ describe("the bridge's calls", () => {
     const ports = [
       await serve(test, 502, '{"message": "no upstream"}'),
       await serve(test, 403, '{"message": "forbidden"}'),
+      await serve(test, 500, '{"detail": "no upstream"}'),
+      await serve(test, 504, '{"detail": "no upstream"}'),
       await serve(test, 200, '{"name": "ada"}'),
     ];
     const gateways = new Gateways({ gateways: ports.map((port) => `http://127.0.0.1:${port}`) });
     assert.equal((await gateways.call("/session", {})).body.name, "ada");
+  });
+
+  it("do not take a proxy's 503 as proof that nothing was done", async (test) => {
+    const port = await serve(test, 503, '{"detail": "upstream reset"}');
+    const gateways = new Gateways({ gateways: [`http://127.0.0.1:${port}`] });
+    assert.equal((await gateways.call("/setpoints", { method: "POST", body: {} })).status, 0);
   });
 
   it("try a name's other addresses, and wait for no name server", async (test) => {
@@ -153,6 +161,54 @@ describe("the bridge", () => {
     session = await logIn();
     assert.equal(await ownUri(), uri);
     for (const { endpointUrl } of await client.getEndpoints()) assert.equal(endpointUrl, url);
+  });
+
+  it("takes the ids of registered nodes in a Call and in a subscription", async () => {
+    const paths = ["Turbine/0/Run", "Turbine/0", "Turbine/0/Restart"];
+    const [nodeId, objectId, methodId] = await session.registerNodes(paths.map(session.id));
+    const subscription = await session.createSubscription2({});
+    const item = await subscription.monitor({ nodeId, attributeId: 13 }, { queueSize: 1 }, 2);
+    assert.equal(item.statusCode.name, "Good");
+    await subscription.terminate();
+    const call = async () => (await session.call({ objectId, methodId })).statusCode.isGood();
+    await eventually("the call", call);
+  });
+
+  it("answers a Publish under the newest keys, however long it has waited", async (test) => {
+    const quiet = await rig.clientIn(join(folder, "scada"), {
+      defaultSecureTokenLifetime: 4000,
+      tokenRenewalInterval: 1000,
+    });
+    test.after(() => quiet.disconnect());
+    await quiet.connect(url);
+    const own = await rig.logIn(quiet, "olga", password);
+    const subscription = await own.createSubscription2({
+      requestedPublishingInterval: 100,
+      requestedMaxKeepAliveCount: 400,
+      publishingEnabled: true,
+    });
+    const limit = { nodeId: own.id("Turbine/1/PowerLimit"), attributeId: 13 };
+    const values = [];
+    (await subscription.monitor(limit, {}, 2)).on("changed", (one) => values.push(one.value.value));
+    for (let count = 0; count < 7; ++count) await once(quiet, "security_token_renewed");
+    await eventually("the new limit", async () => {
+      const order = { turbines: [1], power_limit_w: 123_000 };
+      await rig.http(folder, "POST", "/setpoints", order).catch(console.error);
+      return values.includes(123);
+    });
+  });
+
+  it("lets an operator in though a viewer has left every session open", async (test) => {
+    await rig.http(folder, "POST", "/accounts", { name: "poller", role: "viewer", password });
+    const other = await rig.clientIn(join(folder, "scada"), { keepSessionAlive: false });
+    test.after(() => other.disconnect());
+    await other.connect(url);
+    for (let count = 0; count < 55; ++count) {
+      const isDecided = ({ message }) => message.includes("BadTooManySessions");
+      await eventually("a login", () => rig.logIn(other, "poller", password).catch(isDecided));
+    }
+    await rig.logIn(other, "olga", password);
+    assert.equal((await read("i=2267")).statusCode.name, "Good");
   });
 
   it("goes on after a step of its clock, and dates a gap as it does its values", async () => {
