@@ -66,6 +66,7 @@ groups:
       - alert: TidalSpareDown
         expr: >-
           max by (job, host) (tidal_host_up + tidal_host_replicas + tidal_host_replaced_replicas) == 0
+          unless max by (job, host) (tidal_host_drained_replicas) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -108,6 +108,23 @@ tests:
           - {labels: '{alertname="TidalHostReplaced"}', value: 1}
           - {labels: '{alertname="TidalSpareDown"}', value: 1}
 
+  - name: a host that is drained to a spare and switched off is no dead spare
+    interval: 1m
+    input_series:
+      - series: 'tidal_host_up{job="tidal", instance="a", host="2"}'
+        values: 0x9
+      - series: 'tidal_host_replicas{job="tidal", instance="a", host="2"}'
+        values: 0x9
+      - series: 'tidal_host_replaced_replicas{job="tidal", instance="a", host="2"}'
+        values: 0x9
+      - series: 'tidal_host_drained_replicas{job="tidal", instance="a", host="2"}'
+        values: 30x9
+      - *up
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples: []
+
   - name: maintenance may take half an hour
     interval: 1m
     input_series:

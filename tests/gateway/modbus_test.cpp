@@ -121,6 +121,30 @@ TEST_F(ModbusDevice, NeverShowsOldDataAsLive) {
   EXPECT_THAT(read(0, 5), ElementsAre(0, 2, 0, 0, no_value));
 }
 
+TEST_F(ModbusDevice, LeavesOutABadReadingAndCallsTheRestPartial) {
+  for_unit(1, [](Replica& one) {
+    one.report.sample.sensors.suspect = 1U << standard_input::rotor_speed;
+  });
+  run(warm_up);
+  EXPECT_THAT(read(125, 1), ElementsAre(2));
+  EXPECT_THAT(read(129, 5), ElementsAre(2110, 65536 - 1500, no_value, 900, INT16_MAX));
+
+  for_unit(1, [](Replica& one) { one.report.sample.sensors.suspect = 0b11111; });
+  run(warm_up);
+  EXPECT_THAT(read(129, 5), Each(no_value));
+  EXPECT_THAT(read(0, 1), ElementsAre(2));
+}
+
+TEST_F(ModbusDevice, DoesNotCallABlockGoodWhoseSetpointsAreUnknown) {
+  for_unit(1, [count = 0](Replica& one) mutable {
+    one.reports = count++ == 0;
+    one.report.role = Role::joining;
+  });
+  run(2s);
+  ASSERT_THAT(read(140, 3), Each(no_value));
+  EXPECT_THAT(read(125, 1), ElementsAre(2));
+}
+
 TEST(ModbusMap, ReachesEveryTurbineOfTheLargestArrayAndNoOther) {
   for (std::size_t turbine = 0; turbine < limits::turbines; ++turbine) {
     const auto unit = static_cast<std::uint8_t>(1 + turbine / 1000);
@@ -288,6 +312,18 @@ TEST_F(ModbusServer, EvictsIdleClientsAndKeepsAnActiveOne) {
   EXPECT_TRUE(is_served(new_client));
   EXPECT_TRUE(is_served(poller));
   EXPECT_FALSE(receives_feedback(idle_clients.front()));
+}
+
+TEST_F(ModbusServer, EvictsTheQuietestAndNotOneThatHasJustConnected) {
+  std::deque<asio::ip::tcp::socket> earlier;
+  while (earlier.size() < Server::most_connections - 1) {
+    ASSERT_TRUE(is_served(earlier.emplace_back(connect())));
+  }
+  auto first = connect();
+  auto second = connect();
+  EXPECT_TRUE(is_served(second));
+  ASSERT_TRUE(is_served(first));
+  EXPECT_FALSE(receives_feedback(earlier.front()));
 }
 
 TEST_F(ModbusServer, FreesEachConnectionThatItsMasterHasEnded) {

@@ -1,4 +1,4 @@
-// The power that each interface shows when a gateway has no good reading of it.
+// What each interface shows of a turbine when a gateway has no good reading.
 #include "gateway/monitoring/status.hpp"
 #include "gateway/site.hpp"
 
@@ -27,6 +27,22 @@ TEST_F(TheShownPower, IsZeroEverywhereForATurbineThatStoppedWithABadReading) {
   EXPECT_EQ(Json::parse(frame_json(snapshot, "0"))["turbines"]["power_w"][1], 0);
   EXPECT_EQ(call(0, "GET", "turbines/1").body["power_w"], 0);
   EXPECT_THAT(metrics(), HasSubstr("\ntidal_power_watts 0\n"));
+}
+
+TEST_F(TheShownPower, IsUnknownLikeAnyBadReadingWhileTheTurbineRuns) {
+  array.for_unit(0, [](ScriptedArray::Replica& it) { it.report.sample.sensors.flow_mm_s = 1000; });
+  array.for_unit(1, [](ScriptedArray::Replica& it) {
+    it.report.sample.sensors = {.flow_mm_s = 3000, .power_w = 262'000, .suspect = 0b11111};
+  });
+  pass(500ms);
+  const Snapshot snapshot = take_snapshot(array.gateway.view(), array.schedule, array.now, {});
+  const Json columns = Json::parse(frame_json(snapshot, "0"))["turbines"];
+  for (const char* name : {"flow_mm_s", "speed_urad_s", "pitch_mdeg", "power_w"}) {
+    EXPECT_TRUE(columns[name][0].is_number()) << name;
+    EXPECT_TRUE(columns[name][1].is_null()) << name;
+  }
+  EXPECT_EQ(snapshot.flow_mm_s, 1000);
+  EXPECT_THAT(metrics(), Not(HasSubstr("} 262000")));
 }
 
 TEST_F(TheShownPower, IsLeftOutOfTheMetricsWhileNoTurbineIsHeard) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "gateway/link/shown_readings.hpp"
+
 namespace tidal::gateway::modbus {
 namespace {
 
@@ -70,6 +72,10 @@ std::uint16_t saturated(std::int64_t value) {
   return word(std::clamp<std::int64_t>(value, -INT16_MAX, INT16_MAX));
 }
 
+std::uint16_t measured(std::optional<std::int32_t> value, std::int32_t step = 1) {
+  return value ? saturated(*value / step) : no_value;
+}
+
 void put_32(Block& block, std::size_t offset, std::uint64_t value) {
   block.at(offset) = word(value >> 16U);
   block.at(offset + 1) = word(value);
@@ -105,15 +111,16 @@ Block turbine_block(const TurbineView& turbine) {
   block[at::reintegrated_replicas] = turbine.reintegrated_replicas;
   if (!turbine.is_measured()) return block;
 
-  const Sensors& sensors = turbine.sample.sensors;
+  const ShownReadings readings{turbine};
   const Setpoints& setpoints = turbine.newest.setpoints;
-  block[at::quality] = word(Quality::good);
+  const bool is_whole = readings.are_all_known() && turbine.has_setpoints;
+  block[at::quality] = word(is_whole ? Quality::good : Quality::partial);
   if (turbine.mode) block[at::mode] = word(*turbine.mode);
-  block[at::power] = saturated(shown_power_w(turbine.sample) / power_step_w);
-  block[at::flow] = saturated(sensors.flow_mm_s);
-  block[at::speed] = saturated(sensors.rotor_speed_urad_s / speed_step_urad_s);
-  block[at::pitch] = saturated(sensors.pitch_mdeg / pitch_step_mdeg);
-  block[at::torque] = saturated(sensors.torque_nm);
+  block[at::power] = measured(readings.power_w, power_step_w);
+  block[at::flow] = measured(readings.flow_mm_s);
+  block[at::speed] = measured(readings.speed_urad_s, speed_step_urad_s);
+  block[at::pitch] = measured(readings.pitch_mdeg, pitch_step_mdeg);
+  block[at::torque] = measured(readings.torque_nm);
   const ActuatorFeedback& feedback = turbine.sample.feedback;
   block[at::stop_cause] =
       word(feedback.latch.needs_restart() ? feedback.latch.cause : StopCause::none);
@@ -140,20 +147,21 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
   block[at::stale] = word(summary.stale);
   block[at::writable] = word(is_writable);
   block[at::reintegrated_replicas] = word(summary.reintegrated_replicas);
-  const auto measured = static_cast<std::int64_t>(summary.turbines - summary.stale);
-  if (measured == 0) return block;
+  if (summary.turbines - summary.stale == 0) return block;
 
   // The register that curtails reads back what was set, whether or not the turbines may run.
   std::int64_t setpoints_w = 0;
   std::int64_t known = 0;
+  bool has_every_power = true;
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     const TurbineView turbine = array.turbine(id, now);
     if (!turbine.is_measured() || !turbine.has_setpoints) continue;
     setpoints_w += std::min(turbine.newest.setpoints.power_limit_w, array.ratings().power_w);
     ++known;
+    has_every_power &= ShownReadings{turbine}.power_w.has_value();
   }
-  block[at::quality] =
-      word(known == static_cast<std::int64_t>(summary.turbines) ? Quality::good : Quality::partial);
+  const bool is_whole = known == static_cast<std::int64_t>(summary.turbines) && has_every_power;
+  block[at::quality] = word(is_whole ? Quality::good : Quality::partial);
   put_32(block, at::total_power_32, summary.power_w / total_power_step_w);
   put_32(block, at::total_limit_32, summary.power_limit_w / total_power_step_w);
   put_32(block, at::cycle_32, summary.cycle.value);

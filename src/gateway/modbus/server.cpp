@@ -102,11 +102,7 @@ asio::awaitable<void> Server::accept() {
     error_code error;
     Socket socket = co_await acceptor_.async_accept(noting(error));
     if (error) continue;
-    if (connections_.size() >= most_connections) {
-      const auto lowest =
-          std::ranges::min_element(connections_, {}, [](const auto& one) { return one.second; });
-      connections_.extract(lowest).key()->close();
-    }
+    if (connections_.size() >= most_connections) close_quietest();
     socket.set_option(tcp::no_delay{true}, error);
     const auto link = std::make_shared<Connection>(std::move(socket));
     link->from = link->socket.remote_endpoint(error).address().to_string();
@@ -114,6 +110,18 @@ asio::awaitable<void> Server::accept() {
     co_spawn(acceptor_.get_executor(), read_requests(link), asio::detached);
     co_spawn(acceptor_.get_executor(), serve_requests(link), asio::detached);
   }
+}
+
+// A client that has just connected may be about to send a stop. But those that never send anything,
+// as in a port scan, get only half of the room at the expense of those that do.
+void Server::close_quietest() {
+  const std::size_t unused =
+      std::ranges::count_if(connections_, [](const auto& one) { return !one.second.was_request; });
+  const bool spares_used = 2 * unused >= most_connections;
+  const auto quietest = std::ranges::min_element(connections_, {}, [&](const auto& one) {
+    return std::pair{spares_used && one.second.was_request, one.second.at};
+  });
+  connections_.extract(quietest).key()->close();
 }
 
 // It reads on while requests wait, or a stop would be stuck behind them. A slow client holds one
@@ -186,7 +194,7 @@ void Server::start_due_requests(const Link& link) {
 asio::awaitable<void> Server::note_quiet_connections() {
   asio::steady_timer timer{acceptor_.get_executor()};
   while (acceptor_.is_open()) {
-    for (const auto& [link, rank] : connections_) link->note_if_quiet();
+    for (const auto& [link, heard] : connections_) link->note_if_quiet();
     timer.expires_after(quiet_check_period);
     co_await timer.async_wait(asio::use_awaitable);
   }

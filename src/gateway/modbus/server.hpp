@@ -1,7 +1,6 @@
 // Serves Modbus TCP on the gateway's thread without ever waiting for a client. Modbus has no
 // passwords, so anyone who can connect may be hostile. All clients together get a fixed share of
-// the thread, in turn, and a connection that has never sent a request is the first to be closed to
-// make room.
+// the thread, in turn, and the quietest connection is closed to make room.
 #pragma once
 
 #include <boost/asio/awaitable.hpp>
@@ -44,14 +43,16 @@ class Server {
   using Link = std::shared_ptr<Connection>;
   using Socket = boost::asio::ip::tcp::socket;
   using Clock = std::chrono::steady_clock;
-  // Whether it has ever sent a frame, and when it last did so or connected. The lowest is evicted
-  // first.
-  using EvictionRank = std::pair<bool, Clock::time_point>;
+  struct LastHeard {
+    bool was_request = false;  // or else it has only connected
+    Clock::time_point at;
+  };
 
   boost::asio::awaitable<void> accept();
   boost::asio::awaitable<void> read_requests(Link link);
   boost::asio::awaitable<void> serve_requests(Link link);
   boost::asio::awaitable<void> note_quiet_connections();
+  void close_quietest();
   void start_due_requests(const Link& link);
   boost::asio::awaitable<void> take_turn();
 
@@ -60,7 +61,7 @@ class Server {
   ScopeOf scope_of_;
   Refused refused_;
   Codec codec_;
-  std::map<Link, EvictionRank> connections_;
+  std::map<Link, LastHeard> connections_;
   Clock::time_point next_turn_;
   std::size_t unanswered_ = 0;
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "gateway/link/shown_readings.hpp"
 #include "gateway/monitoring/signals.hpp"
 #include "gateway/orders/setpoints.hpp"
 #include "record/names.hpp"
@@ -81,10 +82,10 @@ Readings readings_of(const Snapshot& snapshot) {
 }
 
 Readings readings_of(const TurbineView& turbine) {
-  if (!turbine.is_measured()) return no_readings;
-  const Sensors& sensors = turbine.sample.sensors;
-  return readings_of(sensors.flow_mm_s, sensors.rotor_speed_urad_s, sensors.pitch_mdeg,
-                     shown_power_w(turbine.sample), power_limit_of(turbine), 0);
+  const ShownReadings it{turbine};
+  if (!it.flow_mm_s || !it.speed_urad_s || !it.pitch_mdeg || !it.power_w) return no_readings;
+  return readings_of(*it.flow_mm_s, *it.speed_urad_s, *it.pitch_mdeg, *it.power_w,
+                     power_limit_of(turbine), 0);
 }
 
 // The count starts again with the turbine's interface.

@@ -6,6 +6,7 @@
 
 #include "gateway/http/call.hpp"
 #include "gateway/http/fields.hpp"
+#include "gateway/link/shown_readings.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -37,8 +38,10 @@ void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
        [](const Sample& it) { return it.feedback.released_stops; });
   each("turbine_deputy_commands_total", "Commands obeyed with only one replica behind them.",
        [](const Sample& it) { return it.feedback.deputy_commands; });
-  each("turbine_power_watts", "Electrical power.",
-       [](const Sample& it) { return shown_power_w(it); });
+  out.metric("turbine_power_watts", "Electrical power.");
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    if (const auto watts = ShownReadings{turbines[id]}.power_w) out.value("turbine", id, *watts);
+  }
 
   out.metric("turbines", "Turbines in each condition.");
   for (int number = 0; number <= static_cast<int>(Condition::last); ++number) {

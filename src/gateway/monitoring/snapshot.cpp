@@ -129,9 +129,10 @@ void add_mean_flow(Snapshot& snapshot) {
   std::int64_t measured = 0;
   std::int64_t flow_mm_s = 0;
   for (const TurbineView& turbine : snapshot.turbines) {
-    if (!turbine.is_measured()) continue;
+    const std::optional<std::int32_t> reading = turbine.reading(standard_input::flow);
+    if (!reading) continue;
     ++measured;
-    flow_mm_s += turbine.sample.sensors.flow_mm_s;
+    flow_mm_s += *reading;
   }
   if (measured > 0) snapshot.flow_mm_s = flow_mm_s / measured;
 }

@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/http/fields.hpp"
-#include "gateway/link/array_view.hpp"
+#include "gateway/link/shown_readings.hpp"
 #include "gateway/locks/confirmations.hpp"
 #include "gateway/orders/setpoints.hpp"
 #include "os/this_build.hpp"
@@ -161,7 +161,6 @@ void put_report(std::string& text, const Report& report) {
 
 bool always(View /*turbine*/) { return true; }
 bool has_setpoints(View turbine) { return turbine.has_setpoints; }
-bool is_measured(View turbine) { return turbine.is_measured(); }
 
 std::string column(const Snapshot& snapshot, std::string_view name, auto is_known, auto value_of) {
   std::string text = fmt::format(R"("{}":[)", name);
@@ -180,7 +179,8 @@ std::string column(const Snapshot& snapshot, std::string_view name, auto is_know
 
 std::vector<std::string> columns_of(const Snapshot& snapshot) {
   const auto sensor = [&](std::string_view name, auto field) {
-    return column(snapshot, name, is_measured, [=](View it) { return it.sample.sensors.*field; });
+    const auto reading = [=](View it) { return ShownReadings{it}.*field; };
+    return column(snapshot, name, reading, [=](View it) { return reading(it).value_or(0); });
   };
   const auto version = [&](std::string_view name, auto field) {
     return column(snapshot, name, has_setpoints,
@@ -200,10 +200,10 @@ std::vector<std::string> columns_of(const Snapshot& snapshot) {
       column(snapshot, "leader", leader_of, [](View it) { return leader_of(it).value_or(0); }),
       column(snapshot, "mode", std::mem_fn(&TurbineView::mode),
              [](View it) { return it.mode.value_or(Mode{}); }),
-      sensor("flow_mm_s", &Sensors::flow_mm_s),
-      sensor("speed_urad_s", &Sensors::rotor_speed_urad_s),
-      sensor("pitch_mdeg", &Sensors::pitch_mdeg),
-      column(snapshot, "power_w", is_measured, [](View it) { return shown_power_w(it.sample); }),
+      sensor("flow_mm_s", &ShownReadings::flow_mm_s),
+      sensor("speed_urad_s", &ShownReadings::speed_urad_s),
+      sensor("pitch_mdeg", &ShownReadings::pitch_mdeg),
+      sensor("power_w", &ShownReadings::power_w),
       watts("export_share_w", export_share_of),
       watts("export_cap_w", export_cap_of),
       version("formation", &Version::generation),
