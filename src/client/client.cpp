@@ -151,6 +151,13 @@ class Client::Impl {
                                            send_timeout);
   }
 
+  awaitable<std::optional<Reply>> post_to_next(std::string path, std::string body,
+                                               GatewayPool::Tried& tried) {
+    if (tried.empty()) co_await ask("GET", "/healthz", {});
+    co_return co_await gateways_.post_to_next(std::move(path), std::move(body), tried,
+                                              survey_timeout, send_timeout);
+  }
+
   awaitable<Result> submit(Submission submission) {
     return submit_through(gateways_, cycles_, std::move(submission));
   }
@@ -218,6 +225,14 @@ Result Client::submit(Submission submission) {
 
 Reply Client::send(std::string method, std::string path, std::string json) {
   return impl_->wait_for(impl_->send(std::move(method), std::move(path), std::move(json)));
+}
+
+void Client::post_in_turn(const std::string& path, const std::string& json,
+                          const std::function<bool(const Reply&)>& accept) {
+  GatewayPool::Tried tried;
+  while (const auto reply = impl_->wait_for(impl_->post_to_next(path, json, tried))) {
+    if (accept(*reply)) return;
+  }
 }
 
 void Client::prefer_best_informed(std::vector<TurbineId> named) {

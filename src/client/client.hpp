@@ -85,6 +85,11 @@ class Client {
   // repeat would be a new order.
   Reply send(std::string method, std::string path, std::string json = {});
 
+  // For a change that is safe to repeat, but not at two gateways at once. Each gateway that is
+  // alive is given it in turn, until `accept` takes a reply.
+  void post_in_turn(const std::string& path, const std::string& json,
+                    const std::function<bool(const Reply&)>& accept);
+
   // Makes the gateway that hears the most units the first choice. One that is cut off from
   // them still answers, with what it knew before. If any are `named`, only those count.
   void prefer_best_informed(std::vector<TurbineId> named = {});

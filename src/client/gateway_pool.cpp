@@ -29,6 +29,22 @@ bool is_declined(const Reply& reply) {
          status == HttpStatus::misdirected_request;
 }
 
+// Each gateway keeps its own recordings, one that is cut off may lack a session or a role, and a
+// proxy has rules of its own. So another gateway may answer a read that has met this.
+bool is_local_refusal(const Reply& reply) {
+  const HttpStatus status{reply.status};
+  return status == HttpStatus::unauthorized || status == HttpStatus::forbidden ||
+         status == HttpStatus::not_found || status == HttpStatus::too_many_requests;
+}
+
+// The reply that is passed on is the one that says the most.
+int weight_of(const Reply& reply) {
+  if (reply.status == 0) return 0;
+  if (is_from_older_build(reply)) return 1;
+  if (is_declined(reply) || HttpStatus{reply.status} == HttpStatus::not_found) return 2;
+  return 3;
+}
+
 }  // namespace
 
 // There is one for each address of a gateway's name.
@@ -129,13 +145,12 @@ asio::awaitable<Reply> GatewayPool::ask(std::string method, std::string path, st
       std::max(timeouts.hedge_delay, std::min(3 * took, longest_learnt_hedge_delay));
   call.accept = [&](Reply reply, bool /*only_attempt*/) {
     if (is_read && reply.status != 0) took = os::true_now() - reply.written;
-    const bool is_older = is_from_older_build(reply);
-    if (last.status == 0 || (reply.status != 0 && !is_older)) last = std::move(reply);
-    // Each gateway keeps its own recordings, so what one lacks another may have.
-    if (is_read && HttpStatus{last.status} == HttpStatus::not_found) return false;
-    return last.status != 0 && !is_declined(last);
+    if (weight_of(reply) >= weight_of(last)) last = std::move(reply);
+    return last.status != 0 && !is_declined(last) && !(is_read && is_local_refusal(last));
   };
+  PooledGateway& first = best();
   co_await make(call);
+  if (is_read && is_local_refusal(last)) first.demoted_until = {};  // no other has done better
   // A name server that is slow to answer is waited for only when nothing else is left.
   if (is_read && last.status == 0 && lookups_under_way() > 0) {
     for (const auto lookups = lookups_under_way(); lookups > 0 && lookups_under_way() >= lookups;) {
@@ -157,11 +172,24 @@ asio::awaitable<Reply> GatewayPool::send_once(std::string method, std::string pa
     if (reply.status != 0 && !is_declined(reply)) co_return reply;
     gateway.demote();
     if (reply.may_have_been_read) co_return reply;
-    if (last.status == 0 || (reply.status != 0 && !is_from_older_build(reply))) {
-      last = std::move(reply);
-    }
+    if (weight_of(reply) >= weight_of(last)) last = std::move(reply);
   }
   co_return last;
+}
+
+asio::awaitable<std::optional<Reply>> GatewayPool::post_to_next(std::string path, std::string body,
+                                                                Tried& tried,
+                                                                Duration probe_timeout,
+                                                                Duration timeout) {
+  for (add_routes_found(); tried.size() < gateways_.size(); add_routes_found()) {
+    GatewayRoute& route = tried.emplace_back(&best(tried))->route;
+    if (tried.size() > 1) {
+      const Reply probed = co_await route.exchange("GET", "/healthz", {}, probe_timeout);
+      if (probed.status == 0) continue;
+    }
+    co_return co_await route.exchange("POST", std::move(path), std::move(body), timeout);
+  }
+  co_return std::nullopt;
 }
 
 asio::awaitable<bool> GatewayPool::prefer_cheapest(std::string path, CallTimeouts timeouts,
@@ -175,7 +203,7 @@ asio::awaitable<bool> GatewayPool::prefer_cheapest(std::string path, CallTimeout
       lowest = *cost;
       cheapest = state.replier;
     }
-    return lowest == 0 || HttpStatus{reply.status} == HttpStatus::unauthorized;
+    return lowest == 0;
   };
   co_await make_attempts(state);
   if (cheapest == nullptr) co_return false;

@@ -48,6 +48,8 @@ struct HedgedCall {
 bool is_from_older_build(const Reply& reply);
 
 class GatewayPool {
+  struct PooledGateway;
+
  public:
   // Throws InputError for a bad URL or token, or if there is no gateway.
   GatewayPool(const boost::asio::any_io_executor& executor, const Access& access,
@@ -58,12 +60,20 @@ class GatewayPool {
   boost::asio::awaitable<void> make(HedgedCall call);
 
   // Takes the first reply of a gateway that is able to answer. If none is, it gives the last reply.
+  // A read is refused only if no gateway answers it.
   boost::asio::awaitable<Reply> ask(std::string method, std::string path, std::string body,
                                     CallTimeouts timeouts);
 
   // For a change that has no label. It goes to the next gateway only if the last did not take it.
   boost::asio::awaitable<Reply> send_once(std::string method, std::string path, std::string body,
                                           Duration timeout);
+
+  // Posts to the best gateway that has not been `tried`, or gives nothing if none is left. After
+  // the first, a gateway is passed over unless it shows within `probe_timeout` that it is alive.
+  using Tried = std::vector<PooledGateway*>;
+  boost::asio::awaitable<std::optional<Reply>> post_to_next(std::string path, std::string body,
+                                                            Tried& tried, Duration probe_timeout,
+                                                            Duration timeout);
 
   // Asks one gateway after another for `path`, until a reply costs nothing or all have been asked.
   // The first with the cheapest reply is preferred from then on. False if no reply had a cost.
@@ -79,7 +89,6 @@ class GatewayPool {
   [[nodiscard]] const boost::asio::any_io_executor& executor() const { return executor_; }
 
  private:
-  struct PooledGateway;
   struct CallState;
 
   boost::asio::awaitable<void> make_attempts(CallState& state);

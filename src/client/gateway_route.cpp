@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -82,11 +83,20 @@ asio::awaitable<TrueTime> round_trip(Stream& stream,
   co_return written;
 }
 
-// A gateway reports every failure as a problem, and its interface has no web pages.
+// Every release's answers do, and a proxy must pass that on.
+bool varies_by_origin(const http::response<http::string_body>& response) {
+  const auto [first, end] = response.equal_range(http::field::vary);
+  return std::any_of(first, end,
+                     [](const auto& field) { return boost::icontains(field.value(), "Origin"); });
+}
+
+// A gateway reports every failure as a problem, and its interface has no web pages. A proxy may
+// report a problem too, but its 503 does not prove that nothing was done.
 bool is_from_gateway(const http::response<http::string_body>& response) {
   const auto type = response[http::field::content_type];
   if (response.result_int() < 300) return !type.starts_with("text/html");
   if (response.result() == http::status::bad_gateway) return false;
+  if (response.result_int() >= 500 && !varies_by_origin(response)) return false;
   return type == "application/problem+json" || detail_of(response.body()) != response.body();
 }
 

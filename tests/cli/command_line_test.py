@@ -344,6 +344,7 @@ class ScriptedOrders(InAFolder):
 
             def reply(self, code, body):
                 self.send_response(code)
+                self.send_header("Vary", "Origin")
                 if code >= 400:
                     self.send_header("Content-Type", "application/problem+json")
                 self.end_headers()
@@ -419,6 +420,25 @@ class ScriptedOrders(InAFolder):
         for code, status in (400, 2), (429, 1), (504, 1):
             self.orders_of("logbook add words", {}, {"detail": "no"}, code, status)
 
+    def test_an_alarm_shows_names_as_they_are_and_why_it_was_shelved(self):
+        shelved = {"by": "olga", "until_utc_ms": 0, "reason": "new_sensor f\u00fcr \x1b[2J"}
+        alarm = {"id": "a", "raised_utc_ms": 0, "state": "shelved", "message": "WTG_1: oil_heat", "shelved": shelved}
+        url, _ = self.scripted_gateway({"counts": {}, "alarms": [alarm], "more": False}, {}, 200)
+        self.environment["TIDAL_TOKEN"] = "secret"
+        page = self.tidal(f"alarms --show all --gateway {url}").stdout
+        self.assertIn("WTG_1: oil_heat", page)
+        self.assertIn("new_sensor f\u00fcr ?[2J", page)
+
+    def test_an_export_limit_that_gets_no_answer_goes_to_the_next_gateway(self):
+        shown = {"cycle_us": 10_000, "cycles": [7, 7], "order": "5-1", "rated_w": 10**6}
+        self.environment["TIDAL_TOKEN"] = "secret"
+        for code, status in (200, 0), (409, 1):
+            dying, _ = self.scripted_gateway(shown, {}, 502)
+            sound, orders = self.scripted_gateway(shown | {"unheard": [0]}, {"detail": "nothing was changed"}, code)
+            done = self.tidal(f"export-limit 100kW --json --gateway {dying} --gateway {sound}", status)
+            self.assertEqual(orders, [{"limit_w": 100_000, "if_order": "5-1"}])
+            self.assertEqual("unknown" in done.stderr, code == 409)
+
     def test_a_rollout_fails_if_a_turbine_that_shows_the_law_has_not_saved_it(self):
         law = {"name": "storm_control", "fingerprint": "1", "held_by": 3, "running": [0], "faulty": []}
         ratings = "power_w speed_urad_s lowest_speed_urad_s torque_nm pitch_rate_deg_s gear_ratio"
@@ -475,7 +495,7 @@ class ChoiceOfGateway(InAFolder):
         (self.folder / "draft").write_text(f"2027-01-01 00:00:{seconds:06.3f}\n")
         (self.folder / "draft").replace(self.folder / "clock")
 
-    def gateway(self, name, unheard, read_takes_s=0, recorded=0):
+    def gateway(self, name, unheard, read_takes_s=0, recorded=0, token="secret"):
         """The option for a gateway that hears all but these turbines, and knows an order `name`."""
         self.environment["TIDAL_TOKEN"] = "secret"
         shown = {"cycle_us": 10_000, "cycles": [7, 7], "unheard": unheard}
@@ -485,6 +505,8 @@ class ChoiceOfGateway(InAFolder):
 
         class Gateway(BaseHTTPRequestHandler):
             def do_GET(self):
+                if self.path != "/healthz" and self.headers["Authorization"] != f"Bearer {token}":
+                    return self.answer({"detail": "log in"}, 401)
                 if self.path == "/api/v1/export-limit" and read_takes_s:
                     set_clock(read_takes_s)
                     time.sleep(read_takes_s)
@@ -492,10 +514,12 @@ class ChoiceOfGateway(InAFolder):
 
             def do_POST(self):
                 order = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                if self.path == "/api/v1/session":
+                    return self.answer({"token": token, "outcome": "one_copy"}, 201)
                 self.answer({"taken_by": name, "if_order": order["if_order"]})
 
-            def answer(self, body):
-                self.send_response(200)
+            def answer(self, body, code=200):
+                self.send_response(code)
                 self.end_headers()
                 self.wfile.write(json.dumps(body).encode())
 
@@ -521,6 +545,13 @@ class ChoiceOfGateway(InAFolder):
     def test_one_that_is_cut_off_does_not_win_by_answering_sooner(self):
         gateways = self.gateway("cut off", [0, 1]) + self.gateway("informed", [], read_takes_s=0.1)
         self.assertEqual(self.answer_to("export-limit" + gateways)["order"], "informed")
+
+    def test_a_login_that_one_gateway_keeps_to_itself_is_made_where_the_turbines_are_heard(self):
+        gateways = self.gateway("cut-off", [0, 1], token="a") + self.gateway("informed", [], token="b")
+        del self.environment["TIDAL_TOKEN"]
+        (self.folder / "password").write_text("slack water at noon")
+        self.tidal("login olga --json --password-file password" + gateways)
+        self.assertEqual(self.answer_to("export-limit 100kW" + gateways)["taken_by"], "informed")
 
     def test_a_stop_is_exported_from_the_one_that_has_most_of_it(self):
         short = self.gateway("short", [], recorded=15)

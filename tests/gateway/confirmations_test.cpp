@@ -388,6 +388,17 @@ TEST_F(ALatch, ThatOnlyTheOtherGatewaySawIsNotRestartedAsUnproven) {
   EXPECT_EQ(restart_unproven()["reason"], "other_cause");
 }
 
+TEST_F(ALatch, ThatARestartSkipsForItsCauseIsNotSaidToNeedNoRestart) {
+  show(leak, 1);
+  pass(300ms);
+  const Json skipped = restart_unproven();
+  EXPECT_EQ(skipped["reason"], "other_cause");
+  EXPECT_THAT(skipped.value("detail", ""), testing::HasSubstr("stays stopped for turbine_fault"));
+  const std::string audited = call(0, "GET", "audit?action=restart").body["entries"][0]["detail"];
+  EXPECT_THAT(audited, testing::HasSubstr("stays stopped"));
+  EXPECT_THAT(audited, testing::Not(testing::HasSubstr("no restart")));
+}
+
 // CONSOLE-2. The console's dialog has only the frame to go by.
 TEST_F(ALatch, ThatCameBackAsUnprovenHasItsCauseInTheConsolesFrame) {
   show(leak, 1);

@@ -102,10 +102,12 @@ class Routes(WithAnArray):
         self.tidal("export-limit", "off", *gateways)
 
     def test_a_proxy_whose_gateway_is_dead_is_passed_over(self):
+        problem = "application/problem+json", '{"detail": "no upstream"}'
         for answer in [
             (502, "text/html", "<h1>Bad Gateway</h1>"),
             (504, "application/json", '{"message": "The upstream server is timing out"}'),
             (403, "text/plain", "Forbidden"),
+            *((status, *problem) for status in (401, 403, 500, 504)),
             (200, "text/html", "<h1>Welcome to nginx!</h1>"),
         ]:
             with self.subTest(answer):

@@ -9,6 +9,7 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
+#include "client/login.hpp"
 #include "client/terminal.hpp"
 #include "config/typed_text.hpp"
 #include "gateway/http/messages.hpp"
@@ -96,10 +97,8 @@ std::string read_new_password(const std::string& file) {
 }
 
 void log_in(const GatewayFlags& flags, const std::string& name, const std::string& password) {
-  gateway::Access access = flags.addresses();
-  access.token.clear();
-  const gateway::Reply reply = gateway::Client{access}.send(
-      "POST", session_path, Json{{"name", name}, {"password", password}}.dump());
+  const gateway::Access access = flags.addresses();
+  const gateway::Reply reply = gateway::open_session(access, name, password);
   if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::unauthorized) {
     const bool is_padded = boost::trim_copy(password) != password;
     throw InputError(

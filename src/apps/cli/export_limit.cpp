@@ -85,6 +85,21 @@ std::optional<std::int64_t> export_limit_from(const std::string& text,
       QuantityRule{"W", 0, status["rated_w"].get<double>(), "MW"}.read("limit", text));
 }
 
+// Every copy names the order that it replaces, so none can undo a later one. But a copy that got no
+// answer may itself be why the next is refused.
+gateway::Reply send_export_order(gateway::Client& client, const std::string& order) {
+  using enum gateway::HttpStatus;
+  gateway::Reply known;
+  client.post_in_turn(gateway::export_limit_path, order, [&](const gateway::Reply& reply) {
+    const gateway::HttpStatus status{reply.status};
+    const bool is_taken = status == ok || status == gateway_timeout;
+    const bool says_more = reply.status != 0 || reply.may_have_been_read || known.status == 0;
+    if (is_taken || (says_more && !known.may_have_been_read)) known = reply;
+    return reply.status != 0 && status != service_unavailable && status != misdirected_request;
+  });
+  return known;
+}
+
 void run_export_limit(const ExportFlags& flags) {
   if (flags.limit.empty())
     return flags.gateway.get_and_print(gateway::export_limit_path, export_page);
@@ -96,7 +111,7 @@ void run_export_limit(const ExportFlags& flags) {
       gateway::export_order_json(export_limit_from(flags.limit, before), ramp_w_s));
   // So that it cannot replace a newer order if the network holds it up. An older build names none.
   if (before.contains("order")) order["if_order"] = before["order"];
-  gateway::Reply reply = client.send("POST", gateway::export_limit_path, order.dump());
+  gateway::Reply reply = send_export_order(client, order.dump());
   const gateway::HttpStatus status{reply.status};
   if (status == gateway::HttpStatus::conflict || status == gateway::HttpStatus::gateway_timeout) {
     fmt::print("{}\n",

@@ -87,7 +87,7 @@ void add_status_command(CLI::App& app) {
 std::string alarm_lines(const Json& alarm) {
   std::string text = fmt::format("{}  {:<8}{:<16}{}\n{:21}{}", utc_text(alarm.at("raised_utc_ms")),
                                  plain(alarm, "priority"), plain(alarm, "state"),
-                                 plain(alarm, "message"), "", alarm.at("id").get<std::string>());
+                                 as_typed(alarm, "message"), "", alarm.at("id").get<std::string>());
   if (alarm.contains("acknowledged")) {
     text += ", acknowledged by " + alarm.at("acknowledged").value("by", "");
   }
@@ -95,9 +95,10 @@ std::string alarm_lines(const Json& alarm) {
     const Json& shelved = alarm.at("shelved");
     text += fmt::format(", shelved by {} until {}", shelved.value("by", ""),
                         utc_text(shelved.at("until_utc_ms")));
+    if (const std::string why = as_typed(shelved, "reason"); !why.empty()) text += ": " + why;
   }
   if (alarm.at("state") == "unacknowledged") {
-    text += fmt::format("\n{:21}{}", "", plain(alarm, "advice"));
+    text += fmt::format("\n{:21}{}", "", as_typed(alarm, "advice"));
   }
   return text + '\n';
 }

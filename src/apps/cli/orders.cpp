@@ -33,6 +33,9 @@ std::string result_line(const gateway::TurbineResult& one, const gateway::Result
                        turbine, one.current->version.revision.value,
                        gateway::values_json(one.current->setpoints, result.change).dump());
   }
+  if (one.is_skipped() && one.reason == gateway::Reason::other_cause) {
+    return fmt::format("turbine {}: skipped: {}\n", turbine, explain(one));
+  }
   if (one.is_skipped()) {
     return fmt::format("turbine {}: needs no restart: {}\n", turbine, explain(one.reason));
   }
@@ -48,8 +51,9 @@ std::string result_page(const gateway::Result& result, const SiteNames& names) {
   std::string text;
   std::size_t rows = 0;
   for (const gateway::TurbineResult& one : result.turbines) {
+    const bool needs_nothing = one.is_skipped() && one.detail.empty();
     const bool is_ordinary =
-        !result.is_late(one) && (one.reason == gateway::Reason::none || one.is_skipped());
+        !result.is_late(one) && (one.reason == gateway::Reason::none || needs_nothing);
     if ((has_room || !is_ordinary) && ++rows <= most_table_rows)
       text += result_line(one, result, names);
   }
@@ -243,10 +247,10 @@ std::string parameters_page(std::string_view law_json, const SiteNames& names) {
   const Json law = Json::parse(law_json);
   std::string text = fmt::format("control law {}\n", law.value("law", ""));
   for (const Json& each : law.at("parameters")) {
-    text +=
-        fmt::format("\n{} = {}\n  {}. From {} to {}, by default {}.\n", each.value("name", ""),
-                    values_at(law.at("turbines"), each.at("name"), names), plain(each, "meaning"),
-                    plain(each, "minimum"), plain(each, "maximum"), plain(each, "default"));
+    text += fmt::format("\n{} = {}\n  {}. From {} to {}, by default {}.\n", each.value("name", ""),
+                        values_at(law.at("turbines"), each.at("name"), names),
+                        as_typed(each, "meaning"), plain(each, "minimum"), plain(each, "maximum"),
+                        plain(each, "default"));
   }
   return text;
 }

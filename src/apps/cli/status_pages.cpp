@@ -238,7 +238,7 @@ std::string why_behind(const Json& turbine) {
                         scaled(seen, "speed_limit_urad_s", 1e6, 3),
                         seen.at("run") == true ? "run" : "stop");
   }
-  if (seen.contains("law")) text += "  the law " + plain(seen, "law") + '\n';
+  if (seen.contains("law")) text += "  the law " + as_typed(seen, "law") + '\n';
   if (seen.contains("latched")) text += "  a latched stop: " + plain(seen, "latched") + '\n';
   for (const Json& lock : seen.at("locks")) text += "  " + lock_text(lock) + '\n';
   return text;
@@ -279,7 +279,7 @@ std::string event_text(const Json& event, const SiteNames& names) {
                        names.host(event.at("from_host")), names.host(event.at("host")));
   }
   if (kind == "stop") return "safe stop: " + plain(event, "cause");
-  if (kind == "law") return "switched to the law " + plain(event, "law");
+  if (kind == "law") return "switched to the law " + as_typed(event, "law");
   if (kind != "setpoint") return plain(event, "kind");
   std::string causes;
   for (const std::string cause : event.value("changed", Json::array())) {
@@ -321,6 +321,19 @@ std::string history_cells(const Json& history, std::size_t point) {
 }
 
 }  // namespace
+
+std::string as_typed(const nlohmann::json& object, const char* field) {
+  std::string shown;
+  for (const char byte : object.value(field, "")) {
+    const auto code = static_cast<unsigned char>(byte);
+    if (shown.ends_with('\xC2') && code < 0xA0) {  // UTF-8's second set of them
+      shown.back() = '?';
+    } else {
+      shown += code < ' ' || code == 0x7F ? '?' : byte;
+    }
+  }
+  return shown;
+}
 
 std::string lock_text(const Json& lock) {
   const std::string holder = lock.value("holder", "");

@@ -32,7 +32,12 @@ inline std::size_t column_width(std::string_view heading, const std::vector<std:
 // Like "locked by olga since 2027-01-05 14:00:00 UTC: oil change".
 std::string lock_text(const nlohmann::json& lock);
 
-// One field as a cell of a table. A dash stands for a field that the gateway left out as stale.
+// A field with a name or a sentence in it. A control character, which could steer the reader's
+// terminal, becomes a question mark.
+std::string as_typed(const nlohmann::json& object, const char* field);
+
+// A number, or one of the interface's own words, as a cell of a table. A dash stands for a field
+// that the gateway left out as stale.
 inline std::string plain(const nlohmann::json& object, const char* field) {
   const nlohmann::json value = object.value(field, nlohmann::json{});
   if (value.is_null()) return "-";

@@ -85,6 +85,17 @@ bool awaits_sender(const Submission& submission) {
          !submission.deadline.is_sender_known();
 }
 
+// A restart for one cause passes over stopped turbines as well as running ones.
+void name_skipped_stops(Result& result, const ArrayView& array, LocalTime now) {
+  for (TurbineResult& one : result.turbines) {
+    if (one.reason != Reason::other_cause) continue;
+    const TurbineView view = array.turbine(one.turbine, now);
+    if (!view.is_measured() || !view.sample.feedback.latch.needs_restart()) continue;
+    one.detail = fmt::format("it stays stopped for {}; look at it, and restart it by name",
+                             name_of(view.first_cause_of_stop()));
+  }
+}
+
 }  // namespace
 
 // A growth may have added and started some since the first attempt of a stop of all. One that this
@@ -131,6 +142,7 @@ void Dispatcher::advance() {
     submit(std::move(submission), std::move(done));
   }
   for (auto& [ticket, result] : gateway_.take_finished()) {
+    name_skipped_stops(result, gateway_.view(), loop_.now());
     if (annotate_) annotate_(result);
     copies_.await(std::move(result), std::move(waiting_.extract(ticket).mapped()));
   }

@@ -337,12 +337,15 @@ std::optional<Result> result_from(std::string_view json) try {
 
 std::string describe(const Result& result, std::size_t most_details) {
   std::map<std::pair<RequestOutcome, Reason>, std::size_t> counts;
+  std::map<Reason, std::size_t> skipped;
   std::vector<std::string> details;
   for (const TurbineResult& one : result.turbines) {
     if (one.reason != Reason::none && !one.detail.empty() && details.size() < most_details) {
       details.push_back(
           fmt::format("turbine {} {}: {}", one.turbine, name_of(one.outcome), one.detail));
-    } else if (!one.is_skipped()) {
+    } else if (one.is_skipped()) {
+      ++skipped[one.reason];
+    } else {
       ++counts[{one.outcome, one.reason}];
     }
   }
@@ -353,8 +356,11 @@ std::string describe(const Result& result, std::size_t most_details) {
                                 reason == Reason::none ? "" : ": ", explain(reason)));
   }
   parts.insert(parts.end(), details.begin(), details.end());
-  const auto running = std::ranges::count_if(result.turbines, &TurbineResult::is_skipped);
-  if (running > 0) parts.push_back(fmt::format("{} needed no restart", running));
+  for (const auto& [reason, count] : skipped) {
+    const char* why =
+        reason == Reason::other_cause ? "had no stop with that cause" : "needed no restart";
+    parts.push_back(fmt::format("{} {}", count, why));
+  }
   const auto late =
       std::ranges::count_if(result.turbines, std::bind_front(&Result::is_late, &result));
   if (late > 0) {

@@ -1,0 +1,13 @@
+// Opens a session with which the turbines can be reached. A gateway that is cut off still takes a
+// login, but only it then knows the session. It may also lack a new account or password.
+#pragma once
+
+#include "client/client.hpp"
+
+namespace tidal::gateway {
+
+// The reply of one gateway to this login. Further gateways are tried until a session is saved and
+// hears turbines. Failing that, it is the session that hears the most.
+Reply open_session(Access access, const std::string& name, const std::string& password);
+
+}  // namespace tidal::gateway
