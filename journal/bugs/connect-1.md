@@ -1,15 +1,15 @@
 # CONNECT-1: A change of the webhook's priority brings back a replaced URL and secret
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and connectors.
 
 **Showed:** Calls to one of three gateways were lost, and a new URL and secret were saved at another. `tidal webhook set --priority high` exited with 0, and all three ended with the old URL. That breaks B12 and A8.
 
-**Cause:** src/gateway/shift/webhook_routes.cpp writes all three fields from its own copy, and the later entry wins whole. It never calls `require_all_saved`.
+**Cause:** src/gateway/shift/webhook_routes.cpp writes all three fields from its own copy, and did not check that this was the saved one.
 
-**Fix:** None yet. To try: refuse a partial change at a gateway that may lack what the others have saved.
+**Fix:** A gateway that may lack what the others have saved answers 503 to reading, setting and testing the webhook. It can still turn it off.
 
-**Test:** `tests/open_bugs/record/a_change_of_priority_at_a_gateway_apart_brings_back_the_old_webhook.py`.
+**Test:** `TheWebhookOfThree.IsNotChangedInPartByAGatewayThatMayLackTheRest`.
 
-**Cost:** none
+**Cost:** The last of three gateways needs `tidal account trust` for those calls.

@@ -1,15 +1,15 @@
 # CONNECT-6: A restart at a lagging gateway gets 200, and the stop that it names stays latched
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and connectors.
 
 **Showed:** A gateway missed reports for 0.2 s as a stop latched. A restart that named that stop got 200, `not_stopped`. That breaks O8 and B10.
 
-**Cause:** src/gateway/link/gateway.cpp decides from an old sample, even if the named cycle is later than that sample's.
+**Cause:** src/gateway/link/gateway.cpp decided from a sample that was older than the call.
 
-**Fix:** None yet. To try: wait for a sample from after the named cycle, or answer unknown.
+**Fix:** A restart [waits for a later report](../answers-from-later-reports.md) of each turbine that seems not to need it.
 
-**Test:** `tests/open_bugs/record/restart_at_a_lagging_gateway_succeeds_and_leaves_the_stop.py`.
+**Test:** `ALaggingGateway.SendsARestartThatNamesAStopWhichItHasNotSeen`.
 
-**Cost:** none
+**Cost:** The call takes up to 0.1 s longer, and up to 0.45 s just as a unit falls silent. That comes out of an expiry that the client has chosen, so a restart of many may expire if one running turbine's reports are very late.

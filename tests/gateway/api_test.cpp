@@ -34,14 +34,18 @@ class TheApi : public testing::Test, protected ScriptedArray {
                [this, mine = ++calls](HttpResponse given) {
                  if (mine == calls) response = std::move(given);
                });
-    for (int beat = 0; beat < 10; ++beat) {
+    pass(10ms);
+    return response;
+  }
+
+  void pass(Duration span) {
+    for (; span > 0s; span -= 1ms) {
       api.advance();
       run(1ms);
       loop.wait_for_workers(0);
       loop.turn();
     }
     api.advance();
-    return response;
   }
 
   Json get(const std::string& path) { return Json::parse(*call("GET", path).body); }
@@ -96,8 +100,7 @@ TEST_F(TheApi, LetsOnlyEngineersMoveReplicasAndAuditsTheResult) {
   EXPECT_EQ(call("POST", path, R"({"host":3})").status, HttpStatus::bad_request);
 
   call("POST", path, R"({"host":2})");  // of units that report no configuration
-  run(4s);
-  api.advance();
+  pass(4s);
   EXPECT_EQ(response.status, HttpStatus::conflict);
   expect_described("POST", path);
   Json entry;
@@ -159,7 +162,7 @@ TEST_F(TheApi, AnswersASetpointOnceItIsSaved) {
   EXPECT_EQ(call("POST", "/api/v1/setpoints", R"({"turbines":[1],"run":false})").body, nullptr);
   answer({1, 0}, Outcome::on_disk);
   answer({1, 2}, Outcome::on_disk);
-  api.advance();
+  pass(3ms);  // for the stop's entry in the trail
   ASSERT_NE(response.body, nullptr);
   EXPECT_EQ(response.status, HttpStatus::ok);
   const Json body = Json::parse(*response.body);

@@ -95,6 +95,31 @@ TEST_F(APowerCut, HidesNoDamageToTheLastRevocationOfAnOnlyGateway) {
   EXPECT_TRUE(fs::exists(folder(0) / "accounts.db.damaged"));
 }
 
+TEST_F(APowerCut, LosesNoEntryOfAStopThatWasAnswered) {
+  ScriptedArray& array = machines[0].array;
+  array.for_unit(0, [](ScriptedArray::Replica& it) {
+    it.decides = false;
+    it.report.sample.feedback.latch = {{990}, StopCause::overspeed};
+  });
+  pass(1s);
+  bool is_answered = false;
+  const HttpRequest stop{"POST",
+                         "/api/v1/setpoints",
+                         {{"Authorization", std::string{"Bearer "} + site_token}},
+                         R"({"turbines":[0],"run":false})"};
+  machines[0].api->handle(stop, [&](const HttpResponse&) {
+    machines[0].loop.wait_for_workers(0);
+    ForgetfulDisk::copy_durable(folder(0), folders / "rebooted");
+    is_answered = true;
+  });
+  ASSERT_TRUE(until([&] { return is_answered; }));
+  kill(0);
+  fs::remove_all(folder(0));
+  fs::rename(folders / "rebooted", folder(0));
+  start(0);
+  EXPECT_EQ(trail(0, "action=setpoints")[0]["outcome"], "refused");
+}
+
 // LISTED-22: the trail's count is not synced.
 TEST_F(APowerCut, DISABLED_HidesNoDamageToTheLastAuditEntryOfAnOnlyGateway) {
   call(0, "POST", "tokens", {{"name", "scada"}});

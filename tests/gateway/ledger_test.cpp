@@ -399,7 +399,7 @@ TEST_F(TwoGateways, SendAnOrderOnceTheOthersDiskHasItsEntryThoughTheirOwnHangs) 
   });
 }
 
-TEST_F(TwoGateways, AnswerAllButAStopOnlyOnceADiskThatIsKnownToBeSlowHasItsOutcome) {
+TEST_F(TwoGateways, AnswerAnOrderOnlyOnceADiskThatIsKnownToBeSlowHasItsOutcome) {
   const auto send = [&](const Json& body, TurbineId turbine, std::optional<Caller> caller = {}) {
     HttpRequest request{"POST", "/api/v1/setpoints", {{"Authorization", "Bearer secret"}}};
     Json whole = body;
@@ -430,11 +430,10 @@ TEST_F(TwoGateways, AnswerAllButAStopOnlyOnceADiskThatIsKnownToBeSlowHasItsOutco
     EXPECT_EQ(by_modbus->status, 200);
     const auto stop = send({{"run", false}}, 1);
     decide(1);
-    EXPECT_EQ(stop->status, 200);
     pass(900ms);
-    EXPECT_EQ(held->status, 0);
+    for (const auto& answer : {held, stop}) EXPECT_EQ(answer->status, 0);
     pass(200ms);
-    EXPECT_EQ(held->status, 200);
+    for (const auto& answer : {held, stop}) EXPECT_EQ(answer->status, 200);
   });
 
   // The answer is released as soon as the disk is back.

@@ -59,6 +59,7 @@ class MonitoringApi : public testing::Test, protected ScriptedArray {
     api.handle({method, "/api/v1/" + path, {{"Authorization", "Bearer " + token}}, body},
                [&](HttpResponse given) { response = std::move(given); });
     pass(20ms);
+    if (!response && method == "POST") pass(100ms);  // it may await the next reports
     EXPECT_TRUE(loop.turn_until([&] {
       api.advance();
       return response.has_value();
@@ -245,6 +246,15 @@ TEST_F(MonitoringOfSignals, ShowsSignalsWhileTheyAreCurrentAndNamesTheOneThatSto
   EXPECT_FALSE(get("turbines/0").contains("inputs"));
   EXPECT_THAT(turbine_page(get("turbines/0").dump()), HasSubstr("bad sensor: gear_oil is stuck"));
   EXPECT_THAT(get("alarms").dump(), HasSubstr("bad sensor: gear_oil is stuck"));
+}
+
+TEST_F(MonitoringOfSignals, KeepsTheSignalsWhenASlowReplicaSendsOldOnes) {
+  for (const std::int64_t age_cycles : {0, 35}) {
+    SignalReport signals{{cycle() + -age_cycles}};
+    while (signals.latest.inputs.count() < 6) signals.latest.inputs.push_back({415, 30});
+    say(replica(0, age_cycles == 0 ? 1 : 2), signals);
+  }
+  EXPECT_TRUE(get("turbines/0").contains("inputs"));
 }
 
 class AFloodOfStops : public MonitoringApi {
@@ -460,8 +470,8 @@ TEST_F(MonitoringOfASpare, DrainsTheReplicasThatAHostRunsAndNotThoseOfThePlan) {
 
   api.handle({"POST", "/api/v1/hosts/3/drain", {{"Authorization", "Bearer " + token}}},
              [](const HttpResponse&) {});
-  for (int beat = 0; beat < 100; ++beat) {
-    loop.wait_for_workers(0);  // the order waits for its audit entry
+  for (int beat = 0; beat < 200; ++beat) {
+    loop.wait_for_workers(0);  // the order waits for reports, and its audit entry
     pass(1ms);
   }
   EXPECT_EQ(replica(0, 0).drain_orders.at(0).replica, index);

@@ -341,14 +341,15 @@ TEST_F(TheWebhook, BacksOffTakesTurnsAndAlarmsUntilItGetsThrough) {
   turn_on();
   answer = [](int) { return "it answered 503"; };
   stop(0);
-  pass(20s);
-  stop(1);
-  pass(25s);
+  pass(45s);
   ASSERT_THAT(senders(), ElementsAre(0, 1, 0, 1));
   for (std::size_t retry = 1; retry < received.size(); ++retry) {
     EXPECT_EQ((received[retry].at - received[retry - 1].at) / 1s, 5 << (retry - 1));
     EXPECT_EQ(received[retry].id, received[0].id);
   }
+  stop(1);
+  pass(25s);
+  ASSERT_THAT(received, SizeIs(5));
   EXPECT_EQ(status(0)["failure"]["why"], "it answered 503");
   EXPECT_EQ(status(1)["waiting"], 2);
   const auto alarm = [&] { return call(1, "GET", "alarms?search=webhook").body["alarms"][0]; };
@@ -357,9 +358,10 @@ TEST_F(TheWebhook, BacksOffTakesTurnsAndAlarmsUntilItGetsThrough) {
   answer = [](int) { return ""; };
   call(1, "POST", "webhook", {{"url", "http://corrected.example"}});
   pass(7s);
-  ASSERT_THAT(received, SizeIs(6));
-  EXPECT_EQ(received[4].id, received[0].id);
-  EXPECT_EQ(received[5].body["alarms"][0]["turbines"], Json{1});
+  ASSERT_THAT(received, SizeIs(7));
+  EXPECT_EQ(received[5].id, received[0].id);
+  EXPECT_EQ(received[6].id, received[4].id);
+  EXPECT_EQ(received[6].body["alarms"][0]["turbines"], Json{1});
   EXPECT_EQ(status(0)["state"], "on");
   EXPECT_EQ(status(0)["waiting"], 0);
   EXPECT_EQ(alarm()["active"], false);
@@ -469,6 +471,65 @@ TEST_F(TheWebhook, RefusesBadSettingsAndShowsViewersNoSecret) {
                 testing::AllOf(HasSubstr("https://pager.example"), Not(HasSubstr("key-in-path")),
                                Not(HasSubstr("sixteen"))));
   }
+}
+
+TEST_F(TheWebhook, SendsNewAlarmsBesideAMessageThatIsRefusedForGood) {
+  turn_on();
+  answer = [this](int) { return received.back().id == received[0].id ? "it answered 400" : ""; };
+  stop(0);
+  pass(50s);
+  stop(1);
+  pass(8s);
+  EXPECT_TRUE(std::ranges::any_of(
+      received, [](const Received& one) { return one.body["alarms"][0]["turbines"] == Json{1}; }));
+  EXPECT_EQ(status(0)["waiting"], 1);
+  EXPECT_EQ(status(0)["state"], "failing");
+}
+
+TEST_F(TheWebhook, SendsTheFirstAlarmWithin30SecondsThoughMoreFollowAndItsGatewayIsDead) {
+  turn_on();
+  kill(0);
+  for (int step = 0; step < 3; ++step) {
+    stop(0);
+    pass(10s);
+  }
+  EXPECT_THAT(senders(), ElementsAre(1));
+}
+
+using TheWebhookOfThree = TheLogbookOfThree;
+
+TEST_F(TheWebhookOfThree, IsNotChangedInPartByAGatewayThatMayLackTheRest) {
+  on_webhook_post = [](int, const OutgoingPost&, const PostEnded&) {};
+  call(0, "POST", "webhook", {{"url", "http://old.example"}});
+  for (const int other : {1, 2}) block(other, 0);
+  pass(2s);
+  ASSERT_EQ(call(1, "POST", "webhook", {{"url", "http://new.example"}}).body["outcome"], "saved");
+  EXPECT_EQ(call(0, "POST", "webhook", {{"priority", "high"}}).status, 503);
+  EXPECT_EQ(call(0, "GET", "webhook").status, 503);
+  heal();
+  pass(3s);
+  EXPECT_EQ(call(0, "GET", "webhook").body["url"], "http://new.example");
+}
+
+using TheShelfOfThree = TheLogbookOfThree;
+
+TEST_F(TheShelfOfThree, HidesNoAlarmAtAGatewayThatMayLackItsUnshelving) {
+  const Latch latch{machines[0].array.cycle(), StopCause::overspeed};
+  for (Machine& machine : machines) {
+    machine.array.for_unit(0, [&](auto& one) { one.report.sample.feedback.latch = latch; });
+  }
+  pass(1s);
+  const auto listed = [&] { return call(0, "GET", "alarms?search=overspeed").body; };
+  const std::string shelve = "alarms/" + listed()["alarms"][0].value("id", "") + "/shelve";
+  call(0, "POST", shelve, {{"for_s", 3600}});
+  pass(5s);
+  ASSERT_THAT(listed()["alarms"], IsEmpty());
+  for (const int other : {1, 2}) cut(0, other);
+  pass(2s);
+  ASSERT_EQ(call(1, "POST", shelve, {{"for_s", 0}}).body["outcome"], "saved");
+  pass(2s);
+  EXPECT_THAT(listed()["alarms"], SizeIs(1));
+  EXPECT_EQ(listed()["may_lack_entries_of"], (Json{1, 2}));
 }
 
 }  // namespace

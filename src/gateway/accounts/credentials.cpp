@@ -79,13 +79,7 @@ bool Credentials::has_ended(std::string_view secret) const {
           (has_expired(found->second) || revoked_.contains(found->second.account)));
 }
 
-// What is saved is on two gateways, so it is enough to keep up with all but one. Of two gateways,
-// both have it.
-bool Credentials::may_lack_revocation() const {
-  return may_be_left_out() &&
-         !ledger_.status().holds_all_saved_by(loop_.now() - revocation_delay) &&
-         ledger_.with_gaps_named(Json::object())["may_lack_entries_of"].size() > 1;
-}
+bool Credentials::may_lack_revocation() const { return ledger_.may_lack_saved(revocation_delay); }
 
 void Credentials::advance() {
   if (loop_.now() < next_review_ || !is_current()) return;

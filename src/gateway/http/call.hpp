@@ -60,7 +60,8 @@ struct AuditResult {
   Cycle cycle;                     // from which it holds; zero for the array's present one
   nlohmann::json before;           // replaces that of the event, if it is known only now
   std::function<void()> on_saved;  // for a caller who waits until the entire entry is saved
-  // Called at once, unless the disk is known to be slow. Then it waits for any disk, within bounds.
+  // For a stop, or if the disk is known to be slow, this waits for any disk, within bounds.
+  // Otherwise it is called at once.
   std::function<void()> on_logged;
   nlohmann::json stop_cycles;  // see AuditEntry in spec/openapi.json
 };
@@ -84,8 +85,16 @@ class AuditLog {
 
 using UrlParameters = std::map<std::string, std::string, std::less<>>;
 
-// Thrown by a call that must wait for the other gateways. The router then serves it anew.
-struct SavedEntriesNeeded : std::exception {};
+// Thrown by a route that has done nothing yet, and must wait. The router then serves the call anew.
+struct CallPostponed : std::exception {};
+
+// It waits for the other gateways.
+struct SavedEntriesNeeded : CallPostponed {};
+
+// It waits for the units; see orders/fresh_view.hpp.
+struct ReportsNeeded : CallPostponed {
+  std::function<bool(LocalTime now)> have_come;
+};
 
 // An audit entry may wait this long for a disk. A change that no unit's cycle dates gets it on top
 // of its deadline, so that a short hang keeps nobody from lowering the export limit, say.

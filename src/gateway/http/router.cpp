@@ -173,16 +173,29 @@ void Router::await_sender(const CallDeadline& deadline, Call::Proceed proceed) {
 }
 
 void Router::handle(const HttpRequest& request, const Respond& respond) {
-  const CallDeadline deadline = deadline_of(request);
-  try {
-    attempt(request, deadline, respond,
-            authenticator_.may_be_left_out() ? std::nullopt : std::optional{true});
-  } catch (const SavedEntriesNeeded&) {
-    HttpRequest kept = request;
+  attempt_or_postpone(request, deadline_of(request), respond,
+                      authenticator_.may_be_left_out() ? std::nullopt : std::optional{true});
+}
+
+void Router::attempt_or_postpone(const HttpRequest& request, const CallDeadline& deadline,
+                                 const Respond& respond, std::optional<bool> holds_saved) {
+  const auto dated = [this](HttpRequest kept) {
     if (!kept.arrived) kept.arrived = loop_.now();
-    authenticator_.fetch_saved([this, kept = std::move(kept), deadline, respond](bool holds_saved) {
-      attempt(kept, deadline, respond, holds_saved);
-    });
+    if (!kept.arrived_by) kept.arrived_by = loop_.now();
+    return kept;
+  };
+  try {
+    attempt(request, deadline, respond, holds_saved);
+  } catch (const SavedEntriesNeeded&) {
+    authenticator_.fetch_saved(
+        std::bind_front(&Router::attempt_or_postpone, this, dated(request), deadline, respond));
+  } catch (const ReportsNeeded& needed) {
+    const auto serve_anew = [=, this, kept = dated(request), begun = loop_.now()] {
+      CallDeadline later = deadline;
+      if (!has_hung_since(begun)) later.at += loop_.now() - begun;
+      attempt_or_postpone(kept, later, respond, holds_saved);
+    };
+    awaiting_reports_.push_back({needed.have_come, serve_anew});
   }
 }
 
@@ -211,9 +224,10 @@ void Router::attempt(const HttpRequest& request, const CallDeadline& deadline,
       answer(*exchange,
              HttpError{HttpStatus::service_unavailable, no_disk_for_the_trail, 1s}.response());
     };
-    trail_.perform(event, [this, uncounted, act, begun = loop_.now()](const auto& conclude) {
+    exchange->awaits_trail = event.is_stop;
+    trail_.perform(event, [=, this, begun = loop_.now()](const auto& conclude) {
       if (!has_hung_since(advanced_)) *uncounted = loop_.now() - std::max(begun, woken_);
-      act(conclude);
+      act(exchange->awaits_trail ? releasing_answer(exchange, conclude) : conclude);
     });
   };
   call.deadline = deadline;
@@ -294,7 +308,7 @@ void Router::serve_unless_resent(const Route& route, Call& call, Exchange& excha
   call.respond = *respond;
   try {
     serve_change(route, call);
-  } catch (const SavedEntriesNeeded&) {
+  } catch (const CallPostponed&) {
     resent_calls_.forget(name);  // or it would be taken for its own copy when it is served anew
     throw;
   }
@@ -329,7 +343,23 @@ void Router::authorize(const Call& call, const Exchange& exchange) const {
                   "log in, or send a valid token as \"Authorization: Bearer TOKEN\"");
 }
 
+AuditLog::Conclude Router::releasing_answer(const std::shared_ptr<Exchange>& exchange,
+                                            const AuditLog::Conclude& conclude) {
+  return [=, this](AuditResult result) {
+    result.on_logged = [this, exchange, routes_own = std::move(result.on_logged)] {
+      exchange->awaits_trail = false;
+      if (auto held = std::exchange(exchange->held_answer, {})) answer(*exchange, std::move(*held));
+      if (routes_own) routes_own();
+    };
+    conclude(result);
+  };
+}
+
 void Router::answer(Exchange& exchange, HttpResponse response) {
+  if (exchange.awaits_trail) {
+    exchange.held_answer = std::move(response);
+    return;
+  }
   for (auto& header : exchange.headers) {
     if (header_in(response.headers, header.first).empty()) {
       response.headers.push_back(std::move(header));
@@ -392,6 +422,13 @@ void Router::advance() {
   if (now - std::exchange(advanced_, now) >= shortest_hang) woken_ = now;
   for (auto& [deadline, proceed] : std::exchange(awaiting_senders_, {})) {
     await_sender(deadline, std::move(proceed));
+  }
+  for (CallAwaitingReports& call : std::exchange(awaiting_reports_, {})) {
+    if (call.have_come(now)) {
+      call.serve_anew();
+    } else {
+      awaiting_reports_.push_back(std::move(call));
+    }
   }
   if (version_checked_ == authenticator_.version() &&
       now - readers_checked_ < readers_check_period) {

@@ -124,7 +124,7 @@ class Router {
     record(event, problem_response(HttpStatus::bad_request, why));
   }
 
-  // Call at every turn of the loop. It resumes the calls that await their senders, ends the streams
+  // Call at every turn of the loop. It resumes the calls that wait, ends the streams
   // of callers whose credentials are no longer valid, and records the counts of refusals that no
   // later one has carried.
   void advance();
@@ -139,6 +139,9 @@ class Router {
     std::string from;
     AccessRole required_role = AccessRole::none;
     std::optional<AuditEvent> unaudited;  // what to record, unless the route audits the call itself
+    // A stop does not wait for the audit trail's disk, so its answer does.
+    bool awaits_trail = false;
+    std::optional<HttpResponse> held_answer;
   };
 
   // A caller with an open stream.
@@ -157,9 +160,16 @@ class Router {
     std::size_t earlier = 0;
   };
 
+  struct CallAwaitingReports {
+    std::function<bool(LocalTime)> have_come;
+    std::function<void()> serve_anew;
+  };
+
   [[nodiscard]] bool has_hung_since(LocalTime time) const;
   [[nodiscard]] CallDeadline deadline_of(const HttpRequest& request) const;
   void await_sender(const CallDeadline& deadline, Call::Proceed proceed);
+  void attempt_or_postpone(const HttpRequest& request, const CallDeadline& deadline,
+                           const Respond& respond, std::optional<bool> holds_saved);
   void attempt(const HttpRequest& request, const CallDeadline& deadline, const Respond& respond,
                std::optional<bool> holds_saved);
   void dispatch(Call& call, Exchange& exchange);
@@ -167,6 +177,8 @@ class Router {
   void authorize(const Call& call, const Exchange& exchange) const;
   void serve_unless_resent(const Route& route, Call& call, Exchange& exchange);
   void serve_change(const Route& route, const Call& call) const;
+  AuditLog::Conclude releasing_answer(const std::shared_ptr<Exchange>& exchange,
+                                      const AuditLog::Conclude& conclude);
   void answer(Exchange& exchange, HttpResponse response);
   void record(const AuditEvent& event, const HttpResponse& response);
   bool try_to_record(const Unrecorded& refusal);
@@ -181,6 +193,7 @@ class Router {
   LocalTime advanced_ = loop_.now();
   LocalTime woken_ = advanced_;  // when it last came out of a hang
   std::vector<std::pair<CallDeadline, Call::Proceed>> awaiting_senders_;
+  std::vector<CallAwaitingReports> awaiting_reports_;
   ResentCalls resent_calls_;
 
   std::vector<StreamReader> readers_;

@@ -136,10 +136,16 @@ void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived,
       is_deciding(report) || (report.synchronized && !is_reporting_decisions(unit, arrived));
   if (tells_cycle && !is_overtaken(unit, report, arrived)) {
     cycles_[replica.unit] = {report.cycle, arrived};
+    unit.cycle_lag = delay / cycle_length_;
   }
   observe(replica.unit, report.newest, arrived, is_deciding(report), delay);
   update_sample(unit, received);
-  if (is_deciding(report)) update_decisions(unit, report, arrived);
+  if (!is_deciding(report)) return;
+  update_decisions(unit, report, arrived);
+  if (generation_of(report.newest) != generation_of(unit.newest)) return;
+  // No replica learns of a decision before the next cycle.
+  const std::int64_t unseen_cycles = std::max<std::int64_t>(report.cycle - report.decided - 1, 0);
+  unit.decided_by = std::max(unit.decided_by, received.sent - cycle_length_ * unseen_cycles);
 }
 
 // Whether a later cycle has just been shown, so that this report came by a slow link. One replica's
@@ -290,6 +296,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   if (numbers_.is_retired(turbine)) return {.state = TurbineState::retired};
   const UnitRecord& unit = units_[turbine];
   TurbineView view{.cycle = cycle_of(turbine, now),
+                   .cycle_lag = unit.cycle_lag,
                    .newest = unit.newest,
                    .sample = unit.sample,
                    .drain = unit.membership.drain,
@@ -316,6 +323,8 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   if (view.blocked_by != ColdStartBlock::none) view.best_available = best_available(unit, now);
   view.condition = condition_of(turbine, now);
   view.has_setpoints = view.condition != Condition::stale && has_setpoints(unit, now);
+  view.is_behind = is_reporting_decisions(unit, now) &&
+                   now - unit.decided_by > cycle_length_ * (2 * limits::report_period_cycles);
   view.seal = unit.seal;
   view.awaits_locks = unit.seal.is_held && is_reporting_decisions(unit, now);
   view.awaits_export_limit = view.awaits_locks && unit.awaits_export_limit;
@@ -372,6 +381,17 @@ Summary ArrayView::summary(LocalTime now) const {
 
 bool ArrayView::is_fresh(const std::optional<ReceivedReport>& received, LocalTime now) const {
   return received && now - received->sent < stale_after();
+}
+
+bool ArrayView::has_caught_up(TurbineId turbine, LocalTime time, LocalTime now) const {
+  const UnitRecord& unit = units_[turbine];
+  if (unit.decided_by >= time || now - time >= stale_after() + cycle_length_ * lag_cycles) {
+    return true;
+  }
+  if (unit.newest_reported && now - unit.newest_sent < stale_after()) return false;
+  return std::ranges::none_of(unit.replicas, [&](const auto& received) {
+    return is_fresh(received, now) && (received->sent < time || is_deciding(received->report));
+  });
 }
 
 bool ArrayView::is_refused_for_its_law(TurbineId turbine, ReplicaIndex index, LocalTime now) const {

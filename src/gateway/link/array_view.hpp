@@ -142,6 +142,7 @@ struct TurbineView {
   Condition condition = Condition::stale;
   TurbineState state = TurbineState::unheard;
   Cycle cycle;  // estimated for now; zero if no synchronized replica has ever reported
+  std::int64_t cycle_lag = 0;   // how far it may be too low, as its report was some time on its way
   std::optional<Duration> age;  // of the sample if that is current, or else of the last report
   VersionedSetpoints newest;    // the newest that any replica has reported
   Sample sample;                // the newest that any replica has reported
@@ -149,8 +150,9 @@ struct TurbineView {
   std::uint8_t reintegrated_replicas = 0;
   // Whether `newest` is current. If not, replicas that this gateway cannot hear may know better.
   bool has_setpoints = false;
-  Seal seal;                         // as last decided; see core/unit/seal.hpp
-  bool awaits_locks = false;         // it is held, and that is current
+  bool is_behind = false;     // what the unit has decided may be more than one report ahead of this
+  Seal seal;                  // as last decided; see core/unit/seal.hpp
+  bool awaits_locks = false;  // it is held, and that is current
   bool awaits_export_limit = false;  // it is held, and the limit has no room for it yet
   bool stops_often = false;          // as far as this gateway has observed
   // Of a stop that a gateway last saw latched, and that has come back as `unproven`.
@@ -293,10 +295,11 @@ class ArrayView {
   }
 
   [[nodiscard]] TurbineView turbine(TurbineId turbine, LocalTime now) const;
-  // As in the turbine's view, and far cheaper.
+  // These two are as in the turbine's view, and far cheaper.
   [[nodiscard]] const VersionedSetpoints& newest(TurbineId turbine) const {
     return units_[turbine].newest;
   }
+  [[nodiscard]] const Sample& sample(TurbineId turbine) const { return units_[turbine].sample; }
   [[nodiscard]] Summary summary(LocalTime now) const;
   [[nodiscard]] Summary empty_summary(LocalTime now) const;  // to which no turbine has been added
   [[nodiscard]] ClockReadings clocks(LocalTime now, UtcTime utc) const {
@@ -307,6 +310,11 @@ class ArrayView {
     return units_[turbine].replicas[index];
   }
   [[nodiscard]] bool is_fresh(const std::optional<ReceivedReport>& received, LocalTime now) const;
+
+  // Whether the turbine's view rests on no report that may be from before `time`. It then shows all
+  // that had happened by that time, or shows that it does not know. That is true of every turbine
+  // once the older reports have gone stale.
+  [[nodiscard]] bool has_caught_up(TurbineId turbine, LocalTime time, LocalTime now) const;
 
   // Whether the replica cannot join because it lacks the control law that its unit runs.
   [[nodiscard]] bool is_refused_for_its_law(TurbineId turbine, ReplicaIndex index,
@@ -349,6 +357,8 @@ class ArrayView {
     std::optional<LocalTime> undecided_since;  // every report since then has shown no decisions
     bool is_undecided_after_silence = false;   // and no report came just before those
     Mode mode{};
+    std::int64_t cycle_lag = 0;
+    LocalTime decided_by;         // every decision from before this time has been reported
     Membership membership;        // the newest decided
     Configuration configuration;  // the newest decided
     Cycle law_since;

@@ -1,8 +1,8 @@
 // How long a change is still wanted. Whoever gives up on an order goes to another gateway, and may
 // order the opposite there. So each call gets one deadline when it arrives, and every stage that
 // makes it wait passes that on: a key's claim, a hold, and the unit's queue. The deadline stands
-// still only while the call awaits its turn: behind earlier Modbus writes, or for its audit entry.
-// Each of those waits has a bound of its own, and a hang of the gateway always counts.
+// still only while the call awaits its turn: behind earlier Modbus writes, for reports, or for its
+// audit entry. Each of those waits has a bound of its own, and a hang of the gateway always counts.
 //
 // A call that the network has held up is older than its arrival, and only its closed connection
 // shows that. So the deadline also ends when the sender leaves.

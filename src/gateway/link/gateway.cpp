@@ -516,8 +516,9 @@ void Gateway::choose_start(PendingSubmission& pending, LocalTime now) const {
 // To a unit that is far from the others the common cycle means nothing, so it is given the one of
 // its own that follows that moment. Two cycles cover its phase and the error in a guess of its
 // cycle. One that is a little behind may let the request expire before the start cycle.
-Cycle Gateway::start_at(const PendingSubmission& pending, Cycle own, Cycle expiry,
+Cycle Gateway::start_at(const PendingSubmission& pending, const TurbineView& view, Cycle expiry,
                         LocalTime now) const {
+  const Cycle own = view.cycle + view.cycle_lag;  // at most, so that no start is early
   const Cycle common = pending.result.start;
   if (pending.start_due > now && std::abs(common - own) > far_apart_cycles) {
     return own + ((pending.start_due - now) / cycles(1) + 2);
@@ -591,7 +592,7 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   }
   subrequest.is_in_two = is_sent_in_two(pending.submission, subrequest);
   subrequest.request = request_for(pending, subrequest, view);
-  subrequest.request->start = start_at(pending, view.cycle, subrequest.expiry, now);
+  subrequest.request->start = start_at(pending, view, subrequest.expiry, now);
   subrequest.request->clock = witness_.clock(now);
   subrequest.is_far_behind = pending.result.start > view.cycle + far_apart_cycles;
   subrequest.request->known_stop = undoable_stops(pending, subrequest.position).saved;

@@ -191,8 +191,8 @@ class Gateway {
   void begin(Subrequests::iterator entry, LocalTime now);
   [[nodiscard]] KnownStops undoable_stops(const PendingSubmission& pending,
                                           std::size_t position) const;
-  [[nodiscard]] Cycle start_at(const PendingSubmission& pending, Cycle own, Cycle expiry,
-                               LocalTime now) const;
+  [[nodiscard]] Cycle start_at(const PendingSubmission& pending, const TurbineView& view,
+                               Cycle expiry, LocalTime now) const;
   Request request_for(const PendingSubmission& pending, const Subrequest& subrequest,
                       const TurbineView& view) const;
   void send_request(Subrequests::iterator entry, LocalTime now);

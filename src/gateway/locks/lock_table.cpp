@@ -23,6 +23,12 @@ std::vector<std::span<const T>> rows_of(std::span<const T> all) {
   return rows;
 }
 
+Json body_of(const LockText& text) {
+  Json body{{"holder", text.holder}, {"reason", text.reason}};
+  if (text.since_utc_ms) body["since_utc_ms"] = *text.since_utc_ms;
+  return body;
+}
+
 bool is_named(LockId id, const std::string& holder) {
   return is_same_holder(id, lock_id_of(holder));
 }
@@ -56,36 +62,76 @@ LockTable::LockTable(Ledger& ledger, const Credentials& credentials, const Witne
   ledger.subscribe("lock_ended", std::bind_front(&LockTable::apply_ending, this));
 }
 
-// A log is saved in order, so the last row's receipt holds for all.
-std::vector<LockTextRef> LockTable::add(std::span<const TurbineId> turbines, const LockText& text,
-                                        const Ledger::Settled& settled) {
+std::vector<LockTextRef> LockTable::add(std::span<const TurbineId> turbines, const LockText& text) {
   std::vector<LockTextRef> refs;
   for (const std::span<const TurbineId> row : rows_of(turbines)) {
-    Json body{{"turbines", row}, {"holder", text.holder}, {"reason", text.reason}};
-    if (text.since_utc_ms) body["since_utc_ms"] = *text.since_utc_ms;
-    const bool is_last = refs.size() + row.size() == turbines.size();
-    const LamportStamp stamp =
-        ledger_.append("lock", body, forever, is_last ? settled : nullptr, peer_timeout).stamp;
+    Json body = body_of(text);
+    body["turbines"] = row;
+    const LamportStamp stamp = ledger_.append("lock", body, forever).stamp;
     for (const TurbineId turbine : row) refs.push_back({turbine, stamp});
   }
   return refs;
 }
 
-void LockTable::end(std::span<const LockTextRef> texts) {
+void LockTable::settle(std::span<const LockTextRef> added, const LockText& text,
+                       const Result& result, const Ledger::Settled& settled) {
+  for (const auto row : rows_of(std::span{result.turbines})) {
+    Json body = body_of(text);
+    body["first_written"] = {added.front().stamp.tick, added.front().stamp.log};
+    for (const TurbineResult& one : row) {
+      if (one.outcome == RequestOutcome::refused) continue;
+      const bool is_saved = one.outcome == RequestOutcome::saved;
+      body["turbines"].push_back(one.turbine);
+      body["decided"].push_back(is_saved ? Json{one.generation, one.revision.value, one.start.value}
+                                         : Json{});
+    }
+    if (body.contains("turbines")) ledger_.append("lock", body, forever);
+  }
+  end(added, settled);
+}
+
+// A log is saved in order, so the last row's receipt holds for all.
+void LockTable::end(std::span<const LockTextRef> texts, const Ledger::Settled& settled) {
   for (const std::span<const LockTextRef> row : rows_of(texts)) {
     Json list;
     for (const auto& [turbine, stamp] : row) list.push_back({turbine, stamp.tick, stamp.log});
-    ledger_.append("lock_ended", {{"entries", list}}, forever);
+    const bool is_last = &row.back() == &texts.back();
+    ledger_.append("lock_ended", {{"entries", list}}, forever, is_last ? settled : nullptr,
+                   peer_timeout);
+  }
+}
+
+void LockTable::advance(const ArrayView& array, LocalTime now) {
+  if (now < next_review_) return;
+  next_review_ = now + array.cycle_length() * limits::report_period_cycles;
+  for (auto& [ref, open] : open_) {
+    if (ref.turbine >= array.turbines()) continue;
+    const VersionedSetpoints& unit = array.newest(ref.turbine);
+    SeenLockChange& change = changes_[ref.turbine];
+    if (change.cycle != unit.locks.changed) change = {unit.locks.changed, now};
+
+    if (!open.decision) continue;
+    const bool is_its_own = open.decision->generation == unit.generation_id;
+    if (is_its_own && unit.version.revision < open.decision->revision) continue;
+    const bool is_held = unit.locks.holds(lock_id_of(open.text.holder));
+    if (open.seen_in != unit.generation_id) open.is_removed = false;
+    if (is_its_own || is_held) open.seen_in = unit.generation_id;
+    if (open.seen_in == unit.generation_id && !is_held) open.is_removed = true;
   }
 }
 
 void LockTable::apply_text(const LedgerEntry& entry) {
-  LockText text{entry.body.at("holder"), entry.body.at("reason")};
-  if (entry.body.contains("since_utc_ms")) text.since_utc_ms = entry.body["since_utc_ms"];
+  const Json& body = entry.body;
+  LockText text{body.at("holder"), body.at("reason")};
+  if (body.contains("since_utc_ms")) text.since_utc_ms = body["since_utc_ms"];
   if (!text.holder.starts_with(unknown_holder_prefix)) holders_.insert(text.holder);
-  for (const TurbineId turbine : entry.body.at("turbines")) {
+  const Json first = body.value("first_written", Json{entry.stamp.tick, entry.stamp.log});
+  for (std::size_t position = 0; const TurbineId turbine : body.at("turbines")) {
+    OpenText open{text, {first.at(0), first.at(1)}};
+    const Json at = body.contains("decided") ? body["decided"].at(position++) : Json{};
+    if (!at.is_null()) open.decision = {at.at(0), {at.at(1)}, {at.at(2)}};
     const LockTextRef ref{turbine, entry.stamp};
-    if (!ended_.contains(ref)) open_[ref] = text;
+    if (!ended_.contains(ref)) open_.try_emplace(ref, std::move(open));
   }
 }
 
@@ -102,7 +148,7 @@ std::vector<LockTextRef> LockTable::texts_of(TurbineId turbine, LockId id) const
   std::vector<LockTextRef> refs;
   for (auto it = open_.lower_bound({turbine, {INT64_MIN}});
        it != open_.end() && it->first.turbine == turbine; ++it) {
-    if (is_named(id, it->second.holder)) refs.push_back(it->first);
+    if (is_named(id, it->second.text.holder)) refs.push_back(it->first);
   }
   return refs;
 }
@@ -123,12 +169,38 @@ std::set<LockId> LockTable::last_known_at(TurbineId turbine, const TurbineView& 
   return ids;
 }
 
+bool LockTable::OpenText::is_later_than(const OpenText& other) const {
+  if (decision && other.decision && decision->generation == other.decision->generation) {
+    return decision->revision > other.decision->revision;
+  }
+  return first_written >= other.first_written;
+}
+
+const LockTable::OpenText* LockTable::latest_text(TurbineId turbine, LockId id) const {
+  const OpenText* latest = nullptr;
+  for (const LockTextRef ref : texts_of(turbine, id)) {
+    const OpenText& open = open_.at(ref);
+    if (open.text.reason.empty()) continue;
+    if (latest == nullptr || open.is_later_than(*latest)) latest = &open;
+  }
+  return latest == nullptr || latest->is_removed ? nullptr : latest;
+}
+
+// A unit does not say whose lock changed last. It may have been this holder's, at a gateway that is
+// out of touch.
+bool LockTable::may_be_outdated(TurbineId turbine, LockId id, Cycle changed) const {
+  const OpenText* open = latest_text(turbine, id);
+  if (open == nullptr || ledger_.gaps().empty()) return false;
+  if (open->decision && open->decision->cycle == changed) return false;
+  const auto change = changes_.find(turbine);
+  return change == changes_.end() || change->second.cycle != changed ||
+         ledger_.status().caught_up_at() < change->second.seen;
+}
+
 LockText LockTable::text_of(TurbineId turbine, LockId id) const {
   LockText text;
   if (id == displaced_holders) text.reason = "for holders who found no room; check the permits";
-  for (const LockTextRef ref : texts_of(turbine, id)) {
-    if (!open_.at(ref).reason.empty()) text = open_.at(ref);
-  }
+  if (const OpenText* latest = latest_text(turbine, id)) text = latest->text;
   if (text.holder.empty() || text.holder.starts_with(unknown_holder_prefix)) {
     text.holder = holder_of(id);
   }
@@ -154,6 +226,7 @@ Json LockTable::json(TurbineId turbine, const TurbineView& view,
     Json& lock = list.emplace_back(Json{{"holder", text.holder}, {"confirmed", is_confirmed}});
     if (!text.reason.empty()) lock["reason"] = text.reason;
     if (text.since_utc_ms) lock["since_utc_ms"] = *text.since_utc_ms;
+    if (may_be_outdated(turbine, id, view.newest.locks.changed)) lock["may_be_outdated"] = true;
   }
   return list;
 }

@@ -3,6 +3,7 @@
 #include "core/unit/interlock.hpp"
 #include "gateway/link/lock_holder.hpp"
 #include "gateway/orders/audited_order.hpp"
+#include "gateway/orders/fresh_view.hpp"
 #include "gateway/orders/json.hpp"
 
 namespace tidal::gateway {
@@ -62,6 +63,7 @@ LockRoutes::LockRoutes(Router& router, const ArrayView& array, const EventLoop& 
 }
 
 void LockRoutes::advance() {
+  table_.advance(array_, loop_.now());
   std::erase_if(unanswered_, [&](LockCall& call) {
     if (!is_ready_to_answer(call)) return false;
     answer(call);
@@ -70,6 +72,7 @@ void LockRoutes::advance() {
 }
 
 void LockRoutes::get_locks(const Call& call) const {
+  await_reports(call, array_, array_.numbers().in_service());
   Json locks = Json::array();
   Json last_known = Json::array();
   std::vector<TurbineId> unknown;
@@ -137,12 +140,11 @@ void LockRoutes::note_earlier_texts(LockCall& call) const {
 void LockRoutes::lock(LockCall call) {
   note_earlier_texts(call);
   call.receipt = std::make_shared<SharedReceipt::element_type>();
-  const std::vector<LockTextRef> added =
-      table_.add(call.submission.turbines, call.text,
-                 [slot = call.receipt](LedgerReceipt receipt) { *slot = receipt; });
+  const std::vector<LockTextRef> added = table_.add(call.submission.turbines, call.text);
   dispatcher_.submit(call.submission, [this, call, added](Result result) mutable {
-    end_texts(call.earlier, result, RequestOutcome::saved);
-    end_texts(added, result, RequestOutcome::refused);
+    end_earlier_texts(call, result);
+    table_.settle(added, call.text, result,
+                  [slot = call.receipt](LedgerReceipt receipt) { *slot = receipt; });
     call.result = std::move(result);
     conclude(std::move(call));
   });
@@ -151,6 +153,7 @@ void LockRoutes::lock(LockCall call) {
 void LockRoutes::post_unlock(const Call& call) {
   Fields fields{call.request.body};
   Submission submission{take_turbines(fields, array_.numbers())};
+  await_reports(call, array_, submission.turbines);
   const std::string own = credentials_.holder_of(call.caller);
   std::set<std::string> listed;
   for (const TurbineId turbine : submission.turbines) {
@@ -212,16 +215,16 @@ void LockRoutes::unlock(LockCall call) {
     for (const TurbineResult& one : sent.turbines) {
       *std::ranges::find(call.result.turbines, one.turbine, &TurbineResult::turbine) = one;
     }
-    end_texts(call.earlier, sent, RequestOutcome::saved);
+    end_earlier_texts(call, sent);
     conclude(std::move(call));
   });
 }
 
-void LockRoutes::end_texts(std::vector<LockTextRef> texts, const Result& result,
-                           RequestOutcome where) {
+void LockRoutes::end_earlier_texts(const LockCall& call, const Result& result) {
+  std::vector<LockTextRef> texts = call.earlier;
   std::set<TurbineId> turbines;
   for (const TurbineResult& one : result.turbines) {
-    if (one.outcome == where) turbines.insert(one.turbine);
+    if (one.outcome == RequestOutcome::saved) turbines.insert(one.turbine);
   }
   std::erase_if(texts, [&](LockTextRef ref) { return !turbines.contains(ref.turbine); });
   table_.end(texts);

@@ -46,7 +46,7 @@ class LockRoutes {
   void note_earlier_texts(LockCall& call) const;
   void lock(LockCall call);
   void unlock(LockCall call);
-  void end_texts(std::vector<LockTextRef> texts, const Result& result, RequestOutcome where);
+  void end_earlier_texts(const LockCall& call, const Result& result);
   void conclude(LockCall call);
   [[nodiscard]] bool is_ready_to_answer(const LockCall& call) const;
   [[nodiscard]] bool is_confirmed(const LockCall& call, const TurbineResult& one) const;

@@ -9,6 +9,7 @@
 #include "gateway/link/reconfigurer.hpp"
 #include "gateway/maintenance/answers.hpp"
 #include "gateway/maintenance/fleet.hpp"
+#include "gateway/orders/fresh_view.hpp"
 #include "gateway/orders/known_laws.hpp"
 #include "gateway/orders/routes.hpp"
 #include "gateway/orders/setpoints.hpp"
@@ -163,6 +164,7 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
   const auto host =
       static_cast<HostId>(call.index("host", monitoring_.schedule().config.hosts.size()));
   if (!call.request.body.empty()) Fields{call.request.body}.expect_no_more();
+  await_reports(call, array_, array_.numbers().in_service());
   if (drains_.size() >= most_open_calls) {
     throw HttpError(HttpStatus::too_many_requests,
                     "too many drains are under way; take one host at a time");
@@ -240,6 +242,7 @@ void MaintenanceRoutes::move_replicas(const Call& call) {
   const auto host =
       fields.integer<HostId>("host", 0, static_cast<HostId>(schedule.config.hosts.size() - 1));
   fields.expect_no_more();
+  await_reports(call, array_, array_.numbers().in_service());
   if (host && schedule.config.hosts[*host].role == HostRole::spare) {
     require_known_replicas(*host, call.now);
   }
@@ -280,6 +283,7 @@ void MaintenanceRoutes::get_laws(const Call& call) const {
 
 void MaintenanceRoutes::switch_law(const Call& call) {
   const LawSwitch order = parse_law_switch(call.request.body, array_.numbers());
+  await_reports(call, array_, order.turbines);
   nlohmann::json before;
   for (const TurbineId turbine : order.turbines) {
     const Hash law = array_.turbine(turbine, call.now).law;

@@ -15,6 +15,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t events_per_entry = 50;
+constexpr Duration unshelving_delay = 3s;  // in which it should have reached every gateway
 
 std::string_view name_of(Subject subject) {
   return name_among(subject, "Turbine", "Plant", "Host", "Zone", "Gateway", "Array", "Network");
@@ -91,7 +92,7 @@ Json AlarmList::counts(const ClockReadings& now) const {
   const std::vector<const Alarm*> current = select(AlarmQuery::Show::current, now);
   Json json{{"unacknowledged", std::ranges::count(current, false, &Alarm::is_acknowledged)},
             {"shelved", select(AlarmQuery::Show::shelved, now).size()},
-            {"version", table_.version(now)}};
+            {"version", 2 * table_.version(now) + (doubts_shelves_ ? 1 : 0)}};
   for (const Priority priority : {Priority::high, Priority::medium, Priority::low}) {
     json[name_of(priority)] = std::ranges::count(
         current, priority, [](const Alarm* it) { return it->traits().priority; });
@@ -178,7 +179,8 @@ std::vector<const Alarm*> AlarmList::select(AlarmQuery::Show show, const ClockRe
   std::vector<const Alarm*> chosen;
   for (const Alarm& alarm : table_.alarms()) {
     const bool is_shelved = table_.shelf_of(alarm, now) != nullptr;
-    if (show == all || (is_shelved ? show == shelved : show == current && !alarm.is_over())) {
+    const bool is_current = (!is_shelved || doubts_shelves_) && !alarm.is_over();
+    if (show == all || (show == shelved ? is_shelved : is_current)) {
       chosen.push_back(&alarm);
     }
   }
@@ -194,6 +196,16 @@ SharedAlarms::SharedAlarms(Ledger& ledger, const ArrayConfig& config, const Site
     : ledger_(ledger), list_(table_, config, names) {
   ledger.subscribe(alarm_events_kind,
                    [this](const LedgerEntry& entry) { table_.add_entry(entry.body); });
+}
+
+void SharedAlarms::refresh() {
+  table_.refresh();
+  list_.doubt_shelves(ledger_.may_lack_saved(unshelving_delay));
+}
+
+Json SharedAlarms::listed(const AlarmQuery& query, const ClockReadings& now) const {
+  const Json list = list_.list(query, now);
+  return ledger_.may_lack_saved(unshelving_delay) ? ledger_.with_gaps_named(list) : list;
 }
 
 Json SharedAlarms::counts(const ClockReadings& now) {

@@ -32,6 +32,9 @@ class AlarmList {
   [[nodiscard]] nlohmann::json counts(const ClockReadings& now) const;
   [[nodiscard]] nlohmann::json list(const AlarmQuery& query, const ClockReadings& now) const;
 
+  // Meanwhile shelved alarms count as current too, since they may have been taken off the shelf.
+  void doubt_shelves(bool doubts) { doubts_shelves_ = doubts; }
+
  private:
   [[nodiscard]] std::string name_of_subject(const AlarmPoint& point) const;
   [[nodiscard]] std::string message_of(const Alarm& alarm) const;
@@ -42,6 +45,7 @@ class AlarmList {
   const AlarmTable& table_;
   const ArrayConfig& config_;
   const SiteNames& names_;
+  bool doubts_shelves_ = false;
 };
 
 // The alarm table, kept in the ledger: an alarm raised while a gateway was down is there when it
@@ -51,12 +55,15 @@ class SharedAlarms {
   SharedAlarms(Ledger& ledger, const ArrayConfig& config, const SiteNames& names);
 
   // Applies all events that the ledger has delivered.
-  void refresh() { table_.refresh(); }
+  void refresh();
 
   void write(std::span<const AlarmEvent> events, const Ledger::Settled& settled = {});
 
   // Meanwhile the table may have an alarm's raise, and not yet its clear.
   [[nodiscard]] bool is_catching_up() const { return ledger_.status().is_catching_up(); }
+
+  // AlarmList::list. It names the gateways that may have saved what this one lacks.
+  [[nodiscard]] nlohmann::json listed(const AlarmQuery& query, const ClockReadings& now) const;
 
   // Those of AlarmList, brought up to date. Null while catching up, as they may be old.
   nlohmann::json counts(const ClockReadings& now);

@@ -24,8 +24,8 @@ Monitoring::Monitoring(Gateway& gateway, EventLoop& loop, Ledger& ledger,
       debouncer_(schedule_, alarms_.table()),
       historian_(loop, setup.folder, schedule_.config.signals) {
   gateway.set_listener(std::bind_front(&Monitoring::on_report, this));
-  gateway.set_signal_listener([this](TurbineId turbine, const SignalReport& report) {
-    signals_.observe(turbine, report.latest);
+  gateway.set_signal_listener([this, &gateway](TurbineId turbine, const SignalReport& report) {
+    signals_.observe(turbine, report.latest, gateway.view().sample(turbine).cycle);
     extractor_.observe_signals(turbine, report);
   });
 }

@@ -145,7 +145,7 @@ void MonitoringRoutes::get_alarms(const Call& call) {
   if (character_count(query.search) > longest_text)
     throw InputError("search for 200 characters at most");
   refresh_alarms_or_refuse();
-  call.respond(json_response(alarms_.list().list(query, monitoring_.clocks()).dump()));
+  call.respond(json_response(alarms_.listed(query, monitoring_.clocks()).dump()));
 }
 
 void MonitoringRoutes::post_acknowledge(const Call& call) {

@@ -23,10 +23,10 @@ Json value_of(const SignalScale& output, std::optional<std::int32_t> counts) {
 }  // namespace
 
 // Three replicas' reports may overtake each other. But cycles also go back, if a turbine loses its
-// disk.
-void LatestSignals::observe(TurbineId turbine, const SignalValues& values) {
+// disk. The view tells these apart, so the signals follow its sample.
+void LatestSignals::observe(TurbineId turbine, const SignalValues& values, Cycle sampled) {
   SignalValues& latest = latest_[turbine];
-  if (values.cycle > latest.cycle || !are_close(values.cycle, latest.cycle)) latest = values;
+  if (std::abs(values.cycle - sampled) <= std::abs(latest.cycle - sampled)) latest = values;
 }
 
 Json LatestSignals::json(TurbineId turbine, const TurbineView& view,

@@ -11,7 +11,8 @@ namespace tidal::gateway {
 
 class LatestSignals {
  public:
-  void observe(TurbineId turbine, const SignalValues& values);
+  // `sampled` is the cycle of the sample in the turbine's view.
+  void observe(TurbineId turbine, const SignalValues& values, Cycle sampled);
 
   // The fields `inputs`, `outputs` and `stop_reason` of /api/v1/turbines/{turbine}. As there,
   // whatever is not current is left out.

@@ -88,7 +88,7 @@ void put_locks(std::string& text, TurbineId turbine, const TurbineView& view,
   };
   put_list("locks", locks.locks_at(turbine, view));
   put_list("last_known_locks", locks.last_known_at(turbine, view));
-  if (are_locks_unknown(view)) text += R"(,"locks_unknown":true)";
+  if (are_locks_unknown(view) || view.is_behind) text += R"(,"locks_unknown":true)";
 }
 
 // Why a unit is held after its cold start.

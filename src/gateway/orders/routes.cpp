@@ -3,6 +3,7 @@
 #include "core/unit/interlock.hpp"
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/orders/audited_order.hpp"
+#include "gateway/orders/fresh_view.hpp"
 #include "gateway/orders/json.hpp"
 #include "gateway/orders/restraint.hpp"
 #include "gateway/orders/setpoints.hpp"
@@ -35,6 +36,18 @@ Json stop_cycles_of(const Result& result) {
     cycles.push_back(is_known ? Json(is_saved ? one.start.value : 0) : Json{});
   }
   return cycles.empty() ? cycles : shortened(cycles);
+}
+
+// The turbines that seem to need no such restart, and so would not be sent it.
+std::vector<TurbineId> left_alone_by(const Submission& restart, const ArrayView& array,
+                                     LocalTime now) {
+  std::vector<TurbineId> turbines = restart.turbines;
+  std::erase_if(turbines, [&](TurbineId turbine) {
+    const TurbineView view = array.turbine(turbine, now);
+    const StopCause cause = view.first_cause_of_stop();
+    return view.sample.feedback.latch.is_set() && restart.cause.value_or(cause) == cause;
+  });
+  return turbines;
 }
 
 Json versioned_json(const VersionedSetpoints& versioned) {
@@ -156,6 +169,9 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
     const bool is_bound =
         whole && idempotency_.is_claimed(*whole) && !idempotency_.is_misused(*whole);
     if (submission.turbines.empty() || is_bound) require_unrevoked(call);
+  }
+  if (submission.change.release_stop) {
+    await_reports(call, gateway_.view(), left_alone_by(submission, gateway_.view(), call.now));
   }
   Dispatcher::date(submission, call);
   const std::optional<KeyedCall> keyed = keyed_call_of(call, submission);

@@ -18,7 +18,9 @@ constexpr Duration review_period = 250ms;
 
 // The alarms of one fault come seconds apart, because their on-delays differ.
 constexpr Duration quiet_before_sending = 5s;
-constexpr Duration longest_gathering = 30s;
+// From the first alarm, at the first gateway in turn and at the last.
+constexpr Duration longest_gathering = 20s;
+constexpr Duration longest_gathering_of_last = 27s;
 
 constexpr Duration first_retry = 5s;
 constexpr Duration longest_retry = 5min;
@@ -97,7 +99,8 @@ void Webhook::apply_settings(const LedgerEntry& entry) {
 void Webhook::apply_message(const LedgerEntry& entry) {
   WebhookMessage& message = messages_[entry.body.at("id")];
   if (!message.is_delivered && entry.stamp > message.stamp) {
-    message = {loop_.now(), entry.stamp, entry.body.at("body"), entry.body.at("alarms")};
+    message = {loop_.now(), entry.stamp, entry.body.at("body"), entry.body.at("alarms"),
+               message.was_tried};
     forget_failures_of_dropped();
   }
   give_turn(entry.stamp, entry.body.at("gateway"));
@@ -115,7 +118,10 @@ void Webhook::apply_attempt(const LedgerEntry& entry) {
     last_delivery_ = std::max(last_delivery_.value_or(entry.at), entry.at);
     forget_failures(entry.stamp);
     std::erase_if(failures_, [&](const auto& one) { return one.second.message == id; });
-  } else if (entry.stamp > failures_after_ && !messages_[id].is_delivered) {
+    return;
+  }
+  messages_[id].was_tried = true;
+  if (entry.stamp > failures_after_ && !messages_[id].is_delivered) {
     failures_[entry.stamp] = {
         id, {{"utc_ms", milliseconds_of(entry.at)}, {"gateway", gateway}, {"why", failure}}};
     forget_failures_of_dropped();
@@ -149,7 +155,6 @@ void Webhook::forget_failures_of_dropped() {
   });
 }
 
-// Only one message is undelivered at a time, so all that is raised during an outage makes one more.
 void Webhook::advance() {
   const LocalTime now = loop_.now();
   if (now < next_review_ || ledger_.status().is_catching_up()) return;
@@ -158,18 +163,23 @@ void Webhook::advance() {
   find_unsent();
   if (settings_.url.empty() || is_busy_ || !transport_) return;
 
-  const int place = (gateway_ + ledger_.gateways() - first_in_turn_) % ledger_.gateways();
-  const auto is_due = [&](LocalTime at) { return now >= at + place * handover; };
   if (!over_on_shelf_.empty()) mark_handled(over_on_shelf_, {});
-  if (const auto* message = undelivered()) {
-    if (!is_due(turn_began_ + back_off(failures_.size()))) return;
-    const std::string& id = message->first;
-    post(id, message->second.body, std::bind_front(&Webhook::record_attempt, this, id));
-  } else if (!unsent_.empty()) {
-    const LocalTime gathered =
-        std::min(last_unsent_at_ + quiet_before_sending, first_unsent_at_ + longest_gathering);
-    if (is_due(std::max(turn_began_, gathered))) compose();
-  }
+  const int place = (gateway_ + ledger_.gateways() - first_in_turn_) % ledger_.gateways();
+  if (!unsent_.empty() && now >= end_of_gathering(place)) return compose();
+  const auto* next = next_to_send();
+  if (next == nullptr) return;
+  const auto& [id, message] = *next;
+  const Duration pause = message.was_tried ? back_off(failures_.size()) : 0s;
+  if (now < turn_began_ + pause + place * handover) return;
+  post(id, message.body, std::bind_front(&Webhook::record_attempt, this, id));
+}
+
+// However alarms keep coming, and whichever gateways are dead, the first waits for only so long.
+LocalTime Webhook::end_of_gathering(int place) const {
+  const LocalTime quiet = std::max(turn_began_, last_unsent_at_ + quiet_before_sending);
+  const Duration step =
+      (longest_gathering_of_last - longest_gathering) / std::max(ledger_.gateways() - 1, 1);
+  return std::min(quiet + place * handover, first_unsent_at_ + longest_gathering + place * step);
 }
 
 // A shelved alarm is sent only if it is still active when it comes off the shelf.
@@ -305,11 +315,12 @@ void Webhook::send_test(const std::string& by, const PostEnded& ended) {
 }
 
 Json Webhook::status() const {
-  const auto* message = undelivered();
+  std::size_t waiting = unsent_.size();
+  for (const auto& [id, message] : messages_) waiting += is_waiting(message) ? message.alarms : 0;
   Json json{{"state", is_failing()            ? "failing"
                       : settings_.url.empty() ? "off"
                                               : "on"},
-            {"waiting", unsent_.size() + (message != nullptr ? message->second.alarms : 0)}};
+            {"waiting", waiting}};
   if (last_delivery_) json["delivered_utc_ms"] = milliseconds_of(*last_delivery_);
   if (is_failing()) {
     json["failure"] = failures_.rbegin()->second.shown;
@@ -318,14 +329,24 @@ Json Webhook::status() const {
   return json;
 }
 
-const Webhook::Messages::value_type* Webhook::undelivered() const {
-  if (settings_.url.empty()) return nullptr;
-  const auto found = std::ranges::find_if(messages_, [&](const auto& one) {
-    const WebhookMessage& message = one.second;
-    return !message.is_delivered && message.stamp > turned_off_ &&
-           loop_.now() - message.learned < give_up_after;
-  });
-  return found == messages_.end() ? nullptr : &*found;
+bool Webhook::is_waiting(const WebhookMessage& message) const {
+  return !settings_.url.empty() && !message.is_delivered && message.stamp > turned_off_ &&
+         loop_.now() - message.learned < give_up_after;
+}
+
+// A receiver may refuse one message for good, and take every other. So a new one goes first, and
+// the rest take turns, from the oldest.
+const Webhook::Messages::value_type* Webhook::next_to_send() const {
+  std::map<std::string_view, int> failures;
+  for (const auto& [stamp, attempt] : failures_) ++failures[attempt.message];
+  const auto rank = [&](const Messages::value_type& one) {
+    return std::tuple{one.second.was_tried, failures[one.first], one.second.stamp};
+  };
+  const Messages::value_type* next = nullptr;
+  for (const auto& one : messages_) {
+    if (is_waiting(one.second) && (next == nullptr || rank(one) < rank(*next))) next = &one;
+  }
+  return next;
 }
 
 }  // namespace tidal::gateway

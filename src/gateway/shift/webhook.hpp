@@ -56,6 +56,7 @@ class Webhook {
     LamportStamp stamp;
     std::string body;  // empty once delivered
     std::size_t alarms = 0;
+    bool was_tried = false;
     bool is_delivered = false;
   };
   using Messages = std::map<std::string, WebhookMessage>;  // by id
@@ -82,7 +83,9 @@ class Webhook {
 
   [[nodiscard]] bool is_failing() const { return !failures_.empty() && !settings_.url.empty(); }
   [[nodiscard]] Alarm new_part_of(const Alarm& alarm) const;
-  [[nodiscard]] const Messages::value_type* undelivered() const;
+  [[nodiscard]] LocalTime end_of_gathering(int place) const;
+  [[nodiscard]] bool is_waiting(const WebhookMessage& message) const;
+  [[nodiscard]] const Messages::value_type* next_to_send() const;
 
   EventLoop& loop_;
   Ledger& ledger_;

@@ -52,11 +52,13 @@ WebhookRoutes::WebhookRoutes(Router& router, Webhook& webhook) : webhook_(webhoo
 
 void WebhookRoutes::get_webhook(const Call& call) const {
   require_caught_up();
+  call.require_all_saved();
   call.respond(json_response(describe(call.caller.role).dump()));
 }
 
 void WebhookRoutes::post_webhook(const Call& call) {
   require_caught_up();
+  call.require_all_saved();  // since what is left out stays as it is
   change(call, "webhook.set", changed_by(call.request.body, webhook_.settings()));
 }
 
@@ -68,6 +70,7 @@ void WebhookRoutes::delete_webhook(const Call& call) {
 void WebhookRoutes::post_test(const Call& call) {
   if (!call.request.body.empty()) Fields{call.request.body}.expect_no_more();
   require_caught_up();
+  call.require_all_saved();
   if (webhook_.settings().url.empty()) {
     throw HttpError(HttpStatus::conflict, "the webhook is off; give it a URL first");
   }

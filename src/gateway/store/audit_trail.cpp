@@ -14,6 +14,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration longest_wait_for_a_disk = 1s;
+// Of a stop's answer, if its unit has used up that second. Its sender will not wait much longer.
+constexpr Duration least_wait_for_a_disk = 100ms;
 // For another gateway's, once its own has failed. A client's expiry must outlast that.
 constexpr Duration curtailments_wait_for_a_disk = 150ms;
 
@@ -202,7 +204,7 @@ void AuditTrail::move(EarlyEntry& entry, std::int64_t tick) {
 
 void AuditTrail::perform(const AuditEvent& event, const Act& act) {
   const Ledger::EntryRef ref = append(body_of(event, {AuditOutcome::begun}));
-  const Conclude conclude = conclusion_of(ref);
+  const Conclude conclude = conclusion_of(ref, event.is_stop);
   if (event.is_stop) {
     ledger_.advance();  // so that the entry is sent to the other gateways before the stop is sent
     return act(conclude);
@@ -239,17 +241,18 @@ void AuditTrail::advance() {
   }
 }
 
-AuditLog::Conclude AuditTrail::conclusion_of(Ledger::EntryRef ref) {
-  return [this, ref](const AuditResult& result) {
+AuditLog::Conclude AuditTrail::conclusion_of(Ledger::EntryRef ref, bool is_stop) {
+  return [this, ref, is_stop, begun = loop_.now()](const AuditResult& result) {
     Json body = body_of(result);
     if (ledger_.own_log() != ref.stamp.log) body[events_log] = ref.stamp.log;
     const Ledger::EntryRef end =
         ledger_.append_linked(ref, "conclusion", body, forever, when_saved(result));
     if (!result.on_logged) return;
-    if (!ledger_.persister().is_slow()) return result.on_logged();
+    if (!is_stop && !ledger_.persister().is_slow()) return result.on_logged();
+    const Duration left = longest_wait_for_a_disk - (is_stop ? loop_.now() - begun : 0s);
     ledger_.await_one_disk(
         end, [on_logged = result.on_logged](LedgerReceipt) { on_logged(); },
-        longest_wait_for_a_disk);
+        std::max(left, least_wait_for_a_disk));
   };
 }
 

@@ -3,7 +3,7 @@
 // An action is logged before it is done, and its result afterwards. So a gateway that dies in
 // between leaves an entry that says `begun`, and never a change without an entry. An order waits
 // until any gateway's disk has its entry. Only a stop does not, as it must work with no disk at
-// all. Nor does a curtailment wait for disks that have failed.
+// all: its answer waits instead. Nor does a curtailment wait for disks that have failed.
 #pragma once
 
 #include <map>
@@ -44,7 +44,7 @@ class AuditTrail final : public AuditLog {
   void move_early_entries_after(std::int64_t last_tick);
   void move_early_entries_by(const LedgerProgress& peer);
   void move(EarlyEntry& entry, std::int64_t tick);
-  [[nodiscard]] Conclude conclusion_of(Ledger::EntryRef ref);
+  [[nodiscard]] Conclude conclusion_of(Ledger::EntryRef ref, bool is_stop);
 
   EventLoop& loop_;
   Ledger& ledger_;

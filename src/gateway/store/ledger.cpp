@@ -178,7 +178,8 @@ std::string Ledger::answer(std::string_view message) {
                           .is_partial = status_.is_partial(),
                           .format = setup_.format,
                           .own_log = own_log_.id(),
-                          .wants_more = push->is_leaving && wants_more_ && wants_more_(push->from)};
+                          .wants_more = push->is_leaving && wants_more_ && wants_more_(push->from),
+                          .is_failing = persister_.is_failing()};
   for (LogSegment& segment : push->segments) {
     const LogId log = segment.log;
     if (sender->progress().format < first_format) {  // a push names no format, and only replies do
@@ -248,6 +249,7 @@ bool Ledger::is_worth_waiting(const Waiter& waiter, LedgerReceipt receipt) const
   const bool needs_disks = !receipt.saved || waiter.awaits_every_disk;
   const auto is_lacking_from = [&](VersionVector LedgerProgress::*versions) {
     return std::ranges::any_of(peers_, [&](const LedgerPeer& peer) {
+      if (waiter.awaits_one_disk && peer.progress().is_failing) return false;
       return peer.is_connected() && !has(peer.progress().*versions, ref);
     });
   };
@@ -319,11 +321,22 @@ bool Ledger::is_in_touch(std::uint16_t gateway) const {
   return peer == peers_.end() || (is_connected(gateway) && !peer->progress().is_unread);
 }
 
-nlohmann::json Ledger::with_gaps_named(nlohmann::json list) const {
+std::vector<std::uint16_t> Ledger::gaps() const {
+  std::vector<std::uint16_t> gateways;
   for (const LedgerPeer& peer : peers_) {
-    if (is_in_touch(peer.gateway()) && !peer.may_bring_more()) continue;
-    list["may_lack_entries_of"].push_back(peer.gateway());
+    if (!is_in_touch(peer.gateway()) || peer.may_bring_more()) gateways.push_back(peer.gateway());
   }
+  return gateways;
+}
+
+// What is saved is on two gateways, so it is enough to keep up with all but one. Of two gateways,
+// both have it.
+bool Ledger::may_lack_saved(Duration delay) const {
+  return may_be_left_out() && !status_.holds_all_saved_by(loop_.now() - delay) && gaps().size() > 1;
+}
+
+nlohmann::json Ledger::with_gaps_named(nlohmann::json list) const {
+  for (const std::uint16_t gateway : gaps()) list["may_lack_entries_of"].push_back(gateway);
   return list;
 }
 

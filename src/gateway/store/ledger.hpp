@@ -133,8 +133,14 @@ class Ledger {
   // The newest that that gateway's build speaks, as of its last reply.
   [[nodiscard]] Format format_of(std::uint16_t gateway) const;
 
+  // The gateways that this one is not keeping up with.
+  [[nodiscard]] std::vector<std::uint16_t> gaps() const;
+
+  // Whether the others may have saved an entry, longer ago than `delay`, that this gateway lacks.
+  [[nodiscard]] bool may_lack_saved(Duration delay) const;
+
   // Either of two gateways must answer alone, so a list of entries says whose it may lack. Adds
-  // "may_lack_entries_of", if there is any gateway that this one is not keeping up with.
+  // "may_lack_entries_of", if there are `gaps`.
   [[nodiscard]] nlohmann::json with_gaps_named(nlohmann::json list) const;
 
   // Whether another gateway may have an entry that this one has written since then.

@@ -55,6 +55,7 @@ void to_json(nlohmann::json& json, const LedgerProgress& progress) {
   if (progress.format != 0) json["format"] = progress.format;
   if (progress.own_log != 0) json["own_log"] = progress.own_log;
   if (progress.wants_more) json["wants_more"] = true;
+  if (progress.is_failing) json["is_failing"] = true;
 }
 
 void from_json(const nlohmann::json& json, LedgerProgress& progress) {
@@ -68,7 +69,8 @@ void from_json(const nlohmann::json& json, LedgerProgress& progress) {
               json.value("is_partial", false),
               json.value("format", Format{}),
               json.value("own_log", LogId{}),
-              json.value("wants_more", false)};
+              json.value("wants_more", false),
+              json.value("is_failing", false)};
 }
 
 void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) {

@@ -48,6 +48,7 @@ struct LedgerProgress {
   Format format = 0;        // the newest that its build speaks
   LogId own_log = 0;        // in which it writes
   bool wants_more = false;  // it is still copying other records from a gateway that is leaving
+  bool is_failing = false;  // its disk, so it is no use waiting for that
 };
 
 void to_json(nlohmann::json& json, const LedgerPush& push);
