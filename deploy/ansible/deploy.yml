@@ -1,5 +1,5 @@
-# Brings a site's machines from plain Debian 12 to running. It restarts nothing, so it is safe on a
-# running array, and with --limit it sets up the replacement of a dead host.
+# Brings a site's machines from plain Debian 12 to running. It restarts nothing, but starts every unit
+# that is stopped. With --limit it sets up the replacement of a dead host.
 #
 #   ansible-playbook -i SITE/inventory.yml deploy.yml -e package=$PWD/tidal.deb
 ---
@@ -22,10 +22,6 @@
       loop: "{{ tidal_parts | selectattr('kind', 'eq', 'turbine') }}"
       tags: start
 
-    - name: Start the machine's units, now and at every boot
-      ansible.builtin.systemd:
-        name: tidal-{{ item.kind }}@{{ item.number }}
-        enabled: true
-        state: started
-      loop: "{{ tidal_parts }}"
+    - name: Start the machine's units
+      ansible.builtin.import_tasks: tasks/start.yml
       tags: start

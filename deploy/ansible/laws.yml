@@ -9,6 +9,8 @@
   hosts: tidal
   become: true
   gather_facts: false
+  vars:
+    to_remove: "{{ present.files | map(attribute='path') | map('basename') | intersect((remove | default('')).split(',')) }}"
   tasks:
     - name: List the machine's libraries
       ansible.builtin.find:
@@ -25,12 +27,19 @@
         - item not in (remove | default('')).split(',')
       loop: "{{ present.files | map(attribute='path') | map('basename') }}"
 
-    - name: Remove the libraries that the site lacks
+    # A restore or a rollout may have put one in service again since `tidal law remove`.
+    - name: Make sure that no turbine needs a library that is to be removed
+      ansible.builtin.command: tidal law remove {{ item | quote }} --check --dir {{ inventory_dir | quote }}
+      loop: "{{ to_remove }}"
+      delegate_to: localhost
+      become: false
+      changed_when: false
+
+    - name: Remove those
       ansible.builtin.file:
         path: /etc/tidal/laws/{{ item }}
         state: absent
-      when: (inventory_dir + '/laws/' + item) is not directory
-      loop: "{{ present.files | map(attribute='path') | map('basename') }}"
+      loop: "{{ to_remove }}"
 
     - name: Copy the others
       ansible.builtin.import_tasks: tasks/libraries.yml

@@ -1,5 +1,5 @@
-# Gives a machine its config and keys, and puts them in force without a restart. On a new machine,
-# which needs `-e package=...`, it starts the units.
+# Gives a machine its config and keys, and puts them in force without a restart. It starts only the
+# units that a stage adds, and those of a new machine, which needs `-e package=...`.
 #
 #   tidal grow --dir SITE ... --reload 'ansible-playbook reload.yml --limit $TIDAL_ADDRESS'
 ---
@@ -12,12 +12,24 @@
       become: true
       when: package is defined
 
+    # The mark outlasts a run that breaks off between the keys and the start.
+    - name: Mark a machine that has never had keys as new
+      ansible.builtin.command:
+        cmd: install -m 644 /dev/null /var/cache/tidal.new
+        creates: /etc/tidal/keyring
+      become: true
+
     - name: Put the config and the keys in force
       ansible.builtin.import_tasks: tasks/reload.yml
 
-    - name: Have the machine's units start at every boot
-      ansible.builtin.systemd:
-        name: tidal-{{ item.kind }}@{{ item.number }}
-        enabled: true
-      loop: "{{ tidal_parts }}"
+    - name: Look for that mark
+      ansible.builtin.stat:
+        path: /var/cache/tidal.new
+      register: mark
+
+    - name: Start the units that are new
+      ansible.builtin.import_tasks: tasks/start.yml
       become: true
+      vars:
+        part: "{{ item.kind | replace('turbine', 'plant') }}@{{ item.number }}"
+        starts: "{{ mark.stat.exists or part in lookup('ansible.builtin.env', 'TIDAL_NEW').split() }}"

@@ -21,6 +21,9 @@
     - name: Make sure that every machine can be reached
       ansible.builtin.ping:
 
+    - name: Make sure that every machine can take the package
+      ansible.builtin.import_tasks: tasks/try-package.yml
+
     - name: Stop the site
       ansible.builtin.import_tasks: tasks/units.yml
       vars:
@@ -28,6 +31,8 @@
 
     - name: Install the package
       ansible.builtin.import_tasks: tasks/package.yml
+      vars:
+        may_downgrade: true
 
     - name: Start the site
       ansible.builtin.import_tasks: tasks/units.yml

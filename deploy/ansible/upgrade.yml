@@ -45,7 +45,7 @@
       vars:
         numbers: "{{ tidal_parts | selectattr('kind', 'eq', 'host') | map(attribute='number') }}"
         own: "{{ (fleet.stdout | from_json).hosts | selectattr('host', 'in', numbers) }}"
-        drained: "{{ own | sum(attribute='drained') > 0 }}"
+        drained: "{{ own | sum(attribute='drained') > 0 or true in own | map(attribute='drain_noted', default=false) }}"
         degraded: "{{ own | sum(attribute='whole') < own | sum(attribute='replicas') }}"
       changed_when: false
 
@@ -56,9 +56,13 @@
   gather_facts: false
   vars:
     site: "{{ inventory_dir }}"
-    # A plant's turbines, simulated or real, would stop while it restarted.
-    restarted: "{{ tidal_parts | rejectattr('kind', 'in', ['plant', 'turbine']) }}"
+    restarted: "{{ units.results | rejectattr('stdout', 'eq', 'inactive') | map(attribute='item') }}"
+    restarted_urls: >-
+      {{ restarted | selectattr('kind', 'eq', 'gateway') | map(attribute='number') | map('extract', all_gateway_urls) }}
     host_numbers: "{{ tidal_parts | selectattr('kind', 'eq', 'host') | map(attribute='number') }}"
+    # A drain belongs to its user. Under a name of its own, the playbook can repeat or end no other.
+    as_upgrade:
+      SUDO_USER: "{{ lookup('ansible.builtin.env', 'SUDO_USER') or lookup('ansible.builtin.env', 'USER') }}+upgrade"
   tasks:
     # Ansible itself goes on to the next machine after one that it cannot reach.
     - name: Make sure that no earlier machine has failed
@@ -82,6 +86,7 @@
 
     - name: Take the host out of service
       ansible.builtin.command: tidal drain {{ item }} --dir {{ site | quote }}
+      environment: "{{ as_upgrade }}"
       loop: "{{ host_numbers }}"
       delegate_to: localhost
       changed_when: true
@@ -107,11 +112,21 @@
     # Installing takes time, in which another host may have failed and left this one leading.
     - name: Make sure that the host may still be stopped
       ansible.builtin.command: tidal drain {{ item }} --dir {{ site | quote }}
+      environment: "{{ as_upgrade }}"
       loop: "{{ host_numbers }}"
       delegate_to: localhost
       changed_when: false
 
-    - name: Restart the machine's units
+    # A unit that an earlier run has broken is failed or activating, and never inactive.
+    - name: Find the units that were stopped on purpose # noqa: command-instead-of-module
+      ansible.builtin.command: systemctl is-active tidal-{{ item.kind }}@{{ item.number }}
+      loop: "{{ tidal_parts | rejectattr('kind', 'in', ['plant', 'turbine']) }}"
+      register: units
+      changed_when: false
+      failed_when: false
+
+    # A plant's turbines, simulated or real, would stop while it restarted.
+    - name: Restart the machine's other units, except plants
       ansible.builtin.systemd:
         name: tidal-{{ item.kind }}@{{ item.number }}
         state: restarted
@@ -120,13 +135,15 @@
 
     - name: Wait until the host is back, and put it in service again
       ansible.builtin.command: tidal {{ item.0 }} {{ item.1 }} --dir {{ site | quote }}
+      environment: "{{ as_upgrade }}"
+      when: item.0 == 'undrain' or dict(kind='host', number=item.1) in restarted
       loop: "{{ ['wait', 'undrain'] | product(host_numbers) }}"
       delegate_to: localhost
       changed_when: true
 
     - name: Wait until the machine's gateways serve
       ansible.builtin.command: "{{ ask_gateway }} {{ item }}"
-      loop: "{{ gateway_urls }}"
+      loop: "{{ restarted_urls }}"
       register: served
       until: served.rc == 0
       retries: 30
@@ -140,7 +157,7 @@
         url: "{{ item }}/api/v1/gateways"
         ca_path: "{{ authority or omit }}"
         use_proxy: false
-      loop: "{{ gateway_urls }}"
+      loop: "{{ restarted_urls }}"
       register: caught_up
       until: caught_up.json.ledger | default('') == 'current'
       retries: 30

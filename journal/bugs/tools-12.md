@@ -1,6 +1,6 @@
 # TOOLS-12: `stop-and-upgrade.yml` stops the whole site for a package that it cannot install
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Its only check is `dpkg-deb --info`. Unlike `upgrade.yml`, it sets no `may_downgrade`.
 
-**Fix:** None yet. To try: allow the downgrade, and try the installation before anything is stopped.
+**Fix:** Before anything stops, every machine has apt resolve and fetch what the package needs, and compares its format with the installed one. A lower format is refused, and a version that only sorts lower is installed.
 
-**Test:** `tests/open_bugs/playbooks/stop_and_upgrade_stops_the_site_for_a_package_that_cannot_be_installed.py`.
+**Test:** `deploy/check-services`, in `planned_stops`.
 
-**Cost:** none
+**Cost:** A planned stop cannot go to an older format, even before the raise. `upgrade.yml` does that.

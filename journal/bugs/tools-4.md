@@ -1,6 +1,6 @@
 # TOOLS-4: `tidal law remove` deletes the saved library of a held turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `laws_in_service` in src/gateway/maintenance/fleet.cpp counts a held unit under its old disks' law. By the code, `upgrade --check` trusts that too.
 
-**Fix:** None yet. To try: count the witnessed law as in service.
+**Fix:** A held turbine's law counts as unknown, as an unheard one's does, since a gateway that is away may have witnessed any. `GET /hosts` also lists a built-in law that an objecting gateway has witnessed, so `upgrade --check` demands it.
 
-**Test:** `tests/open_bugs/moves/law_remove_deletes_the_saved_library_of_a_held_turbine.py`.
+**Test:** The trial `no_library_counts_as_unused_while_a_turbine_is_held`.
 
-**Cost:** none
+**Cost:** No library can be removed while any turbine is held.

@@ -1,6 +1,6 @@
 # TOOLS-5: `rotate-keys.yml` starts a plant that was stopped on purpose, and its turbines run
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Ansible's `state: reloaded` starts an inactive unit (deploy/ansible/tasks/reload.yml). By the code, `reload.yml` does the same, and `upgrade.yml` starts stopped hosts.
 
-**Fix:** None yet. To try: reload only active services, and start only those of new machines.
+**Fix:** The playbooks reload with `systemctl try-reload-or-restart`, which leaves a stopped unit alone. `reload.yml` enables and starts only the units of a machine that has never had keys, and those that the stage in progress adds, which `tidal grow` names in `TIDAL_NEW`. `upgrade.yml` installs the package under a stopped unit, and leaves it stopped.
 
-**Test:** `tests/open_bugs/playbooks/rotate_keys_playbook_starts_a_stopped_plant.py`.
+**Test:** `deploy/check-services`, in `reloads` and `upgrades`.
 
-**Cost:** none
+**Cost:** A reload no longer starts a unit that has failed. `deploy.yml` does that.

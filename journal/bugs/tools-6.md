@@ -1,6 +1,6 @@
 # TOOLS-6: `upgrade.yml` ends a maintenance drain, so two drained hosts stop the farm
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** deploy/ansible/upgrade.yml takes any drained host for one at which an earlier run stopped, and undrains it.
 
-**Fix:** None yet. To try: end only the playbook's own drains, and refuse beside any other.
+**Fix:** The playbook drains under a user name of its own. The units then refuse to let it repeat or end an engineer's drain, and it begins with drained hosts, so it stops before it has changed anything. Notes in the site's folder would not do: one that outlived its drain would claim the next.
 
-**Test:** `tests/open_bugs/playbooks/upgrade_playbook_ends_a_maintenance_drain.py`.
+**Test:** `deploy/check-services`, in `drains`.
 
-**Cost:** none
+**Cost:** To end by hand the drain that a failed run has left takes `--force`.

@@ -1,6 +1,6 @@
 # TOOLS-8: `laws.yml -e remove=` deletes the last copies of a library that turbines run
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** deploy/ansible/laws.yml does not ask the array. By the code, it also overwrites a running library with other files of the same name.
 
-**Fix:** None yet. To try: have the playbook check that the library is unused.
+**Fix:** The playbook runs `tidal law remove --check` just before it deletes a library. No playbook overwrites a library with other files of the same name: that takes the same removal.
 
-**Test:** `tests/open_bugs/playbooks/laws_playbook_deletes_a_library_that_turbines_run.py`.
+**Test:** `deploy/check-laws`, and the trial `no_library_counts_as_unused_while_a_turbine_is_held`.
 
-**Cost:** none
+**Cost:** A removal needs the array running.

@@ -3,9 +3,9 @@
   ansible.builtin.import_tasks: folder.yml
   become: true
 
-- name: Put the keyring in force
-  ansible.builtin.systemd:
-    name: tidal-{{ item.kind }}@{{ item.number }}
-    state: reloaded
+# Ansible's own `state: reloaded` would start a unit that was stopped on purpose.
+- name: Put the keyring in force, in the units that run # noqa: command-instead-of-module
+  ansible.builtin.command: systemctl try-reload-or-restart tidal-{{ item.kind }}@{{ item.number }}
+  changed_when: true
   loop: "{{ tidal_parts }}"
   become: true

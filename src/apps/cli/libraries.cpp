@@ -14,17 +14,25 @@
 namespace tidal {
 namespace {
 
-// A turbine whose law is unknown may be running it too.
-void require_unused(const law::InstalledLibrary& library, gateway::Client client) {
+// A turbine whose law is unknown may be running it too. A held one may have lost its saved law,
+// which a confirmation would bring back.
+void require_unused(const std::string& name, gateway::Client client,
+                    const std::function<bool(const gateway::LawFacts&)>& is_another) {
+  const auto rows = nlohmann::json::parse(body_of(client.get(gateway::status_path))).at("turbines");
+  const auto is_sure = [&](TurbineId id) {
+    const nlohmann::json& row = rows.at(id);
+    return row.contains("run") && !row.contains("awaits_locks") && !row.contains("hold");
+  };
   const auto service = gateway::laws_from(body_of(client.get(gateway::laws_path)));
   std::size_t with_others = 0;
   for (const gateway::LawFacts& each : service.laws) {
-    if (each.fingerprint != law::hex_of(library.fingerprint)) with_others += each.running.size();
+    if (is_another(each))
+      with_others += static_cast<std::size_t>(std::ranges::count_if(each.running, is_sure));
   }
   if (with_others >= service.turbines) return;
   throw std::runtime_error(
-      fmt::format("{} of {} turbines run {} or are not heard; roll out another law first",
-                  service.turbines - with_others, service.turbines, library.name));
+      fmt::format("{} of {} turbines run {} or are held or not heard; roll out another law first",
+                  service.turbines - with_others, service.turbines, name));
 }
 
 // The processes of `tidal up` read this very folder, and a site's machines have copies of it.
@@ -86,13 +94,23 @@ void add_law_remove(CLI::App& command) {
   const auto flags = std::make_shared<GatewayFlags>();
   command.add_option("law", *name, "As in `tidal law list`")->type_name("NAME")->required();
   flags->add_to(command);
-  command.callback([name, flags] {
+  const CLI::Option* check = command.add_flag("--check")->description(
+      "Only ask whether no turbine needs the machines' library of this name");
+  command.callback([name, flags, check] {
+    if (check->count() > 0) {
+      // A gateway names a library that it lacks by its fingerprint.
+      return require_unused(*name, flags->connect(), [&](const gateway::LawFacts& law) {
+        return law.name != *name && law.name != law.fingerprint;
+      });
+    }
     const std::filesystem::path laws = flags->folder() / law::laws_folder_name;
     const std::optional<law::InstalledLibrary> library = law::find_library(laws, *name);
     if (!library) {
       throw InputError(fmt::format("{} has no \"{}\"; see `tidal law list`", laws.string(), *name));
     }
-    require_unused(*library, flags->connect());
+    require_unused(*name, flags->connect(), [&](const gateway::LawFacts& each) {
+      return each.fingerprint != law::hex_of(library->fingerprint);
+    });
     law::remove_library(*library);
     report(*flags, "Removed", *library);
     if (is_soon_forgotten(*library, flags->connect())) return;

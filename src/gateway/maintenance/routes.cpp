@@ -133,6 +133,12 @@ void MaintenanceRoutes::get_hosts(const Call& call) {
   Fleet fleet = fleet_of(monitoring_.snapshot(), monitoring_.schedule(), own_index_);
   for (HostFacts& each : fleet.hosts)
     each.drain_noted = noted_drains_.owner_of(each.host).has_value();
+  // A confirmation may bring back the law that a held unit has lost.
+  for (const TurbineId turbine : array_.numbers().in_service()) {
+    const Hash law = gateway_.witness().entry(turbine).law;
+    if (gateway_.witness().objects(turbine) && law != Hash{} && !is_library(law))
+      fleet.laws.insert(text_of(law));
+  }
   call.respond(json_response(to_json(fleet)));
 }
 
