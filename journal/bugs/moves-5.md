@@ -1,6 +1,6 @@
 # MOVES-5: An interrupted `tidal retire --turbine` can never be finished by repeating it
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/client/stage_rollout.cpp locks the turbine again before it reloads anything, though its unit no longer exists.
 
-**Fix:** None yet. To try: note in `stage.lock` that the turbine was stopped, and do only what is missing.
+**Fix:** The stage notes each turbine that it has locked and seen at rest. A repeat locks it again only if its unit still decides, or was last seen with an order to run.
 
-**Test:** `tests/open_bugs/moves/an_interrupted_retirement_can_never_be_finished.py`.
+**Test:** The trial `a_retirement_keeps_an_edit_and_goes_on_once_the_unit_has_ended`.
 
 **Cost:** none

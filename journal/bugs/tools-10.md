@@ -1,6 +1,6 @@
 # TOOLS-10: A stage silently undoes a config edit that was reloaded while it ran
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `begin` and `finish` in src/client/stage_rollout.cpp write the text that was read at the start. `tidal init` does not take `stage.lock`.
 
-**Fix:** None yet. To try: have `tidal init` take that lock, and read the config again before each write.
+**Fix:** Before it writes or hands out the config, a stage compares the file with the text that it last read or wrote. If they differ it stops, and a repeat goes on with the edit. A lock in `tidal init` would not do, since the edit is in the file before that runs.
 
-**Test:** `tests/open_bugs/moves/a_stage_undoes_a_config_edit.py`.
+**Test:** The trial `a_retirement_keeps_an_edit_and_goes_on_once_the_unit_has_ended`.
 
 **Cost:** none

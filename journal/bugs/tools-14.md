@@ -1,6 +1,6 @@
 # TOOLS-14: `retire --host` advises a retirement that `retire --turbine` refuses
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `leave_out_silent` in src/client/stage_rollout.cpp needs two replicas that are heard. Otherwise a lock must be saved, though the turbine has latched.
 
-**Fix:** None yet. To try: let a latched turbine without a majority be retired, or advise what works.
+**Fix:** `tidal retire` takes `--host` and `--turbine` together. A turbine needs no lock if its stop is latched and two of its replicas are unheard on hosts that the same stage retires, since only its unit could restart it. The advice now names what applies: that command, the retirement of a silent turbine, or bringing hosts back.
 
-**Test:** `tests/open_bugs/moves/retire_asks_for_a_retirement_that_it_refuses.py`.
+**Test:** The trial `a_turbine_that_has_lost_two_hosts_is_retired_with_them`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # TOOLS-7: A repeated `tidal grow` starts a turbine whose saved stop was restored or confirmed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `finish` in src/client/stage_rollout.cpp gives first orders on every run, to any unit with no revision. An added unit is stopped by default, so neither the restore nor the witness gives the stop again.
 
-**Fix:** None yet. To try: give first orders only while the stage is in progress, and restore a stop even if it is the default.
+**Fix:** As a stage finishes, it notes in `stage.lock` each turbine to which it owes a first order, and removes the note once that is given. Only a noted turbine gets one. A restore also gives a stop that the unit shows already, so that it counts as an order.
 
-**Test:** `tests/open_bugs/moves/a_repeated_growth_starts_a_turbine_whose_stop_was_restored.py`.
+**Test:** The trial `a_repeated_growth_starts_no_turbine_whose_unit_has_lost_its_stop`.
 
-**Cost:** none
+**Cost:** If a growth's last step is repeated from another copy of the site's folder, its turbines stay switched off.

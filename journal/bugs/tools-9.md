@@ -1,6 +1,6 @@
 # TOOLS-9: `tidal init` takes a hand-written stage, and the reload latches turbines
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `keeps_placement` and `require_successor` in src/core/schedule/stage.cpp check only the earlier stages. So a stage may appear as finished, though no replica has moved.
 
-**Fix:** None yet. To try: refuse a finished stage that was never in progress.
+**Fix:** A stage notes in `stage.lock` that it has moved its replicas. Without that note, no command hands out a config in which a stage has become finished. That also covers an `in_progress` that is deleted by hand.
 
-**Test:** `tests/open_bugs/moves/init_takes_a_stage_whose_replicas_never_moved.py`.
+**Test:** `Init.AStageIsFinishedOnlyByTheCommandThatHasMovedItsReplicas`.
 
-**Cost:** none
+**Cost:** Engineers who share a site must share its whole folder, and not only `array.toml`.

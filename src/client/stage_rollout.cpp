@@ -89,30 +89,73 @@ bool is_retired(const std::string& address, const ArrayConfig& config) {
          });
 }
 
+std::vector<TurbineId> new_turbines(const ArrayConfig& config) {
+  std::vector<TurbineId> turbines = config.turbines_in_service();
+  std::erase_if(turbines, [&](TurbineId id) { return id < config.earlier_stages.back().turbines; });
+  return turbines;
+}
+
+// Like "host@7", for each that the stage in progress adds. A reload may start only these.
+std::vector<std::string> new_parts_at(const std::string& address, const ArrayConfig& config) {
+  std::vector<std::string> parts;
+  if (!config.stage_in_progress) return parts;
+  const EarlierStage& before = config.earlier_stages.back();
+  const Share share = Share::at(config, address);
+  for (const HostId host : share.hosts) {
+    if (host >= before.roles.size()) parts.push_back(fmt::format("host@{}", host));
+  }
+  for (const std::uint16_t plant : share.plants) {
+    if (plant >= before.plants) parts.push_back(fmt::format("plant@{}", plant));
+  }
+  return parts;
+}
+
 // The folder that holds the array's config, and the way from there to the machines.
 class SiteFolder {
  public:
   // Unless it is only to check, this locks other engineers out. Throws InputError.
   explicit SiteFolder(const StageOptions& options)
       : folder_(options.folder), config_file_(config_file_in(folder_)), reload_(options.reload) {
-    if (options.only_check) return;
-    if (is_site() && !reload_) {
-      throw InputError("give --reload, with a command that reloads one machine; or --check");
+    if (!options.only_check) {
+      if (is_site() && !reload_) {
+        throw InputError("give --reload, with a command that reloads one machine; or --check");
+      }
+      lock_ = os::lock_folder(stage_notes_in(folder_));
     }
-    lock_ = os::lock_folder(folder_ / "stage.lock");
+    text_ = read_text_file(config_file_);
   }
 
   [[nodiscard]] const fs::path& config_file() const { return config_file_; }
 
-  // It says that the stage in progress has found this turbine silent, and has not locked it.
-  [[nodiscard]] fs::path note_of_silence(TurbineId turbine) const {
-    return folder_ / "stage.lock" / fmt::format("silent-{}", turbine);
+  [[nodiscard]] const std::string& text() const { return text_; }
+
+  void write_config(const std::string& text) {
+    require_unedited();
+    write_private_file(config_file_, text);
+    text_ = text;
   }
+
+  // Call once every replica is where `config` wants it.
+  void write_finished_config(const std::string& text, const ArrayConfig& config) {
+    for (const TurbineId id : new_turbines(config)) write_private_file(note_of_no_order(id), "");
+    write_private_file(note_of_moves(folder_, config), "");
+    write_config(text);
+  }
+
+  // It says that the stage in progress has found this turbine silent, and has not locked it.
+  [[nodiscard]] fs::path note_of_silence(TurbineId id) const { return note("silent", id); }
+
+  // The stage in progress has locked it, and seen it at rest.
+  [[nodiscard]] fs::path note_of_rest(TurbineId id) const { return note("at-rest", id); }
+
+  // A stage has added it, and has yet to give it its first order.
+  [[nodiscard]] fs::path note_of_no_order(TurbineId id) const { return note("unordered", id); }
 
   // Gives every machine the config and its keys, and has it reload. Throws std::runtime_error after
   // the first group in which a machine failed, unless that machine is retired. Returns the hosts of
   // such machines.
   [[nodiscard]] std::vector<HostId> distribute(const ArrayConfig& config) const {
+    require_unedited();
     if (!is_site()) {
       fs::last_write_time(config_file_, fs::file_time_type::clock::now());
       return {};
@@ -126,7 +169,8 @@ class SiteFolder {
       std::vector<std::future<bool>> reloads;
       for (const std::string& address : group) {
         if (reloads.size() >= reloads_at_once) reloads[reloads.size() - reloads_at_once].wait();
-        reloads.push_back(std::async(std::launch::async, &SiteFolder::reload, this, address));
+        reloads.push_back(
+            std::async(std::launch::async, &SiteFolder::reload, this, address, std::cref(config)));
       }
       std::vector<std::string> failed;
       for (std::size_t nth = 0; nth < group.size(); ++nth) {
@@ -150,19 +194,32 @@ class SiteFolder {
     std::erase_if(hosts,
                   [&](HostId id) { return !is_retired(config.hosts[id].ports.address, config); });
     if (!is_site() || hosts.empty()) return {};
+    require_unedited();
     init_site(folder_, std::nullopt);
-    std::erase_if(hosts, [&](HostId id) { return reload(config.hosts[id].ports.address); });
+    std::erase_if(hosts, [&](HostId id) { return reload(config.hosts[id].ports.address, config); });
     return hosts;
   }
 
  private:
   [[nodiscard]] bool is_site() const { return config_file_.filename() == site_config_name; }
 
-  [[nodiscard]] bool reload(const std::string& address) const {
+  [[nodiscard]] fs::path note(std::string_view kind, TurbineId turbine) const {
+    return stage_notes_in(folder_) / fmt::format("{}-{}", kind, turbine);
+  }
+
+  // No lock keeps an editor out.
+  void require_unedited() const {
+    if (read_text_file(config_file_) == text_) return;
+    throw std::runtime_error(config_file_.string() +
+                             " was edited meanwhile, and that edit is kept");
+  }
+
+  [[nodiscard]] bool reload(const std::string& address, const ArrayConfig& config) const {
     const fs::path folder = fs::absolute(machine_folder(folder_, address));
-    return gateway::output_of(fmt::format("export TIDAL_ADDRESS={} TIDAL_FOLDER={}; exec >&2; {}",
-                                          address, gateway::shell_quoted(folder),
-                                          reload_.value_or("")))
+    return gateway::output_of(
+               fmt::format("export TIDAL_ADDRESS={} TIDAL_FOLDER={} TIDAL_NEW='{}'; exec >&2; {}",
+                           address, gateway::shell_quoted(folder),
+                           fmt::join(new_parts_at(address, config), " "), reload_.value_or("")))
         .has_value();
   }
 
@@ -170,6 +227,7 @@ class SiteFolder {
   fs::path config_file_;
   std::optional<std::string> reload_;
   os::Descriptor lock_;
+  std::string text_;  // of the config, as last read or written
 };
 
 // A config, as its text and as the schedule that the text gives.
@@ -188,6 +246,21 @@ bool is_silent_to_a_majority(const Json& turbine) {
          std::ranges::count_if(turbine.at("replicas"), is_heard) >= 2;
 }
 
+// Its stop is latched, and only its unit could end that. Two of the unit's replicas are unheard, on
+// hosts that are being retired.
+bool is_stranded(const Json& turbine, const std::vector<HostId>& retired_hosts) {
+  const auto is_gone = [&](const Json& replica) {
+    return replica.value("stale", true) &&
+           std::ranges::count(retired_hosts, replica.at("host").get<HostId>()) > 0;
+  };
+  return turbine.contains("stop") && turbine.at("whole_replicas") == 0 &&
+         std::ranges::count_if(turbine.at("replicas"), is_gone) >= 2;
+}
+
+Json details_of(Client& client, TurbineId turbine) {
+  return Json::parse(gateway::body_of(client.get(gateway::turbine_path(turbine))));
+}
+
 // What a step still waits for.
 struct Remainder {
   std::size_t count = 0;
@@ -196,7 +269,7 @@ struct Remainder {
 
 class StageRollout {
  public:
-  StageRollout(const SiteFolder& folder, const StageOptions& options)
+  StageRollout(SiteFolder& folder, const StageOptions& options)
       : folder_(folder),
         timeout_(options.timeout),
         access_(gateway::read_access(options.folder / "access.json")),
@@ -212,16 +285,18 @@ class StageRollout {
     require_idle_spares(next.schedule.config);
     require_undrained_targets(next.schedule);
     await("checking", [&] { return units_unable_to_move(next.schedule); });
-    const std::vector<TurbineId> retiring = last_stage(next.schedule.config).retired_turbines;
-    for (const TurbineId turbine : retiring) remove(folder_.note_of_silence(turbine));
-    stop(retiring);
-    write_private_file(folder_.config_file(), next.text);
+    const Stage stage = last_stage(next.schedule.config);
+    for (const TurbineId turbine : stage.retired_turbines) {
+      remove(folder_.note_of_silence(turbine));
+      remove(folder_.note_of_rest(turbine));
+    }
+    stop(stage);
+    folder_.write_config(next.text);
   }
 
   // A gateway that does not answer shows no silence.
   [[nodiscard]] bool is_silent(TurbineId turbine) try {
-    const gateway::Reply reply = client_.get(gateway::turbine_path(turbine));
-    const Json shown = Json::parse(gateway::body_of(reply));
+    const Json shown = details_of(client_, turbine);
     return shown.value("condition", "") == "silent" && is_silent_to_a_majority(shown);
   } catch (const std::runtime_error&) {
     return false;
@@ -236,7 +311,7 @@ class StageRollout {
     carry_out(stuck.schedule);
     await("checking", [&] { return units_unable_to_move(next.schedule); });
     await("moving replicas", [&] { return move_some(stuck.schedule); });
-    write_private_file(folder_.config_file(), finished.text);
+    folder_.write_finished_config(finished.text, finished.schedule.config);
     distribute(finished.schedule, "its final keys");
   }
 
@@ -244,7 +319,7 @@ class StageRollout {
     if (plan.schedule.config.stage_in_progress) {
       carry_out(plan.schedule);
       plan = {with_stage_finished(plan.text), folder_.config_file()};
-      write_private_file(folder_.config_file(), plan.text);
+      folder_.write_finished_config(plan.text, plan.schedule.config);
     }
     distribute(plan.schedule, "its final keys");
     const ArrayConfig& config = plan.schedule.config;
@@ -261,7 +336,7 @@ class StageRollout {
   // Anything may have happened since an earlier run began the stage.
   void carry_out(const Schedule& schedule) {
     require_undrained_targets(schedule);
-    stop(last_stage(schedule.config).retired_turbines);
+    stop(last_stage(schedule.config));
     withdraw_spares(schedule.config);
     distribute(schedule, "the new plan");
     move_replicas(schedule);
@@ -309,7 +384,7 @@ class StageRollout {
   }
 
   // A stage cannot be taken back, and a unit that decides nothing would never let it finish.
-  [[nodiscard]] Remainder units_unable_to_move(const Schedule& next) const {
+  [[nodiscard]] Remainder units_unable_to_move(const Schedule& next) {
     const auto moves = [](const ReplicaPlan& replica) { return replica.previous.has_value(); };
     std::vector<TurbineId> turbines = next.config.turbines_in_service();
     std::erase_if(turbines, [&](TurbineId id) {
@@ -322,9 +397,18 @@ class StageRollout {
       std::erase_if(turbines, [&](TurbineId id) { return rows.at(id).at("whole_replicas") != 0; });
     }
     if (turbines.empty()) return {};
-    return {turbines.size(), fmt::format("a replica of turbine {} must move, but its unit is not "
-                                         "deciding; mend or retire that turbine first",
-                                         turbines.front())};
+    return {turbines.size(),
+            fmt::format("a replica of turbine {} must move, but its unit is not deciding; {}",
+                        turbines.front(), remedy_for(turbines.front(), last_stage(next.config)))};
+  }
+
+  std::string remedy_for(TurbineId undecided, const Stage& stage) {
+    if (is_stranded(details_of(client_, undecided), stage.retired_hosts)) {
+      return fmt::format("bring back one of its hosts, or add --turbine {} to retire it with them",
+                         undecided);
+    }
+    return is_silent(undecided) ? "mend or retire that turbine first"
+                                : "bring back its hosts first, if need be with empty disks";
   }
 
   static std::vector<HostId> retiring_spares(const ArrayConfig& config) {
@@ -386,11 +470,11 @@ class StageRollout {
   }
 
   // An earlier run may have reloaded only some gateways, and the others can still start a turbine.
-  void stop(const std::vector<TurbineId>& turbines) {
-    if (turbines.empty()) return;
+  void stop(const Stage& stage) {
+    if (stage.retired_turbines.empty()) return;
     for (const std::string& url : access_.gateways) {
       Client client{access_.only(url)};
-      stop_through(client, turbines);
+      stop_through(client, stage);
     }
   }
 
@@ -403,10 +487,8 @@ class StageRollout {
     const TrueTime end = os::true_now() + 2 * limits::longest_ride_through;
     while (!silent.empty() && os::true_now() < end) {
       os::sleep_until(os::true_now() + poll_period);
-      std::erase_if(silent, [&](TurbineId id) {
-        return !is_silent_to_a_majority(
-            Json::parse(gateway::body_of(client.get(gateway::turbine_path(id)))));
-      });
+      std::erase_if(silent,
+                    [&](TurbineId id) { return !is_silent_to_a_majority(details_of(client, id)); });
     }
     for (const TurbineId id : silent) write_private_file(folder_.note_of_silence(id), "");
     std::erase_if(turbines, [&](TurbineId id) {
@@ -421,11 +503,23 @@ class StageRollout {
     });
   }
 
+  // An earlier run's reloads may have ended the unit of a turbine that it had brought to rest.
+  [[nodiscard]] bool has_lost_its_unit(TurbineId id, const Json& row) const {
+    return row.at("state") == "retired" ||
+           (row.at("whole_replicas") == 0 && !row.value("run", false) &&
+            exists(folder_.note_of_rest(id)));
+  }
+
   // The lock keeps every order to run away from a turbine until it has lost its controllers.
-  void stop_through(Client& client, std::vector<TurbineId> turbines) {
+  void stop_through(Client& client, const Stage& stage) {
     const Json before = turbine_rows(client);
-    std::erase_if(turbines, [&](TurbineId id) { return before.at(id).at("state") == "retired"; });
+    std::vector<TurbineId> turbines = stage.retired_turbines;
+    std::erase_if(turbines, [&](TurbineId id) { return has_lost_its_unit(id, before.at(id)); });
     if (turbines.empty() || std::exchange(stopped_, turbines) == turbines) return;
+    for (const TurbineId id : turbines) {
+      if (before[id].contains("stop") && is_stranded(details_of(client, id), stage.retired_hosts))
+        write_private_file(folder_.note_of_silence(id), "");
+    }
     leave_out_silent(client, before, turbines);
     if (turbines.empty()) return;
     const Json lock{{"turbines", turbines}, {"holder", "tidal retire"}, {"reason", "retirement"}};
@@ -444,6 +538,7 @@ class StageRollout {
                    std::abs(turbine.value("speed_urad_s", INT32_MAX)) <= rest_speed_urad_s;
           });
     });
+    for (const TurbineId id : turbines) write_private_file(folder_.note_of_rest(id), "");
   }
 
   void distribute(const Schedule& schedule, std::string_view what) {
@@ -492,21 +587,22 @@ class StageRollout {
     return behind;
   }
 
-  static std::vector<TurbineId> new_turbines(const ArrayConfig& config) {
-    std::vector<TurbineId> turbines = config.turbines_in_service();
-    std::erase_if(turbines,
-                  [&](TurbineId id) { return id < config.earlier_stages.back().turbines; });
-    return turbines;
-  }
-
+  // A unit that has lost its disks looks as if it had never had an order, so only the notes count.
   void give_first_orders(const ArrayConfig& config) {
     std::vector<TurbineId> left = new_turbines(config);
+    std::erase_if(left, [&](TurbineId id) { return !exists(folder_.note_of_no_order(id)); });
+    const auto tick_off = [&](TurbineId id) {
+      remove(folder_.note_of_no_order(id));
+      std::erase(left, id);
+    };
     await("ordering", [&]() -> Remainder {
       const Json rows = turbine_rows(client_);
-      std::erase_if(left, [&](TurbineId id) { return rows.at(id).value("run", false); });
+      for (const TurbineId id : std::vector{left}) {
+        if (rows.at(id).value("run", false)) tick_off(id);
+      }
       if (const auto order = first_order(rows, config.earlier_stages.back().turbines, left)) {
         for (const gateway::TurbineResult& one : client_.submit(*order).turbines) {
-          if (has_had_first_order(one)) std::erase(left, one.turbine);
+          if (has_had_first_order(one)) tick_off(one.turbine);
         }
       }
       if (left.empty()) return {};
@@ -566,7 +662,7 @@ class StageRollout {
     }
   }
 
-  const SiteFolder& folder_;
+  SiteFolder& folder_;
   Duration timeout_;
   gateway::Access access_;
   Client client_;
@@ -575,8 +671,7 @@ class StageRollout {
   std::vector<HostId> left_behind_;       // retired hosts that did not take the new plan
 };
 
-bool retires_only_silent_turbines(Stage stage, const SiteFolder& folder,
-                                  const StageOptions& options) {
+bool retires_only_silent_turbines(Stage stage, SiteFolder& folder, const StageOptions& options) {
   const std::vector<TurbineId> turbines = std::exchange(stage.retired_turbines, {});
   stage.worst_pair = 0;
   if (turbines.empty() || !stage.is_empty()) return false;
@@ -684,8 +779,8 @@ std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config,
 }
 
 bool roll_out_stage(const StageRequest& request, const StageOptions& options) {
-  const SiteFolder folder{options};
-  const PlannedConfig found{read_text_file(folder.config_file()), folder.config_file()};
+  SiteFolder folder{options};
+  const PlannedConfig found{folder.text(), folder.config_file()};
   const std::optional<Stage> stage = stage_for(request, found.schedule.config);
   const bool is_behind_another = stage && found.schedule.config.stage_in_progress;
   if (is_behind_another && !retires_only_silent_turbines(*stage, folder, options)) {

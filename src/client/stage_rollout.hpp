@@ -6,8 +6,9 @@
 //   4. remove `in_progress`, and have every machine reload again, which drops the old keys
 //   5. order the new turbines to run, unless the farm is stopped (first_order.hpp)
 //
-// The config is the procedure's only state, and machines that are one step apart work together. So
-// it may be interrupted anywhere, and is then simply run again.
+// The procedure's state is the config, and the notes in stage.lock of what it has done for each
+// turbine. Machines that are one step apart work together. So it may be interrupted anywhere, and
+// is then simply run again.
 #pragma once
 
 #include <filesystem>

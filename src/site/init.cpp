@@ -201,6 +201,19 @@ void require_same_numbers(std::string_view kind, const std::vector<Machine>& dep
   }
 }
 
+// Once a stage is finished, machines run each replica only where that stage has put it.
+void require_moved_replicas(const fs::path& site, const ArrayConfig& deployed,
+                            const ArrayConfig& config) {
+  const auto finished = [](const ArrayConfig& each) { return config_version(each) / 2; };
+  for (std::size_t stages = finished(deployed) + 1; stages <= finished(config); ++stages) {
+    if (exists(note_of_moves(site, after_stages(config, stages)))) continue;
+    throw InputError(fmt::format(
+        "{} has stage {} as finished, but its replicas have not moved, so units would lose their "
+        "saved setpoints and stops; undo that edit, and use `tidal grow` or `tidal retire`",
+        (site / site_config_name).string(), stages));
+  }
+}
+
 std::vector<std::string> former_gateways(const ArrayConfig& deployed, const ArrayConfig& config) {
   std::vector<std::string> former;
   for (const GatewayConfig& gateway : deployed.gateways) {
@@ -234,6 +247,12 @@ bool has_same_links(const std::string& copy, const ArrayConfig& config) {
 
 std::uint32_t random_site_id() {
   return static_cast<std::uint32_t>(os::random_bits() % UINT32_MAX + 1);
+}
+
+fs::path stage_notes_in(const fs::path& site) { return site / "stage.lock"; }
+
+fs::path note_of_moves(const fs::path& site, const ArrayConfig& config) {
+  return stage_notes_in(site) / fmt::format("moved-{}", config.earlier_stages.size());
 }
 
 std::string commented_config(const NewSite& new_site) {
@@ -305,6 +324,7 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
         file.string(), (machine_folder(site, "*") / site_config_name).string()));
   }
   if (deployed) {
+    require_moved_replicas(site, *deployed, schedule.config);
     require_same_numbers("host", deployed->hosts, schedule.config.hosts);
     require_same_numbers("plant", deployed->plants, schedule.config.plants);
   }

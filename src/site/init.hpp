@@ -54,4 +54,10 @@ WrittenSite init_site(const std::filesystem::path& site, const std::optional<New
 // the two fit. Throws InputError if one that is made for `config` might not.
 void require_same_links_in_copies(const std::filesystem::path& site, const ArrayConfig& config);
 
+// The folder that stages and upgrades lock, and in which they note how far they have come.
+std::filesystem::path stage_notes_in(const std::filesystem::path& site);
+
+// It says that the config's last stage has moved its replicas, and so may be finished.
+std::filesystem::path note_of_moves(const std::filesystem::path& site, const ArrayConfig& config);
+
 }  // namespace tidal

@@ -249,6 +249,22 @@ TEST_F(Init, AnEditThatChangesEveryAddressIsCheckedLikeAnyOther) {
   EXPECT_THAT(refusal_of_config(moved), HasSubstr("or stages"));
 }
 
+TEST_F(Init, AStageIsFinishedOnlyByTheCommandThatHasMovedItsReplicas) {
+  SiteConfig site = read_config(site_ / "array.toml");
+  site.array = with_stage(site.array, {.retired_hosts = {3}});
+  const auto refusal_if = [&](bool is_in_progress) {
+    site.array.stage_in_progress = is_in_progress;
+    write_private_file(site_ / "array.toml", to_toml(site));
+    return refusal_of([&] { init_site(site_, std::nullopt); });
+  };
+  EXPECT_THAT(refusal_if(false), HasSubstr("have not moved"));
+  EXPECT_EQ(refusal_if(true), "");
+  EXPECT_THAT(refusal_if(false), HasSubstr("have not moved"));
+  fs::create_directory(stage_notes_in(site_));
+  write_private_file(note_of_moves(site_, site.array), "");
+  EXPECT_EQ(refusal_if(false), "");
+}
+
 TEST_F(Init, AMachineMayBeReplacedButNotGivenAnothersNumber) {
   SiteConfig site = read_config(site_ / "array.toml");
   site.array = with_stage(site.array, {.new_turbines = 1, .new_plants = {{{"10.1.0.8", 22'000}}}});

@@ -273,10 +273,12 @@ void add_stage_flags(CLI::App& command, const std::shared_ptr<StageFlags>& flags
       ->default_val("run");
   command.add_flag("--check", flags->options.only_check, "Only print what would change");
   command
-      .add_option("--reload", flags->options.reload,
-                  "For a site: a shell command that gives one machine its folder, and reloads or "
-                  "starts its services. It is given TIDAL_ADDRESS and TIDAL_FOLDER, and runs for "
-                  "up to ten machines at once")
+      .add_option(
+          "--reload", flags->options.reload,
+          "For a site: a shell command that gives one machine its folder, and reloads "
+          "its services. It is given TIDAL_ADDRESS, TIDAL_FOLDER, and in TIDAL_NEW those to "
+          "start, like host@7. It runs for "
+          "up to ten machines at once")
       ->type_name("COMMAND");
   add_timeout_flag(command, flags->options.timeout, "How long a step may go without progress");
   command.footer("Example: " + example +
@@ -320,7 +322,7 @@ void add_retire_command(CLI::App& app) {
   add_selection_option(*choice, "--turbine", "TURBINES", flags->retired_turbines,
                        "These, which are stopped first");
   add_selection_option(*choice, "--host", "HOSTS", flags->retired_hosts, "These, dead or alive");
-  choice->require_option(1);
+  choice->require_option(1, 2);
   add_stage_flags(*command, flags, "tidal retire --dir run --host ctl-03");
 }
 

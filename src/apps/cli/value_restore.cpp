@@ -221,7 +221,7 @@ class ValueRestore {
 
   // The status shows what was decided, perhaps by an earlier restore that could not save it. A unit
   // saves its values and its law together, so one more saved change proves them all. It is a limit,
-  // which undoes no stop.
+  // which undoes no stop. A stop is given again, since an added unit is stopped without any order.
   void confirm_the_rest() {
     Groups groups;
     for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
@@ -230,7 +230,9 @@ class ValueRestore {
       if (present_[turbine].is_null() ||
           present_[turbine].value("setpoints", Json{}) != wanted["setpoints"])
         continue;
-      groups[Json{{"power_limit_w", wanted["setpoints"].at("power_limit_w")}}].push_back(turbine);
+      Json change{{"power_limit_w", wanted["setpoints"].at("power_limit_w")}};
+      if (wanted["setpoints"].at("run") == false) change["run"] = false;
+      groups[change].push_back(turbine);
     }
     submit_setpoints(groups);
   }
