@@ -1,6 +1,6 @@
 # FIELD-12: Disks that are mounted after their services have started are overwritten
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of surroundings that sites meet in the field.
 
@@ -8,8 +8,10 @@
 
 **Cause:** The services start on the empty folders beneath, and `DiskFile` saves into whatever file is at its path later.
 
-**Fix:** None yet. To restart a replica when another file appears is not enough, by reasoning: it rejoins the two that still run the new generation, and saves theirs. To try: refuse to start on an empty data folder if the config's folder records that it has had one.
+**Fix:** A store is written only on the mount that had its path when the process began. `tidal host` sees another mount on its data folder within 250 ms, stops its processes, says why, and exits with 2. It does not restart by itself, since its replicas would join any that still run on empty folders.
 
-**Test:** `tests/open_bugs/field/data_disk_is_mounted_late.py`.
+What remains: an engineer who starts such a host again while the other two of a unit still run without their disks, against that message, has its limits replaced. To a unit that is a disk which returns after a total loss. To refuse an empty data folder would end this, but a host with a new disk must catch up by itself, and /etc/tidal is read-only to the service.
 
-**Cost:** none
+**Test:** None yet. The remainder needs hosts that are mounted and restarted one at a time. The trial `disks_that_are_mounted_late_keep_what_they_have` guards the rest.
+
+**Cost:** A service on whose data folder anything is mounted or unmounted ends, and needs a person to start it.

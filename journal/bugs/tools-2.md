@@ -1,6 +1,6 @@
 # TOOLS-2: With two gateways apart, a backup lacks what the other saved, and is called whole
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `copy_ledger` in src/apps/cli/backup.cpp reads one gateway, and ignores its `in_touch: false`. `may_be_left_out` is off for two gateways. By the code, a revocation is lost likewise.
 
-**Fix:** None yet. To try: merge the ledgers of all gateways, or call the backup partial.
+**Fix:** A backup takes the union of every named gateway's ledgers, and a lock's holder from whichever knows it. If a gateway can be neither read nor reached by one that was, the backup is `.partial`.
 
-**Test:** `tests/open_bugs/moves/backup_at_a_cut_off_gateway_is_called_whole.py`.
+**Test:** The trial `a_backup_has_what_either_of_two_parted_gateways_has_saved`.
 
-**Cost:** none
+**Cost:** While a gateway is down, every backup is `.partial` and exits with 1. It can be restored all the same.

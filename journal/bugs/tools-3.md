@@ -1,6 +1,6 @@
 # TOOLS-3: A restore silently loses every token of an account that was made again
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The later account of a name hides the earlier (`account_named` in src/gateway/accounts/credentials.cpp), and a token needs a live owner.
 
-**Fix:** None yet. To try: have the restore name the tokens that it cannot bring back, and fail.
+**Fix:** The restore repeats each such token as one of the account that now has the name. Its role is capped by that of its old account, and none is handed over if that account was removed.
 
-**Test:** `tests/open_bugs/moves/restore_drops_the_tokens_of_an_account_that_was_made_again.py`.
+**Test:** The trial `a_restore_gives_an_account_that_was_made_again_its_tokens`.
 
 **Cost:** none

@@ -1,5 +1,7 @@
 #include "client/backup_history.hpp"
 
+#include <fmt/format.h>
+
 #include "gateway/http/fields.hpp"
 #include "gateway/link/lock_holder.hpp"
 #include "gateway/maintenance/noted_drains.hpp"
@@ -13,11 +15,24 @@ namespace {
 
 constexpr const char* restore_kind = "restore";
 
+bool has(const LatestEntries::Brought& brought, const LatestEntries::Latest& entry) {
+  return std::ranges::any_of(brought, [&](const LogSegment& each) {
+    return each.log == entry.stamp.log && each.after < entry.row.number &&
+           entry.row.number <= each.through;
+  });
+}
+
+// As the status of the export limit names it.
+std::string name_of_order(LamportStamp stamp) {
+  return fmt::format("{:x}-{:x}", stamp.tick, stamp.log);
+}
+
 }  // namespace
 
 // Each row is cut down to its subject, since a repeat must change nothing else.
 void LatestEntries::add(const LogSegment& segment) {
   alarms.add(segment);
+  tokens.add(segment);
   versions.extend(segment);
   for (const LedgerRow& row : segment.rows) {
     const LamportStamp stamp{row.tick, segment.log};
@@ -28,13 +43,13 @@ void LatestEntries::add(const LogSegment& segment) {
       latest.row.body = body.dump();
     };
     if (row.kind == webhook_settings_kind) note(row.kind, stamp, Json::parse(row.body));
-    if (row.kind == restore_kind) {
-      for (const Json& brought : Json::parse(row.body)) restored.push_back(brought);
-    }
+    if (is_export_order(row)) export_orders.push_back({stamp, stamp, {.number = row.number}});
+    if (row.kind == restore_kind) restores.push_back(Json::parse(row.body));
     if (row.kind != "account") continue;
     const Json body = Json::parse(row.body);
     const std::string id = body.at("id");
     if (body.contains("name")) {
+      names.insert(body["name"].get<std::string>());
       note("name " + body["name"].get<std::string>(), stamp,
            {{"id", id}, {"name", body["name"]}, {"apart", body.value("apart", false)}});
     }
@@ -48,11 +63,18 @@ void LatestEntries::add(const LogSegment& segment) {
   }
 }
 
+const LatestEntries::Latest* LatestEntries::find(const std::string& subject) const {
+  const auto found = by_subject.find(subject);
+  return found == by_subject.end() ? nullptr : &found->second;
+}
+
+std::string LatestEntries::account_named(const std::string& name) const {
+  const Latest* entry = find("name " + name);
+  return entry == nullptr ? "" : Json::parse(entry->row.body).at("id").get<std::string>();
+}
+
 bool LatestEntries::was_restored(const Latest& entry) const {
-  return std::ranges::any_of(restored, [&](const LogSegment& brought) {
-    return brought.log == entry.stamp.log && brought.after < entry.row.number &&
-           entry.row.number <= brought.through;
-  });
+  return std::ranges::any_of(restores, [&](const Brought& each) { return has(each, entry); });
 }
 
 void BackupHistory::add_record_of_restore(const LatestEntries& at_gateways, LogSegment& log) const {
@@ -79,23 +101,81 @@ void BackupHistory::drop_past(LogSegment& segment) const {
   std::erase_if(segment.rows, [](const LedgerRow& row) { return row.kind == noted_drain_kind; });
 }
 
-// What the gateways have may also be from another backup, and then the later date wins. The
-// backup's entry is no later than the backup, whatever date a clock that was ahead has given it.
+const LatestEntries::Latest* BackupHistory::outranking(const std::string& subject,
+                                                       const LatestEntries::Latest& theirs) const {
+  const auto own = latest_.by_subject.find(subject);
+  if (own == latest_.by_subject.end() || own->second.stamp <= theirs.stamp) return nullptr;
+  return versions_.includes(theirs.stamp.log, theirs.row.number) ? nullptr : &own->second;
+}
+
+// The backup's entry is no later than the backup, whatever date a clock that was ahead has given
+// it.
+bool BackupHistory::is_dated_before(const LedgerRow& theirs, const LedgerRow& own,
+                                    UtcTime now) const {
+  return theirs.utc_ms < std::min(own.utc_ms, milliseconds_of(taken_at_.value_or(now))) &&
+         own.utc_ms <= milliseconds_of(now);
+}
+
+// What the gateways have may also be from another backup, and then the later date wins.
 LogSegment BackupHistory::repeats_of(const LatestEntries& at_gateways, UtcTime now) const {
   LogSegment repeats{LocalLog{}.id()};
   for (const auto& [subject, theirs] : at_gateways.by_subject) {
-    const auto found = latest_.by_subject.find(subject);
-    if (found == latest_.by_subject.end()) continue;
-    const auto& [rank, stamp, row] = found->second;
-    if (stamp <= theirs.stamp || versions_.includes(theirs.stamp.log, theirs.row.number)) continue;
-    const std::int64_t latest_ms = std::min(row.utc_ms, milliseconds_of(taken_at_.value_or(now)));
-    const bool is_earlier = theirs.row.utc_ms < latest_ms && row.utc_ms <= milliseconds_of(now);
-    if (is_earlier && at_gateways.was_restored(theirs)) continue;
+    const LatestEntries::Latest* own = outranking(subject, theirs);
+    if (own == nullptr) continue;
+    if (is_dated_before(theirs.row, own->row, now) && at_gateways.was_restored(theirs)) continue;
     LedgerRow& repeat = repeats.rows.emplace_back(theirs.row);
     repeat.number = ++repeats.through;
-    repeat.tick = stamp.tick + 1;
+    repeat.tick = own->stamp.tick + 1;
   }
   return repeats;
+}
+
+std::vector<std::string> BackupHistory::doubts_about(const LatestEntries& at_gateways,
+                                                     UtcTime now) const {
+  std::vector<std::string> doubts;
+  const auto weigh = [&](const std::string& words, const LatestEntries::Latest* theirs,
+                         const LatestEntries::Latest* own) {
+    if (theirs == nullptr || own == nullptr || at_gateways.was_restored(*theirs)) return;
+    // A log that the backup has is one of its own history, so the rest of that is later.
+    if (versions_.of(theirs->stamp.log) == 0 && is_dated_before(theirs->row, own->row, now))
+      doubts.push_back(words);
+  };
+  weigh("webhook", at_gateways.find(webhook_settings_kind), latest_.find(webhook_settings_kind));
+  for (const std::string& name : latest_.names) {
+    const auto password_in = [&](const LatestEntries& entries) {
+      return entries.find("password " + entries.account_named(name));
+    };
+    if (at_gateways.tokens.is_revoked(at_gateways.account_named(name))) continue;
+    weigh("password of " + name, password_in(at_gateways), password_in(latest_));
+  }
+  return doubts;
+}
+
+void BackupHistory::add_orphaned_tokens(const LatestEntries& at_gateways,
+                                        LogSegment& repeats) const {
+  LatestEntries repeated = at_gateways;
+  repeated.add(repeats);
+  for (const std::string& name : latest_.names) {
+    const LatestEntries::Latest* theirs = repeated.find("name " + name);
+    const std::string owner = latest_.account_named(name);
+    const std::string heir = repeated.account_named(name);
+    if (theirs == nullptr || owner == heir || theirs->stamp < latest_.find("name " + name)->stamp)
+      continue;
+    latest_.tokens.hand_over(owner, heir, at_gateways.tokens, repeats);
+  }
+}
+
+std::vector<std::string> BackupHistory::export_orders_of_other_backups(
+    const LatestEntries& at_gateways) const {
+  std::vector<std::string> names;
+  for (const LatestEntries::Brought& brought : at_gateways.restores) {
+    const auto is_known = [&](const LogSegment& each) { return versions_.of(each.log) > 0; };
+    if (std::ranges::any_of(brought, is_known)) continue;
+    for (const LatestEntries::Latest& order : at_gateways.export_orders) {
+      if (has(brought, order)) names.push_back(name_of_order(order.stamp));
+    }
+  }
+  return names;
 }
 
 Json request_to_restore(const Json& lock) {

@@ -11,12 +11,15 @@
 #pragma once
 
 #include "client/restored_alarms.hpp"
+#include "client/restored_tokens.hpp"
 #include "gateway/export_limit/routes.hpp"
 
 namespace tidal::gateway {
 
 // Of each account's name and password, and of the webhook, the entry that counts. And the alarms.
 struct LatestEntries {
+  using Brought = std::vector<LogSegment>;  // by one restore, without their rows
+
   struct Latest {
     LamportStamp rank;  // the stamp, or for an own change of password that of the reset before it
     LamportStamp stamp;
@@ -25,12 +28,17 @@ struct LatestEntries {
 
   void add(const LogSegment& segment);
 
+  [[nodiscard]] const Latest* find(const std::string& subject) const;
+  [[nodiscard]] std::string account_named(const std::string& name) const;  // its id, or empty
   [[nodiscard]] bool was_restored(const Latest& entry) const;
 
   VersionVector versions;
-  std::vector<LogSegment> restored;  // without their rows
+  std::vector<Brought> restores;
   std::map<std::string, Latest> by_subject;
+  std::set<std::string> names;  // of accounts
+  std::vector<Latest> export_orders;
   LoggedAlarms alarms;
+  LoggedTokens tokens;
 };
 
 class BackupHistory {
@@ -44,6 +52,18 @@ class BackupHistory {
   // Adds to `log` the record of which entries the restore brings, if it brings any.
   void add_record_of_restore(const LatestEntries& at_gateways, LogSegment& log) const;
 
+  // Adds to the result of `repeats_of` the backup's tokens whose accounts have been made again.
+  void add_orphaned_tokens(const LatestEntries& at_gateways, LogSegment& repeats) const;
+
+  // Like "password of ada", for each of the gateways' entries that stays though it is dated before
+  // the backup's. A clock was behind, or a build that kept no record restored an older backup.
+  [[nodiscard]] std::vector<std::string> doubts_about(const LatestEntries& at_gateways,
+                                                      UtcTime now) const;
+
+  // The names of those that came from a backup which has no log in common with this one.
+  [[nodiscard]] std::vector<std::string> export_orders_of_other_backups(
+      const LatestEntries& at_gateways) const;
+
   // Takes out the export orders that have been replaced, and all drains.
   void drop_past(LogSegment& segment) const;
 
@@ -55,6 +75,12 @@ class BackupHistory {
   [[nodiscard]] std::optional<UtcTime> taken_at() const { return taken_at_; }
 
  private:
+  // The backup's entry that would replace this one of the gateways, though it never followed it.
+  [[nodiscard]] const LatestEntries::Latest* outranking(const std::string& subject,
+                                                        const LatestEntries::Latest& theirs) const;
+  [[nodiscard]] bool is_dated_before(const LedgerRow& theirs, const LedgerRow& own,
+                                     UtcTime now) const;
+
   KnownExportOrders orders_;
   LatestEntries latest_;
   VersionVector versions_;

@@ -169,6 +169,14 @@ bool sync_file_and_path(const std::filesystem::path& file) {
   return is_synced || errno == EROFS || errno == EINVAL;
 }
 
+std::uint64_t mount_of(const std::filesystem::path& path) {
+  struct statx found {};
+  std::filesystem::path each = absolute(path);
+  while (::statx(AT_FDCWD, each.c_str(), 0, STATX_MNT_ID, &found) != 0 && each.has_relative_path())
+    each = each.parent_path();
+  return found.stx_mnt_id;
+}
+
 Descriptor lock_folder(const std::filesystem::path& folder) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
@@ -244,6 +252,8 @@ bool DiskFile::sync() {
 // process repeats it.
 bool DiskFile::prepare() {
   if (prepared_) return true;
+  // A disk that is mounted late has a value that this process has not read.
+  if (mount_ != mount_of(path_)) return false;
   const std::filesystem::path folder = path_.parent_path();
   ::mkdir(folder.c_str(), 0777);
   file_ = Descriptor{::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};

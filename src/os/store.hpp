@@ -122,6 +122,9 @@ bool sync_folder_and_path(const std::filesystem::path& folder);
 // file system that takes no writes, needs no sync.
 bool sync_file_and_path(const std::filesystem::path& file);
 
+// Identifies the mount that has this file, or would have it.
+std::uint64_t mount_of(const std::filesystem::path& path);
+
 // Creates a folder if necessary, and locks it until the descriptor is closed. Throws InputError if
 // another process holds the lock, or if the folder is not writable.
 Descriptor lock_folder(const std::filesystem::path& folder);
@@ -154,6 +157,7 @@ class DiskFile final : public File {
   std::size_t size_;
   FaultControls* controls_;
   Descriptor file_;
+  std::uint64_t mount_ = mount_of(path_);
   bool prepared_ = false;
 };
 

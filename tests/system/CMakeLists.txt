@@ -57,6 +57,15 @@ script_test(system.CommandsExitWith0OnlyAtTheirEndState SIDE_BY_SIDE python3 tri
             a_backup_and_a_restore_own_up_to_what_an_absent_gateway_prevents
             a_restore_does_not_take_an_older_backups_export_limit_for_a_later_one
             a_growth_waits_for_an_undrain_but_not_for_a_restart)
+script_test(system.BackupsAndLateDisksLoseNothing SIDE_BY_SIDE python3 trials_test.py
+            a_backup_has_what_either_of_two_parted_gateways_has_saved
+            a_restore_gives_an_account_that_was_made_again_its_tokens
+            no_library_counts_as_unused_while_a_turbine_is_held
+            disks_that_are_mounted_late_keep_what_they_have)
+script_test(system.AStageUndoesNothingAndCanBeFinished SIDE_BY_SIDE python3 trials_test.py
+            a_repeated_growth_starts_no_turbine_whose_unit_has_lost_its_stop
+            a_retirement_keeps_an_edit_and_goes_on_once_the_unit_has_ended
+            a_turbine_that_has_lost_two_hosts_is_retired_with_them)
 script_test(system.LocksHoldUnderLoadAndFaults SIDE_BY_SIDE python3 locks_test.py ${tidal})
 script_test(system.NoSetOfOldDisksUndoesAnOrder SIDE_BY_SIDE python3 old_disks_test.py old ${tidal})
 script_test(system.NoSetOfEmptyDisksUndoesAnOrder SIDE_BY_SIDE

@@ -17,6 +17,7 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
+#include "apps/cli/ledger_copy.hpp"
 #include "apps/cli/value_restore.hpp"
 #include "client/backup_history.hpp"
 #include "client/rereadable_file.hpp"
@@ -114,8 +115,6 @@ void read_backup(RereadableFile& file, std::string_view doing, const LineSink& t
   }
 }
 
-std::string ledger_path(std::string_view name) { return fmt::format("/api/v1/ledgers/{}", name); }
-
 void restore_segment(gateway::Client& client, const std::string& ledger, const Json& segment) {
   const std::string text = segment.dump(-1, ' ', /*ensure_ascii=*/true);
   if (text.size() <= piece_bytes) {
@@ -127,26 +126,6 @@ void restore_segment(gateway::Client& client, const std::string& ledger, const J
         client, "POST",
         fmt::format("{}?total={}&offset={}", ledger_path(ledger), text.size(), offset),
         Json(text.substr(offset, piece_bytes)).dump());
-  }
-}
-
-void copy_ledger(gateway::Client& client, const char* ledger, const LineSink& put,
-                 BackupCounts& counts) {
-  const gateway::VersionVector versions = send_with_retries(client, "GET", ledger_path(ledger));
-  double total = 0;
-  double copied = 0;
-  for (const auto& [log, last] : versions.by_log) total += static_cast<double>(last);
-  for (const auto& [log, last] : versions.by_log) {
-    for (std::int64_t after = 0; after < last;) {
-      const gateway::LogSegment segment = send_with_retries(
-          client, "GET", fmt::format("{}?life={}&after={}", ledger_path(ledger), log, after));
-      if (segment.through <= after) throw std::runtime_error("a gateway was lost; try again");
-      put({{"ledger", ledger}, {"stretch", segment}});
-      counts.entries += segment.rows.size();
-      copied += static_cast<double>(segment.through - after);
-      show_progress("copying", copied / total, ledger);
-      after = segment.through;
-    }
   }
 }
 
@@ -227,11 +206,13 @@ bool back_up(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   std::filesystem::path file = flags.file;
   BackupCounts counts;
+  const auto sources = ledger_sources(client, flags.gateway.access(), counts);
   wait_out_older_reports(client);
   Json laws;
   Json values = values_in_force(client, laws);
   const std::optional<Json> known_locks = locks_in_force(client);
-  const Json locks = known_locks.value_or(Json::array());
+  Json locks = known_locks.value_or(Json::array());
+  name_holders(locks, sources);
   for (Json& one : values) {
     if (!known_locks && !one.empty()) one = nullptr;
   }
@@ -247,7 +228,7 @@ bool back_up(const BackupFlags& flags) {
   counts.turbines = values.size() - counts.left_out.size();
 
   // It must neither pass for a whole backup, nor replace one.
-  if (!counts.left_out.empty()) {
+  if (!counts.left_out.empty() || counts.is_unfinished) {
     fmt::print(stderr, "Writing {0}.partial, and not {0}.\n", file.string());
     file += ".partial";
   }
@@ -263,8 +244,15 @@ bool back_up(const BackupFlags& flags) {
          {"locks", locks},
          {"utc_ms", milliseconds_of(wall_clock())},
          {"site_id", site_id_of(flags.gateway)}});
-    for (const char* ledger : {"accounts", "audit"}) {
-      copy_ledger(client, ledger, put, counts);
+    for (const char* ledger : backed_up_ledgers) {
+      gateway::VersionVector copied;
+      for (const gateway::Access& source : sources) {
+        gateway::Client one{source};
+        copy_ledger(one, ledger, copied, [&](const gateway::LogSegment& segment) {
+          put({{"ledger", ledger}, {"stretch", segment}});
+          counts.entries += segment.rows.size();
+        });
+      }
     }
   });
   return counts.print("Backed up", flags.gateway.json());
@@ -297,14 +285,20 @@ class LedgerRestore {
 
   void restore_accounts() {
     gateway::LatestEntries at_gateways;
-    BackupCounts unused;
-    copy_ledger(
-        client_, "accounts", [&](const Json& line) { at_gateways.add(line.at("stretch")); },
-        unused);
+    gateway::VersionVector read;
+    copy_ledger(client_, "accounts", read,
+                std::bind_front(&gateway::LatestEntries::add, &at_gateways));
+    for (const std::string& subject : history_.doubts_about(at_gateways, wall_clock())) {
+      counts_.note_unfinished(fmt::format(
+          "The {} is not the backup's, and is dated before it; set the right one, and repeat this.",
+          subject));
+    }
+    of_other_backups_ = history_.export_orders_of_other_backups(at_gateways);
     const auto [cycle, cycle_length] = cycle_and_length();
     const gateway::RestoredAlarms alarms{history_.alarms(), at_gateways.alarms, cycle, wall_clock(),
                                          cycle_length};
     gateway::LogSegment repeats = history_.repeats_of(at_gateways, wall_clock());
+    history_.add_orphaned_tokens(at_gateways, repeats);
     history_.add_record_of_restore(at_gateways, repeats);
     send_ahead(repeats);
     send_ahead(alarms.clears());
@@ -317,7 +311,8 @@ class LedgerRestore {
   }
 
   // Whether turbines may start under the export limit that the gateways now have. One that is dated
-  // before this backup, and is not in it, may have come from an older backup.
+  // before this backup, and is not in it, may have come from an older backup. So may any that
+  // another restore has brought, whatever its date.
   bool settle_export_limit() {
     Json status = export_status();
     const auto lacks_shares = [&] {
@@ -328,10 +323,15 @@ class LedgerRestore {
       status = export_status();
     }
     if (!keeps_export_limit_) return true;
-    if (status.contains("utc_ms") &&
-        UtcTime{1ms * status["utc_ms"].get<std::int64_t>()} < history_.taken_at()) {
+    const auto is_in_force = [&](const std::string& name) {
+      return status.value("order", "").starts_with(name);
+    };
+    const bool is_dated_before =
+        status.contains("utc_ms") &&
+        UtcTime{1ms * status["utc_ms"].get<std::int64_t>()} < history_.taken_at();
+    if (is_dated_before || std::ranges::any_of(of_other_backups_, is_in_force)) {
       counts_.note_unfinished(
-          "The export limit is not the backup's, and is dated before it; set the right one with "
+          "The export limit is not the backup's, and may be older; set the right one with "
           "`tidal export-limit`, and repeat this.");
       return false;
     }
@@ -387,6 +387,7 @@ class LedgerRestore {
   gateway::BackupHistory history_;
   std::vector<gateway::LogSegment> accounts_;
   std::map<std::string, gateway::VersionVector> restored_;
+  std::vector<std::string> of_other_backups_;  // export orders
   bool keeps_export_limit_ = false;
 };
 
@@ -434,7 +435,8 @@ void add_backup_command(CLI::App& app) {
   flags->gateway.add_to(*command);
   command->footer(
       "Example: tidal backup tidal.backup\n\n"
-      "Needs the site token. Exits with 1 if a turbine's setpoints are not known just now.");
+      "Needs the site token. Exits with 1 if a turbine's setpoints are not known just now, or a "
+      "gateway is away.");
   command->callback([flags] { fail_unless(back_up(*flags)); });
 }
 

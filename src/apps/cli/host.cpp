@@ -101,6 +101,7 @@ class RunningShare {
         check_peers();
       }
       if (supervisor_.any_refused_to_start()) return false;
+      require_same_disk();
       if (!std::exchange(announced, true)) {
         const std::size_t count = supervisor_.processes().size();
         log_line(fmt::format("Running {} process{}{}.", count, count == 1 ? "" : "es",
@@ -128,6 +129,16 @@ class RunningShare {
     return sync(config_file_) && sync(files.keyring) &&
            (launch_.share.gateways.empty() ||
             (sync(files.gateway_token) && sync(files.certificate)));
+  }
+
+  // To restart at once would not do: its replicas would join any that run on empty folders too.
+  void require_same_disk() {
+    if (data_mount_ == os::mount_of(launch_.data)) return;
+    std::ignore = supervisor_.stop();
+    throw InputError(fmt::format(
+        "a disk was mounted on {} after this had started without it, and is untouched; mount the "
+        "disks of all other machines too, and then start this again",
+        launch_.data.string()));
   }
 
   void check_peers() {
@@ -233,6 +244,7 @@ class RunningShare {
   std::filesystem::path config_file_;
   std::string config_text_;
   SiteConfig first_site_;
+  std::uint64_t data_mount_ = os::mount_of(first_site_.files.data);
   LaunchPlan launch_;
   Supervisor supervisor_{launch_};
   std::optional<ProbeResponder> responder_;

@@ -25,9 +25,9 @@ def case():
                 it.launch(gateway)
             it.await_service()
         it.must("restore", it.folder / "earlier", "--ledgers", tidal=old)
-        it.must("restore", it.folder / "later", "--ledgers")
+        it.run("restore", it.folder / "later", "--ledgers")
         logins = {age: it.http(0, "/session", ada(age))[0] for age in ("earlier", "later")}
-        return logins != {"earlier": 401, "later": 201}, f"after exit 0, logins get {logins}"
+        return logins != {"earlier": 401, "later": 201}, f"logins get {logins}"
 
 
 main(case)

@@ -1,7 +1,12 @@
 """A command exits with 0 only if it has reached its end state, and then it does."""
 
-from harness.async_site import until
-from trials.trial import trial
+import json
+import shutil
+import subprocess
+
+from harness.async_site import need, until
+from harness.launcher import PLANT
+from trials.trial import PASSWORD, trial
 
 
 async def repeat_until_done(t, *words):
@@ -15,6 +20,14 @@ async def repeat_until_done(t, *words):
 
     t.demand(await until(is_done, 60), f"`tidal {words[0]}` keeps failing: {said[-1:]}")
     return said[-1]
+
+
+async def lose_every_disk(t):
+    await t.site.switch_off()
+    for machine in t.site.addresses:
+        shutil.rmtree(t.site.home(machine) / "data")
+    t.site.switch_on()
+    await t.whole()
 
 
 @trial("G8 G9")
@@ -73,3 +86,75 @@ async def a_growth_waits_for_an_undrain_but_not_for_a_restart(t):
         await t.latch(9)
         text = await repeat_until_done(t, *grow)
         t.demand("restart --turbine 9" in text, f"it names no remedy: {text}")
+
+
+@trial("G8")
+async def a_backup_has_what_either_of_two_parted_gateways_has_saved(t):
+    site, file = t.site, t.site.folder / "backup"
+
+    async def are_apart():
+        return not (await site.get(0, "/gateways"))["gateways"][1]["in_touch"]
+
+    with site.cut(site.link(*site.gateways)):
+        await need(are_apart, "the gateways to part")
+        await t.must("/lock", {"turbines": [1], "reason": "divers", "holder": "joe"}, 1)
+        await repeat_until_done(t, "backup", file)
+        values, entries = file.read_text().split("\n", 1)
+        t.demand(json.loads(values)["locks"][0]["holder"] == "joe", f"it has {values}")
+        t.demand("divers" in entries, "the backup lacks the lock's entries")
+        await site.switch_off(site.gateways[1])
+        status, text = await t.tidal("backup", file)
+        t.demand(status == 1 and ".partial" in text, f"it exits with {status}: {text}")
+
+
+@trial("G8 G9")
+async def a_restore_gives_an_account_that_was_made_again_its_tokens(t):
+    file = t.site.folder / "backup"
+    session = await t.user("ada", "engineer")
+    token = (await t.must("/tokens", {"name": "scada", "role": "engineer"}, token=session))["token"]
+    await t.must("/accounts/ada", {"role": "operator"}, method="PATCH")
+    await repeat_until_done(t, "backup", file)
+    await lose_every_disk(t)
+    await t.user("ada", "engineer")
+    for gateway in 0, 1:
+        await repeat_until_done(t, "restore", file, "--ledgers")
+        call = await t.call("/session", gateway=gateway, token=token)
+        t.demand(call["answer"].get("role") == "operator", f"the token gets {call['answer']}")
+
+
+@trial("D8")
+async def no_library_counts_as_unused_while_a_turbine_is_held(t):
+    site = t.site
+    (folder := site.site / "laws/mine").mkdir(parents=True)
+    (folder / "manifest").write_text("any")
+    await t.reboot([*site.hosts, site.gateways[1]], stay_down=[site.gateways[1]])
+    for turbine in range(8):
+        await t.row(turbine, lambda row: row.get("awaits_locks") and row["whole_replicas"] == 3, "a hold", 0)
+    for flags in [], ["--check"]:
+        status, text = await t.tidal("law", "remove", "mine", *flags)
+        t.demand(status == 1 and folder.exists(), f"it exits with {status}: {text}")
+    site.switch_on(site.gateways[1])
+    for flags in ["--check"], []:
+        await repeat_until_done(t, "law", "remove", "mine", *flags)
+
+
+@trial("P3")
+async def disks_that_are_mounted_late_keep_what_they_have(t):
+    site = t.site
+    machines = [*site.hosts, PLANT]
+    points = [site.home(machine) / "data" for machine in machines]
+    await t.set(1, power_limit_w=123_000)
+    await site.switch_off(*machines)
+    for point in points:
+        point.rename(point.with_name("disk"))
+    site.switch_on(*machines)
+    await t.row(1, lambda row: "behind" in row, "a hold on the empty folders")
+    for point in points:
+        subprocess.run(["mount", "--bind", point.with_name("disk"), point], check=True)
+
+    async def have_ended():
+        return all(site.services[machine].poll() == 2 for machine in machines)
+
+    t.demand(await until(have_ended, 30), "a service runs on, and would save on the late disk")
+    site.switch_on(*machines)
+    await t.row(1, lambda row: row.get("power_limit_w") == 123_000, "the saved limit")
