@@ -1,0 +1,13 @@
+# CUTS-2: A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing
+
+**State:** open, not reached
+
+**Found by:** an independent test of power cuts and faults during the operator's procedures.
+
+**Showed:** Gateway 1 started while two hosts were stalled, saw the `no_majority` stops, and was stopped. The hosts returned, and an operator restarted the turbines. After an orderly restart of the site with every disk, gateway 1 objected to every turbine: "its disks have lost saved orders". That breaks P15 and P16, and showed in three runs of three. In a run with `--plant-only`, where only the plant had restarted, the returning gateway switched every running turbine off.
+
+**Cause:** `note_sighting` in src/gateway/link/watched_latch.cpp notes such a latch with `is_run_unsaved` and without `is_counted`, since it has heard no deciding replica. `has_counted_a_restart` can then never hold, so `may_be_lost` holds in any later run of the turbine. That code came with the fixes of [UNIT-1](unit-1.md) and [LATCH-1](latch-1.md), whose cost names only a needless `earlier_cause`.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/moves/a_gateway_that_saw_an_outage_holds_sound_disks.py`.
