@@ -1,0 +1,13 @@
+# CUTS-3: After a power cut in the upgrade, `restart --unproven` is refused beside a gateway of 3bddfc9d
+
+**State:** open, not reached
+
+**Found by:** an independent test of power cuts and faults during the operator's procedures.
+
+**Showed:** The hosts and gateway 0 were upgraded, and the power failed. With every machine back and both gateways in touch, `restart --unproven` refused every turbine, each time: a gateway "has not answered; bring it back". Only a restart by name is left, which skips no tripped turbine. That breaks P15 and G6, and the changelog does not mention it. It showed in three runs of three.
+
+**Cause:** `LostLatches::ask` in src/gateway/locks/lost_latches.cpp sends a question that 3bddfc9d does not know. `Witness::awaits_a_cause` takes that gateway for one that is away, until it is upgraded.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/moves/restart_unproven_fails_beside_an_older_gateway.py`.
