@@ -1,0 +1,13 @@
+# CUTS-4: After a power cut in its drain, a repeated `tidal upgrade` takes that drain for somebody else's
+
+**State:** open, not reached
+
+**Found by:** an independent test of power cuts and faults during the operator's procedures.
+
+**Showed:** The plant and gateway 0 lost power while the upgrade drained host 0. It said "Run this again to go on". With every machine back, the repeat failed: "host 0 is drained, and not by an upgrade from this folder", and asked for `undrain --force`. That breaks G20, and showed in three runs of three. A rollback with 3bddfc9d's `tidal` failed likewise.
+
+**Cause:** When the drain fails, `forget_ended_drains` in src/client/upgrade.cpp deletes the note `stage.lock/drained-0` unless the gateway shows a drain. A gateway that has just started shows none while the units are not deciding, though they still have it.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/moves/an_upgrade_disowns_its_own_drain.py`.
