@@ -16,7 +16,7 @@ using Format = std::uint8_t;
 
 // Earlier formats are left by a planned stop, and only a migration reads what they stored.
 inline constexpr Format first_format = 12;
-inline constexpr Format newest_format = 12;
+inline constexpr Format newest_format = 13;
 
 // Stands in for the format after the newest, so that tests can rehearse an upgrade with one build.
 // No release will have this number, so every release refuses what a rehearsal has stored.
@@ -41,6 +41,7 @@ struct Formats {
 };
 
 inline constexpr Format oldest_format = Formats{}.oldest();
+inline constexpr Formats previous_build{oldest_format};
 inline constexpr Formats next_build{rehearsal_format};
 
 // A field that was added in format F. Older formats omit it, and decode it as T{}. A new message or

@@ -96,7 +96,8 @@ void end_move(GroundState& state, const Outlook& replica) {
   state.setpoint_state.newcomer.reset();
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const HostId host = replica.assignment().hosts[index];
-    follow_move(state.membership.drain, index, host, replica.topology.is_spare(host), state.cycle);
+    follow_move(state.membership.drain, index, host, replica.topology.is_spare(host), state.cycle,
+                state.configuration().format);
   }
 }
 

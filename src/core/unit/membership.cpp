@@ -39,7 +39,8 @@ bool may_drain(const Membership& membership, const DrainOrder& order,
                const std::array<bool, replicas_per_unit>& healthy) {
   const Drain& drain = membership.drain;
   if (order.seen != drain.since) return false;
-  if (!order.replica) return true;
+  if (!order.replica)
+    return !order.host || (!drain.subject() && drain.host.value_or(*order.host) == order.host);
   int left = 0;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (index != order.replica && healthy[index]) ++left;
@@ -48,33 +49,52 @@ bool may_drain(const Membership& membership, const DrainOrder& order,
   const bool is_same_host = order.host ? order.host == drain.host : !drain.has_emptied_host();
   const bool is_repeat =
       drain.subject() == order.replica && is_same_host && order.owner != DrainOwner{};
-  return *order.replica < replicas_per_unit && (!drain.subject() || is_repeat) &&
+  return *order.replica < replicas_per_unit && ((!drain.subject() && !drain.host) || is_repeat) &&
          (left == 2 || drain.has_emptied_host());
 }
 
-void apply_drain(Drain& drain, const DrainOrder& order, const UnitHosts& seated, Cycle now) {
-  Drain next{.since = now, .owner = order.owner, .evacuated = drain.evacuated};
+void set_evacuated(Drain& drain, std::optional<ReplicaIndex> index, Format format) {
+  std::uint8_t& earlier = drain.evacuated_earlier.value;
+  if (format >= 13 && drain.evacuated) earlier |= static_cast<std::uint8_t>(1U << *drain.evacuated);
+  if (index) earlier &= static_cast<std::uint8_t>(~(1U << *index));
+  drain.evacuated = index;
+}
+
+void apply_drain(Drain& drain, const DrainOrder& order, const UnitHosts& seated, Cycle now,
+                 Format format) {
+  Drain next{.since = now,
+             .owner = order.owner,
+             .evacuated = drain.evacuated,
+             .evacuated_earlier = drain.evacuated_earlier};
+  if (format >= 13) next.owner_rest = order.owner_rest;
   if (const std::optional<ReplicaIndex> index = order.replica) {
     if (*index >= replicas_per_unit) return;
     next.host = order.host.value_or(seated[*index]);
     next.in_place = order.in_place;
     if (next.host == seated[*index]) next.replica = index;
+    if (next.is_evacuated(*index)) set_evacuated(next, index, format);
+  } else if (order.host && format >= 13) {
+    if (std::ranges::count(seated, *order.host) > 0) return;
+    next.host = order.host;
+    set_evacuated(next, std::nullopt, format);
   }
   if (next.subject() == order.replica) drain = next;
 }
 
-void follow_move(Drain& drain, ReplicaIndex index, HostId host, bool is_spare, Cycle now) {
-  if (drain.subject() == index) {
-    if (drain.host == host) {
-      drain.replica = index;
-    } else if (is_spare) {
-      drain.replica.reset();
-      drain.evacuated = index;
-    } else {
-      drain = {.since = now, .evacuated = drain.evacuated};
-    }
+void follow_move(Drain& drain, ReplicaIndex index, HostId host, bool is_spare, Cycle now,
+                 Format format) {
+  if (drain.host == host && drain.subject().value_or(index) == index) {
+    drain.replica = index;
+  } else if (drain.subject() == index && is_spare) {
+    drain.replica.reset();
+    set_evacuated(drain, index, format);
+  } else if (drain.subject() == index) {
+    drain = {
+        .since = now, .evacuated = drain.evacuated, .evacuated_earlier = drain.evacuated_earlier};
   }
-  if (drain.evacuated == index && !is_spare) drain.evacuated.reset();
+  if (is_spare) return;
+  if (drain.evacuated == index) drain.evacuated.reset();
+  drain.evacuated_earlier.value &= static_cast<std::uint8_t>(~(1U << index));
 }
 
 // A cycle without a pair says nothing about any one replica, so it makes nobody absent.

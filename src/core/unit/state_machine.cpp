@@ -158,7 +158,7 @@ std::optional<Hash> StateMachine::digest_after(const LogEntry& entry, ReplicaLog
 void StateMachine::apply(const Note& note) {
   state_.is_run_saved |= note.is_run_saved;
   if (note.drain)
-    apply_drain(state_.membership.drain, *note.drain, state_.seated.hosts, state_.cycle);
+    apply_drain(state_.membership.drain, *note.drain, state_.seated.hosts, state_.cycle, format());
   if (note.reconfiguration) reconfigure(*note.reconfiguration);
   advance_move(note.move_step);
   if (note.testimony) apply_testimony(state_.setpoint_state, *note.testimony);
@@ -187,7 +187,7 @@ void StateMachine::advance_move(MoveStep step) {
   Drain& drain = state_.membership.drain;
   if (step == MoveStep::decide) {
     // The drain may end before the replica is seated, and it must return all the same.
-    if (drain.replica == move.replica) drain.evacuated = move.replica;
+    if (drain.replica == move.replica) set_evacuated(drain, move.replica, format());
     state_.setpoint_state.newcomer = {move.replica, state_.seated.hosts[move.replica]};
     Configuration wanted = state_.configuration();
     wanted.assignment.hosts[move.replica] = move.host;
@@ -197,7 +197,7 @@ void StateMachine::advance_move(MoveStep step) {
   }
   state_.move.reset();
   if (state_.seated.hosts[move.replica] != move.host) return;
-  follow_move(drain, move.replica, move.host, is_on_spare, state_.cycle);
+  follow_move(drain, move.replica, move.host, is_on_spare, state_.cycle, format());
   // An order that is on its way was meant for the old host.
   if (!drain.subject()) drain.since = state_.cycle;
 }
@@ -219,7 +219,8 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
                  .elapsed = elapsed,
                  .ratings = ratings_,
                  .export_cap_w = export_cap_for_law(state_),
-                 .signals = {signals_.get(), &entry.measurements}};
+                 .signals = {signals_.get(), &entry.measurements},
+                 .format = format()};
   Trip unlatched = is_trip(entry.stop) ? Trip::none : state_.actuation.trip;
   LawFault& fault = state_.law.fault;
 
@@ -297,9 +298,8 @@ std::size_t StateMachine::most_checkpoint_bytes() const {
 }
 
 Bytes StateMachine::checkpoint(std::span<std::byte> room) const {
-  const Format format = state_.configuration().format;
-  Encoder encoder{room, format};
-  encoder.put(format);
+  Encoder encoder{room, format()};
+  encoder.put(format());
   encoder.put(state_);
   const std::size_t used = encoder.bytes().size();
   return room.first(used + (law() != nullptr ? law()->checkpoint(room.subspan(used)).size() : 0));
@@ -307,9 +307,9 @@ Bytes StateMachine::checkpoint(std::span<std::byte> room) const {
 
 bool StateMachine::restore(Bytes checkpoint, Hash digest, Formats formats) {
   Decoder decoder{checkpoint};
-  Format format = 0;
-  if (!decoder.get(format) || !formats.speaks(format)) return false;
-  decoder.set_format(format);
+  Format written_in = 0;
+  if (!decoder.get(written_in) || !formats.speaks(written_in)) return false;
+  decoder.set_format(written_in);
   if (!decoder.get(state_) || !is_well_formed(state_)) return false;
   damage_mark_ = 0;
   requests_.clear();

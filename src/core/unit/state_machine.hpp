@@ -100,6 +100,7 @@ class StateMachine {
   void run_law(const LogEntry& entry, Duration elapsed, bool is_restarted);
   void load_law();
   [[nodiscard]] Hash present_digest() const;
+  [[nodiscard]] Format format() const { return state_.configuration().format; }
 
   // Null if this build lacks the law.
   RunningLaw* law() { return built_in_ ? &*built_in_ : hosted_; }

@@ -57,6 +57,16 @@ struct ActuatorFeedback {
   bool disk_failing = false;   // its saves fail or hang
   Format unit_format = 0;      // the highest that a command has named
   RunId run{};  // zero until the turbine has checked its proof; see core/actuator/proof.hpp
+  // A bit for each of `locks.held` under which the device has yet to take a write.
+  Since<13, std::uint8_t> untaken_locks{};
+  static_assert(limits::locks <= 8);
+
+  [[nodiscard]] bool has_taken_lock(LockId id) const {
+    for (unsigned index = 0; index < locks.held.size(); ++index) {
+      if (is_same_holder(locks.held[index], id)) return (untaken_locks.value >> index & 1U) == 0;
+    }
+    return false;
+  }
 };
 
 struct Obeyed {
@@ -262,6 +272,7 @@ struct Answer {
   RequestId receipt{};              // tells apart two requests that were given one id
   bool may_repeat =
       false;  // a keyed stop, and the sender cannot rule out an earlier one of its key
+  Since<13, Omission> omission{};  // if it was decided
 };
 
 // The newest operator's stop on the sender's disk. It goes to every gateway as soon as it is there,
@@ -287,17 +298,20 @@ enum class ColdStartBlock : std::uint8_t {
   last = disks_disagree,
 };
 
-// An engineer's order to cold-start a blocked unit, from exactly these setpoints. Valid for 100
-// cycles.
+// An engineer's order to cold-start a blocked unit, from exactly these setpoints. It lapses 100
+// cycles after it was sent.
 struct ForceColdStart {
   Version seen;
   Format format = 0;  // of the rest of the array, for a unit that has lost its own
 };
 
 // `wanted.since` names the configuration that its sender saw. So like a DrainOrder it does nothing
-// if it is late, repeated or overtaken by another. Valid for 30 cycles.
+// if it is late, repeated or overtaken by another.
 struct Reconfiguration {
   Configuration wanted;
+  OrderExpiry expiry{};
+  // For a law that a confirmation retakes: the Seal's round, which any confirmation ends.
+  Since<13, std::optional<std::uint8_t>> only_in_round{};
 };
 
 // Unanswered: the gateway renews it before it lapses, and sees it in the reports.
@@ -337,6 +351,7 @@ struct Report {  // NOLINT(clang-analyzer-optin.performance.Padding): its order 
   bool is_seal_saved = false;  // along with `newest`
   KeyUse isolated_use;
   Ancestry ancestry;  // as in a SealedState
+  Since<13, StopId> relatched{};
   // What samples have brought since the last report. If that does not fit, a second report follows.
   Bounded<BlackBoxEntry, limits::report_period_cycles> recorded;
 };
@@ -355,10 +370,18 @@ struct MissingReplicas {
   bool wants_spare = false;  // for that one
 };
 
+// ---- From a spare's monitor to the gateways ----
+
+struct SpareReport {
+  static constexpr Format new_in = 13;
+  Build build;
+  bool disk_failing = false;
+};
+
 using Message = std::variant<Challenge, TimeOnly, SampleFrame, Backlog, Vote, SafeStop, Heartbeat,
                              CheckpointPart, ForwardedRequest, MemberReport, DiskReport, BaseOffer,
                              Request, ForceColdStart, Answer, Report, DrainOrder, SavedStop,
                              Reconfiguration, MissingReplicas, ExportAllowance, Testimony,
-                             SavedSeal, Leap, SignalValues, SignalReport>;
+                             SavedSeal, Leap, SignalValues, SignalReport, SpareReport>;
 
 }  // namespace tidal

@@ -105,11 +105,22 @@ struct HistoryPoint {
 struct Ancestry {
   Mark forgotten_top;  // the highest of the points that have made room for later ones
   Bounded<HistoryPoint, limits::ancestors> points;  // oldest first
+  // A bit for each point that a confirmation has joined. The others were the unit's own states.
+  Since<13, std::uint8_t> joined{};
+  static_assert(limits::ancestors <= 8);
 
   friend bool operator==(const Ancestry&, const Ancestry&) = default;
 };
 template <>
 inline constexpr bool is_sparse<Ancestry> = true;
+
+// The last cycle in which an engineer's order may take effect. The replica that gets the order from
+// a gateway sets it, and it then goes with the order to the leader and into the log.
+using OrderExpiry = Since<13, std::optional<Cycle>>;
+
+inline bool has_lapsed(const OrderExpiry& expiry, Cycle now) {
+  return now > expiry.value.value_or(now);
+}
 
 // An engineer's word that the unit may run as it now is.
 struct Confirmation {
@@ -117,6 +128,7 @@ struct Confirmation {
   GatewaySet left_out;
   bool has_lost_latch = false;  // the turbine lacks one that the objecting gateway has seen
   HistoryPoint witnessed_at;
+  OrderExpiry expiry{};
 };
 
 // What one gateway says of a unit that is held, or that owes it.
@@ -187,9 +199,20 @@ struct Request {
   std::optional<KeyCheck> key;
   StopId known_stop{};     // saved before the request reached a gateway; the only one it can undo
   GenerationId seen_in{};  // the generation of `seen`, if the sender knows it
-  std::optional<Mark> clock;               // the gateway's UTC, for a unit that is held
+  std::optional<Mark> clock;    // the gateway's UTC, for a unit that is held
+  Since<13, bool> only_stop{};  // the limits beside its stop are no longer wanted
+  // A stop that the turbine had latched, and has lost. The unit makes it latch again.
+  Since<13, std::optional<StopId>> lost_latch{};
   Since<rehearsal_format, bool> unused{};  // makes it longer in a rehearsal
 };
+
+// Why a unit has taken a request's stop without the limits beside it.
+enum class Omission : std::uint8_t { none, overdue, held, last = held };
+
+// Never zero. Two stops of one cycle share a name.
+constexpr StopId stop_id_of(Cycle cycle) {
+  return static_cast<StopId>(cycle.value % UINT32_MAX + 1);
+}
 
 // Orders the saved copies of one unit's setpoints.
 struct Version {
@@ -364,6 +387,7 @@ struct SetpointState {
   Seal seal;
   std::optional<Newcomer> newcomer;
   Ancestry ancestry;
+  Since<13, StopId> relatched{};  // the last Request::lost_latch
 
   [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
     return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
@@ -427,6 +451,8 @@ struct DiskState {
   UsedKeys used_keys;
   // A cycle that the unit has not reached. Time resumes there if no running clock has kept it.
   Cycle resumption;
+  // An earlier write with this assignment was synced, whether or not this one has been.
+  Since<13, bool> was_assignment_synced{};
 
   [[nodiscard]] DiskVersion version() const {
     return {setpoint_state.version,
@@ -457,9 +483,14 @@ struct Drain {
   Cycle since;                          // when this was last decided
   DrainOwner owner{};
   std::optional<HostId> host;
-  bool in_place = false;                  // the engineer wants no spare to be used
-  std::optional<ReplicaIndex> evacuated;  // from the decision to move it until it is back
+  bool in_place = false;                        // the engineer wants no spare to be used
+  std::optional<ReplicaIndex> evacuated;        // from the decision to move it until it is back
+  Since<13, std::uint32_t> owner_rest{};        // more bits of the owner
+  Since<13, std::uint8_t> evacuated_earlier{};  // a bit for each other that has yet to return
 
+  [[nodiscard]] bool is_evacuated(ReplicaIndex index) const {
+    return evacuated == index || (evacuated_earlier.value >> index & 1U) != 0;
+  }
   // The drained host's replica, wherever that runs.
   [[nodiscard]] std::optional<ReplicaIndex> subject() const {
     return replica || !host ? replica : evacuated;
@@ -470,11 +501,15 @@ struct Drain {
 // Counts only against the Drain that its sender saw, so one that is late, repeated or overtaken by
 // another engineer's does nothing.
 struct DrainOrder {
-  std::optional<ReplicaIndex> replica;  // none to end the drain
+  // With a host and no replica, it drains a host that the unit does not use. With neither, it ends
+  // the drain.
+  std::optional<ReplicaIndex> replica;
   Cycle seen;
   DrainOwner owner{};
   std::optional<HostId> host;  // by default the one that runs the replica
   bool in_place = false;
+  Since<13, std::uint32_t> owner_rest{};
+  OrderExpiry expiry{};
 };
 
 using Incarnations = std::array<Incarnation, replicas_per_unit>;  // by index

@@ -34,6 +34,7 @@ struct Note {
   std::optional<Allowance> allowance;
   std::optional<Testimony> testimony;
   Requests requests;
+  OrderExpiry reconfiguration_expiry{};  // also for the decision of a move
 };
 
 // A Note and its tag (core/unit/note.hpp), or nothing if it says nothing. The turbine only copies

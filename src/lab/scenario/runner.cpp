@@ -13,10 +13,6 @@
 namespace tidal::lab {
 namespace {
 
-static_assert(oldest_format == newest_format,
-              "`install` rehearses only the format after the newest: have it also go from the "
-              "oldest format to the newest, as sites will");
-
 // How much more a healthy link could take, and still be as quick as the plan assumes.
 Duration spare_delay(const Scenario& scenario) {
   const Duration planned = std::min(scenario.timing.network_delay,
@@ -272,7 +268,8 @@ void ScenarioRunner::apply(FiringId id, const Firing& firing) {
                  [&](const verb::Grow&) { executor_.begin_stage(); },
                  [&](const verb::Retire&) { executor_.begin_stage(); },
                  [&](const verb::Install& install) {
-                   const Formats build = install.older_build ? Formats{} : next_build;
+                   const Formats build =
+                       install.older_build ? older_build_of(scenario_) : newer_build_of(scenario_);
                    for (const Instance each : target) executor_.set_build(each, build);
                  },
                  [](const auto&) {}};

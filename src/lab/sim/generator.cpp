@@ -196,6 +196,7 @@ Scenario with_an_upgrade(Scenario scenario, ScenarioRng& rng) {
        .verb = verb::RaiseFormat{},
        .every = every,
        .times = static_cast<std::uint32_t>((scenario.duration - all_installed) / every)});
+  scenario.array.previous_format = rng.chance(0.7);
   return scenario;
 }
 

@@ -236,10 +236,10 @@ void GatewayProcess::reconfigure(const std::vector<gateway::Goal>& goals, Reconf
   interrupt();
 }
 
-void GatewayProcess::raise_format() {
-  if (!gateway_->formats().speaks(rehearsal_format)) return;
-  if (gateway::find_obstacle(rehearsal_format, view(), local_now())) return;
-  reconfigure(gateway::goals_for(rehearsal_format, view()));
+void GatewayProcess::raise_format(Format format) {
+  if (!gateway_->formats().speaks(format)) return;
+  if (gateway::find_obstacle(format, view(), local_now())) return;
+  reconfigure(gateway::goals_for(format, view()));
 }
 
 void GatewayProcess::store(const gateway::KeyClaim& claim) {

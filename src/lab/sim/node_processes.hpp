@@ -124,7 +124,7 @@ class GatewayProcess final : public SimulatedProcess {
   void force_cold_start(TurbineId turbine, Version seen);
   void set_drained(HostId host, bool drained, bool in_place);
   void reconfigure(const std::vector<gateway::Goal>& goals, Reconfigured done = {});
-  void raise_format();
+  void raise_format(Format format);
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
   [[nodiscard]] const gateway::Witness& witness() const { return gateway_->witness(); }
   void confirm(TurbineId turbine, GenerationId generation) {

@@ -202,7 +202,8 @@ void SimulatedOperators::set_law(const std::vector<TurbineId>& turbines, std::st
 }
 
 void SimulatedOperators::raise_format() {
-  if (GatewayProcess* asked = running_gateway(0)) asked->raise_format();
+  if (GatewayProcess* asked = running_gateway(0))
+    asked->raise_format(newer_build_of(env_.scenario).newest);
 }
 
 void SimulatedOperators::confirm_locks(TurbineId turbine, const verb::ConfirmLocks& order) {
