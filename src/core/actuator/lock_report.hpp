@@ -1,10 +1,11 @@
-// Decides which locks a turbine's samples show. A lock that they show counts as confirmed, so a new
-// one is left out until the device has taken a write that was made under it. The actuator enforces
-// and saves it from the start.
+// Decides how a turbine's samples show its locks. The actuator enforces and saves a lock from the
+// start, but it counts as confirmed only once the device has taken a write that was made under it.
+// Until then, samples mark it as untaken.
 //
-// Samples also give a unit back the locks that it has lost (core/unit/interlock.hpp). So a lock is
-// left out only while the unit's own commands keep proving that it has the same set. A unit
-// cannot answer a sample that was never sent, so a stall of the turbine counts for nothing.
+// Format 12 has no such mark, so an untaken lock is also left out where that is safe. Samples give
+// a unit back the locks that it has lost (core/unit/interlock.hpp), so it is safe only while the
+// unit's own commands keep proving that it has the same set. A unit cannot answer a sample that was
+// never sent, so a stall of the turbine counts for nothing.
 #pragma once
 
 #include <algorithm>
@@ -39,6 +40,15 @@ class LockReport {
     const bool unit_has_them =
         log_has_base && of_unit_ == enforced && unanswered_ <= limits::watchdog_cycles;
     return unit_has_them ? confirmed_ : enforced;
+  }
+
+  // As ActuatorFeedback::untaken_locks, for the last set that was shown.
+  [[nodiscard]] std::uint8_t untaken_of(const LockSet& locks) const {
+    unsigned bits = 0;
+    for (unsigned index = 0; index < locks.held.size(); ++index) {
+      if (!confirmed_.holds(locks.held[index])) bits |= 1U << index;
+    }
+    return static_cast<std::uint8_t>(bits);
   }
 
  private:

@@ -395,6 +395,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   Sample sample{cycle, object_.read_sensors(), actuator_.feedback()};
   sample.feedback.locks =
       lock_report_.shown(actuator_.locks(), cycle, samples_.has_base(), object_);
+  sample.feedback.untaken_locks = {lock_report_.untaken_of(sample.feedback.locks)};
   sample.feedback.energy_j = object_.energy_j();
   sample.feedback.losing_records = losing_records_;
   sample.feedback.disk_failing = lease_.is_disk_failing();

@@ -40,14 +40,13 @@ std::set<LockId> reported_locks(const TurbineView& view) {
   return ids;
 }
 
-// A turbine that has lost its unit shows every lock, taken or not (core/actuator/lock_report.hpp).
-// And a device that has fallen silent may have been reset since. So its readings must show life.
+// A device that has fallen silent may have been reset since. So its readings must show life.
 bool confirms_lock(const TurbineView& view, LockId id) {
   using namespace standard_input;
   const bool is_silent =
       std::ranges::all_of(std::array{rotor_speed, pitch, torque, power},
                           [&](unsigned input) { return view.sample.sensors.is_suspect(input); });
-  return view.is_measured() && !is_silent && view.sample.feedback.locks.holds(id);
+  return view.is_measured() && !is_silent && view.sample.feedback.has_taken_lock(id);
 }
 
 LockTable::LockTable(Ledger& ledger, const Credentials& credentials, const Witness& witness)
