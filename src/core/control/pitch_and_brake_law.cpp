@@ -43,6 +43,9 @@ constexpr double torque_rate_nm_s = 40'000;  // for the reference model; scaled 
 constexpr double speed_band = 0.04;
 constexpr double steep_rad_s = 0.1;  // from no torque to rated
 
+// Another law may hand over a rotor that it held this much above rated speed, in thousandths.
+constexpr int most_inherited_speed = 80;
+
 // Anti-windup: the pitch demand is never further than this from the measured pitch.
 constexpr double pitch_lead_deg = 1;
 
@@ -65,7 +68,8 @@ struct PitchLawState {
   // These flags are bytes because memory may hold any bits, and most are not valid in a bool.
   std::uint8_t initialized;  // zero in blank memory
   std::uint8_t flow_is_workable;
-  std::array<std::uint8_t, 5> unused;  // so that there is no padding
+  std::uint8_t inherited_speed;        // above rated, in thousandths; see bear_inherited_speed
+  std::array<std::uint8_t, 4> unused;  // so that there is no padding
 };
 static_assert(sizeof(PitchLawState) == pitch_and_brake_bytes);
 
@@ -147,6 +151,16 @@ void continue_from(const Actuation& last, PitchLawState& state, const StepInput&
       running ? std::clamp(now.flow_m_s, now.tuned.cut_in_m_s, safe_m_s) : idle_m_s;
 }
 
+// To slow such a rotor with the generator would break every limit on power. So pitch slows it, and
+// meanwhile the speed at which more torque sets in follows it down.
+void bear_inherited_speed(PitchLawState& state, const LawInput& input, const StepInput& now) {
+  if (input.format < 13) return;
+  const int before = input.handover ? most_inherited_speed : state.inherited_speed;
+  const int excess = rounded(1e3 * (now.speed_rad_s / now.rated.speed_rad_s() - 1));
+  state.inherited_speed =
+      static_cast<std::uint8_t>(std::clamp(excess, 0, std::min(before, most_inherited_speed)));
+}
+
 void average_flow(PitchLawState& state, const StepInput& now) {
   state.mean_flow_m_s += (now.flow_m_s - state.mean_flow_m_s) * (now.step_s / flow_averaging_s);
   const bool working = state.flow_is_workable != 0;
@@ -189,8 +203,9 @@ double next_torque_nm(const PitchLawState& state, const StepInput& now) {
       state.power_ceiling_w / (now.rated.watts_per_torque_and_speed() * speed_rad_s);
   const double working_nm =
       std::min({std::max(best_nm, holding_nm), allowed_nm, now.rated.torque_nm});
-  const double guarding_nm =
-      std::max(speed_rad_s - now.rated.speed_rad_s() * (1 + speed_band), 0.0) * steep_nm_per_rad_s;
+  const double guarded_rad_s =
+      now.rated.speed_rad_s() * (1 + speed_band + state.inherited_speed / 1e3);
+  const double guarding_nm = std::max(speed_rad_s - guarded_rad_s, 0.0) * steep_nm_per_rad_s;
   const double wanted_nm = std::min(working_nm + guarding_nm, now.rated.peak_torque_nm());
   const double rate_nm_s = torque_rate_nm_s * (now.rated.torque_nm / reference_model.torque_nm);
   return approach(state.torque_nm, wanted_nm, rate_nm_s * now.step_s);
@@ -222,6 +237,7 @@ void control(PitchLawState& state, const LawInput& input) {
     state.flow_is_workable = now.flow_m_s >= now.tuned.cut_in_m_s ? 1 : 0;
   }
   if (input.handover && !input.stop_latched) continue_from(*input.handover, state, now);
+  bear_inherited_speed(state, input, now);
   average_flow(state, now);
   state.mode = next_mode(state, now, input.setpoints.run);
   ramp_limits(state, now);

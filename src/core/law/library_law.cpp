@@ -39,6 +39,10 @@ struct OverrideState {
   std::array<std::uint8_t, 2> unused;  // so that there is no padding
 };
 
+// From format 13, the last offsets of the blades follow that.
+using BladeOffsets = decltype(DisconDemand::blade_offsets_deg);
+constexpr std::size_t offsets_at = pitch_and_brake_bytes + sizeof(OverrideState);
+
 // The shipped law as the limiter, with its target above the library's unless an operator lowered
 // it.
 Actuation step_limiter(LawMemory& memory, LawInput input) {
@@ -156,12 +160,14 @@ LawStep LibraryLaw::step(const LawInput& input) {
   library_had_pitch_ = false;
 
   DisconDemand wanted;
+  if (input.format >= 13) wanted.blade_offsets_deg = load<BladeOffsets, offsets_at>(memory_);
   // The library is never shown a reading that is not plausible. The last command is held instead.
   if (assessment.usable && are_blades_measured(input.signals)) {
+    wanted = {};
     const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ns, 100ms));
     if (state.initialized == 0 || input.stop_latched) take_over(state, input);
     const bool generating = command.mode == Mode::generating && !input.stop_latched;
-    if (!generating || cycle_ * state.calls >= longest_run_) {
+    if (!generating || (input.format < 13 && cycle_ * state.calls >= longest_run_)) {
       blank_library();
       state.calls = 0;
     }
@@ -183,6 +189,7 @@ LawStep LibraryLaw::step(const LawInput& input) {
     move_towards(state, demand, input, step_s);
   }
   store<pitch_and_brake_bytes>(memory_, state);
+  if (input.format >= 13) store<offsets_at>(memory_, wanted.blade_offsets_deg);
 
   if (state.initialized == 1) {
     command.pitch_mdeg = rounded(std::clamp(state.pitch_deg, 0.0, Ratings::feathered_deg) * 1e3);

@@ -58,8 +58,8 @@ void Replica::keep_time(LocalTime now) {
 
 void Replica::serve(LocalTime now) {
   heard_.count_silence(cycle_);
-  laws().prepare(follower_.has_state() ? follower_.state().law.fingerprint
-                                       : persister_.state().configuration.law);
+  if (follower_.has_state()) laws().prepare(follower_.state().law.fingerprint);
+  laws().prepare(persister_.state().configuration.law);  // a switch to it may still be waiting
   reserve_cycles();
   find_base(now);
   follow_log();

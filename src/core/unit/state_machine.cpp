@@ -28,6 +28,13 @@ void follow_turbine_run(GroundState& state, RunId shown, bool has_told_refutatio
   count_change(state.setpoint_state.seal);
 }
 
+// A law holds its last command while a reading is bad, and a new law has none. So the old one goes
+// on until the reading is good again, unless the turbine has tripped or has no load left to drop.
+bool must_keep_law(const LawInput& input, StopCause stop, const Actuation& last) {
+  const bool is_stopped = is_trip(stop) || (!input.setpoints.run && last.torque_nm == 0);
+  return input.format >= 13 && input.sensors.suspect != 0 && !is_stopped;
+}
+
 // But for what the law decides. Equal states seldom differ in their padding, so most need no hash.
 bool agree(GroundState& first, const GroundState& second) {
   first.law = second.law;
@@ -231,7 +238,9 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
     unlatched = Trip::none;
     load_law();
   }
-  if (state_.configuration().law != state_.law.fingerprint) {
+  const bool may_switch =
+      fault != LawFault::none || !must_keep_law(input, entry.stop, state_.actuation);
+  if (state_.configuration().law != state_.law.fingerprint && may_switch) {
     if (fault == LawFault::none) input.handover = state_.actuation;
     state_.law = {state_.configuration().law};
     input.elapsed = 0ns;

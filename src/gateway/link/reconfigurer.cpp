@@ -54,7 +54,8 @@ bool awaits_witness(const Goal& goal, const Seal& seal) {
 }
 
 bool is_reached(const Goal& goal, const TurbineView& view) {
-  if (awaits_witness(goal, view.seal)) return false;
+  // A unit puts off a switch while a reading is bad.
+  if (awaits_witness(goal, view.seal) || goal.law.value_or(view.law) != view.law) return false;
   const Configuration& now = view.configuration;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<HostId> host = goal.hosts[index];

@@ -39,12 +39,14 @@ class LawReplay {
         cycle_(generation.first_cycle()) {
     const Configured* first = known_ ? configured_by(generation.cold_start()->hash) : nullptr;
     law_ = first != nullptr ? first->configuration.law : laws.first_built_in();
+    configuration_.law = law_;
     running_ = laws.start(law_);
   }
 
   [[nodiscard]] bool runs_library_in(const Stepped& next) const {
     const Configured* record = configured_by(next.hash);
-    return laws_.is_library(record != nullptr ? record->configuration.law : law_);
+    return laws_.is_library(law_) ||
+           laws_.is_library((record != nullptr ? record->configuration : configuration_).law);
   }
 
   std::map<Cycle, std::string>& library_faults() { return library_faults_; }
@@ -74,7 +76,9 @@ class LawReplay {
     input.signals = {&signals_, &measurements};
     input.export_cap_w = in_force_.export_cap_w(cycle);
     if (step.begins_run && !failed_) begin_afresh(input);
-    switch_law_if_due(step, input);
+    if (const Configured* record = configured_by(step.hash)) configuration_ = record->configuration;
+    input.format = configuration_.format;
+    switch_law_if_due(*sample, input);
     resume_on_restart(input);
     known_ &= failed_ || is_reported_failed_ || running_ != nullptr;
     if (!known_) return std::nullopt;
@@ -93,11 +97,14 @@ class LawReplay {
     if (restarted) begin_afresh(input);
   }
 
-  void switch_law_if_due(const Stepped& step, LawInput& input) {
-    const Configured* record = configured_by(step.hash);
-    if (record == nullptr || record->configuration.law == law_) return;
+  // From format 13, a sound law is not replaced during a bad reading unless the turbine is stopped.
+  void switch_law_if_due(const SampleRecord& sample, LawInput& input) {
+    const bool is_stopped =
+        is_trip(sample.stop_cause) || (!input.setpoints.run && last_.torque_nm == 0);
+    const bool waits = input.format >= 13 && !failed_ && sample.sensors.suspect != 0 && !is_stopped;
+    if (configuration_.law == law_ || waits) return;
     if (!failed_) input.handover = last_;
-    law_ = record->configuration.law;
+    law_ = configuration_.law;
     begin_afresh(input);
   }
 
@@ -128,7 +135,8 @@ class LawReplay {
   const UnitRun& run_;
   SignalTable signals_ = table_of(run_.info.signals);
   LoneLaws& laws_;
-  Hash law_{};
+  Hash law_{};  // that is running
+  Configuration configuration_;
   SetpointsInForce in_force_;
   bool known_;
   Cycle cycle_;
