@@ -124,7 +124,7 @@ class Follower {
 void Follower::give(const PartsWanted& wanted, const LawFingerprints& laws, const Outlook& replica,
                     Instance to, const auto& post) {
   if (!has_state_ || !checkpoint_.is_whole()) return;
-  if (!replica.computes_alike(state().law.fingerprint, laws)) return;
+  if (!needs_no_law(state()) && !replica.computes_alike(state().law.fingerprint, laws)) return;
   if (!replica.endpoint.speaks(to, state().configuration().format)) return;
   checkpoint_.on_fetch(wanted);
   CheckpointPart part{.run = run_, .wrapped_key = wrap(machine_.key(), replica.endpoint, to)};

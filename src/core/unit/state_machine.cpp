@@ -86,6 +86,10 @@ bool is_well_formed(const GroundState& state) {
          state.move.value_or(Relocation{}).replica < replicas_per_unit;
 }
 
+bool needs_no_law(const GroundState& state) {
+  return state.configuration().format >= 13 && state.law.fault == LawFault::missing;
+}
+
 void StateMachine::start(const GroundState& base, const NoteKey& key) {
   state_ = base;
   key_ = key;
@@ -276,7 +280,7 @@ void StateMachine::mark_if_damaged(ReplicaIndex self) {
 Hash StateMachine::present_digest() const {
   const Hash agreed = hash_of(state_);
   if (damage_mark_ != 0) return hash_of(std::array{agreed, Hash{damage_mark_}});
-  if (state_.place == Place{} || law() == nullptr) return agreed;
+  if (state_.place == Place{} || !has_law_state()) return agreed;
   return hash_of(std::array{agreed, law()->digest()});
 }
 
@@ -311,7 +315,7 @@ Bytes StateMachine::checkpoint(std::span<std::byte> room) const {
   encoder.put(format());
   encoder.put(state_);
   const std::size_t used = encoder.bytes().size();
-  return room.first(used + (law() != nullptr ? law()->checkpoint(room.subspan(used)).size() : 0));
+  return room.first(used + (has_law_state() ? law()->checkpoint(room.subspan(used)).size() : 0));
 }
 
 bool StateMachine::restore(Bytes checkpoint, Hash digest, Formats formats) {
@@ -323,7 +327,7 @@ bool StateMachine::restore(Bytes checkpoint, Hash digest, Formats formats) {
   damage_mark_ = 0;
   requests_.clear();
   load_law();
-  if (law() != nullptr && !law()->restore(decoder.rest())) return false;
+  if (has_law_state() && !law()->restore(decoder.rest())) return false;
   digest_ = present_digest();
   return digest_ == digest;
 }

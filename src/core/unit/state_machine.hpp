@@ -48,6 +48,9 @@ std::optional<ReplicaIndex> moved_replica(const Configuration& from, const Confi
 bool is_one_change(const Configuration& from, const Configuration& to);
 // For a state that has come in a frame: whether it can be stepped at all.
 bool is_well_formed(const GroundState& state);
+// Whether the law is missing, and has no part in the state. Any replica can then follow the log and
+// agree to another law, whether or not it has this one.
+bool needs_no_law(const GroundState& state);
 
 class StateMachine {
  public:
@@ -105,6 +108,7 @@ class StateMachine {
   // Null if this build lacks the law.
   RunningLaw* law() { return built_in_ ? &*built_in_ : hosted_; }
   [[nodiscard]] const RunningLaw* law() const { return built_in_ ? &*built_in_ : hosted_; }
+  [[nodiscard]] bool has_law_state() const { return law() != nullptr && !needs_no_law(state_); }
 
   AvailableLaws laws_;
   std::shared_ptr<const SignalTable> signals_;  // shared, so that a copy allocates nothing
