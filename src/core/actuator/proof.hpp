@@ -17,8 +17,9 @@
 // does not. That is how a first start differs from a lost disk.
 //
 // The unit accepts an old proof if its disks have gone back with the turbine's, or if the stop
-// latched in a run that it never saw. A gateway that saw the latch then objects, and an engineer's
-// confirmation has the unit *refute* the run. See gateway/link/watched_latch.hpp.
+// latched in a run that it never saw. A gateway that saw the latch then has the unit *refute* the
+// run: at once or, if the unit is held, with an engineer's confirmation. See
+// gateway/link/watched_latch.hpp.
 #pragma once
 
 #include <algorithm>

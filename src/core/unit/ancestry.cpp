@@ -5,6 +5,24 @@
 namespace tidal {
 namespace {
 
+bool is_joined(const Ancestry& ancestry, std::size_t index) {
+  return (ancestry.joined.value >> index & 1U) != 0;
+}
+
+void append(Ancestry& ancestry, HistoryPoint point, bool joins) {
+  if (joins) ancestry.joined.value |= static_cast<std::uint8_t>(1U << ancestry.points.size());
+  ancestry.points.push_back(point);
+}
+
+void erase(Ancestry& ancestry, GenerationId generation) {
+  Ancestry rest{ancestry.forgotten_top};
+  for (std::size_t index = 0; index < ancestry.points.size(); ++index) {
+    const HistoryPoint point = ancestry.points[index];
+    if (point.generation != generation) append(rest, point, is_joined(ancestry, index));
+  }
+  ancestry = rest;
+}
+
 // A gateway that is away, for however many cold starts, must still find the last one that it saw.
 void forget_an_ancestor(Ancestry& ancestry, const Seal& seal) {
   static_assert(limits::ancestors > limits::gateways);
@@ -18,7 +36,14 @@ void forget_an_ancestor(Ancestry& ancestry, const Seal& seal) {
   };
   const HistoryPoint oldest = *std::ranges::find_if_not(ancestry.points, is_needed);
   ancestry.forgotten_top = std::max(ancestry.forgotten_top, oldest.top);
-  ancestry.points.erase_if([&](HistoryPoint each) { return each == oldest; });
+  erase(ancestry, oldest.generation);
+}
+
+void add(SetpointState& state, HistoryPoint point, bool joins) {
+  if (descends_from(point, state.generation_id, state.ancestry)) return;
+  erase(state.ancestry, point.generation);
+  if (state.ancestry.points.full()) forget_an_ancestor(state.ancestry, state.seal);
+  append(state.ancestry, point, joins);
 }
 
 }  // namespace
@@ -30,6 +55,14 @@ bool descends_from(HistoryPoint point, GenerationId generation, const Ancestry& 
          });
 }
 
+bool descends_directly_from(HistoryPoint point, GenerationId generation, const Ancestry& ancestry) {
+  Ancestry own;
+  for (std::size_t index = 0; index < ancestry.points.size(); ++index) {
+    if (!is_joined(ancestry, index)) own.points.push_back(ancestry.points[index]);
+  }
+  return descends_from(point, generation, own);
+}
+
 bool has_forked_from(HistoryPoint point, GenerationId generation, const Ancestry& ancestry) {
   const bool is_named =
       std::ranges::count(ancestry.points, point.generation, &HistoryPoint::generation) > 0;
@@ -37,12 +70,10 @@ bool has_forked_from(HistoryPoint point, GenerationId generation, const Ancestry
          (is_named || point.top > ancestry.forgotten_top);
 }
 
-void add_ancestor(SetpointState& state, HistoryPoint point) {
-  if (descends_from(point, state.generation_id, state.ancestry)) return;
-  auto& points = state.ancestry.points;
-  points.erase_if([&](HistoryPoint each) { return each.generation == point.generation; });
-  if (points.full()) forget_an_ancestor(state.ancestry, state.seal);
-  points.push_back(point);
+void add_ancestor(SetpointState& state, HistoryPoint point) { add(state, point, /*joins=*/false); }
+
+void join_ancestor(SetpointState& state, HistoryPoint point) {
+  add(state, point, /*joins=*/state.configuration.format >= 13);
 }
 
 }  // namespace tidal

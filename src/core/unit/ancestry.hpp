@@ -12,10 +12,18 @@ namespace tidal {
 // False also if it has forgotten that generation.
 bool descends_from(HistoryPoint point, GenerationId generation, const Ancestry& ancestry);
 
-// Whether it certainly has not.
+// Whether it has come from there by cold starts alone. A confirmation takes in only what its
+// gateway knew, and a latched stop raises no mark, so the point does not show whether that gateway
+// knew one.
+bool descends_directly_from(HistoryPoint point, GenerationId generation, const Ancestry& ancestry);
+
+// Whether it certainly has not taken that in.
 bool has_forked_from(HistoryPoint point, GenerationId generation, const Ancestry& ancestry);
 
-// For a cold start from that point, or a confirmation that has retaken what was saved there.
+// For a cold start from that point.
 void add_ancestor(SetpointState& state, HistoryPoint point);
+
+// For a confirmation that has retaken what was saved there.
+void join_ancestor(SetpointState& state, HistoryPoint point);
 
 }  // namespace tidal

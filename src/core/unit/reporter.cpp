@@ -113,6 +113,7 @@ void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decide
       .is_seal_saved = persister.has_saved_seal(),
       .isolated_use = persister.log().last_key_use(persister.state()),
       .ancestry = persister.state().ancestry_to_check(),
+      .relatched = persister.state().relatched,
       .recorded = black_box_entries_};
   post_report(replica.topology.gateways, report, outbox);
   black_box_entries_.clear();

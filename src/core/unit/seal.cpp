@@ -36,7 +36,7 @@ void take_confirmation(SetpointState& state, const Testimony& testimony,
                        const Confirmation& confirmation) {
   const bool joins_a_branch =
       !descends_from(confirmation.witnessed_at, state.generation_id, state.ancestry);
-  add_ancestor(state, confirmation.witnessed_at);
+  join_ancestor(state, confirmation.witnessed_at);
   Seal& seal = state.seal;
   const Seal& witnessed = confirmation.witnessed;
   seal.top = std::max(seal.top, witnessed.top);

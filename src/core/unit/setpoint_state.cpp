@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "core/unit/interlock.hpp"
 #include "core/unit/seal.hpp"
@@ -57,8 +58,10 @@ void drop_oldest_receipt(SetpointState& state) {
   state.receipts.pop_front();
 }
 
-// Never zero. Two stops of one cycle share a name, and reach each disk together.
-StopId stop_decided_in(Cycle cycle) { return static_cast<StopId>(cycle.value % UINT32_MAX + 1); }
+// Each gateway that saw the stop asks for this, and only the first may have it latched again.
+void latch_again(SetpointState& state, StopId lost) {
+  if (std::exchange(state.relatched.value, lost) != lost) state.turbine_run.id = refuted_run;
+}
 
 void record_isolated_use(IsolatedUse& use, std::uint8_t gateway, Cycle cycle) {
   use = {gateway, cycle, use.latest_but_for(gateway)};
@@ -188,7 +191,8 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
   // The last unlock counts as a stop too, or it would let in a start that was sent while locked.
   const bool is_last_unlock = was_locked && !state.locks.is_locked();
   if (is_last_unlock) state.last_set.run = state.version.revision;
-  if (is_stop(request.change) || is_last_unlock) state.last_stop = stop_decided_in(cycle);
+  if (is_stop(request.change) || is_last_unlock) state.last_stop = stop_id_of(cycle);
+  if (request.lost_latch.value) latch_again(state, *request.lost_latch.value);
   if (request.key && request.key->alone)
     record_isolated_use(state.isolated_use, request.key->gateway, cycle);
 }

@@ -623,6 +623,7 @@ KnownStops Gateway::undoable_stops(const PendingSubmission& pending, std::size_t
 Request Gateway::request_for(const PendingSubmission& pending, const Subrequest& subrequest,
                              const TurbineView& view) const {
   Request request{pending.result.id, subrequest.expiry, pending.submission.change};
+  request.lost_latch = {pending.submission.lost_latch};
   if (subrequest.reissued_as != RequestId{}) request.id = subrequest.reissued_as;
   if (!pending.submission.seen.empty()) request.seen = pending.submission.seen[subrequest.position];
   if (!pending.submission.seen_in.empty()) {

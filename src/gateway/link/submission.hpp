@@ -76,6 +76,7 @@ struct Submission {
   CallDeadline deadline;
   // Of a restart: it skips each turbine whose stop has another cause.
   std::optional<StopCause> cause;
+  std::optional<StopId> lost_latch;  // see Request
 };
 
 enum class Reason : std::uint8_t {

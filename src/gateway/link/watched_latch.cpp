@@ -28,7 +28,10 @@ void WatchedLatch::observe(const Report& report, const ReportStanding& standing)
   // A stored count may be an earlier latch's, so only one that was just in sight can be replaced.
   const bool replaces_the_noted = shown_.since == note_.since && shown.since != note_.since;
   shown_ = shown;
-  if (standing.is_deciding) restarts_ = report.restarts;
+  if (standing.is_deciding) {
+    restarts_ = report.restarts;
+    relatched_ = report.relatched.value;
+  }
   if (is_late) return;
 
   newest_sample_ = report.sample.cycle;
@@ -105,7 +108,8 @@ bool WatchedLatch::has_counted_a_restart() const {
 }
 
 bool WatchedLatch::may_be_lost(bool is_same_history) const {
-  return is_absent() && (!is_same_history || (note_.is_run_unsaved && !has_counted_a_restart()));
+  const bool is_settled = has_counted_a_restart() || relatched_ == stop_id_of(note_.since);
+  return is_absent() && (!is_same_history || (note_.is_run_unsaved && !is_settled));
 }
 
 GatewaySet WatchedLatch::unheard_of(GatewaySet gateways) const {

@@ -194,9 +194,10 @@ bool Witness::is_on_history_of_latch(const Unit& unit) const {
   const Seal& seal = unit.decided.seal;
   HistoryPoint seen_at = unit.latch.note().seen_at;
   if (seen_at == HistoryPoint{}) seen_at = unit.entry.taken_in;
-  if (seal.owes(self_))
-    return has_passed(unit.decided, seen_at) && !seal.spoken_for.contains(self_);
-  return !seal.is_held || seen_at.generation == unit.decided.values.generation_id;
+  const GenerationId present = unit.decided.values.generation_id;
+  if (!seal.owes(self_)) return !seal.is_held || seen_at.generation == present;
+  return descends_directly_from(seen_at, present, unit.decided.ancestry) &&
+         !seal.spoken_for.contains(self_);
 }
 
 bool Witness::has_lost_latch(const Unit& unit) const {

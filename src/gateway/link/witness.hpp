@@ -141,8 +141,9 @@ class Witness {
   // Whether a gateway that may know of an earlier cause of an `unproven` stop has yet to say so.
   [[nodiscard]] bool awaits_a_cause(TurbineId turbine) const;
 
-  // The turbine has lost a latch, and its unit takes no objection. A saved stop must stand in.
+  // The turbine has lost a latch, and its unit takes no objection. A request must restore it.
   [[nodiscard]] bool runs_without_its_latch(TurbineId turbine) const;
+  // Before format 13 no request can, and a saved stop stands in for the latch.
   void on_switched_off(TurbineId turbine);
 
   // ---- For an engineer ----

@@ -78,7 +78,9 @@ void LostLatches::take_reply(GatewayIndex other, const std::string& reply) try {
 
 void LostLatches::switch_off(TurbineId turbine) {
   next_stop_[turbine] = LocalTime::max();
-  const Submission stop{.turbines = {turbine}, .change = {.run = false}};
+  const Submission stop{.turbines = {turbine},
+                        .change = {.run = false},
+                        .lost_latch = stop_id_of(witness_.latch(turbine).note().since)};
   AuditEvent event = audit_event_of("setpoints", stop, gateway_.view(), loop_.now());
   event.who = "the gateway";
   const std::string why = fmt::format("the turbine's disk has lost a latched stop for {}; ",
@@ -88,7 +90,8 @@ void LostLatches::switch_off(TurbineId turbine) {
       AuditResult outcome = audit_result_of(result);
       outcome.detail = why + outcome.detail;
       conclude(outcome);
-      if (result.succeeded() || result.count(Reason::unwitnessed) > 0) {
+      const bool is_saved = result.succeeded() || result.count(Reason::unwitnessed) > 0;
+      if (is_saved && gateway_.view().turbine(turbine, loop_.now()).configuration.format < 13) {
         witness_.on_switched_off(turbine);
       }
       next_stop_[turbine] = loop_.now() + stop_pause;

@@ -2,7 +2,8 @@
 // held (gateway/link/watched_latch.hpp).
 //
 // If an `unproven` stop has taken its place, only another gateway may have seen the cause. So each
-// gateway asks the others. If nothing has, the turbine would run, so it is switched off.
+// gateway asks the others. If nothing has, the turbine would run, so it is switched off, and its
+// unit makes it latch again.
 #pragma once
 
 #include <map>
