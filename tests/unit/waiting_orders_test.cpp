@@ -115,7 +115,7 @@ TEST_F(AWaitingOrder, ToMoveThatThePeersChoseBeforeADrainOfAnotherReplicaIsNotNo
   const Outlook replica{
       topology, build, endpoint, heard, persister, sample, {}, now, ClockState::synchronized, true};
   ReconfigurationPolicy policy;
-  policy.on_order({wanted}, now);
+  policy.on_order({wanted});
 
   const auto noted = [&] {
     policy.choose(replica, state.membership);

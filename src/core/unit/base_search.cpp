@@ -162,8 +162,8 @@ void BaseSearch::on_offer(ReplicaIndex from, const BaseOffer& offer, const Outlo
   if (key) offered = {offer.author, state, *key, hash_of(state), offer.author == from};
 }
 
-void BaseSearch::on_force(const ForceColdStart& order, Cycle now) {
-  forced_ = Forced{order.seen, order.format, now + force_valid_cycles};
+void BaseSearch::on_force(const ForceColdStart& order, Cycle sent) {
+  forced_ = Forced{order.seen, order.format, sent + force_valid_cycles};
 }
 
 // An order to force is sent only once, so it must not expire in a leap.
@@ -213,6 +213,10 @@ BaseSearch::Detour BaseSearch::advance(const Outlook& replica, const Follower& f
   std::optional<ProposedBase>& offered = attempt_.offered;
   if (offered && offered->author != replica.index() && ++offered->age_wakes > report_lifetime_wakes)
     offered.reset();
+  if (forced_ && replica.cycle > forced_->until) {
+    forced_.reset();
+    offered.reset();
+  }
   const Detour detour = offered ? Detour{} : propose(replica, output);
   has_chosen_ = offered.has_value();
   if (!offered) return detour;

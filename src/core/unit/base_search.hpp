@@ -63,7 +63,7 @@ class BaseSearch {
   void on_report(ReplicaIndex from, const DiskReport& report);
   void on_report(ReplicaIndex from, const MemberReport& report);
   void on_offer(ReplicaIndex from, const BaseOffer& offer, const Outlook& replica);
-  void on_force(const ForceColdStart& order, Cycle now);
+  void on_force(const ForceColdStart& order, Cycle sent);
   void on_leap(const Leap& leap);
   void on_confirmation();
 

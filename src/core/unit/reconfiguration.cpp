@@ -6,7 +6,6 @@
 namespace tidal {
 namespace {
 
-constexpr std::int64_t order_valid_cycles = 30;
 constexpr int candidate_timeout_cycles = 3 * candidate_heartbeat_period_cycles;
 
 ReplicaIndex other_peer(const Outlook& replica, ReplicaIndex peer) {
@@ -126,6 +125,12 @@ std::optional<Configuration> outdating(const Outlook& replica, Configuration wan
   return wanted;
 }
 
+// Another engineer may have confirmed the unit with its present law, even in this note.
+bool is_overruled(const Reconfiguration& order, const Note& note, const Seal& seal) {
+  const std::optional<std::uint8_t> round = order.only_in_round.value;
+  return round && (round != seal.round || (note.testimony && note.testimony->confirmation));
+}
+
 }  // namespace
 
 // A replica that is not on its planned host is on a spare already, or is about to move for good.
@@ -135,25 +140,29 @@ std::optional<ReplicaIndex> replica_to_evacuate(const Outlook& replica, const Dr
                                                                       : std::nullopt;
 }
 
-void ReconfigurationPolicy::on_order(const Reconfiguration& order, Cycle now) {
-  ordered_ = Ordered{order.wanted, now + order_valid_cycles, true};
+void ReconfigurationPolicy::on_order(const Reconfiguration& order) {
+  ordered_ = order;
+  is_to_forward_ = true;
 }
 
-// It never replaces an order from a gateway, and is not forwarded again, so it cannot go round.
-void ReconfigurationPolicy::on_forwarded_order(const Reconfiguration& order, Cycle now) {
-  if (!ordered_) ordered_ = Ordered{order.wanted, now + order_valid_cycles, false};
+// It only renews an order that is waiting, and is not forwarded again, so it cannot go round.
+void ReconfigurationPolicy::on_forwarded_order(const Reconfiguration& order) {
+  if (!ordered_) is_to_forward_ = false;
+  if (is_to_forward_) return;
+  if (!ordered_ || (ordered_->wanted == order.wanted && ordered_->expiry < order.expiry))
+    ordered_ = order;
 }
 
 // The leader may be cut off from the gateway, and notes only a change that it wants itself.
 std::optional<Reconfiguration> ReconfigurationPolicy::take_order_to_forward() {
-  if (!ordered_ || ordered_->wanted != wanted_ || !std::exchange(ordered_->is_to_forward, false))
+  if (!ordered_ || ordered_->wanted != wanted_ || !std::exchange(is_to_forward_, false))
     return std::nullopt;
-  return Reconfiguration{ordered_->wanted};
+  return ordered_;
 }
 
 bool ReconfigurationPolicy::choose(const Outlook& replica, const Membership& membership,
                                    const AvailableLaws& laws) {
-  if (ordered_ && replica.cycle > ordered_->until) ordered_.reset();
+  if (ordered_ && has_lapsed(ordered_->expiry, replica.cycle)) ordered_.reset();
   const bool obeys = ordered_ && can_adopt(replica, membership, ordered_->wanted) &&
                      laws.prepare(ordered_->wanted.law);
   wanted_ = obeys ? ordered_->wanted : unordered_move(replica, membership);
@@ -195,6 +204,10 @@ void ReconfigurationPolicy::write(Note& note, const Outlook& replica,
   // The turbine has yet to count the last move's new host.
   if (current.assignment.since != replica.assignment().since) return;
   const std::optional<Configuration> agreed = agreed_change(replica, state);
+  if (ordered_ && ordered_->wanted == agreed) {
+    if (is_overruled(*ordered_, note, state.setpoint_state.seal)) return;
+    note.reconfiguration_expiry = ordered_->expiry;
+  }
   if (!state.move) {
     note.reconfiguration = agreed;
   } else if (!agreed || agreed->assignment.hosts[state.move->replica] != state.move->host) {

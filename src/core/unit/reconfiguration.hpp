@@ -40,8 +40,8 @@ std::optional<ReplicaIndex> replica_to_evacuate(const Outlook& replica, const Dr
 // Which change this replica is ready for, and whether the others are too.
 class ReconfigurationPolicy {
  public:
-  void on_order(const Reconfiguration& order, Cycle now);
-  void on_forwarded_order(const Reconfiguration& order, Cycle now);
+  void on_order(const Reconfiguration& order);
+  void on_forwarded_order(const Reconfiguration& order);
 
   // Call in each cycle in which the replica votes. Returns whether it needs a test of the disk.
   bool choose(const Outlook& replica, const Membership& membership, const AvailableLaws& laws = {});
@@ -52,16 +52,11 @@ class ReconfigurationPolicy {
   void write(Note& note, const Outlook& replica, const GroundState& state) const;
 
  private:
-  struct Ordered {
-    Configuration wanted;
-    Cycle until;
-    bool is_to_forward = false;
-  };
-
   [[nodiscard]] std::optional<Configuration> agreed_change(const Outlook& replica,
                                                            const GroundState& state) const;
 
-  std::optional<Ordered> ordered_;
+  std::optional<Reconfiguration> ordered_;
+  bool is_to_forward_ = false;
   std::optional<Configuration> wanted_;
 };
 

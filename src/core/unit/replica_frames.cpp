@@ -11,17 +11,34 @@ namespace tidal {
 
 namespace {
 
-// These orders carry no expiry, and may have been given up while the network held their frame. A
-// gateway repeats them, so one of its own is dropped too if the round trip is too long to measure.
+// A frame is no older than its round trip, whatever its sender takes the cycle to be.
+std::int64_t age_cycles(const Delivery& frame, const Timetable& timetable) {
+  return std::max(frame.least_round_trip, 0ns) / timetable.timing.cycle;
+}
+
+// An engineer's order may have been given up while the network held its frame. A gateway repeats
+// it, so one of its own is dropped too if the round trip is too long to measure.
 bool is_outdated(const Delivery& frame, const Timetable& timetable) {
   const auto* testimony = std::get_if<Testimony>(&frame.message);
-  const bool has_no_expiry = (testimony != nullptr && testimony->confirmation) ||
-                             std::holds_alternative<DrainOrder>(frame.message) ||
-                             std::holds_alternative<Reconfiguration>(frame.message) ||
-                             std::holds_alternative<ForceColdStart>(frame.message);
-  if (!has_no_expiry) return false;
-  return (frame.from.is_gateway() && !frame.round_trip) ||
-         frame.least_round_trip > limits::request_lifetime_cycles * timetable.timing.cycle;
+  const bool is_order = (testimony != nullptr && testimony->confirmation) ||
+                        std::holds_alternative<DrainOrder>(frame.message) ||
+                        std::holds_alternative<Reconfiguration>(frame.message) ||
+                        std::holds_alternative<ForceColdStart>(frame.message);
+  return is_order && ((frame.from.is_gateway() && !frame.round_trip) ||
+                      age_cycles(frame, timetable) > limits::order_lifetime_cycles);
+}
+
+// An order that a peer has forwarded keeps its expiry, if the unit's format has carried that.
+template <typename Order>
+Order dated(Order order, Cycle sent) {
+  const Cycle latest = sent + limits::order_lifetime_cycles;
+  order.expiry = {std::min(order.expiry.value.value_or(latest), latest)};
+  return order;
+}
+
+Testimony dated(Testimony testimony, Cycle sent) {
+  if (testimony.confirmation) testimony.confirmation = dated(*testimony.confirmation, sent);
+  return testimony;
 }
 
 }  // namespace
@@ -103,6 +120,7 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now, LocalTime arrived)
     return;
 
   const ReplicaIndex from = frame.from.index;
+  const Cycle sent = now - age_cycles(frame, topology_.timetable);
   const Overloaded dispatch{
       [&](const Heartbeat& heartbeat) {
         if (frame.overtaken) return;
@@ -128,10 +146,12 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now, LocalTime arrived)
       [&](const ForwardedRequest& each) {
         requests_.receive(each.request, frame.from, now, each.checked_through);
       },
-      [&](const Testimony& testimony) { orders_.receive(testimony, true, now); },
+      [&](const Testimony& testimony) { orders_.receive(dated(testimony, sent), true, now); },
       [&](const ExportAllowance& lease) { orders_.receive(lease.allowance, true, now); },
-      [&](const DrainOrder& order) { on_drain_order(order, frame, now); },
-      [&](const Reconfiguration& order) { reconfiguration_.on_forwarded_order(order, now); },
+      [&](const DrainOrder& order) { on_drain_order(dated(order, sent), frame, now); },
+      [&](const Reconfiguration& order) {
+        reconfiguration_.on_forwarded_order(dated(order, sent));
+      },
       [](const auto& /*only its time stamps matter*/) {},
   };
   std::visit(dispatch, frame.message);
@@ -143,19 +163,21 @@ void Replica::on_drain_order(const DrainOrder& order, const Delivery& frame, Cyc
 }
 
 void Replica::on_gateway_frame(const Delivery& frame, Cycle now, LocalTime arrived) {
+  const Cycle sent = now - age_cycles(frame, topology_.timetable);
   const Overloaded dispatch{
       [&](const Request& request) {
         if (is_valid(request.change, ratings_, laws_)) requests_.receive(request, frame.from, now);
       },
       [&](const ExportAllowance& lease) { orders_.receive(lease.allowance, false, now); },
       [&](const Testimony& testimony) {
-        if (testimony.gateway == frame.from.unit) orders_.receive(testimony, false, now);
+        if (testimony.gateway == frame.from.unit)
+          orders_.receive(dated(testimony, sent), false, now);
       },
-      [&](const DrainOrder& order) { on_drain_order(order, frame, now); },
-      [&](const Reconfiguration& order) { reconfiguration_.on_order(order, now); },
+      [&](const DrainOrder& order) { on_drain_order(dated(order, sent), frame, now); },
+      [&](const Reconfiguration& order) { reconfiguration_.on_order(dated(order, sent)); },
       [&](const ForceColdStart& order) {
         if (base_search_.blocked_by(outlook(arrived), follower_) != ColdStartBlock::none)
-          base_search_.on_force(order, now);
+          base_search_.on_force(order, sent);
       },
       [](const auto& /*only its time stamps matter*/) {},
   };

@@ -166,13 +166,19 @@ std::optional<Hash> StateMachine::digest_after(const LogEntry& entry, ReplicaLog
   return has_stepped && has_kept_law ? std::optional{copy.digest_} : std::nullopt;
 }
 
+// A note waits in the turbine while that is paused, so only the step can tell what has lapsed.
 void StateMachine::apply(const Note& note) {
+  const Cycle now = state_.cycle;
   state_.is_run_saved |= note.is_run_saved;
-  if (note.drain)
-    apply_drain(state_.membership.drain, *note.drain, state_.seated.hosts, state_.cycle, format());
-  if (note.reconfiguration) reconfigure(*note.reconfiguration);
-  advance_move(note.move_step);
-  if (note.testimony) apply_testimony(state_.setpoint_state, *note.testimony);
+  if (note.drain && !has_lapsed(note.drain->expiry, now))
+    apply_drain(state_.membership.drain, *note.drain, state_.seated.hosts, now, format());
+  if (!has_lapsed(note.reconfiguration_expiry, now)) {
+    if (note.reconfiguration) reconfigure(*note.reconfiguration);
+    advance_move(note.move_step);
+  }
+  if (note.testimony &&
+      !has_lapsed(note.testimony->confirmation.value_or(Confirmation{}).expiry, now))
+    apply_testimony(state_.setpoint_state, *note.testimony);
   if (note.allowance) grant(state_, *note.allowance);
   for (const Request& request : note.requests) {
     if (is_within(ratings_, request.change))

@@ -272,17 +272,22 @@ RequestId Gateway::new_id() {
   return RequestId{std::bit_cast<std::array<std::uint64_t, 2>>(tag)[0] | 1U};
 }
 
-void Gateway::send_to_unit(TurbineId turbine, const auto& message) {
+void Gateway::send_to_unit(TurbineId turbine, const auto& message, LocalTime until) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    outbox_.push_back({NodeId::replica(turbine, index), message});
+    outbox_.push_back({NodeId::replica(turbine, index), message, until});
   }
+}
+
+// A replica dates an engineer's order by its frame, which would not show a hang of this gateway.
+void Gateway::order_unit(TurbineId turbine, const auto& order, LocalTime now) {
+  send_to_unit(turbine, order, now + cycles(limits::report_period_cycles));
 }
 
 void Gateway::send_time_to(TurbineId turbine) { send_to_unit(turbine, TimeOnly{}); }
 
 bool Gateway::force_cold_start(TurbineId turbine, Version seen, LocalTime now) {
   if (!is_blocked_at(turbine, seen, now)) return false;
-  send_to_unit(turbine, ForceColdStart{seen, format_of_array(now)});
+  order_unit(turbine, ForceColdStart{seen, format_of_array(now)}, now);
   return true;
 }
 
@@ -347,9 +352,9 @@ bool Gateway::is_blocked_at(TurbineId turbine, Version seen, LocalTime now) cons
 }
 
 LocalTime Gateway::advance(LocalTime now) {
-  for (const auto& [turbine, order] : drainer_.advance(view_, now)) send_to_unit(turbine, order);
+  for (const auto& [turbine, order] : drainer_.advance(view_, now)) order_unit(turbine, order, now);
   for (const auto& [turbine, order] : reconfigurer_.advance(view_, now))
-    send_to_unit(turbine, order);
+    order_unit(turbine, order, now);
   control_export(now);
   const LocalTime latest =
       std::min({drainer_.next_due().value_or(now + 1s), reconfigurer_.next_due().value_or(now + 1s),
@@ -371,10 +376,10 @@ LocalTime Gateway::advance(LocalTime now) {
 std::optional<Datagram> Gateway::transmit(LocalTime now) {
   if (auto challenge = endpoint_.next_challenge(now)) return challenge;
   // Messages for a turbine that has just been retired are dropped, and their requests time out.
-  // So is a confirmation that has run out, as when this gateway has hung.
+  // So is an order that has run out, as when this gateway has hung.
   const auto is_dropped = [&](const Outgoing& it) {
     const auto* testimony = std::get_if<Testimony>(&it.message);
-    return view_.numbers().is_retired(it.to.unit) ||
+    return view_.numbers().is_retired(it.to.unit) || now > it.until ||
            (testimony != nullptr && testimony->confirmation &&
             !witness_.is_confirming(it.to.unit, now));
   };

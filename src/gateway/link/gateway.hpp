@@ -166,9 +166,11 @@ class Gateway {
     std::variant<Request, TimeOnly, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
                  Testimony>
         message;
+    LocalTime until = LocalTime::max();  // it is dropped if it has not left by then
   };
 
-  void send_to_unit(TurbineId turbine, const auto& message);
+  void send_to_unit(TurbineId turbine, const auto& message, LocalTime until = LocalTime::max());
+  void order_unit(TurbineId turbine, const auto& order, LocalTime now);
   [[nodiscard]] Format format_of_array(LocalTime now) const;
   bool check_delay(const Delivery& delivery, Duration delay);
   void bear_witness(NodeId replica, const Report& report, LocalTime now);

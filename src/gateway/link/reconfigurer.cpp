@@ -14,10 +14,10 @@ using Orders = UnitOrders<Reconfiguration>;
 
 constexpr std::int64_t timeout_cycles = 300;  // for each change
 
-// A replica keeps an order for 30 cycles, and its leader may then keep it as long again. A failure
-// is told only once the last order has lapsed and the unit has reported, or the change could
-// still follow.
-constexpr std::int64_t lapse_cycles = 60 + 2 * limits::report_period_cycles;
+// In format 12 an order that is forwarded to the leader begins its lifetime anew. A failure is told
+// only once the last order has lapsed and the unit has reported, or the change could still follow.
+constexpr std::int64_t lapse_cycles =
+    2 * limits::order_lifetime_cycles + 2 * limits::report_period_cycles;
 
 // A move loads the disks and the network, so only about one host's worth of units change at
 // once. The same number of failures ends the job.
@@ -123,8 +123,13 @@ bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result
   const Configuration next = next_towards(task.goal, view);
   if (view.reintegrated_replicas == 0 || next == current) return false;
   if (awaits_witness(task.goal, view.seal)) return false;
+  Reconfiguration order{next};
+  if (task.goal.is_retaken) {
+    if (!view.seal.is_held) return false;
+    order.only_in_round = {view.seal.round};
+  }
   if (next.law != current.law) task.law_ordered_against = current;
-  orders.push_back({turbine, {next}});
+  orders.emplace_back(turbine, order);
   return false;
 }
 

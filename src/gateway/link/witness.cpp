@@ -456,6 +456,11 @@ bool Witness::confirm(TurbineId turbine, GenerationId generation, GatewaySet lef
   return true;
 }
 
+void Witness::withdraw(TurbineId turbine, LocalTime until, LocalTime now) {
+  std::optional<Order>& order = at(turbine).order;
+  if (order && order->until == until) order->until = now;
+}
+
 bool Witness::is_confirming(TurbineId turbine, LocalTime now) const {
   const Unit& unit = of(turbine);
   return unit.order && unit.order->generation == unit.decided.values.generation_id &&

@@ -169,6 +169,8 @@ class Witness {
   // can only leave itself out.
   bool confirm(TurbineId turbine, GenerationId generation, GatewaySet left_out, LocalTime until,
                Keep keep = Keep::surely_later);
+  // Ends the confirmation that was given this `until`, before its time.
+  void withdraw(TurbineId turbine, LocalTime until, LocalTime now);
 
   // Whether the unit has yet to take the last confirmation, and that has not run out.
   [[nodiscard]] bool is_confirming(TurbineId turbine, LocalTime now) const;

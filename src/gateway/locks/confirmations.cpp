@@ -96,7 +96,8 @@ void Confirmations::post_confirmation(const Call& call) {
            "generation from /api/v1/status");
   }
 
-  const ConfirmOrder order{{.who = call.caller.name, .from = call.request.from}, left_out, keep};
+  ConfirmOrder order{{.who = call.caller.name, .from = call.request.from}, left_out, keep};
+  order.deadline = call.deadline;
   const auto act = [=, this, respond = call.respond](const AuditLog::Conclude& conclude) {
     ConfirmOrder answered = order;
     answered.done = [=](const ConfirmResult& result) {
@@ -119,7 +120,7 @@ void Confirmations::post_confirmation(const Call& call) {
 
 void Confirmations::begin(ConfirmOrder order, std::span<const TurbineId> turbines,
                           std::span<const GenerationId> seen) {
-  order.deadline = loop_.now() + order_lifetime;
+  order.deadline.at = loop_.now() + order_lifetime;
   for (std::size_t position = 0; const TurbineId turbine : turbines) {
     const GenerationId named = seen[position++];
     const TurbineView view = gateway_.view().turbine(turbine, loop_.now());
@@ -140,11 +141,21 @@ void Confirmations::on_forced_cold_start(AuditEvent by, TurbineId turbine, Gatew
                 [&](const ConfirmOrder& it) { return !it.done && it.awaited.contains(turbine); });
   ConfirmOrder& order = orders_.emplace_back(ConfirmOrder{std::move(by), left_out});
   order.awaited[turbine] = {};
-  order.deadline = loop_.now() + order_lifetime;
+  order.deadline.at = loop_.now() + order_lifetime;
+}
+
+// An engineer who has left may choose otherwise at another gateway.
+void Confirmations::end_if_abandoned(ConfirmOrder& order) {
+  const LocalTime now = loop_.now();
+  if (now >= order.deadline.at || !order.deadline.is_abandoned()) return;
+  for (const auto& [turbine, progress] : order.awaited)
+    gateway_.witness().withdraw(turbine, order.deadline.at, now);
+  order.deadline.at = now;
 }
 
 void Confirmations::advance() {
   orders_.remove_if([&](ConfirmOrder& order) {
+    end_if_abandoned(order);
     for (auto it = order.awaited.begin(); it != order.awaited.end();) {
       const bool is_done = carry_on(order, it->first, it->second);
       if (is_done && it->second.conclude_law) it->second.conclude_law();
@@ -161,7 +172,7 @@ void Confirmations::advance() {
 bool Confirmations::carry_on(ConfirmOrder& order, TurbineId turbine, TurbineProgress& progress) {
   const TurbineView view = gateway_.view().turbine(turbine, loop_.now());
   const GenerationId present = view.newest.generation_id;
-  const bool is_late = loop_.now() >= order.deadline;
+  const bool is_late = loop_.now() >= order.deadline.at;
   if (!progress.generation && view.awaits_locks) progress.generation = present;
   const bool is_its = progress.generation == present;
   if (is_its && view.reintegrated_replicas > 0 && !view.awaits_locks) {
@@ -171,8 +182,8 @@ bool Confirmations::carry_on(ConfirmOrder& order, TurbineId turbine, TurbineProg
   if (is_late) {
     // A failure is told only once no copy that is on its way can still be taken.
     const bool may_be_taken =
-        progress.is_sent && witness_.is_confirming(turbine, order.deadline) &&
-        loop_.now() < order.deadline + lapse_cycles * gateway_.view().cycle_length();
+        progress.is_sent && witness_.is_confirming(turbine, order.deadline.at) &&
+        loop_.now() < order.deadline.at + lapse_cycles * gateway_.view().cycle_length();
     if (!may_be_taken) give_up(order.result, turbine, view);
     return !may_be_taken;
   }
@@ -183,7 +194,7 @@ bool Confirmations::carry_on(ConfirmOrder& order, TurbineId turbine, TurbineProg
   }
   GatewaySet left_out = order.left_out.without(view.seal.vouched);
   if (witness_.is_loaded()) left_out.erase(witness_.self());
-  progress.is_sent = gateway_.confirm(turbine, present, left_out, order.deadline, order.keep);
+  progress.is_sent = gateway_.confirm(turbine, present, left_out, order.deadline.at, order.keep);
   if (progress.is_sent) order.result.left_out.bits |= left_out.bits;
   return false;
 }
@@ -218,25 +229,25 @@ Json Confirmations::difference_at(TurbineId turbine, const TurbineView& view) co
 bool Confirmations::retake_all(const ConfirmOrder& order, TurbineId turbine,
                                TurbineProgress& progress) {
   if (const std::optional<Change> change = witness_.retaking(turbine)) {
-    if (!progress.retaken) retake(order.by, turbine, *change);
+    if (!progress.retaken) retake(order, turbine, *change);
     progress.retaken = change;
     return false;
   }
   const std::optional<Hash> law = witness_.lost_law(turbine, order.keep);
-  if (law && !progress.conclude_law) retake_law(order.by, turbine, *law, progress);
+  if (law && !progress.conclude_law) retake_law(order, turbine, *law, progress);
   const std::optional<Change> parameters = witness_.lost_parameters(turbine, order.keep);
   if (parameters && !std::exchange(progress.has_sent_parameters, true)) {
-    for (const Change& part : in_valid_parts(*parameters)) retake(order.by, turbine, part);
+    for (const Change& part : in_valid_parts(*parameters)) retake(order, turbine, part);
   }
   return !law && !parameters;
 }
 
-void Confirmations::retake_law(const AuditEvent& by, TurbineId turbine, Hash law,
+void Confirmations::retake_law(const ConfirmOrder& order, TurbineId turbine, Hash law,
                                TurbineProgress& progress) {
   const auto running = [this, turbine] {
     return gateway_.view().turbine(turbine, loop_.now()).law;
   };
-  AuditEvent event = by;
+  AuditEvent event = order.by;
   event.action = "law";
   event.turbines = {turbine};
   event.before = {{"law", law_name(running())}};
@@ -245,19 +256,24 @@ void Confirmations::retake_law(const AuditEvent& by, TurbineId turbine, Hash law
     trail_.record(event, {running() == law ? AuditOutcome::done : AuditOutcome::unknown,
                           "switched again, as old disks had lost it"});
   };
-  gateway_.reconfigurer().begin({{.turbine = turbine, .law = law, .is_retaken = true}},
-                                loop_.now());
+  const auto has_ended = [this, deadline = order.deadline] {
+    return deadline.is_over(loop_.now());
+  };
+  gateway_.reconfigurer().begin({{.turbine = turbine, .law = law, .is_retaken = true}}, loop_.now(),
+                                {.has_sender_left = has_ended});
 }
 
 // If this gateway hangs, the order is dropped, as it might otherwise meet a later hold.
-void Confirmations::retake(const AuditEvent& by, TurbineId turbine, const Change& change) {
-  const Submission submission{.turbines = {turbine}, .change = change, .is_sent_on = true};
+void Confirmations::retake(const ConfirmOrder& order, TurbineId turbine, const Change& change) {
+  Submission submission{.turbines = {turbine}, .change = change, .is_sent_on = true};
+  // Anything else that is retaken can only tighten.
+  if (change.tuning != Tuning{}) submission.deadline = order.deadline;
   const char* action = change.tuning == Tuning{} ? "setpoints" : "parameters";
   AuditEvent event =
       audit_event_of(is_lock(change) ? "lock" : action, submission, gateway_.view(), loop_.now());
   event.is_stop = true;
-  event.who = by.who;
-  event.from = by.from;
+  event.who = order.by.who;
+  event.from = order.by.from;
   if (is_lock(change)) event.after["retaken"] = table_.describe(turbine, ids_of(change.lock));
   trail_.perform(event, [=, this](const AuditLog::Conclude& conclude) {
     dispatcher_.submit(submission, [=](const Result& result) {

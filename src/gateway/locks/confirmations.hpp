@@ -43,7 +43,7 @@ class Confirmations {
     GatewaySet left_out;
     Keep keep = Keep::surely_later;
     std::map<TurbineId, TurbineProgress> awaited;
-    LocalTime deadline;
+    CallDeadline deadline;  // it takes several rounds, so it has longer than other changes
     ConfirmResult result;
     std::function<void(const ConfirmResult&)> done;
   };
@@ -52,12 +52,14 @@ class Confirmations {
   void begin(ConfirmOrder order, std::span<const TurbineId> turbines,
              std::span<const GenerationId> seen);
   void on_forced_cold_start(AuditEvent by, TurbineId turbine, GatewaySet left_out);
+  void end_if_abandoned(ConfirmOrder& order);
   // Returns whether the order is done with this turbine.
   bool carry_on(ConfirmOrder& order, TurbineId turbine, TurbineProgress& progress);
-  void retake_law(const AuditEvent& by, TurbineId turbine, Hash law, TurbineProgress& progress);
+  void retake_law(const ConfirmOrder& order, TurbineId turbine, Hash law,
+                  TurbineProgress& progress);
   // Returns whether the unit has all that the order is to retake.
   bool retake_all(const ConfirmOrder& order, TurbineId turbine, TurbineProgress& progress);
-  void retake(const AuditEvent& by, TurbineId turbine, const Change& change);
+  void retake(const ConfirmOrder& order, TurbineId turbine, const Change& change);
   // Null unless the turbine's law or parameters differ from the witnessed ones.
   [[nodiscard]] nlohmann::json difference_at(TurbineId turbine, const TurbineView& view) const;
   void give_up(ConfirmResult& result, TurbineId turbine, const TurbineView& view) const;
