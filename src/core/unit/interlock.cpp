@@ -24,11 +24,10 @@ bool lacks_room(const LockSet& locks, const Change& change) {
 }
 
 // A held unit only tightens, so a witness can tell from its values alone that it has lost an order.
-// A stop gets through whatever comes with it.
+// A stop is never barred. From format 13 it leaves a higher limit behind (setpoint_state.cpp).
 bool loosens(const Setpoints& present, const Change& change) {
-  const bool raises_a_limit = change.power_limit_w > present.power_limit_w ||
-                              change.speed_limit_urad_s > present.speed_limit_urad_s;
-  return would_start(change) || is_unlock(change) || (raises_a_limit && change.run != false);
+  return would_start(change) || is_unlock(change) ||
+         (raises_a_limit(present, change) && change.run != false);
 }
 
 }  // namespace
@@ -46,6 +45,11 @@ void add_holders(Locks& locks, const Locks& added) {
 bool is_barred_by_locks(const LockSet& locks, const Change& change) {
   if (would_start(change) && locks.is_locked()) return true;
   return !change.displaces && lacks_room(locks, change);
+}
+
+bool raises_a_limit(const Setpoints& present, const Change& change) {
+  return change.power_limit_w > present.power_limit_w ||
+         change.speed_limit_urad_s > present.speed_limit_urad_s;
 }
 
 bool is_barred(const SetpointState& state, const Change& change) {

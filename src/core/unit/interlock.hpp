@@ -36,8 +36,10 @@ inline bool would_start(const Change& change) {
 // Whether the change would start a locked turbine, or add more locks than there is room for.
 bool is_barred_by_locks(const LockSet& locks, const Change& change);
 
-// The same, or whether the unit is held and it is a start, an unlock or a higher limit, or the hold
-// that it was for is over.
+bool raises_a_limit(const Setpoints& present, const Change& change);
+
+// Whether locks bar it, or the unit is held and it is a start, an unlock or a higher limit, or the
+// hold that it was for is over.
 bool is_barred(const SetpointState& state, const Change& change);
 
 // For a change that is not barred, and is decided in `cycle`.

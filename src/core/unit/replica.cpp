@@ -445,6 +445,7 @@ Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
                      ? start.disk->setpoint_state
                      : SetpointState{.in_force = {at_birth(config.ratings, config.was_added)}},
                  start.disk ? start.disk->used_keys : UsedKeys{}),
+      requests_(start.laws),
       laws_(start.laws),
       ratings_(config.ratings),
       build_(start.build),

@@ -49,13 +49,14 @@ Answer answer_for(const Request& request, AssignedRevision assigned, Outcome out
           .newest = persister.state().newest_setpoints(),
           .before = persister.log().setpoints_of(assigned.revision - 1),
           .receipt = receipt_id_of(request),
-          .may_repeat = persister.log().may_repeat_a_stop(request)};
+          .may_repeat = persister.log().may_repeat_a_stop(request),
+          .omission = {assigned.omission}};
 }
 
 std::optional<Answer> answer_to(const Request& request, const SetpointPersister& persister) {
   const VersionedSetpoints newest = persister.state().newest_setpoints();
   if (const auto assigned = known_revision_of(request, persister)) {
-    const auto [revision, start] = *assigned;
+    const auto [revision, start, omission] = *assigned;
     // A generation that left no trace on any disk may have run without it since that start.
     if (start < newest.version.generation) {
       return Answer{.request = request.id, .outcome = Outcome::forgotten, .newest = newest};
@@ -92,8 +93,12 @@ bool has_all_receipts_after(const SetpointState& state, Cycle decided) {
   return state.version.generation < decided && state.dropped_start <= decided;
 }
 
+// A gateway sends another law's parameters if they may have applied before a switch. If they have
+// not, they are left to expire.
 bool may_be_taken(const auto& waiting, const SetpointState& state, const RevisionLog& log,
-                  Cycle cycle) {
+                  Cycle cycle, Laws laws) {
+  const Change& change = waiting.request.change;
+  if (!is_stop(change) && is_for_other_law(change, state.configuration.law, laws)) return false;
   return is_due(state, waiting.request, cycle) && !log.keyed_stop_of(waiting.request) &&
          (has_all_receipts_after(state, waiting.checked_through) ||
           log.rules_out(waiting.request, state));
@@ -117,6 +122,7 @@ void RequestQueue::receive(const Request& request, NodeId from, Cycle now, Cycle
     entry = waiting_.insert(waiting_.end(), {request, now});
   }
   if (from.is_gateway()) entry->is_answered_with_save = false;
+  entry->request.only_stop.value |= request.only_stop.value;
   entry->checked_through = std::max(entry->checked_through, checked_through);
   Recipients& gateways = entry->gateways;
   if (from.is_gateway() && std::find(gateways.begin(), gateways.end(), from) == gateways.end()) {
@@ -142,7 +148,8 @@ Requests RequestQueue::due(const SetpointState& state, const RevisionLog& log, C
   for (const Urgency urgency : {Urgency::stop, Urgency::timed, Urgency::plain}) {
     for (const Waiting& each : waiting_) {
       if (chosen.full()) return chosen;
-      if (urgency_of(each.request) != urgency || !may_be_taken(each, state, log, cycle)) continue;
+      if (urgency_of(each.request) != urgency || !may_be_taken(each, state, log, cycle, laws_))
+        continue;
       if (has_taken_its_key(each.request, state, chosen)) continue;
       Request request = each.request;
       if (!state.seal.is_held) request.clock.reset();  // room for requests is scarce
@@ -160,7 +167,7 @@ std::optional<Request> RequestQueue::to_forward(const SetpointState& state, cons
   std::optional<Request> chosen;
   for (const Waiting& each : waiting_) {
     if (chosen && (is_stop(chosen->change) || !is_stop(each.request.change))) continue;
-    if (each.since + 1 < cycle && may_be_taken(each, state, log, cycle + 1)) {
+    if (each.since + 1 < cycle && may_be_taken(each, state, log, cycle + 1, laws_)) {
       chosen = each.request;
     }
   }

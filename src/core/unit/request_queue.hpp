@@ -14,7 +14,9 @@ namespace tidal {
 
 class RequestQueue {
  public:
-  RequestQueue() { waiting_.reserve(limits::waiting_requests); }
+  explicit RequestQueue(Laws laws = {}) : laws_(laws) {
+    waiting_.reserve(limits::waiting_requests);
+  }
 
   // A full queue drops the request, unless it is a stop, which pushes out the oldest. The gateway
   // sends again until it has its answers. A follower that forwards a request has found it in no
@@ -66,6 +68,7 @@ class RequestQueue {
   [[nodiscard]] bool has_taken_its_key(const Request& request, const SetpointState& state,
                                        const Requests& chosen) const;
 
+  Laws laws_;
   std::vector<Waiting> waiting_;
 };
 

@@ -49,13 +49,16 @@ void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
                          setpoints_in(state, version_.revision + 1)};
     const Request* request = request_of(receipt, requests);
     const std::optional<Setpoints> before = setpoints_of(version_.revision);
-    if (!entry.setpoints && before && request != nullptr) {
-      entry.setpoints = with({*before}, request->change).setpoints;
+    if (request != nullptr) {
+      const Omission omission =
+          omission_in(receipt.request, receipt_id_of(*request)).value_or(Omission::none);
+      if (!entry.setpoints && before)
+        entry.setpoints = with({*before}, without(request->change, omission)).setpoints;
+      note_key(*request, {version_.revision + 1, entry.start, omission});
     }
     if (entries_.size() == most_entries) drop_oldest(1);
     entries_.push_back(entry);
     version_.revision = version_.revision + 1;
-    if (request != nullptr) note_key(*request, {version_.revision, entry.start});
     if (request == nullptr && state.last_stop != last_stop_) has_just_missed_stop_ = true;
   }
   last_stop_ = state.last_stop;
@@ -66,7 +69,8 @@ void RevisionLog::note_key(const Request& request, AssignedRevision assigned) {
   if (!request.key) return;
   const Change& change = request.change;
   if (is_stop(change)) {
-    const KeyedStop stop{receipt_of_key(request), assigned.revision, assigned.start};
+    const KeyedStop stop{with_omission(receipt_of_key(request), assigned.omission),
+                         assigned.revision, assigned.start};
     if (std::ranges::count(keys_.stops, stop) > 0) return;
     if (keys_.stops.full()) {
       missed_stop_ = std::max(missed_stop_, keys_.stops.front().start);
@@ -122,19 +126,22 @@ std::optional<AssignedRevision> RevisionLog::keyed_stop_of(const Request& reques
   const RequestId receipt = receipt_of_key(request);
   std::optional<AssignedRevision> newest;
   for (const KeyedStop& each : keys_.stops) {
-    if (each.receipt == receipt) newest = AssignedRevision{each.revision, each.start};
+    if (const std::optional<Omission> omission = omission_in(each.receipt, receipt))
+      newest = AssignedRevision{each.revision, each.start, *omission};
   }
   return newest;
 }
 
 // Most requests that are asked about are among the newest.
 std::optional<AssignedRevision> RevisionLog::revision_of(const Request& request) const {
-  const auto is_its = [&, bound = receipt_id_of(request)](const LoggedRevision& each) {
-    return each.request == bound || each.request == request.id;
+  const RequestId bound = receipt_id_of(request);
+  const auto is_its = [&](const LoggedRevision& each) {
+    return omission_in(each.request, bound) || each.request == request.id;
   };
   const auto found = std::find_if(entries_.rbegin(), entries_.rend(), is_its);
   if (found == entries_.rend()) return std::nullopt;
-  return AssignedRevision{version_.revision - (found - entries_.rbegin()), found->start};
+  return AssignedRevision{version_.revision - (found - entries_.rbegin()), found->start,
+                          omission_in(found->request, bound).value_or(Omission::none)};
 }
 
 bool RevisionLog::rules_out(const Request& request, const SetpointState& state) const {

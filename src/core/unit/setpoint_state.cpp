@@ -63,6 +63,15 @@ void latch_again(SetpointState& state, StopId lost) {
   if (std::exchange(state.relatched.value, lost) != lost) state.turbine_run.id = refuted_run;
 }
 
+Omission omission_for(const SetpointState& state, const Request& request) {
+  const Change& change = request.change;
+  if (state.configuration.format < 13 || !is_stop(change) || is_bare_stop(change))
+    return Omission::none;
+  if (request.only_stop.value) return Omission::overdue;
+  const bool loosens = !change.only_in_hold && raises_a_limit(state.in_force.setpoints, change);
+  return state.seal.is_held && loosens ? Omission::held : Omission::none;
+}
+
 void record_isolated_use(IsolatedUse& use, std::uint8_t gateway, Cycle cycle) {
   use = {gateway, cycle, use.latest_but_for(gateway)};
 }
@@ -109,6 +118,13 @@ bool is_valid(const Change& change, const Ratings& ratings, Laws laws) {
     return law.takes(change.tuning, change.tuned_for);
   };
   return is_within(ratings, change) && std::ranges::any_of(laws, takes_it);
+}
+
+bool is_for_other_law(const Change& change, Hash law, Laws laws) {
+  if (change.only_in_hold) return false;  // a confirmation retakes those that are unused too
+  if (change.tuning == Tuning{} || law == Hash{}) return false;
+  const InstalledLaw* installed = find_law(laws, law);
+  return installed == nullptr || !installed->takes(change.tuning, change.tuned_for);
 }
 
 bool is_stop(const Change& change) { return !change.run.value_or(true); }
@@ -174,14 +190,16 @@ void drop_old_receipts(SetpointState& state, Cycle cycle) {
 void assign_revision(SetpointState& state, const Request& request, Cycle cycle) {
   if (!is_due(state, request, cycle)) return;
   const Cycle released_before = state.in_force.released_stop;
-  state.in_force = with(state.in_force, request.change);
+  const Omission omission = omission_for(state, request);
+  state.in_force = with(state.in_force, without(request.change, omission));
   if (state.in_force.released_stop != released_before) ++state.restarts;
   state.export_order =
       std::max(state.export_order, request.change.export_order.value_or(ExportOrder{}));
 
   if (state.receipts.full()) drop_oldest_receipt(state);
   state.newest_start = cycle;
-  state.receipts.push_back({receipt_id_of(request), static_cast<std::uint8_t>(cycle.value)});
+  state.receipts.push_back(
+      {with_omission(receipt_id_of(request), omission), static_cast<std::uint8_t>(cycle.value)});
   state.version.revision = state.version.revision + 1;
   for_each_named(state.last_set, request.change,
                  [&](Revision& set) { set = state.version.revision; });
@@ -207,21 +225,37 @@ RequestId receipt_id_of(const Request& request) {
   return std::bit_cast<std::array<RequestId, 2>>(tag)[0];
 }
 
+RequestId with_omission(RequestId receipt, Omission omission) {
+  return RequestId{static_cast<std::uint64_t>(receipt) ^ static_cast<std::uint64_t>(omission)};
+}
+
+std::optional<Omission> omission_in(RequestId kept, RequestId receipt) {
+  const auto bits = static_cast<std::uint64_t>(kept) ^ static_cast<std::uint64_t>(receipt);
+  if (bits > static_cast<std::uint64_t>(Omission::last)) return std::nullopt;
+  return static_cast<Omission>(bits);
+}
+
+Change without(Change change, Omission omission) {
+  if (omission != Omission::none) change.power_limit_w = change.speed_limit_urad_s = std::nullopt;
+  return change;
+}
+
 const Request* request_of(const Receipt& receipt, const Requests& requests) {
   const auto* found = std::find_if(requests.begin(), requests.end(), [&](const Request& each) {
-    return receipt.request == each.id || receipt.request == receipt_id_of(each);
+    return receipt.request == each.id || omission_in(receipt.request, receipt_id_of(each));
   });
   return found == requests.end() ? nullptr : found;
 }
 
 std::optional<AssignedRevision> revision_of(const SetpointState& state, const Request& request) {
-  const auto is_its = [&, bound = receipt_id_of(request)](const Receipt& each) {
-    return each.request == bound;
-  };
-  const auto* found = std::find_if(state.receipts.begin(), state.receipts.end(), is_its);
-  if (found == state.receipts.end()) return std::nullopt;
-  return AssignedRevision{state.version.revision + (found + 1 - state.receipts.end()),
-                          state.start_of(*found)};
+  const RequestId bound = receipt_id_of(request);
+  Revision revision = state.last_without_receipt();
+  for (const Receipt& each : state.receipts) {
+    revision = revision + 1;
+    if (const std::optional<Omission> omission = omission_in(each.request, bound))
+      return AssignedRevision{revision, state.start_of(each), *omission};
+  }
+  return std::nullopt;
 }
 
 }  // namespace tidal

@@ -13,6 +13,10 @@
 // request that would start the turbine must therefore name the newest stop, which its gateway does
 // only if that stop was saved before the request reached it. A stop is named after its cycle and
 // not its revision, because lost disks can take revision numbers back, and cycles never go back.
+//
+// A stop must get through where the limits beside it must not: in a hold, or once they are overdue.
+// Two gateways may judge that differently, so both send the whole request, and the unit decides.
+// Its receipt says what it has left out, so that every repeat gets the same answer.
 #pragma once
 
 #include <optional>
@@ -25,6 +29,8 @@ Orders with(Orders orders, const Change& change);
 bool is_within(const Ratings& ratings, const Change& change);
 // This depends on the laws in the build, which may differ between replicas, so no step may call it.
 bool is_valid(const Change& change, const Ratings& ratings, Laws laws);
+// Whether it sets parameters that this law does not take. No step may call this either.
+bool is_for_other_law(const Change& change, Hash law, Laws laws);
 bool is_stop(const Change& change);
 bool is_bare_stop(const Change& change);  // one that sets no value besides
 bool is_start(const Change& change);      // an order to run, a restart, or an unlock
@@ -64,11 +70,18 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle);
 struct AssignedRevision {
   Revision revision;
   Cycle start;
+  Omission omission = Omission::none;
 };
 
 // What a receipt holds. It covers the change and the expiry, so an id that is
 // used again never gets the answer to another request. An older receipt holds the request's own id.
 RequestId receipt_id_of(const Request& request);
+
+RequestId with_omission(RequestId receipt, Omission omission);
+// Nothing unless `kept` was made from `receipt` in that way.
+std::optional<Omission> omission_in(RequestId kept, RequestId receipt);
+// As much of the change as a unit takes.
+Change without(Change change, Omission omission);
 
 // Null if it is none of these.
 const Request* request_of(const Receipt& receipt, const Requests& requests);

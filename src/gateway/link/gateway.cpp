@@ -55,7 +55,7 @@ bool is_keyed(const Submission& submission) {
 }
 
 // A label's expiry holds its deadline, and the unit's answer says more than a refusal here could.
-// All gateways must send one body under a labelled stop's id, so that is never taken apart.
+// All gateways must send one body under a labelled stop's id, so only the unit takes that apart.
 bool is_overdue(const Submission& submission, LocalTime now) {
   if (is_bare_stop(submission.change)) return false;
   if (!submission.label) return submission.deadline.is_over(now);
@@ -132,13 +132,6 @@ bool has_other_cause(const Submission& submission, const TurbineView& view) {
 }
 
 bool changes_locks(const Change& change) { return is_lock(change) || is_unlock(change); }
-
-bool is_for_other_law(const Change& change, const TurbineView& view, Laws laws) {
-  if (change.only_in_hold) return false;  // a confirmation retakes those that are unused too
-  if (change.tuning == Tuning{} || view.law == Hash{}) return false;
-  const InstalledLaw* law = find_law(laws, view.law);
-  return law == nullptr || !law->takes(change.tuning, change.tuned_for);
-}
 
 }  // namespace
 
@@ -659,7 +652,7 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
 }
 
 void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
-  const Subrequest& subrequest = entry->second;
+  Subrequest& subrequest = entry->second;
   if (now >= subrequest.deadline || !subrequest.request) {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       if (subrequest.is_asking || subrequest.tally.has_answered(index)) continue;
@@ -667,9 +660,11 @@ void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
     }
     return conclude(entry, subrequest.tally.result(), now);
   }
+  const bool is_abandoned = submissions_.at(entry->first.second).submission.deadline.is_abandoned();
+  // A stop outlasts its sender and its first expiry, but the limits beside it do not.
+  subrequest.request->only_stop = {is_abandoned || subrequest.reissues > 0};
   // Once its sender has left, a change is sent only when it can no longer apply, for its outcome.
-  const bool may_send = is_stop(subrequest.request->change) ||
-                        !submissions_.at(entry->first.second).submission.deadline.is_abandoned() ||
+  const bool may_send = is_stop(subrequest.request->change) || !is_abandoned ||
                         has_decided_past(subrequest.request->expiry, entry->first.first, view_);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (may_send && subrequest.tally.awaits(index)) {
@@ -705,6 +700,10 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
   result.released_stop = pending.submission.change.release_stop.value_or(Cycle{});
   if (subrequest.request && is_first_attempt(pending.submission)) {
     result.released_stop = subrequest.request->change.release_stop.value_or(Cycle{});
+  }
+  if (result.has_expired() && is_for_other_law(pending.submission.change,
+                                               view_.turbine(turbine, subrequest.due).law, laws_)) {
+    result.reason = Reason::other_law;
   }
   const std::string advice = advice_on(result, pending.submission, subrequest.position);
   if (!advice.empty()) {
@@ -766,7 +765,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   }
   // Only a first attempt is refused for this: an earlier one may have applied before the law was
   // switched.
-  if (is_first_attempt(submission) && is_for_other_law(change, view, laws_)) {
+  if (is_first_attempt(submission) && is_for_other_law(change, view.law, laws_)) {
     return Reason::other_law;
   }
   if (pending.starts_too_far) return Reason::start_too_far;

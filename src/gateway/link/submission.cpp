@@ -70,6 +70,15 @@ std::vector<Cycle> cycles_of(const Submission& submission, std::span<const Cycle
   return theirs;
 }
 
+void note_omission(TurbineResult& result, Omission omission) {
+  if (omission == Omission::none) return;
+  const bool is_held = omission == Omission::held;
+  result.reason = is_held ? Reason::locked : Reason::expired;
+  result.detail = "only the stop, and not the other values: ";
+  result.detail += is_held ? "a turbine takes no higher limit while it is held after a cold start"
+                           : explain(Reason::expired);
+}
+
 }  // namespace
 
 std::size_t Result::count(RequestOutcome outcome) const {
@@ -185,6 +194,7 @@ TurbineResult AnswerTally::result() const {
     TurbineResult result{
         .outcome = RequestOutcome::saved, .revision = saved->revision, .start = saved->start};
     result.generation = saved->newest.generation_id;
+    note_omission(result, saved->omission.value);
     result.may_repeat = true;  // unless one replica has seen enough to rule that out
     for (const std::optional<Answer>& answer : answers_) {
       if (answer && answer->outcome == Outcome::on_disk) result.may_repeat &= answer->may_repeat;
