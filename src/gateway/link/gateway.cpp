@@ -310,6 +310,7 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   }
   if (!is_deciding(report)) return;
   if (report.is_seal_saved) witness_.on_saved(replica, state);
+  restore_format(replica, report, now);
   if (!report.seal.is_held && !report.seal.owes_any()) return;
 
   export_controller_.note_share(witness_.entry(turbine).values, now);
@@ -319,6 +320,21 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   if (const std::optional<Testimony> testimony = witness_.testimony(turbine, now, is_ready)) {
     outbox_.push_back({replica, *testimony});
   }
+}
+
+// Old disks may be from before a raise. No order lowers a format, so it takes no engineer to tell
+// which is the later. But a held unit may yet get its right disks back, and a raise that the unit
+// cannot agree on would keep out other changes.
+void Gateway::restore_format(NodeId replica, const Report& report, LocalTime now) {
+  Configuration wanted = report.configuration;
+  wanted.format = witness_.highest_format(replica.unit);
+  if (wanted.format <= report.configuration.format || report.seal.is_held) return;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& each = view_.replica(replica.unit, index);
+    if (!each || !each->report.build.formats.speaks(wanted.format)) return;
+  }
+  if (std::ranges::count(view_.turbine(replica.unit, now).healthy, true) == replicas_per_unit)
+    outbox_.push_back({replica, Reconfiguration{wanted}});
 }
 
 // No gateway may live to give the turbine its share of the export limit once it runs.

@@ -351,6 +351,11 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
                                 is_on_history_of_latch(unit)};
   update_latch(unit, [&](WatchedLatch& latch) { latch.observe(report, standing); });
   unit.has_objected |= objects(turbine);
+  const Format format = report.configuration.format;
+  if (is_deciding && report.configuration_saved && format > std::max(unit.format, first_format)) {
+    unit.format = format;
+    if (is_loaded_) ++changes_;
+  }
 }
 
 void Witness::on_cause(TurbineId turbine, GatewayIndex gateway, Cycle since, StopCause cause) {
@@ -476,6 +481,7 @@ void Witness::load(const WitnessEntries& entries, const WitnessNotes& notes) {
     const WitnessNote note = turbine < notes.size() ? notes[turbine] : WitnessNote{};
     unit.entry = turbine < entries.size() ? entries[turbine] : WitnessEntry{};
     unit.of_entry = note.lineage;
+    unit.format = note.format.value;
     // A note that is older than its entry may be about an earlier latch.
     const bool is_stale = !reaches(note.lineage, unit.entry.taken_in);
     unit.latch.load(unit.entry.latched, is_stale ? LatchNote{} : note.latch);
@@ -512,7 +518,8 @@ WitnessNotes Witness::notes() const {
     // Only a latch's note names its entry, so that other turbines' orders need no second sync.
     const bool is_latched = unit.entry.latched != StopCause::none;
     notes.push_back({is_latched ? up_to(unit.entry.taken_in, unit.of_entry) : unit.of_entry,
-                     unit.latch.note()});
+                     unit.latch.note(),
+                     {unit.format}});
   }
   return notes;
 }

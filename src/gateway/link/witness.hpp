@@ -65,6 +65,7 @@ struct Lineage {
 struct WitnessNote {
   Lineage lineage;  // of `taken_in`
   LatchNote latch;
+  Since<13, Format> format{};  // as Witness::highest_format
 
   friend bool operator==(const WitnessNote&, const WitnessNote&) = default;
 };
@@ -133,6 +134,9 @@ class Witness {
   // UTC as a mark, for the unit's seal. Zero if the shell has not set it. No rule here reads it.
   [[nodiscard]] Mark clock(LocalTime now) const;
 
+  // The highest that the unit has been seen to have saved, or zero if that is only the first.
+  [[nodiscard]] Format highest_format(TurbineId turbine) const { return of(turbine).format; }
+
   // ---- Latched stops ----
 
   [[nodiscard]] const WatchedLatch& latch(TurbineId turbine) const { return of(turbine).latch; }
@@ -195,6 +199,7 @@ class Witness {
     std::optional<Order> order;
     WatchedLatch latch;
     Lineage of_entry, of_present;
+    Format format = 0;
     bool has_objected = false;    // since this gateway started
     VersionedSetpoints recorded;  // the last that two disks had
     // Of the last saved state that owed this gateway and was not behind.
