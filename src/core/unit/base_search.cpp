@@ -38,7 +38,9 @@ Format format_of_gateways(const Outlook& replica) {
 DiskReport disk_report(const Outlook& replica, const Follower& follower, const Drain& drain) {
   const SetpointPersister& persister = replica.persister;
   const bool has_turbine_restarted = replica.sample.feedback.accepted_cycle == Cycle{};
-  const Cycle ceiling = has_turbine_restarted ? persister.ceiling() : Cycle{};
+  // Its disk may be old or empty, and the unit's time may come from a host that has long been away.
+  const Cycle ceiling =
+      has_turbine_restarted ? std::max(persister.ceiling(), persister.found_resumption()) : Cycle{};
   const Cycle voted = follower.is_member() ? follower.furthest()->cycle : Cycle{};
   return {.run = follower.run(),
           .assigned = replica.assignment().since,

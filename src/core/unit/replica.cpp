@@ -458,9 +458,7 @@ Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
   output_.log.reserve(most_log_entries);
   log_event(EventKind::started);
   if (start.disk) {
-    persister_.raise_ceiling(start.disk->ceiling);
-    persister_.raise_resumption(start.disk->resumption);
-    for (const GenerationId each : start.disk->earlier_generations) persister_.remember(each);
+    persister_.recall(*start.disk);
     if (outlook(start.now).is_scheduled(start.disk->assignment.hosts)) {
       endpoint_.adopt(config.self.unit, start.disk->assignment);
     }

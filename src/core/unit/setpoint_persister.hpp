@@ -28,6 +28,7 @@ class SetpointPersister {
     if (decided.generation_id != state().generation_id) move_on_to(decided);
     disk_state_.setpoint_state = decided;
     cycle_ = cycle;
+    found_resumption_ = {};
     log_.extend(decided, requests);
     log_.forget_old(cycle);
   }
@@ -46,6 +47,13 @@ class SetpointPersister {
     log_.extend(state(), {});
   }
   void persist(const Assignment& assignment) { disk_state_.assignment = assignment; }
+  // Takes in the rest of what the disk had at the start.
+  void recall(const DiskState& disk) {
+    raise_ceiling(disk.ceiling);
+    resumption_ = found_resumption_ = disk.resumption;
+    for (const GenerationId each : disk.earlier_generations) remember(each);
+    if (disk.was_assignment_synced.value) saved_.assignment = disk.assignment.since;
+  }
   void remember(GenerationId earlier) {
     EarlierGenerations& generations = disk_state_.earlier_generations;
     if (earlier == GenerationId{}) return;
@@ -58,7 +66,6 @@ class SetpointPersister {
     of_peers_[peer] = generations;
   }
   void raise_ceiling(Cycle cycle) { disk_state_.ceiling = std::max(ceiling(), cycle); }
-  void raise_resumption(Cycle cycle) { resumption_ = std::max(resumption_, cycle); }
   // Keeps the cycle of resumption from 30 to 60 minutes after this one.
   void reserve_cycles(Cycle from, Duration cycle_length) {
     const std::int64_t span = reserved_span / cycle_length;
@@ -72,7 +79,8 @@ class SetpointPersister {
     const bool just_failed =
         failed_ == disk_state_.version() && std::abs(now_ - failed_in_) < retry_cycles;
     const bool is_wanted = saved_ != disk_state_.version() || test_ == Test::wanted || failed_ ||
-                           has_unwritten_use() || disk_state_.resumption != resumption_;
+                           has_unwritten_use() || disk_state_.resumption != resumption_ ||
+                           disk_state_.was_assignment_synced.value != may_vouch_for_assignment();
     if (saving_ || !is_wanted || just_failed) return nullptr;
     if (test_ == Test::wanted) test_ = Test::running;
     saving_ = disk_state_.version();
@@ -81,6 +89,7 @@ class SetpointPersister {
         cycle_ != Cycle{} && !has_saved_seal() ? std::optional{state().sealed()} : std::nullopt;
     disk_state_.used_keys = log_.keys();
     disk_state_.resumption = resumption_;
+    disk_state_.was_assignment_synced = {may_vouch_for_assignment()};
     return &disk_state_;
   }
 
@@ -115,6 +124,8 @@ class SetpointPersister {
   [[nodiscard]] Cycle cycle() const { return cycle_; }
   [[nodiscard]] const Assignment& assignment() const { return disk_state_.assignment; }
   [[nodiscard]] Cycle ceiling() const { return disk_state_.ceiling; }
+  // No earlier incarnation has let its turbine reach this cycle. Zero once this one has decided.
+  [[nodiscard]] Cycle found_resumption() const { return found_resumption_; }
   // Whether a turbine that is told of this cycle can open none that the disk would resume before.
   [[nodiscard]] bool has_reserved(Cycle from, Duration cycle_length) const {
     return saved_resumption_ > from + 2 * longest_alone / cycle_length;
@@ -180,6 +191,12 @@ class SetpointPersister {
     return version.generation == state().version.generation && version.revision >= revision;
   }
 
+  // Or after a restart, a disk that can no longer sync could never take part in a cold start.
+  [[nodiscard]] bool may_vouch_for_assignment() const {
+    return state().configuration.format >= 13 && assignment().since != Cycle{} &&
+           has_saved_assignment();
+  }
+
   [[nodiscard]] bool has_unwritten_use() const {
     return disk_state_.used_keys.last_use != log_.keys().last_use;
   }
@@ -202,6 +219,7 @@ class SetpointPersister {
   Cycle cycle_;
   Cycle resumption_;  // for the next write
   Cycle saved_resumption_;
+  Cycle found_resumption_;
   DiskVersion saved_;
   std::optional<DiskVersion> saving_;
   std::optional<DiskVersion> failed_;
