@@ -226,8 +226,7 @@ TEST_F(ACallsDeadline, EndsASwitchOfLawWhoseSenderHasLeft) {
   EXPECT_GE(answer->status, 400);
 }
 
-// DEADLINE-5: the stop must be sent again, and its id stands for the values too.
-TEST_F(ACallsDeadline, DISABLED_EndsTheResendsOfTheValuesBesideAStop) {
+TEST_F(ACallsDeadline, EndsTheResendsOfTheValuesBesideAStop) {
   abandon_once_sent({"POST", "setpoints", R"({"turbines":[1],"run":false,"power_limit_w":7})"});
   serve(1s);
   EXPECT_FALSE(unit().newest.setpoints.run);
@@ -286,8 +285,7 @@ TEST_F(ACallsDeadline, IsOutlastedByAStopButNotByTheValuesBesideIt) {
   EXPECT_NE(unit().newest.setpoints.power_limit_w, 7);
 }
 
-// WITNESS-2: every gateway must send the same body under a key, so the stop cannot go alone.
-TEST_F(ACallsDeadline, DISABLED_IsNotOutlastedByTheValuesBesideAKeyedStop) {
+TEST_F(ACallsDeadline, IsNotOutlastedByTheValuesBesideAKeyedStop) {
   pass(1s);
   *has_left = true;
   HttpRequest request =

@@ -56,6 +56,25 @@ class AColdStart : public MaintenanceLocks {
     return *answer;
   }
 
+  // All that is sent before its sender leaves is lost.
+  void abandon_a_confirmation(const Json& body) {
+    const auto has_left = std::make_shared<bool>(false);
+    ask(0, {.method = "POST",
+            .target = "/api/v1/confirm-locks",
+            .headers = {{"Authorization", "Bearer " + erin}},
+            .body = body.dump(),
+            .has_sender_left = [has_left] { return *has_left; }});
+    pass(300ms);
+    *has_left = true;
+    pass(20ms);
+    machines[0].array.for_unit(1, [](ScriptedArray::Replica& it) {
+      EXPECT_FALSE(it.wanted.empty() && it.testimonies.empty());
+      it.wanted.clear();
+      it.testimonies.clear();
+    });
+    serve(3s);
+  }
+
   // What follows is witnessed by gateway 1 alone.
   void hide_from_gateway_0(const std::function<void()>& act) {
     kill(0);
@@ -324,6 +343,25 @@ TEST_F(AColdStart, FromOldDisksGetsItsLawBackOrStaysHeld) {
   EXPECT_EQ(confirm(order({{"keep", "present"}})).body["confirmed"], Json({1}));
 }
 
+TEST_F(AColdStart, GetsNoLawBackOnceTheConfirmationsSenderHasLeft) {
+  const Hash older = os::installed_laws().front().fingerprint;
+  switch_law(os::installed_laws().back().fingerprint, machines[0].array.cycle());
+  serve(500ms);
+  cold_start_from(first_disks);
+  switch_law(older, Cycle{});
+  serve(1s);
+  abandon_a_confirmation(order());
+  EXPECT_EQ(unit().law, older);
+}
+
+TEST_F(AColdStart, IsNotConfirmedOnceTheSenderHasLeft) {
+  kill(1);
+  cut_power();
+  serve(1s);
+  abandon_a_confirmation(order_without_1());
+  EXPECT_TRUE(is_held());
+}
+
 using ALatch = AColdStart;
 
 constexpr Latch leak{Cycle{950}, StopCause::turbine_fault};
@@ -353,6 +391,7 @@ TEST_F(ALatch, ThatARestartLiftedWhileTheGatewaysWereAwayHoldsNothing) {
 }
 
 TEST_F(ALatch, ThatIsLostWithNoColdStartHasItsTurbineSwitchedOffOnce) {
+  report(1, [](Report& it) { it.configuration.format = 12; });
   show(leak, 0);
   serve(500ms);
   show({}, 2);
@@ -364,13 +403,28 @@ TEST_F(ALatch, ThatIsLostWithNoColdStartHasItsTurbineSwitchedOffOnce) {
   EXPECT_TRUE(unit().newest.setpoints.run);
 }
 
-// What is open of UNIT-1: a unit that owes no gateway takes no objection.
-TEST_F(ALatch, DISABLED_ThatIsLostWithNoColdStartIsLatchedAgain) {
+TEST_F(ALatch, ThatIsLostWithNoColdStartIsLatchedAgain) {
   show(leak, 0);
   serve(500ms);
   show({}, 2);
   serve(2s);
-  EXPECT_TRUE(is_held() || unit().sample.feedback.latch.needs_restart());
+  EXPECT_TRUE(unit().sample.feedback.latch.needs_restart());
+  EXPECT_FALSE(unit().newest.setpoints.run);
+  EXPECT_EQ(shown()["earlier_cause"], "turbine_fault");
+}
+
+TEST_F(ALatch, ThatWasLatchedAgainAndLiftedIsSettledForAGatewayThatReturns) {
+  show(leak, 0);
+  serve(500ms);
+  kill(1);
+  show({}, 2);
+  serve(500ms);
+  ASSERT_FALSE(unit().newest.setpoints.run);
+  report(1, [](Report& it) { it.sample.feedback.latch = {}; });
+  post(olga, "setpoints", {{"turbines", {1}}, {"run", true}});
+  start(1, /*waits=*/false);
+  serve(2s);
+  EXPECT_TRUE(unit().newest.setpoints.run);
 }
 
 TEST_F(ALatch, ThatOnlyTheOtherGatewaySawIsNotRestartedAsUnproven) {

@@ -23,17 +23,25 @@ TEST(LockConfirmation, NeedsADeviceThatAnswersButNotEverySensor) {
   EXPECT_FALSE(confirms_lock(view, ann));
 }
 
-TEST(LockConfirmation, DISABLED_NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority) {
+TEST(LockConfirmation, NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority) {
   struct RefusingDevice {
     static void ask_for_receipt() {}
-    static bool has_receipt() { return false; }
+    [[nodiscard]] bool has_receipt() const { return takes_writes; }
+    bool takes_writes = false;
   } device;
   TurbineView view = locked_turbine();
   LockSet& locks = view.sample.feedback.locks;
   LockReport report;
   report.on_pair(Cycle{100}, locks);
-  locks = report.shown(locks, Cycle{200}, true, device);
-  EXPECT_FALSE(confirms_lock(view, ann));
+  for (Cycle cycle{101}; cycle < Cycle{200}; cycle = cycle + 1)
+    report.shown(locks, cycle, true, device);
+  for (const bool takes_writes : {false, true}) {
+    device.takes_writes = takes_writes;
+    locks = report.shown(locks, Cycle{200}, true, device);
+    view.sample.feedback.untaken_locks = {report.untaken_of(locks)};
+    ASSERT_TRUE(locks.holds(ann)) << "the unit may need it back";
+    EXPECT_EQ(confirms_lock(view, ann), takes_writes);
+  }
 }
 
 }  // namespace

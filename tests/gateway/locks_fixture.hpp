@@ -49,16 +49,20 @@ class MaintenanceLocks : public Site {
     VersionedSetpoints newest = array.replica(turbine, 0).report.newest;
     Seal seal = array.replica(turbine, 0).report.seal;
     const bool is_barred = tidal::is_barred({.locks = newest.locks, .seal = seal}, request.change);
+    const Omission omission = request.only_stop.value ? Omission::overdue : Omission::none;
     if (!is_barred) {
       newest.version.revision = newest.version.revision + 1;
       count_revision(seal, request);
       apply_to_locks(newest.locks, request.change, array.cycle());
-      newest.setpoints = with({newest.setpoints}, request.change).setpoints;
+      newest.setpoints = with({newest.setpoints}, without(request.change, omission)).setpoints;
     }
     report(turbine, [&](Report& it) {
       it.newest = newest;
       it.seal = seal;
       if (turbine_obeys) it.sample.feedback.locks = newest.locks;
+      const StopId lost = request.lost_latch.value.value_or(it.relatched.value);
+      if (it.configuration.format >= 13 && std::exchange(it.relatched.value, lost) != lost)
+        it.sample.feedback.latch = {array.cycle(), StopCause::unproven};
     });
     for (Machine& machine : machines) {
       if (&machine.array != &array && !tells_every_gateway) continue;
@@ -74,7 +78,8 @@ class MaintenanceLocks : public Site {
                            .revision = newest.version.revision,
                            .start = array.cycle(),
                            .newest = newest,
-                           .locked = is_barred});
+                           .locked = is_barred,
+                           .omission = {omission}});
       it.requests.clear();
     });
   }

@@ -57,7 +57,7 @@ class RandomHistory {
 
  private:
   struct UnitDisks {
-    SetpointState state;
+    SetpointState state{.configuration = {.format = newest_format}};
     Latch latch;  // on the turbine's
     OrderNumbers taken_in;
   };
@@ -210,7 +210,7 @@ class RandomHistory {
 
   void switch_law(Hash wanted) {
     state().seal.has_switched_law = true;
-    state().configuration = {.since = cycle_ = cycle_ + 1, .law = wanted};
+    state().configuration = {.since = cycle_ = cycle_ + 1, .law = wanted, .format = newest_format};
     count_change(state().seal);
   }
 
@@ -364,8 +364,8 @@ TEST(RandomHistories, KeepAFirstLawThatAnEngineerHasChosen) {
   EXPECT_EQ(RandomHistory{1'000'702}.play(), "");
 }
 
-// What is open of UNIT-1: a gateway's disk with a trip comes back after a confirmation without it.
-TEST(RandomHistories, DISABLED_KeepATripThatAConfirmationDidNotKnowOf) {
+// A gateway's disk with a trip comes back after a confirmation without it.
+TEST(RandomHistories, KeepATripThatAConfirmationDidNotKnowOf) {
   EXPECT_EQ(RandomHistory{3'053'781}.play(), "");
 }
 

@@ -150,6 +150,20 @@ TEST_F(AUnitWithALibrary, SaysThatItIsMissingAndRunsItOnceItIsBack) {
   expect_service_after_a_restart();
 }
 
+TEST_F(AUnitWithALibrary, ThatTwoHostsLackCanBeSwitchedBack) {
+  const Hash first = view().law;
+  run_the_library();
+  hosted[0].fingerprint = hosted[1].fingerprint = Hash{};
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) restart(index, true);
+  laws[2].may_start = true;
+  unit.run(6s);
+  ASSERT_EQ(view().law_fault, LawFault::missing);
+  unit.gateway().reconfigurer().begin({{.turbine = Rig::unit, .law = first}}, unit.now());
+  unit.run(1s);
+  EXPECT_EQ(view().law, first);
+  EXPECT_EQ(view().reintegrated_replicas, 3);
+}
+
 struct ADeputyWithALibrary : AUnitWithALibrary {
   ADeputyWithALibrary() : AUnitWithALibrary(limits::longest_horizon_cycles) {}
 };

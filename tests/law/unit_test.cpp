@@ -110,6 +110,24 @@ TEST_P(AUnit, SwitchesItsLawAtTheAgreedCycleAndRepeatsTheLastCommandThere) {
   EXPECT_EQ(missed(), 0);
 }
 
+TEST_P(AUnit, PutsOffASwitchWhileAReadingIsBadAndSoKeepsItsLoad) {
+  start(stock);
+  const Actuation before = unit.rig().last_obeyed().actuation;
+  unit.rig().keep_logs();
+  unit.rig().set_sensor_fault(SensorFault::out_of_range);
+  Configuration wanted = view().configuration;
+  wanted.law = other;
+  unit.tell_replicas(Reconfiguration{wanted});
+  for (int passed_ms = 0; passed_ms < 200; ++passed_ms) {
+    if (!unit.rig().logged<Configured>().empty()) unit.rig().set_sensor_fault(SensorFault::none);
+    unit.run(1ms);
+    ASSERT_NEAR(unit.rig().last_obeyed().actuation.torque_nm, before.torque_nm, 830);
+    ASSERT_NEAR(unit.rig().last_obeyed().actuation.pitch_mdeg, before.pitch_mdeg, 1'500);
+  }
+  EXPECT_EQ(view().law, other);
+  EXPECT_FALSE(latch().is_set());
+}
+
 TEST_P(AUnit, KeepsItsLawWhileOneReplicaLacksTheNewOne) {
   start(stock);
   upgrade(2, Laws{stock}.first(1));

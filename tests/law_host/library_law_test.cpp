@@ -154,6 +154,7 @@ TEST(LibraryLaw, ShowsALibraryTheBladesAndPitchesEachNearTheCollective) {
                  {"root_moment_1", "kNm", 1, 0, 900}},
                 {{"pitch_demand_1", "deg", 1e3, 0, 90}, {"pitch_demand_2", "deg", 1e3, 0, 90}}});
   double offset_deg = 2;
+  Format format = 12;
   FakeDiscon library{[&] { return DisconDemand{10, 4'000, {offset_deg, -offset_deg}}; }};
   LibraryLaw law{library, 10ms};
   const auto offsets_mdeg = [&](int azimuth_deg, MeasurementQuality quality) {
@@ -162,7 +163,8 @@ TEST(LibraryLaw, ShowsALibraryTheBladesAndPitchesEachNearTheCollective) {
       inputs.push_back({counts, 0, quality});
     const Actuation command = law.step({.sensors = {2'500, 1'200'000, 10'000, 4'000, 240'000},
                                         .elapsed = 10ms,
-                                        .signals = {&table, &inputs}})
+                                        .signals = {&table, &inputs},
+                                        .format = format})
                                   .actuation;
     return std::pair{command.further.counts[0] - command.pitch_mdeg,
                      command.further.counts[1] - command.pitch_mdeg};
@@ -178,6 +180,28 @@ TEST(LibraryLaw, ShowsALibraryTheBladesAndPitchesEachNearTheCollective) {
   EXPECT_EQ(offsets_mdeg(90, MeasurementQuality::good), std::pair(5'000, -5'000));
   EXPECT_EQ(offsets_mdeg(180, MeasurementQuality::stale), std::pair(0, 0));
   EXPECT_NEAR(library.records.at(60), 90 * rad_per_deg, 1e-6);
+
+  format = newest_format;
+  for (const auto quality : {MeasurementQuality::good, MeasurementQuality::stale})
+    EXPECT_EQ(offsets_mdeg(90, quality), std::pair(5'000, -5'000));
+}
+
+// Such a library leaves it to the limiter to hold the rotor, well above rated speed.
+TEST(LibraryLaw, HandsACurtailedRotorBackWithinItsPowerLimit) {
+  for (const std::int32_t limit_w : {20'000, 75'000, 250'000}) {
+    FakeDiscon library{[] { return DisconDemand{0, 8'300}; }};
+    LibraryLaw law{library, 10ms};
+    Turbine turbine;
+    turbine.loop.setpoints.power_limit_w = limit_w;
+    turbine.run_for(law, 60s);
+    ASSERT_GT(turbine.loop.rotor().speed_rad_s(), 1.07 * reference_model.speed_rad_s());
+    const InstalledLaw installed = install(pitch_and_brake);
+    BuiltInLaw shipped{installed};
+    turbine.handover = turbine.loop.actuation;
+    turbine.run_for(shipped, 10s);
+    EXPECT_LT(turbine.top_power_w, limit_w * 1.02);
+    EXPECT_LT(turbine.loop.rotor().speed_rad_s(), 1.04 * reference_model.speed_rad_s());
+  }
 }
 
 TEST(LibraryLaw, HoldsItsCommandForASuspectSensorAndNeverShowsItToTheLibrary) {

@@ -80,6 +80,27 @@ TEST_F(AMixedUnit, FirstColdStartsInTheNewestFormatThatAllThreeSpeak) {
   EXPECT_EQ(view().reintegrated_replicas, 3);
 }
 
+TEST_F(AMixedUnit, IsRaisedAgainAfterItsDisksHaveGoneBackOnceAllThreeCan) {
+  gateway.witness().load({});
+  restart_all(false, {older, older, older});
+  const std::array disks{rig.disk(0), rig.disk(1), rig.disk(2)};
+  const TurbineDiskState of_turbine = rig.turbine_disk(true);
+  restart_all(true, {newer, newer, newer});
+  ASSERT_TRUE(reaches(newer.newest));
+
+  const WitnessNotes notes = gateway.witness().notes();
+  gateway = Gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key, os::installed_laws()),
+                    Incarnation{78}, newer};
+  gateway.witness().load({WitnessEntry{}}, notes);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+    rig.disk(index) = disks.at(index);
+  rig.restart_turbine(of_turbine);
+  restart_all(true, {newer, newer, older});
+  ASSERT_EQ(format(), older.newest);
+  restart(2, true, newer);
+  EXPECT_EQ(format(), newer.newest);
+}
+
 TEST_F(AMixedUnit, ThatIsAddedWaitsForAGatewayAndTakesItsFormat) {
   for (const Formats of_array : {older, newer}) {
     rig = Rig{};

@@ -59,5 +59,17 @@ TEST(OtherRatings, ComeFromTheConfigAndMakeNodesRefuseEachOther) {
   EXPECT_THROW(plan(site.array), InputError);
 }
 
+// Each turbine's reading goes bad in another cycle, so that one is bad just as its unit switches.
+TEST(ASwitchDuringABadReading, IsPutOffAlikeByTheReplicasAndTheChecker) {
+  std::string events =
+      R"({at_s = 1, do = "set_law", target = "turbine:all", law = "storm_control"})";
+  for (int turbine = 0; turbine < 6; ++turbine) {
+    events += fmt::format(R"(, {{at_s = 1.0{0}, do = "sensor", target = "turbine:{0}", )"
+                          R"(fault = "out_of_range", for_ms = 20}})",
+                          turbine);
+  }
+  EXPECT_EQ(play(events, {.turbines = 6}).report.figures.unserved, 0);
+}
+
 }  // namespace
 }  // namespace tidal::lab::sim

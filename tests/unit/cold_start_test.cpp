@@ -59,8 +59,7 @@ TEST_F(AForcedColdStart, StartsAUnitFromTwoDisks) {
   EXPECT_EQ(started_from, older);
 }
 
-// What is open of FRAMES-5: a copy that comes late starts the order's second anew.
-TEST_F(AForcedColdStart, DISABLED_LapsesASecondAfterItWasSent) {
+TEST_F(AForcedColdStart, LapsesASecondAfterItWasSent) {
   Version seen = unit.gateway().view().turbine(Rig::unit, unit.now()).newest.version;
   seen.revision = older;
   Forge late{.from = Insider::gateway_id, .message = ForceColdStart{seen}};
@@ -68,6 +67,15 @@ TEST_F(AForcedColdStart, DISABLED_LapsesASecondAfterItWasSent) {
   play({}, 400ms);
   play({late}, 700ms);
   play({Mute{1}}, 200ms);
+  EXPECT_NE(started_from, older);
+}
+
+TEST_F(AForcedColdStart, LapsesEvenIfItsBaseIsAlreadyOnOffer) {
+  network = [](Rig::Frame& frame) { return !frame.as<Vote>().value_or(Vote{}).base; };
+  play({Mute{1}}, 1300ms);
+  ASSERT_FALSE(offered.empty());
+  network = Rig::delivers;
+  play({}, 400ms);
   EXPECT_NE(started_from, older);
 }
 

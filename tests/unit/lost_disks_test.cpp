@@ -86,6 +86,50 @@ TEST_F(AUnit, UsesNoCycleAgainWhenItsTurbineLosesItsDiskInAPowerCut) {
   }
 }
 
+// The clocks begin an hour early, as when a host that has long been away boots first.
+TEST_F(AUnit, CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo) {
+  run(60s);
+  const Cycle last = sample.cycle;
+  const Cycle resumption = unit.rig().disk(0).value().resumption;
+  restart_replicas(true);
+  unit.perform(Restart{turbine_node_index, false});
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+    unit.rig().step_clock(index, -10ms * (resumption - last) - 30s);
+  run(8s);
+  restart_unproven();
+  ASSERT_TRUE(is_commanded());
+  EXPECT_GT(sample.cycle, last);
+}
+
+TEST_F(AUnit, MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk) {
+  const auto ask = [&] {
+    unit.gateway().submit(
+        {.turbines = {Rig::unit}, .change = {.run = false}, .lost_latch = StopId{7}}, unit.now());
+    run(300ms);
+  };
+  ask();
+  EXPECT_EQ(report.relatched.value, StopId{7});
+  restart_unproven();
+  ask();
+  EXPECT_TRUE(is_commanded());
+}
+
+TEST(ADisk, NeedsNoNewSyncForAnAssignmentThatWasSyncedBeforeTheRestart) {
+  const Assignment moved{Cycle{5}, {3, 1, 2}};
+  SetpointPersister persister{{.configuration = {.format = newest_format}}};
+  persister.persist(moved);
+  for (const bool was_synced : {false, true}) {
+    const DiskState* written = persister.next_save();
+    ASSERT_NE(written, nullptr);
+    SetpointPersister restarted{written->setpoint_state};
+    restarted.recall(*written);
+    restarted.persist(moved);
+    EXPECT_EQ(restarted.has_saved_assignment(), was_synced);
+    persister.save_finished(true);
+  }
+  EXPECT_EQ(persister.next_save(), nullptr);
+}
+
 // Its clocks start 40 s before its disks, as when it takes its time from units that booted first.
 TEST_F(AUnit, LeapsPastItsDisksSoThatASavedStopIsInForce) {
   run(60s);

@@ -20,7 +20,7 @@ class AMovesNote : public testing::Test {
     state.move = {1, wanted.assignment.hosts[1], began};
     save(before);
     // Only the replica that moves can come to want it without having heard the candidate.
-    policy.on_order({wanted}, sample.cycle);
+    policy.on_order({wanted});
     policy.choose(outlook(topology_of(1)), state.membership);
   }
 

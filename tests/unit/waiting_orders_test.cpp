@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "fuzz/insider.hpp"
+#include "unit/scripted_log.hpp"
 
 namespace tidal::fuzz {
 namespace {
@@ -93,9 +94,67 @@ TEST_F(AWaitingOrder, ToChangeTheLawIsNotTakenFromAFrameThatWasHeldUp) {
   EXPECT_TRUE(switches_law_by_a_frame_that_took(0ms));
 }
 
-// What is open of FRAMES-1: the order lives for 30 cycles, but they are counted from its arrival.
-TEST_F(AWaitingOrder, DISABLED_ToChangeTheLawLapsesOnItsWay) {
+TEST_F(AWaitingOrder, ToChangeTheLawLapsesOnItsWay) {
   EXPECT_FALSE(switches_law_by_a_frame_that_took(400ms));
+}
+
+TEST_F(AWaitingOrder, TakesItsExpiryAlongToTheLeader) {
+  Configuration wanted = view().configuration;
+  wanted.law = Rig::shipped_laws().back().fingerprint;
+  Forge frame{.from = Insider::gateway_id, .to = 1, .message = Reconfiguration{wanted}};
+  frame.held_longer = -200ms;
+  unit.perform(frame);
+  Cycle last_wanted;
+  unit.run(1s, [&](const Rig::Frame& sent, const Message& /*message*/) {
+    if (sent.from.index == 0 && sent.as<Heartbeat>().value_or(Heartbeat{}).wanted)
+      last_wanted = unit.rig().last_step(0).cycle;
+  });
+  EXPECT_LE(std::abs(last_wanted - (now + 10)), 1);
+}
+
+TEST(ANotedOrder, IsSkippedByTheStepOnceItHasLapsed) {
+  for (const bool is_late : {false, true}) {
+    GroundState base;
+    begin_hold(base.setpoint_state.seal);
+    ScriptedLog log{base};
+    const OrderExpiry expiry{log.state().cycle + 10};
+    LogEntry entry =
+        log.next_entry({.drain = DrainOrder{.replica = 1, .expiry = expiry},
+                        .reconfiguration = Configuration{.law = Hash{7}, .format = newest_format},
+                        .testimony = Testimony{.round = base.setpoint_state.seal.round,
+                                               .gateways = 1,
+                                               .confirmation = Confirmation{.expiry = expiry}},
+                        .reconfiguration_expiry = expiry});
+    entry.cycle = log.state().cycle + (is_late ? 11 : 10);
+    const GroundState& state = log.step(entry);
+    EXPECT_NE(state.membership.drain.replica == 1, is_late);
+    EXPECT_NE(state.configuration().law == Hash{7}, is_late);
+    EXPECT_EQ(state.setpoint_state.seal.owes(0), is_late);
+  }
+}
+
+TEST_F(AWaitingOrder, ToRetakeALawCountsOnlyUntilTheNextConfirmation) {
+  Reconfiguration order{view().configuration};
+  order.wanted.law = Rig::shipped_laws().back().fingerprint;
+  for (const int rounds_ago : {1, 0}) {
+    order.only_in_round = {static_cast<std::uint8_t>(view().seal.round - rounds_ago)};
+    unit.tell_replicas(order);
+    unit.run(500ms);
+    EXPECT_EQ(view().law == order.wanted.law, rounds_ago == 0);
+  }
+}
+
+TEST_F(AWaitingOrder, ThatMayBeARepeatSetsNoParameterOfAnotherLaw) {
+  const InstalledLaw& other = Rig::shipped_laws().back();
+  Change change{.tuned_for = other.family_id};
+  change.tuning.at(other.parameters.size() - 1) = other.parameters.back().minimum;
+  unit.gateway().submit({{Rig::unit}, change, gateway::RequestLabel{RequestId{7}, {now + 40}}},
+                        unit.now());
+  unit.run(1s);
+  EXPECT_EQ(view().newest.setpoints.tuning, Tuning{});
+  const auto result = unit.gateway().take_finished().back().result.turbines.at(0);
+  EXPECT_EQ(result.outcome, RequestOutcome::refused);
+  EXPECT_EQ(result.reason, gateway::Reason::other_law);
 }
 
 TEST_F(AWaitingOrder, ToMoveThatThePeersChoseBeforeADrainOfAnotherReplicaIsNotNotedAfterIt) {

@@ -441,11 +441,11 @@ Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
                  config.ratings,
                  config.signals}),
       base_search_(start.holds_for_locks),
+      requests_(start.laws),
       persister_(start.disk
                      ? start.disk->setpoint_state
                      : SetpointState{.in_force = {at_birth(config.ratings, config.was_added)}},
                  start.disk ? start.disk->used_keys : UsedKeys{}),
-      requests_(start.laws),
       laws_(start.laws),
       ratings_(config.ratings),
       build_(start.build),

@@ -678,7 +678,8 @@ void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
   }
   const bool is_abandoned = submissions_.at(entry->first.second).submission.deadline.is_abandoned();
   // A stop outlasts its sender and its first expiry, but the limits beside it do not.
-  subrequest.request->only_stop = {is_abandoned || subrequest.reissues > 0};
+  if (is_stop(subrequest.request->change) && !is_bare_stop(subrequest.request->change))
+    subrequest.request->only_stop = {is_abandoned || subrequest.reissues > 0};
   // Once its sender has left, a change is sent only when it can no longer apply, for its outcome.
   const bool may_send = is_stop(subrequest.request->change) || !is_abandoned ||
                         has_decided_past(subrequest.request->expiry, entry->first.first, view_);
