@@ -279,6 +279,35 @@ TEST(ABackup, OutranksNoEntryFromAfterItWasTakenWhateverDatesItsOwnHave) {
   }
 }
 
+TEST(ABackup, DoubtsAnEarlierPasswordThatARestoreWithoutARecordMayHaveBrought) {
+  const auto account_at = [](std::int64_t utc_ms) {
+    LogSegment segment = password_at(utc_ms);
+    segment.rows[0].body = R"({"id":"ada","name":"ada","password_hash":"any"})";
+    return segment;
+  };
+  BackupHistory history;
+  history.add(account_at(30'000));
+  LatestEntries at_gateways;
+  at_gateways.add(account_at(5'000));
+  EXPECT_EQ(history.doubts_about(at_gateways, UtcTime{40s}),
+            std::vector<std::string>{"password of ada"});
+  at_gateways.add(password_at(35'000));
+  EXPECT_TRUE(history.doubts_about(at_gateways, UtcTime{40s}).empty());
+}
+
+TEST(ABackup, DoubtsTheExportLimitOfAnUnrelatedBackupWhateverItsDate) {
+  LogSegment other = password_at(90'000);
+  other.rows[0].kind = "export_limit";
+  other.rows[0].body = R"({"limit_w":1,"ramp_w_s":1,"ordinal":2,"by":"ada"})";
+  LatestEntries at_gateways;
+  restore_into(at_gateways, other);
+  BackupHistory history;
+  history.add(password_at(30'000));
+  EXPECT_EQ(history.export_orders_of_other_backups(at_gateways).size(), 1);
+  history.add(other);
+  EXPECT_EQ(history.export_orders_of_other_backups(at_gateways).size(), 0);
+}
+
 class AChangeUnderWay : public Site {
  protected:
   AChangeUnderWay() : Site(1) {}
@@ -400,6 +429,18 @@ TEST_F(Accounts, ABodyOfManyObjectsIsRefusedBeforeItIsAllParsed) {
   const auto answered =
       ask(0, {"POST", "/api/v1/setpoints", {{"Authorization", "Bearer secret"}}, body});
   EXPECT_THAT(answered->body.dump(), testing::HasSubstr("too many objects"));
+}
+
+TEST_F(Accounts, ARefusalWhileCatchingUpIsRecordedUnderItsCallersName) {
+  const std::string session = log_in(0, "ada");
+  kill(1);
+  start(0, /*waits=*/false);
+  pass(1s);
+  const Json stop{{"turbines", {0}}, {"run", false}};
+  EXPECT_EQ(call(0, "POST", "setpoints", stop, session).status, 503);
+  start(1, /*waits=*/false);
+  pass(3s);
+  EXPECT_EQ(call(0, "GET", "audit?action=setpoints").body["entries"][0]["who"], "ada");
 }
 
 TEST_F(Accounts, BadRequestsChangeNothing) {

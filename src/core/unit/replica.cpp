@@ -58,8 +58,8 @@ void Replica::keep_time(LocalTime now) {
 
 void Replica::serve(LocalTime now) {
   heard_.count_silence(cycle_);
-  laws().prepare(follower_.has_state() ? follower_.state().law.fingerprint
-                                       : persister_.state().configuration.law);
+  if (follower_.has_state()) laws().prepare(follower_.state().law.fingerprint);
+  laws().prepare(persister_.state().configuration.law);  // a switch to it may still be waiting
   reserve_cycles();
   find_base(now);
   follow_log();
@@ -441,6 +441,7 @@ Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
                  config.ratings,
                  config.signals}),
       base_search_(start.holds_for_locks),
+      requests_(start.laws),
       persister_(start.disk
                      ? start.disk->setpoint_state
                      : SetpointState{.in_force = {at_birth(config.ratings, config.was_added)}},
@@ -457,9 +458,7 @@ Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
   output_.log.reserve(most_log_entries);
   log_event(EventKind::started);
   if (start.disk) {
-    persister_.raise_ceiling(start.disk->ceiling);
-    persister_.raise_resumption(start.disk->resumption);
-    for (const GenerationId each : start.disk->earlier_generations) persister_.remember(each);
+    persister_.recall(*start.disk);
     if (outlook(start.now).is_scheduled(start.disk->assignment.hosts)) {
       endpoint_.adopt(config.self.unit, start.disk->assignment);
     }

@@ -48,6 +48,9 @@ std::optional<ReplicaIndex> moved_replica(const Configuration& from, const Confi
 bool is_one_change(const Configuration& from, const Configuration& to);
 // For a state that has come in a frame: whether it can be stepped at all.
 bool is_well_formed(const GroundState& state);
+// Whether the law is missing, and has no part in the state. Any replica can then follow the log and
+// agree to another law, whether or not it has this one.
+bool needs_no_law(const GroundState& state);
 
 class StateMachine {
  public:
@@ -100,10 +103,12 @@ class StateMachine {
   void run_law(const LogEntry& entry, Duration elapsed, bool is_restarted);
   void load_law();
   [[nodiscard]] Hash present_digest() const;
+  [[nodiscard]] Format format() const { return state_.configuration().format; }
 
   // Null if this build lacks the law.
   RunningLaw* law() { return built_in_ ? &*built_in_ : hosted_; }
   [[nodiscard]] const RunningLaw* law() const { return built_in_ ? &*built_in_ : hosted_; }
+  [[nodiscard]] bool has_law_state() const { return law() != nullptr && !needs_no_law(state_); }
 
   AvailableLaws laws_;
   std::shared_ptr<const SignalTable> signals_;  // shared, so that a copy allocates nothing

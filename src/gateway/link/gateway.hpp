@@ -166,12 +166,15 @@ class Gateway {
     std::variant<Request, TimeOnly, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
                  Testimony>
         message;
+    LocalTime until = LocalTime::max();  // it is dropped if it has not left by then
   };
 
-  void send_to_unit(TurbineId turbine, const auto& message);
+  void send_to_unit(TurbineId turbine, const auto& message, LocalTime until = LocalTime::max());
+  void order_unit(TurbineId turbine, const auto& order, LocalTime now);
   [[nodiscard]] Format format_of_array(LocalTime now) const;
   bool check_delay(const Delivery& delivery, Duration delay);
   void bear_witness(NodeId replica, const Report& report, LocalTime now);
+  void restore_format(NodeId replica, const Report& report, LocalTime now);
   [[nodiscard]] bool is_ready_to_vouch(TurbineId turbine, LocalTime now) const;
   void control_export(LocalTime now);
   void count(NodeId replica, const Answer& answer, LocalTime now);
@@ -191,8 +194,8 @@ class Gateway {
   void begin(Subrequests::iterator entry, LocalTime now);
   [[nodiscard]] KnownStops undoable_stops(const PendingSubmission& pending,
                                           std::size_t position) const;
-  [[nodiscard]] Cycle start_at(const PendingSubmission& pending, Cycle own, Cycle expiry,
-                               LocalTime now) const;
+  [[nodiscard]] Cycle start_at(const PendingSubmission& pending, const TurbineView& view,
+                               Cycle expiry, LocalTime now) const;
   Request request_for(const PendingSubmission& pending, const Subrequest& subrequest,
                       const TurbineView& view) const;
   void send_request(Subrequests::iterator entry, LocalTime now);
