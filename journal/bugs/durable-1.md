@@ -8,10 +8,10 @@
 
 **Cause:** src/gateway/accounts/credentials.cpp clamps a future date to age zero, so each start grants a new lifetime.
 
-**Fix:** In part. A gateway that finds a credential dated over a minute ahead records a *sighting*. The lifetime counts from that, at any gateway whose clock finds the date ahead too. One that has held a credential for its whole lifetime, by the steady clock, records a revocation.
+**Fix:** In part. A credential that was made while the gateways' clocks differed is [issued again once the clocks agree](../credentials-and-clocks.md), for what is left of its lifetime by the steady clock. One that a gateway has held for its whole lifetime is revoked. And a gateway that finds one dated over a minute ahead records a *sighting*, from which the lifetime counts while the date is still ahead.
 
-If no gateway runs that long, a restart still believes the date once it has come. The same holds if the clocks never agree that it was ahead. To revoke by sightings mended some of this, but slow clocks then ended good tokens ([MENDED-3](mended-3.md), [MENDED-4](mended-4.md)). To try: add up each run's steady time in the ledger, which may help [DURABLE-4](durable-4.md) too.
+What remains: if no other gateway saw the clock differ, or all who did have restarted before it is set, a later restart believes the date once it has come. To revoke by sightings let slow clocks end good tokens ([MENDED-3](mended-3.md), [MENDED-4](mended-4.md)).
 
-**Test:** `AWrongWallClock.DISABLED_ThatWasAheadGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.DISABLED_ThatWasHoursAheadLengthensNoSession`. The fixed part has `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeAtEachRestart`.
+**Test:** `AWrongWallClock.DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime` shows the remainder. The fixed part has `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeAtEachRestart`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.ThatWasHoursAheadLengthensNoSession`.
 
 **Cost:** One more entry for each session that expires. An older build keeps sightings and ignores them. A gateway whose clock is behind, after one was further behind, may refuse recent credentials until it is set.

@@ -8,7 +8,9 @@
 
 **Cause:** src/gateway/accounts trusts its own copy for as long as it runs.
 
-**Fix:** The revocations are fixed by the rule of [TRACED-4](traced-4.md). For wrong clocks, a gateway that has held a credential for its whole lifetime records its end ([DURABLE-1](durable-1.md)). What remains: if every gateway restarted during that lifetime, one that starts with its clock behind still honours the credential, for one more lifetime at most. To take the word of the clock that is further on would let one clock that is ahead end every token for good. To try: tell the gateways each other's clocks, and take only stops where they disagree about a credential.
+**Fix:** The revocations are fixed by the rule of [TRACED-4](traced-4.md). For wrong clocks, a gateway that has held a credential for its whole lifetime records its end ([DURABLE-1](durable-1.md)). What remains: if every gateway restarted during that lifetime, one that starts with its clock behind still honours the credential, for one more lifetime at most.
+
+Two gateways [cannot tell that](../credentials-and-clocks.md) from a shorter outage after which the other's clock is ahead. To refuse in both would let one wrong clock shut every token out of the sound gateway. To try: among three or more, go by the middle clock.
 
 **Test:** `AWrongWallClock.DISABLED_ThatIsBehindRevivesNoSessionThatEndedDuringAnOutage` shows the remainder. The suites AThirdGateway and AWrongWallClock guard the rest.
 

@@ -5,6 +5,7 @@
 #include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <nlohmann/json.hpp>
 
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/orders/json.hpp"
@@ -30,7 +31,8 @@ constexpr std::int64_t longest_hedge_delay_cycles = lifetime_cycles / 2;
 constexpr std::size_t least_probed_turbines = 100;
 
 // Gateways reissue a stop for as long as one outage is ridden through, but another may follow.
-constexpr int stop_reissues = 2;
+// Other orders are reissued only if a gateway's disk has used up their time.
+constexpr int reissues = 2;
 
 // Why a gateway rejected the HTTP request itself, if it did.
 Reason rejection_in(const Reply& reply) {
@@ -40,6 +42,10 @@ Reason rejection_in(const Reply& reply) {
     case HttpStatus::forbidden: return Reason::not_allowed;
     default: return Reason::none;
   }
+}
+
+bool blames_disk(const Reply& reply) {
+  return nlohmann::json::parse(reply.body).contains("slow_disk");
 }
 
 // A restart is not hedged: once it has worked, a second attempt finds no stop to name.
@@ -89,9 +95,15 @@ void merge(Result& known, Result later) {
   }
 }
 
+struct IssuedOrder {
+  Result result;
+  std::vector<KnownStops> known_stops;  // that it named
+  bool met_slow_disk = false;
+};
+
 // Under one new label.
-asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
-                              Submission submission) {
+asio::awaitable<IssuedOrder> issue(GatewayPool& gateways, CycleEstimate& estimate,
+                                   Submission submission) {
   const std::vector<TurbineId>& turbines = submission.turbines;
   const TurbineId highest = turbines.empty() ? 0 : std::ranges::max(turbines);
   // Every copy names the same stops, since one that is held up could otherwise undo a stop which
@@ -102,10 +114,11 @@ asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
   RequestLabel& label = submission.label.emplace(RequestLabel{RequestId{os::random_bits()}});
   if (turbines.empty() || highest >= cycles.size()) {
     const Reason reason = cycles.empty() ? Reason::no_gateway : Reason::out_of_range;
-    co_return unsent(submission, RequestOutcome::refused, reason);
+    co_return IssuedOrder{unsent(submission, RequestOutcome::refused, reason)};
   }
   label.expiries = expiries_for(turbines, cycles);
-  if (is_start(submission.change) && now.known_stops.size() == cycles.size()) {
+  if (is_start(submission.change) && submission.known_stops.empty() &&
+      now.known_stops.size() == cycles.size()) {
     for (const TurbineId turbine : turbines) {
       submission.known_stops.push_back(now.known_stops[turbine]);
     }
@@ -127,10 +140,12 @@ asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
   call.body = to_json(submission);
 
   std::optional<Result> best;
+  IssuedOrder issued{.known_stops = submission.known_stops};
   call.accept = [&](const Reply& reply, bool only_attempt) {
     std::optional<Result> result = result_in(reply, only_attempt, submission);
     if (best) mark_gateway_refusals_unknown(*best);
     if (!result) return false;
+    issued.met_slow_disk |= result->count(Reason::expired) > 0 && blames_disk(reply);
     if (best) {
       merge(*best, std::move(*result));
     } else {
@@ -139,17 +154,20 @@ asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
     return best->count(RequestOutcome::unknown) == 0;
   };
   co_await gateways.make(std::move(call));
-  co_return best ? std::move(*best)
-                 : unsent(submission, RequestOutcome::unknown, Reason::no_gateway);
+  issued.result =
+      best ? std::move(*best) : unsent(submission, RequestOutcome::unknown, Reason::no_gateway);
+  co_return issued;
 }
 
 // The same order, with the same conditions, for the turbines at which it has expired.
 Submission expired_part(const Submission& submission, const Result& result) {
-  Submission part{.change = submission.change};
+  Submission part{.change = submission.change, .cause = submission.cause};
   const std::size_t count = std::min(result.turbines.size(), submission.turbines.size());
   for (std::size_t position = 0; position < count; ++position) {
     if (!result.turbines[position].has_expired()) continue;
     part.turbines.push_back(submission.turbines[position]);
+    if (!submission.known_stops.empty())
+      part.known_stops.push_back(submission.known_stops[position]);
     if (!submission.seen.empty()) part.seen.push_back(submission.seen[position]);
     if (!submission.seen_in.empty()) part.seen_in.push_back(submission.seen_in[position]);
   }
@@ -160,13 +178,18 @@ Submission expired_part(const Submission& submission, const Result& result) {
 
 asio::awaitable<Result> submit_through(GatewayPool& gateways, CycleEstimate& cycles,
                                        Submission submission) {
-  Result result = co_await issue(gateways, cycles, submission);
+  IssuedOrder last = co_await issue(gateways, cycles, submission);
+  Result result = last.result;
+  submission.known_stops = last.known_stops;
 
   // An expired request never applies, through any gateway, so a new id cannot apply it twice.
-  for (int left = is_stop(submission.change) ? stop_reissues : 0; left > 0; --left) {
+  for (int left = reissues; left > 0; --left) {
+    const bool was_held_up = last.met_slow_disk && submission.start == Cycle{};
+    if (!is_stop(submission.change) && !was_held_up) break;
     Submission again = expired_part(submission, result);
     if (again.turbines.empty()) break;
-    const Result later = co_await issue(gateways, cycles, std::move(again));
+    last = co_await issue(gateways, cycles, std::move(again));
+    const Result& later = last.result;
     auto next = later.turbines.begin();
     for (TurbineResult& one : result.turbines) {
       if (!one.has_expired() || next == later.turbines.end()) continue;

@@ -65,5 +65,32 @@ TEST(AnOrderToRun, NamesTheSameStopsAndExpiryInEveryCopy) {
   }
 }
 
+TEST(AnOrderToRun, ThatASlowDiskHasExpiredIsGivenAgainAndLiftsNoLaterStop) {
+  asio::io_context io;
+  std::vector<nlohmann::json> orders;
+  const auto serve = [&](const HttpRequest& request, const Respond& respond) {
+    if (request.method == "GET") {
+      return respond(json_response(fmt::format(
+          R"({{"cycle_us":10000,"cycles":[900],"known_stops":["{}:0"]}})", 7 + orders.size())));
+    }
+    orders.push_back(nlohmann::json::parse(request.body));
+    respond(json_response(R"({"id":"00000000000000a1","slow_disk":true,
+        "results":[{"turbine":0,"outcome":"refused","reason":"expired"}]})"));
+  };
+  const HttpServer server{io, test_address, 0, serve};
+  std::jthread serving{[&] { io.run(); }};
+  Client client{Access{{fmt::format("http://{}:{}", test_address, server.port())}}};
+  const auto is_sent = [&] {
+    return client.submit({{0}, {.run = true}}).turbines.at(0).has_expired();
+  };
+  for (int tries = 0; tries < 20 && !is_sent();) ++tries;
+  io.stop();
+  serving.join();
+
+  ASSERT_GE(orders.size(), 2);
+  EXPECT_NE(orders[1]["id"], orders[0]["id"]);
+  EXPECT_EQ(orders[1]["known_stops"], nlohmann::json::array({"7:0"}));
+}
+
 }  // namespace
 }  // namespace tidal::gateway

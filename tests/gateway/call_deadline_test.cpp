@@ -188,6 +188,21 @@ TEST_P(AChange, OutlastsASlowDiskWhileItsSenderWaits) {
 INSTANTIATE_TEST_SUITE_P(OfEachKind, AChange,
                          testing::Range<std::size_t>(0, changing_calls.size()));
 
+TEST_F(ACallsDeadline, ThatItsClientChoseIsNotPutOffButTheAnswerBlamesTheDisk) {
+  const Json order{{"turbines", {1}},
+                   {"power_limit_w", 1},
+                   {"id", "00000000000000a1"},
+                   {"expires_cycle", machines[0].array.cycle().value + 45}};
+  std::shared_ptr<Answered> answer;
+  stall_the_trail([&] {
+    answer = begin(olga, "setpoints", order);
+    pass(500ms);
+  });
+  ASSERT_TRUE(until([&] { return answer->status != 0; }));
+  EXPECT_EQ(requests(0, 1).back().expiry.value, order["expires_cycle"]);
+  EXPECT_EQ(answer->body["slow_disk"], true);
+}
+
 TEST_F(ACallsDeadline, CountsAHangDuringTheWaitForTheAuditTrail) {
   std::shared_ptr<Answered> answer;
   stall_the_trail([&] {

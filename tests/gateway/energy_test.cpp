@@ -678,6 +678,17 @@ TEST_F(EnergyOnDisk, ARetiredTurbineKeepsItsGapsUntilItsRetirement) {
   EXPECT_EQ(gap_s(midnight + 48h), 0);
 }
 
+TEST_F(EnergyOnDisk, AnAddedTurbineHasNoGapsBeforeItsFirstReading) {
+  observe(own, 0h, 2h);
+  const auto gap_s = [&] {
+    return energy_report(own,
+                         {{CalendarUnit::day, midnight}, {}, {2, {}, 1}, midnight + 2h})["gap_s"];
+  };
+  EXPECT_EQ(gap_s(), 0);
+  own.record({{1, {reading_at(1h, 1), reading_at(1h + 30s, 1)}}}, midnight + 2h);
+  EXPECT_EQ(gap_s(), 3'570);
+}
+
 TEST_F(EnergyOnDisk, AGatewayThatMissedARetirementLearnsWhenItWas) {
   for (EnergyLog* log : {&own, &other}) observe(*log, 1h, 2h);
   other.note_retired(0, midnight + 5h);

@@ -93,6 +93,16 @@ TEST_F(ALeavingGateway, FailsIfTheOtherHasItsOwnEntriesOnlyInMemory) {
   EXPECT_EQ(leave(0), Departure::failed);
 }
 
+TEST_F(ALeavingGateway, FailsIfOneOfTheLastReleaseHasJustLostItsEnergyRecords) {
+  machines[1].answers_sweeps = false;
+  for (const bool loses_disk : {false, true}) {
+    kill(1);
+    if (loses_disk) remove_all(folder(1));
+    start(1);
+    EXPECT_EQ(leave(0), loses_disk ? Departure::failed : Departure::done);
+  }
+}
+
 class TwoOfThreeGateways : public ALeavingGateway {
  protected:
   TwoOfThreeGateways() : ALeavingGateway(3) {}
@@ -135,6 +145,23 @@ TEST_F(AGatewaysDisk, IsFailingWhileItsWitnessCannotBeRead) {
   EXPECT_THAT(call(1, "GET", "alarms").body.dump(), testing::HasSubstr("gateway_disk_failing"));
   remove(folder(0) / "witness-0");
   EXPECT_TRUE(disk_is("ok"));
+}
+
+TEST_F(AGatewaysDisk, ThatTakesNoWriteIsStillReadAndSharedButCountsAsNoCopy) {
+  const ForgetfulDisk disk;
+  kill(1);
+  call(0, "POST", "logbook", {{"text", "Divers."}});
+  kill(0);
+  ForgetfulDisk::fail_syncs(true);
+  start(0, /*waits=*/false);
+  start(1, /*waits=*/false);
+  pass(3s);
+  for (const int gateway : {0, 1}) {
+    EXPECT_EQ(call(gateway, "GET", "logbook").body["entries"].size(), 1);
+    EXPECT_FALSE(is_current(gateway));
+  }
+  ForgetfulDisk::fail_syncs(false);
+  EXPECT_TRUE(until([&] { return is_current(0) && is_current(1); }));
 }
 
 }  // namespace

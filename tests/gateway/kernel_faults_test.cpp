@@ -95,6 +95,18 @@ TEST_F(APowerCut, HidesNoDamageToTheLastRevocationOfAnOnlyGateway) {
   EXPECT_TRUE(fs::exists(folder(0) / "accounts.db.damaged"));
 }
 
+TEST_F(APowerCut, LosesNoStopThatTheHistoryHasShown) {
+  const auto latch = [&](Latch stop) {
+    machines[0].array.for_unit(0, [&](auto& it) { it.report.sample.feedback.latch = stop; });
+    pass(2s);
+  };
+  latch({machines[0].array.cycle(), StopCause::overspeed});
+  latch({});
+  ASSERT_EQ(call(0, "GET", "stops").body["stops"].size(), 1);
+  crash(/*reboots=*/true);
+  EXPECT_EQ(call(0, "GET", "stops").body["stops"].size(), 1);
+}
+
 TEST_F(APowerCut, LosesNoEntryOfAStopThatWasAnswered) {
   ScriptedArray& array = machines[0].array;
   array.for_unit(0, [](ScriptedArray::Replica& it) {
@@ -120,8 +132,7 @@ TEST_F(APowerCut, LosesNoEntryOfAStopThatWasAnswered) {
   EXPECT_EQ(trail(0, "action=setpoints")[0]["outcome"], "refused");
 }
 
-// LISTED-22: the trail's count is not synced.
-TEST_F(APowerCut, DISABLED_HidesNoDamageToTheLastAuditEntryOfAnOnlyGateway) {
+TEST_F(APowerCut, HidesNoDamageToTheLastAuditEntryOfAnOnlyGateway) {
   call(0, "POST", "tokens", {{"name", "scada"}});
   pass(100ms);
   const auto bytes_before = fs::file_size(folder(0) / "audit.db-wal");

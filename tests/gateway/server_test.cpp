@@ -464,6 +464,28 @@ TEST(Tls, ARequestThatWaitedForItsHandshakeIsNoOlderThanItsConnection) {
   EXPECT_LT(*arrived, after + 1ms);
 }
 
+TEST(Tls, AClientThatGaveUpWhileItQueuedCostsNoHandshake) {
+  const ScratchFolder site;
+  issue_certificate(site.path(), {"127.0.0.1"}, site.path());
+  asio::io_context io;
+  const auto ignore = [](const HttpRequest& /*request*/, const Respond& /*respond*/) {};
+  const HttpServer server{io, "127.0.0.1", 0, ignore, {}, site / "gateway.pem"};
+  asio::io_context clients;
+  asio::ssl::context tls{asio::ssl::context::tlsv13_client};
+  asio::ssl::stream<tcp::socket> client{clients, tls};
+  client.next_layer().connect({asio::ip::address_v4::loopback(), server.port()});
+  client.async_handshake(asio::ssl::stream_base::client, [](auto /*error*/) {});
+  clients.poll();
+  client.next_layer().shutdown(tcp::socket::shutdown_send);
+
+  std::jthread serving{[&] { io.run(); }};
+  std::string received;
+  boost::system::error_code end;
+  asio::read(client.next_layer(), asio::dynamic_buffer(received), end);
+  io.stop();
+  EXPECT_EQ(received.size(), 0);
+}
+
 TEST(Tls, ARequestShowsThatItsSenderHasBegunToClose) {
   const ScratchFolder site;
   issue_certificate(site.path(), {"127.0.0.1"}, site.path());

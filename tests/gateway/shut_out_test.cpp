@@ -187,11 +187,26 @@ TEST_F(AThirdGateway, StartsTurbinesWithOneOtherThatHasRestarted) {
   for (const int gateway : {1, 2}) EXPECT_EQ(try_to_start(gateway), taken) << gateway;
 }
 
-TEST_F(AThirdGateway, DISABLED_StartsNothingForATokenWhoseRevocationHasLostBothCopies) {
+TEST_F(AThirdGateway, StartsNothingForATokenWhoseRevocationHasLostBothCopies) {
   for (const int other : {0, 1}) cut(other, 2);
   revoke_without_it();
   for (const int other : {0, 1}) kill(other);
   std::filesystem::remove_all(folder(1));
+  heal();
+  start(1);
+  pass(revocation_delay);
+  for (const int gateway : {1, 2}) EXPECT_EQ(try_to_start(gateway), 503);
+}
+
+TEST_F(AThirdGateway, DISABLED_StartsNothingForATokenWhoseRevocationAnOldDiskHasUndone) {
+  for (const int other : {0, 1}) cut(other, 2);
+  kill(1);
+  copy(folder(1), folders / "copy");
+  start(1);
+  revoke_without_it();
+  for (const int other : {0, 1}) kill(other);
+  remove_all(folder(1));
+  rename(folders / "copy", folder(1));
   heal();
   start(1);
   pass(revocation_delay);
@@ -255,12 +270,66 @@ TEST_F(AWrongWallClock, ThatWasAheadGivesNoNewLifetimeAtEachRestart) {
   expect_at_both(for_a_day, 401);
 }
 
-TEST_F(AWrongWallClock, DISABLED_ThatWasAheadGivesNoNewLifetimeWhenItsDateComes) {
+TEST_F(AWrongWallClock, ThatWasAheadGivesNoNewLifetimeWhenItsDateComes) {
   machines[0].loop.step_wall_clock(year);
   const std::array<std::string, 2> secrets{log_in(0, "eve"), make_token(1)["token"]};
   machines[0].loop.step_wall_clock(-year);
   for (const auto outage : {11h, 2h, 12h, year - 24h}) restart_both_after(outage);
   for (const std::string& secret : secrets) expect_at_both(secret, 401);
+}
+
+TEST_F(AWrongWallClock, ThatIsBehindIssuesCredentialsThatLastTheirLifetimeEverywhere) {
+  kill(0);
+  machines[0].loop.step_wall_clock(-2 * year);
+  start(0);
+  const std::string session = log_in(0, "eve");
+  const std::string for_a_year = make_token(365)["token"];
+  for (const std::string& secret : {session, for_a_year}) expect_at_both(secret, 200);
+  kill(0);
+  machines[0].loop.step_wall_clock(2 * year);
+  start(0);
+  restart_both_after(11h);
+  expect_at_both(session, 200);
+  restart_both_after(2h);
+  expect_at_both(session, 401);
+  expect_at_both(for_a_year, 200);
+}
+
+TEST_F(AWrongWallClock, ThatIsAheadAtTheOtherGatewayChangesNoLifetime) {
+  machines[1].loop.step_wall_clock(year);
+  pass(500ms);
+  const std::string session = log_in(0, "eve");
+  pass(1s);
+  expect_at_both(session, 200);
+  machines[1].loop.step_wall_clock(-year);
+  restart_both_after(11h);
+  expect_at_both(session, 200);
+  restart_both_after(2h);
+  expect_at_both(session, 401);
+}
+
+TEST_F(AWrongWallClock, ThatIsSetRevivesNoSessionThatWasEndedMeanwhile) {
+  machines[0].loop.step_wall_clock(-6h);
+  const std::string logged_out = log_in(0, "eve");
+  const std::string reset = log_in(0, "eve");
+  call(0, "DELETE", "session", {}, logged_out);
+  call(0, "PATCH", "accounts/eve", {{"password", "a wholly new password"}});
+  machines[0].loop.step_wall_clock(6h);
+  restart_both_after(1h);
+  for (const std::string& secret : {logged_out, reset}) expect_at_both(secret, 401);
+}
+
+TEST_F(AWrongWallClock, DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime) {
+  for (const auto error : {-6h, 6h}) {
+    machines[0].loop.step_wall_clock(error);
+    const std::string session = log_in(0, "eve");
+    for (const int gateway : {0, 1}) kill(gateway);
+    machines[0].loop.step_wall_clock(-error);
+    restart_both_after(11h);
+    expect_at_both(session, 200);
+    restart_both_after(2h);
+    expect_at_both(session, 401);
+  }
 }
 
 TEST_F(AWrongWallClock, ThatWasBehindByTwoAmountsEndsNoToken) {
@@ -281,7 +350,7 @@ TEST_F(AWrongWallClock, ThatWasBehindEverywhereByLessThanItsLifetimeEndsNoOldTok
   expect_at_both(token["token"], 200);
 }
 
-TEST_F(AWrongWallClock, DISABLED_ThatWasHoursAheadLengthensNoSession) {
+TEST_F(AWrongWallClock, ThatWasHoursAheadLengthensNoSession) {
   machines[0].loop.step_wall_clock(6h);
   const std::string session = log_in(0, "eve");
   machines[0].loop.step_wall_clock(-6h);

@@ -163,6 +163,8 @@ void Site::deliver(PeerMessage pending) {
     }
     std::string reply =
         is_silent || !receiver.api ? "" : receiver.api->answer_gateway(pending.message);
+    if (!receiver.answers_sweeps) boost::replace_first(reply, R"("utc_ms":)", R"("ignored_ms":)");
+    if (!receiver.answers_sweeps) boost::replace_first(reply, "wants_more", "ignored");
     if (!receiver.names_its_format) {
       const std::string earlier = R"("format":)" + std::to_string(first_format) + R"(,"ignored":)";
       boost::replace_first(reply, R"("format":)", earlier);

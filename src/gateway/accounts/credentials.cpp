@@ -19,6 +19,8 @@ constexpr Duration logout_kept_for = 30 * 24h;
 constexpr Duration review_period = 250ms;
 constexpr auto usual_clock_error = 1min;
 
+bool are_close(UtcTime one, UtcTime other) { return abs(one - other) <= usual_clock_error; }
+
 AccessRole role_in(const Json& role) { return named(role.get<std::string>(), AccessRole::none); }
 
 // Tokens that were made with the site token go to many programs, which have no account in common.
@@ -82,7 +84,9 @@ bool Credentials::has_ended(std::string_view secret) const {
 bool Credentials::may_lack_revocation() const { return ledger_.may_lack_saved(revocation_delay); }
 
 void Credentials::advance() {
-  if (loop_.now() < next_review_ || !is_current()) return;
+  if (!is_current()) return;
+  redate_once_clocks_agree();
+  if (loop_.now() < next_review_) return;
   next_review_ = loop_.now() + review_period;
   const std::uint16_t own = ledger_.own_gateway();
   for (const auto& [id, one] : credentials_) {
@@ -92,6 +96,27 @@ void Credentials::advance() {
     } else if (is_dated_ahead(one) && !sightings_[id].gateways.contains(own)) {
       ledger_.append("sighting", {{"id", id}, {"gateway", own}}, time_to_expiry_date(one));
     }
+  }
+}
+
+std::optional<bool> Credentials::do_clocks_agree() const {
+  std::optional<bool> agree;
+  for (const LedgerPeer& peer : ledger_.peers()) {
+    if (const auto theirs = peer.utc()) agree = agree != false && are_close(*theirs, loop_.utc());
+  }
+  return agree;
+}
+
+// The new entry is kept until after the first, which would otherwise count again.
+void Credentials::redate_once_clocks_agree() {
+  if (disputed_.empty() || do_clocks_agree() != true) return;
+  for (auto& [id, body] : std::exchange(disputed_, {})) {
+    const Credential* one = credential(id);
+    if (one == nullptr) continue;
+    const auto left = std::chrono::floor<std::chrono::seconds>(one->deadline - loop_.now());
+    if (are_close(loop_.utc() + left, one->expires)) continue;
+    body["lifetime_s"] = left.count();
+    ledger_.append("credential", body, std::max<Duration>(left, time_to_expiry_date(*one)) + 24h);
   }
 }
 
@@ -315,7 +340,9 @@ void Credentials::apply_credential(const LedgerEntry& entry) {
   if (now >= next_sweep_) {
     next_sweep_ = now + 1h;
     for (const auto& [id, one] : credentials_) {
-      if (one.deadline < now) sightings_.erase(id);
+      if (one.deadline >= now) continue;
+      sightings_.erase(id);
+      disputed_.erase(id);
     }
     std::erase_if(credentials_, [&](const auto& one) { return one.second.deadline < now; });
     std::erase_if(revoked_, [&](const auto& one) { return one.second < now; });
@@ -323,7 +350,9 @@ void Credentials::apply_credential(const LedgerEntry& entry) {
   const Json& body = entry.body;
   const std::string hash = body.at("hash");
   const std::chrono::seconds lifetime{body.at("lifetime_s").get<std::uint32_t>()};
-  const auto age = std::clamp<UtcTime::duration>(loop_.utc() - entry.at, 0s, lifetime);
+  const bool is_new = ledger_.is_new(entry.stamp);
+  const auto age =
+      std::clamp<UtcTime::duration>(loop_.utc() - entry.at, 0s, is_new ? 0s : lifetime);
   const Credential credential{
       .id = hash.substr(0, id_digits),
       .hash = hash,
@@ -339,6 +368,9 @@ void Credentials::apply_credential(const LedgerEntry& entry) {
       .was_received_late = !is_current()};
   Credential& known = credentials_.try_emplace(credential.id, credential).first->second;
   if (credential.stamp > known.stamp) known = credential;
+  if (is_new && (!are_close(entry.at, loop_.utc()) || do_clocks_agree() == false)) {
+    disputed_[credential.id] = body;
+  }
 }
 
 void Credentials::apply_sighting(const LedgerEntry& entry) {

@@ -8,7 +8,9 @@
 //
 // After a restart only wall clocks can give a credential's age, and the one that dated it may have
 // been wrong. So gateways record what they learn while they run: that a credential has run out, as
-// a revocation, and that its date had yet to come, as a *sighting*.
+// a revocation, and that its date had yet to come, as a *sighting*. If the gateways' clocks
+// differed when it was issued, those who saw that issue it again once the clocks agree, for the
+// rest of its lifetime.
 #pragma once
 
 #include <fmt/format.h>
@@ -160,6 +162,8 @@ class Credentials : public Authenticator {
     std::set<std::uint16_t> gateways;
   };
 
+  void redate_once_clocks_agree();
+  [[nodiscard]] std::optional<bool> do_clocks_agree() const;  // none without another gateway
   void issue(nlohmann::json body, Duration lifetime, const std::string& secret, Issued issued);
   void apply_account(const LedgerEntry& entry);
   void apply_credential(const LedgerEntry& entry);
@@ -176,12 +180,13 @@ class Credentials : public Authenticator {
   Ledger& ledger_;
   std::string site_token_hash_;
 
-  // All five by id.
+  // All six by id.
   std::map<std::string, std::string> claimed_names_;
   std::map<std::string, Account> accounts_;
   std::map<std::string, Credential> credentials_;
   std::map<std::string, LocalTime> revoked_;  // with how long each must be remembered
   std::map<std::string, Sightings> sightings_;
+  std::map<std::string, nlohmann::json> disputed_;  // entries whose date is in doubt
 
   std::uint64_t version_ = 0;
   LocalTime next_sweep_ = LocalTime::min();

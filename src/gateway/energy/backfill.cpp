@@ -171,7 +171,22 @@ void EnergyBackfill::merge(Sweep& sweep, EnergyPeriod period) {
                      merged, retry_later(sweep.due));
 }
 
+void EnergyBackfill::note_losses() {
+  for (const LedgerPeer& peer : ledger_.peers()) {
+    const LedgerProgress& progress = peer.progress();
+    if (!peer.has_replied() || progress.is_unread) continue;
+    const LogId last = std::exchange(runs_[peer.gateway()], progress.own_log);
+    const bool sweeps = progress.utc_ms != 0;  // as does every build that tells its time
+    if (sweeps) {
+      lost_until_.erase(peer.gateway());
+    } else if (last != 0 && last != progress.own_log && progress.opening_tick == 0) {
+      lost_until_[peer.gateway()] = recorder_.utc();
+    }
+  }
+}
+
 void EnergyBackfill::advance() {
+  note_losses();
   for (Sweep& sweep : sweeps_) advance(sweep);
   for (BackfillSource& source : sources_) {
     // The other gateway keeps only one answer for each length, so a sweep goes first.
@@ -235,6 +250,12 @@ std::string EnergyBackfill::answer(std::string_view message) try {
   const auto [gateway, length_s, from_ms, to_ms] =
       asked.get<std::tuple<std::uint16_t, std::int64_t, std::int64_t, std::int64_t>>();
   auto& last = answers_[{gateway, length_s}];
+  const UtcTime settled = end_of_copying(ten_minutes, recorder_.utc(), least_settling_time);
+  if (const auto lost = lost_until_.find(gateway); lost != lost_until_.end()) {
+    const bool has_all = last.first == message && last.second == to_message(std::nullopt) &&
+                         std::min(UtcTime{1ms * to_ms}, settled) >= lost->second;
+    if (has_all) lost_until_.erase(lost);
+  }
   if (last.first == message) return last.second.empty() ? "" : std::exchange(last, {}).second;
   // But for sweeps, a period is asked for only once, so its rows must not be about to grow.
   if (!recorder_.has_room() || !(is_sweep || recorder_.is_up_to_date())) return {};

@@ -30,6 +30,9 @@ class EnergyBackfill {
   [[nodiscard]] bool has_all_of(std::uint16_t gateway) const;
   // The same for every gateway that is in touch and is not leaving.
   [[nodiscard]] bool is_complete() const;
+  // Whether a gateway has come back empty, and neither sweeps nor has asked for all that it lost.
+  // It would not keep this one from leaving.
+  [[nodiscard]] bool has_only_copy() const { return !lost_until_.empty(); }
 
  private:
   // The copying of one length of period from one gateway.
@@ -59,6 +62,7 @@ class EnergyBackfill {
   };
 
   [[nodiscard]] bool is_done(const Sweep& sweep) const;
+  void note_losses();
   void advance(Sweep& sweep);
   void ask(Sweep& sweep, UtcTime merged);
   void take(Sweep& sweep, std::optional<EnergyPeriod> period);
@@ -74,6 +78,8 @@ class EnergyBackfill {
   const Ledger& ledger_;
   std::vector<Sweep> sweeps_;
   std::vector<BackfillSource> sources_;
+  std::map<std::uint16_t, LogId> runs_;  // these two by gateway
+  std::map<std::uint16_t, UtcTime> lost_until_;
   // By gateway and length: the last question, and its answer once that has been looked up.
   std::map<std::pair<std::uint16_t, std::int64_t>, std::pair<std::string, std::string>> answers_;
 };

@@ -443,6 +443,16 @@ void EnergyLog::note_retired(TurbineId turbine, UtcTime now) {
   open().execute("INSERT OR IGNORE INTO retirements VALUES (?, ?)", turbine, milliseconds_of(now));
 }
 
+// A new disk gets no readings for old days, but only their totals.
+UtcTime EnergyLog::first_read_at(TurbineId turbine, UtcTime now) {
+  const auto read =
+      open().query<std::int64_t>("SELECT utc_ms FROM first_readings WHERE turbine = ?", turbine);
+  const UtcTime first = read.empty() ? now : UtcTime{1ms * std::get<0>(read.front())};
+  const std::vector<EnergyRow> days = rows(one_day, {}, start_of_period(first, one_day), turbine);
+  if (days.empty()) return first;
+  return days.front().start + one_day - 1ms * days.front().totals.observed_ms();
+}
+
 UtcTime EnergyLog::retired_at(TurbineId turbine) {
   const auto noted =
       open().query<std::int64_t>("SELECT utc_ms FROM retirements WHERE turbine = ?", turbine);

@@ -76,6 +76,9 @@ class EnergyLog {
   // `now`, or for a turbine that is being observed its last reading, since which there is no gap.
   [[nodiscard]] UtcTime counted_until(TurbineId turbine, UtcTime now) const;
 
+  // When any gateway first read the turbine, or else `now`.
+  UtcTime first_read_at(TurbineId turbine, UtcTime now);
+
   void note_retired(TurbineId turbine, UtcTime now);
   // If no gateway saw that happen, the turbine's last reading stands for it.
   UtcTime retired_at(TurbineId turbine);

@@ -158,11 +158,16 @@ Json energy_report(EnergyLog& log, const EnergyQuery& query) {
   Json turbines = Json::array();
   for (const auto& [id, totals] : by_turbine) {
     ReportLine turbine;
-    // Nothing is expected of a turbine after its retirement.
+    // Nothing is expected of a turbine before it was added, or after its retirement.
+    const bool was_added = query.numbers.first_stage != 0 && id >= query.numbers.first_stage;
+    const UtcTime since = was_added ? log.first_read_at(id, query.now) : UtcTime{};
     const UtcTime until = query.numbers.is_retired(id) ? std::min(log.retired_at(id), query.now)
                                                        : log.counted_until(id, query.now);
     for (std::size_t step = 0; step < step_count; ++step) {
-      const auto due = std::clamp(until, bounds[step], bounds[step + 1]) - bounds[step];
+      const auto within = [&](UtcTime at) {
+        return std::clamp(at, bounds[step], bounds[step + 1]);
+      };
+      const auto due = within(until) - within(std::min(since, until));
       for (ReportLine* line : {&all, &steps[step], &turbine}) line->add(totals[step], due / 1ms);
     }
     turbines.push_back(with_figures({{"turbine", id}}, turbine));

@@ -1,6 +1,7 @@
 #include "gateway/http/server.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
@@ -221,6 +222,11 @@ asio::awaitable<void> HttpServer::serve_connection(tcp::socket socket) {
   StampedStream plain{std::move(socket)};
   ConnectionLimiter::Registration registration{limiter_, plain.socket()};
   if (!tls_) co_return co_await serve_requests(plain, registration);
+
+  // Under overload, clients give up while they queue, and connect again. Their handshakes would
+  // keep the queue full for good.
+  pollfd waiting{plain.socket().native_handle(), POLLRDHUP, 0};
+  if (::poll(&waiting, 1, 0) > 0) co_return;
 
   SecureStream secure{plain, *tls_};
   plain.expires_after(limits_.timeout);

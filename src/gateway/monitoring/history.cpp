@@ -34,6 +34,7 @@ constexpr std::int64_t stops_kept_with_signals = 1'000;  // 64 signals take 400 
 constexpr std::int64_t stops_shown = 1'000;
 constexpr std::int64_t anchors_kept = 100'000;
 constexpr Duration pruning_period = 1min;
+constexpr Duration sync_period = 10s;
 
 // The newest second may not be written yet, and must not pass for a gap.
 constexpr HistoryTime writing_lag = 300ms;
@@ -84,7 +85,8 @@ bool History::record(HistoryBatch batch) try {
   write(std::move(complete));
   return true;
 } catch (const DiskError& error) {
-  if (error.is_damage()) open_.reset();  // the next opening renames it
+  // The next opening renames a damaged file.
+  if (error.is_damage() || (open_ && open_->database.needs_reopening())) open_.reset();
   throw;
 }
 
@@ -122,6 +124,12 @@ void History::write(std::vector<HistoryBatch> batches) {
     prune_at_ = now.local + pruning_period;
     prune(database);
   });
+  const auto records_a_stop = [](const HistoryBatch& it) {
+    return !it.stops.empty() || !it.black_box.empty();
+  };
+  if (now.local < sync_at_ && std::ranges::none_of(batches, records_a_stop)) return;
+  sync_at_ = now.local + sync_period;
+  database.sync();
 }
 
 Json History::history(const HistoryQuery& query, const ClockReadings& now) {

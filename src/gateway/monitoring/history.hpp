@@ -1,6 +1,6 @@
 // One gateway's history, in a database of its own, so that no trouble with it reaches the ledger.
-// It commits once a second, but syncs only when SQLite checkpoints: controllers may be saving
-// setpoints on the same disk, and history lost in a power cut simply shows as a gap.
+// It commits once a second. It syncs a stop and its recording at once, but the rest only every ten
+// seconds, since controllers may be saving setpoints on the same disk.
 //
 // Every call to History may wait for the disk, and throws if that fails. The next call tries again.
 #pragma once
@@ -54,6 +54,7 @@ class History {
   std::optional<OpenFile> open_;
   std::vector<HistoryBatch> unwritten_;  // all of one second
   LocalTime prune_at_;
+  LocalTime sync_at_;
 };
 
 // Runs History on a thread of its own, so that a slow, full or broken disk costs history and

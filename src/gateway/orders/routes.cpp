@@ -50,6 +50,16 @@ std::vector<TurbineId> left_alone_by(const Submission& restart, const ArrayView&
   return turbines;
 }
 
+// No gateway may move an expiry that the client has chosen, but the client can give a new one.
+Respond blaming_disk(const Respond& respond) {
+  return [respond](HttpResponse response) {
+    auto body = nlohmann::ordered_json::parse(*response.body);
+    body["slow_disk"] = true;
+    response.body = std::make_shared<const std::string>(body.dump());
+    respond(std::move(response));
+  };
+}
+
 Json versioned_json(const VersionedSetpoints& versioned) {
   const Version version = versioned.version;
   Json values{{"formation", version.generation.value}, {"revision", version.revision.value}};
@@ -185,8 +195,12 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
   // Over Modbus, which names its own caller, a stop may be queued behind this order's answer.
   const bool may_await_disk = !call.request.caller;
   audit_order(call, loop_, audit_event_of(action, submission, gateway_.view(), call.now),
-              submission, [=, this](const Submission& order, const auto& conclude) {
-                carry_out(order, keyed, may_await_disk, respond, conclude);
+              submission,
+              [=, this, begun = call.now](const Submission& order, const auto& conclude) {
+                const std::int64_t waited = (loop_.now() - begun) / gateway_.view().cycle_length();
+                const bool is_held_up = order.label && waited > lifetime_cycles / 3;
+                carry_out(order, keyed, may_await_disk,
+                          is_held_up ? blaming_disk(respond) : respond, conclude);
               });
 }
 

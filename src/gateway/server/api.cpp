@@ -40,6 +40,7 @@ HttpResponse console_response(const ArrayConfig& config) {
 Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
     : setup_(std::move(setup)),
       ledgers_(loop, setup_.folder, ledger_setup(setup_, gateway.formats().newest)),
+      counted_answers_(loop, ledgers_),
       trail_(
           loop, ledgers_.audit(), setup_.index,
           [&] { return gateway.view().clocks(loop.now(), loop.utc()).cycle; },
@@ -117,7 +118,7 @@ Departure Api::departure() {
   Departure worst = Departure::done;
   for (const Ledgers::Named& each : ledgers_.all())
     worst = std::min(worst, each.ledger.departure());
-  return worst;
+  return worst == Departure::done && backfill_.has_only_copy() ? Departure::failed : worst;
 }
 
 // From the audit trail to the orders, these are in the order that a setpoint passes them, so that
@@ -138,6 +139,7 @@ void Api::advance() {
   maintenance_routes_.advance();
   export_routes_.advance();
   router_.advance();
+  counted_answers_.advance();
   monitoring_.set_disk_failing(is_disk_failing());
   monitoring_.advance();
   webhook_.advance();

@@ -20,6 +20,7 @@
 #include "gateway/shift/logbook.hpp"
 #include "gateway/shift/webhook_routes.hpp"
 #include "gateway/store/audit_trail.hpp"
+#include "gateway/store/counted_answers.hpp"
 #include "gateway/store/routes.hpp"
 #include "gateway/store/unlogged_stops.hpp"
 
@@ -44,7 +45,9 @@ class Api {
   Api(Gateway& gateway, EventLoop& loop, ApiSetup setup);
 
   void handle(const HttpRequest& request, const Respond& respond) {
-    router_.handle(request, calls_.counting(request, respond));
+    const Respond counting = calls_.counting(request, respond);
+    router_.handle(request,
+                   request.method == "GET" ? counting : counted_answers_.holding(counting));
   }
 
   // A Modbus write that became no call.
@@ -79,6 +82,7 @@ class Api {
 
   ApiSetup setup_;
   Ledgers ledgers_;
+  CountedAnswers counted_answers_;
   AuditTrail trail_;
   UnloggedStops unlogged_stops_;
   Credentials credentials_;

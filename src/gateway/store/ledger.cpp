@@ -168,7 +168,7 @@ std::string Ledger::answer(std::string_view message) {
   if (!push || !status_.is_ready()) return {};
   const auto sender = std::ranges::find(peers_, push->from, &LedgerPeer::gateway);
   if (sender == peers_.end()) return {};
-  if (!push->is_starting) sender->on_push(push->is_leaving);
+  if (!push->is_starting) sender->on_push(*push);
 
   LedgerProgress progress{.is_current = status_.is_current(),
                           .is_behind = persister_.is_behind(),
@@ -179,7 +179,8 @@ std::string Ledger::answer(std::string_view message) {
                           .format = setup_.format,
                           .own_log = own_log_.id(),
                           .wants_more = push->is_leaving && wants_more_ && wants_more_(push->from),
-                          .is_failing = persister_.is_failing()};
+                          .is_failing = persister_.is_failing(),
+                          .utc_ms = milliseconds_of(loop_.utc())};
   for (LogSegment& segment : push->segments) {
     const LogId log = segment.log;
     if (sender->progress().format < first_format) {  // a push names no format, and only replies do
@@ -329,10 +330,24 @@ std::vector<std::uint16_t> Ledger::gaps() const {
   return gateways;
 }
 
-// What is saved is on two gateways, so it is enough to keep up with all but one. Of two gateways,
-// both have it.
+// Ticks keep the pace of the steady clock for as long as their writer runs.
+bool Ledger::is_new(LamportStamp stamp) const {
+  const auto wrote_it = [&](const auto& peer) { return peer.pushed_log() == stamp.log; };
+  return (stamp.log == own_log() || std::ranges::any_of(peers_, wrote_it)) &&
+         status_.is_current() && clock_.reading() - stamp.tick < usual_timeout / 1us;
+}
+
+// What is saved is on two gateways, so it is enough to keep up with all but one, unless another has
+// come back empty since that one was last heard. Of two gateways, both have it.
 bool Ledger::may_lack_saved(Duration delay) const {
-  return may_be_left_out() && !status_.holds_all_saved_by(loop_.now() - delay) && gaps().size() > 1;
+  if (!may_be_left_out() || status_.holds_all_saved_by(loop_.now() - delay)) return false;
+  const auto came_back_empty = [](const LedgerPeer& peer) {
+    return peer.is_connected() && !peer.progress().is_unread && peer.progress().is_partial &&
+           peer.progress().opening_tick == 0;
+  };
+  const bool is_a_copy_lost =
+      (status_.is_partial() && opening_tick_ == 0) || std::ranges::any_of(peers_, came_back_empty);
+  return gaps().size() > (is_a_copy_lost ? 0 : 1);
 }
 
 nlohmann::json Ledger::with_gaps_named(nlohmann::json list) const {

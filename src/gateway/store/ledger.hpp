@@ -133,6 +133,9 @@ class Ledger {
   // The newest that that gateway's build speaks, as of its last reply.
   [[nodiscard]] Format format_of(std::uint16_t gateway) const;
 
+  // Whether a gateway that is running has just written it, whatever the wall clocks say.
+  [[nodiscard]] bool is_new(LamportStamp stamp) const;
+
   // The gateways that this one is not keeping up with.
   [[nodiscard]] std::vector<std::uint16_t> gaps() const;
 

@@ -17,6 +17,7 @@ using std::int64_t;
 
 constexpr int rows_per_read = 200;
 constexpr int rows_per_prune = 2'000;
+constexpr const char* count_suffix = ".count";
 
 constexpr std::array<std::string_view, 2> migrations{R"(
   CREATE TABLE marks (life INTEGER PRIMARY KEY, through INTEGER, seal INTEGER);
@@ -42,7 +43,7 @@ void require_intact(bool is_intact) {
 // A count that is left from a file which has gone says nothing about a new one.
 std::filesystem::path count_file_of(const std::filesystem::path& file) {
   if (file.empty()) return {};
-  std::filesystem::path count_file = file.string() + ".count";
+  std::filesystem::path count_file = file.string() + count_suffix;
   if (std::error_code error; !exists(file, error) && !error) remove(count_file, error);
   return count_file;
 }
@@ -92,13 +93,16 @@ void LedgerFile::sync_what_was_found() {
   sync_name_of(count_file_);
 }
 
+void sync_count_of(const std::filesystem::path& ledger, bool with_name) {
+  if (ledger.empty()) return;
+  const std::string file = ledger.string() + count_suffix;
+  const os::Descriptor count{::open(file.c_str(), O_RDWR | O_CLOEXEC)};
+  if (::fdatasync(count.number()) != 0) throw DiskError(file + " cannot be synced", false);
+  if (with_name) sync_name_of(file);
+}
+
 void LedgerFile::sync_count() {
-  if (count_file_.empty()) return;
-  const os::Descriptor count{::open(count_file_.c_str(), O_RDWR | O_CLOEXEC)};
-  if (::fdatasync(count.number()) != 0) {
-    throw DiskError(count_file_.string() + " cannot be synced", false);
-  }
-  if (!is_count_name_synced_) sync_name_of(count_file_);
+  sync_count_of(file_, !is_count_name_synced_);
   is_count_name_synced_ = true;
 }
 

@@ -81,4 +81,7 @@ class LedgerFile {
   std::optional<Database> database_;
 };
 
+// As LedgerFile::sync_count, from any thread. The count's name needs syncing only once.
+void sync_count_of(const std::filesystem::path& ledger, bool with_name);
+
 }  // namespace tidal::gateway

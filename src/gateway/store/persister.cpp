@@ -50,8 +50,9 @@ void LedgerPersister::add(LogSegment segment, Duration patience) {
 
 void LedgerPersister::advance() {
   const LocalTime now = loop_.now();
-  if (working_since_) return;
   const bool is_due = !has_failed_ || now >= next_retry_;
+  if (writes_counted_ < writes_to_count_ && now >= next_count_) sync_count();
+  if (working_since_) return;
   if (is_due && needs_opening_) return open();
   if (now >= next_scrub_) scrub();
   if (is_due && !unwritten_.empty() && (now >= write_due_ || !reads_.empty())) {
@@ -86,7 +87,8 @@ bool LedgerPersister::holds(const VersionVector& versions) const {
 }
 
 bool LedgerPersister::is_failing() const {
-  return has_failed_ || (working_since_ && loop_.now() - *working_since_ > hung_after);
+  return has_failed_ || has_count_failed_ ||
+         (working_since_ && loop_.now() - *working_since_ > hung_after);
 }
 
 bool LedgerPersister::is_slow() const {
@@ -96,27 +98,37 @@ bool LedgerPersister::is_slow() const {
 
 bool LedgerPersister::is_behind() const { return unwritten_bytes_ > most_unwritten_bytes / 4; }
 
+// What was found is synced before it counts as a copy, as a process that crashed may not have.
+LedgerPersister::FileContents LedgerPersister::load(UtcTime utc, bool was_read) {
+  auto awaited = std::exchange(tick_awaited_, {});
+  found_tick_ = file_.emplace(path_).last_tick();
+  awaited.reset();
+  file_->require_nothing_lost();
+  FileContents contents{file_->versions(), found_tick_};
+  try {
+    file_->sync_what_was_found();
+  } catch (const DiskError& error) {
+    if (error.is_damage() || was_read) throw;
+    contents.sync_failure = error.what();
+  }
+  if (const std::optional<UtcTime> scrubbed = file_->last_scrub()) {
+    contents.was_scrubbed_lately = utc >= *scrubbed && utc <= *scrubbed + scrub_lasts;
+  }
+  if (wants_segments_) {
+    file_->read_all([&](LogSegment segment) { contents.segments.push_back(std::move(segment)); });
+  }
+  return contents;
+}
+
 void LedgerPersister::open() {
   working_since_ = loop_.now();
   ++openings_;
   next_scrub_ = LocalTime::max();
-  const auto load = [this, utc = loop_.utc(), found = std::exchange(health_, FileHealth::unknown)] {
+  const auto load_or_replace = [this, utc = loop_.utc(), was_read = found_unsynced_.has_value(),
+                                found = std::exchange(health_, FileHealth::unknown)] {
     if (found == FileHealth::damaged) set_aside();
     try {
-      auto awaited = std::exchange(tick_awaited_, {});
-      found_tick_ = file_.emplace(path_).last_tick();
-      awaited.reset();
-      file_->require_nothing_lost();
-      file_->sync_what_was_found();
-      FileContents contents{file_->versions(), found_tick_};
-      if (const std::optional<UtcTime> scrubbed = file_->last_scrub()) {
-        contents.was_scrubbed_lately = utc >= *scrubbed && utc <= *scrubbed + scrub_lasts;
-      }
-      if (wants_segments_) {
-        file_->read_all(
-            [&](LogSegment segment) { contents.segments.push_back(std::move(segment)); });
-      }
-      return contents;
+      return load(utc, was_read);
     } catch (const DiskError& error) {
       if (!error.is_damage()) throw;
       set_aside();
@@ -125,18 +137,25 @@ void LedgerPersister::open() {
     }
   };
   const auto loaded = [this](FileContents contents) {
-    working_since_.reset();
-    needs_opening_ = has_failed_ = false;
-    next_scrub_ = loop_.now();
-    if (contents.was_scrubbed_lately) health_ = FileHealth::intact;
-    synced_ = contents.versions;
-    synced_lately_.clear();
-    past_grace_ = {};
-    note_synced();
+    if (contents.sync_failure) {
+      found_unsynced_ = contents.versions;
+      fail(*contents.sync_failure);
+    } else {
+      found_unsynced_.reset();
+      working_since_.reset();
+      needs_opening_ = has_failed_ = has_count_failed_ = false;
+      writes_counted_ = writes_to_count_;
+      next_scrub_ = loop_.now();
+      if (contents.was_scrubbed_lately) health_ = FileHealth::intact;
+      synced_ = contents.versions;
+      synced_lately_.clear();
+      past_grace_ = {};
+      note_synced();
+    }
     for (const LogSegment& segment : unwritten_) contents.versions.extend(segment);
     opened_(contents);
   };
-  worker_.run(load, loaded, std::bind_front(&LedgerPersister::fail, this));
+  worker_.run(load_or_replace, loaded, std::bind_front(&LedgerPersister::fail, this));
 }
 
 void LedgerPersister::write() {
@@ -151,6 +170,7 @@ void LedgerPersister::write() {
     has_failed_ = false;
     for (const LogSegment& segment : *batch) synced_.extend(segment);
     note_synced();
+    if (retention_.count_sync == CountSync::in_background) ++writes_to_count_;
     if (loop_.now() >= next_prune_) prune();
   };
   const auto failed = [this, batch, bytes](const std::string& why) {
@@ -162,9 +182,26 @@ void LedgerPersister::write() {
   };
   const auto job = [this, batch](LedgerFile& file) {
     file.write(*batch);
-    if (retention_.is_only_copy) file.sync_count();
+    if (retention_.count_sync == CountSync::with_each_write) file.sync_count();
   };
   worker_.run([this, job] { on_file(job); }, written, failed);
+}
+
+void LedgerPersister::sync_count() {
+  next_count_ = LocalTime::max();
+  const auto synced = [this, writes = writes_to_count_, opening = openings_] {
+    next_count_ = loop_.now();
+    has_count_failed_ = false;
+    counted_opening_ = opening;
+    writes_counted_ = std::max(writes_counted_, writes);
+  };
+  const auto failed = [this](const std::string& why) {
+    next_count_ = loop_.now() + retry_period;
+    if (!std::exchange(has_count_failed_, true)) log_error(why);
+  };
+  counter_.run(
+      [this, with_name = counted_opening_ != openings_] { sync_count_of(path_, with_name); },
+      synced, failed);
 }
 
 // Only the last note of each short span is kept, so an entry may stay that much longer.

@@ -3,7 +3,7 @@
 // started. The file is scrubbed at each opening and once a day: damage in a copy that nobody reads
 // would otherwise show only on the day that the other copy is lost. A file counts as a copy once it
 // has been scrubbed. Scrubbing a long one takes minutes, so for that the last day's scrub will do,
-// as it does in a gateway that has not restarted.
+// as it does in a gateway that has not restarted. A file that takes no write is still read.
 #pragma once
 
 #include <atomic>
@@ -15,15 +15,18 @@
 
 namespace tidal::gateway {
 
+// If no other gateway could bring back what a file loses, a loss must never go unnoticed. That
+// takes a second sync for each write, of the file's count. Orders would expire if they waited for
+// both.
+enum class CountSync : std::uint8_t { never, with_each_write, in_background };
+
 struct Retention {
   std::int64_t most_bytes = INT64_MAX;
   // Nothing expires for this long after this gateway stored it, or after a start, because the
   // writer's wall clock or its own may be wrong.
   Duration grace{};
   std::int64_t long_file_bytes = std::int64_t{256} << 20U;  // two seconds' scrubbing
-  // No other gateway could bring back what the file loses, so a loss must never go unnoticed. That
-  // takes a second sync for each write.
-  bool is_only_copy = false;
+  CountSync count_sync = CountSync::never;
 };
 
 class LedgerPersister {
@@ -33,6 +36,7 @@ class LedgerPersister {
     std::int64_t last_tick = 0;
     std::vector<LogSegment> segments;
     bool was_scrubbed_lately = false;  // noted only of a long file
+    std::optional<std::string> sync_failure;
   };
 
   // Called with the file's contents each time that it has been opened: at the start, after damage,
@@ -63,6 +67,13 @@ class LedgerPersister {
   }
 
   [[nodiscard]] const VersionVector& synced() const { return synced_; }
+  // What `read` finds. That is more than is synced if the disk has taken no write since the start.
+  [[nodiscard]] const VersionVector& readable() const {
+    return found_unsynced_ ? *found_unsynced_ : synced_;
+  }
+  // For CountSync::in_background: the writes so far, and how many of them have their count synced.
+  [[nodiscard]] std::uint64_t writes_to_count() const { return writes_to_count_; }
+  [[nodiscard]] std::uint64_t writes_counted() const { return writes_counted_; }
   // A segment that is not yet on the disk, and that follows on from these versions.
   [[nodiscard]] std::optional<LogSegment> unwritten_after(const VersionVector& versions) const;
   [[nodiscard]] bool needs_opening() const { return needs_opening_; }
@@ -80,6 +91,7 @@ class LedgerPersister {
   void open();
   void write();
   void note_synced();
+  void sync_count();
   void prune();
   void scrub();
   void note_scrub();
@@ -96,6 +108,7 @@ class LedgerPersister {
       throw;
     }
   }
+  FileContents load(UtcTime utc, bool was_read);
   void set_aside();
 
   EventLoop& loop_;
@@ -107,6 +120,12 @@ class LedgerPersister {
   UtcTime started_utc_;
 
   VersionVector synced_;
+  std::optional<VersionVector> found_unsynced_;
+  std::uint64_t writes_to_count_ = 0;
+  std::uint64_t writes_counted_ = 0;
+  LocalTime next_count_ = LocalTime::min();  // never, while a count is being synced
+  int counted_opening_ = 0;
+  bool has_count_failed_ = false;
   // How far the file had come at earlier times, oldest first, and before the grace began.
   std::deque<std::pair<LocalTime, VersionVector>> synced_lately_;
   VersionVector past_grace_;
@@ -135,6 +154,7 @@ class LedgerPersister {
   std::optional<LedgerFile> file_;  // used only on the worker's thread
   Worker worker_;
   Worker scrubber_;  // has its own connection, as scrubbing a long file takes minutes
+  Worker counter_{loop_};
 };
 
 }  // namespace tidal::gateway

@@ -56,6 +56,7 @@ void to_json(nlohmann::json& json, const LedgerProgress& progress) {
   if (progress.own_log != 0) json["own_log"] = progress.own_log;
   if (progress.wants_more) json["wants_more"] = true;
   if (progress.is_failing) json["is_failing"] = true;
+  if (progress.utc_ms != 0) json["utc_ms"] = progress.utc_ms;
 }
 
 void from_json(const nlohmann::json& json, LedgerProgress& progress) {
@@ -70,7 +71,8 @@ void from_json(const nlohmann::json& json, LedgerProgress& progress) {
               json.value("format", Format{}),
               json.value("own_log", LogId{}),
               json.value("wants_more", false),
-              json.value("is_failing", false)};
+              json.value("is_failing", false),
+              json.value("utc_ms", std::int64_t{})};
 }
 
 void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) {
@@ -92,8 +94,9 @@ void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) 
                    std::bind_front(&LedgerPeer::on_reply, this, is_anti_entropy));
 }
 
-void LedgerPeer::on_push(bool is_leaving) {
-  if (std::exchange(is_leaving_, is_leaving) != is_leaving) ++partings_;
+void LedgerPeer::on_push(const LedgerPush& push) {
+  if (!push.segments.empty()) pushed_log_ = push.segments.front().log;
+  if (std::exchange(is_leaving_, push.is_leaving) != push.is_leaving) ++partings_;
   if (!std::exchange(is_connected_, true)) start_anti_entropy();
 }
 
@@ -112,6 +115,11 @@ bool LedgerPeer::catch_up(const VersionVector& held, LocalTime stale_since) {
   }
   versions_.reset();
   return asked >= stale_since && std::exchange(was_disconnected_, false);
+}
+
+std::optional<UtcTime> LedgerPeer::utc() const {
+  if (!is_connected_ || progress_.utc_ms == 0) return std::nullopt;
+  return UtcTime{1ms * (progress_.utc_ms + (local_.loop.now() - replied_at_) / 1ms)};
 }
 
 bool LedgerPeer::may_bring_more() const {
@@ -139,6 +147,7 @@ void LedgerPeer::on_reply(bool was_anti_entropy, const std::string& reply) {
     return;
   }
   local_.clock.observe(progress->tick);
+  replied_at_ = local_.loop.now();
   if (progress_.is_unread && !progress->is_unread) mark_stale();
   if (was_anti_entropy) {
     last_answered_round_ = asked_;
@@ -163,7 +172,7 @@ void LedgerPeer::read_backlog() {
       return;
     }
   }
-  const auto& versions = local_.persister.synced().by_log;
+  const auto& versions = local_.persister.readable().by_log;
   const auto lacking = std::ranges::find_if(versions, [&](const auto& version) {
     return !progress_.held.includes(version.first, version.second) &&
            (version.first != local_.own_log.id() || newest_entries().rows.empty());

@@ -49,6 +49,7 @@ struct LedgerProgress {
   LogId own_log = 0;        // in which it writes
   bool wants_more = false;  // it is still copying other records from a gateway that is leaving
   bool is_failing = false;  // its disk, so it is no use waiting for that
+  std::int64_t utc_ms = 0;  // by its wall clock
 };
 
 void to_json(nlohmann::json& json, const LedgerPush& push);
@@ -78,7 +79,7 @@ class LedgerPeer {
   void start_anti_entropy() { next_round_ = local_.loop.now(); }
 
   // The peer has pushed to us, so it is up.
-  void on_push(bool is_leaving);
+  void on_push(const LedgerPush& push);
 
   // The peer may have gained entries without our knowing.
   void mark_stale();
@@ -90,8 +91,10 @@ class LedgerPeer {
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   [[nodiscard]] bool has_replied() const { return progress_.own_log != 0; }
   [[nodiscard]] const LedgerProgress& progress() const { return progress_; }
+  [[nodiscard]] LogId pushed_log() const { return pushed_log_; }  // its own, as of its last push
   [[nodiscard]] LocalTime entries_sent_at() const { return entries_sent_at_; }
   [[nodiscard]] bool is_leaving() const { return is_leaving_; }  // or has left, in order
+  [[nodiscard]] std::optional<UtcTime> utc() const;  // by its wall clock, if it is connected
   // When the last round that it answered was sent.
   [[nodiscard]] LocalTime last_answered_round() const { return last_answered_round_; }
   // Rises whenever the peer may come to have records that we lack: when either has been away, and
@@ -133,9 +136,11 @@ class LedgerPeer {
   bool is_leaving_ = false;
   std::uint64_t partings_ = 1;
   LedgerProgress progress_;
+  LogId pushed_log_ = 0;
 
   bool is_awaiting_reply_ = false;
   LocalTime asked_ = LocalTime::min();  // when the last push was sent
+  LocalTime replied_at_;
   LocalTime entries_sent_at_ = LocalTime::min();
 
   LocalTime next_round_ = LocalTime::min();

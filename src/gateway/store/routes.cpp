@@ -38,8 +38,10 @@ constexpr Duration audit_commit_delay = 10ms;
 LedgerSetup setup_of(std::string_view name, Retention retention,
                      const std::filesystem::path& folder, LedgerSetup setup) {
   setup.retention = retention;
-  // Orders wait for the other two ledgers, and a second sync there would expire them.
-  setup.retention.is_only_copy = setup.gateways == 1 && name == accounts_name;
+  if (setup.gateways == 1 && !folder.empty()) {
+    setup.retention.count_sync =
+        name == accounts_name ? CountSync::with_each_write : CountSync::in_background;
+  }
   if (name == audit_name) setup.commit_delay = audit_commit_delay;
   if (!folder.empty()) setup.file = (folder / name) += ".db";
   setup.transport = [name, shared = setup.transport](auto gateway, std::string message,
@@ -169,10 +171,11 @@ void LedgerRoutes::get_gateways(const Call& call) {
                     {"this", index == own_index_},
                     {"in_touch", is_in_touch}});
   }
-  const bool is_complete =
-      holds_for_all([](Ledger& it) { return it.status().is_complete(); }) && disk_.has_all_energy();
+  const bool has_ledgers = holds_for_all([](Ledger& it) { return it.status().is_complete(); });
+  const bool is_complete = has_ledgers && disk_.has_all_energy();
   call.respond(json_response(Json{{"gateways", list},
                                   {"ledger", is_complete ? "current" : "catching_up"},
+                                  {"lacks_only_energy", has_ledgers && !is_complete},
                                   {"disk", disk_.is_failing() ? "failing" : "ok"}}
                                  .dump()));
 }
