@@ -38,7 +38,9 @@ Format format_of_gateways(const Outlook& replica) {
 DiskReport disk_report(const Outlook& replica, const Follower& follower, const Drain& drain) {
   const SetpointPersister& persister = replica.persister;
   const bool has_turbine_restarted = replica.sample.feedback.accepted_cycle == Cycle{};
-  const Cycle ceiling = has_turbine_restarted ? persister.ceiling() : Cycle{};
+  // Its disk may be old or empty, and the unit's time may come from a host that has long been away.
+  const Cycle ceiling =
+      has_turbine_restarted ? std::max(persister.ceiling(), persister.found_resumption()) : Cycle{};
   const Cycle voted = follower.is_member() ? follower.furthest()->cycle : Cycle{};
   return {.run = follower.run(),
           .assigned = replica.assignment().since,
@@ -96,7 +98,8 @@ void end_move(GroundState& state, const Outlook& replica) {
   state.setpoint_state.newcomer.reset();
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const HostId host = replica.assignment().hosts[index];
-    follow_move(state.membership.drain, index, host, replica.topology.is_spare(host), state.cycle);
+    follow_move(state.membership.drain, index, host, replica.topology.is_spare(host), state.cycle,
+                state.configuration().format);
   }
 }
 
@@ -161,8 +164,8 @@ void BaseSearch::on_offer(ReplicaIndex from, const BaseOffer& offer, const Outlo
   if (key) offered = {offer.author, state, *key, hash_of(state), offer.author == from};
 }
 
-void BaseSearch::on_force(const ForceColdStart& order, Cycle now) {
-  forced_ = Forced{order.seen, order.format, now + force_valid_cycles};
+void BaseSearch::on_force(const ForceColdStart& order, Cycle sent) {
+  forced_ = Forced{order.seen, order.format, sent + force_valid_cycles};
 }
 
 // An order to force is sent only once, so it must not expire in a leap.
@@ -212,6 +215,10 @@ BaseSearch::Detour BaseSearch::advance(const Outlook& replica, const Follower& f
   std::optional<ProposedBase>& offered = attempt_.offered;
   if (offered && offered->author != replica.index() && ++offered->age_wakes > report_lifetime_wakes)
     offered.reset();
+  if (forced_ && replica.cycle > forced_->until) {
+    forced_.reset();
+    offered.reset();
+  }
   const Detour detour = offered ? Detour{} : propose(replica, output);
   has_chosen_ = offered.has_value();
   if (!offered) return detour;
