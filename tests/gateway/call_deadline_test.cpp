@@ -31,7 +31,7 @@ const std::vector<ChangingCall> changing_calls{
     {"POST", "hosts/{host}/drain"},
     {"POST", "hosts/{host}/undrain"},
     {"POST", "places/move", R"({"host":1})"},
-    {"POST", "format", R"({"format":12})"},
+    {"POST", "format", nlohmann::json{{"format", newest_format}}.dump()},
     {"POST", "webhook",
      R"({"url":"https://pager.example.org/tidal","secret":"a long random secret"})"},
     {"DELETE", "webhook"},

@@ -16,6 +16,11 @@ constexpr Duration timeout = 3s;
 
 class AReconfiguration : public testing::Test, protected ScriptedArray {
  protected:
+  void configure(TurbineId turbine, const Configuration& decided) {
+    for_unit(turbine, [&](Replica& each) { each.report.law = decided.law; });
+    ScriptedArray::configure(turbine, decided);
+  }
+
   explicit AReconfiguration(TurbineId turbines = 2) : ScriptedArray(turbines, 2) {
     configure_as_planned();
     run(warm_up);
@@ -172,6 +177,15 @@ TEST_F(AReconfiguration, IsReachedOnlyOnceTwoDisksHaveIt) {
   replica(0, 0).report.configuration_saved = replica(0, 1).report.configuration_saved = false;
   ASSERT_FALSE(result_after(500ms));
   replica(0, 1).report.configuration_saved = true;
+  EXPECT_THAT(result_after(200ms).value().reached, ElementsAre(0));
+}
+
+TEST_F(AReconfiguration, OfALawIsReachedOnlyOnceThatRuns) {
+  begin({{.law = Hash{7}}});
+  run(100ms);
+  ScriptedArray::configure(0, asked(0));
+  ASSERT_FALSE(result_after(500ms));
+  for_unit(0, [](Replica& each) { each.report.law = Hash{7}; });
   EXPECT_THAT(result_after(200ms).value().reached, ElementsAre(0));
 }
 

@@ -199,16 +199,16 @@ TEST_F(RecordFiles, SayWhatWasLostEvenIfTheDiskNeverTakesAnotherChunk) {
 TEST_F(RecordFiles, NameTheirFormatAndKeepEveryField) {
   const auto format_of = [&](std::uint64_t number) { return std::ifstream{file(number)}.get(); };
   write(1, 2);
-  RecordWriter{run(), "host"}.append({.record = ColdStarted{.id = GenerationId{3}}});
+  RecordWriter{run(), "host"}.append({.record = Configured{.drain = {.owner_rest = {3}}}});
   EXPECT_EQ(format_of(0), oldest_format);
   EXPECT_EQ(format_of(1), newest_format);
 
-  std::vector<GenerationId> ids;
+  std::vector<std::uint32_t> owners;
   losses = read_records(run(), [&](const Entry& found) {
-    const auto* start = std::get_if<ColdStarted>(&found.record);
-    ids.push_back(start != nullptr ? start->id : GenerationId{});
+    const auto* configured = std::get_if<Configured>(&found.record);
+    owners.push_back(configured != nullptr ? configured->drain.owner_rest.value : 0);
   });
-  EXPECT_THAT(ids, ElementsAre(GenerationId{}, GenerationId{}, GenerationId{3}));
+  EXPECT_THAT(owners, ElementsAre(0, 0, 3));
   EXPECT_THAT(losses.damage, IsEmpty());
 }
 

@@ -128,16 +128,31 @@ TEST(AColdStart, CanBeForcedThoughTheReplicaWithoutSamplesHasTheNewestDisk) {
   EXPECT_TRUE(run.evidence.units.at(0).cold_starts.back().forced);
 }
 
-// The unit has moved a replica, so each must save the assignment again before it reports its disk.
+TEST(AColdStart, AfterAMoveNeedsNoForceThoughOneDiskCannotSave) {
+  const auto run = play(R"({at_s = 0.5, do = "drain", target = "host:0", for_ms = 1500},
+      {at_s = 4, do = "kill", target = "unit:0", for_ms = 300},
+      {at_s = 4.1, do = "failing_disk", target = "host:1"},
+      {at_s = 7, do = "restart_turbine", target = "turbine:0"})",
+                        {.duration_s = 8, .setpoints_per_s = 0, .spares = 1});
+  const UnitEvidence& unit = run.evidence.units.at(0);
+  EXPECT_EQ(moves_to(3, run), 1);
+  EXPECT_EQ(cold_starts_of(unit).size(), 2);
+  EXPECT_EQ(unit.samples.back().latched_stop, Cycle{});
+}
+
+// The unit has moved a replica, so in format 12 each must save the assignment again before it
+// reports its disk.
 TEST(AColdStart, CanBeForcedFromTheNewestDiskThoughThatCannotSave) {
-  const auto run = play(R"({at_s = 0.5, do = "kill", target = "host:2"},
+  Scenario scenario = scenario_with(R"({at_s = 0.5, do = "kill", target = "host:2"},
       {at_s = 7.5, do = "curtail", percent = 60, target = "turbine:0"},
       {at_s = 8, do = "kill", target = ["host:0", "spare:0"], disk = "empty", for_ms = 300},
       {at_s = 8, do = "kill", target = "host:1", for_ms = 300},
       {at_s = 8.1, do = "failing_disk", target = "host:1"},
       {at_s = 11, do = "reform", target = "turbine:0"},
       {at_s = 12, do = "restart_turbine", target = "turbine:0"})",
-                        {.duration_s = 13, .setpoints_per_s = 0, .spares = 1});
+                                    {.duration_s = 13, .setpoints_per_s = 0, .spares = 1});
+  scenario.array.previous_format = true;
+  const auto run = play(scenario);
   const UnitEvidence& unit = run.evidence.units.at(0);
   ASSERT_EQ(cold_starts_of(unit).size(), 2);
   EXPECT_GT(cold_starts_of(unit).back().at, *run.report.run.judged_from + 11s);
