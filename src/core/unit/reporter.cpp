@@ -114,6 +114,7 @@ void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decide
       .isolated_use = persister.log().last_key_use(persister.state()),
       .ancestry = persister.state().ancestry_to_check(),
       .relatched = persister.state().relatched,
+      .released = {stop_id_of(persister.state().in_force.released_stop)},
       .recorded = black_box_entries_};
   post_report(replica.topology.gateways, report, outbox);
   black_box_entries_.clear();

@@ -60,6 +60,7 @@ struct ActuatorFeedback {
   // A bit for each of `locks.held` under which the device has yet to take a write.
   Since<13, std::uint8_t> untaken_locks{};
   static_assert(limits::locks <= 8);
+  Since<13, std::uint32_t> faults{};  // a bit for each that the device reports now
 
   [[nodiscard]] bool has_taken_lock(LockId id) const {
     for (unsigned index = 0; index < locks.held.size(); ++index) {
@@ -352,6 +353,7 @@ struct Report {  // NOLINT(clang-analyzer-optin.performance.Padding): its order 
   KeyUse isolated_use;
   Ancestry ancestry;  // as in a SealedState
   Since<13, StopId> relatched{};
+  Since<13, StopId> released{};  // the last latched stop that an operator has lifted
   // What samples have brought since the last report. If that does not fit, a second report follows.
   Bounded<BlackBoxEntry, limits::report_period_cycles> recorded;
 };
