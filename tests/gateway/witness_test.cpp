@@ -872,6 +872,30 @@ class AWitnessOfASecondTrip : public AWitness {
   SetpointState between_trips;
 };
 
+// CUTS-2. Its only sight of the stop is through a replica that has just been left alone.
+TEST_F(AWitnessOfASecondTrip, ThatItSawOnlyInAnOutageTakesItForLiftedInALaterRun) {
+  reboot_with({});
+  Report alone = report();
+  alone.sample.feedback.accepted_cycle = alone.decided = alone.sample.cycle - 5;
+  witness.on_sample(0, alone, /*is_deciding=*/false);
+  reboot_with(witness.notes());
+  restart_the_plant_with({});
+  EXPECT_FALSE(witness.runs_without_its_latch(0));
+}
+
+TEST_F(AWitnessOfASecondTrip, FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitNamesIt) {
+  reboot_with({});
+  hear_a_lagging_replica();
+  Report later = report();
+  later.sample.feedback = {.run = static_cast<RunId>(++ids)};
+  witness.on_decided(0, state().sealed());
+  for (const Cycle lifted : {latch.since - 1, latch.since}) {
+    later.released = {stop_id_of(lifted)};
+    witness.on_sample(0, later, /*is_deciding=*/true);
+    EXPECT_EQ(witness.runs_without_its_latch(0), lifted != latch.since);
+  }
+}
+
 // LATCH-1.
 TEST_F(AWitnessOfASecondTrip, KeepsTheCauseThatALaggingReplicaShowed) {
   reboot_with({});

@@ -6,6 +6,14 @@ namespace {
 // A sample that is further behind the newest is not late: the cycles have gone back.
 constexpr std::int64_t latest_sample_cycles = 50;
 
+// A turbine obeys only in a run that its unit has saved. So a replica that confirmed its last pair
+// has that run, and is on the unit's history, even if it is now alone.
+bool has_followed_to_the_end(const Report& report) {
+  const Cycle obeyed = report.sample.feedback.accepted_cycle;
+  return obeyed != Cycle{} && report.decided + limits::longest_horizon_cycles >= obeyed &&
+         report.decided <= report.sample.cycle;
+}
+
 }  // namespace
 
 void WatchedLatch::load(StopCause cause, const LatchNote& note) {
@@ -31,6 +39,7 @@ void WatchedLatch::observe(const Report& report, const ReportStanding& standing)
   if (standing.is_deciding) {
     restarts_ = report.restarts;
     relatched_ = report.relatched.value;
+    released_ = report.released.value;
   }
   if (is_late) return;
 
@@ -54,14 +63,18 @@ void WatchedLatch::follow_unit(const Report& report, bool is_deciding) {
   if (!report.is_seal_saved) return;
   const HistoryPoint point{report.newest.generation_id, report.seal.top};
   const bool is_same_generation = point.generation == saved_at_.generation;
-  if (is_same_generation ? point.top > saved_at_.top : is_deciding) saved_at_ = point;
-  if (!is_deciding) return;
+  // It may have been left out of a later cold start, in which the turbine has obeyed nothing.
+  const bool has_followed = !is_deciding && has_followed_to_the_end(report) &&
+                            (is_same_generation || saved_at_ == HistoryPoint{});
+  const bool is_current = is_deciding || has_followed;
+  if (is_same_generation ? point.top > saved_at_.top : is_current) saved_at_ = point;
+  if (!is_current) return;
   if (report.sample.feedback.run != run_ || !is_same_generation) {
     run_ = report.sample.feedback.run;
     run_shown_in_ = report.sample.cycle;
     is_run_saved_ = false;
   }
-  is_run_saved_ |= run_ != RunId{} && report.decided > run_shown_in_;
+  is_run_saved_ |= run_ != RunId{} && (has_followed || report.decided > run_shown_in_);
 }
 
 void WatchedLatch::note_sighting(const Report& report, const ReportStanding& standing) {
@@ -108,7 +121,8 @@ bool WatchedLatch::has_counted_a_restart() const {
 }
 
 bool WatchedLatch::may_be_lost(bool is_same_history) const {
-  const bool is_settled = has_counted_a_restart() || relatched_ == stop_id_of(note_.since);
+  const bool is_settled = has_counted_a_restart() || released_ == stop_id_of(note_.since) ||
+                          relatched_ == stop_id_of(note_.since);
   return is_absent() && (!is_same_history || (note_.is_run_unsaved && !is_settled));
 }
 

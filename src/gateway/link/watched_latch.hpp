@@ -4,7 +4,7 @@
 //
 //  - the run of the turbine that showed it shows it no more, or
 //  - the unit has counted a restart since it was first seen, or
-//  - the unit has had that very stop latched again, or
+//  - the unit has lifted that very stop, or has had it latched again, or
 //  - the unit had saved that run, and so has refused every proof that lacks the latch.
 //
 // The last three count only while the unit is on the history in which the latch was seen. An
@@ -75,7 +75,7 @@ class WatchedLatch {
   bool has_missed_nothing_ = false;
 
   std::optional<std::uint32_t> restarts_;  // as last decided
-  StopId relatched_{};                     // likewise
+  StopId relatched_{}, released_{};        // likewise
   HistoryPoint saved_at_;
   RunId run_{};
   Cycle run_shown_in_;
