@@ -453,6 +453,12 @@ TEST_F(ALatch, ThatARestartSkipsForItsCauseIsNotSaidToNeedNoRestart) {
   EXPECT_THAT(audited, testing::Not(testing::HasSubstr("no restart")));
 }
 
+TEST_F(ALatch, ThatIsUnprovenIsRestartedBesideAGatewayOfTheLastRelease) {
+  machines[1].names_its_format = false;
+  restart_both([&] { show(unproven, 2); });
+  EXPECT_EQ(restart_unproven()["outcome"], "saved");
+}
+
 // CONSOLE-2. The console's dialog has only the frame to go by.
 TEST_F(ALatch, ThatCameBackAsUnprovenHasItsCauseInTheConsolesFrame) {
   show(leak, 1);

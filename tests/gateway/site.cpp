@@ -164,6 +164,7 @@ void Site::deliver(PeerMessage pending) {
     std::string reply =
         is_silent || !receiver.api ? "" : receiver.api->answer_gateway(pending.message);
     if (!receiver.names_its_format) {
+      if (pending.message.starts_with(LostLatches::prefix)) reply.clear();
       const std::string earlier = R"("format":)" + std::to_string(first_format) + R"(,"ignored":)";
       boost::replace_first(reply, R"("format":)", earlier);
     }

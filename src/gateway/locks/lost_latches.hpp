@@ -17,7 +17,7 @@ class LostLatches {
   static constexpr std::string_view prefix = "latches ";  // of its messages
 
   LostLatches(Gateway& gateway, const EventLoop& loop, AuditLog& trail, Dispatcher& dispatcher,
-              PeerTransport transport);
+              const Ledger& ledger, PeerTransport transport);
 
   void advance();
 
@@ -34,6 +34,7 @@ class LostLatches {
   const EventLoop& loop_;
   AuditLog& trail_;
   Dispatcher& dispatcher_;
+  const Ledger& ledger_;
   PeerTransport transport_;
   LocalTime next_turn_ = LocalTime::min();
   // When each may be tried again. That is never, while an attempt is under way.
