@@ -100,6 +100,22 @@ TEST_F(AColdStart, FromItsOwnDisksNeedsNobodyAndKeepsItsLock) {
   EXPECT_TRUE(holds("olga"));
 }
 
+TEST_F(AColdStart, ThatLacksALockWhichWasListedButNeverSavedGetsItBack) {
+  report(1, [](Report& it) {
+    it.newest.version.revision = it.newest.version.revision + 1;
+    it.newest.locks.held.push_back(lock_id_of("olga"));
+    count_change(it.seal);
+    it.is_seal_saved = false;
+  });
+  restart_both([&] {
+    report(1, [](Report& it) { it.is_seal_saved = true; });
+    cold_start_from(first_disks);
+  });
+  ASSERT_TRUE(is_held());
+  EXPECT_EQ(confirm(order()).body["confirmed"], Json({1}));
+  EXPECT_TRUE(holds("olga"));
+}
+
 TEST_F(AColdStart, BringsNoRemovedLockBackWhateverTheGatewaysMissedOrLost) {
   lock(olga, "divers");
   pass(300ms);

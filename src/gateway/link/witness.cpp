@@ -218,6 +218,22 @@ bool Witness::has_only_gone_back(const Unit& unit) const {
   return seal.spoken_for.empty() && !starts.empty() && std::ranges::all_of(starts, is_in_its_past);
 }
 
+// A lock is listed as soon as it is decided, and someone may rely on it though no disk takes it.
+bool Witness::add_unsaved_locks(Unit& unit) const {
+  WitnessEntry& entry = unit.entry;
+  const SealedState& state = unit.decided;
+  const bool is_ahead = state.values.generation_id == entry.taken_in.generation &&
+                        state.seal.top > entry.taken_in.top && !state.seal.owes(self_);
+  Locks unsaved = state.values.locks.held;
+  const LockSet known{.held = entry.locks()};
+  unsaved.erase_if([&](LockId id) { return known.holds(id); });
+  if (!is_ahead || unsaved.empty() || known.held.size() + unsaved.size() > limits::locks)
+    return false;
+  add_holders(entry.added, unsaved);
+  note_addition(entry, state);
+  return true;
+}
+
 // While the unit owes this gateway, the entry must stay comparable with the mark that is owed.
 //
 // A gateway that has missed something may vouch for the wrong disks, and its vouch raises their top
@@ -243,6 +259,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
     if (has_only_waited(state) && unit.checked_generation == state.values.generation_id) {
       entry.seal.top = std::max(before.seal.top, unit.checked_top);
     }
+    add_unsaved_locks(unit);
   } else {
     unit.checked_generation = state.values.generation_id;
     unit.checked_top = state.seal.top;
@@ -311,6 +328,7 @@ void Witness::on_decided(TurbineId turbine, const SealedState& state) {
   const bool is_older = is_of_one_generation(state, decided) && state.seal.top < decided.seal.top;
   if (!is_older) decided = state;
   follow_lineage(at(turbine).of_present, state);
+  if (add_unsaved_locks(at(turbine))) ++changes_;
 }
 
 // A disk holds all that came before its state, so the earlier of two states is on both disks.

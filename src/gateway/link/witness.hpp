@@ -35,7 +35,8 @@ struct WitnessEntry {
   VersionedSetpoints values;
   Hash law{};
   Cycle configured;
-  // The holders that the unit has shown while it was behind, and that `values` lacks.
+  // The holders that the unit has shown while it was behind, or has yet to save, and that `values`
+  // lacks.
   Locks added;
   // It was made from an earlier release's ledger, so it has only locks, and they have no mark.
   bool is_inherited = false;
@@ -214,6 +215,7 @@ class Witness {
   void update_latch(Unit& unit, const auto& update);
   [[nodiscard]] bool is_behind(const SealedState& state, const Unit& unit) const;
   [[nodiscard]] bool has_forgotten_its_objection(const Unit& unit) const;
+  bool add_unsaved_locks(Unit& unit) const;
   void record(Unit& unit, const SealedState& state);
   Unit& at(TurbineId turbine);
   [[nodiscard]] const Unit& of(TurbineId turbine) const;
