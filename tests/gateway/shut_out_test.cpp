@@ -160,6 +160,34 @@ TEST_F(AThirdGateway, TakesThePartOfAnOrderThatRestrainsWhileItIsCutOff) {
   EXPECT_EQ(sent, (std::set{Json{{"power_limit_w", 100'000}}, Json{{"run", false}}}));
 }
 
+TEST_F(AThirdGateway, ThatTookAPartOfAKeyedOrderLeavesItsRepeatKnownAtEveryGateway) {
+  pass(1s);
+  for (const int other : {0, 1}) cut(other, 2);
+  for (const TurbineId id : every_turbine(2)) {
+    machines[2].array.for_unit(id, [id](ScriptedArray::Replica& replica) {
+      VersionedSetpoints& newest = replica.report.newest;
+      newest.version.revision = newest.version.revision + 1;
+      newest.setpoints.power_limit_w = 50'000 + id * 150'000;
+    });
+  }
+  pass(revocation_delay + 1s);
+  const auto status_at = [&](int gateway, int limit_w) {
+    const Json order{{"turbines", {0, 1}}, {"power_limit_w", limit_w}};
+    const Headers headers{{"Authorization", "Bearer " + token["token"].get<std::string>()},
+                          {"Idempotency-Key", "once"}};
+    const auto answer = ask(gateway, {"POST", "/api/v1/setpoints", headers, order.dump()});
+    EXPECT_TRUE(until([&] { return answer->status != 0; }));
+    return answer->status;
+  };
+  const auto first = status_at(2, 100'000);
+  heal();
+  pass(3s);
+  for (const int gateway : {0, 2}) {
+    EXPECT_EQ(status_at(gateway, 100'000), first);
+    EXPECT_EQ(status_at(gateway, 90'000), 422);
+  }
+}
+
 TEST_F(AThirdGateway, SendsAStopThatHasAnIdAsAnyOtherWould) {
   for (const int other : {0, 1}) cut(other, 2);
   pass(revocation_delay + 1s);

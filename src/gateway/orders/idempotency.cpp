@@ -183,6 +183,7 @@ Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatc
     keys_.observe(places_from<UsedClaims>(entry.body));
   });
   ledger.subscribe("answer", std::bind_front(&Idempotency::apply_answer, this));
+  ledger.subscribe("part_of_order", std::bind_front(&Idempotency::apply_part, this));
   ledger.subscribe("unchecked_stop", std::bind_front(&Idempotency::apply_unchecked_stop, this));
 }
 
@@ -296,6 +297,27 @@ void Idempotency::apply_unchecked_stop(const LedgerEntry& entry) {
   const LocalTime now = loop_.now();
   std::erase_if(unchecked_stops_, [&](const auto& it) { return now - it.second > key_lifetime; });
   unchecked_stops_[entry.body.at("key").get<Hash>()] = now;
+}
+
+void Idempotency::note_part(const KeyedCall& whole, const std::vector<TurbineId>& turbines) {
+  const RequestId id = id_for(whole.key, whole.body);
+  if (!parts_.contains({id, turbines}))
+    ledger_.append("part_of_order", {{"id", id}, {"turbines", turbines}}, key_lifetime);
+}
+
+void Idempotency::apply_part(const LedgerEntry& entry) {
+  const LocalTime now = loop_.now();
+  std::erase_if(parts_, [&](const auto& it) { return now - it.second > key_lifetime; });
+  parts_[{entry.body.at("id").get<RequestId>(),
+          entry.body.at("turbines").get<std::vector<TurbineId>>()}] = now;
+}
+
+std::vector<std::vector<TurbineId>> Idempotency::parts_of(const KeyedCall& whole) const {
+  const RequestId id = id_for(whole.key, whole.body);
+  std::vector<std::vector<TurbineId>> parts;
+  for (auto it = parts_.lower_bound({id, {}}); it != parts_.end() && it->first.first == id; ++it)
+    parts.push_back(it->first.second);
+  return parts;
 }
 
 // An unknown outcome is not stored, so that a repeat asks the units again.

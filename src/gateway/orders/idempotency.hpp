@@ -77,6 +77,11 @@ class Idempotency {
   // later.
   void submit(const KeyedCall& call, const Submission& submission, const Done& done);
 
+  // A gateway that takes only a part of an order claims its key for that part (restraint.hpp). It
+  // first notes the part's turbines, so that any gateway can narrow a repeat in the same way.
+  void note_part(const KeyedCall& whole, const std::vector<TurbineId>& turbines);
+  [[nodiscard]] std::vector<std::vector<TurbineId>> parts_of(const KeyedCall& whole) const;
+
   [[nodiscard]] bool is_claimed(const KeyedCall& call) const { return keys_.is_claimed(call.key); }
   [[nodiscard]] const KeyTable& keys() const { return keys_; }
 
@@ -95,6 +100,7 @@ class Idempotency {
   void keep_answer(const KeyedCall& call, const Result& result);
   void keep_reach(LocalTime now);
   void apply_answer(const LedgerEntry& entry);
+  void apply_part(const LedgerEntry& entry);
   void apply_unchecked_stop(const LedgerEntry& entry);
 
   EventLoop& loop_;
@@ -105,6 +111,7 @@ class Idempotency {
   std::map<RequestId, HttpResponse> answers_;
   std::deque<std::pair<LocalTime, RequestId>> answers_by_age_;
   std::map<Hash, LocalTime> unchecked_stops_;  // by key, with when each became known here
+  std::map<std::pair<RequestId, std::vector<TurbineId>>, LocalTime> parts_;  // likewise
   std::size_t answer_bytes_ = 0;
   ClaimReach kept_reach_;
   UsedClaims kept_claims_;

@@ -21,14 +21,22 @@ bool only_restrains(const Submission& order, const ArrayView& array, LocalTime n
 }
 
 Submission restraining_part(Submission order, const ArrayView& array, LocalTime now) {
+  std::vector<TurbineId> curtailed = order.turbines;
+  std::erase_if(curtailed, [&](TurbineId turbine) {
+    return !only_curtails(order.change, array.turbine(turbine, now).newest.setpoints);
+  });
+  return part_for(std::move(order), std::move(curtailed));
+}
+
+Submission part_for(Submission order, std::vector<TurbineId> turbines) {
+  std::ranges::sort(turbines);
   if (is_stop(order.change)) {
     order.change = {.run = false};
     return order;
   }
   order.is_for_all = false;
   for (std::size_t position = order.turbines.size(); position-- > 0;) {
-    const TurbineView view = array.turbine(order.turbines[position], now);
-    if (only_curtails(order.change, view.newest.setpoints)) continue;
+    if (std::ranges::binary_search(turbines, order.turbines[position])) continue;
     const auto drop_from = [position](auto& list) {
       if (position < list.size()) list.erase(list.begin() + static_cast<std::ptrdiff_t>(position));
     };
@@ -60,6 +68,11 @@ HttpResponse answer_to_whole(const Submission& whole, bool has_key, HttpResponse
     one.detail =
         "this gateway left its limits as they were, as it may have missed a revocation and the "
         "order raises one; try another gateway";
+    if (has_key) {
+      one.detail =
+          "the gateway that took this order left its limits as they were, as it may have missed a "
+          "revocation and the order raises one; send the rest under a new Idempotency-Key";
+    }
   }
   const HttpResponse rewritten = json_response(to_json(result), status_of(result));
   to_part.status = rewritten.status;

@@ -16,6 +16,9 @@ bool only_restrains(const Submission& order, const ArrayView& array, LocalTime n
 // that it curtails, which may be none.
 Submission restraining_part(Submission order, const ArrayView& array, LocalTime now);
 
+// The same part again, given its turbines.
+Submission part_for(Submission order, std::vector<TurbineId> turbines);
+
 // The answer to the whole order, given that to its restraining part.
 HttpResponse answer_to_whole(const Submission& whole, bool has_key, HttpResponse to_part);
 

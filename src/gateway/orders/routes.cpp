@@ -154,21 +154,35 @@ Submission OrderRoutes::submission_in(const Call& call, const Parse& parse) cons
   return parse(call.request.body, claimed.value_or(gateway_.view().numbers()));
 }
 
+// Nothing if the order is to be taken whole.
+std::optional<Submission> OrderRoutes::part_to_take(const Submission& order, const Call& call) {
+  const std::optional<KeyedCall> whole = keyed_call_of(call, order);
+  if (whole && idempotency_.is_misused(*whole)) {
+    for (const std::vector<TurbineId>& turbines : idempotency_.parts_of(*whole)) {
+      Submission part = part_for(order, turbines);
+      if (!idempotency_.is_misused(keyed_call_of(call, part).value_or(*whole))) return part;
+    }
+  }
+  // Every gateway must send one body under one id, and a stop is never refused.
+  const bool stays_whole = order.label && is_stop(order.change);
+  if (!call.may_be_revoked || stays_whole || only_restrains(order, gateway_.view(), call.now))
+    return std::nullopt;
+  Submission part = restraining_part(order, gateway_.view(), call.now);
+  // A key that stands for the whole order cannot stand for a part of it too.
+  const bool is_claimed = whole && idempotency_.is_claimed(*whole);
+  if (part.turbines.empty() || (is_claimed && !idempotency_.is_misused(*whole)))
+    require_unrevoked(call);
+  if (whole && !is_claimed) idempotency_.note_part(*whole, part.turbines);
+  return part;
+}
+
 void OrderRoutes::post_order(const std::string& action, Submission submission, const Call& call) {
   Respond respond = call.respond;
-  // Every gateway must send one body under one id, and a stop is never refused.
-  const bool stays_whole = submission.label && is_stop(submission.change);
-  if (call.may_be_revoked && !stays_whole &&
-      !only_restrains(submission, gateway_.view(), call.now)) {
-    const std::optional<KeyedCall> whole = keyed_call_of(call, submission);
-    respond = [respond, submission, has_key = whole.has_value()](HttpResponse to_part) {
+  if (std::optional<Submission> part = part_to_take(submission, call)) {
+    respond = [respond, submission, has_key = key_of(call).has_value()](HttpResponse to_part) {
       respond(answer_to_whole(submission, has_key, std::move(to_part)));
     };
-    submission = restraining_part(std::move(submission), gateway_.view(), call.now);
-    // A key that stands for the whole order cannot stand for a part of it too.
-    const bool is_bound =
-        whole && idempotency_.is_claimed(*whole) && !idempotency_.is_misused(*whole);
-    if (submission.turbines.empty() || is_bound) require_unrevoked(call);
+    submission = std::move(*part);
   }
   if (submission.change.release_stop) {
     await_reports(call, gateway_.view(), left_alone_by(submission, gateway_.view(), call.now));

@@ -42,6 +42,7 @@ class OrderRoutes {
   using Parse = std::function<Submission(std::string_view body, const TurbineNumbers&)>;
 
   [[nodiscard]] Submission submission_in(const Call& call, const Parse& parse) const;
+  std::optional<Submission> part_to_take(const Submission& order, const Call& call);
   void post_order(const std::string& action, Submission submission, const Call& call);
   void carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
                  bool may_await_disk, const Respond& respond, const AuditLog::Conclude& conclude);
