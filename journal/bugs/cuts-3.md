@@ -1,6 +1,6 @@
 # CUTS-3: After a power cut in the upgrade, `restart --unproven` is refused beside a gateway of 3bddfc9d
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of power cuts and faults during the operator's procedures.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `LostLatches::ask` in src/gateway/locks/lost_latches.cpp sends a question that 3bddfc9d does not know. `Witness::awaits_a_cause` takes that gateway for one that is away, until it is upgraded.
 
-**Fix:** None yet.
+**Fix:** A gateway awaits no answer from one that is in touch and speaks only format 12. The fix of [LISTED-2](listed-2.md) caused this bug.
 
-**Test:** `tests/open_bugs/moves/restart_unproven_fails_beside_an_older_gateway.py`.
+**Test:** `ALatch.ThatIsUnprovenIsRestartedBesideAGatewayOfTheLastRelease`.
+
+**Cost:** Until that gateway is upgraded, `restart --unproven` at another can lift a trip that only it saw, as in 3bddfc9d.

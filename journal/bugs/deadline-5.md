@@ -1,6 +1,6 @@
 # DEADLINE-5: A limit whose sender has left is sent again, and undoes a later, lower one
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the orders' deadline, on real processes.
 
@@ -8,10 +8,8 @@
 
 **Cause:** Only the first sending looked for the sender. No fix of this round caused it: 3bddfc9d does the same. The fixes of [WITNESS-2](witness-2.md) and [WITNESS-4](witness-4.md) had missed it.
 
-**Fix:** Every sending looks. An abandoned change is sent again only once its unit has reported a cycle past the expiry, so that the trail still gets its outcome. That mends the cases above.
+**Fix:** Every sending looks. An abandoned change is sent again only once its unit has reported a cycle past the expiry, so that the trail still gets its outcome. A stop is sent again at once, but marked, and from format 13 the unit then leaves out the limits beside it. [The design](../format-13.md).
 
-Values that have left in one request with a stop are still sent again with it, for its 45 cycles. The stop must not wait, and its id stands for the values too. Under a new id it could apply twice. To try: always send the stop first, which costs a second revision.
-
-**Test:** `ACallsDeadline.EndsTheResendsOfAChangeWhoseSenderHasLeft` and `ACallsDeadline.DoesNotEndTheResendsOfAStop`. `ACallsDeadline.DISABLED_EndsTheResendsOfTheValuesBesideAStop` and `tests/open_bugs/cluster/an_abandoned_limit_is_sent_again_with_its_stop.py` show what is open.
+**Test:** `ACallsDeadline.EndsTheResendsOfAChangeWhoseSenderHasLeft`, `ACallsDeadline.DoesNotEndTheResendsOfAStop`, `ACallsDeadline.EndsTheResendsOfTheValuesBesideAStop` and `AStopWithALimit.*`.
 
 **Cost:** If the unit's answers to an abandoned change are lost, the trail has its outcome half a second later.

@@ -1,6 +1,6 @@
 # FRAMES-1: A late frame switches the law after its order has failed
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of late frames.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The order has no expiry, and a replica counted its life from its arrival.
 
-**Fix:** A replica drops a gateway's switch, move, drain, force or confirmation if the frame's round trip is over 50 cycles, or too long to measure. That mends the case above. A frame that waits for less is still taken, so the order can apply up to 50 cycles after it should have lapsed. An expiry in the frame would end that, and needs a new format.
+**Fix:** A replica dates a switch, move, drain or confirmation by its frame's round trip, and the order lapses 30 cycles after it was sent. From format 13 that expiry goes with it to the leader and into the log, and the step checks it. A gateway drops an order that has waited in its own outbox. [The design](../format-13.md).
 
-**Test:** `AWaitingOrder.ToChangeTheLawIsNotTakenFromAFrameThatWasHeldUp`. What is open: `AWaitingOrder.DISABLED_ToChangeTheLawLapsesOnItsWay`. `Drain.IsNotTakenFromAFrameThatTheNetworkHeldUp` guards the check.
+**Test:** `AWaitingOrder.ToChangeTheLawLapsesOnItsWay`, `AWaitingOrder.TakesItsExpiryAlongToTheLeader`, `ANotedOrder.IsSkippedByTheStepOnceItHasLapsed` and `Drain.IsNotTakenFromAFrameThatTheNetworkHeldUp`.
 
-**Cost:** A gateway whose round trip to a unit is that long cannot give it such orders.
+**Cost:** A gateway whose round trip to a unit is near 30 cycles cannot give it such orders.

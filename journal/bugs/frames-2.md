@@ -1,6 +1,6 @@
 # FRAMES-2: After any past move, one disk that cannot sync blocks the cold start
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of late frames and failing disks, on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/core/unit/base_search.cpp reports no disk until `has_saved_assignment`. After a start, that holds only for an assignment that never changed, or after a new sync.
 
-**Fix:** None yet. To try: let the store show that its assignment was synced, and name the disk as the reason.
+**Fix:** From format 13 a store says whether an earlier write with its assignment was synced. A replica that reads such a store reports its disk at once.
 
-**Test:** `tests/open_bugs/frames/one_failing_disk_blocks_a_start_after_any_past_drain.py`.
+**Test:** `AColdStart.AfterAMoveNeedsNoForceThoughOneDiskCannotSave` and `ADisk.NeedsNoNewSyncForAnAssignmentThatWasSyncedBeforeTheRestart`.
 
-**Cost:** none
+**Cost:** One more write at each replica after a move.

@@ -1,6 +1,6 @@
 # FRAMES-5: A late frame forces a cold start after its second
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of late frames.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The order has no expiry, and a replica counted its life from its arrival.
 
-**Fix:** A replica drops a gateway's switch, move, drain, force or confirmation if the frame's round trip is over 50 cycles, or too long to measure. That mends the case above. A frame that waits for less is still taken, so the order can apply up to 50 cycles after it should have lapsed. An expiry in the frame would end that, and needs a new format.
+**Fix:** Its 100 cycles count from when it was sent, as for [FRAMES-1](frames-1.md). When they are over, the replica also withdraws the base that it has on offer, which used to stand for ever.
 
-**Test:** What is open: `AForcedColdStart.DISABLED_LapsesASecondAfterItWasSent`. `Drain.IsNotTakenFromAFrameThatTheNetworkHeldUp` guards the check.
+**Test:** `AForcedColdStart.LapsesASecondAfterItWasSent` and `AForcedColdStart.LapsesEvenIfItsBaseIsAlreadyOnOffer`.
 
-**Cost:** A gateway whose round trip to a unit is that long cannot give it such orders.
+**Cost:** A gateway whose round trip to a unit is near 30 cycles cannot give it such orders.

@@ -1,6 +1,6 @@
 # HISTORY-2: The unchanged repeat of a keyed order gets 422, once a gateway has taken half of it
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `OrderRoutes::post_order` in src/gateway/orders/routes.cpp calls `keyed_call_of` after `restraining_part`, so the key is claimed for the part, which no client sent.
 
-**Fix:** None yet.
+**Fix:** Before it claims the key, the gateway notes in the ledger which part of which body it takes. Any gateway narrows a repeat of that body in the same way, and so gives the first answer. That answer now says to send the rest under a new key. A claim under the whole body's name was ruled out, since a gateway of 3bddfc9d would find that it does not fit the order.
 
-**Test:** `tests/open_bugs/record/a_repeat_of_a_half_taken_keyed_order_gets_422.py`.
+**Test:** `AThirdGateway.ThatTookAPartOfAKeyedOrderLeavesItsRepeatKnownAtEveryGateway`.
+
+**Cost:** One more entry in the ledger for such an order.

@@ -1,6 +1,6 @@
 # LATCH-4: A returning gateway switches a turbine off for a trip that was dealt with
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the witness's fixes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The fix of [UNIT-1](unit-1.md) caused it; 3bddfc9d loses the trip instead. The stop that stands in for the latch needs no restart, so the unit counts none, and the other gateway cannot tell that anybody has looked.
 
-**Fix:** None yet. A saved stop since the trip is no proof: an operator may have switched the latched turbine off and on before the disk was lost. So the turbine is stopped, once for each gateway that saw the trip. A real latch in the stop's place would end this, and needs the new format that UNIT-1 needs.
+**Fix:** From format 13 the gateway's stop names the lost latch. The unit makes its turbine latch again, once, and reports which stop that was. Another gateway then takes it for settled. [The design](../format-13.md).
 
-**Test:** `tests/open_bugs/cluster/a_returning_gateway_stops_a_turbine_for_a_settled_trip.py`.
+**Test:** `ALatch.ThatWasLatchedAgainAndLiftedIsSettledForAGatewayThatReturns` and `AUnit.MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk`.
 
-**Cost:** None yet.
+**Cost:** Such a turbine needs a restart by name, as well as an order to run. The unit remembers only the last stop that was lost in this way.

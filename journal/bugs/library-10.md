@@ -1,6 +1,6 @@
 # LIBRARY-10: The way back from ROSCO breaks the export limit
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of control laws and DISCON libraries.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Curtailed libraries are held at up to 110% speed (src/core/law/library_law.cpp). The shipped law adds torque above 104%, whatever its cap.
 
-**Fix:** None yet. To try: slow the rotor by pitch first.
+**Fix:** From format 13 the shipped law takes over a fast rotor without that torque. Pitch slows it, and the speed at which torque sets in follows it down. The same farm now reaches 630 kW, and its 10 s mean stays 0.46% under the limit. [The design](../format-13.md).
 
-**Test:** `tests/open_bugs/library/way_back_from_rosco_breaks_the_export_limit.py`.
+**Test:** `LibraryLaw.HandsACurtailedRotorBackWithinItsPowerLimit`.
 
-**Cost:** none
+**Cost:** For some seconds after a switch, the generator catches a gust only from up to 112% of rated speed, as under a library.

@@ -1,6 +1,6 @@
 # LIBRARY-2: A switch of law during one bad reading drops the whole load
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of control laws and DISCON libraries.
 
@@ -8,8 +8,8 @@
 
 **Cause:** With a bad reading the law skips `control`, the only reader of the handover, so blank memory's command goes out. src/core/unit/state_machine.cpp offers the handover once.
 
-**Fix:** None yet. To try: have the step defer a switch while a reading is bad, unless the turbine is stopped. That needs a new format.
+**Fix:** From format 13 the old law goes on while a reading is bad, unless it has failed, or the turbine has tripped or is stopped without load. A gateway calls a switch done only once the new law runs. [The design](../format-13.md).
 
-**Test:** `tests/open_bugs/library/switch_during_a_bad_reading_drops_the_load.py`.
+**Test:** `AUnit.PutsOffASwitchWhileAReadingIsBadAndSoKeepsItsLoad`, `ASwitchDuringABadReading.IsPutOffAlikeByTheReplicasAndTheChecker` and `AReconfiguration.OfALawIsReachedOnlyOnceThatRuns`.
 
-**Cost:** none
+**Cost:** A switch waits until the reading is good, or has tripped the turbine.

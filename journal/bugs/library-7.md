@@ -1,6 +1,6 @@
 # LIBRARY-7: Each blade's demand jumps while a reading is briefly bad
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of control laws and DISCON libraries.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The blades' offsets are a local in src/core/law/library_law.cpp, which is zero when the library is skipped.
 
-**Fix:** None yet. To try: keep the last offsets in the state. That needs a new format.
+**Fix:** From format 13 the last offsets are kept in the law's memory, and held while the library is skipped.
 
-**Test:** `tests/open_bugs/library/blades_jump_while_a_reading_is_bad.py`.
+**Test:** `LibraryLaw.ShowsALibraryTheBladesAndPitchesEachNearTheCollective`.
 
 **Cost:** none

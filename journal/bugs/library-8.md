@@ -1,15 +1,15 @@
 # LIBRARY-8: There is no switch back from a library that two hosts lack
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of control laws and DISCON libraries.
 
 **Showed:** After a cold start, the two hosts without the files form the unit, and the sound one stays `joining`. The switch is refused, and the message blames that host. docs/control-law.md says to switch back after `missing`.
 
-**Cause:** Probably the digest depends on whether a replica has the law (src/core/unit/state_machine.cpp), so the one that has it cannot join.
+**Cause:** The digest and the checkpoint covered the law's state at a replica that had the law, even while the unit was not running it. So that replica could not join.
 
-**Fix:** None yet. To try: while the fault is `missing`, let any replica follow without the law.
+**Fix:** From format 13 a law that is `missing` has no part in either, and any replica may follow the log.
 
-**Test:** `tests/open_bugs/library/no_way_back_from_a_missing_library.py`.
+**Test:** `AUnitWithALibrary.ThatTwoHostsLackCanBeSwitchedBack`.
 
-**Cost:** none
+**Cost:** A restart without a switch tries the law again. The replica that has it is then outvoted, and joins anew.

@@ -1,6 +1,6 @@
 # LISTED-17: A library is blanked every nine hours, even at full load
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([law-host](../law-host.md), [sample-log](../sample-log.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The time in record 2 is a float, which loses its resolution, so src/core/law/library_law.hpp starts it again.
 
-**Fix:** None yet. To try: blank a library only while its turbine is at rest.
+**Fix:** From format 13 a library is blanked only while its turbine does not generate. What is open is that a law with hidden state is found only at a rejoin.
 
-**Test:** `ALongRun.DISABLED_CostsALibraryNoneOfItsStateWhileTheTurbineGenerates`. Hidden state has no case.
+**Test:** None yet. Hidden state has no case. `ALongRun.CostsALibraryNoneOfItsStateWhileTheTurbineGenerates` guards the rest.
 
-**Cost:** none
+**Cost:** Record 2 resolves 4 ms after nine hours of unbroken generation, and less than a cycle after 36. Every tide turns sooner, but a river does not.

@@ -1,6 +1,6 @@
 # LISTED-6: A lock can be confirmed though the device has taken no write
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a reading of the journal, and then a trace on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** A sample showed a lock as soon as the actuator had it.
 
-**Fix:** Samples leave a new lock out until the device has taken a write under it, and a gateway confirms none while the device is silent. But a turbine that has lost its majority must show every lock, so that the unit can retake it. If its device then answers reads and refuses writes, the status says `confirmed`. That needs a field of its own in format 13. See [readings-and-stops](../readings-and-stops.md). A crash of `tidal-turbine` or a short stall of the replicas is enough for that: [READINGS-7](readings-7.md). A frozen program no longer gives a receipt: [READINGS-8](readings-8.md).
+**Fix:** Samples mark each lock under which the device has taken no write, and a gateway confirms no such lock, nor any while the device is silent. An earlier fix only left those locks out, which a turbine that has lost its majority cannot do: see [READINGS-7](readings-7.md) and [readings-and-stops](../readings-and-stops.md). The mark needs no raise of the format, but the plant, the hosts and the gateway must run this build.
 
-**Test:** `tests/actuator/lock_report_test.cpp`, `tests/gateway/lock_confirmation_test.cpp` and `GivesAReceiptOnlyOnceItHasTakenAWriteEvenIfItIsLeftAlone`. `LockConfirmation.DISABLED_NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority` shows the rest.
+**Test:** `LockConfirmation.NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority`, `tests/actuator/lock_report_test.cpp` and `GivesAReceiptOnlyOnceItHasTakenAWriteEvenIfItIsLeftAlone`.
 
 **Cost:** A real turbine confirms a cycle or more later, and not at all while its PLC is off.

@@ -1,6 +1,6 @@
 # READINGS-7: A stall of the plant confirms a lock that the PLC refused
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the fixes to sensors, locks and drivers, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** No fix of this round caused it: 3bddfc9d has it too, and the fix of [LISTED-6](listed-6.md) missed it. A turbine shows every lock once its unit seems lost, and it counted the cycles that it had itself slept through.
 
-**Fix:** It now counts unanswered samples, which mends the stall. After a crash, or a stall of the replicas, it must still show every lock. That needs a field of its own in format 13.
+**Fix:** It counts unanswered samples, which mends the stall. After a crash or a stall of the replicas it still shows every lock, but marks those that the device has not taken.
 
-**Test:** `ShownLocks.LackAnUntakenOneAfterAStallOfTheTurbine`. `LockConfirmation.DISABLED_NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority` shows the rest.
+**Test:** `ShownLocks.LackAnUntakenOneAfterAStallOfTheTurbine` and `LockConfirmation.NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority`.
 
 **Cost:** A unit that lost an unconfirmed lock during such a stall gets it back up to four cycles later. The actuator enforces it throughout.

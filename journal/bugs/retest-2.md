@@ -1,6 +1,6 @@
 # RETEST-2: An abandoned confirmation switches the law after a later one kept it
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to deadlines, on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `Confirmations::retake_law` in src/gateway/locks/confirmations.cpp begins its job without the call's deadline, so it goes on sending. No fix caused it: 3bddfc9d, which has no `keep`, also switches the law after the sender has left. The fix of [DEADLINE-4](deadline-4.md) missed it. By the code, retaken parameters and the confirmation itself do not look for their sender either.
 
-**Fix:** None yet.
+**Fix:** A confirmation ends when its sender leaves, and so do the law and the parameters that it retakes. A retaken law also names the round of the hold, so a copy that is still on its way does nothing after another confirmation.
 
-**Test:** `tests/open_bugs/cluster/an_abandoned_confirmation_switches_the_law.py`.
+**Test:** `AColdStart.GetsNoLawBackOnceTheConfirmationsSenderHasLeft`, `AColdStart.IsNotConfirmedOnceTheSenderHasLeft` and `AWaitingOrder.ToRetakeALawCountsOnlyUntilTheNextConfirmation`.
 
-**Cost:** None yet.
+**Cost:** A client must keep its connection open until a confirmation is answered.

@@ -1,6 +1,6 @@
 # TOOLS-13: Old disks lower a raised format, and the confirmation leaves it so
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Only the replicas and the turbine remember the format. A witness's entry has none.
 
-**Fix:** None yet. To try: witness the format, and raise it again with the confirmation.
+**Fix:** Each gateway's witness saves the highest format that it has seen in a unit. Once the hold is over and all three replicas speak that format, the gateway raises it again. [The design](../format-13.md).
 
-**Test:** `tests/open_bugs/moves/old_disks_lower_a_raised_format.py`.
+**Test:** `AMixedUnit.IsRaisedAgainAfterItsDisksHaveGoneBackOnceAllThreeCan`.
 
-**Cost:** none
+**Cost:** The unit is in the old format while it is held. The second raise is in the unit's records, but not in the audit trail.

@@ -8,10 +8,10 @@
 
 **Cause:** The unit never learns of a run that had no pair, so the proof before it stays valid. The witness forgot a latch as soon as it was absent.
 
-**Fix:** A gateway forgets a latch only once it is shown to have ended. Otherwise it objects, the turbine stays held, and a confirmation latches it again. That mends the case above. [The design](../witness-without-guesses.md).
+**Fix:** A gateway forgets a latch only once it is shown to have ended. Otherwise it objects, the turbine stays held, and a confirmation latches it again. That mends the case above: see [the witness](../witness-without-guesses.md). From format 13, a gateway also has a unit that made no cold start latch the stop again. And a history that a confirmation has joined no longer passes for the unit's own, which had lost 9 trips in 400,000 random histories. [The design](../format-13.md).
 
-It does not cover a trip that only a gateway of 3bddfc9d saw. Three parts are open. If the unit makes no cold start, it takes no objection. The gateway then switches the turbine off, with an audit entry, but the turbine is commanded until that stop applies, and an order to run lifts it. A latch needs the step to take a refutation at any time, and so a new format. A latch raises no mark, so a gateway whose disk with the trip comes back after a confirmation without it takes the joined history for its own. And if no gateway saw the trip, nothing notices: the turbine would have to have its run saved before it reads a sensor.
+Two parts are open. Without a cold start, the turbine is commanded until a gateway that saw the trip has had a report and its request applies. And if no gateway of this build saw the trip, nothing notices. A replica that heard the samples could stand in for the gateway. If no node heard them, the restored disk is all that is left of that run, and nothing can tell it from a plant that was never started.
 
-**Test:** `ALatch.FromBeforeTheFirstPairHoldsTheUnitIfTheTurbinesDiskLosesIt`, `ALatch.ThatIsLostWithNoColdStartHasItsTurbineSwitchedOffOnce`. What is open: `ALatch.DISABLED_ThatIsLostWithNoColdStartIsLatchedAgain`, `RandomHistories.DISABLED_KeepATripThatAConfirmationDidNotKnowOf`.
+**Test:** None yet. What is open has no case. These guard the rest: `ALatch.FromBeforeTheFirstPairHoldsTheUnitIfTheTurbinesDiskLosesIt`, `ALatch.ThatIsLostWithNoColdStartIsLatchedAgain`, `AUnit.MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk` and `RandomHistories.KeepATripThatAConfirmationDidNotKnowOf`.
 
-**Cost:** Gateways keep the files `witness-notes-N`, with one more sync after a cold start, a latch or a restart. The fix caused [LATCH-1](latch-1.md), [LATCH-2](latch-2.md) and [LATCH-6](latch-6.md), which are fixed, and [LATCH-4](latch-4.md), which is open.
+**Cost:** Gateways keep the files `witness-notes-N`, with one more sync after a cold start, a latch or a restart. A gateway whose note of a latch is from a joined history objects, even if that latch was lifted. The first fix caused [LATCH-1](latch-1.md), [LATCH-2](latch-2.md), [LATCH-4](latch-4.md), [LATCH-6](latch-6.md) and [CUTS-2](cuts-2.md).

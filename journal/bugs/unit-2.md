@@ -1,6 +1,6 @@
 # UNIT-2: Cycles are commanded twice if the plant loses its disk and a host that was away boots first
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of replicas and the turbine's log.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `resumption` is only a clock's first guess (src/core/unit/replica.cpp). Any running clock overrides it, and cold starts ignore it.
 
-**Fix:** None yet. To try: leap past every reported resumption if the turbine had no disk.
+**Fix:** If the turbine has restarted, a cold start begins after the resumption that each replica found on its disk. That covers an old disk at the turbine as well as an empty one, and needs no raise of the format.
 
-**Test:** `tests/open_bugs/unit/cycles_are_commanded_twice_if_a_host_that_was_away_boots_first.py`.
+**Test:** `AUnit.CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo`.
 
-**Cost:** none
+**Cost:** If a plant and two of a unit's hosts restart while another clock keeps the time, that unit's cycles leap by up to an hour.

@@ -1,6 +1,6 @@
 # WITNESS-10, RECORD-1: A held unit takes a higher limit that comes beside a stop
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of orders, holds and the export limit.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `loosens` in src/core/unit/interlock.cpp exempts every change that has a stop. The gateway splits a change only under a condition or after a hang.
 
-**Fix:** None yet. To try: always send a stop apart from its values. Splitting only in a hold would have two gateways send two bodies under one id. That needs a new format.
+**Fix:** From format 13 a held unit takes the stop and leaves the limits out, if one is higher. Its receipt says so, and every attempt is answered `saved` with a reason. [The design](../format-13.md).
 
-**Test:** `tests/open_bugs/cluster/a_held_unit_takes_a_higher_limit_beside_a_stop.py`.
+**Test:** `AStopWithALimit.LeavesAHigherOneBehindInAHold` and `AStopWithALimit.TakesALowerOneAlongInAHold`.
 
 **Cost:** none

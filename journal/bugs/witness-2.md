@@ -8,12 +8,11 @@
 
 **Cause:** Only a start without `known_stops` was checked for a sender that had left.
 
-**Fix:** Every change now has [one deadline](../doubt-and-deadlines.md), which also ends when its sender leaves. That mends the case above, and the same in curtailments, parameters, laws, drains, accounts and Modbus. It missed a sender that leaves after the first sending: see [DEADLINE-4](deadline-4.md) for laws, and [DEADLINE-5](deadline-5.md) for setpoints. These cases remain:
+**Fix:** Every change now has [one deadline](../doubt-and-deadlines.md), which also ends when its sender leaves. That mends the case above, and the same in curtailments, parameters, laws, drains, accounts and Modbus. It missed a sender that leaves after the first sending: see [DEADLINE-4](deadline-4.md) for laws, and [DEADLINE-5](deadline-5.md) for setpoints. From format 13 the limits beside a stop lapse too, even under a key or an id. These cases remain:
 
-- Values that have left with a stop are sent again with it, and a drain or undrain that has begun is finished.
-- Values beside a stop that has a key or an id go with that stop, since every gateway must send one body under one id. To send them apart needs format 13.
+- A drain or undrain that has begun is finished.
 - A plain order is dated by its arrival if its sender gives up without closing, or its close is lost. Nothing in such a request shows its age. The command line, the console and the OPC UA bridge send an expiry or a condition with every limit.
 
-**Test:** `OfEachKind/AChange.*`, `ACallsDeadline.*` and `AbandonedOrders.*`. `ACallsDeadline.DISABLED_IsNotOutlastedByTheValuesBesideAKeyedStop` shows what is open.
+**Test:** None yet. A request that shows no age cannot be told from a fresh one. `OfEachKind/AChange.*`, `ACallsDeadline.*`, `AStopWithALimit.*` and `AbandonedOrders.*` guard what is mended.
 
 **Cost:** A change without an id waits 2 ms and two round trips, beside its audit entry. A client that closes its sending half before the answer can only stop and lock.

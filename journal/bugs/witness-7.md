@@ -1,6 +1,6 @@
 # WITNESS-7: With an Idempotency-Key, a parameter that the law lacks is `saved`
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of orders, holds and the export limit.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/gateway/link/gateway.cpp checks only first attempts, and no keyed order is one. The unit checks only that some law of the build takes the parameter.
 
-**Fix:** None yet. To try: have the unit refuse another law's parameter. That needs a new format.
+**Fix:** A leader takes no parameter that the unit's law lacks. The request expires, and the gateway answers `other_law`. A repeat of one that applied before a switch still finds its receipt. The step is unchanged, so this needs no raise of the format.
 
-**Test:** `tests/open_bugs/cluster/a_keyed_parameter_is_saved_for_a_law_that_lacks_it.py`.
+**Test:** `AWaitingOrder.ThatMayBeARepeatSetsNoParameterOfAnotherLaw`.
 
-**Cost:** none
+**Cost:** With a key or an id, that refusal takes 45 cycles.
