@@ -1,0 +1,13 @@
+# HISTORY-6: The repeat of a keyed order calls `unknown` what its first answer called `saved`
+
+**State:** open, not reached
+
+**Found by:** an independent test of clients' records under faults.
+
+**Showed:** One unit of four was paused during a keyed limit for the farm. The answer was `saved` for three turbines, and `unknown` for the fourth. Some 3 s later, a repeat got 504 at both gateways, with `unknown` and `forgotten` for the three. By O2 a repeat gets the first answer for an hour. It showed in 3 runs of 3.
+
+**Cause:** `Idempotency::keep_answer` in src/gateway/orders/idempotency.cpp keeps nothing if any turbine's outcome is unknown. So a repeat asks all units again, which have dropped their receipts by then.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/record/a_keyed_repeat_forgets_the_turbines_that_were_saved.py`.
