@@ -100,6 +100,22 @@ TEST_F(AColdStart, FromItsOwnDisksNeedsNobodyAndKeepsItsLock) {
   EXPECT_TRUE(holds("olga"));
 }
 
+TEST_F(AColdStart, ThatLacksALockWhichWasListedButNeverSavedGetsItBack) {
+  report(1, [](Report& it) {
+    it.newest.version.revision = it.newest.version.revision + 1;
+    it.newest.locks.held.push_back(lock_id_of("olga"));
+    count_change(it.seal);
+    it.is_seal_saved = false;
+  });
+  restart_both([&] {
+    report(1, [](Report& it) { it.is_seal_saved = true; });
+    cold_start_from(first_disks);
+  });
+  ASSERT_TRUE(is_held());
+  EXPECT_EQ(confirm(order()).body["confirmed"], Json({1}));
+  EXPECT_TRUE(holds("olga"));
+}
+
 TEST_F(AColdStart, BringsNoRemovedLockBackWhateverTheGatewaysMissedOrLost) {
   lock(olga, "divers");
   pass(300ms);
@@ -451,6 +467,12 @@ TEST_F(ALatch, ThatARestartSkipsForItsCauseIsNotSaidToNeedNoRestart) {
   const std::string audited = call(0, "GET", "audit?action=restart").body["entries"][0]["detail"];
   EXPECT_THAT(audited, testing::HasSubstr("stays stopped"));
   EXPECT_THAT(audited, testing::Not(testing::HasSubstr("no restart")));
+}
+
+TEST_F(ALatch, ThatIsUnprovenIsRestartedBesideAGatewayOfTheLastRelease) {
+  machines[1].names_its_format = false;
+  restart_both([&] { show(unproven, 2); });
+  EXPECT_EQ(restart_unproven()["outcome"], "saved");
 }
 
 // CONSOLE-2. The console's dialog has only the frame to go by.
