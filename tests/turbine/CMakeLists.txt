@@ -14,5 +14,5 @@ endfunction()
 
 c_driver(files)
 c_driver(no_safe_state -Dtidal_driver_safe_state=misspelt)
-c_driver(crashes_in_a_write ${CMAKE_CURRENT_SOURCE_DIR}/aborting_rename.c -Wl,-Bsymbolic)
+c_driver(crashes_in_a_write ${CMAKE_CURRENT_SOURCE_DIR}/aborting_rename.c -Wl,-Bsymbolic -x c)
 add_dependencies(turbine_tests tidal-turbine)
