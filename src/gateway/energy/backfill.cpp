@@ -68,8 +68,12 @@ UtcTime end_of_copying(PeriodLength length, UtcTime now, UtcTime::duration settl
 }  // namespace
 
 EnergyBackfill::EnergyBackfill(EnergyRecorder& recorder, EventLoop& loop, PeerTransport transport,
-                               const Ledger& ledger)
-    : recorder_(recorder), loop_(loop), transport_(std::move(transport)), ledger_(ledger) {
+                               const Ledger& ledger, const Ledger& trail)
+    : recorder_(recorder),
+      loop_(loop),
+      transport_(std::move(transport)),
+      ledger_(ledger),
+      trail_(trail) {
   for (const LedgerPeer& peer : ledger.peers()) {
     sweeps_.push_back({.peer = &peer, .due = loop.now()});
     for (const PeriodLength length : {ten_minutes, one_day}) {
@@ -172,7 +176,7 @@ void EnergyBackfill::merge(Sweep& sweep, EnergyPeriod period) {
 }
 
 void EnergyBackfill::note_losses() {
-  for (const LedgerPeer& peer : ledger_.peers()) {
+  for (const LedgerPeer& peer : trail_.peers()) {
     const LedgerProgress& progress = peer.progress();
     if (!peer.has_replied() || progress.is_unread) continue;
     const LogId last = std::exchange(runs_[peer.gateway()], progress.own_log);

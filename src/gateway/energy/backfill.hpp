@@ -19,9 +19,10 @@ class EnergyBackfill {
  public:
   static constexpr std::string_view prefix = "meters ";  // of its messages
 
-  // `ledger` says which other gateways there are, and which are in touch.
+  // `ledger` says which other gateways there are, and which are in touch. `trail` says which have
+  // lost their disks, as every start adds to it.
   EnergyBackfill(EnergyRecorder& recorder, EventLoop& loop, PeerTransport transport,
-                 const Ledger& ledger);
+                 const Ledger& ledger, const Ledger& trail);
 
   void advance();
   std::string answer(std::string_view message);
@@ -76,6 +77,7 @@ class EnergyBackfill {
   EventLoop& loop_;
   PeerTransport transport_;
   const Ledger& ledger_;
+  const Ledger& trail_;
   std::vector<Sweep> sweeps_;
   std::vector<BackfillSource> sources_;
   std::map<std::uint16_t, LogId> runs_;  // these two by gateway
