@@ -33,7 +33,7 @@ function withdraw(request) {
  * answers vary by origin, and a proxy must pass that on.
  */
 function isFromGateway({ statusCode: status, headers }, body) {
-  if (status < 300) return Boolean(body);
+  if (status < 300 || body?.results) return Boolean(body);
   if (status === 502 || (status >= 500 && !/origin/i.test(headers.vary ?? ""))) return false;
   return typeof body?.detail === "string";
 }

@@ -34,7 +34,8 @@ bool is_declined(const Reply& reply) {
 bool is_local_refusal(const Reply& reply) {
   const HttpStatus status{reply.status};
   return status == HttpStatus::unauthorized || status == HttpStatus::forbidden ||
-         status == HttpStatus::not_found || status == HttpStatus::too_many_requests;
+         status == HttpStatus::not_found || status == HttpStatus::too_many_requests ||
+         reply.status >= 500;
 }
 
 // The reply that is passed on is the one that says the most.

@@ -16,6 +16,7 @@
 
 #include "core/base/errors.hpp"
 #include "gateway/http/messages.hpp"
+#include "gateway/orders/json.hpp"
 #include "os/clocks.hpp"
 
 namespace tidal::gateway {
@@ -96,7 +97,9 @@ bool is_from_gateway(const http::response<http::string_body>& response) {
   const auto type = response[http::field::content_type];
   if (response.result_int() < 300) return !type.starts_with("text/html");
   if (response.result() == http::status::bad_gateway) return false;
-  if (response.result_int() >= 500 && !varies_by_origin(response)) return false;
+  if (response.result_int() >= 500 && !varies_by_origin(response)) {
+    return result_from(response.body()).has_value();  // which no proxy makes up
+  }
   return type == "application/problem+json" || detail_of(response.body()) != response.body();
 }
 

@@ -126,11 +126,11 @@ export async function callAt(gateway: string, path: string, call: Call = {}): Pr
  */
 async function isFromGateway(response: Response): Promise<boolean> {
   const varies = response.type === "cors" || /origin/i.test(response.headers.get("Vary") ?? "");
-  if (response.status >= 500 && !varies) return false;
   const body = await response
     .clone()
     .json()
     .catch(() => undefined);
+  if (response.status >= 500 && !varies) return Array.isArray(body?.results);
   return typeof body?.detail === "string";
 }
 
