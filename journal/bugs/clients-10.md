@@ -1,6 +1,6 @@
 # CLIENTS-10: `tidal restart --unproven` says that a tripped turbine "needs no restart"
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the command line, HTTP, Modbus and OPC UA.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/gateway/link/gateway.cpp gives one reason to a turbine with no stop and to one with a stop of another cause.
 
-**Fix:** None yet. To try: name those that stay stopped, with their causes.
+**Fix:** A turbine that stays stopped gets a `detail` with its cause, which the command prints even for many turbines, up to 20. Nothing that was skipped for its cause is said to need no restart.
 
-**Test:** `tests/open_bugs/clients/restart_unproven_says_a_tripped_turbine_needs_no_restart.py`.
+**Test:** `ALatch.ThatARestartSkipsForItsCauseIsNotSaidToNeedNoRestart`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # CLIENTS-12: The command line never shows why an alarm was shelved
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the command line, HTTP, Modbus and OPC UA.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/apps/cli/monitoring.cpp does not print it. The gateway also takes control characters in it.
 
-**Fix:** None yet. To try: print it, escaped.
+**Fix:** It is printed, with a question mark for each control character.
 
-**Test:** `tests/open_bugs/clients/command_line_never_shows_why_an_alarm_was_shelved.py`.
+**Test:** `test_an_alarm_shows_names_as_they_are_and_why_it_was_shelved` in `tests/cli/command_line_test.py`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # CLIENTS-2: With the first gateway cut off, whoever logs in cannot stop or lock a turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the command line, HTTP, Modbus and OPC UA.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/apps/cli/accounts.cpp takes the first gateway and ignores `one_copy`. src/client/submit.cpp takes the other's 401 for silence.
 
-**Fix:** None yet. To try: after an unsaved login, log in where the turbines are heard. Try every gateway before believing a 401.
+**Fix:** A login goes on to further gateways until its session is saved and hears turbines, and otherwise keeps the one that hears the most. So does the console's. The command line believes a 401 to a read only if no gateway answers it, and the bridge takes a stop past one.
 
-**Test:** `tests/open_bugs/clients/login_at_a_cut_off_gateway_cannot_stop_a_turbine.py`.
+**Test:** `test_a_login_that_one_gateway_keeps_to_itself_is_made_where_the_turbines_are_heard` in `tests/cli/command_line_test.py`, and `console/test/reach.test.ts`.
 
-**Cost:** none
+**Cost:** A wrong password is tried, counted and audited at every gateway. A session that is not saved still works only at its gateway, so if that fails next, its user logs in again.

@@ -1,6 +1,6 @@
 # CLIENTS-8: A proxy's error in JSON keeps a stop from the sound gateway
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the command line, HTTP, Modbus and OPC UA.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/client/gateway_route.cpp takes any problem document for a gateway's, as does opcua/gateways.js.
 
-**Fix:** None yet. To try: mark a gateway's answers with a header, and let reads pass over every 5xx.
+**Fix:** All three clients take a 5xx for silence unless it has `Vary: Origin`, which every release sends, or the turbines' results. The command line's reads also pass over 401, 403 and 429. See [the design](../reaching-a-sound-gateway.md).
 
-**Test:** `tests/open_bugs/clients/a_proxys_json_error_blocks_a_stop.py`.
+**Test:** `test_a_proxy_whose_gateway_is_dead_is_passed_over` in `tests/system/surroundings_test.py`, `opcua/test/surroundings.test.js`, `console/test/informed.test.ts` and `console/test/reach.test.ts`.
 
-**Cost:** none
+**Cost:** Behind a proxy that drops `Vary`, a gateway's plain 503 reads as unknown.

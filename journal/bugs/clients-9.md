@@ -1,6 +1,6 @@
 # CLIENTS-9: A quiet OPC UA subscription dies when its keys are renewed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the command line, HTTP, Modbus and OPC UA.
 
@@ -8,8 +8,8 @@
 
 **Cause:** node-opcua-secure-channel 2.182 answers a Publish under the request's token, which may have expired.
 
-**Fix:** None yet. To try: answer under the current token, or cap the keep-alive time.
+**Fix:** opcua/current-keys.js answers under old keys only until they expire or the client uses newer ones. A first attempt took the keys of the client's last request, and failed a client that sends nothing but renewals.
 
-**Test:** `tests/open_bugs/clients/a_quiet_opcua_subscription_dies_when_its_keys_are_renewed.py`.
+**Test:** "answers a Publish under the newest keys" in `opcua/test/surroundings.test.js`.
 
 **Cost:** none

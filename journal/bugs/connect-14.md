@@ -1,6 +1,6 @@
 # CONNECT-14: A viewer's abandoned sessions keep operators out of OPC UA
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause:** opcua/server.js has one pool, with no share for each account.
 
-**Fix:** None yet. To try: when the pool is full, end a session that has no channel.
+**Fix:** A 51st login ends a session: one without a connection, or else a viewer's, and among those the quietest of the account with the most.
 
-**Test:** `tests/open_bugs/clients/a_viewers_abandoned_sessions_keep_operators_out_of_opcua.py`.
+**Test:** "lets an operator in though a viewer has left every session open" in `opcua/test/surroundings.test.js`.
 
-**Cost:** none
+**Cost:** At 50 sessions, a connected client may lose its own.

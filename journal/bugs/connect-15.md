@@ -1,6 +1,6 @@
 # CONNECT-15: Modbus gives a switched-off turbine a nonzero `SetRun`, with good quality
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/gateway/modbus/register_map.cpp sets Q before it leaves the setpoints out.
 
-**Fix:** None yet. To try: set Q only once the setpoints are known.
+**Fix:** Q is 1 only if every measurement and setpoint is known. The array's totals and `TIDL_NumStale` go by the same rule.
 
-**Test:** `tests/open_bugs/record/modbus_gives_a_stopped_turbine_a_nonzero_run_with_good_quality.py`.
+**Test:** `ModbusDevice.DoesNotCallABlockGoodWhoseSetpointsAreUnknown`.
 
-**Cost:** none
+**Cost:** Modbus gives no measurements of a turbine whose setpoints are unknown.

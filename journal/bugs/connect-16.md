@@ -1,6 +1,6 @@
 # CONNECT-16: A 33rd Modbus connection replaces the newest, whose stop is lost
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/gateway/modbus/server.hpp ranks a connection that has yet to speak lowest.
 
-**Fix:** None yet. To try: count a new connection's silence from when it was made.
+**Fix:** Silence counts from the last request or the connection. Once half of the connections have never sent a request, the quietest of those goes.
 
-**Test:** `tests/open_bugs/record/modbus_drops_the_newest_connection_and_keeps_the_quietest.py`.
+**Test:** `ModbusServer.EvictsTheQuietestAndNotOneThatHasJustConnected`.
 
-**Cost:** none
+**Cost:** A flood of idle connections can close all but the 16 most active clients.

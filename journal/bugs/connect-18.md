@@ -1,6 +1,6 @@
 # CONNECT-18: `tidal alarms` calls the turbine WTG_1 "WTG 1"
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `plain` in src/apps/cli/status_pages.hpp replaces every underscore in the message, so also those in signals' names.
 
-**Fix:** None yet. To try: print messages as they are.
+**Fix:** Messages, advice, laws' names and parameters' meanings are printed as they are.
 
-**Test:** `tests/open_bugs/record/command_line_alarms_misspell_names.py`.
+**Test:** `test_an_alarm_shows_names_as_they_are_and_why_it_was_shelved` in `tests/cli/command_line_test.py`.
 
 **Cost:** none

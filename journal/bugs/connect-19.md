@@ -1,6 +1,6 @@
 # CONNECT-19: `TidalSpareDown` holds for a host that is drained to a spare and switched off
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause:** deploy/prometheus/alerts.yml ignores `tidal_host_drained_replicas`.
 
-**Fix:** None yet. To try: count those too.
+**Fix:** The rule leaves out a host with drained replicas.
 
-**Test:** `tests/open_bugs/record/prometheus_calls_a_drained_host_a_dead_spare.py`.
+**Test:** `deploy/prometheus/alerts_test.yml`.
 
 **Cost:** none

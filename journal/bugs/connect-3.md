@@ -1,6 +1,6 @@
 # CONNECT-3: A power cut undoes `tidal opcua distrust`, and `trust`
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause:** opcua/trust.js syncs neither the file nor its folder. [FIELD-6](field-6.md) is the same write on a full disk.
 
-**Fix:** None yet. To try: sync both before answering.
+**Fix:** The file and its folders are synced before the command answers.
 
-**Test:** `tests/open_bugs/stored/a_power_cut_undoes_opcua_trust_and_distrust.py`.
+**Test:** `opcua/test/trust.test.js`.
 
 **Cost:** none

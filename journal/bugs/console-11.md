@@ -1,15 +1,15 @@
 # CONSOLE-11: A turbine whose cold start is blocked has no Stop on its page
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the console, in a browser.
 
 **Showed:** With a unit's three stores emptied, there is no Stop button, and Shift+S silently does nothing. The page offers a start from "run, 500 kW". A stop must be sent, or its refusal shown (T5).
 
-**Cause:** Not traced.
+**Cause:** The offer of a forced cold start replaced all of the page's controls.
 
-**Fix:** None yet. To try: keep Stop on that page, and show its outcome.
+**Fix:** Stop and its keys stay, and the outcome is shown. A blocked unit decides nothing, so that is refused or unknown.
 
-**Test:** `console/test/open-bugs/blocked-turbine-has-no-stop.ts`.
+**Test:** `console/test/reach.test.ts`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # CONSOLE-12: The console's searches miss words that are on the screen
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the console, in a browser.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The logbook's search reads the stored entry, which has the turbine's number. The trail's runs before repeats are folded.
 
-**Fix:** None yet. To try: search what is shown.
+**Fix:** A gateway also searches the name of an entry's turbine. The trail is folded before it is searched.
 
-**Test:** `console/test/open-bugs/search-misses-a-name.ts`.
+**Test:** `console/test/texts.test.ts`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # CONSOLE-13: In the console, a lost replica hides that a turbine is stopped
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the console, in a browser.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `stateApartFromLocks` in console/src/api/turbines.ts replaces any mild state with the number of replicas.
 
-**Fix:** None yet. To try: show the state beside the redundancy.
+**Fix:** The label has both, as in "Switched off, 2 of 3 replicas", and a cell of the grid is marked "off".
 
-**Test:** `console/test/open-bugs/lost-replica-hides-a-stop.ts`.
+**Test:** `console/test/texts.test.ts`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # CONSOLE-5: The console rewrites a lock's reason to name another turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the console, in a browser.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `withNames` stops protecting typed text at the first closing bracket.
 
-**Fix:** None yet. To try: keep typed text apart from the sentence around it.
+**Fix:** A lock's holder and reason are left alone up to the gateway's next clause, whatever brackets they hold. A reason that itself spells out such a clause, like "; turbine 3 refused: ", is still taken for one.
 
-**Test:** `console/test/open-bugs/rewritten-reason.ts`.
+**Test:** `console/test/wording.test.ts`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # CONSOLE-6: The trail shows one successful restart twice, lastly as Unknown
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the console, in a browser.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The console repeats a partly refused request at the other gateway, which finds no stop left. `withRepeatsFolded` in console/src/api/audit.ts folds only entries with equal outcomes.
 
-**Fix:** None yet. To try: give one row for each request, with each turbine's best known outcome.
+**Fix:** Entries are folded by their request's id, and the row has the outcome that did the most.
 
-**Test:** `console/test/open-bugs/restart-listed-twice.ts`.
+**Test:** `console/test/texts.test.ts`.
 
 **Cost:** none

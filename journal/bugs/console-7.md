@@ -1,6 +1,6 @@
 # CONSOLE-7: The trail puts an operator's orders under "a stranger"
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the console, in a browser.
 
@@ -8,8 +8,8 @@
 
 **Cause:** A gateway that has just resumed refuses the request before it knows the caller, and src/gateway/http/router.cpp then writes "a stranger".
 
-**Fix:** None yet. To try: name the caller of a request that a gateway refuses while it catches up.
+**Fix:** A gateway that is catching up gives a known credential its name, though no role.
 
-**Test:** `console/test/open-bugs/order-of-a-stranger.ts`.
+**Test:** `Accounts.ARefusalWhileCatchingUpIsRecordedUnderItsCallersName`.
 
 **Cost:** none

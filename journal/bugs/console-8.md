@@ -1,6 +1,6 @@
 # CONSOLE-8: The console loses logbook text
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the console, in a browser.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The draft lives only in the form of console/src/pages/LogbookPage.tsx, which is reset as a whole.
 
-**Fix:** None yet. To try: keep the draft across pages, and clear only what was sent.
+**Fix:** The tab keeps a draft for each author, and clears only what was sent.
 
-**Test:** `console/test/open-bugs/lost-draft.ts`.
+**Test:** `console/test/texts.test.ts`.
 
 **Cost:** none

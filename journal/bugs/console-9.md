@@ -1,6 +1,6 @@
 # CONSOLE-9: On a phone's Turbine page, a failed stop shows nothing in view
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the console, in a browser.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The page shows outcomes only under Events.
 
-**Fix:** None yet. To try: show a warning in view, with the turbine's name.
+**Fix:** A change that fails while its entry is out of sight raises a warning that names its turbines.
 
-**Test:** `console/test/open-bugs/failed-stop-on-a-phone.ts`.
+**Test:** `console/test/reach.test.ts`.
 
 **Cost:** none

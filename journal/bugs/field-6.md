@@ -1,6 +1,6 @@
 # FIELD-6: A moment of full disk breaks the OPC UA trust list for good
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of surroundings that sites meet in the field.
 
@@ -8,8 +8,8 @@
 
 **Cause:** opcua/trust.js writes in place, syncs nothing, and throws on any bad file.
 
-**Fix:** None yet. To try: write, sync and rename. Skip and name bad files.
+**Fix:** A trusted certificate is written aside, synced and renamed. A damaged file is named and passed over, and a refused client's is written anew when it next connects.
 
-**Test:** `tests/open_bugs/field/bridge_trust_list_after_a_full_disk.py`.
+**Test:** `opcua/test/trust.test.js`.
 
 **Cost:** none

@@ -121,18 +121,16 @@ TEST_F(ModbusDevice, NeverShowsOldDataAsLive) {
   EXPECT_THAT(read(0, 5), ElementsAre(0, 2, 0, 0, no_value));
 }
 
-TEST_F(ModbusDevice, LeavesOutABadReadingAndCallsTheRestPartial) {
-  for_unit(1, [](Replica& one) {
+TEST_F(ModbusDevice, CallsABlockWithABadReadingInvalidButSaysWhyItStopped) {
+  for_unit(1, [&](Replica& one) {
     one.report.sample.sensors.suspect = 1U << standard_input::rotor_speed;
+    one.report.sample.feedback.latch = {cycle(), StopCause::bad_sensor};
   });
   run(warm_up);
-  EXPECT_THAT(read(125, 1), ElementsAre(2));
-  EXPECT_THAT(read(129, 5), ElementsAre(2110, 65536 - 1500, no_value, 900, INT16_MAX));
-
-  for_unit(1, [](Replica& one) { one.report.sample.sensors.suspect = 0b11111; });
-  run(warm_up);
+  EXPECT_THAT(read(125, 1), ElementsAre(0));
   EXPECT_THAT(read(129, 5), Each(no_value));
-  EXPECT_THAT(read(0, 1), ElementsAre(2));
+  EXPECT_THAT(read(134, 1), ElementsAre(4));
+  EXPECT_THAT(read(0, 9), ElementsAre(2, 2, 1, 1, 0, 0, 0, 500, 1));
 }
 
 TEST_F(ModbusDevice, DoesNotCallABlockGoodWhoseSetpointsAreUnknown) {
@@ -142,7 +140,7 @@ TEST_F(ModbusDevice, DoesNotCallABlockGoodWhoseSetpointsAreUnknown) {
   });
   run(2s);
   ASSERT_THAT(read(140, 3), Each(no_value));
-  EXPECT_THAT(read(125, 1), ElementsAre(2));
+  EXPECT_THAT(read(125, 1), ElementsAre(0));
 }
 
 TEST(ModbusMap, ReachesEveryTurbineOfTheLargestArrayAndNoOther) {

@@ -226,6 +226,16 @@ class MonitoringOfSignals : public MonitoringApi {
   MonitoringOfSignals() : MonitoringApi(0, {{{"gear_oil", "degC", 10}}, {{"pump", "%", 1}}}) {}
 };
 
+TEST_F(MonitoringOfSignals, HasNoFlowWhileItIsBadThoughTheSampleKeepsTheLastGoodOne) {
+  for (const MeasurementQuality quality : {MeasurementQuality::stale, MeasurementQuality::good}) {
+    SignalReport signals{{cycle()}};
+    while (signals.latest.inputs.count() < 6) signals.latest.inputs.push_back({415, 30, quality});
+    say(replica(0, 1), signals);
+    EXPECT_EQ(gateway.view().turbine(0, now).reading(standard_input::flow).has_value(),
+              quality == MeasurementQuality::good);
+  }
+}
+
 TEST_F(MonitoringOfSignals, ShowsSignalsWhileTheyAreCurrentAndNamesTheOneThatStoppedTheTurbine) {
   SignalReport signals{{cycle()}};
   while (signals.latest.inputs.count() < 6)

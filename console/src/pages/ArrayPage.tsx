@@ -130,9 +130,8 @@ function cellOf(turbine: Turbine): Cell {
         <span class="name">{name}</span>
         <span class="marks">
           {turbine.locked && <Padlock />}
-          {severity
-            ? !(turbine.locked && severity === "low") && <Mark severity={severity} />
-            : run === false && !turbine.locked && <small>off</small>}
+          {run === false && !turbine.locked && severity !== "low" && <small>off</small>}
+          {severity && !(turbine.locked && severity === "low") && <Mark severity={severity} />}
         </span>
         {turbineCount.value <= few_turbines && (
           <p>

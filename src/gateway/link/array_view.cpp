@@ -286,6 +286,14 @@ VersionedSetpoints ArrayView::best_available(const UnitRecord& unit, LocalTime n
   return best;
 }
 
+// A sample has the last good flow, unmarked, so that a law can go on with it. Only the signals say
+// that the flow is bad now.
+void ArrayView::observe(TurbineId turbine, const SignalValues& signals) {
+  UnitRecord& unit = units_[turbine];
+  if (signals.inputs.count() == 0 || signals.cycle + lag_cycles < unit.sample.cycle) return;
+  unit.is_flow_bad = signals.inputs[standard_input::flow].quality != MeasurementQuality::good;
+}
+
 TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   if (numbers_.is_retired(turbine)) return {.state = TurbineState::retired};
   const UnitRecord& unit = units_[turbine];
@@ -316,6 +324,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   if (view.blocked_by != ColdStartBlock::none) view.best_available = best_available(unit, now);
   view.condition = condition_of(turbine, now);
   view.has_setpoints = view.condition != Condition::stale && has_setpoints(unit, now);
+  if (unit.is_flow_bad) view.sample.sensors.suspect |= 1U << standard_input::flow;
   view.seal = unit.seal;
   view.awaits_locks = unit.seal.is_held && is_reporting_decisions(unit, now);
   view.awaits_export_limit = view.awaits_locks && unit.awaits_export_limit;

@@ -270,6 +270,7 @@ class ArrayView {
   void observe(NodeId replica, SavedStop saved, LocalTime arrived) {
     units_[replica.unit].stops.observe(replica.index, saved.stop, arrived);
   }
+  void observe(TurbineId turbine, const SignalValues& signals);
 
   // Of the path between a host and this gateway. None unless the host has been heard lately.
   void observe_path(HostId host, SilentNetworks silent, LocalTime arrived);
@@ -362,6 +363,7 @@ class ArrayView {
     std::pair<GenerationId, Revision> acknowledged;
     Seal seal;
     bool awaits_export_limit = false;
+    bool is_flow_bad = false;
     StopCause witnessed_cause = StopCause::none;
     bool awaits_earlier_cause = false;
     Sample sample;

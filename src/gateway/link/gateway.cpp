@@ -225,6 +225,7 @@ void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
     if (is_in_order(report->newest)) bear_witness(delivery->from, *report, arrived);
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* signals = std::get_if<SignalReport>(&delivery->message)) {
+    view_.observe(from.unit, signals->latest);
     if (signal_listener_) signal_listener_(from.unit, *signals);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
     view_.observe(delivery->from.unit, answer->newest, arrived, answer->outcome == Outcome::on_disk,

@@ -72,8 +72,9 @@ std::uint16_t saturated(std::int64_t value) {
   return word(std::clamp<std::int64_t>(value, -INT16_MAX, INT16_MAX));
 }
 
-std::uint16_t measured(std::optional<std::int32_t> value, std::int32_t step = 1) {
-  return value ? saturated(*value / step) : no_value;
+// A block has one quality for all its measurements and setpoints, so it is good only if each is.
+bool is_good(const TurbineView& turbine) {
+  return turbine.has_setpoints && ShownReadings{turbine}.are_all_known();
 }
 
 void put_32(Block& block, std::size_t offset, std::uint64_t value) {
@@ -111,24 +112,23 @@ Block turbine_block(const TurbineView& turbine) {
   block[at::reintegrated_replicas] = turbine.reintegrated_replicas;
   if (!turbine.is_measured()) return block;
 
-  const ShownReadings readings{turbine};
-  const Setpoints& setpoints = turbine.newest.setpoints;
-  const bool is_whole = readings.are_all_known() && turbine.has_setpoints;
-  block[at::quality] = word(is_whole ? Quality::good : Quality::partial);
   if (turbine.mode) block[at::mode] = word(*turbine.mode);
-  block[at::power] = measured(readings.power_w, power_step_w);
-  block[at::flow] = measured(readings.flow_mm_s);
-  block[at::speed] = measured(readings.speed_urad_s, speed_step_urad_s);
-  block[at::pitch] = measured(readings.pitch_mdeg, pitch_step_mdeg);
-  block[at::torque] = measured(readings.torque_nm);
   const ActuatorFeedback& feedback = turbine.sample.feedback;
   block[at::stop_cause] =
       word(feedback.latch.needs_restart() ? feedback.latch.cause : StopCause::none);
   block[at::released_stops] = word(feedback.released_stops % no_value);
   block[at::deputy_commands] = word(feedback.deputy_commands % no_value);
-  put_32(block, at::cycle_32, turbine.sample.cycle.value);
-  if (!turbine.has_setpoints) return block;
+  if (!is_good(turbine)) return block;
 
+  const Sensors& sensors = turbine.sample.sensors;
+  const Setpoints& setpoints = turbine.newest.setpoints;
+  block[at::quality] = word(Quality::good);
+  block[at::power] = saturated(shown_power_w(turbine.sample) / power_step_w);
+  block[at::flow] = saturated(sensors.flow_mm_s);
+  block[at::speed] = saturated(sensors.rotor_speed_urad_s / speed_step_urad_s);
+  block[at::pitch] = saturated(sensors.pitch_mdeg / pitch_step_mdeg);
+  block[at::torque] = saturated(sensors.torque_nm);
+  put_32(block, at::cycle_32, turbine.sample.cycle.value);
   block[at::revision] = word(turbine.newest.version.revision.value % no_value);
   block[at::power_limit] = word(setpoints.power_limit_w / power_step_w);
   block[at::speed_limit] = word(setpoints.speed_limit_urad_s / speed_step_urad_s);
@@ -144,30 +144,30 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
   block[at::stopped] = word(summary.stopped);
   block[at::switched_off] = word(summary.count(TurbineState::switched_off));
   block[at::generating] = word(summary.count(TurbineState::generating));
-  block[at::stale] = word(summary.stale);
   block[at::writable] = word(is_writable);
   block[at::reintegrated_replicas] = word(summary.reintegrated_replicas);
-  if (summary.turbines - summary.stale == 0) return block;
 
   // The register that curtails reads back what was set, whether or not the turbines may run.
   std::int64_t setpoints_w = 0;
   std::int64_t known = 0;
-  bool has_every_power = true;
+  Summary totals = array.empty_summary(now);
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     const TurbineView turbine = array.turbine(id, now);
-    if (!turbine.is_measured() || !turbine.has_setpoints) continue;
+    if (turbine.state == TurbineState::retired || !is_good(turbine)) continue;
     setpoints_w += std::min(turbine.newest.setpoints.power_limit_w, array.ratings().power_w);
+    totals.add(turbine);
     ++known;
-    has_every_power &= ShownReadings{turbine}.power_w.has_value();
   }
-  const bool is_whole = known == static_cast<std::int64_t>(summary.turbines) && has_every_power;
-  block[at::quality] = word(is_whole ? Quality::good : Quality::partial);
-  put_32(block, at::total_power_32, summary.power_w / total_power_step_w);
-  put_32(block, at::total_limit_32, summary.power_limit_w / total_power_step_w);
-  put_32(block, at::cycle_32, summary.cycle.value);
-  block[at::released_stops] = word(summary.released_stops % no_value);
-  block[at::deputy_commands] = word(summary.deputy_commands % no_value);
+  const std::int64_t left_out = static_cast<std::int64_t>(summary.turbines) - known;
+  block[at::stale] = word(left_out);
   if (known == 0) return block;
+
+  block[at::quality] = word(left_out == 0 ? Quality::good : Quality::partial);
+  put_32(block, at::total_power_32, totals.power_w / total_power_step_w);
+  put_32(block, at::total_limit_32, totals.power_limit_w / total_power_step_w);
+  put_32(block, at::cycle_32, summary.cycle.value);
+  block[at::released_stops] = word(totals.released_stops % no_value);
+  block[at::deputy_commands] = word(totals.deputy_commands % no_value);
   block[at::power_limit] = word(setpoints_w / known * array_limit_steps / array.ratings().power_w);
   return block;
 }

@@ -74,7 +74,8 @@ TEST_F(APlantsRestart, NeedsOneCommandAfterACutWithNoWarningWhichLeavesOtherStop
 
   ASSERT_TRUE(shows(0, "/stop/cause", "unproven"));
   ASSERT_TRUE(shows(1, "/stop/cause", "no_majority"));
-  EXPECT_THAT(tidal({"restart", "--unproven"}), HasSubstr("turbine A02: needs no restart"));
+  EXPECT_THAT(tidal({"restart", "--unproven"}),
+              HasSubstr("turbine A02: skipped: no safe stop with that cause is latched"));
   EXPECT_TRUE(shows(0, "/condition", "commanded"));
   EXPECT_TRUE(shows(1, "/stop/cause", "no_majority"));
 }
