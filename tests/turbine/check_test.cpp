@@ -1,10 +1,12 @@
 // The commissioning check, with each driver, and the program around it.
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
 #include "os/scratch_folder.hpp"
 #include "turbine/fixtures.hpp"
+#include "turbine/run/driver_process.hpp"
 #include "turbine/setup/commissioning.hpp"
 #include "turbine/setup/pinned_maps.hpp"
 
@@ -93,6 +95,15 @@ TEST(Check, FindsADeviceThatIsTooSlowAndACounterThatStandsStill) {
               ElementsAre("map.toml:39: gearbox_oil is stuck: it did not change within 4000 ms"));
 }
 
+TEST(Check, CountsTheRequestsOfADemand) {
+  Plc plc;
+  plc.ask("set holding 50 0 0 0");
+  const std::string apart = replaced(replaced(plc.map(), "= 103", "= 50"), "= 101", "= 52");
+  EXPECT_THAT(check(apart, 20ms).problems, IsEmpty());
+  EXPECT_THAT(check(apart, 40ms).problems, testing::Contains(HasSubstr("flow would be stale")));
+  EXPECT_THAT(check(apart, 80ms).problems, testing::Contains(HasSubstr("would be 200 ms apart")));
+}
+
 TEST(Check, FindsAProgramThatDoesNotRunAndAScanCounterThatIsNotThere) {
   Plc plc;
   plc.ask("count");
@@ -139,6 +150,10 @@ class FilesDriver : public testing::Test {
     return replaced(replaced(example, "libfiles.so", TIDAL_DRIVERS "/" + library), "/run/turbine",
                     folder.path().string());
   }
+  static std::unique_ptr<Driver> in_process(const TurbineMap& map) {
+    return driver_in_process(TIDAL_TURBINE, 0, std::get<DriverLibrary>(map.device),
+                             map.declared.signals);
+  }
 
   ScratchFolder folder;
 };
@@ -161,6 +176,69 @@ TEST_F(FilesDriver, GetsNoDemandAfterItsDeadline) {
   EXPECT_FALSE(exists(folder / "heartbeat"));
 }
 
+TEST_F(FilesDriver, FeathersInTheSafeStateButLeavesTheTorque) {
+  const auto driver = open_driver(parsed(map()));
+  driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
+  EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
+  EXPECT_EQ(get("pitch_demand") + get("torque_demand"), "90\n8300\n");
+}
+
+// The driver's draft is a pipe, so it waits there until the test opens the other end.
+TEST_F(FilesDriver, DropsADemandThatExpiresInsideIt) {
+  const auto driver = open_driver(parsed(map()));
+  ASSERT_EQ(::mkfifo((folder / ".tidal-draft").c_str(), 0600), 0);
+  const WriteDeadline deadline = std::chrono::steady_clock::now() + 50ms;
+  std::jthread writer{[&] {
+    EXPECT_TRUE(driver->write(std::vector{9.25, 8300.0, 0.0}, deadline));
+  }};
+  std::this_thread::sleep_until(deadline);
+  const std::fstream other_end{folder / ".tidal-draft"};
+  writer.join();
+  EXPECT_FALSE(exists(folder / "pitch_demand") || exists(folder / "heartbeat"));
+}
+
+TEST_F(FilesDriver, WorksTheSameInAProcessOfItsOwn) {
+  put("pitch", "broken");
+  const auto driver = in_process(parsed(map()));
+  EXPECT_EQ(driver->read().at(standard_input::power).value, -2'000);
+  EXPECT_THAT(driver->read().at(standard_input::pitch).value, testing::Optional(testing::IsNan()));
+  EXPECT_EQ(driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max()), std::nullopt);
+  EXPECT_TRUE(driver->write(std::vector{1.0, 2.0, 0.0}, std::chrono::steady_clock::now()));
+  EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
+  EXPECT_EQ(get("pitch_demand") + get("torque_demand") + get("heartbeat"), "90\n8300\n0\n");
+  EXPECT_THAT(in_process(parsed(map("libno_safe_state.so")))->read().at(0).problem,
+              HasSubstr("lacks tidal_driver_safe_state"));
+}
+
+TEST_F(FilesDriver, ThatCrashesIsStartedAgainAndHarmsNoOther) {
+  const auto other = in_process(parsed(map()));
+  const auto driver = in_process(parsed(map("libcrashes_in_a_write.so")));
+  const auto answers = [](Driver& one) { return one.read().at(0).value.has_value(); };
+  EXPECT_TRUE(answers(*other) && answers(*driver));
+  EXPECT_EQ(driver->enter_safe_state(), "the driver crashed (Aborted)");
+  EXPECT_TRUE(answers(*other));
+  EXPECT_TRUE(eventually([&] { return answers(*driver); }));
+}
+
+TEST_F(FilesDriver, ServesBesideMapsThatAreBrokenMissingOrForOneDevice) {
+  create_directory(folder / "maps");
+  put("maps/0.toml", replaced(map(), "settings", "setings"));
+  put("maps/2.toml", map("absent.so"));
+  put("maps/3.toml", map());
+  for (const char* twin : {"maps/4.toml", "maps/5.toml"}) {
+    put(twin, replaced(map(), folder.path().string(), "/run/twins"));
+  }
+  const SignalCatalog signals = catalog_of(parsed(map()).declared.signals);
+  const std::array<TurbineId, 6> turbines{0, 1, 2, 3, 4, 5};
+  const PinnedMaps pinned = pin_maps(folder.path(), turbines, reference_model, signals);
+  EXPECT_TRUE(pinned.are_sound);
+  const PlantMaps maps =
+      read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
+  EXPECT_THAT(maps.sound, ElementsAre(testing::Key(3)));
+  EXPECT_THAT(maps.refused.at(0), HasSubstr("setings"));
+  EXPECT_THAT(maps.refused.at(4), HasSubstr("is the same device as in"));
+}
+
 TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {
   const SignalCatalog signals = catalog_of(parsed(map()).declared.signals);
   const std::array<TurbineId, 1> turbines{0};
@@ -177,7 +255,8 @@ TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {
   put("maps/libfiles.so", "not a library");
   auto maps = read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
   restore_pinned_libraries(pinned.files, maps);
-  EXPECT_EQ(open_driver(maps.at(0))->read().at(standard_input::power).value, -2'000);
+  EXPECT_EQ(open_driver(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
+  EXPECT_EQ(in_process(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
 }
 
 TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {
@@ -188,7 +267,7 @@ TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {
                                      catalog_of(parsed(map()).declared.signals));
   put("maps/libvendor.so.1", "new");
   put("maps/libfiles.so", "new");
-  std::vector maps{parse_turbine_map(pinned.files.begin()->second, folder / "maps/0.toml")};
+  PlantMaps maps{{{0, parse_turbine_map(pinned.files.begin()->second, folder / "maps/0.toml")}}};
   restore_pinned_libraries(pinned.files, maps);
 
   const auto word_in = [](const std::filesystem::path& file) {
@@ -196,7 +275,7 @@ TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {
     std::ifstream{file} >> word;
     return word;
   };
-  const std::filesystem::path loaded = std::get<DriverLibrary>(maps[0].device).path;
+  const std::filesystem::path loaded = std::get<DriverLibrary>(maps.sound.at(0).device).path;
   for (const char* file : {"libfiles.so", "libvendor.so.1", "../licence"}) {
     EXPECT_EQ(word_in(loaded.parent_path() / file), "old") << file;
   }

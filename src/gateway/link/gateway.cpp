@@ -55,7 +55,7 @@ bool is_keyed(const Submission& submission) {
 }
 
 // A label's expiry holds its deadline, and the unit's answer says more than a refusal here could.
-// All gateways must send one body under a labelled stop's id, so that is never taken apart.
+// All gateways must send one body under a labelled stop's id, so only the unit takes that apart.
 bool is_overdue(const Submission& submission, LocalTime now) {
   if (is_bare_stop(submission.change)) return false;
   if (!submission.label) return submission.deadline.is_over(now);
@@ -132,13 +132,6 @@ bool has_other_cause(const Submission& submission, const TurbineView& view) {
 }
 
 bool changes_locks(const Change& change) { return is_lock(change) || is_unlock(change); }
-
-bool is_for_other_law(const Change& change, const TurbineView& view, Laws laws) {
-  if (change.only_in_hold) return false;  // a confirmation retakes those that are unused too
-  if (change.tuning == Tuning{} || view.law == Hash{}) return false;
-  const InstalledLaw* law = find_law(laws, view.law);
-  return law == nullptr || !law->takes(change.tuning, change.tuned_for);
-}
 
 }  // namespace
 
@@ -273,17 +266,22 @@ RequestId Gateway::new_id() {
   return RequestId{std::bit_cast<std::array<std::uint64_t, 2>>(tag)[0] | 1U};
 }
 
-void Gateway::send_to_unit(TurbineId turbine, const auto& message) {
+void Gateway::send_to_unit(TurbineId turbine, const auto& message, LocalTime until) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    outbox_.push_back({NodeId::replica(turbine, index), message});
+    outbox_.push_back({NodeId::replica(turbine, index), message, until});
   }
+}
+
+// A replica dates an engineer's order by its frame, which would not show a hang of this gateway.
+void Gateway::order_unit(TurbineId turbine, const auto& order, LocalTime now) {
+  send_to_unit(turbine, order, now + cycles(limits::report_period_cycles));
 }
 
 void Gateway::send_time_to(TurbineId turbine) { send_to_unit(turbine, TimeOnly{}); }
 
 bool Gateway::force_cold_start(TurbineId turbine, Version seen, LocalTime now) {
   if (!is_blocked_at(turbine, seen, now)) return false;
-  send_to_unit(turbine, ForceColdStart{seen, format_of_array(now)});
+  order_unit(turbine, ForceColdStart{seen, format_of_array(now)}, now);
   return true;
 }
 
@@ -313,6 +311,7 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   }
   if (!is_deciding(report)) return;
   if (report.is_seal_saved) witness_.on_saved(replica, state);
+  restore_format(replica, report, now);
   if (!report.seal.is_held && !report.seal.owes_any()) return;
 
   export_controller_.note_share(witness_.entry(turbine).values, now);
@@ -322,6 +321,21 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   if (const std::optional<Testimony> testimony = witness_.testimony(turbine, now, is_ready)) {
     outbox_.push_back({replica, *testimony});
   }
+}
+
+// Old disks may be from before a raise. No order lowers a format, so it takes no engineer to tell
+// which is the later. But a held unit may yet get its right disks back, and a raise that the unit
+// cannot agree on would keep out other changes.
+void Gateway::restore_format(NodeId replica, const Report& report, LocalTime now) {
+  Configuration wanted = report.configuration;
+  wanted.format = witness_.highest_format(replica.unit);
+  if (wanted.format <= report.configuration.format || report.seal.is_held) return;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& each = view_.replica(replica.unit, index);
+    if (!each || !each->report.build.formats.speaks(wanted.format)) return;
+  }
+  if (std::ranges::count(view_.turbine(replica.unit, now).healthy, true) == replicas_per_unit)
+    outbox_.push_back({replica, Reconfiguration{wanted}});
 }
 
 // No gateway may live to give the turbine its share of the export limit once it runs.
@@ -348,9 +362,9 @@ bool Gateway::is_blocked_at(TurbineId turbine, Version seen, LocalTime now) cons
 }
 
 LocalTime Gateway::advance(LocalTime now) {
-  for (const auto& [turbine, order] : drainer_.advance(view_, now)) send_to_unit(turbine, order);
+  for (const auto& [turbine, order] : drainer_.advance(view_, now)) order_unit(turbine, order, now);
   for (const auto& [turbine, order] : reconfigurer_.advance(view_, now))
-    send_to_unit(turbine, order);
+    order_unit(turbine, order, now);
   control_export(now);
   const LocalTime latest =
       std::min({drainer_.next_due().value_or(now + 1s), reconfigurer_.next_due().value_or(now + 1s),
@@ -372,10 +386,10 @@ LocalTime Gateway::advance(LocalTime now) {
 std::optional<Datagram> Gateway::transmit(LocalTime now) {
   if (auto challenge = endpoint_.next_challenge(now)) return challenge;
   // Messages for a turbine that has just been retired are dropped, and their requests time out.
-  // So is a confirmation that has run out, as when this gateway has hung.
+  // So is an order that has run out, as when this gateway has hung.
   const auto is_dropped = [&](const Outgoing& it) {
     const auto* testimony = std::get_if<Testimony>(&it.message);
-    return view_.numbers().is_retired(it.to.unit) ||
+    return view_.numbers().is_retired(it.to.unit) || now > it.until ||
            (testimony != nullptr && testimony->confirmation &&
             !witness_.is_confirming(it.to.unit, now));
   };
@@ -517,8 +531,9 @@ void Gateway::choose_start(PendingSubmission& pending, LocalTime now) const {
 // To a unit that is far from the others the common cycle means nothing, so it is given the one of
 // its own that follows that moment. Two cycles cover its phase and the error in a guess of its
 // cycle. One that is a little behind may let the request expire before the start cycle.
-Cycle Gateway::start_at(const PendingSubmission& pending, Cycle own, Cycle expiry,
+Cycle Gateway::start_at(const PendingSubmission& pending, const TurbineView& view, Cycle expiry,
                         LocalTime now) const {
+  const Cycle own = view.cycle + view.cycle_lag;  // at most, so that no start is early
   const Cycle common = pending.result.start;
   if (pending.start_due > now && std::abs(common - own) > far_apart_cycles) {
     return own + ((pending.start_due - now) / cycles(1) + 2);
@@ -592,7 +607,7 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   }
   subrequest.is_in_two = is_sent_in_two(pending.submission, subrequest);
   subrequest.request = request_for(pending, subrequest, view);
-  subrequest.request->start = start_at(pending, view.cycle, subrequest.expiry, now);
+  subrequest.request->start = start_at(pending, view, subrequest.expiry, now);
   subrequest.request->clock = witness_.clock(now);
   subrequest.is_far_behind = pending.result.start > view.cycle + far_apart_cycles;
   subrequest.request->known_stop = undoable_stops(pending, subrequest.position).saved;
@@ -624,6 +639,7 @@ KnownStops Gateway::undoable_stops(const PendingSubmission& pending, std::size_t
 Request Gateway::request_for(const PendingSubmission& pending, const Subrequest& subrequest,
                              const TurbineView& view) const {
   Request request{pending.result.id, subrequest.expiry, pending.submission.change};
+  request.lost_latch = {pending.submission.lost_latch};
   if (subrequest.reissued_as != RequestId{}) request.id = subrequest.reissued_as;
   if (!pending.submission.seen.empty()) request.seen = pending.submission.seen[subrequest.position];
   if (!pending.submission.seen_in.empty()) {
@@ -654,7 +670,7 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
 }
 
 void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
-  const Subrequest& subrequest = entry->second;
+  Subrequest& subrequest = entry->second;
   if (now >= subrequest.deadline || !subrequest.request) {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       if (subrequest.is_asking || subrequest.tally.has_answered(index)) continue;
@@ -662,9 +678,12 @@ void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
     }
     return conclude(entry, subrequest.tally.result(), now);
   }
+  const bool is_abandoned = submissions_.at(entry->first.second).submission.deadline.is_abandoned();
+  // A stop outlasts its sender and its first expiry, but the limits beside it do not.
+  if (is_stop(subrequest.request->change) && !is_bare_stop(subrequest.request->change))
+    subrequest.request->only_stop = {is_abandoned || subrequest.reissues > 0};
   // Once its sender has left, a change is sent only when it can no longer apply, for its outcome.
-  const bool may_send = is_stop(subrequest.request->change) ||
-                        !submissions_.at(entry->first.second).submission.deadline.is_abandoned() ||
+  const bool may_send = is_stop(subrequest.request->change) || !is_abandoned ||
                         has_decided_past(subrequest.request->expiry, entry->first.first, view_);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (may_send && subrequest.tally.awaits(index)) {
@@ -700,6 +719,10 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
   result.released_stop = pending.submission.change.release_stop.value_or(Cycle{});
   if (subrequest.request && is_first_attempt(pending.submission)) {
     result.released_stop = subrequest.request->change.release_stop.value_or(Cycle{});
+  }
+  if (result.has_expired() && is_for_other_law(pending.submission.change,
+                                               view_.turbine(turbine, subrequest.due).law, laws_)) {
+    result.reason = Reason::other_law;
   }
   const std::string advice = advice_on(result, pending.submission, subrequest.position);
   if (!advice.empty()) {
@@ -761,7 +784,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   }
   // Only a first attempt is refused for this: an earlier one may have applied before the law was
   // switched.
-  if (is_first_attempt(submission) && is_for_other_law(change, view, laws_)) {
+  if (is_first_attempt(submission) && is_for_other_law(change, view.law, laws_)) {
     return Reason::other_law;
   }
   if (pending.starts_too_far) return Reason::start_too_far;
