@@ -28,6 +28,13 @@ void follow_turbine_run(GroundState& state, RunId shown, bool has_told_refutatio
   count_change(state.setpoint_state.seal);
 }
 
+// A law holds its last command while a reading is bad, and a new law has none. So the old one goes
+// on until the reading is good again, unless the turbine has tripped or has no load left to drop.
+bool must_keep_law(const LawInput& input, StopCause stop, const Actuation& last) {
+  const bool is_stopped = is_trip(stop) || (!input.setpoints.run && last.torque_nm == 0);
+  return input.format >= 13 && input.sensors.suspect != 0 && !is_stopped;
+}
+
 // But for what the law decides. Equal states seldom differ in their padding, so most need no hash.
 bool agree(GroundState& first, const GroundState& second) {
   first.law = second.law;
@@ -77,6 +84,10 @@ bool is_one_change(const Configuration& from, const Configuration& to) {
 bool is_well_formed(const GroundState& state) {
   return names_only_replicas(state.membership) &&
          state.move.value_or(Relocation{}).replica < replicas_per_unit;
+}
+
+bool needs_no_law(const GroundState& state) {
+  return state.configuration().format >= 13 && state.law.fault == LawFault::missing;
 }
 
 void StateMachine::start(const GroundState& base, const NoteKey& key) {
@@ -155,13 +166,19 @@ std::optional<Hash> StateMachine::digest_after(const LogEntry& entry, ReplicaLog
   return has_stepped && has_kept_law ? std::optional{copy.digest_} : std::nullopt;
 }
 
+// A note waits in the turbine while that is paused, so only the step can tell what has lapsed.
 void StateMachine::apply(const Note& note) {
+  const Cycle now = state_.cycle;
   state_.is_run_saved |= note.is_run_saved;
-  if (note.drain)
-    apply_drain(state_.membership.drain, *note.drain, state_.seated.hosts, state_.cycle);
-  if (note.reconfiguration) reconfigure(*note.reconfiguration);
-  advance_move(note.move_step);
-  if (note.testimony) apply_testimony(state_.setpoint_state, *note.testimony);
+  if (note.drain && !has_lapsed(note.drain->expiry, now))
+    apply_drain(state_.membership.drain, *note.drain, state_.seated.hosts, now, format());
+  if (!has_lapsed(note.reconfiguration_expiry, now)) {
+    if (note.reconfiguration) reconfigure(*note.reconfiguration);
+    advance_move(note.move_step);
+  }
+  if (note.testimony &&
+      !has_lapsed(note.testimony->confirmation.value_or(Confirmation{}).expiry, now))
+    apply_testimony(state_.setpoint_state, *note.testimony);
   if (note.allowance) grant(state_, *note.allowance);
   for (const Request& request : note.requests) {
     if (is_within(ratings_, request.change))
@@ -187,7 +204,7 @@ void StateMachine::advance_move(MoveStep step) {
   Drain& drain = state_.membership.drain;
   if (step == MoveStep::decide) {
     // The drain may end before the replica is seated, and it must return all the same.
-    if (drain.replica == move.replica) drain.evacuated = move.replica;
+    if (drain.replica == move.replica) set_evacuated(drain, move.replica, format());
     state_.setpoint_state.newcomer = {move.replica, state_.seated.hosts[move.replica]};
     Configuration wanted = state_.configuration();
     wanted.assignment.hosts[move.replica] = move.host;
@@ -197,7 +214,7 @@ void StateMachine::advance_move(MoveStep step) {
   }
   state_.move.reset();
   if (state_.seated.hosts[move.replica] != move.host) return;
-  follow_move(drain, move.replica, move.host, is_on_spare, state_.cycle);
+  follow_move(drain, move.replica, move.host, is_on_spare, state_.cycle, format());
   // An order that is on its way was meant for the old host.
   if (!drain.subject()) drain.since = state_.cycle;
 }
@@ -219,7 +236,8 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
                  .elapsed = elapsed,
                  .ratings = ratings_,
                  .export_cap_w = export_cap_for_law(state_),
-                 .signals = {signals_.get(), &entry.measurements}};
+                 .signals = {signals_.get(), &entry.measurements},
+                 .format = format()};
   Trip unlatched = is_trip(entry.stop) ? Trip::none : state_.actuation.trip;
   LawFault& fault = state_.law.fault;
 
@@ -230,7 +248,9 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
     unlatched = Trip::none;
     load_law();
   }
-  if (state_.configuration().law != state_.law.fingerprint) {
+  const bool may_switch =
+      fault != LawFault::none || !must_keep_law(input, entry.stop, state_.actuation);
+  if (state_.configuration().law != state_.law.fingerprint && may_switch) {
     if (fault == LawFault::none) input.handover = state_.actuation;
     state_.law = {state_.configuration().law};
     input.elapsed = 0ns;
@@ -266,7 +286,7 @@ void StateMachine::mark_if_damaged(ReplicaIndex self) {
 Hash StateMachine::present_digest() const {
   const Hash agreed = hash_of(state_);
   if (damage_mark_ != 0) return hash_of(std::array{agreed, Hash{damage_mark_}});
-  if (state_.place == Place{} || law() == nullptr) return agreed;
+  if (state_.place == Place{} || !has_law_state()) return agreed;
   return hash_of(std::array{agreed, law()->digest()});
 }
 
@@ -297,24 +317,23 @@ std::size_t StateMachine::most_checkpoint_bytes() const {
 }
 
 Bytes StateMachine::checkpoint(std::span<std::byte> room) const {
-  const Format format = state_.configuration().format;
-  Encoder encoder{room, format};
-  encoder.put(format);
+  Encoder encoder{room, format()};
+  encoder.put(format());
   encoder.put(state_);
   const std::size_t used = encoder.bytes().size();
-  return room.first(used + (law() != nullptr ? law()->checkpoint(room.subspan(used)).size() : 0));
+  return room.first(used + (has_law_state() ? law()->checkpoint(room.subspan(used)).size() : 0));
 }
 
 bool StateMachine::restore(Bytes checkpoint, Hash digest, Formats formats) {
   Decoder decoder{checkpoint};
-  Format format = 0;
-  if (!decoder.get(format) || !formats.speaks(format)) return false;
-  decoder.set_format(format);
+  Format written_in = 0;
+  if (!decoder.get(written_in) || !formats.speaks(written_in)) return false;
+  decoder.set_format(written_in);
   if (!decoder.get(state_) || !is_well_formed(state_)) return false;
   damage_mark_ = 0;
   requests_.clear();
   load_law();
-  if (law() != nullptr && !law()->restore(decoder.rest())) return false;
+  if (has_law_state() && !law()->restore(decoder.rest())) return false;
   digest_ = present_digest();
   return digest_ == digest;
 }

@@ -65,6 +65,7 @@ struct Lineage {
 struct WitnessNote {
   Lineage lineage;  // of `taken_in`
   LatchNote latch;
+  Since<13, Format> format{};  // as Witness::highest_format
 
   friend bool operator==(const WitnessNote&, const WitnessNote&) = default;
 };
@@ -133,6 +134,9 @@ class Witness {
   // UTC as a mark, for the unit's seal. Zero if the shell has not set it. No rule here reads it.
   [[nodiscard]] Mark clock(LocalTime now) const;
 
+  // The highest that the unit has been seen to have saved, or zero if that is only the first.
+  [[nodiscard]] Format highest_format(TurbineId turbine) const { return of(turbine).format; }
+
   // ---- Latched stops ----
 
   [[nodiscard]] const WatchedLatch& latch(TurbineId turbine) const { return of(turbine).latch; }
@@ -141,8 +145,9 @@ class Witness {
   // Whether a gateway that may know of an earlier cause of an `unproven` stop has yet to say so.
   [[nodiscard]] bool awaits_a_cause(TurbineId turbine) const;
 
-  // The turbine has lost a latch, and its unit takes no objection. A saved stop must stand in.
+  // The turbine has lost a latch, and its unit takes no objection. A request must restore it.
   [[nodiscard]] bool runs_without_its_latch(TurbineId turbine) const;
+  // Before format 13 no request can, and a saved stop stands in for the latch.
   void on_switched_off(TurbineId turbine);
 
   // ---- For an engineer ----
@@ -168,6 +173,8 @@ class Witness {
   // can only leave itself out.
   bool confirm(TurbineId turbine, GenerationId generation, GatewaySet left_out, LocalTime until,
                Keep keep = Keep::surely_later);
+  // Ends the confirmation that was given this `until`, before its time.
+  void withdraw(TurbineId turbine, LocalTime until, LocalTime now);
 
   // Whether the unit has yet to take the last confirmation, and that has not run out.
   [[nodiscard]] bool is_confirming(TurbineId turbine, LocalTime now) const;
@@ -192,6 +199,7 @@ class Witness {
     std::optional<Order> order;
     WatchedLatch latch;
     Lineage of_entry, of_present;
+    Format format = 0;
     bool has_objected = false;    // since this gateway started
     VersionedSetpoints recorded;  // the last that two disks had
     // Of the last saved state that owed this gateway and was not behind.
