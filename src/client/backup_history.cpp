@@ -4,7 +4,6 @@
 
 #include "gateway/http/fields.hpp"
 #include "gateway/link/lock_holder.hpp"
-#include "gateway/maintenance/noted_drains.hpp"
 #include "gateway/shift/webhook.hpp"
 
 namespace tidal::gateway {
@@ -96,10 +95,7 @@ void BackupHistory::add(const LogSegment& segment) {
   orders_.add(segment);
 }
 
-void BackupHistory::drop_past(LogSegment& segment) const {
-  orders_.drop_replaced(segment);
-  std::erase_if(segment.rows, [](const LedgerRow& row) { return row.kind == noted_drain_kind; });
-}
+void BackupHistory::drop_past(LogSegment& segment) const { orders_.drop_replaced(segment); }
 
 const LatestEntries::Latest* BackupHistory::outranking(const std::string& subject,
                                                        const LatestEntries::Latest& theirs) const {

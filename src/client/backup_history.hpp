@@ -64,7 +64,7 @@ class BackupHistory {
   [[nodiscard]] std::vector<std::string> export_orders_of_other_backups(
       const LatestEntries& at_gateways) const;
 
-  // Takes out the export orders that have been replaced, and all drains.
+  // Takes out the export orders that have been replaced.
   void drop_past(LogSegment& segment) const;
 
   // A new log that repeats those of the gateways' entries which the backup would wrongly outrank.

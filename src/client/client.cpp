@@ -26,6 +26,8 @@ constexpr const char* format_path = "/api/v1/format";
 constexpr std::int64_t drain_timeout_cycles = 400;  // the longest that a gateway spends on a drain
 // A spare may first have to end its candidates for another host, and then wait for its turn.
 constexpr Duration move_patience = 4s;
+// A replica that returns may first have to start its library.
+constexpr Duration return_patience = 14s;
 // A gateway reconfigures 32 units at a time, and allows 300 cycles for each change.
 constexpr std::int64_t reconfiguration_timeout_cycles = 12'000;
 constexpr Duration send_timeout = 15s;  // enough to wait for a password's hash, and for two disks
@@ -236,7 +238,8 @@ Reply Client::set_drained(HostId host, bool drained, DrainOptions options) {
     const int moving = replicas_yet_to_move(reply);
     if (moving < fewest) progress = os::true_now();
     fewest = std::min(fewest, moving);
-    if (moving == 0 || os::true_now() - progress >= move_patience) return reply;
+    if (moving == 0 || os::true_now() - progress >= (drained ? move_patience : return_patience))
+      return reply;
   }
 }
 

@@ -340,6 +340,11 @@ class StageRollout {
     withdraw_spares(schedule.config);
     distribute(schedule, "the new plan");
     move_replicas(schedule);
+    // The drain of a host that units never use again would bar every other.
+    for (const gateway::HostFacts& host : gateway::fetch_fleet(client_).hosts) {
+      if (host.role == HostRole::retired && host.drain_noted)
+        std::ignore = gateway::body_of(client_.set_drained(host.host, false, {.force = true}));
+    }
   }
 
   void require_one_format() const {

@@ -10,6 +10,7 @@
 #include "gateway/http/messages.hpp"
 #include "os/clocks.hpp"
 #include "os/store.hpp"
+#include "os/this_build.hpp"
 #include "site/idle_hosts.hpp"
 #include "site/peer_probe.hpp"
 #include "site/secrets.hpp"
@@ -140,7 +141,26 @@ class RollingUpgrade {
     }
     for (const auto& [gateway, url] : gateways) upgrade_gateway(gateway, url);
     upgrade_idle_hosts(idle);
+    require_current_spares();
     print_summary();
+  }
+
+  // Only a gateway of format 13 hears a spare's build, so this comes last.
+  void require_current_spares() {
+    std::optional<HostId> behind;
+    const bool are_current = await_steady(client_, options_.timeout, [&](const Fleet& fleet) {
+      const auto spare = std::ranges::find_if(fleet.hosts, [&](const HostFacts& host) {
+        return host.role == HostRole::spare && host.replicas == 0 &&
+               !skipped_.contains(host.host) && host.spare_build != os::name_of(os::this_build());
+      });
+      if (spare != fleet.hosts.end()) behind = spare->host;
+      return spare == fleet.hosts.end();
+    });
+    if (are_current) return;
+    throw UpgradeFailure(behind
+                             ? fmt::format("host {}, a spare, does not run {}; install that there",
+                                           *behind, target_.controller.name)
+                             : "no gateway answers");
   }
 
   // It holds the gateway's URL, from its restart until it serves.
@@ -219,7 +239,7 @@ class RollingUpgrade {
   }
 
   void skip(HostId host) {
-    has_skipped_ = true;
+    skipped_.insert(host);
     print("skipped",
           fmt::format("host {} is lost, and holds no replica; give it {} before it starts again",
                       host, target_.controller.name));
@@ -229,9 +249,14 @@ class RollingUpgrade {
     return notes_ / fmt::format("drained-{}", host);
   }
 
-  // A note that outlives its drain would claim the next one, whoever makes it.
+  // A note that outlives its drain would claim the next one, whoever makes it. But a unit that is
+  // not deciding may have a drain that no gateway shows.
   void forget_ended_drains() {
-    for (const HostFacts& host : fetch_fleet(client_).hosts) {
+    const std::vector<HostFacts> hosts = fetch_fleet(client_).hosts;
+    int leaderless = 0;
+    for (const HostFacts& host : hosts) leaderless += host.planned_leading - host.leading;
+    for (const HostFacts& host : hosts) {
+      if (leaderless > 0 && (host.replicas == 0 || !host.is_reintegrated())) continue;
       if (!host.has_drain()) remove(note_of_drain(host.host));
     }
   }
@@ -275,10 +300,12 @@ class RollingUpgrade {
     const std::size_t stopped = stopped_turbines();
     show_step(fmt::format("draining host {}", host));
     require_no_foreign_drain(host);
+    may_have_drained_ = exists(note_of_drain(host));
     write_private_file(note_of_drain(host), "");
     try {
       drain(host);
     } catch (const UpgradeFailure&) {
+      if (!may_have_drained_) remove(note_of_drain(host));
       forget_ended_drains();
       throw;
     }
@@ -287,10 +314,10 @@ class RollingUpgrade {
     std::string state = await_current(host, 0, "stays drained");
     const HostFacts drained = fetch_fleet(client_).hosts.at(host);
     set_drained(host, false);
+    remove(note_of_drain(host));
     // A host reports its build only through its replicas.
     if (drained.evacuated > 0)
       state = await_current(host, drained.replicas + drained.evacuated, "is no longer drained");
-    remove(note_of_drain(host));
     print("upgraded", fmt::format("{}: {}, back in service after {:.1f} s", name, state,
                                   in_s(os::true_now() - began)));
     if (stopped_turbines() > stopped) {
@@ -391,7 +418,7 @@ class RollingUpgrade {
     print("done",
           fmt::format(
               "every {}host{} runs {}, and {} of {} leaders are where the schedule wants them",
-              has_skipped_ ? "living " : "", has_idle_hosts_ ? " that holds a replica" : "",
+              skipped_.empty() ? "" : "living ", has_idle_hosts_ ? " that holds a replica" : "",
               target_.controller.name, as_planned, planned) +
               rollback_advice());
   }
@@ -406,8 +433,8 @@ class RollingUpgrade {
 
   void set_drained(HostId host, bool drained) {
     const Reply reply = client_.set_drained(host, drained);
-    if (HttpStatus{reply.status} != HttpStatus::ok || (!drained && replicas_yet_to_move(reply) > 0))
-      throw UpgradeFailure(detail_of(reply.body));
+    may_have_drained_ |= HttpStatus{reply.status} != HttpStatus::conflict;
+    if (HttpStatus{reply.status} != HttpStatus::ok) throw UpgradeFailure(detail_of(reply.body));
   }
 
   void restart(std::string_view role, std::size_t index, std::string_view address) {
@@ -448,7 +475,8 @@ class RollingUpgrade {
   std::filesystem::path notes_ = options_.folder / "stage.lock";  // which `tidal grow` locks too
   std::size_t step_ = 0;
   std::size_t steps_ = 0;
-  bool has_skipped_ = false;
+  std::set<HostId> skipped_;
+  bool may_have_drained_ = false;  // the host whose turn it is
   bool has_idle_hosts_ = false;
 };
 

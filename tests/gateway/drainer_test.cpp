@@ -89,6 +89,17 @@ TEST_F(ADrain, OfAnEvacuatedHostIsDoneThoughAnotherHostIsDead) {
   EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::done);
 }
 
+TEST_F(ADrain, DoesNotSayThatADeadSpareRunsTheReplicas) {
+  evacuate(0);
+  evacuate(1);
+  replica(0, own(0)).reports = false;
+  run(1s);
+  begin();
+  const std::string detail = answer_for(result_after(2s).value(), 0, true, {}, {}).detail;
+  EXPECT_NE(detail.find("1 of its replicas have failed on their spare"), std::string::npos)
+      << detail;
+}
+
 TEST_F(ADrain, BlamesOnlyTheUnitThatDoesNotAnswer) {
   for_unit(1, [](Replica& each) { each.reports = false; });
   run(1s);

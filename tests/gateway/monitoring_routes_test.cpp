@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "apps/cli/status_pages.hpp"
+#include "core/unit/membership.hpp"
 #include "gateway/manual_loop.hpp"
 #include "gateway/openapi_check.hpp"
 #include "gateway/orders/json.hpp"
@@ -350,24 +351,48 @@ TEST_F(MonitoringOfASpare, KeepsAReplacedHostLostUntilItSendsAgain) {
   EXPECT_EQ(evaluation_if_reporting(true), Evaluation::normal);
 }
 
-class ADrainThatNoUnitKeeps : public MonitoringOfASpare {
+// Its units decide drains as real ones do.
+class ADrainOfAnUnusedHost : public MonitoringOfASpare {
  protected:
+  ADrainOfAnUnusedHost() {
+    for (TurbineId id = 0; id < 2; ++id)
+      for_unit(id, [](Replica& each) { each.report.configuration.format = 13; });
+  }
+
   // Unlike `call`, this lets time pass until the answer comes.
   std::string order(const std::string& path, const std::string& body = "") {
     std::optional<HttpResponse> response;
     api.handle({"POST", "/api/v1/" + path, {{"Authorization", "Bearer " + token}}, body},
                [&](HttpResponse given) { response = std::move(given); });
-    while (!response) pass(1ms);
+    while (!response) {
+      pass(1ms);
+      for (TurbineId id = 0; id < 2; ++id) decide_drains(id);
+    }
+    pass(200ms);
     return *response->body;
   }
+
+  void decide_drains(TurbineId id) {
+    for (const DrainOrder& asked : std::exchange(replica(id, 0).drain_orders, {})) {
+      for_unit(id, [&](Replica& each) {
+        Report& unit = each.report;
+        if (!may_drain(unit.membership, asked, {true, true, true})) return;
+        apply_drain(unit.membership.drain, asked, unit.configuration.assignment.hosts, cycle(), 13);
+        unit.membership.leader = asked.replica == 0 ? 1 : 0;
+      });
+    }
+  }
+
+  const Drain& kept() { return replica(0, 0).report.membership.drain; }
 };
 
-TEST_F(ADrainThatNoUnitKeeps, BarsAHandBackUntilItsOwnerEndsIt) {
+TEST_F(ADrainOfAnUnusedHost, BarsAHandBackUntilItsOwnerEndsIt) {
   replace_host_1();
   EXPECT_THAT(order("hosts/1/drain"), HasSubstr("may be stopped"));
+  EXPECT_EQ(kept().host, 1);
   EXPECT_EQ(get("hosts")["hosts"][1]["drain_noted"], true);
   EXPECT_THAT(order("places/move", "{}"), HasSubstr("host 1 is drained"));
-  EXPECT_THAT(order("places/move?place=other", R"({"host":1})"), HasSubstr("host 1 is drained"));
+  EXPECT_THAT(order("places/move?place=other", R"({"host":1})"), HasSubstr("host 1 stays drained"));
   EXPECT_THAT(order("hosts/1/undrain?place=other"), HasSubstr("somebody else has drained it"));
   EXPECT_THAT(replica(0, 0).wanted, IsEmpty());
 
@@ -376,72 +401,39 @@ TEST_F(ADrainThatNoUnitKeeps, BarsAHandBackUntilItsOwnerEndsIt) {
   EXPECT_THAT(replica(0, 0).wanted, testing::Not(IsEmpty()));
 }
 
-TEST_F(ADrainThatNoUnitKeeps, EndsWhenItsOwnerHandsBackToThatHostByName) {
+TEST_F(ADrainOfAnUnusedHost, EndsWhenItsOwnerHandsBackToThatHostByName) {
   replace_host_1();
   order("hosts/1/drain");
+  log_in_as("engineer");
+  EXPECT_THAT(order("places/move", R"({"host":1})"), HasSubstr("host 1 stays drained"));
+  token = "secret";
   EXPECT_THAT(order("places/move", R"({"host":1})"), HasSubstr("host 1 is undrained"));
   EXPECT_EQ(get("hosts")["hosts"][1]["drain_noted"], false);
 }
 
-TEST_F(ADrainThatNoUnitKeeps, BarsASecondDrainOnceItsHostHasReplicas) {
+TEST_F(ADrainOfAnUnusedHost, BarsAnyOtherDrainAndOutlastsItsUndrain) {
   EXPECT_THAT(order("hosts/3/drain"), HasSubstr("may be stopped"));
-  replace_host_1();
   EXPECT_THAT(order("hosts/0/drain"), HasSubstr("as host 3 is drained"));
-  EXPECT_THAT(replica(0, 0).drain_orders, IsEmpty());
-}
-
-TEST_F(ADrainThatNoUnitKeeps, EndsWithAHandBackOfTheSameAccountThatNamesNoPlace) {
+  order("hosts/0/undrain?force=1");
   replace_host_1();
-  order("hosts/1/drain?place=desk");
-  log_in_as("engineer");
-  EXPECT_THAT(order("places/move", R"({"host":1})"), HasSubstr("host 1 is drained"));
-  token = "secret";
-  EXPECT_THAT(order("places/move", R"({"host":1})"), HasSubstr("host 1 is undrained"));
+  EXPECT_THAT(order("hosts/0/drain?in_place=1"), HasSubstr("as host 3 is drained"));
+  EXPECT_EQ(kept().host, 3);
 }
 
-TEST_F(ADrainThatNoUnitKeeps, EndsOnlyWithALaterUndrainOrHandBackThatTheTrailShows) {
-  // Another gateway's entry comes, dated this far from now.
-  const auto outlasts = [&](Json entry, const Json& changes, Duration offset = {}) {
-    order("hosts/1/drain");
-    pass(100ms);
-    entry.update({{"subject", "host 1"}, {"cycle", cycle().value}});
-    entry.update(changes);
-    const std::int64_t utc_ms = (loop.utc() + offset).time_since_epoch() / 1ms;
-    const LedgerRow row{1, utc_ms * 1'000, utc_ms, 1LL << 42U, "deed", entry.dump()};
-    order("ledgers/audit", Json(LogSegment{LocalLog{}.id(), 0, 1, {row}}).dump());
-    pass(2s);
-    return get("hosts")["hosts"][1]["drain_noted"] == true;
-  };
-  replace_host_1();
-  const Json undrain{{"action", "host.undrain"}, {"outcome", "done"}};
-  EXPECT_TRUE(outlasts(undrain, {{"outcome", "refused"}}));
-  EXPECT_TRUE(outlasts(undrain, {{"subject", "host 10"}}));
-  EXPECT_TRUE(outlasts(undrain, {{"cycle", 1}}, 10s));
-  EXPECT_TRUE(outlasts(undrain, Json::object(), -1s));
-  EXPECT_FALSE(outlasts(undrain, Json::object()));
-  const Json hand_back{{"action", "places.move"}, {"outcome", "saved"}};
-  EXPECT_TRUE(outlasts(hand_back, {{"after", {{"on_host_2", 1}}}}));
-  EXPECT_FALSE(outlasts(hand_back, {{"after", {{"on_host_1", 1}}}}));
+TEST_F(ADrainOfAnUnusedHost, IsRefusedWhileAnothersReplicasMayMoveThere) {
+  EXPECT_THAT(order("hosts/0/drain"), HasSubstr("have not yet moved"));
+  EXPECT_THAT(order("hosts/3/drain"), HasSubstr("as host 0 is drained"));
+  order("hosts/3/undrain");
+  EXPECT_EQ(kept().host, 0);
 }
 
-TEST_F(ADrainThatNoUnitKeeps, BarsAnEvacuationWhileItsSpareRuns) {
+TEST_F(ADrainOfAnUnusedHost, IsNotEndedByAnOwnerWhoSharesSixteenBits) {
   order("hosts/3/drain");
-  EXPECT_THAT(order("hosts/0/drain"), HasSubstr("host 3, a spare that is drained"));
-  EXPECT_THAT(replica(0, 0).drain_orders, IsEmpty());
-
-  replica(3, NodeId::monitor(3).index).reports = false;
-  pass(20s);
-  order("hosts/0/drain");
-  EXPECT_THAT(replica(0, 0).drain_orders, testing::Not(IsEmpty()));
+  for_unit(0, [](Replica& each) { each.report.membership.drain.owner_rest.value ^= 1U; });
+  EXPECT_THAT(order("hosts/3/undrain"), HasSubstr("somebody else has drained it"));
 }
 
-TEST_F(ADrainThatNoUnitKeeps, BarsNoDrainInPlaceWhileItsSpareIsIdle) {
-  order("hosts/3/drain");
-  order("hosts/0/drain?in_place=1");
-  EXPECT_THAT(replica(0, 0).drain_orders, testing::Not(IsEmpty()));
-}
-
-using APartialDrain = ADrainThatNoUnitKeeps;
+using APartialDrain = ADrainOfAnUnusedHost;
 
 // Hosts 0 and 1 share only turbine 1, whose unit does not know of the drain.
 TEST_F(APartialDrain, BarsASecondDrainInTheUnitsThatLackIt) {

@@ -39,6 +39,63 @@ TEST(Evacuation, EndsWhenAHostThatWasUndrainedWhileOffRunsAgain) {
   EXPECT_EQ(moves_to(0, run), 3);
 }
 
+TEST(Evacuation, EndsForAHostThatWasUndrainedWhileOffThoughAnotherWasDrainedSince) {
+  const auto run = play(R"({at_s = 0.5, do = "drain", target = "host:0", for_ms = 1500},
+      {at_s = 1.5, do = "kill", target = "host:0", for_ms = 4500},
+      {at_s = 3, do = "drain", target = "host:1", for_ms = 2000})",
+                        two_spares);
+  EXPECT_EQ(moves_to(4, run), 3);
+  EXPECT_EQ(moves_to(0, run), 3);
+}
+
+TEST(Evacuation, WaitsForTheSpareOfItsZoneToEndTheLastOne) {
+  const auto run = play(parse_scenario(R"(
+      duration_s = 7
+      array = { turbines = 4, hosts = 6, spares = 3, zones = 3 }
+      event = [{at_s = 0.5, do = "drain", target = "host:0", for_ms = 800},
+               {at_s = 1.8, do = "drain", target = "host:3"}])",
+                                       "test"));
+  EXPECT_EQ(moves_to(6, run), 4);
+}
+
+TEST(ASpare, ThatCannotCatchUpIsPassedOver) {
+  for (const char* fault : {"drain", "kill"}) {
+    const auto run =
+        play(fmt::format(R"({{at_s = 0.1, do = "cut", target = "host:3", from = "plant"}},
+        {{at_s = 0.5, do = "{}", target = "host:0"}})",
+                         fault),
+             two_spares);
+    EXPECT_EQ(moves_to(4, run), 3) << fault;
+  }
+}
+
+TEST(ASpare, ThatIsDrainedGetsNoReplicaThoughEveryGatewayIsDead) {
+  const auto run = play(R"({at_s = 0.5, do = "drain", target = "host:3"},
+      {at_s = 1.5, do = "kill", target = "gateway:all"},
+      {at_s = 2, do = "kill", target = "host:0"})",
+                        two_spares);
+  EXPECT_EQ(moves_to(4, run), 3);
+}
+
+TEST(ASpare, IsNeverDrainedAlongWithAHostThatWouldMoveThere) {
+  for (int after_ms = 100; after_ms < 400; after_ms += 50) {
+    const auto run = play(fmt::format(R"({{at_s = 0.5, do = "drain", target = "host:3"}},
+        {{at_s = {}, do = "drain", target = "host:0"}})",
+                                      0.5 + after_ms / 1e3),
+                          {.spares = 1});
+    EXPECT_EQ(moves_to(3, run), 0) << after_ms;
+  }
+}
+
+TEST(AReplacedHost, GetsNoReplicaBackWhileItIsDrained) {
+  const auto run = play(R"({at_s = 0.2, do = "kill", target = "host:0", for_ms = 2000},
+      {at_s = 3, do = "drain", target = "host:0"},
+      {at_s = 4, do = "hand_back", target = "host:0"})",
+                        {.duration_s = 6, .spares = 1});
+  EXPECT_EQ(moves_to(3, run), 1);
+  EXPECT_EQ(moves_to(0, run), 0);
+}
+
 TEST(Evacuation, GoesOnAtASecondSpareIfTheFirstDies) {
   const auto run = play(R"({at_s = 0.5, do = "drain", target = "host:0", for_ms = 5000},
       {at_s = 2, do = "kill", target = "host:3"})",

@@ -33,7 +33,7 @@ std::string hosts_page(const gateway::Fleet& fleet, const SiteNames& names) {
                                  "planned", "build", "");
   for (const gateway::HostFacts& host : fleet.hosts) {
     const std::string use = gateway::use_of(host.role, host.standing_in_for, host.replaced_by,
-                                            host.lacks_format, names);
+                                            host.lacks_format || host.unfit, names);
     page += fmt::format(row, names.host(host.host), width, service_of(host), host.replicas,
                         host.whole, host.leading, host.planned_leading, builds_of(host),
                         use.empty() ? "" : "  " + use);

@@ -161,6 +161,7 @@ class ValueRestore {
   void run(const std::function<bool()>& may_start) {
     restore_locks(client_, locks_, counts_);
     restore_setpoints(/*running=*/false);
+    leave_out_those_without_libraries();
     drop_later_parameters();
     restore_unused_parameters();
     restore_kept_parameters();
@@ -355,6 +356,33 @@ class ValueRestore {
       }
       if (!change.empty()) groups[change].push_back(turbine);
     }
+    submit_before_switch(groups);
+  }
+
+  // These come into force under a law that the backup does not run, and stay so if the switch
+  // fails. So their turbines are stopped first, and started again only with all of the backup's
+  // values.
+  void submit_before_switch(Groups groups) {
+    gateway::Submission stop{.change = {.run = false}};
+    for (const auto& [values, turbines] : groups) {
+      const std::string name = values.at("parameters").begin().key();
+      std::ranges::copy_if(turbines, std::back_inserter(stop.turbines), [&](TurbineId id) {
+        return parameters_in(present_[id], "parameters").contains(name) &&
+               present_[id].at("setpoints").at("run") == true;
+      });
+    }
+    const gateway::Result result = stop.turbines.empty() ? gateway::Result{} : client_.submit(stop);
+    for (const gateway::TurbineResult& one : result.turbines) {
+      present_[one.turbine]["setpoints"]["run"] = false;
+      if (one.outcome == RequestOutcome::saved) continue;
+      counts_.leave_out(one.turbine, explain(one));
+      for (auto& group : groups) std::erase(group.second, one.turbine);
+    }
+    if (!stop.turbines.empty()) {
+      fmt::print(stderr, "Stopping turbines {} for the switch of law\n",
+                 fmt::join(stop.turbines, ", "));
+    }
+    std::erase_if(groups, [](const auto& group) { return group.second.empty(); });
     submit(groups);
   }
 
@@ -388,7 +416,7 @@ class ValueRestore {
   void restore_kept_parameters() {
     Groups groups = differing("kept_parameters");
     std::erase_if(groups, [](const auto& group) { return group.first.at("parameters").empty(); });
-    submit(groups);
+    submit_before_switch(groups);
     for (const auto& [values, turbines] : groups) {
       for (const TurbineId turbine : turbines) {
         if (counts_.left_out.contains(turbine)) leave_out_with_its_law(turbine);
@@ -424,17 +452,22 @@ class ValueRestore {
     return missing;
   }
 
-  void restore_laws() {
+  void leave_out_those_without_libraries() {
     const std::set<Json> missing = missing_libraries();
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      if (!wanted_[turbine].contains("parameters") || !missing.contains(wanted_laws_[turbine]))
+        continue;
+      counts_.left_out.insert(turbine);
+      for (const char* part : parameter_parts) wanted_[turbine].erase(part);
+    }
+  }
+
+  void restore_laws() {
     Groups groups;
     for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
       const Json& law = wanted_laws_[turbine];
       if (!wanted_[turbine].contains("parameters") || law.is_null()) continue;
-      if (missing.contains(law)) {
-        counts_.left_out.insert(turbine);
-      } else if (law != present_laws_[turbine]) {
-        groups[law].push_back(turbine);
-      }
+      if (law != present_laws_[turbine]) groups[law].push_back(turbine);
     }
     for (const auto& [law, turbines] : groups) {
       gateway::LawSwitch order{turbines, law};

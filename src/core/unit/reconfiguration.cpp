@@ -3,10 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/law/discon.hpp"
+
 namespace tidal {
 namespace {
 
 constexpr int candidate_timeout_cycles = 3 * candidate_heartbeat_period_cycles;
+
+// A sound learner catches up in a fraction of this, once its library has started.
+constexpr Duration longest_catching_up = 5s;
+// The survivors may not have passed over the same spares, and then begin no move until they forget.
+constexpr std::int64_t longest_disagreement_cycles = 100;
 
 ReplicaIndex other_peer(const Outlook& replica, ReplicaIndex peer) {
   return replica.topology.peers[replica.topology.peers[0] == peer ? 1 : 0];
@@ -54,7 +61,8 @@ bool can_adopt(const Outlook& replica, const Membership& membership, const Confi
 // the silent host's zone comes first, since that suits all of its units. One in the zone of either
 // survivor comes last. It is still better than none, since the loss of that zone would stop the
 // turbine in any case.
-std::optional<Configuration> best_spare_for(const Outlook& replica, ReplicaIndex moved) {
+std::optional<Configuration> best_spare_for(const Outlook& replica, ReplicaIndex moved,
+                                            const Drain& drain, const SpareList& passed_over) {
   const auto instance_of = [&](ReplicaIndex index, const Configuration& configuration) {
     return Instance{{replica.topology.self.unit, index}, configuration.assignment.hosts[index]};
   };
@@ -64,6 +72,7 @@ std::optional<Configuration> best_spare_for(const Outlook& replica, ReplicaIndex
   std::optional<Configuration> in_used_zone;
   for (const NodeId monitor : replica.topology.monitors) {
     const HostId spare = monitor.unit;
+    if (spare == drain.host || std::ranges::count(passed_over, spare) > 0) continue;
     Configuration wanted = replica.configuration();
     if (std::exchange(wanted.assignment.hosts[moved], spare) == spare) continue;
     if (!can_move(replica, moved, wanted.assignment.hosts)) continue;
@@ -83,19 +92,24 @@ bool is_given_up(const Outlook& replica, ReplicaIndex peer) {
 }
 
 // A dead host comes first, even while another is drained.
-std::optional<Configuration> unordered_move(const Outlook& replica, const Membership& membership) {
+std::optional<Configuration> unordered_move(const Outlook& replica, const Membership& membership,
+                                            const SpareList& passed_over) {
   const Drain& drain = membership.drain;
   for (const ReplicaIndex peer : replica.topology.peers) {
     if (!is_given_up(replica, peer) || drain.replica == peer) continue;
-    if (auto wanted = best_spare_for(replica, peer)) return wanted;
+    if (auto wanted = best_spare_for(replica, peer, drain, passed_over)) return wanted;
   }
   if (const std::optional<ReplicaIndex> drained = replica_to_evacuate(replica, drain)) {
-    return drained == replica.index() ? std::nullopt : best_spare_for(replica, *drained);
+    return drained == replica.index() ? std::nullopt
+                                      : best_spare_for(replica, *drained, drain, passed_over);
   }
-  if (!drain.evacuated) return std::nullopt;
-  Configuration back = replica.configuration();
-  back.assignment.hosts[*drain.evacuated] = replica.topology.planned_hosts[*drain.evacuated];
-  return can_adopt(replica, membership, back) ? std::optional{back} : std::nullopt;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (!drain.is_evacuated(index)) continue;
+    Configuration back = replica.configuration();
+    back.assignment.hosts[index] = replica.topology.planned_hosts[index];
+    if (can_adopt(replica, membership, back)) return back;
+  }
+  return std::nullopt;
 }
 
 // The other survivor may have heard from a silent replica again since it sent a heartbeat that was
@@ -160,12 +174,29 @@ std::optional<Reconfiguration> ReconfigurationPolicy::take_order_to_forward() {
   return ordered_;
 }
 
+void ReconfigurationPolicy::watch(const Outlook& replica, const std::optional<Relocation>& move) {
+  const HostId learner = move ? move->host : no_host;
+  if (std::exchange(learner_, learner) != learner) watched_cycles_ = 0;
+  ++watched_cycles_;
+  if (!move && watched_cycles_ == longest_disagreement_cycles) passed_over_ = {};
+  if (!move || !replica.topology.is_spare(learner)) return;
+  const Duration start_up = is_library(replica.configuration().law) ? longest_start_up : 0ns;
+  if (watched_cycles_ * replica.topology.timetable.timing.cycle < longest_catching_up + start_up)
+    return;
+  watched_cycles_ = 0;
+  if (passed_over_.size() < limits::spares) passed_over_.push_back(learner);
+}
+
 bool ReconfigurationPolicy::choose(const Outlook& replica, const Membership& membership,
                                    const AvailableLaws& laws) {
   if (ordered_ && has_lapsed(ordered_->expiry, replica.cycle)) ordered_.reset();
   const bool obeys = ordered_ && can_adopt(replica, membership, ordered_->wanted) &&
                      laws.prepare(ordered_->wanted.law);
-  wanted_ = obeys ? ordered_->wanted : unordered_move(replica, membership);
+  wanted_ = obeys ? ordered_->wanted : unordered_move(replica, membership, passed_over_);
+  if (!wanted_ && !passed_over_.empty()) {
+    passed_over_ = {};
+    wanted_ = unordered_move(replica, membership, passed_over_);
+  }
 
   // A move can be finished only if both replicas that stay can save it.
   const auto moved = wanted_ ? moved_replica(replica.configuration(), *wanted_) : std::nullopt;

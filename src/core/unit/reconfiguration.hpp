@@ -4,7 +4,8 @@
 // in the unit name the same one, the leader writes it in a note. A replica comes to want a change
 // on an engineer's order. It also wants to move a peer that is drained or has long been silent, if
 // a spare host has a *candidate* for it: a process that runs, but is not yet assigned the replica.
-// And once a drain has ended, it wants to move back the replica that was evacuated for it.
+// And once a drain has ended, it wants to move back the replica that was evacuated for it. A spare
+// whose move does not end is passed over, if another has a candidate.
 //
 // A move must keep every acknowledged setpoint on two disks, whichever hosts a cold start then
 // asks. So it takes three notes:
@@ -37,13 +38,17 @@ inline constexpr int candidate_heartbeat_period_cycles = 10;
 // The drained replica, if it should move to a spare.
 std::optional<ReplicaIndex> replica_to_evacuate(const Outlook& replica, const Drain& drain);
 
+using SpareList = Bounded<HostId, limits::spares>;
+
 // Which change this replica is ready for, and whether the others are too.
 class ReconfigurationPolicy {
  public:
   void on_order(const Reconfiguration& order);
   void on_forwarded_order(const Reconfiguration& order);
 
-  // Call in each cycle in which the replica votes. Returns whether it needs a test of the disk.
+  // Call both in each cycle in which the replica votes. The second returns whether it needs a test
+  // of the disk.
+  void watch(const Outlook& replica, const std::optional<Relocation>& move);
   bool choose(const Outlook& replica, const Membership& membership, const AvailableLaws& laws = {});
   [[nodiscard]] const std::optional<Configuration>& wanted() const { return wanted_; }
   std::optional<Reconfiguration> take_order_to_forward();
@@ -58,6 +63,9 @@ class ReconfigurationPolicy {
   std::optional<Reconfiguration> ordered_;
   bool is_to_forward_ = false;
   std::optional<Configuration> wanted_;
+  HostId learner_ = no_host;
+  std::int64_t watched_cycles_ = 0;  // since that changed
+  SpareList passed_over_;
 };
 
 }  // namespace tidal

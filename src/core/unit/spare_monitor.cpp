@@ -56,7 +56,7 @@ void SpareMonitor::relink(const MonitorNodeConfig& config) {
   gateways_.clear();
   heartbeats_.clear();
   for (const Peer& peer : config.peers) {
-    if (peer.id.is_gateway()) gateways_.push_back(peer.id);
+    if (peer.id.is_gateway()) gateways_.push_back(peer.instance());
     if (peer.id.is_replica() && peer.initially_assigned)
       initial_instances_.push_back(peer.instance());
   }
@@ -115,9 +115,11 @@ LocalTime SpareMonitor::advance(LocalTime now) {
 std::optional<Datagram> SpareMonitor::transmit(LocalTime now) {
   if (auto challenge = endpoint_.next_challenge(now)) return challenge;
   if (heartbeats_.empty()) return std::nullopt;
-  const NodeId gateway = heartbeats_.back();
+  const Instance gateway = heartbeats_.back();
   heartbeats_.pop_back();
-  return endpoint_.seal(gateway, TimeOnly{}, now);
+  if (report_ && endpoint_.speaks(gateway, SpareReport::new_in))
+    return endpoint_.seal(gateway.node, *report_, now);
+  return endpoint_.seal(gateway.node, TimeOnly{}, now);
 }
 
 HostId SpareMonitor::host_of(NodeId replica) const {
@@ -135,15 +137,18 @@ bool SpareMonitor::is_in_used_zone(HostId spare, NodeId replica) const {
   });
 }
 
+std::ptrdiff_t SpareMonitor::clashes_of(HostId spare, const std::vector<NodeId>& replicas) const {
+  return std::ranges::count_if(replicas,
+                               [&](NodeId replica) { return is_in_used_zone(spare, replica); });
+}
+
 // Each spare waits a little longer than the one before, so that the first usually wins. The first
 // is the one whose zone the fewest of these units use. All of a host's replicas get the same order,
 // or one dead host would use up several spares.
 Duration SpareMonitor::delay_for(const std::vector<NodeId>& replicas_of_host) const {
   std::vector<HostId> order = config_.spares;
-  std::ranges::stable_sort(order, {}, [&](HostId spare) {
-    return std::ranges::count_if(replicas_of_host,
-                                 [&](NodeId replica) { return is_in_used_zone(spare, replica); });
-  });
+  std::ranges::stable_sort(order, {},
+                           [&](HostId spare) { return clashes_of(spare, replicas_of_host); });
   const auto rank = std::ranges::find(order, config_.host) - order.begin();
   return config_.spare_after + rank * delay_per_spare;
 }
@@ -157,6 +162,9 @@ std::map<HostId, SpareMonitor::HostEvidence> SpareMonitor::assess_hosts() const 
   replicas_on.erase(config_.host);
   for (const auto& [host, replicas] : replicas_on) {
     hosts[host].delay = delay_for(replicas);
+    for (const HostId spare : config_.spares)
+      hosts[host].has_better_spare |=
+          clashes_of(spare, replicas) < clashes_of(config_.host, replicas);
     for (const NodeId replica : replicas) assess(replica, hosts[host]);
   }
   return hosts;
@@ -230,15 +238,17 @@ void SpareMonitor::time_drains(const std::map<HostId, HostEvidence>& hosts, Loca
 }
 
 // The spares take the same turns as for a dead host, but the first does not wait. Once another has
-// some of the host's replicas, it is to have them all.
+// some of the host's replicas, it is to have them all. A better spare may still have the candidates
+// of the last drain, and is given the time to end them.
 bool SpareMonitor::is_to_be_evacuated(HostId host, const HostEvidence& state, LocalTime now) const {
   const auto is_on_another_spare = [&](const Instance& first) {
     const HostId present = host_of(first.node);
     return first.host == host && present != config_.host &&
            std::ranges::count(config_.spares, present) > 0;
   };
-  return state.wants_spare() &&
-         abs(now - drained_since_.at(host)) >= state.delay - config_.spare_after &&
+  const Duration delay = state.delay - config_.spare_after +
+                         (state.has_better_spare ? candidacy + delay_per_spare : 0ns);
+  return state.wants_spare() && abs(now - drained_since_.at(host)) >= delay &&
          std::ranges::none_of(initial_instances_, is_on_another_spare);
 }
 

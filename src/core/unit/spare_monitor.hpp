@@ -44,6 +44,9 @@ class SpareMonitor {
   std::optional<Datagram> transmit(LocalTime now);
   void relink(const MonitorNodeConfig& config);
 
+  // What its heartbeats say from now on.
+  void set_report(const SpareReport& report) { report_ = report; }
+
   // Those that are assigned to this host, and those for which it is a candidate.
   [[nodiscard]] const std::set<NodeId>& replicas() const { return replicas_; }
 
@@ -54,7 +57,8 @@ class SpareMonitor {
   };
 
   struct HostEvidence {
-    Duration delay{};  // for which this spare waits for it, if it is silent
+    Duration delay{};               // for which this spare waits for it, if it is silent
+    bool has_better_spare = false;  // by their zones
     int replicas = 0;
     int silent_replicas = 0;
     bool drained = false;
@@ -69,6 +73,7 @@ class SpareMonitor {
   [[nodiscard]] HostId host_of(NodeId replica) const;
   [[nodiscard]] HostId zone_of(HostId host) const;
   [[nodiscard]] bool is_in_used_zone(HostId spare, NodeId replica) const;
+  [[nodiscard]] std::ptrdiff_t clashes_of(HostId spare, const std::vector<NodeId>& replicas) const;
   [[nodiscard]] Duration delay_for(const std::vector<NodeId>& replicas_of_host) const;
   [[nodiscard]] std::map<HostId, HostEvidence> assess_hosts() const;
   void assess(NodeId replica, HostEvidence& state) const;
@@ -85,8 +90,9 @@ class SpareMonitor {
   MonitorNodeConfig config_;
   Endpoint endpoint_;
   std::vector<Instance> initial_instances_;  // each replica on the host that first had it
-  std::vector<NodeId> gateways_;
-  std::vector<NodeId> heartbeats_;          // the gateways that are due one
+  std::optional<SpareReport> report_;
+  std::vector<Instance> gateways_;
+  std::vector<Instance> heartbeats_;        // the gateways that are due one
   std::map<NodeId, Received> reports_;      // by sender, and only fresh ones
   std::map<NodeId, LocalTime> candidates_;  // until when
   std::set<NodeId> unheard_;                // of those on disk

@@ -72,7 +72,11 @@ std::optional<Allowance> WaitingOrders::due_allowance(const GroundState& state) 
 }
 
 void WaitingOrders::write(Note& note, const Outlook& replica, const GroundState& state) const {
-  if (drain_) {
+  // A host is not unused until its replica's move has ended, which a noted drain would hold up.
+  const auto is_early = [&](const DrainOrder& order) {
+    return !order.replica && std::ranges::count(state.seated.hosts, order.host) > 0;
+  };
+  if (drain_ && !is_early(drain_->order)) {
     std::array able = able_to_save(replica);
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
       able[index] &= state.membership.members[index].matched;

@@ -16,14 +16,18 @@ using Orders = UnitOrders<DrainOrder>;
 
 bool is_deciding(const TurbineView& view) { return view.reintegrated_replicas > 0; }
 
+bool is_in_force(const Drain& drain) { return drain.replica || drain.host; }
+
 // A spare and the host whose replica it runs have the same index.
 bool is_drained(const DrainJob& job, NodeId replica, const Drain& drain) {
+  if (replica.index == no_replica) return drain.host == job.host;
   return drain.subject() == replica.index && (!job.host || !drain.host || drain.host == job.host);
 }
 
 bool is_anothers(const DrainJob& job, NodeId replica, const Drain& drain) {
+  const std::uint32_t rest = drain.owner_rest.value;  // zero if it was made in format 12
   return is_drained(job, replica, drain) && drain.owner != DrainOwner{} &&
-         drain.owner != job.caller.owner;
+         (drain.owner != job.caller.owner || (rest != 0 && rest != job.caller.owner_rest));
 }
 
 bool runs_elsewhere(std::optional<HostId> host, NodeId replica, const TurbineView& view) {
@@ -32,16 +36,18 @@ bool runs_elsewhere(std::optional<HostId> host, NodeId replica, const TurbineVie
 }
 
 bool has_left(std::optional<HostId> host, NodeId replica, const TurbineView& view) {
-  return runs_elsewhere(host, replica, view) && view.drain.evacuated != replica.index;
+  return replica.index != no_replica && runs_elsewhere(host, replica, view) &&
+         !view.drain.is_evacuated(replica.index);
 }
 
 // The unit then needs nothing of the drained host. If its return has been decided, it still does.
 bool is_emptied(const DrainJob& job, NodeId replica, const TurbineView& view) {
-  return view.drain.has_emptied_host() && runs_elsewhere(job.host, replica, view);
+  return view.drain.has_emptied_host() &&
+         (replica.index == no_replica || runs_elsewhere(job.host, replica, view));
 }
 
 bool is_on_spare(NodeId replica, const TurbineView& view) {
-  return view.drain.evacuated == replica.index && view.drain.replica != replica.index;
+  return view.drain.is_evacuated(replica.index) && view.drain.replica != replica.index;
 }
 
 // A disk may have broken since the drain that a job found, and only a decision tests the disks.
@@ -53,15 +59,20 @@ bool awaits_repeat(std::optional<Cycle> found, const TurbineView& view, DrainCal
 std::optional<DrainObstacle> find_obstacle(const DrainJob& job, NodeId replica,
                                            std::optional<Cycle> found, const TurbineView& view) {
   const Drain& drain = view.drain;
-  const std::optional<ReplicaIndex> drained = drain.subject();
+  const bool drained = is_in_force(drain);
   if (!is_deciding(view)) return DrainObstacle{replica.unit, ObstacleKind::no_answer};
   if (is_anothers(job, replica, drain)) {
     return DrainObstacle{replica.unit, ObstacleKind::other_owner, replica.index, drain.host};
   }
   if (drained && !is_drained(job, replica, drain)) {
-    return DrainObstacle{replica.unit, ObstacleKind::other_drained, *drained, drain.host};
+    return DrainObstacle{replica.unit, ObstacleKind::other_drained,
+                         drain.subject().value_or(no_replica), drain.host};
   }
-  const bool is_empty = is_emptied(job, replica, view);
+  const bool is_unused = replica.index == no_replica;
+  if (is_unused && std::ranges::count(view.configuration.assignment.hosts, job.host) > 0) {
+    return DrainObstacle{replica.unit, ObstacleKind::superseded};
+  }
+  const bool is_empty = is_unused || is_emptied(job, replica, view);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (index != replica.index && !view.healthy[index] && !is_empty) {
       return DrainObstacle{replica.unit, ObstacleKind::other_unhealthy, index};
@@ -79,13 +90,17 @@ std::optional<DrainObstacle> find_obstacle(const DrainJob& job, NodeId replica,
 // Also counts the moves, for the job's result.
 bool waits_for_moves(DrainJob& job, const ArrayView& array, LocalTime now) {
   DrainResult& result = job.result;
-  result.evacuated = result.moving = 0;
+  result.evacuated = result.moving = result.unsound = 0;
   for (const DrainJob::ReplicaTask& task : job.tasks) {
-    const bool is_away = is_on_spare(task.replica, array.turbine(task.replica.unit, now));
+    if (task.replica.index == no_replica) continue;
+    const TurbineView view = array.turbine(task.replica.unit, now);
+    const bool is_away = is_on_spare(task.replica, view);
+    if (is_away && job.draining && !view.healthy[task.replica.index]) ++result.unsound;
     if (is_away) ++result.evacuated;
     if (job.caller.awaits_moves && is_away != job.draining) ++result.moving;
   }
-  return result.moving > 0 && now - job.since < array.cycle_length() * move_wait_cycles;
+  return result.moving + result.unsound > 0 &&
+         now - job.since < array.cycle_length() * move_wait_cycles;
 }
 
 // The replica's own host may be dead, so only the other two need to have reported.
@@ -151,12 +166,18 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
 
   for (auto& [replica, ordered_against, found, made, has_lost_sight] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
-    const bool is_decided = view.drain.subject() && !awaits_repeat(found, view, job.caller);
+    const bool is_decided = is_in_force(view.drain) && !awaits_repeat(found, view, job.caller);
     if (!looks_possible || is_decided) continue;
-    if (!view.drain.subject()) ordered_against = view.drain.since;  // a repeat is not rolled back
-    orders.push_back(
-        {replica.unit,
-         {replica.index, view.drain.since, job.caller.owner, job.host, job.caller.in_place}});
+    if (!is_in_force(view.drain))
+      ordered_against = view.drain.since;  // a repeat is not rolled back
+    const auto index = replica.index == no_replica ? std::nullopt : std::optional{replica.index};
+    orders.push_back({replica.unit,
+                      {index,
+                       view.drain.since,
+                       job.caller.owner,
+                       job.host,
+                       job.caller.in_place,
+                       {job.caller.owner_rest}}});
   }
   return false;
 }
@@ -224,7 +245,7 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
     // A drain may be waiting at any gateway, and only a decision tells it that it is superseded.
     if (!is_rollback && !found && is_deciding(view)) {
       found = view.drain.since;
-      if (!view.drain.subject()) ordered_against = found;
+      if (!is_in_force(view.drain)) ordered_against = found;
     }
     // An order that is still in flight is voided by any other that is decided first.
     const bool in_force = is_still_drained || ordered_against == view.drain.since;
@@ -234,6 +255,12 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
     if (in_force || !is_deciding(view)) waiting.push_back({replica.unit, ObstacleKind::no_answer});
   }
   return finish_undrain(job, std::move(waiting), std::move(kept), overdue);
+}
+
+bool may_use(TurbineId turbine, HostId host, const Schedule& schedule) {
+  const auto is_planned = [&](const ReplicaPlan& replica) { return replica.host == host; };
+  return schedule.is_spare(host) ||
+         std::ranges::any_of(schedule.units[turbine].replicas, is_planned);
 }
 
 }  // namespace
@@ -273,15 +300,22 @@ std::optional<TurbineId> unit_possibly_on(HostId host, const ArrayView& array,
 std::vector<NodeId> replicas_of_host(HostId host, const ArrayView& array, const Schedule& schedule,
                                      LocalTime now) {
   std::vector<NodeId> replicas;
+  // The next stage may give such a host a replica of any unit.
+  const bool is_idle =
+      schedule.config.hosts[host].role == HostRole::active && schedule.replicas_on(host).empty();
   for (const TurbineId turbine : array.numbers().in_service()) {
     const TurbineView view = array.turbine(turbine, now);
     const UnitHosts replica_hosts = replica_hosts_of(turbine, view, schedule);
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      const bool is_evacuated = view.drain.evacuated == index &&
+      const bool is_evacuated = view.drain.is_evacuated(index) &&
                                 (schedule.planned({turbine, index}).host == host ||
-                                 (view.drain.has_emptied_host() && view.drain.host == host));
+                                 (view.drain.subject() == index && view.drain.host == host));
       if (replica_hosts[index] == host || is_evacuated) replicas.push_back({turbine, index});
     }
+    const bool has_one = !replicas.empty() && replicas.back().unit == turbine;
+    if (!has_one && view.configuration.format >= 13 &&
+        (is_idle || view.drain.host == host || may_use(turbine, host, schedule)))
+      replicas.push_back({turbine, no_replica});
   }
   return replicas;
 }

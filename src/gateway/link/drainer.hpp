@@ -5,6 +5,9 @@
 // unit refuses, the drain is rolled back in the others. No job ends a drain that may be later than
 // itself, since that one's host may be switched off.
 //
+// A unit keeps one drained host, and moves no replica to it. From format 13 on that may be a host
+// that it could use but does not: an idle spare, or a host from which a spare has taken over.
+//
 // A unit keeps the owner of its drain. Nobody else is told that the host may be stopped, and nobody
 // else ends the drain without force.
 //
@@ -20,6 +23,9 @@
 #include "gateway/link/job_list.hpp"
 
 namespace tidal::gateway {
+
+// In place of a replica's index, for a unit that has none on the host.
+inline constexpr ReplicaIndex no_replica = replicas_per_unit;
 
 enum class DrainOutcome : std::uint8_t {
   done,
@@ -52,14 +58,16 @@ struct DrainResult {
   std::vector<DrainObstacle> obstacles;
   int evacuated = 0;  // how many of the host's replicas run on a spare
   int moving = 0;     // how many have yet to move, of those that the job has waited for
+  int unsound = 0;    // how many of the evacuated are not reintegrated there, or cannot save
 };
 
 // Who gives the order.
 struct DrainCaller {
   DrainOwner owner{};
-  bool forces = false;        // an undrain then ends anybody's drain
-  bool in_place = false;      // a drain then uses no spare
-  bool awaits_moves = false;  // there is a host for the replicas to move to
+  bool forces = false;           // an undrain then ends anybody's drain
+  bool in_place = false;         // a drain then uses no spare
+  bool awaits_moves = false;     // there is a host for the replicas to move to
+  std::uint32_t owner_rest = 0;  // as in a Drain
 };
 
 struct DrainJob {
@@ -98,7 +106,8 @@ class Drainer : public JobList<DrainJob, DrainOrder> {
 std::optional<TurbineId> unit_possibly_on(HostId host, const ArrayView& array,
                                           const Schedule& schedule, LocalTime now);
 
-// Those that it runs, and those that were evacuated from it.
+// Those that it runs, and those that were evacuated from it. And `no_replica` of each other unit
+// that must keep its drain.
 std::vector<NodeId> replicas_of_host(HostId host, const ArrayView& array, const Schedule& schedule,
                                      LocalTime now);
 

@@ -194,7 +194,12 @@ void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
   const Delivery* delivery = endpoint_.open(bytes, arrived);
   if (delivery == nullptr) return;
   const NodeId from = delivery->from;
-  if (from.is_monitor()) view_.observe_path(from.unit, silent, arrived);
+  if (from.is_monitor()) {
+    view_.observe_path(from.unit, silent, arrived);
+    if (std::holds_alternative<TimeOnly>(delivery->message)) spare_reports_.erase(from.unit);
+    if (const auto* report = std::get_if<SpareReport>(&delivery->message))
+      spare_reports_[from.unit] = *report;
+  }
   if (!from.is_replica()) return;
   view_.observe_path(endpoint_.assignment(from.unit).hosts[from.index], silent, arrived);
   const auto observe_stop = [&](SavedStop saved) {
@@ -405,6 +410,11 @@ void Gateway::note_replayed(const Result& result) {
     if (one.outcome == RequestOutcome::saved)
       view_.note_acknowledged(one.turbine, one.generation, one.revision);
   }
+}
+
+std::optional<SpareReport> Gateway::report_of_spare(HostId spare) const {
+  const auto found = spare_reports_.find(spare);
+  return found == spare_reports_.end() ? std::nullopt : std::optional{found->second};
 }
 
 bool Gateway::is_reachable(Instance instance, LocalTime now) const {

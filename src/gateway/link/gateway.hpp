@@ -107,9 +107,11 @@ class Gateway {
   [[nodiscard]] const ArrayView& view() const { return view_; }
   // For a result that another gateway got, and that this one gives to a caller.
   void note_replayed(const Result& result);
-  // Whether a datagram has come from it lately. Candidates and spares' monitors send no reports, so
+  // Whether a datagram has come from it lately. Candidates send no reports, so
   // this is all that a gateway knows of them.
   [[nodiscard]] bool is_reachable(Instance instance, LocalTime now) const;
+  // The latest. A spare of format 12 sends none.
+  [[nodiscard]] std::optional<SpareReport> report_of_spare(HostId spare) const;
 
   // A replica's reports do not show that it hears this gateway. This is false if it has left a
   // request unanswered, and has answered none since. It is then asked something harmless.
@@ -215,6 +217,7 @@ class Gateway {
   ArrayView view_;
   Witness witness_;
   Drainer drainer_;
+  std::map<HostId, SpareReport> spare_reports_;
   Reconfigurer reconfigurer_;
   ExportController export_controller_;
   Ticket shares_ticket_;  // of its submission, whose result no caller waits for

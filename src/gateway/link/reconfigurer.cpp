@@ -7,6 +7,8 @@
 #include "core/unit/reconfiguration.hpp"
 #include "core/unit/state_machine.hpp"
 
+#include "core/law/discon.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -123,6 +125,8 @@ bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result
   const Configuration next = next_towards(task.goal, view);
   if (view.reintegrated_replicas == 0 || next == current) return false;
   if (awaits_witness(task.goal, view.seal)) return false;
+  const std::optional<ReplicaIndex> moving = moved_replica(current, next);
+  if (moving && view.drain.host == next.assignment.hosts[*moving]) return false;
   Reconfiguration order{next};
   if (task.goal.is_retaken) {
     if (!view.seal.is_held) return false;
@@ -173,9 +177,11 @@ std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& arr
     const UnitHosts replica_hosts = replica_hosts_of(turbine, view, schedule);
     const bool is_known = view.reintegrated_replicas > 0 && view.configuration != Configuration{};
     Goal goal{turbine};
+    if (is_library(view.configuration.law)) goal.start_up = longest_start_up;
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       const ReplicaPlan& plan = schedule.units[turbine].replicas[index];
-      const bool is_evacuated = view.drain.has_emptied_host() && view.drain.host == plan.host;
+      const bool is_evacuated = view.drain.has_emptied_host() && view.drain.host == plan.host &&
+                                view.drain.is_evacuated(index);
       const bool is_meant =
           host ? host == plan.host || host == replica_hosts[index] : !is_evacuated || plan.previous;
       const bool is_settled = is_known && replica_hosts[index] == plan.host && !plan.previous;

@@ -52,6 +52,12 @@ std::string state_after_drain(const DrainResult& result, bool holds_replicas) {
         "is drained, and may be stopped, but {} of its replicas have not yet moved to a spare",
         result.moving);
   }
+  if (result.unsound > 0) {
+    return fmt::format(
+        "is drained, and may be stopped, but {} of its replicas have failed on their spare; see "
+        "`tidal hosts`",
+        result.unsound);
+  }
   if (holds_replicas) return "is drained, and may be stopped";
   return result.evacuated > 0 ? "is drained, and may be stopped; a spare runs its replicas"
                               : "holds no replica, and may be stopped";
@@ -113,7 +119,7 @@ MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draini
   }
 
   const auto host_in = [&](const DrainObstacle& obstacle) {
-    return obstacle.host.value_or(replica_hosts[obstacle.turbine][obstacle.index]);
+    return obstacle.host ? *obstacle.host : replica_hosts[obstacle.turbine][obstacle.index];
   };
   const bool refused = result.outcome == DrainOutcome::refused;
   MaintenanceAnswer answer{refused ? HttpStatus::conflict : HttpStatus::gateway_timeout};
@@ -132,16 +138,6 @@ MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draini
   }
   answer.json = json.dump();
   return answer;
-}
-
-MaintenanceAnswer refusal_to_evacuate(HostId host, HostId drained_spare, const SiteNames& names) {
-  const std::string detail = fmt::format(
-      "host {} must not be stopped: its replicas might move to host {}, a spare that is drained "
-      "but still runs; stop or undrain that first, or drain with --in-place",
-      names.host(host), names.host(drained_spare));
-  Json json = problem(HttpStatus::conflict, detail);
-  json.update({{"host", host}, {"outcome", "refused"}});
-  return {HttpStatus::conflict, detail, json.dump()};
 }
 
 MaintenanceAnswer answer_for(const ReconfigurationResult& result, const GoalWording& words,

@@ -21,8 +21,6 @@ MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draini
                              std::span<const UnitHosts> replica_hosts /* by turbine */,
                              const SiteNames& names = {});
 
-MaintenanceAnswer refusal_to_evacuate(HostId host, HostId drained_spare, const SiteNames& names);
-
 // The wording that differs between one kind of goal and another.
 struct GoalWording {
   std::string reached;  // follows "30 of 30 turbines", like "run the law pi2"

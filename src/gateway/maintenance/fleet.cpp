@@ -46,13 +46,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, format, laws)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostFacts, host, replicas, whole, drained, leading,
                                                 planned_leading, role, lost, standing_in_for,
                                                 replaced_by, builds, lacks_format, evacuated,
-                                                drain_noted)
+                                                drain_noted, unfit, spare_build)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatFacts, format, units)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts,
                                    laws, formats, turbine_formats)
 
 std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
-                   const std::set<HostId>& replaced_by, bool lacks_format, const SiteNames& names) {
+                   const std::set<HostId>& replaced_by, bool is_unfit, const SiteNames& names) {
   const auto listed = [&](const std::set<HostId>& hosts) {
     std::string list;
     for (const HostId host : hosts) list += (list.empty() ? "" : ", ") + names.host(host);
@@ -61,7 +61,7 @@ std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
   if (!replaced_by.empty()) return "replaced by host " + listed(replaced_by);
   if (!standing_in_for.empty()) return "spare, standing in for host " + listed(standing_in_for);
   if (role == HostRole::active) return "";
-  if (lacks_format) return "spare, cannot stand in until it is upgraded to the array's format";
+  if (is_unfit) return "spare, cannot stand in: check its build, its libraries and its disk";
   return role == HostRole::spare ? "spare, idle" : "retired";
 }
 
@@ -99,8 +99,11 @@ Fleet fleet_of(const Snapshot& snapshot, const Schedule& schedule, std::uint16_t
                     .lost = host.state == HostHealth::lost,
                     .standing_in_for = host.standing_in_for,
                     .replaced_by = host.replaced_by,
-                    .lacks_format = host.lacks_format(),
-                    .evacuated = host.evacuated_replicas};
+                    .lacks_format = host.lacks_format,
+                    .evacuated = host.evacuated_replicas,
+                    .drain_noted = host.is_drained_unused,
+                    .unfit = host.is_unfit_spare(),
+                    .spare_build = host.spare_build ? os::name_of(*host.spare_build) : ""};
     for (const Build& build : host.builds) facts.builds.insert(os::name_of(build));
     fleet.hosts.push_back(std::move(facts));
   }

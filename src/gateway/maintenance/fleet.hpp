@@ -40,7 +40,9 @@ struct HostFacts {
   bool lacks_format = false;     // it is a spare that runs, with a build that the units refuse
   int evacuated =
       0;  // on a spare while it is drained. These count as `drained`, but not as `replicas`
-  bool drain_noted = false;  // it is drained, and the gateways keep that, since units cannot
+  bool drain_noted = false;  // a unit that has no replica there keeps its drain
+  bool unfit = false;        // it is a spare that runs, but could not stand in
+  std::string spare_build;   // that of an idle spare's `tidal`, if it says
 
   [[nodiscard]] bool has_drain() const { return drained > 0 || drain_noted; }
 
@@ -54,7 +56,7 @@ struct HostFacts {
 
 // Like "spare, standing in for host 7". Empty for a host that is in its planned use.
 std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
-                   const std::set<HostId>& replaced_by, bool lacks_format, const SiteNames& names);
+                   const std::set<HostId>& replaced_by, bool is_unfit, const SiteNames& names);
 
 struct FormatFacts {
   Format format = 0;

@@ -64,6 +64,22 @@ bool can_replicas_move(HostId host, bool draining, const Snapshot& snapshot) {
   });
 }
 
+// A unit lacks the drain of one of its hosts if it has restarted or was added since.
+std::vector<DrainObstacle> partial_drains_beside(HostId host, const Snapshot& snapshot) {
+  std::vector<DrainObstacle> obstacles;
+  for (const TurbineId turbine : snapshot.hosts[host].turbines) {
+    const std::optional<HostId> known_to_unit = snapshot.turbines[turbine].drain.host;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const HostId other = snapshot.replica_hosts[turbine][index];
+      if (other == host || other == known_to_unit) continue;
+      if (snapshot.hosts[other].is_drained_unused || snapshot.hosts[other].drained_replicas > 0) {
+        obstacles.push_back({turbine, ObstacleKind::other_drained, index, other});
+      }
+    }
+  }
+  return obstacles;
+}
+
 Format lowest_format(const ArrayView& array, LocalTime now) {
   Format lowest = UINT8_MAX;
   for (const TurbineId turbine : array.numbers().in_service()) {
@@ -91,16 +107,14 @@ std::optional<std::string> reason_to_keep_laws(const std::vector<Goal>& goals,
 
 MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                                      const Monitoring& monitoring, const Credentials& credentials,
-                                     AwaitedCopies& copies, Ledger& ledger, Ledger& trail,
-                                     std::uint16_t own_index)
+                                     AwaitedCopies& copies, Ledger& ledger, std::uint16_t own_index)
     : gateway_(gateway),
       loop_(loop),
       monitoring_(monitoring),
       credentials_(credentials),
       copies_(copies),
       ledger_(ledger),
-      own_index_(own_index),
-      noted_drains_(ledger, trail) {
+      own_index_(own_index) {
   using Self = MaintenanceRoutes;
   ledger.subscribe(law_trips_kind, [this](const LedgerEntry& entry) {
     for (const nlohmann::json& trip : entry.body.at("trips")) {
@@ -119,7 +133,6 @@ MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const Eve
 }
 
 void MaintenanceRoutes::advance() {
-  noted_drains_.advance(loop_);
   std::erase_if(gateway_checks_, [this](const GatewayCheck& each) { return try_to_finish(each); });
   for (const ReconfigurationResult& result : gateway_.reconfigurer().take_finished()) {
     if (auto call = reconfigurations_.extract(result.ticket)) call.mapped()(result);
@@ -131,8 +144,6 @@ void MaintenanceRoutes::advance() {
 
 void MaintenanceRoutes::get_hosts(const Call& call) {
   Fleet fleet = fleet_of(monitoring_.snapshot(), monitoring_.schedule(), own_index_);
-  for (HostFacts& each : fleet.hosts)
-    each.drain_noted = noted_drains_.owner_of(each.host).has_value();
   // A confirmation may bring back the law that a held unit has lost.
   for (const TurbineId turbine : array_.numbers().in_service()) {
     const Hash law = gateway_.witness().entry(turbine).law;
@@ -153,16 +164,12 @@ void MaintenanceRoutes::require_known_replicas(HostId host, LocalTime now) const
 }
 
 // Engineers share the site token, and one may run two upgrades, so the place counts too.
-DrainOwner MaintenanceRoutes::owner_for(const Call& call) const {
+DrainCaller MaintenanceRoutes::owner_for(const Call& call) const {
   const std::string place = call.text("place").value_or("");
-  const LockId id = short_id_of(lock_id_of(credentials_.holder_of(call.caller) + '\n' + place));
-  return static_cast<DrainOwner>(static_cast<std::uint32_t>(id) % UINT16_MAX + 1);
-}
-
-// A hand-back need not say where it comes from. Then only the account counts.
-bool MaintenanceRoutes::owns_noted_drain(HostId host, const Call& call) const {
-  return call.text("place") ? noted_drains_.owner_of(host) == owner_for(call)
-                            : noted_drains_.is_held_by(host, credentials_.holder_of(call.caller));
+  const LockId id = lock_id_of(credentials_.holder_of(call.caller) + '\n' + place);
+  return {.owner =
+              static_cast<DrainOwner>(static_cast<std::uint32_t>(short_id_of(id)) % UINT16_MAX + 1),
+          .owner_rest = static_cast<std::uint32_t>(static_cast<std::uint64_t>(id) >> 32U)};
 }
 
 void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
@@ -175,8 +182,9 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
   }
   require_known_replicas(host, call.now);
   const std::string place = call.text("place").value_or("");
-  const DrainCaller caller{owner_for(call), !draining && call.number("force", 0, 1) == 1,
-                           draining && call.number("in_place", 0, 1) == 1};
+  DrainCaller caller = owner_for(call);
+  caller.forces = !draining && call.number("force", 0, 1) == 1;
+  caller.in_place = draining && call.number("in_place", 0, 1) == 1;
   const HostSnapshot before = monitoring_.snapshot().hosts[host];
   nlohmann::json after{{"drained_replicas", draining ? before.own_replicas() : 0}};
   if (!place.empty()) after["place"] = place;
@@ -187,48 +195,26 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
        .subject = fmt::format("host {}", host),
        .before = {{"drained_replicas", before.drained_replicas}},
        .after = after},
-      std::bind_front(&MaintenanceRoutes::begin_drain, this, host, draining, caller,
-                      credentials_.holder_of(call.caller), call.respond));
+      std::bind_front(&MaintenanceRoutes::begin_drain, this, host, draining, caller, call.respond));
 }
 
 void MaintenanceRoutes::begin_drain(HostId host, bool draining, DrainCaller caller,
-                                    const std::string& holder, const Respond& respond,
-                                    const AuditLog::Conclude& conclude) {
-  const LocalTime now = loop_.now();
+                                    const Respond& respond, const AuditLog::Conclude& conclude) {
   const auto answer =
       std::bind_front(&MaintenanceRoutes::answer_drain, this, host, draining, respond, conclude);
-  const std::optional<DrainOwner> noted = noted_drains_.owner_of(host);
-  DrainResult refusal{.outcome = DrainOutcome::refused};
-  if (noted && noted != caller.owner && !caller.forces) {
-    refusal.obstacles = {{.kind = ObstacleKind::other_owner, .host = host}};
-  } else if (draining) {
-    refusal.obstacles = noted_drains_.obstacles_to(host, monitoring_.snapshot());
-  }
-  if (!refusal.obstacles.empty()) return answer(refusal);
-  const auto spare = noted_drains_.drained_spare_for(host, monitoring_.snapshot());
-  if (draining && !caller.in_place && spare) {
-    const MaintenanceAnswer why = refusal_to_evacuate(host, *spare, monitoring_.names());
-    conclude({AuditOutcome::refused, why.detail});
-    return respond(json_response(why.json, why.status));
-  }
+  const Snapshot snapshot = monitoring_.snapshot();
+  const std::vector<DrainObstacle> obstacles = partial_drains_beside(host, snapshot);
+  if (draining && !obstacles.empty())
+    return answer(DrainResult{{}, DrainOutcome::refused, obstacles});
+  caller.awaits_moves = !caller.in_place && can_replicas_move(host, draining, snapshot);
+  run_drain(host, draining, caller, answer);
+}
 
-  caller.awaits_moves =
-      !caller.in_place && can_replicas_move(host, draining, monitoring_.snapshot());
+void MaintenanceRoutes::run_drain(HostId host, bool draining, DrainCaller caller,
+                                  std::function<void(const DrainResult&)> done) {
+  const LocalTime now = loop_.now();
   const std::vector<NodeId> replicas = replicas_of_host(host, array_, monitoring_.schedule(), now);
-  const bool notes =
-      draining ? needs_note(host, replicas, monitoring_.schedule()) : noted.has_value();
-  const Ticket ticket = gateway_.drainer().begin(replicas, draining, now, caller, host);
-  drains_[ticket] = [=, this](const DrainResult& result) {
-    if (!notes || result.outcome != DrainOutcome::done) return answer(result);
-    std::optional<NotedDrain> drain;
-    if (draining) drain = {caller.owner, holder, array_.clocks(loop_.now(), loop_.utc()).cycle};
-    noted_drains_.note(host, drain, [=](LedgerReceipt receipt) {
-      if (receipt.copies > 0) return answer(result);
-      const char* why = "no gateway's disk has taken the order; see to their disks, and repeat it";
-      conclude({AuditOutcome::unknown, why});
-      respond(problem_response(HttpStatus::gateway_timeout, why));
-    });
-  };
+  drains_[gateway_.drainer().begin(replicas, draining, now, caller, host)] = std::move(done);
 }
 
 void MaintenanceRoutes::answer_drain(HostId host, bool draining, const Respond& respond,
@@ -266,7 +252,7 @@ void MaintenanceRoutes::move_replicas(const Call& call) {
   }
   // Whoever has drained a replaced host puts it back in service by handing back to it by name.
   const bool undrains = host && schedule.config.hosts[*host].role == HostRole::active &&
-                        owns_noted_drain(*host, call);
+                        monitoring_.snapshot().hosts[*host].is_drained_unused;
   GoalWording words{.reached = "have their replicas where the plan wants them"};
   if (undrains) {
     words.reached += fmt::format(", and host {} is undrained", monitoring_.names().host(*host));
@@ -391,19 +377,23 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
       conclude({outcome_of(result), answer.detail});
       respond(json_response(answer.json, answer.status));
     };
-    if (undrained) noted_drains_.note(*undrained, std::nullopt);
-    if (const auto refusal = noted_drains_.refusal_of(goals)) return done(*refusal);
     const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now(), deadline);
     const bool switches_law = !goals.empty() && goals.front().law;
     reconfigurations_[ticket] =
         switches_law ? std::bind_front(&MaintenanceRoutes::await_copies_of_laws, this, done) : done;
   };
-  call.audit_unless_overdue(std::move(event), [=, this](const AuditLog::Conclude& conclude) {
-    if (const auto reason = reason_to_keep_laws(goals, gateway_, loop_.now())) {
-      return begin(conclude, reason);
-    }
-    check_gateways(format, std::bind_front(begin, conclude));
-  });
+  call.audit_unless_overdue(
+      std::move(event), [=, this, owner = owner_for(call),
+                         respond = call.respond](const AuditLog::Conclude& conclude) {
+        if (const auto reason = reason_to_keep_laws(goals, gateway_, loop_.now())) {
+          return begin(conclude, reason);
+        }
+        if (!undrained) return check_gateways(format, std::bind_front(begin, conclude));
+        run_drain(*undrained, false, owner, [=, this](const DrainResult& result) {
+          if (result.outcome == DrainOutcome::done) return begin(conclude, std::nullopt);
+          answer_drain(*undrained, false, respond, conclude, result);
+        });
+      });
 }
 
 }  // namespace tidal::gateway

@@ -8,7 +8,6 @@
 #include "gateway/link/gateway.hpp"
 #include "gateway/maintenance/answers.hpp"
 #include "gateway/maintenance/fleet.hpp"
-#include "gateway/maintenance/noted_drains.hpp"
 #include "gateway/monitoring/monitoring.hpp"
 #include "gateway/orders/awaited_copies.hpp"
 
@@ -18,7 +17,7 @@ class MaintenanceRoutes {
  public:
   MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
                     const Monitoring& monitoring, const Credentials& credentials,
-                    AwaitedCopies& copies, Ledger& ledger, Ledger& trail, std::uint16_t own_index);
+                    AwaitedCopies& copies, Ledger& ledger, std::uint16_t own_index);
 
   // Answers the calls whose jobs have ended.
   void advance();
@@ -38,11 +37,12 @@ class MaintenanceRoutes {
   [[nodiscard]] bool try_to_finish(const GatewayCheck& check) const;
   void get_hosts(const Call& call);
   void require_known_replicas(HostId host, LocalTime now) const;
-  [[nodiscard]] DrainOwner owner_for(const Call& call) const;
-  [[nodiscard]] bool owns_noted_drain(HostId host, const Call& call) const;
+  [[nodiscard]] DrainCaller owner_for(const Call& call) const;
   void set_drained(bool draining, const Call& call);
-  void begin_drain(HostId host, bool draining, DrainCaller caller, const std::string& holder,
-                   const Respond& respond, const AuditLog::Conclude& conclude);
+  void begin_drain(HostId host, bool draining, DrainCaller caller, const Respond& respond,
+                   const AuditLog::Conclude& conclude);
+  void run_drain(HostId host, bool draining, DrainCaller caller,
+                 std::function<void(const DrainResult&)> done);
   void answer_drain(HostId host, bool draining, const Respond& respond,
                     const AuditLog::Conclude& conclude, const DrainResult& result) const;
 
@@ -54,7 +54,7 @@ class MaintenanceRoutes {
   void await_copies_of_laws(const Reconfigured& done, ReconfigurationResult result);
 
   // The event's turbines are filled in from the goals. Every gateway must speak `format`, if given.
-  // The noted drain of the host `undrained` ends once the call is audited.
+  // The caller's own drain of the host `undrained` is ended first.
   void reconfigure(const Call& call, const std::vector<Goal>& goals, AuditEvent event,
                    const GoalWording& words, Format format = 0,
                    std::optional<HostId> undrained = {});
@@ -68,7 +68,6 @@ class MaintenanceRoutes {
   Ledger& ledger_;
   std::uint16_t own_index_;
   LawTrips noted_trips_;
-  NotedDrains noted_drains_;
   std::vector<GatewayCheck> gateway_checks_;
   std::map<Ticket, std::function<void(const DrainResult&)>> drains_;
   std::map<Ticket, Reconfigured> reconfigurations_;

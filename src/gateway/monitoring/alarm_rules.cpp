@@ -196,7 +196,7 @@ Evaluation AlarmRules::on_host(AlarmKind kind, HostId id) const {
     const auto zone = std::ranges::find(zones_, schedule_.config.hosts[id].zone, &Zone::name);
     const bool is_explained = zone != zones_.end() && on_zone(*zone) == Evaluation::abnormal;
     return unless(is_explained || host.is_idle_spare() != (kind == AlarmKind::spare_lost),
-                  abnormal_if(is_lost || host.lacks_format()));
+                  abnormal_if(is_lost || host.is_unfit_spare()));
   }
   if (is_lost) return Evaluation::unknown;
   if (kind == AlarmKind::disk_failing) return abnormal_if(host.failing_disks > 0);

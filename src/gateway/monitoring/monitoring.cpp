@@ -69,7 +69,18 @@ Snapshot Monitoring::snapshot() const {
       const Format format = turbine.configuration.format;
       return format != 0 && !gateway_.speaks(monitor, format);
     };
-    if (std::ranges::any_of(snapshot.turbines, would_refuse_it)) host.state = HostHealth::degraded;
+    host.lacks_format = std::ranges::any_of(snapshot.turbines, would_refuse_it);
+    if (host.lacks_format) host.state = HostHealth::degraded;
+    const std::optional<SpareReport> report = gateway_.report_of_spare(spare.host);
+    if (!report) continue;
+    const auto runs_other_law = [&](const TurbineView& turbine) {
+      return turbine.law != Hash{} && turbine.law_fault != LawFault::missing &&
+             !contains(report->build.laws, turbine.law);
+    };
+    host.spare_build = report->build;
+    host.failing_disks = report->disk_failing ? 1 : 0;
+    if (report->disk_failing || std::ranges::any_of(snapshot.turbines, runs_other_law))
+      host.state = HostHealth::degraded;
   }
   snapshot.export_limit =
       gateway_.export_controller().status(gateway_.view(), snapshot.turbines, now);

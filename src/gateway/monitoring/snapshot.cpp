@@ -72,6 +72,8 @@ HostHealth state_of(const HostSnapshot& host) {
 
 void count_drain(Snapshot& snapshot, const Drain& drain, const UnitHosts& replica_hosts) {
   const std::optional<ReplicaIndex> index = drain.subject();
+  if (!index && drain.host && *drain.host < snapshot.hosts.size())
+    snapshot.hosts[*drain.host].is_drained_unused = true;
   if (!index) return;
   const HostId host = drain.host.value_or(replica_hosts[*index]);
   if (host >= snapshot.hosts.size()) return;

@@ -40,10 +40,11 @@ struct HostSnapshot {
   int replaced_replicas = 0;            // how many those are, unless a drain explains them
   int evacuated_replicas = 0;  // how many of those it has given up for the drain that is in force
   int reintegrated_replicas = 0;
-  int healthy_replicas = 0;  // reintegrated, and with a working disk
-  int drained_replicas = 0;  // with the evacuated ones
-  int planned_leaders = 0;   // that the schedule wants to lead
-  int leaders = 0;           // that their units have decided on
+  int healthy_replicas = 0;        // reintegrated, and with a working disk
+  int drained_replicas = 0;        // with the evacuated ones
+  bool is_drained_unused = false;  // a unit that has no replica there keeps its drain
+  int planned_leaders = 0;         // that the schedule wants to lead
+  int leaders = 0;                 // that their units have decided on
   int unsynchronized_clocks = 0;
   int failing_disks = 0;
   bool is_losing_records = false;
@@ -51,6 +52,8 @@ struct HostSnapshot {
   std::optional<Duration> clock_bound;   // the widest among its synchronized replicas
   std::set<Build> builds;                // of the replicas that report
   HostHealth state = HostHealth::unknown;
+  std::optional<Build> spare_build;  // of an idle spare's supervisor
+  bool lacks_format = false;  // it is an idle spare that no unit in the array's format would take
 
   [[nodiscard]] std::ptrdiff_t own_replicas() const {
     return std::ssize(replicas) + evacuated_replicas;
@@ -64,8 +67,8 @@ struct HostSnapshot {
     return is_shedding() || (busiest_lane && busiest_lane->busy_percent >= 80);
   }
 
-  // It runs, but no unit in the array's format would take it.
-  [[nodiscard]] bool lacks_format() const {
+  // It runs, but lacks the array's format or a law in service, or cannot save.
+  [[nodiscard]] bool is_unfit_spare() const {
     return is_idle_spare() && state == HostHealth::degraded;
   }
 };

@@ -1,7 +1,11 @@
 #include "site/supervisor/spare_monitor_thread.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <csignal>
 
+#include "law/installed_libraries.hpp"
 #include "os/clocks.hpp"
 #include "os/system.hpp"
 #include "os/this_build.hpp"
@@ -12,6 +16,28 @@ namespace {
 // The port is polled, for a limited number of datagrams, so that a flood cannot occupy a core.
 constexpr Duration poll_period = 10ms;
 constexpr std::size_t datagrams_per_poll = 1024;
+
+constexpr Duration examination_period = 5s;
+
+bool can_save_in(const std::filesystem::path& data) {
+  std::error_code reported_below;
+  create_directories(data, reported_below);
+  std::string name = data / "spare.XXXXXX";
+  const os::Descriptor file{::mkostemp(name.data(), O_CLOEXEC)};
+  const std::array<std::byte, 4096> block{};
+  return file.is_open() && ::unlink(name.c_str()) == 0 &&
+         ::write(file.number(), block.data(), block.size()) == std::ssize(block) &&
+         ::fdatasync(file.number()) == 0;
+}
+
+// Nothing else would show that an idle spare is unfit, until it is needed.
+SpareReport examine(const SpareMonitorThread::MonitorSetup& setup) {
+  SpareReport report{.build = os::controller_build(), .disk_failing = !can_save_in(setup.data)};
+  for (const law::InstalledLibrary& library : law::installed_libraries(setup.laws)) {
+    if (report.build.laws.size() < limits::laws) report.build.laws.push_back(library.fingerprint);
+  }
+  return report;
+}
 
 }  // namespace
 
@@ -58,6 +84,10 @@ void SpareMonitorThread::poll_once() {
   port_.flush();
   if (os::machine_time(os::true_now()) < next_advance_) return;
   next_advance_ = monitor_->advance(os::machine_time(os::true_now()));
+  if (monitor_->replicas().empty() && next_advance_ >= next_examination_) {
+    monitor_->set_report(examine(setup_));
+    next_examination_ = os::machine_time(os::true_now()) + examination_period;
+  }
   if (running_ == monitor_->replicas()) return;
   running_.reset();
   setup_.run_replicas(monitor_->replicas());

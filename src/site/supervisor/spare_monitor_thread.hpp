@@ -2,6 +2,7 @@
 // monitor has no deadlines, so it runs on an ordinary thread of the supervisor.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -21,6 +22,8 @@ class SpareMonitorThread {
     // Both are called on the monitor's thread.
     std::function<std::vector<NodeId>()> replicas_on_disk;
     std::function<void(const std::set<NodeId>&)> run_replicas;  // may throw InputError
+    std::filesystem::path data;
+    std::filesystem::path laws;
   };
 
   // Throws InputError if its port is taken.
@@ -43,6 +46,7 @@ class SpareMonitorThread {
   std::optional<SpareMonitor> monitor_;
   std::optional<std::set<NodeId>> running_;  // as last passed to `run_replicas` successfully
   LocalTime next_advance_;
+  LocalTime next_examination_;
   bool is_failing_ = false;
 
   std::mutex mutex_;  // guards the requests below, which other threads make

@@ -238,9 +238,13 @@ struct Supervisor::SupervisorState {
       return monitor->relink(std::move(node_config));
     }
     const SpareMonitorThread::MonitorSetup setup{
-        os::PortAddress::of({NodeId::monitor(spare), spare}, launch.schedule), launch.lab,
-        ordinary_cores, std::bind_front(&SupervisorState::replicas_on_disk, this, spare),
-        std::bind_front(&SupervisorState::run_replicas, this, spare)};
+        os::PortAddress::of({NodeId::monitor(spare), spare}, launch.schedule),
+        launch.lab,
+        ordinary_cores,
+        std::bind_front(&SupervisorState::replicas_on_disk, this, spare),
+        std::bind_front(&SupervisorState::run_replicas, this, spare),
+        launch.data,
+        launch.laws};
     table.insert(spare, std::make_shared<SpareMonitorThread>(std::move(node_config), setup));
   }
 

@@ -5,8 +5,8 @@ import shutil
 import subprocess
 
 from harness.async_site import need, until
-from harness.launcher import PLANT
-from trials.trial import PASSWORD, trial
+from harness.launcher import PLANT, ROOT
+from trials.trial import TIDAL, trial
 
 
 async def repeat_until_done(t, *words):
@@ -158,3 +158,22 @@ async def disks_that_are_mounted_late_keep_what_they_have(t):
     t.demand(await until(have_ended, 30), "a service runs on, and would save on the late disk")
     site.switch_on(*machines)
     await t.row(1, lambda row: row.get("power_limit_w") == 123_000, "the saved limit")
+
+
+@trial("G9")
+async def a_restore_that_cannot_switch_the_law_runs_no_turbine_on_reset_parameters(t):
+    site, file = t.site, t.site.folder / "backup"
+    library = TIDAL.with_name("libexample-discon.so")
+    await t.command("law", "install", "mine", library, "--input", ROOT / "examples/discon/settings.txt")
+    for machine in site.addresses:
+        shutil.copytree(site.site / "laws", site.home(machine) / "laws", dirs_exist_ok=True)
+    await repeat_until_done(t, "law", "rollout", "mine", "--turbine", 0, "--untested")
+    await repeat_until_done(t, "backup", file)
+    await t.must("/laws/switch", {"turbines": [0], "law": "pitch_and_brake"})
+    await t.must("/parameters", {"turbines": [0], "parameters": {"cut_out_flow_mm_s": 2000}})
+    await site.switch_off(("host", site.hosts_of(0)[2]))
+    status, text = await t.tidal("restore", file, "--setpoints")
+    t.demand(status == 1 and not (await t.settled(0))["run"], f"it may run, after {status}: {text}")
+    site.switch_on(("host", site.hosts_of(0)[2]))
+    await repeat_until_done(t, "restore", file, "--setpoints")
+    t.demand((await t.settled(0))["run"], "the repeat has not started it")

@@ -1,0 +1,49 @@
+"""What is said of an idle spare is true."""
+
+import asyncio
+import resource
+
+from harness.async_site import need, until
+from harness.launcher import PLANT, copy_as_another_build
+from trials.trial import TIDAL, trial
+
+SPARE = "host", 3
+
+
+@trial("S4", hosts=3, spares=1)
+async def an_idle_spare_that_cannot_save_is_not_shown_as_up(t):
+    pid = t.site.services[SPARE].pid
+
+    async def is_shown():
+        return (await t.must("/cluster"))["hosts"][3]["state"] == state
+
+    for size, state in (0, "degraded"), (resource.RLIM_INFINITY, "up"):
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+        t.demand(await until(is_shown, 30), f"the spare is never {state}")
+
+
+@trial("G6 G20", hosts=3, spares=1)
+async def an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build(t):
+    site = t.site
+    newer = copy_as_another_build(TIDAL, site.folder / "newer")
+    upgrade = "upgrade", "--config", site.site / "array.toml", "--timeout", "10s", "--restart"
+
+    async def restart_all_but_the_spare(machine):
+        await site.shut_down(machine)
+        site.launch(machine, TIDAL if machine == SPARE else newer)
+        return True
+
+    async def is_drained():
+        return (await t.must("/hosts", gateway=0))["hosts"][0]["drained"]
+
+    # The spare cannot catch up, so the drain lasts until the power is cut.
+    with site.cut(site.udp([PLANT], [SPARE])):
+        first_run = asyncio.create_task(t.tidal(*upgrade, "false", program=newer))
+        await need(is_drained, "the first drain")
+        await t.reboot([PLANT, site.gateways[0]], stay_down=[PLANT])
+        await first_run
+    site.switch_on(PLANT)
+    await t.whole()
+    async with t.hook(restart_all_but_the_spare) as restart:
+        status, text = await t.tidal(*upgrade, restart, program=newer)
+    t.demand(status == 1 and "host 3, a spare, does not run" in text, f"it exits with {status}: {text}")
