@@ -300,12 +300,10 @@ class RollingUpgrade {
     const std::size_t stopped = stopped_turbines();
     show_step(fmt::format("draining host {}", host));
     require_no_foreign_drain(host);
-    may_have_drained_ = exists(note_of_drain(host));
     write_private_file(note_of_drain(host), "");
     try {
       drain(host);
     } catch (const UpgradeFailure&) {
-      if (!may_have_drained_) remove(note_of_drain(host));
       forget_ended_drains();
       throw;
     }
@@ -433,7 +431,6 @@ class RollingUpgrade {
 
   void set_drained(HostId host, bool drained) {
     const Reply reply = client_.set_drained(host, drained);
-    may_have_drained_ |= HttpStatus{reply.status} != HttpStatus::conflict;
     if (HttpStatus{reply.status} != HttpStatus::ok) throw UpgradeFailure(detail_of(reply.body));
   }
 
@@ -476,7 +473,6 @@ class RollingUpgrade {
   std::size_t step_ = 0;
   std::size_t steps_ = 0;
   std::set<HostId> skipped_;
-  bool may_have_drained_ = false;  // the host whose turn it is
   bool has_idle_hosts_ = false;
 };
 

@@ -136,6 +136,24 @@ void upgrade_backup_line(Json& line) {
   }
 }
 
+void number_orders_since_rollback(const std::vector<ExportOrderRow>& orders) {
+  constexpr std::uint64_t unnumbered = 1;
+  std::set<std::uint64_t> ordinals;
+  decltype(ExportOrderRow::stamp) last_numbered;
+  for (const auto& [stamp, body] : orders) {
+    const Json order = Json::parse(*body, nullptr, /*allow_exceptions=*/false);
+    if (!order.is_object() || order.value("ordinal", unnumbered) == unnumbered) continue;
+    ordinals.insert(order["ordinal"].get<std::uint64_t>());
+    last_numbered = std::max(last_numbered, stamp);
+  }
+  for (const auto& [stamp, body] : orders) {
+    Json order = Json::parse(*body, nullptr, /*allow_exceptions=*/false);
+    if (!order.is_object() || ordinals.empty() || stamp <= last_numbered) continue;
+    order.update({{"ordinal", *ordinals.rbegin() + 1}, {"replaces", ordinals}});
+    *body = order.dump();
+  }
+}
+
 std::map<std::uint16_t, std::set<std::uint32_t>> open_locks(const std::vector<LedgerRowV11>& rows) {
   LockEndingsV11 endings;
   for_each_readable(rows, [&](const LedgerRowV11& row) { endings.add(row); });

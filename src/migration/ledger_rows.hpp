@@ -35,4 +35,14 @@ void upgrade_backup_line(nlohmann::json& line);
 // open.
 std::map<std::uint16_t, std::set<std::uint32_t>> open_locks(const std::vector<LedgerRowV11>& rows);
 
+// An export order's entry, in today's form.
+struct ExportOrderRow {
+  std::pair<std::int64_t, std::int64_t> stamp;  // its tick and log
+  std::string* body = nullptr;
+};
+
+// A site that went back from format 11 to 10 gave its later orders no ordinal. This gives one to
+// each order that came after all the numbered ones, and so was in force.
+void number_orders_since_rollback(const std::vector<ExportOrderRow>& orders);
+
 }  // namespace tidal::migration

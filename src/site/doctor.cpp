@@ -120,9 +120,15 @@ Share share_opened_by(const std::filesystem::path& file, const Schedule& schedul
       return share;
     }
   }
-  // A host with no replica has no link, so only its address can tell which it is.
-  for (const HostId host : idle_hosts_of(schedule).hosts) {
-    const std::string& address = schedule.config.hosts[host].ports.address;
+  // A host or plant with no turbine has no link, so only its address can tell which it is.
+  std::vector<std::string> unlinked;
+  for (const HostId host : idle_hosts_of(schedule).hosts)
+    unlinked.push_back(schedule.config.hosts[host].ports.address);
+  for (const PlantConfig& plant : schedule.config.plants) {
+    if (Share::at(schedule.config, plant.ports.address).instances(schedule).empty())
+      unlinked.push_back(plant.ports.address);
+  }
+  for (const std::string& address : unlinked) {
     const os::Descriptor socket{::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
     if (os::try_to_bind(socket, {parse_ip(address).value_or(0), 0})) {
       return Share::at(schedule.config, address);

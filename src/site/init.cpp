@@ -214,6 +214,25 @@ void require_moved_replicas(const fs::path& site, const ArrayConfig& deployed,
   }
 }
 
+// An `http_address` on neither network is on one of the operators' own.
+void require_operators_on_added_network(const fs::path& site, const ArrayConfig& deployed,
+                                        const ArrayConfig& config) {
+  const auto has_second = [](const GatewayConfig& it) { return !it.ports.second_address.empty(); };
+  const auto serves_on_first = [](const GatewayConfig& it) {
+    return it.http_address == it.ports.address;
+  };
+  const auto& gateways = config.gateways;
+  if (gateways.size() < 2 || std::ranges::all_of(deployed.gateways, has_second) ||
+      !std::ranges::all_of(gateways, has_second) || !std::ranges::all_of(gateways, serves_on_first))
+    return;
+  throw InputError(fmt::format(
+      "every gateway would serve operators on network 0, so its loss would leave nobody able to "
+      "stop "
+      "a turbine; give gateway 1 the http_address {}, and remove {} to have it issued anew",
+      gateways[1].ports.second_address,
+      (machine_folder(site, gateways[1].ports.address) / SiteFiles{}.certificate).string()));
+}
+
 std::vector<std::string> former_gateways(const ArrayConfig& deployed, const ArrayConfig& config) {
   std::vector<std::string> former;
   for (const GatewayConfig& gateway : deployed.gateways) {
@@ -325,6 +344,7 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
   }
   if (deployed) {
     require_moved_replicas(site, *deployed, schedule.config);
+    require_operators_on_added_network(site, *deployed, schedule.config);
     require_same_numbers("host", deployed->hosts, schedule.config.hosts);
     require_same_numbers("plant", deployed->plants, schedule.config.plants);
   }

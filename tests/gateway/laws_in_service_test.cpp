@@ -41,6 +41,20 @@ TEST_F(ATrip, CountsAgainstItsLawAfterAMoveButNotAgainstTheNextLaw) {
   EXPECT_THAT(tripped(), testing::IsEmpty());
 }
 
+TEST_F(ATrip, CountsAgainstItsLawAfterAPowerCutHasHiddenItsCause) {
+  configure_as_planned();
+  switch_to(Hash{7});
+  run(warm_up);
+  for_unit(0, [&](Replica& each) {
+    each.report.sample.feedback.latch = {cycle(), StopCause::unproven};
+  });
+  ASSERT_THAT(tripped(), testing::IsEmpty());
+  ArrayView view = gateway.view();
+  view.set_witnessed_cause(0, StopCause::overspeed, false);
+  EXPECT_THAT(laws_in_service(view, schedule.config, now).most_used().tripped,
+              testing::ElementsAre(0));
+}
+
 TEST_F(ATrip, CountsAgainstItsLawAfterTheFormatIsRaised) {
   configure_as_planned();
   switch_to(Hash{7});

@@ -430,6 +430,13 @@ TEST_F(ADrainOfAnUnusedHost, BarsAnyOtherDrainAndOutlastsItsUndrain) {
   EXPECT_EQ(kept().host, 3);
 }
 
+TEST_F(ADrainOfAnUnusedHost, LetsItStopWithoutAnAlarm) {
+  order("hosts/3/drain");
+  replica(3, NodeId::monitor(3).index).reports = false;
+  pass(20s);
+  EXPECT_THAT(active_host_alarms(), IsEmpty());
+}
+
 TEST_F(ADrainOfAnUnusedHost, IsRefusedWhileAnothersReplicasMayMoveThere) {
   EXPECT_THAT(order("hosts/0/drain"), HasSubstr("have not yet moved"));
   EXPECT_THAT(order("hosts/3/drain"), HasSubstr("as host 0 is drained"));

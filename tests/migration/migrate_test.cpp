@@ -247,6 +247,55 @@ TEST(Migration, LetsOldEnergyReachANewDisk) {
   EXPECT_EQ(energy_j(fresh), energy_j(old));
 }
 
+TEST(Migration, LetsAGatewayCopyTheEnergyThatItLackedInFormat10) {
+  using namespace gateway;
+  constexpr UtcTime day = std::chrono::sys_days{std::chrono::year{2027} / 1 / 1};
+  constexpr AccountingRules rules{reference_model, 10ms, 1min};
+  // Its meter was last read 15 minutes into the day.
+  const auto convert = [&](const OldData& data, bool has_first_period, std::int64_t metered_ms) {
+    {
+      Database database = Database::open_as_it_is(data / "gateway-0/energy.db");
+      database.execute("DELETE FROM totals");
+      database.execute("UPDATE meters SET utc_ms = ?, energy_j = 900000000",
+                       milliseconds_of(day + 15min));
+      const auto add = [&](UtcTime start, std::int64_t ms) {
+        database.execute(
+            "INSERT INTO totals (length_s, start_ms, turbine, energy_j, metered_ms) VALUES (600, "
+            "?, 0, ?, ?)",
+            milliseconds_of(start), 100 * ms, ms);
+      };
+      if (has_first_period) add(day, 600'000);
+      add(day + 10min, metered_ms);
+    }
+    migrate_machine(data.path());
+  };
+  for (const bool has_first_period : {false, true}) {
+    const OldData complete{10, {"gateway-0"}};
+    const OldData lacking{10, {"gateway-0"}};
+    convert(complete, true, 300'000);
+    convert(lacking, has_first_period, 60'000);
+    EnergyLog theirs{complete / "gateway-0/energy.db", rules};
+    EnergyLog own{lacking / "gateway-0/energy.db", rules};
+    for (const UtcTime start : std::array<UtcTime, 4>{day, day + 10min, day, day + 10min}) {
+      own.merge(0, ten_minutes, theirs.first_period(ten_minutes, start, day + 1h).value(),
+                day + 1h);
+    }
+    const std::vector<EnergyRow> rows = own.rows(ten_minutes, day, day + 1h, 0);
+    EXPECT_NEAR(static_cast<double>(rows.at(0).totals.energy_j), 60e6, 10) << has_first_period;
+    EXPECT_NEAR(static_cast<double>(rows.at(1).totals.energy_j), 30e6, 10) << has_first_period;
+  }
+}
+
+TEST(OldExportOrder, FromAfterARollbackOutranksAllThatWereNumbered) {
+  std::array<std::string, 4> bodies{R"({"ordinal":1})", R"({"ordinal":900})", R"({"ordinal":800})",
+                                    R"({"ordinal":1})"};
+  std::vector<ExportOrderRow> orders;
+  for (std::string& body : bodies) orders.push_back({{std::ssize(orders), 7}, &body});
+  number_orders_since_rollback(orders);
+  EXPECT_EQ(bodies[0], R"({"ordinal":1})");
+  EXPECT_EQ(bodies[3], R"({"ordinal":901,"replaces":[800,900]})");
+}
+
 TEST(OldShelving, BeginsAtItsCycleAndOutlastsAnyChangeOfTheCycleLength) {
   EXPECT_EQ(upgraded_body("alarm", 0, R"([["safe_stop",3,391,618,3,0,17,1618,"erin","no boat"]])"),
             R"([["safe_stop",3,391,618,3,0,17,1618,"erin","no boat",618,60000000000,false]])");

@@ -304,5 +304,17 @@ TEST(Spares, NeedAPortForEveryLane) {
   EXPECT_THAT(refusal_of([&] { plan(config); }), HasSubstr("two nodes would use"));
 }
 
+TEST(AStage, IsPlannedAnewIfTheFirstSearchEndsUnbalanced) {
+  ArrayConfig config = with_loopback_spares(loopback_config(4, 5), 1);
+  config = with_stage(config, {.retired_hosts = {3}});
+  std::vector<HostConfig> added = more_loopback_hosts(config, 2, HostRole::active);
+  added[1].role = HostRole::spare;
+  config = with_stage(config, {.new_hosts = added});
+  config = with_stage(config, {.retired_hosts = {4}});
+  config = with_stage(config, {.retired_hosts = {1}});
+  EXPECT_NO_THROW(
+      plan(with_stage(config, {.new_hosts = more_loopback_hosts(config, 1, HostRole::active)})));
+}
+
 }  // namespace
 }  // namespace tidal

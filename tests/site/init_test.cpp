@@ -306,6 +306,39 @@ TEST(TheDoctor, ExaminesAHostThatHasNoReplica) {
   EXPECT_NO_THROW(examine(folder / "array.toml", 20ms, {}));
 }
 
+TEST(TheDoctor, ExaminesAPlantWhoseTurbinesAreAllRetired) {
+  const ScratchFolder scratch;
+  const fs::path site = scratch / "site";
+  init_site(site, NewSite{.turbines = 2,
+                          .hosts = {"127.3.1.1", "127.3.1.2", "127.3.1.3"},
+                          .plants = {"127.3.1.8", "127.3.1.9"},
+                          .data = "data"});
+  SiteConfig config = parse_config(read_text_file(site / "array.toml"));
+  config.array = with_stage(config.array, {.retired_turbines = {1}});
+  write_private_file(site / "array.toml",
+                     read_text_file(site / "array.toml") + last_stage_toml(config.array));
+  init_site(site, std::nullopt);
+  for (const char* plant : {"127.3.1.8", "127.3.1.9"})
+    EXPECT_NO_THROW(examine(machine_folder(site, plant) / "array.toml", 20ms, {}));
+}
+
+TEST_F(Init, ASecondNetworkIsAddedOnlyWithAGatewayThatServesOperatorsThere) {
+  SiteConfig site = read_config(site_ / "array.toml");
+  const auto add_second = [](auto& machines) {
+    for (auto& each : machines) each.ports.second_address = "10.2" + each.ports.address.substr(4);
+  };
+  add_second(site.array.hosts);
+  add_second(site.array.plants);
+  add_second(site.array.gateways);
+  const auto refusal = [&] {
+    write_private_file(site_ / "array.toml", to_toml(site));
+    return refusal_of([&] { init_site(site_, std::nullopt); });
+  };
+  EXPECT_THAT(refusal(), HasSubstr("give gateway 1 the http_address 10.2.0.1"));
+  site.array.gateways[1].http_address = "10.2.0.1";
+  EXPECT_EQ(refusal(), "");
+}
+
 TEST_F(Init, AMachineThatWasReplacedMayLaterReplaceAnother) {
   SiteConfig site = read_config(site_ / "array.toml");
   for (const auto& [host, address] : {std::pair{1, "10.0.0.1"}, {1, "10.1.0.5"}, {3, "10.0.0.1"}}) {

@@ -84,8 +84,8 @@ bool next_line(std::istream& stream, std::string& line) {
   return true;
 }
 
-// Gives `take` no line unless the hash of all is right.
-void read_backup(RereadableFile& file, std::string_view doing, const LineSink& take) {
+// Gives `take` no line unless the hash of all is right. Returns whether it is of a format below 12.
+bool read_backup(RereadableFile& file, std::string_view doing, const LineSink& take) {
   std::istream& stream = file.from_start();
   std::size_t lines = 0;
   std::string line;
@@ -113,6 +113,7 @@ void read_backup(RereadableFile& file, std::string_view doing, const LineSink& t
     if (is_old) migration::upgrade_backup_line(json);
     take(json);
   }
+  return is_old;
 }
 
 void restore_segment(gateway::Client& client, const std::string& ledger, const Json& segment) {
@@ -193,14 +194,6 @@ void require_own_backup(const BackupFlags& flags, const Json& line) {
                   flags.file, theirs, own));
 }
 
-// A gateway may not have heard of a change that another has just saved. But a report that took long
-// on its way is not taken, and one that was taken shows only for as long again.
-void wait_out_older_reports(gateway::Client& client) {
-  const auto cycles =
-      gateway::cycles_from(send_with_retries(client, "GET", "/api/v1/cycles").dump());
-  if (cycles) std::this_thread::sleep_for(2 * gateway::stale_cycles * cycles->length);
-}
-
 // Both return false if a turbine was left out.
 bool back_up(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
@@ -279,8 +272,19 @@ class LedgerRestore {
     if (!line.contains("ledger")) return true;
     const gateway::LogSegment segment = line.at("stretch");
     if (!gateway::is_plausible(segment)) return false;
-    if (line["ledger"] == "accounts") history_.add(accounts_.emplace_back(segment));
+    if (line["ledger"] == "accounts") accounts_.push_back(segment);
     return true;
+  }
+
+  void end_checking(bool is_old_backup) {
+    std::vector<migration::ExportOrderRow> orders;
+    for (gateway::LogSegment& segment : accounts_) {
+      for (gateway::LedgerRow& row : segment.rows) {
+        if (gateway::is_export_order(row)) orders.push_back({{row.tick, segment.log}, &row.body});
+      }
+    }
+    if (is_old_backup) migration::number_orders_since_rollback(orders);
+    for (const gateway::LogSegment& segment : accounts_) history_.add(segment);
   }
 
   void restore_accounts() {
@@ -397,7 +401,7 @@ bool restore(const BackupFlags& flags) {
   CheckedRestore restore_values;
   LedgerRestore ledgers{client, counts};
   RereadableFile file{flags.file};
-  read_backup(file, "checking", [&](const Json& line) {
+  const bool is_old = read_backup(file, "checking", [&](const Json& line) {
     require_own_backup(flags, line);
     if (flags.setpoints && line.contains("turbines")) {
       restore_values = check_values(client, line, counts);
@@ -406,6 +410,7 @@ bool restore(const BackupFlags& flags) {
       throw InputError(flags.file + " has entries that no gateway takes; nothing was restored");
     }
   });
+  ledgers.end_checking(is_old);
   check_rights(client, flags);
   try {
     const auto restore_accounts_and_limit = [&] {

@@ -8,6 +8,8 @@
 #include "client/terminal.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/maintenance/fleet.hpp"
+#include "gateway/monitoring/status.hpp"
+#include "gateway/orders/json.hpp"
 #include "gateway/orders/setpoints.hpp"
 
 namespace tidal {
@@ -66,6 +68,12 @@ Json send_with_retries(gateway::Client& client, const std::string& method, const
     if (is_temporary && retries < backup_retries) continue;
     return Json::parse(body_of(std::move(reply)));
   }
+}
+
+void wait_out_older_reports(gateway::Client& client) {
+  const auto cycles =
+      gateway::cycles_from(send_with_retries(client, "GET", "/api/v1/cycles").dump());
+  if (cycles) std::this_thread::sleep_for(2 * gateway::stale_cycles * cycles->length);
 }
 
 Json values_in_force(gateway::Client& client, Json& laws) {

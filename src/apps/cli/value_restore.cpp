@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <deque>
-#include <future>
 #include <thread>
 
+#include "apps/cli/restoring_orders.hpp"
 #include "client/backup_history.hpp"
 #include "core/base/errors.hpp"
 #include "gateway/http/messages.hpp"
@@ -27,33 +26,6 @@ Ratings ratings_of(gateway::Client& client) {
       .value_or(gateway::Summary{})
       .ratings;
 }
-
-// Each turbine may need an order of its own, and each order takes several cycles. So many are under
-// way at once. Their answers are taken on the caller's thread, in the order of the calls.
-template <typename Answer>
-class CallWindow {
- public:
-  // Waits for room. Give the result to the client, as the call's callback.
-  std::function<void(Answer)> add(std::function<void(Answer)> take) {
-    constexpr std::size_t most_calls = 32;
-    while (calls_.size() >= most_calls) take_oldest();
-    const auto answer = std::make_shared<std::promise<Answer>>();
-    calls_.emplace_back(answer->get_future(), std::move(take));
-    return [answer](Answer given) { answer->set_value(std::move(given)); };
-  }
-
-  void finish() {
-    while (!calls_.empty()) take_oldest();
-  }
-
- private:
-  void take_oldest() {
-    calls_.front().second(calls_.front().first.get());
-    calls_.pop_front();
-  }
-
-  std::deque<std::pair<std::future<Answer>, std::function<void(Answer)>>> calls_;
-};
 
 void count_lock(const Json& lock, BackupCounts& counts, const gateway::Reply& reply) {
   const std::optional<gateway::Result> result = gateway::result_from(reply.body);
@@ -88,47 +60,6 @@ void restore_locks(gateway::Client& client, const Json& wanted, BackupCounts& co
                 window.add(std::bind_front(count_lock, std::cref(lock), std::ref(counts))));
   }
   window.finish();
-}
-
-// No two may name one turbine. Returns each with the turbines that refused it because they are
-// locked or held. A lock is meant to keep its turbine from starting, so that refusal is no failure.
-std::vector<gateway::Submission> restore_unless_locked(
-    gateway::Client& client, const std::vector<gateway::Submission>& submissions,
-    BackupCounts& counts) {
-  std::vector<gateway::Submission> refusals;
-  CallWindow<gateway::Result> window;
-  const auto take = [&](const Change& change, const gateway::Result& result) {
-    gateway::Submission refused{.change = change};
-    for (const gateway::TurbineResult& one : result.turbines) {
-      const bool is_locked = one.reason == gateway::Reason::locked;
-      if (is_locked) refused.turbines.push_back(one.turbine);
-      if (is_locked && !one.has_no_holder && change.run == true) {
-        counts.not_started[one.turbine] = explain(one);
-      } else if (one.outcome != RequestOutcome::saved) {
-        counts.leave_out(one.turbine, explain(one));
-      }
-    }
-    if (!refused.turbines.empty()) refusals.push_back(std::move(refused));
-  };
-  for (const gateway::Submission& each : submissions) {
-    client.submit(each, window.add(std::bind_front(take, each.change)));
-  }
-  window.finish();
-  return refusals;
-}
-
-// A held unit takes a lower limit, but not in one change with a start or with a higher limit.
-void restore_each_limit(gateway::Client& client, const std::vector<gateway::Submission>& refusals,
-                        BackupCounts& counts) {
-  for (const auto limit : {&Change::power_limit_w, &Change::speed_limit_urad_s}) {
-    std::vector<gateway::Submission> submissions;
-    for (const gateway::Submission& refused : refusals) {
-      Change change;
-      change.*limit = refused.change.*limit;
-      if (change.*limit) submissions.push_back({refused.turbines, change});
-    }
-    restore_unless_locked(client, submissions, counts);
-  }
 }
 
 using Groups = std::map<Json, std::vector<TurbineId>>;  // turbines that need the same change
@@ -374,6 +305,7 @@ class ValueRestore {
     const gateway::Result result = stop.turbines.empty() ? gateway::Result{} : client_.submit(stop);
     for (const gateway::TurbineResult& one : result.turbines) {
       present_[one.turbine]["setpoints"]["run"] = false;
+      orders_.pass_over(one);
       if (one.outcome == RequestOutcome::saved) continue;
       counts_.leave_out(one.turbine, explain(one));
       for (auto& group : groups) std::erase(group.second, one.turbine);
@@ -498,7 +430,7 @@ class ValueRestore {
         counts_.left_out.insert(turbines.begin(), turbines.end());
       }
     }
-    restore_each_limit(client_, restore_unless_locked(client_, submissions, counts_), counts_);
+    orders_.submit(submissions);
   }
 
   // A unit's word that it has saved a setpoint is as good as a reading, and stays so if an operator
@@ -515,6 +447,7 @@ class ValueRestore {
 
   gateway::Client& client_;
   BackupCounts& counts_;
+  RestoringOrders orders_{client_, counts_};
   Json wanted_;       // what is to be sent
   Json end_state_;    // what has yet to be read back
   Json wanted_laws_;  // null where the backup does not say

@@ -120,6 +120,14 @@ class Rebalancer {
 
   [[nodiscard]] const Placement& placement() const { return placement_; }
 
+  [[nodiscard]] bool is_balanced(const std::vector<HostConfig>& hosts) const {
+    return std::ranges::all_of(active_, [&](HostId host) {
+      return std::ranges::none_of(active_, [&](HostId other) {
+        return meter_.load(other) > meter_.load(host) + 1 && hosts[other].zone == hosts[host].zone;
+      });
+    });
+  }
+
  private:
   struct TrialMove {
     NodeId replica;
@@ -233,10 +241,14 @@ class Rebalancer {
 
 }  // namespace
 
+// A search may end in a local minimum, which `verify` would refuse.
 Placement rebalance(const Placement& before, const ArrayConfig& config, Random random) {
-  Rebalancer search{before, config, random};
-  for (const bool with_spread : {false, true}) search.improve(with_spread);
-  return search.placement();
+  constexpr std::uint64_t most_retries = 32;
+  for (std::uint64_t retries = 0;; ++retries) {
+    Rebalancer search{before, config, retries == 0 ? random : random.stream(retries)};
+    for (const bool with_spread : {false, true}) search.improve(with_spread);
+    if (search.is_balanced(config.hosts) || retries == most_retries) return search.placement();
+  }
 }
 
 }  // namespace tidal

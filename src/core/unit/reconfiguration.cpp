@@ -12,8 +12,6 @@ constexpr int candidate_timeout_cycles = 3 * candidate_heartbeat_period_cycles;
 
 // A sound learner catches up in a fraction of this, once its library has started.
 constexpr Duration longest_catching_up = 5s;
-// The survivors may not have passed over the same spares, and then begin no move until they forget.
-constexpr std::int64_t longest_disagreement_cycles = 100;
 
 ReplicaIndex other_peer(const Outlook& replica, ReplicaIndex peer) {
   return replica.topology.peers[replica.topology.peers[0] == peer ? 1 : 0];
@@ -174,17 +172,27 @@ std::optional<Reconfiguration> ReconfigurationPolicy::take_order_to_forward() {
   return ordered_;
 }
 
-void ReconfigurationPolicy::watch(const Outlook& replica, const std::optional<Relocation>& move) {
-  const HostId learner = move ? move->host : no_host;
-  if (std::exchange(learner_, learner) != learner) watched_cycles_ = 0;
-  ++watched_cycles_;
-  if (!move && watched_cycles_ == longest_disagreement_cycles) passed_over_ = {};
-  if (!move || !replica.topology.is_spare(learner)) return;
-  const Duration start_up = is_library(replica.configuration().law) ? longest_start_up : 0ns;
-  if (watched_cycles_ * replica.topology.timetable.timing.cycle < longest_catching_up + start_up)
-    return;
-  watched_cycles_ = 0;
-  if (passed_over_.size() < limits::spares) passed_over_.push_back(learner);
+// Each spare gets a turn. The turns of the two survivors differ a little in length, so they come to
+// overlap even if one has restarted meanwhile.
+std::optional<Configuration> ReconfigurationPolicy::move_in_turn(const Outlook& replica,
+                                                                 const Membership& membership,
+                                                                 const AvailableLaws& laws) {
+  const std::optional<Configuration> move = unordered_move(replica, membership, passed_over_);
+  const auto moved = move ? moved_replica(replica.configuration(), *move) : std::nullopt;
+  if (!move || !moved) {
+    passed_over_.clear();
+    turn_cycles_ = 0;
+    return move;
+  }
+  const bool starts_library = laws.find_hosted(replica.configuration().law) != nullptr;
+  const Duration turn =
+      longest_catching_up + (starts_library ? longest_start_up : 0ns) + replica.index() * 500ms;
+  if (++turn_cycles_ * replica.topology.timetable.timing.cycle < turn) return move;
+  turn_cycles_ = 0;
+  if (passed_over_.full()) passed_over_.clear();
+  passed_over_.push_back(move->assignment.hosts[*moved]);
+  if (!unordered_move(replica, membership, passed_over_)) passed_over_.clear();
+  return move;
 }
 
 bool ReconfigurationPolicy::choose(const Outlook& replica, const Membership& membership,
@@ -192,11 +200,7 @@ bool ReconfigurationPolicy::choose(const Outlook& replica, const Membership& mem
   if (ordered_ && has_lapsed(ordered_->expiry, replica.cycle)) ordered_.reset();
   const bool obeys = ordered_ && can_adopt(replica, membership, ordered_->wanted) &&
                      laws.prepare(ordered_->wanted.law);
-  wanted_ = obeys ? ordered_->wanted : unordered_move(replica, membership, passed_over_);
-  if (!wanted_ && !passed_over_.empty()) {
-    passed_over_ = {};
-    wanted_ = unordered_move(replica, membership, passed_over_);
-  }
+  wanted_ = obeys ? ordered_->wanted : move_in_turn(replica, membership, laws);
 
   // A move can be finished only if both replicas that stay can save it.
   const auto moved = wanted_ ? moved_replica(replica.configuration(), *wanted_) : std::nullopt;

@@ -46,9 +46,7 @@ class ReconfigurationPolicy {
   void on_order(const Reconfiguration& order);
   void on_forwarded_order(const Reconfiguration& order);
 
-  // Call both in each cycle in which the replica votes. The second returns whether it needs a test
-  // of the disk.
-  void watch(const Outlook& replica, const std::optional<Relocation>& move);
+  // Call in each cycle in which the replica votes. Returns whether it needs a test of the disk.
   bool choose(const Outlook& replica, const Membership& membership, const AvailableLaws& laws = {});
   [[nodiscard]] const std::optional<Configuration>& wanted() const { return wanted_; }
   std::optional<Reconfiguration> take_order_to_forward();
@@ -57,14 +55,15 @@ class ReconfigurationPolicy {
   void write(Note& note, const Outlook& replica, const GroundState& state) const;
 
  private:
+  std::optional<Configuration> move_in_turn(const Outlook& replica, const Membership& membership,
+                                            const AvailableLaws& laws);
   [[nodiscard]] std::optional<Configuration> agreed_change(const Outlook& replica,
                                                            const GroundState& state) const;
 
   std::optional<Reconfiguration> ordered_;
   bool is_to_forward_ = false;
   std::optional<Configuration> wanted_;
-  HostId learner_ = no_host;
-  std::int64_t watched_cycles_ = 0;  // since that changed
+  std::int64_t turn_cycles_ = 0;
   SpareList passed_over_;
 };
 

@@ -220,7 +220,6 @@ void Replica::vote(LocalTime now) {
   if (has_ballot) {
     const GroundState& state = follower_.state();
     const Outlook replica = outlook(now);
-    reconfiguration_.watch(replica, state.move);
     if (reconfiguration_.choose(replica, state.membership, laws())) persister_.test_disk(cycle_);
     const Ballot& ballot = vote.ballot.emplace(follower_.machine().ballot(topology_.self.unit));
     if (is_leading() || owner_of(ballot.successor) == topology_.self.index) {

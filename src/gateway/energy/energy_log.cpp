@@ -133,6 +133,24 @@ std::vector<EnergySpan> select_spans(Database& database, SpanTable table, std::s
   return spans;
 }
 
+// Format 10 had no gaps. On a new disk it copied finished periods, but lacked the beginning of the
+// running one. Its periods have become spans without cycles.
+std::optional<EnergySpan> gap_in_converted_period(Database& database, const EnergySpan& theirs,
+                                                  const AccountingRules& rules) {
+  if (theirs.is_gap || theirs.to.cycle != Cycle{}) return std::nullopt;
+  std::optional<EnergyReading> first;
+  for (const SpanTable table : {SpanTable::gaps, SpanTable::spans}) {
+    for (const EnergySpan& own :
+         select_spans(database, table, "start_ms = ? AND turbine = ? AND to_cycle = 0",
+                      milliseconds_of(period_of(theirs.to)), theirs.turbine)) {
+      if (!first || own.from.at < first->at) first = own.from;
+    }
+  }
+  if (!first || first->at - theirs.from.at <= 1s || first->meter_j <= theirs.from.meter_j)
+    return std::nullopt;
+  return gap_between(theirs.turbine, theirs.from, *first, rules);
+}
+
 // A row that is longer than its period was booked while a wall clock went back. A day of which we
 // saw nothing may still have its share of a gap.
 bool is_better(const EnergyTotals& theirs, const EnergyTotals& mine, PeriodLength length) {
@@ -500,6 +518,7 @@ void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
     for (const auto& [turbine, at] : theirs.retirements) note_retired(turbine, at);
     for (const EnergySpan& span : theirs.spans) {
       extend_to(span, last, now);
+      if (const auto gap = gap_in_converted_period(open(), span, rules_)) save(*gap);
       fill_gaps(span);
     }
     if (!gateway) return;

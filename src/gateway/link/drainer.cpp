@@ -170,14 +170,10 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
     if (!looks_possible || is_decided) continue;
     if (!is_in_force(view.drain))
       ordered_against = view.drain.since;  // a repeat is not rolled back
-    const auto index = replica.index == no_replica ? std::nullopt : std::optional{replica.index};
-    orders.push_back({replica.unit,
-                      {index,
-                       view.drain.since,
-                       job.caller.owner,
-                       job.host,
-                       job.caller.in_place,
-                       {job.caller.owner_rest}}});
+    DrainOrder order{replica.index, view.drain.since,    job.caller.owner,
+                     job.host,      job.caller.in_place, {job.caller.owner_rest}};
+    if (replica.index == no_replica) order.replica.reset();
+    orders.emplace_back(replica.unit, order);
   }
   return false;
 }

@@ -7,8 +7,6 @@
 #include "core/unit/reconfiguration.hpp"
 #include "core/unit/state_machine.hpp"
 
-#include "core/law/discon.hpp"
-
 namespace tidal::gateway {
 namespace {
 
@@ -177,7 +175,6 @@ std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& arr
     const UnitHosts replica_hosts = replica_hosts_of(turbine, view, schedule);
     const bool is_known = view.reintegrated_replicas > 0 && view.configuration != Configuration{};
     Goal goal{turbine};
-    if (is_library(view.configuration.law)) goal.start_up = longest_start_up;
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       const ReplicaPlan& plan = schedule.units[turbine].replicas[index];
       const bool is_evacuated = view.drain.has_emptied_host() && view.drain.host == plan.host &&

@@ -35,7 +35,7 @@ LawFacts& facts_for(std::vector<LawFacts>& laws, Hash fingerprint) {
 bool may_have_tripped_under_its_law(TurbineId turbine, const TurbineView& view,
                                     const LawTrips& noted) {
   const Latch& latch = view.sample.feedback.latch;
-  return latch.is_set() && is_trip(latch.cause) &&
+  return latch.is_set() && is_trip(view.first_cause_of_stop()) &&
          (latch.since >= view.law_since || noted.contains({turbine, view.law, latch.since}));
 }
 

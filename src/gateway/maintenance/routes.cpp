@@ -240,6 +240,9 @@ void MaintenanceRoutes::move_replicas(const Call& call) {
   }
   std::vector<Goal> goals = goals_of_plan(host, array_, schedule, call.now);
   if (call.number("stage", 0, 1) == 1) goals = within_stage(std::move(goals), schedule);
+  for (Goal& goal : goals) {
+    if (is_library(array_.turbine(goal.turbine, call.now).law)) goal.start_up = longest_start_up;
+  }
 
   std::map<std::string, int> before;
   std::map<std::string, int> after;

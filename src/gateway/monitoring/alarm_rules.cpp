@@ -76,7 +76,8 @@ bool is_recorded_as_over(const Occurrence& occurrence, std::uint16_t self) {
 }
 
 bool is_drained(const HostSnapshot& host) {
-  return host.drained_replicas > 0 && host.drained_replicas == host.own_replicas();
+  return (host.drained_replicas > 0 || host.is_drained_unused) &&
+         host.drained_replicas == host.own_replicas();
 }
 
 Evaluation on_network(const NetworkHealth& network) {

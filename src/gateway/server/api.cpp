@@ -73,7 +73,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       monitoring_routes_(router_, gateway.view(), monitoring_, locks_),
       export_routes_(router_, gateway, loop, ledgers_.accounts()),
       maintenance_routes_(router_, gateway, loop, monitoring_, credentials_, copies_,
-                          ledgers_.accounts(), ledgers_.audit(), setup_.index),
+                          ledgers_.accounts(), setup_.index),
       logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config, setup_.names),
       webhook_(loop, ledgers_.accounts(), monitoring_, setup_.index, setup_.post),
       webhook_routes_(router_, webhook_),

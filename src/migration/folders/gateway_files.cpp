@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <deque>
+
 #include "gateway/locks/witness_file.hpp"
 #include "gateway/store/database.hpp"
 #include "migration/ledger_rows.hpp"
@@ -22,7 +24,7 @@ constexpr std::array database_names{"accounts.db", "audit.db", "idempotency.db",
                                     "energy.db"};
 
 // Format 10 kept no spans, so this makes one of each row, with readings that count back from the
-// last.
+// last. A row that was not metered throughout lacks its beginning, since its disk was new.
 constexpr std::array add_energy_spans{
     R"(CREATE TABLE spans (start_ms INT, turbine INT, from_ms INT, from_cycle INT, from_j INT,
                            to_ms INT, to_cycle INT, to_j INT, energy_j INT, is_metered INT,
@@ -34,14 +36,17 @@ constexpr std::array add_energy_spans{
     "INT)",
     "CREATE TABLE retirements (turbine INTEGER PRIMARY KEY, utc_ms INT)",
     R"(INSERT INTO spans
-       SELECT start_ms, turbine, start_ms, 0, max(to_j - energy_j, 0), to_ms, 0, max(to_j, 0),
-              energy_j, 1
-       FROM (SELECT start_ms, turbine, totals.energy_j,
+       SELECT start_ms, turbine, max(start_ms, to_ms - max(metered_ms, 1)), 0,
+              max(to_j - energy_j, 0), to_ms, 0, max(to_j, 0), energy_j, 1
+       FROM (SELECT start_ms, turbine, totals.energy_j, metered_ms,
                     max(min(start_ms + 600000, utc_ms), start_ms + 1) AS to_ms,
                     meters.energy_j + totals.energy_j - sum(totals.energy_j)
                       OVER (PARTITION BY turbine ORDER BY start_ms DESC) AS to_j
              FROM totals JOIN meters USING (turbine) WHERE length_s = 600))",
-    "INSERT INTO first_readings SELECT turbine, 0, 0, 0 FROM meters"};
+    R"(INSERT INTO first_readings
+       SELECT turbine, coalesce(from_ms, utc_ms), 0, coalesce(from_j, energy_j) FROM meters
+       LEFT JOIN (SELECT turbine, min(from_ms) AS from_ms, from_j FROM spans GROUP BY turbine)
+       USING (turbine))"};
 
 // Leaves the file as the first step of today's schema would have made it.
 void convert_energy(Database& database) {
@@ -77,29 +82,41 @@ void hand_locks_to_witness(const fs::path& folder, const std::vector<LedgerRowV1
   if (!file.save(entries)) throw DiskError("its locks cannot be saved for the witness", false);
 }
 
+int64_t checksum_of(const std::string& row) {
+  return static_cast<int64_t>(XXH3_64bits(row.data(), row.size()));
+}
+
 // A row's checksum must be checked before it is made anew, or damage would become the truth. The
 // locks of the intact rows are witnessed all the same.
 void convert_accounts(Database& database, const fs::path& folder) {
+  struct UpgradedRow {
+    int64_t number = 0;
+    std::string fields;  // all but the body, as the checksum covers them
+    std::string body;
+  };
   std::vector<LedgerRowV11> rows;
+  std::deque<UpgradedRow> upgraded;
+  std::vector<ExportOrderRow> orders;
   bool is_damaged = false;
   for (const auto& [log, number, tick, utc_ms, expires_utc_ms, kind, body, checksum] :
        database.query<int64_t, int64_t, int64_t, int64_t, int64_t, std::string, std::string,
                       int64_t>("SELECT * FROM entries")) {
     const std::string fields =
         fmt::format("{} {} {} {} {} {} ", log, number, tick, utc_ms, expires_utc_ms, kind);
-    const auto checksum_with = [&](const std::string& text) {
-      const std::string all = fields + text;
-      return static_cast<int64_t>(XXH3_64bits(all.data(), all.size()));
-    };
-    if (checksum != checksum_with(body)) {
+    if (checksum != checksum_of(fields + body)) {
       is_damaged = true;
       continue;
     }
-    if (const std::string upgraded = upgraded_body(kind, utc_ms, body); upgraded != body) {
-      database.execute("UPDATE entries SET body = ?, seal = ? WHERE life = ? AND number = ?",
-                       upgraded, checksum_with(upgraded), log, number);
-    }
     rows.push_back({log, tick, kind, body});
+    upgraded.push_back({number, fields, upgraded_body(kind, utc_ms, body)});
+    if (kind == "export_limit") orders.push_back({{tick, log}, &upgraded.back().body});
+  }
+  number_orders_since_rollback(orders);
+  for (std::size_t nth = 0; nth < rows.size(); ++nth) {
+    const auto& [number, fields, body] = upgraded[nth];
+    if (body == rows[nth].body) continue;
+    database.execute("UPDATE entries SET body = ?, seal = ? WHERE life = ? AND number = ?", body,
+                     checksum_of(fields + body), rows[nth].log, number);
   }
   hand_locks_to_witness(folder, rows);
   if (is_damaged) throw DiskError("an entry has been changed", true);

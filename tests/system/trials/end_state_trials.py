@@ -1,11 +1,12 @@
 """A command exits with 0 only if it has reached its end state, and then it does."""
 
+import asyncio
 import json
 import shutil
 import subprocess
 
 from harness.async_site import need, until
-from harness.launcher import PLANT, ROOT
+from harness.launcher import PLANT, ROOT, paused
 from trials.trial import TIDAL, trial
 
 
@@ -20,6 +21,16 @@ async def repeat_until_done(t, *words):
 
     t.demand(await until(is_done, 60), f"`tidal {words[0]}` keeps failing: {said[-1:]}")
     return said[-1]
+
+
+async def run_a_library(t):
+    """On turbine 0."""
+    site = t.site
+    library = TIDAL.with_name("libexample-discon.so")
+    await t.command("law", "install", "mine", library, "--input", ROOT / "examples/discon/settings.txt")
+    for machine in site.addresses:
+        shutil.copytree(site.site / "laws", site.home(machine) / "laws", dirs_exist_ok=True)
+    await repeat_until_done(t, "law", "rollout", "mine", "--turbine", 0, "--untested")
 
 
 async def lose_every_disk(t):
@@ -163,17 +174,33 @@ async def disks_that_are_mounted_late_keep_what_they_have(t):
 @trial("G9")
 async def a_restore_that_cannot_switch_the_law_runs_no_turbine_on_reset_parameters(t):
     site, file = t.site, t.site.folder / "backup"
-    library = TIDAL.with_name("libexample-discon.so")
-    await t.command("law", "install", "mine", library, "--input", ROOT / "examples/discon/settings.txt")
-    for machine in site.addresses:
-        shutil.copytree(site.site / "laws", site.home(machine) / "laws", dirs_exist_ok=True)
-    await repeat_until_done(t, "law", "rollout", "mine", "--turbine", 0, "--untested")
+    await run_a_library(t)
     await repeat_until_done(t, "backup", file)
-    await t.must("/laws/switch", {"turbines": [0], "law": "pitch_and_brake"})
-    await t.must("/parameters", {"turbines": [0], "parameters": {"cut_out_flow_mm_s": 2000}})
+    await repeat_until_done(t, "law", "rollout", "pitch_and_brake", "--turbine", 0, "--untested")
+    await t.must("/parameters", {"turbines": [0], "parameters": {"cut_out_mm_s": 2000}})
     await site.switch_off(("host", site.hosts_of(0)[2]))
     status, text = await t.tidal("restore", file, "--setpoints")
     t.demand(status == 1 and not (await t.settled(0))["run"], f"it may run, after {status}: {text}")
     site.switch_on(("host", site.hosts_of(0)[2]))
     await repeat_until_done(t, "restore", file, "--setpoints")
     t.demand((await t.settled(0))["run"], "the repeat has not started it")
+
+
+@trial("G9")
+async def a_restore_undoes_no_order_that_is_given_while_it_runs(t):
+    site, file = t.site, t.site.folder / "backup"
+    await t.lock(3, holder="ann")
+    await repeat_until_done(t, "backup", file)
+    await t.must("/unlock", {"turbines": [3], "holder": "ann", "reason": "done"})
+    await t.set(1, power_limit_w=200_000)
+    await repeat_until_done(t, "law", "rollout", "storm_control", "--turbine", 0, "--untested")
+    await site.switch_off(("host", site.hosts_of(0)[2]))  # so the switch back holds the restore up
+    with subprocess.Popen(site.command("restore", file, "--setpoints"), stdout=subprocess.DEVNULL) as restore:
+        await t.row(3, lambda row: "locks" in row, "the restore's first order")
+        with paused([restore.pid]):
+            await t.set(1, run=False)
+            await t.set(2, power_limit_w=50_000)
+        await asyncio.to_thread(restore.wait)
+    rows = [await t.settled(1), await t.row(2)]
+    t.demand(not rows[0]["run"] and rows[1]["power_limit_w"] == 50_000, f"it has left {rows}")
+    t.demand(rows[0]["power_limit_w"] > 200_000, "the stopped turbine lacks the backup's limit")

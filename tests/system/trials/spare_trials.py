@@ -1,10 +1,11 @@
-"""What is said of an idle spare is true."""
+"""What is said of a spare, and of the moves to and from it, is true."""
 
 import asyncio
 import resource
 
 from harness.async_site import need, until
 from harness.launcher import PLANT, copy_as_another_build
+from trials.end_state_trials import run_a_library
 from trials.trial import TIDAL, trial
 
 SPARE = "host", 3
@@ -47,3 +48,22 @@ async def an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build(t):
     async with t.hook(restart_all_but_the_spare) as restart:
         status, text = await t.tidal(*upgrade, restart, program=newer)
     t.demand(status == 1 and "host 3, a spare, does not run" in text, f"it exits with {status}: {text}")
+
+
+@trial("G3", hosts=3, spares=1, spare_after_s=1)
+async def a_hand_back_waits_as_long_as_a_library_may_take_to_start(t):
+    site, host = t.site, ("host", 0)
+    await run_a_library(t)
+    await t.command("law", "rollout", "mine", "--all", "--untested")
+
+    async def is_replaced():
+        return (await t.must("/hosts"))["hosts"][3]["whole"] == 8
+
+    await site.switch_off(host)
+    await need(is_replaced, "the takeover")
+    with site.cut(site.udp([PLANT], [host])):  # so its replicas cannot catch up yet
+        site.switch_on(host)
+        hand_back = asyncio.create_task(t.tidal("hand-back", "--host", 0))
+        await asyncio.sleep(3.5)
+    status, text = await hand_back
+    t.demand(status == 0, f"it exits with {status}: {text}")

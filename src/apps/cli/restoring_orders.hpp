@@ -1,0 +1,141 @@
+// How a restore gives its orders, and what it makes of their answers.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <future>
+
+#include "apps/cli/backup_calls.hpp"
+#include "gateway/orders/json.hpp"
+
+namespace tidal {
+
+// Each turbine may need an order of its own, and each order takes several cycles. So many are under
+// way at once. Their answers are taken on the caller's thread, in the order of the calls.
+template <typename Answer>
+class CallWindow {
+ public:
+  // Waits for room. Give the result to the client, as the call's callback.
+  std::function<void(Answer)> add(std::function<void(Answer)> take) {
+    constexpr std::size_t most_calls = 32;
+    while (calls_.size() >= most_calls) take_oldest();
+    const auto answer = std::make_shared<std::promise<Answer>>();
+    calls_.emplace_back(answer->get_future(), std::move(take));
+    return [answer](Answer given) { answer->set_value(std::move(given)); };
+  }
+
+  void finish() {
+    while (!calls_.empty()) take_oldest();
+  }
+
+ private:
+  void take_oldest() {
+    calls_.front().second(calls_.front().first.get());
+    calls_.pop_front();
+  }
+
+  std::deque<std::pair<std::future<Answer>, std::function<void(Answer)>>> calls_;
+};
+
+// Gives a restore's orders, each on the condition that nobody has set its values since the restore
+// read the array. Such a later order stays, as if it had come after the restore.
+class RestoringOrders {
+ public:
+  RestoringOrders(gateway::Client& client, BackupCounts& counts)
+      : client_(client), counts_(counts) {
+    wait_out_older_reports(client);
+    const Json rows = send_with_retries(client, "GET", gateway::status_path).at("turbines");
+    for (const Json& row : rows) {
+      const auto generation = std::stoull(row.value("generation", "0"), nullptr, 16);
+      seen_.push_back({{row.value("revision", Revision{}.value)},
+                       static_cast<GenerationId>(generation),
+                       row.contains("awaits_locks") || row.contains("hold")});
+    }
+  }
+
+  // No two may name one turbine. A held unit takes a lower limit, but not in one change with a
+  // start or with a higher limit. And a later order may have set only one value.
+  void submit(const std::vector<gateway::Submission>& submissions) {
+    const std::vector<gateway::Submission> refusals = submit_once(submissions);
+    submit_alone(&Change::power_limit_w, refusals);
+    submit_alone(&Change::speed_limit_urad_s, refusals);
+    submit_alone(&Change::run, refusals);
+  }
+
+  // The restore's own stop bars none of its later orders, unless another order may have come first.
+  void pass_over(const gateway::TurbineResult& own_stop) {
+    Revision& seen = seen_.at(own_stop.turbine).revision;
+    if (own_stop.revision == seen + 1) seen = own_stop.revision;
+  }
+
+ private:
+  struct SeenUnit {
+    Revision revision;
+    GenerationId generation{};
+    bool is_held = false;  // so a later order may only be a witness's, and older than the backup
+  };
+
+  void submit_alone(auto Change::*value, const std::vector<gateway::Submission>& refusals) {
+    std::vector<gateway::Submission> submissions;
+    for (const gateway::Submission& refused : refusals) {
+      gateway::Submission alone{refused.turbines};
+      alone.change.*value = refused.change.*value;
+      if (alone.change.run == true)
+        std::erase_if(alone.turbines, [&](TurbineId id) { return counts_.left_out.contains(id); });
+      if (alone.change.*value && !alone.turbines.empty()) submissions.push_back(alone);
+    }
+    submit_once(submissions);
+  }
+
+  // Returns each with the turbines that refused it for a lock, a hold or a later order.
+  std::vector<gateway::Submission> submit_once(
+      const std::vector<gateway::Submission>& submissions) {
+    std::vector<gateway::Submission> refusals;
+    CallWindow<gateway::Result> window;
+    const auto take = [&](const Change& change, const gateway::Result& result) {
+      gateway::Submission refused{.change = change};
+      for (const gateway::TurbineResult& one : result.turbines) {
+        if (may_take_a_part(change, one)) refused.turbines.push_back(one.turbine);
+      }
+      if (!refused.turbines.empty()) refusals.push_back(std::move(refused));
+    };
+    for (gateway::Submission each : submissions) {
+      // Parameters take several orders of the restore's own.
+      if (each.change.tuning == Tuning{}) {
+        for (const TurbineId id : each.turbines) {
+          each.seen.push_back(seen_.at(id).revision);
+          each.seen_in.push_back(seen_.at(id).generation);
+        }
+      }
+      client_.submit(each, window.add(std::bind_front(take, each.change)));
+    }
+    window.finish();
+    return refusals;
+  }
+
+  // A lock is meant to keep its turbine from starting, so that refusal is no failure.
+  bool may_take_a_part(const Change& change, const gateway::TurbineResult& one) {
+    const SeenUnit& seen = seen_.at(one.turbine);
+    const bool is_locked = one.reason == gateway::Reason::locked;
+    const bool is_overtaken =
+        one.reason == gateway::Reason::conflict && !seen.is_held &&
+        (one.current ? one.current->generation_id : one.generation) == seen.generation;
+    if (is_overtaken) {
+      if (overtaken_.insert(one.turbine).second)
+        fmt::print(stderr, "Turbine {} keeps an order that was given meanwhile\n", one.turbine);
+    } else if (is_locked && !one.has_no_holder && change.run == true) {
+      counts_.not_started[one.turbine] = explain(one);
+    } else if (one.outcome != RequestOutcome::saved || one.reason != gateway::Reason::none) {
+      counts_.leave_out(one.turbine, explain(one));
+    }
+    return is_locked || is_overtaken;
+  }
+
+  gateway::Client& client_;
+  BackupCounts& counts_;
+  std::vector<SeenUnit> seen_;  // by turbine
+  std::set<TurbineId> overtaken_;
+};
+
+}  // namespace tidal
