@@ -42,5 +42,5 @@ latch and no entry, from more than eight cold starts ago.
 ## A lowered format
 
 To treat it like a lost law would hold the turbine until all three replicas could agree on a raise ([TOOLS-13](bugs/tools-13.md)). But no order lowers a
-format, so there is nothing for an engineer to choose. The gateway raises it again once the hold is over. During the hold that would count as a new order
-on disks that may yet be replaced by the right ones.
+format, so there is nothing for an engineer to choose. We first had the gateway raise it once the hold was over, since before that it would count as a new order
+on disks that may yet be replaced by the right ones. But `upgrade --check` then passed 0.1 s after `confirm-locks`. So a confirmation now waits for the raise, where one is possible.

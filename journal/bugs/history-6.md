@@ -1,6 +1,6 @@
 # HISTORY-6: The repeat of a keyed order calls `unknown` what its first answer called `saved`
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `Idempotency::keep_answer` in src/gateway/orders/idempotency.cpp keeps nothing if any turbine's outcome is unknown. So a repeat asks all units again, which have dropped their receipts by then.
 
-**Fix:** None yet.
+**Fix:** Such an answer is kept in the ledger too. A repeat still asks the units, and takes from it each outcome that they can no longer tell. 3bddfc9d has this bug too.
 
-**Test:** `tests/open_bugs/record/a_keyed_repeat_forgets_the_turbines_that_were_saved.py`.
+**Test:** `IdempotencyKeys.KeepTheSettledPartOfAnAnswerWithAnUnknownOutcome`.
+
+**Cost:** One more entry in the ledger for such an answer.

@@ -8,8 +8,8 @@
 
 **Cause:** src/gateway/link/witness.cpp takes in only saved states, and has room for six holders.
 
-**Fix:** A witness now takes in a lock as soon as a replica reports it decided. If a cold start lacks it, the turbine is held, and a confirmation retakes it. That mends the case. What is open is the seventh holder: the turbine stays locked, but under `unknown:displaced` and not the oldest holder's name.
+**Fix:** A witness now also takes in a lock that the turbine has had for half a second, and so has on its own disk. If a cold start lacks it, the turbine is held, and a confirmation retakes it. That mends the case. We first took in every decided lock, but then a plain power cut could hold the turbine, against P16. What is open is a lock that is lost within that half second, or while the turbine's disk is known to fail, and the seventh holder: the turbine stays locked, but under `unknown:displaced`.
 
-**Test:** None yet. The seventh holder has no case. `AColdStart.ThatLacksALockWhichWasListedButNeverSavedGetsItBack` guards the rest.
+**Test:** None yet. What is open has no case. `AColdStart.ThatLacksALockWhichWasListedButNeverSavedGetsItBack` guards the rest.
 
-**Cost:** A power cut that loses a lock before any disk of its unit has it now needs an engineer, if a gateway had seen that lock.
+**Cost:** A turbine's disk that has just begun to fail counts as one that went back, if no host has saved the lock either.

@@ -8,8 +8,8 @@
 
 **Cause:** Only the replicas and the turbine remember the format. A witness's entry has none.
 
-**Fix:** Each gateway's witness saves the highest format that it has seen in a unit. Once the hold is over and all three replicas speak that format, the gateway raises it again. [The design](../format-13.md).
+**Fix:** Each gateway's witness saves the highest format that it has seen in a unit. The gateway raises it again just before it sends a confirmation or, if a replica cannot take part then, as soon as all three can. [The design](../format-13.md).
 
-**Test:** `AMixedUnit.IsRaisedAgainAfterItsDisksHaveGoneBackOnceAllThreeCan`.
+**Test:** `AColdStart.FromOldDisksGetsItsFormatBackBeforeItIsConfirmed` and `AMixedUnit.IsRaisedAgainAfterItsDisksHaveGoneBackOnceAllThreeCan`.
 
 **Cost:** The unit is in the old format while it is held. The second raise is in the unit's records, but not in the audit trail.

@@ -104,6 +104,7 @@ TEST_F(AColdStart, ThatLacksALockWhichWasListedButNeverSavedGetsItBack) {
   report(1, [](Report& it) {
     it.newest.version.revision = it.newest.version.revision + 1;
     it.newest.locks.held.push_back(lock_id_of("olga"));
+    it.sample.feedback.locks = it.newest.locks;
     count_change(it.seal);
     it.is_seal_saved = false;
   });
@@ -368,6 +369,32 @@ TEST_F(AColdStart, GetsNoLawBackOnceTheConfirmationsSenderHasLeft) {
   serve(1s);
   abandon_a_confirmation(order());
   EXPECT_EQ(unit().law, older);
+}
+
+TEST_F(AColdStart, FromOldDisksGetsItsFormatBackBeforeItIsConfirmed) {
+  const auto show_format = [&](Format format) {
+    report(1, [=](Report& it) {
+      it.configuration.format = format;
+      it.configuration_saved = true;
+      if (it.build.laws.empty()) it.build.laws.push_back(it.configuration.law);
+    });
+  };
+  show_format(newest_format);
+  lock(olga, "divers");
+  restart_both([&] {
+    cold_start_from(first_disks);
+    show_format(oldest_format);
+  });
+  const std::vector<Configuration>& wanted = machines[0].array.replica(1, 0).wanted;
+  pass(200ms);
+  EXPECT_THAT(wanted, IsEmpty());
+  begin(site_token, "confirm-locks", order());
+  serve(1s);
+  pass(200ms);
+  ASSERT_TRUE(is_held());
+  show_format(wanted.at(0).format);
+  serve(1s);
+  EXPECT_FALSE(is_held());
 }
 
 TEST_F(AColdStart, IsNotConfirmedOnceTheSenderHasLeft) {

@@ -98,6 +98,19 @@ TEST_F(IdempotencyKeys, ThatAreReplayedLeaveNoLowerRevisionInTheStatus) {
   EXPECT_EQ(shown(), 5);
 }
 
+TEST_F(IdempotencyKeys, KeepTheSettledPartOfAnAnswerWithAnUnknownOutcome) {
+  const Json both{{"turbines", {0, 1}}, {"power_limit_w", 300'000}};
+  const Pending half = post(0, both);
+  answer(0, 0, Outcome::on_disk, Cycle{1100});
+  answer(0, 1, Outcome::forgotten);
+  const Json results = await(half).body["results"];
+  ASSERT_EQ(results[0]["outcome"], "saved");
+  pass(3s);
+  const Pending repeat = post(1, both);
+  for (const TurbineId turbine : every_turbine(2)) answer(1, turbine, Outcome::forgotten);
+  EXPECT_EQ(await(repeat).body["results"], results);
+}
+
 // Turbine 0 answers nothing, and gateway 0 has sent it all that it will.
 class ABusyTurbine : public IdempotencyKeys {
  protected:

@@ -310,31 +310,38 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   }
   if (!is_deciding(report)) return;
   if (report.is_seal_saved) witness_.on_saved(replica, state);
-  restore_format(replica, report, now);
+  const std::optional<Reconfiguration> raise = lost_raise(turbine, report, now);
+  if (raise) outbox_.push_back({replica, *raise});
   if (!report.seal.is_held && !report.seal.owes_any()) return;
 
   export_controller_.note_share(witness_.entry(turbine).values, now);
   if (witness_.objects(turbine)) export_controller_.note_lost(witness_.entry(turbine).values);
   const bool is_ready = is_ready_to_vouch(turbine, now);
   view_.set_awaits_export_limit(turbine, !is_ready);
-  if (const std::optional<Testimony> testimony = witness_.testimony(turbine, now, is_ready)) {
+  const std::optional<Testimony> testimony = witness_.testimony(turbine, now, is_ready);
+  if (testimony && !(raise && testimony->confirmation)) {
     outbox_.push_back({replica, *testimony});
   }
 }
 
 // Old disks may be from before a raise. No order lowers a format, so it takes no engineer to tell
-// which is the later. But a held unit may yet get its right disks back, and a raise that the unit
-// cannot agree on would keep out other changes.
-void Gateway::restore_format(NodeId replica, const Report& report, LocalTime now) {
+// which is the later. But until it is confirmed, a held unit may yet get its right disks back. And
+// a raise that the unit cannot agree on would keep out other changes.
+std::optional<Reconfiguration> Gateway::lost_raise(TurbineId turbine, const Report& report,
+                                                   LocalTime now) const {
   Configuration wanted = report.configuration;
-  wanted.format = witness_.highest_format(replica.unit);
-  if (wanted.format <= report.configuration.format || report.seal.is_held) return;
+  wanted.format = witness_.highest_format(turbine);
+  if (wanted.format <= report.configuration.format) return std::nullopt;
+  if (report.seal.is_held && !witness_.is_confirming(turbine, now)) return std::nullopt;
+  const TurbineView view = view_.turbine(turbine, now);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const std::optional<ReceivedReport>& each = view_.replica(replica.unit, index);
-    if (!each || !each->report.build.formats.speaks(wanted.format)) return;
+    const std::optional<ReceivedReport>& each = view_.replica(turbine, index);
+    if (!each || !view.healthy[index]) return std::nullopt;
+    const Build& build = each->report.build;
+    if (!build.formats.speaks(wanted.format) || !contains(build.laws, wanted.law))
+      return std::nullopt;
   }
-  if (std::ranges::count(view_.turbine(replica.unit, now).healthy, true) == replicas_per_unit)
-    outbox_.push_back({replica, Reconfiguration{wanted}});
+  return Reconfiguration{wanted};
 }
 
 // No gateway may live to give the turbine its share of the export limit once it runs.

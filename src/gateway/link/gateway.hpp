@@ -174,7 +174,8 @@ class Gateway {
   [[nodiscard]] Format format_of_array(LocalTime now) const;
   bool check_delay(const Delivery& delivery, Duration delay);
   void bear_witness(NodeId replica, const Report& report, LocalTime now);
-  void restore_format(NodeId replica, const Report& report, LocalTime now);
+  [[nodiscard]] std::optional<Reconfiguration> lost_raise(TurbineId turbine, const Report& report,
+                                                          LocalTime now) const;
   [[nodiscard]] bool is_ready_to_vouch(TurbineId turbine, LocalTime now) const;
   void control_export(LocalTime now);
   void count(NodeId replica, const Answer& answer, LocalTime now);

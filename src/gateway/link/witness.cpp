@@ -164,6 +164,14 @@ void drop_unlocked(WitnessEntry& entry, const VersionedSetpoints& before,
   entry.values.locks.held.erase_if(has_unlocked);
 }
 
+// Until then, a mere power cut may lose them, and that must need no engineer.
+bool has_turbine_saved_locks(const Report& report) {
+  constexpr std::int64_t saving_cycles = 50;
+  const ActuatorFeedback& turbine = report.sample.feedback;
+  return turbine.locks == report.newest.locks && !turbine.disk_failing &&
+         report.sample.cycle > turbine.locks.changed + saving_cycles;
+}
+
 }  // namespace
 
 Locks WitnessEntry::locks() const {
@@ -218,7 +226,7 @@ bool Witness::has_only_gone_back(const Unit& unit) const {
   return seal.spoken_for.empty() && !starts.empty() && std::ranges::all_of(starts, is_in_its_past);
 }
 
-// A lock is listed as soon as it is decided, and someone may rely on it though no disk takes it.
+// A lock is listed as soon as it is decided, and someone may rely on it though no host saves it.
 bool Witness::add_unsaved_locks(Unit& unit) const {
   WitnessEntry& entry = unit.entry;
   const SealedState& state = unit.decided;
@@ -259,7 +267,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
     if (has_only_waited(state) && unit.checked_generation == state.values.generation_id) {
       entry.seal.top = std::max(before.seal.top, unit.checked_top);
     }
-    add_unsaved_locks(unit);
+    if (!before.added.empty() && before.added_in.top > state.seal.top) add_unsaved_locks(unit);
   } else {
     unit.checked_generation = state.values.generation_id;
     unit.checked_top = state.seal.top;
@@ -328,7 +336,6 @@ void Witness::on_decided(TurbineId turbine, const SealedState& state) {
   const bool is_older = is_of_one_generation(state, decided) && state.seal.top < decided.seal.top;
   if (!is_older) decided = state;
   follow_lineage(at(turbine).of_present, state);
-  if (add_unsaved_locks(at(turbine))) ++changes_;
 }
 
 // A disk holds all that came before its state, so the earlier of two states is on both disks.
@@ -369,6 +376,7 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
                                 is_on_history_of_latch(unit)};
   update_latch(unit, [&](WatchedLatch& latch) { latch.observe(report, standing); });
   unit.has_objected |= objects(turbine);
+  if (is_deciding && has_turbine_saved_locks(report) && add_unsaved_locks(unit)) ++changes_;
   const Format format = report.configuration.format;
   if (is_deciding && report.configuration_saved && format > std::max(unit.format, first_format)) {
     unit.format = format;

@@ -34,6 +34,9 @@ Hash hash_of_text(std::string_view text) {
   return std::bit_cast<std::array<Hash, 2>>(digest<16>(text))[0];
 }
 
+// A request's partial answers are kept among the whole ones, under the ids that follow its own.
+RequestId next_place(RequestId id) { return RequestId{static_cast<std::uint64_t>(hash_of(id))}; }
+
 Json json_of(const KeyClaim& claim) {
   Json body{{"key", claim.key},           {"body", claim.body},        {"gateway", claim.gateway},
             {"start", claim.start.value}, {"numbers", claim.turbines}, {"all", claim.is_for_all},
@@ -182,7 +185,8 @@ Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatc
   ledger.subscribe("used_claims", [this](const LedgerEntry& entry) {
     keys_.observe(places_from<UsedClaims>(entry.body));
   });
-  ledger.subscribe("answer", std::bind_front(&Idempotency::apply_answer, this));
+  ledger.subscribe("answer", std::bind_front(&Idempotency::apply_answer, this, false));
+  ledger.subscribe("partial_answer", std::bind_front(&Idempotency::apply_answer, this, true));
   ledger.subscribe("part_of_order", std::bind_front(&Idempotency::apply_part, this));
   ledger.subscribe("unchecked_stop", std::bind_front(&Idempotency::apply_unchecked_stop, this));
 }
@@ -320,19 +324,35 @@ std::vector<std::vector<TurbineId>> Idempotency::parts_of(const KeyedCall& whole
   return parts;
 }
 
-// An unknown outcome is not stored, so that a repeat asks the units again.
-void Idempotency::keep_answer(const KeyedCall& call, const Result& result) {
-  if (result.count(RequestOutcome::unknown) > 0) return;
-  const Json answer{{"id", id_for(call.key, call.body)},
-                    {"status", status_of(result)},
-                    {"text", to_json(result)}};
-  ledger_.append("answer", answer, key_lifetime);
+// An answer with an unknown outcome is *partial*. It is not replayed, so that a repeat asks the
+// units again. But they soon forget, so it stands in wherever they can no longer tell.
+void Idempotency::keep_answer(const KeyedCall& call, Result& result) {
+  const RequestId id = id_for(call.key, call.body);
+  std::map<TurbineId, TurbineResult> settled;
+  for (RequestId place = next_place(id); answers_.contains(place); place = next_place(place)) {
+    const Result earlier = result_from(*answers_.at(place).body).value_or(Result{});
+    for (const TurbineResult& one : earlier.turbines) {
+      if (one.outcome != RequestOutcome::unknown) settled.emplace(one.turbine, one);
+    }
+  }
+  bool has_news = false;
+  for (TurbineResult& one : result.turbines) {
+    const bool is_unknown = one.outcome == RequestOutcome::unknown;
+    if (is_unknown && settled.contains(one.turbine)) one = settled.at(one.turbine);
+    has_news |= !is_unknown && !settled.contains(one.turbine);
+  }
+  const bool is_partial = result.count(RequestOutcome::unknown) > 0;
+  if (is_partial && !has_news) return;
+  const Json answer{{"id", id}, {"status", status_of(result)}, {"text", to_json(result)}};
+  ledger_.append(is_partial ? "partial_answer" : "answer", answer, key_lifetime);
 }
 
-void Idempotency::apply_answer(const LedgerEntry& entry) {
+void Idempotency::apply_answer(bool is_partial, const LedgerEntry& entry) {
   HttpResponse answer = json_response(entry.body.at("text"), entry.body.at("status"));
   answer.headers.emplace_back("Idempotent-Replayed", "true");
-  const RequestId id = entry.body.at("id");
+  RequestId id = entry.body.at("id");
+  if (is_partial) id = next_place(id);
+  while (is_partial && answers_.contains(id)) id = next_place(id);
   if (!answers_.emplace(id, answer).second) return;
   answers_by_age_.emplace_back(loop_.now(), id);
   answer_bytes_ += answer.body->size();

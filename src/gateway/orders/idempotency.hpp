@@ -97,9 +97,10 @@ class Idempotency {
   void send(const KeyedCall& call, const Submission& submission, const Done& done);
   void send_unchecked(const KeyedCall& call, const Submission& submission, const Done& done);
   void warn_of_earlier_attempt(const KeyedCall& call, Result& result) const;
-  void keep_answer(const KeyedCall& call, const Result& result);
+  // Also gives `result` what earlier attempts have settled.
+  void keep_answer(const KeyedCall& call, Result& result);
   void keep_reach(LocalTime now);
-  void apply_answer(const LedgerEntry& entry);
+  void apply_answer(bool is_partial, const LedgerEntry& entry);
   void apply_part(const LedgerEntry& entry);
   void apply_unchecked_stop(const LedgerEntry& entry);
 

@@ -217,6 +217,7 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
     conclude(audited);
   };
   const auto done = [=, this](const Result& result) {
+    if (keyed) gateway_.note_replayed(result);  // another gateway may have got a part of it
     finish(audit_result_of(result), [this, respond, result] { answer(respond, result); });
   };
   if (!keyed) return dispatcher_.submit(submission, done);
