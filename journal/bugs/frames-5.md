@@ -12,4 +12,4 @@
 
 **Test:** `AForcedColdStart.LapsesASecondAfterItWasSent` and `AForcedColdStart.LapsesEvenIfItsBaseIsAlreadyOnOffer`.
 
-**Cost:** A gateway whose round trip to a unit is near 30 cycles cannot give it such orders.
+**Cost:** A gateway whose round trip to a unit is near 50 cycles cannot give it such orders.

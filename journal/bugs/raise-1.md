@@ -1,6 +1,6 @@
 # RAISE-1: A reboot of the plant and two hosts puts units an hour apart
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of format 13 and the fixes that came with it.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The fix of [UNIT-2](unit-2.md) caused it; before it, these units stay on one time. `disk_report` in src/core/unit/base_search.cpp reports the disk's resumption whenever the turbine has restarted, even if that has kept its disk and a running replica has kept the time. Nothing brings the units together again ([LISTED-15](listed-15.md)).
 
-**Fix:** None yet.
+**Fix:** A replica reports its resumption only if the turbine's disk does not know the replica's generation.
 
-**Test:** `tests/open_bugs/cluster/a_reboot_of_the_plant_and_two_hosts_puts_units_an_hour_apart.py`.
+**Test:** `AUnit.KeepsItsTimeIfItsTurbineAndTwoReplicasRestartOnTheirOwnDisks`.
+
+**Cost:** See [UNIT-2](unit-2.md).

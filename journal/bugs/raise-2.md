@@ -1,6 +1,6 @@
 # RAISE-2: One start on empty folders makes the gateways raise the format, and ends the rollback
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of format 13 and the fixes that came with it.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The fix of [TOOLS-13](tools-13.md) caused it; before it, the same steps with a rehearsed upgrade end in format 12. A unit on empty disks begins in the newest format. `Witness::on_sample` in src/gateway/link/witness.cpp keeps that as the highest, though the gateway objects to that unit's history. `Gateway::restore_format` then orders it for the true one.
 
-**Fix:** None yet.
+**Fix:** A witness notes a format only in a unit that is released, and that it has vouched for.
 
-**Test:** `tests/open_bugs/cluster/a_start_on_empty_folders_raises_the_format_for_good.py`.
+**Test:** `AColdStart.FromEmptyDisksThatNobodyConfirmsCountsAsNoRaise`.
+
+**Cost:** None.

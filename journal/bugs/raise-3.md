@@ -1,6 +1,6 @@
 # RAISE-3: A held turbine drops the limits beside a stop, and the answer does not say so
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of format 13 and the fixes that came with it.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The fix of [WITNESS-10](witness-10.md) caused it; before it, both limits apply. `note_omission` gives the reason `locked` and the detail "only the stop, and not the other values". `LockRoutes::name_holders` in src/gateway/locks/routes.cpp replaces the detail of every result with that reason. And `without` in src/core/unit/setpoint_state.cpp drops the lower limit with the higher one.
 
-**Fix:** None yet.
+**Fix:** A saved stop keeps its detail, in the answer and in the trail. The lower limit still goes with the higher one, as it does in an order without a stop.
 
-**Test:** `tests/open_bugs/cluster/a_held_turbine_does_not_say_that_it_dropped_the_limits.py`.
+**Test:** `AColdStart.ThatIsHeldSaysThatItTookOnlyTheStop`.
+
+**Cost:** None.

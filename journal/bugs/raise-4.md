@@ -1,6 +1,6 @@
 # RAISE-4: Over a path of 300 ms no law is switched, and sound replicas are blamed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of format 13 and the fixes that came with it.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The fix of [FRAMES-1](frames-1.md) caused it; before it, the switch is made at 330 ms. `dated` in src/core/unit/replica_frames.cpp gives an engineer's order 30 cycles less its frame's round trip, while a request has 45. `failure_of` in src/gateway/link/reconfigurer.cpp knows no lapsed order, and so names a replica.
 
-**Fix:** None yet.
+**Fix:** An engineer's order lives for 50 cycles, which is the most that a request may.
 
-**Test:** `tests/open_bugs/frames/no_law_is_switched_over_a_path_that_setpoints_pass.py`.
+**Test:** `AWaitingOrder.ToChangeTheLawGetsThroughWhereARequestDoes`.
+
+**Cost:** Of the 3 s that a change may take, a gateway sends its order for 1.8 s, and not 2.2 s.

@@ -1,6 +1,6 @@
 # UNIT-2: Cycles are commanded twice if the plant loses its disk and a host that was away boots first
 
-**State:** fixed
+**State:** open, tried
 
 **Found by:** an independent test of replicas and the turbine's log.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `resumption` is only a clock's first guess (src/core/unit/replica.cpp). Any running clock overrides it, and cold starts ignore it.
 
-**Fix:** If the turbine has restarted, a cold start begins after the resumption that each replica found on its disk. That covers an old disk at the turbine as well as an empty one, and needs no raise of the format.
+**Fix:** If the turbine's disk is empty, or from an earlier generation, a cold start begins after the resumption that each replica found on its disk. That mends the case, and needs no raise of the format. To do so after every restart of the turbine caused [RAISE-1](raise-1.md). So, by the code, cycles can still repeat if the plant gets a copy of its disk that is over an hour old but of the present generation.
 
-**Test:** `AUnit.CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo`.
+**Test:** None yet. What is open has not been reproduced. `AUnit.CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo` guards the rest.
 
-**Cost:** If a plant and two of a unit's hosts restart while another clock keeps the time, that unit's cycles leap by up to an hour.
+**Cost:** If a plant loses its disk and two of a unit's hosts restart, that unit's cycles leap by up to an hour, even if another clock has kept the time.

@@ -397,6 +397,33 @@ TEST_F(AColdStart, FromOldDisksGetsItsFormatBackBeforeItIsConfirmed) {
   EXPECT_FALSE(is_held());
 }
 
+TEST_F(AColdStart, FromEmptyDisksThatNobodyConfirmsCountsAsNoRaise) {
+  lock(olga, "divers");
+  pass(300ms);
+  cold_start_from({});
+  report(1, [](Report& it) { it.configuration_saved = true; });
+  serve(1s);
+  ASSERT_TRUE(is_held());
+  EXPECT_EQ(machines[0].array.gateway.witness().highest_format(1), 0);
+}
+
+TEST_F(AColdStart, ThatIsHeldSaysThatItTookOnlyTheStop) {
+  kill(1);
+  cut_power();
+  serve(500ms);
+  const Json both{{"turbines", {1}}, {"run", false}, {"power_limit_w", 2'000}};
+  const auto answered = begin(olga, "setpoints", both);
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+  const Answer answer{.request = requests(0, 1).back().id,
+                      .outcome = Outcome::on_disk,
+                      .omission = {Omission::held}};
+  ScriptedArray& array = machines[0].array;
+  array.for_unit(1, [&](ScriptedArray::Replica& it) { array.say(it, answer); });
+  ASSERT_TRUE(until([&] { return answered->status != 0; }));
+  EXPECT_THAT(answered->body["results"][0].dump(), HasSubstr("only the stop"));
+  EXPECT_THAT(audited("setpoints")["detail"].dump(), HasSubstr("only the stop"));
+}
+
 TEST_F(AColdStart, IsNotConfirmedOnceTheSenderHasLeft) {
   kill(1);
   cut_power();

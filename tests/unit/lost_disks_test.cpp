@@ -101,6 +101,16 @@ TEST_F(AUnit, CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo) {
   EXPECT_GT(sample.cycle, last);
 }
 
+TEST_F(AUnit, KeepsItsTimeIfItsTurbineAndTwoReplicasRestartOnTheirOwnDisks) {
+  run(2s);
+  const Cycle last = sample.cycle;
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}, turbine_node_index})
+    unit.perform(Restart{index});
+  run(8s);
+  ASSERT_TRUE(is_commanded());
+  EXPECT_LT(sample.cycle, last + 1'000);
+}
+
 TEST_F(AUnit, MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk) {
   const auto ask = [&] {
     unit.gateway().submit(

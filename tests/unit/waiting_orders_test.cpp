@@ -95,7 +95,20 @@ TEST_F(AWaitingOrder, ToChangeTheLawIsNotTakenFromAFrameThatWasHeldUp) {
 }
 
 TEST_F(AWaitingOrder, ToChangeTheLawLapsesOnItsWay) {
-  EXPECT_FALSE(switches_law_by_a_frame_that_took(400ms));
+  Configuration wanted = view().configuration;
+  wanted.law = Rig::shipped_laws().back().fingerprint;
+  Forge frame{
+      .from = Insider::gateway_id, .held_longer = -400ms, .message = Reconfiguration{wanted}};
+  for (frame.to = 0; frame.to < 2; ++frame.to) unit.perform(frame);
+  unit.run(130ms);
+  frame.held_longer = {};
+  unit.perform(frame);
+  unit.run(200ms);
+  EXPECT_NE(view().law, wanted.law);
+}
+
+TEST_F(AWaitingOrder, ToChangeTheLawGetsThroughWhereARequestDoes) {
+  EXPECT_TRUE(switches_law_by_a_frame_that_took(400ms));
 }
 
 TEST_F(AWaitingOrder, TakesItsExpiryAlongToTheLeader) {
@@ -109,7 +122,7 @@ TEST_F(AWaitingOrder, TakesItsExpiryAlongToTheLeader) {
     if (sent.from.index == 0 && sent.as<Heartbeat>().value_or(Heartbeat{}).wanted)
       last_wanted = unit.rig().last_step(0).cycle;
   });
-  EXPECT_LE(std::abs(last_wanted - (now + 10)), 1);
+  EXPECT_LE(std::abs(last_wanted - (now + 30)), 1);
 }
 
 TEST(ANotedOrder, IsSkippedByTheStepOnceItHasLapsed) {

@@ -38,14 +38,17 @@ Format format_of_gateways(const Outlook& replica) {
 DiskReport disk_report(const Outlook& replica, const Follower& follower, const Drain& drain) {
   const SetpointPersister& persister = replica.persister;
   const bool has_turbine_restarted = replica.sample.feedback.accepted_cycle == Cycle{};
-  // Its disk may be old or empty, and the unit's time may come from a host that has long been away.
-  const Cycle ceiling =
-      has_turbine_restarted ? std::max(persister.ceiling(), persister.found_resumption()) : Cycle{};
+  const Cycle ceiling = has_turbine_restarted ? persister.ceiling() : Cycle{};
+  // Such a turbine may have taken its time from a host that has long been away.
+  const bool has_turbine_lost_disk =
+      replica.sample.feedback.durable.generation < persister.state().version.generation;
+  const Cycle reserved =
+      has_turbine_restarted && has_turbine_lost_disk ? persister.found_resumption() : Cycle{};
   const Cycle voted = follower.is_member() ? follower.furthest()->cycle : Cycle{};
   return {.run = follower.run(),
           .assigned = replica.assignment().since,
           .member_of = follower.member_of(),
-          .latest = std::max({replica.sample.cycle, persister.cycle(), voted, ceiling}),
+          .latest = std::max({replica.sample.cycle, persister.cycle(), voted, ceiling, reserved}),
           .setpoint_state = persister.state(),
           .drain = drain,
           .formats = replica.build.formats,

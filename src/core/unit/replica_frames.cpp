@@ -25,13 +25,13 @@ bool is_outdated(const Delivery& frame, const Timetable& timetable) {
                         std::holds_alternative<Reconfiguration>(frame.message) ||
                         std::holds_alternative<ForceColdStart>(frame.message);
   return is_order && ((frame.from.is_gateway() && !frame.round_trip) ||
-                      age_cycles(frame, timetable) > limits::order_lifetime_cycles);
+                      age_cycles(frame, timetable) > limits::request_lifetime_cycles);
 }
 
 // An order that a peer has forwarded keeps its expiry, if the unit's format has carried that.
 template <typename Order>
 Order dated(Order order, Cycle sent) {
-  const Cycle latest = sent + limits::order_lifetime_cycles;
+  const Cycle latest = sent + limits::request_lifetime_cycles;
   order.expiry = {std::min(order.expiry.value.value_or(latest), latest)};
   return order;
 }

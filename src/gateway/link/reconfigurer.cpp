@@ -17,7 +17,7 @@ constexpr std::int64_t timeout_cycles = 300;  // for each change
 // In format 12 an order that is forwarded to the leader begins its lifetime anew. A failure is told
 // only once the last order has lapsed and the unit has reported, or the change could still follow.
 constexpr std::int64_t lapse_cycles =
-    2 * limits::order_lifetime_cycles + 2 * limits::report_period_cycles;
+    2 * limits::request_lifetime_cycles + 2 * limits::report_period_cycles;
 
 // A move loads the disks and the network, so only about one host's worth of units change at
 // once. The same number of failures ends the job.

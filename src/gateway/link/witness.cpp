@@ -378,7 +378,9 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
   unit.has_objected |= objects(turbine);
   if (is_deciding && has_turbine_saved_locks(report) && add_unsaved_locks(unit)) ++changes_;
   const Format format = report.configuration.format;
-  if (is_deciding && report.configuration_saved && format > std::max(unit.format, first_format)) {
+  // A unit on empty disks begins in the newest format, which is no raise.
+  const bool is_accepted = is_deciding && !report.seal.is_held && !report.seal.owes(self_);
+  if (is_accepted && report.configuration_saved && format > std::max(unit.format, first_format)) {
     unit.format = format;
     if (is_loaded_) ++changes_;
   }

@@ -284,6 +284,7 @@ void LockRoutes::name_holders(Result& result) const {
   for (TurbineResult& one : result.turbines) {
     const bool needs_no_restart = one.is_skipped() && one.reason == Reason::not_stopped;
     if (one.reason != Reason::locked && !needs_no_restart) continue;
+    if (one.outcome == RequestOutcome::saved) continue;  // its detail says what was left out
     const TurbineView view = view_of(one.turbine);
     const std::set<LockId> held = table_.locks_at(one.turbine, view);
     if (result.change.only_in_hold) {
