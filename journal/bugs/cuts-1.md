@@ -1,6 +1,6 @@
 # CUTS-1: A restore that cannot switch the law resets a turbine's parameters, and the parked turbine generates
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of power cuts and faults during the operator's procedures.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `drop_later_parameters` in src/apps/cli/value_restore.cpp puts the defaults among the kept parameters, and `restore_kept_parameters` gives them to the law that still runs. Only then does `restore_laws` look for the library and try the switch. Nothing stops the turbine meanwhile, or takes the values back. By the code, a backup's own kept parameters come into force in the same way.
 
-**Fix:** None yet.
+**Fix:** A turbine whose library is missing is left out before its parameters are touched. Any other is stopped before the restore sets parameters of the law that it is about to leave, and is started only with all of the backup's values.
 
-**Test:** `tests/open_bugs/moves/a_restore_that_lacks_a_law_resets_parameters.py`.
+**Test:** The trial `a_restore_that_cannot_switch_the_law_runs_no_turbine_on_reset_parameters`.
+
+**Cost:** Such a turbine stops briefly in a restore that succeeds, and stays stopped after one that fails.

@@ -1,6 +1,6 @@
 # CUTS-4: After a power cut in its drain, a repeated `tidal upgrade` takes that drain for somebody else's
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of power cuts and faults during the operator's procedures.
 
@@ -8,6 +8,8 @@
 
 **Cause:** When the drain fails, `forget_ended_drains` in src/client/upgrade.cpp deletes the note `stage.lock/drained-0` unless the gateway shows a drain. A gateway that has just started shows none while the units are not deciding, though they still have it.
 
-**Fix:** None yet.
+**Fix:** The note is deleted only if the gateway could show the drain: the host's replicas are all reintegrated, or every unit has a leader. A refusal is no proof, since a gateway that died may have made the drain first.
 
-**Test:** `tests/open_bugs/moves/an_upgrade_disowns_its_own_drain.py`.
+**Test:** The trial `an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build`.
+
+**Cost:** While a unit is not deciding, a note outlasts a refused drain until the next run.

@@ -1,6 +1,6 @@
 # CUTS-5: Under a library that is slow to start, a hand-back fails and blames a sound host's link
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of power cuts and faults during the operator's procedures.
 
@@ -8,6 +8,8 @@
 
 **Cause:** A replica starts its library only once its move has begun. `goals_of_plan` in src/gateway/link/reconfigurer.cpp gives a move no `start_up`, as `goals_for_law` gives a switch, so it is given up after 300 cycles. `move_patience` in src/client/client.cpp gives an undrain 4 s.
 
-**Fix:** None yet.
+**Fix:** A move under a library gets the same 10 s for its start-up as a switch. An undrain waits that much longer, and an upgrade waits for the replicas' return until its own timeout.
 
-**Test:** `tests/open_bugs/moves/a_slowly_starting_library_fails_a_hand_back.py`.
+**Test:** The trial `a_hand_back_waits_as_long_as_a_library_may_take_to_start`.
+
+**Cost:** A hand-back or undrain that cannot succeed takes 10 s longer to say so.

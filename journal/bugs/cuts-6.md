@@ -1,6 +1,6 @@
 # CUTS-6: After the plant's disk loses a `faulty_law` stop, a repeated rollout spreads that law
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of power cuts and faults during the operator's procedures.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `may_have_tripped_under_its_law` in src/gateway/maintenance/fleet.cpp reads only the latch's present cause, which is `unproven`, and not `first_cause_of_stop`. The unit's own `law_fault` does not outlive a cold start.
 
-**Fix:** None yet.
+**Fix:** A trip is judged by the stop's first cause.
 
-**Test:** `tests/open_bugs/moves/a_rollout_forgets_a_fault_under_an_unproven_stop.py`.
+**Test:** `ATrip.CountsAgainstItsLawAfterAPowerCutHasHiddenItsCause`.
+
+**Cost:** The `unproven` stop is newer than any switch, so a law that such a turbine got after its trip is blamed too, until the turbine is restarted.

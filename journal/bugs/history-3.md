@@ -1,6 +1,6 @@
 # HISTORY-3: A drained spare raises `spare_lost` when it is stopped
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `is_drained` in src/gateway/monitoring/alarm_rules.cpp counts only the drains that units keep. That of an idle spare is kept by `NotedDrains`, which the alarm rules do not ask.
 
-**Fix:** None yet.
+**Fix:** Units keep that drain, as [MOVES-4](moves-4.md) describes, and the alarm rules count it.
 
-**Test:** `tests/open_bugs/record/a_drained_spare_raises_an_alarm_when_it_is_stopped.py`.
+**Test:** `ADrainOfAnUnusedHost.LetsItStopWithoutAnAlarm`.
+
+**Cost:** It acts only once the format is 13.

@@ -1,6 +1,6 @@
 # LISTED-18: Four small wrong answers about spares, the webhook, unlocks and drains
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([NEW-333](new-333.md), [NEW-164](new-164.md), [NEW-290](new-290.md), [SITE-8](site-8.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,10 @@
 
 **Cause:** A spare reports only that it runs. A webhook's change and an unlock do not name what they replace. An owner is hashed to 16 bits.
 
-**Fix:** None yet. To try: have spares report their fitness, make both changes conditional, and widen the owner.
+**Fix:** An idle spare writes and syncs a block every 5 s, and its heartbeat says whether that worked, and which laws it has. An unfit one is `degraded`, and raises `spare_lost`. From format 13 on, an owner has 48 bits, of which 28 tell two places of one account apart.
 
-**Test:** `tests/open_bugs/cluster/a_spare_with_a_dead_disk_shows_up.py`, for the spare.
+What remains: the webhook and the unlock. To try: make both changes conditional.
+
+**Test:** None yet. The remainder rests on the record. The trial `an_idle_spare_that_cannot_save_is_not_shown_as_up` and `ADrainOfAnUnusedHost.IsNotEndedByAnOwnerWhoSharesSixteenBits` guard the rest.
 
 **Cost:** none

@@ -8,8 +8,8 @@
 
 **Cause:** The fix of MOVES-4 gave the hand-back a `place`, and took a missing one for another place. So any program that named a place for the drain alone, as the released interface has it, became somebody else.
 
-**Fix:** A hand-back's place is optional. Without one, only the account must be the drain's.
+**Fix:** A hand-back that names no place ends a drain of the same account. Twenty bits of a drain's owner stand for the account alone.
 
-**Test:** `ADrainThatNoUnitKeeps.EndsWithAHandBackOfTheSameAccountThatNamesNoPlace`.
+**Test:** `ADrainOfAnUnusedHost.EndsWithAHandBackOfTheSameAccountThatNamesNoPlace`.
 
-**Cost:** Of two engineers who share the site token, one can end the other's drain of a replaced host by a hand-back that names the host and no place. This build's `tidal` always names its place.
+**Cost:** none

@@ -8,8 +8,8 @@
 
 **Cause:** The fix of MOVES-4 put its notes in the accounts ledger, which a restore brings back whole.
 
-**Fix:** A restore leaves out the notes, as it does the drains that units keep.
+**Fix:** No ledger has a drain any more, so no backup has one. See [one-drained-host](../one-drained-host.md).
 
-**Test:** `AHostsDrain.IsNotRestoredFromABackup`.
+**Test:** `ADrainOfAnUnusedHost.BarsAHandBackUntilItsOwnerEndsIt` shows that the units keep it.
 
-**Cost:** If every gateway loses its disk during such a drain, it must be given again.
+**Cost:** none

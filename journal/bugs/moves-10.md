@@ -1,6 +1,6 @@
 # MOVES-10: A repeated drain says that a dead spare runs the replicas
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `is_emptied` in src/gateway/link/drainer.cpp and `state_after_drain` ignore the spare's health.
 
-**Fix:** None yet. To try: say that the spare is lost.
+**Fix:** A drain counts the evacuated replicas that are not reintegrated or cannot save, waits for them as for a move, and then says how many have failed on their spare. The host may still be stopped, since it runs none of them.
 
-**Test:** `tests/open_bugs/moves/drain_says_that_a_dead_spare_runs_the_replicas.py`.
+**Test:** `ADrain.DoesNotSayThatADeadSpareRunsTheReplicas`.
 
-**Cost:** none
+**Cost:** Such an answer takes 150 cycles.

@@ -1,6 +1,6 @@
 # MOVES-11: The replicas of a host that was undrained while off never return
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `follow_move` in src/core/unit/membership.cpp overwrites the single `Drain::evacuated`.
 
-**Fix:** None yet. To try: keep one flag for each replica.
+**Fix:** Format 13 has a bit for each replica that has yet to return, and a unit moves back any of them whose host runs.
 
-**Test:** `tests/open_bugs/moves/an_undrained_hosts_replicas_never_return.py`.
+**Test:** `Evacuation.EndsForAHostThatWasUndrainedWhileOffThoughAnotherWasDrainedSince`.
 
-**Cost:** none
+**Cost:** It acts only once the format is 13.

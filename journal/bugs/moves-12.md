@@ -1,6 +1,6 @@
 # MOVES-12: `tidal grow` refuses its own plan as an "unsound schedule"
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/core/schedule/rebalance.cpp ends in a local minimum, with a fixed seed.
 
-**Fix:** None yet. To try: search again with another stream when the plan is unbalanced.
+**Fix:** A search that ends unbalanced is repeated with up to 32 other streams. Every stage that was accepted before keeps its plan, since its first search was balanced.
 
-**Test:** `tests/open_bugs/moves/grow_refuses_its_own_plan.py`.
+**Test:** `AStage.IsPlannedAnewIfTheFirstSearchEndsUnbalanced`.
 
-**Cost:** none
+**Cost:** An earlier build cannot plan a config with such a stage, so a rollback is then refused.

@@ -1,6 +1,6 @@
 # MOVES-13: The doctor fails on a plant whose turbines are all retired
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/site/doctor.cpp finds a plant only by its turbines. The fix of [NEW-204](new-204.md) covers only hosts.
 
-**Fix:** None yet. To try: find such a plant by its address too.
+**Fix:** The doctor finds such a plant by its address too.
 
-**Test:** `tests/open_bugs/moves/doctor_fails_on_a_plant_without_turbines.py`.
+**Test:** `TheDoctor.ExaminesAPlantWhoseTurbinesAreAllRetired`.
 
 **Cost:** none

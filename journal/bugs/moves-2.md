@@ -1,6 +1,6 @@
 # MOVES-2: One unfit spare keeps the sound spare from ever taking over
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/core/unit/reconfiguration.cpp always picks the first spare that is heard, and never gives up a learner.
 
-**Fix:** None yet. To try: abandon a move that makes no progress, and try the next spare.
+**Fix:** Each survivor gives a spare a turn of 5 to 6 s, or 10 s more under a library, and then wants the next one that has a candidate. The first attempt timed the move that the state shows. That passed over no spare, in the simulator or on real processes, so the time now runs for as long as the survivor wants a move.
 
-**Test:** `tests/open_bugs/moves/one_unfit_spare_keeps_the_sound_one_idle.py`.
+**Test:** `ASpare.ThatCannotCatchUpIsPassedOver`.
 
-**Cost:** none
+**Cost:** A sound learner that needs longer than its turn is given up, if another spare is idle.

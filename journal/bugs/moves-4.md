@@ -1,6 +1,6 @@
 # MOVES-4: The drain of a host that a spare has replaced holds nothing
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,10 +8,8 @@
 
 **Cause:** `replicas_of_host` in src/gateway/link/drainer.cpp leaves out replicas that were taken over, so no unit records the drain.
 
-**Fix:** A unit cannot record such a drain: `apply_drain` drops an order for a host that it neither uses nor has evacuated, and to change that step needs a new format. To refuse the drain would break upgrades and the replacement of a dead host. So the gateways note it in their ledger, with its owner. They refuse a hand-back or a stage that would fill the host, and a second drain beside it if it gets replicas all the same, as a spare may. The owner's `tidal hand-back --host` ends the drain and says so, since the manual's steps for a dead host end that way.
+**Fix:** From format 13 on, each unit that could use the host keeps its drain, whether or not it has a replica there, and moves none to it. So no gateway needs to know. The owner's `tidal hand-back --host` ends the drain and says so, since the manual's steps for a dead host end that way. See [one-drained-host](../one-drained-host.md).
 
-What remains: a gateway that has not got the note, because the gateways are cut apart or it runs the previous release, still allows both the hand-back and the second drain, and lets anybody end the drain.
+**Test:** `AReplacedHost.GetsNoReplicaBackWhileItIsDrained`, and `ADrainOfAnUnusedHost.BarsAHandBackUntilItsOwnerEndsIt` with the rest of that suite.
 
-**Test:** `ADrainThatNoUnitKeeps.BarsAHandBackUntilItsOwnerEndsIt` and the rest of that suite. `AHostsDrain.DISABLED_IsKeptByAUnitWhoseReplicaASpareHasTakenOver` shows what remains.
-
-**Cost:** The drain of an idle spare or a replaced host must now be ended, like any other.
+**Cost:** Such a drain must be ended like any other, and bars any other in its units meanwhile. In format 12 it holds nothing, as in that format's release.

@@ -1,6 +1,6 @@
 # MOVES-6: After a second network is added, the loss of network 0 leaves nobody able to stop a turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/site/init.cpp writes `http_address` only for a new site, so both gateways stay on network 0. The old certificate lacks the second address.
 
-**Fix:** None yet. To try: have adding a network put a gateway on it, with a new certificate, or say plainly that none is.
+**Fix:** `tidal init` refuses to give the gateways a second network while all of them would serve operators on the first. It names the `http_address` to set, and the certificate to remove. It does not move a gateway by itself, since operators' programs have that address.
 
-**Test:** `tests/open_bugs/moves/a_second_network_leaves_operators_on_the_first.py`.
+**Test:** `Init.ASecondNetworkIsAddedOnlyWithAGatewayThatServesOperatorsThere`.
 
-**Cost:** none
+**Cost:** Adding a network takes one more edit.

@@ -1,6 +1,6 @@
 # MOVES-7: A drain takes another zone's spare, though its own zone's holds nothing
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of drains, spares and growth.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The right spare stays bound to the last host until its candidates lapse, and the next waits only 400 ms (src/core/unit/spare_monitor.cpp).
 
-**Fix:** None yet. To try: free a spare when the drain ends, and let an evacuation wait longer for the right zone.
+**Fix:** A spare whose zone suits a drained host worse than another's waits 2.4 s longer, which outlasts the other's old candidates.
 
-**Test:** `tests/open_bugs/moves/the_next_drain_takes_another_zones_spare.py`.
+**Test:** `Evacuation.WaitsForTheSpareOfItsZoneToEndTheLastOne`.
 
-**Cost:** none
+**Cost:** If the right spare is dead or in use, an evacuation begins 2.4 s later.

@@ -1,6 +1,6 @@
 # RETEST-14: A spare "may be stopped" while a drained host's replicas move to it
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to drains.
 
@@ -8,8 +8,8 @@
 
 **Cause:** No fix of this round caused it: 3bddfc9d has it too, and the fix of [MENDED-7](mended-7.md) missed it. `MaintenanceRoutes::begin_drain` looks for a drained spare as an evacuation begins, but for no evacuation as a spare's drain begins.
 
-**Fix:** None yet. To try: refuse an idle spare's drain while a host's replicas may still move to it.
+**Fix:** As [MOVES-4](moves-4.md). A unit keeps one drained host, so it refuses the spare's drain.
 
-**Test:** `tests/open_bugs/moves/a_spare_is_drained_while_replicas_move_to_it.py`.
+**Test:** `ADrainOfAnUnusedHost.IsRefusedWhileAnothersReplicasMayMoveThere`.
 
-**Cost:** none
+**Cost:** It acts only once the format is 13.

@@ -8,7 +8,7 @@
 
 **Cause:** Format 10 held such locks as `site token`. The caller is now `token NAME#ID` (src/gateway/accounts/credentials.cpp), and nothing joins the two.
 
-**Fix:** None yet. To try: let such tokens remove an inherited lock of `site token`.
+**Fix:** None that is safe. Format 10 kept one lock for the site token and all its tokens together, and its ledger does not say which of them took it. To let a token remove it would let a program lift an engineer's lock, with a diver in the water. So the turbine stays locked until an engineer removes that lock, once.
 
 **Test:** `tests/open_bugs/stored/token_cannot_remove_its_lock_after_the_upgrade.py`.
 

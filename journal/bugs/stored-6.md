@@ -1,6 +1,6 @@
 # STORED-6: After the upgrade from format 10, a gateway never gets the energy that it lacked
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and the gateways' stored data.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/migration/folders/gateway_files.cpp dates every first reading at 0, so there is no gap before the true one. `merge` then copies the other's seconds without their energy.
 
-**Fix:** None yet. To try: derive the first reading, and the gaps, from the converted rows.
+**Fix:** A converted span covers only the metered end of its period, and the first reading is that of the first span. If another gateway's converted span of a period begins earlier, the time between becomes a gap, and is filled.
 
-**Test:** `tests/open_bugs/stored/upgraded_gateway_never_gets_its_missing_energy.py`.
+**Test:** `Migration.LetsAGatewayCopyTheEnergyThatItLackedInFormat10`.
 
-**Cost:** none
+**Cost:** Data that an earlier release has converted stays as it is.

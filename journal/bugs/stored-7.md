@@ -1,6 +1,6 @@
 # STORED-7: A site that once rolled back from format 11 loses its export limit in the upgrade, and every turbine is held
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and the gateways' stored data.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Every order without an ordinal gets 1 (src/migration/ledger_rows.cpp), so any order by the newer build outranks all later ones by the older.
 
-**Fix:** None yet. To try: where either of two orders has ordinal 1, rank them by stamp.
+**Fix:** When a ledger or backup is converted, each order that came after all the numbered ones gets the next ordinal, and names those as replaced. That is how format 11 ranked them.
 
-**Test:** `tests/open_bugs/stored/upgrade_after_a_rollback_loses_the_export_limit.py`.
+**Test:** `OldExportOrder.FromAfterARollbackOutranksAllThatWereNumbered`.
 
-**Cost:** none
+**Cost:** Data that an earlier release has converted stays as it is. Its limit shows as `unknown` until it is set again.

@@ -1,6 +1,6 @@
 # STORED-8, MOVES-9: `tidal upgrade` says that every host runs the new build while the spare runs the old one
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and the gateways' stored data.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/client/upgrade.cpp takes a host without replicas as current.
 
-**Fix:** None yet. To try: an idle spare cannot name its build, so say that it is unchecked.
+**Fix:** An idle spare's heartbeat names its build. Once the gateways are upgraded, the command waits until each idle spare that it has not skipped shows its own build, and otherwise names that spare and exits with 1.
 
-**Test:** `tests/open_bugs/stored/upgrade_says_that_an_old_spare_runs_the_new_build.py`.
+**Test:** The trial `an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build`.
 
 **Cost:** none

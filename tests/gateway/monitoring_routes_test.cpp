@@ -411,9 +411,9 @@ TEST_F(ADrainOfAnUnusedHost, BarsAHandBackUntilItsOwnerEndsIt) {
   EXPECT_THAT(replica(0, 0).wanted, testing::Not(IsEmpty()));
 }
 
-TEST_F(ADrainOfAnUnusedHost, EndsWhenItsOwnerHandsBackToThatHostByName) {
+TEST_F(ADrainOfAnUnusedHost, EndsWithAHandBackOfTheSameAccountThatNamesNoPlace) {
   replace_host_1();
-  order("hosts/1/drain");
+  order("hosts/1/drain?place=desk");
   log_in_as("engineer");
   EXPECT_THAT(order("places/move", R"({"host":1})"), HasSubstr("host 1 stays drained"));
   token = "secret";

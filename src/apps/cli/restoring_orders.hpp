@@ -82,7 +82,9 @@ class RestoringOrders {
       gateway::Submission alone{refused.turbines};
       alone.change.*value = refused.change.*value;
       if (alone.change.run == true)
-        std::erase_if(alone.turbines, [&](TurbineId id) { return counts_.left_out.contains(id); });
+        std::erase_if(alone.turbines, [&](TurbineId id) {
+          return counts_.left_out.contains(id) || counts_.not_started.contains(id);
+        });
       if (alone.change.*value && !alone.turbines.empty()) submissions.push_back(alone);
     }
     submit_once(submissions);

@@ -20,6 +20,9 @@ namespace {
 // Every open call costs work until it ends, and an engineer needs only one at a time.
 constexpr std::size_t most_open_calls = 16;
 
+// Those of a drain's `owner_rest` that depend only on the account.
+constexpr std::uint32_t account_bits = 0xFFFFF;
+
 constexpr const char* law_trips_kind = "law_trips";
 
 // A unit that failed may be part of the way there, and the last order may still reach it.
@@ -166,11 +169,28 @@ void MaintenanceRoutes::require_known_replicas(HostId host, LocalTime now) const
 
 // Engineers share the site token, and one may run two upgrades, so the place counts too.
 DrainCaller MaintenanceRoutes::owner_for(const Call& call) const {
-  const std::string place = call.text("place").value_or("");
-  const LockId id = lock_id_of(credentials_.holder_of(call.caller) + '\n' + place);
+  const std::string account = credentials_.holder_of(call.caller) + '\n';
+  const LockId id = lock_id_of(account + call.text("place").value_or(""));
+  const auto high_half = [](LockId hash) {
+    return static_cast<std::uint32_t>(static_cast<std::uint64_t>(hash) >> 32U);
+  };
   return {.owner =
               static_cast<DrainOwner>(static_cast<std::uint32_t>(short_id_of(id)) % UINT16_MAX + 1),
-          .owner_rest = static_cast<std::uint32_t>(static_cast<std::uint64_t>(id) >> 32U)};
+          .owner_rest =
+              (high_half(lock_id_of(account)) & account_bits) | (high_half(id) & ~account_bits)};
+}
+
+// A hand-back need not say where it comes from. Then only the account counts.
+DrainCaller MaintenanceRoutes::owner_for_hand_back(std::optional<HostId> host,
+                                                   const Call& call) const {
+  const DrainCaller caller = owner_for(call);
+  if (!host || call.text("place")) return caller;
+  for (const TurbineId turbine : array_.numbers().in_service()) {
+    const Drain drain = array_.turbine(turbine, call.now).drain;
+    if (drain.host == host && ((drain.owner_rest.value ^ caller.owner_rest) & account_bits) == 0)
+      return {.owner = drain.owner, .owner_rest = drain.owner_rest.value};
+  }
+  return caller;
 }
 
 void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
@@ -390,7 +410,7 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
         switches_law ? std::bind_front(&MaintenanceRoutes::await_copies_of_laws, this, done) : done;
   };
   call.audit_unless_overdue(
-      std::move(event), [=, this, owner = owner_for(call),
+      std::move(event), [=, this, owner = owner_for_hand_back(undrained, call),
                          respond = call.respond](const AuditLog::Conclude& conclude) {
         if (const auto reason = reason_to_keep_laws(goals, gateway_, loop_.now())) {
           return begin(conclude, reason);

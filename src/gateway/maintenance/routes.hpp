@@ -38,6 +38,7 @@ class MaintenanceRoutes {
   void get_hosts(const Call& call);
   void require_known_replicas(HostId host, LocalTime now) const;
   [[nodiscard]] DrainCaller owner_for(const Call& call) const;
+  [[nodiscard]] DrainCaller owner_for_hand_back(std::optional<HostId> host, const Call& call) const;
   void set_drained(bool draining, const Call& call);
   void begin_drain(HostId host, bool draining, DrainCaller caller, const Respond& respond,
                    const AuditLog::Conclude& conclude);

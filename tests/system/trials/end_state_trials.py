@@ -195,7 +195,7 @@ async def a_restore_undoes_no_order_that_is_given_while_it_runs(t):
     await t.set(1, power_limit_w=200_000)
     await repeat_until_done(t, "law", "rollout", "storm_control", "--turbine", 0, "--untested")
     await site.switch_off(("host", site.hosts_of(0)[2]))  # so the switch back holds the restore up
-    with subprocess.Popen(site.command("restore", file, "--setpoints"), stdout=subprocess.DEVNULL) as restore:
+    with subprocess.Popen(site.command("restore", file, "--setpoints"), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as restore:
         await t.row(3, lambda row: "locks" in row, "the restore's first order")
         with paused([restore.pid]):
             await t.set(1, run=False)
