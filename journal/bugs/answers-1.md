@@ -1,0 +1,13 @@
+# ANSWERS-1: `tidal logout` says that a session has ended, and it still gives orders
+
+**State:** open, not reached
+
+**Found by:** an independent test of the fixes to the gateway and its clients.
+
+**Showed:** With the first gateway cut off, an operator logged in and out. The logout exited with 0: "The session had ended already." Once the network was back, both gateways took a run under that session. It lasts 12 hours, and the logout cannot be repeated, as its file is deleted. By T4 exit 0 is success. It showed in 2 of 2 runs, and not with the second gateway cut off. The fix of [CLIENTS-2](clients-2.md) caused it: the build before ends the session.
+
+**Cause:** `open_session` in src/client/login.cpp may keep a session that only a later gateway knows. `log_out` in src/apps/cli/accounts.cpp asks only the first, and takes its 401 for the session's end.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/record/logout_leaves_a_session_that_the_first_gateway_lacks.py`.
