@@ -63,6 +63,11 @@ void leave_out(Seal& seal, GatewaySet gateways) {
   }
 }
 
+// These are not in the site, and will never vouch.
+void forget_other_gateways(Seal& seal, const Testimony& testimony) {
+  seal.owed_to.bits &= GatewaySet::first(testimony.gateways).bits;
+}
+
 bool is_due_for_release(const Seal& seal, const Testimony& testimony) {
   return seal.is_held && GatewaySet::first(testimony.gateways).without(seal.vouched).empty();
 }
@@ -131,13 +136,14 @@ void apply_testimony(SetpointState& state, const Testimony& testimony) {
     take_objection(seal, testimony.gateway);
   } else {
     take_vouch(seal, testimony);
+    // Or a long hold would keep one of its few ancestors for gateways that do not exist.
+    if (state.configuration.format >= 13) forget_other_gateways(seal, testimony);
   }
   if (!is_due_for_release(seal, testimony)) return;
   raise_top(seal, testimony.clock);
   seal.is_held = false;
   seal.objected = {};
-  // These have been removed from the site, and will never vouch.
-  seal.owed_to.bits &= GatewaySet::first(testimony.gateways).bits;
+  forget_other_gateways(seal, testimony);
 }
 
 }  // namespace tidal
