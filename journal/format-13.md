@@ -36,8 +36,14 @@ compared, since cycles can go back. So stops are matched by name alone.
 
 A search of 400,000 random histories had 9 lost trips and 10 needless objections ([UNIT-1](bugs/unit-1.md)). In each loss a confirmation had joined a
 history without knowing of its trip, as a latch raises no mark. To raise one would not help a gateway that dies before it sees the new mark. So the ancestry
-says which points were joined, and only the others vouch for a latch. The objections were [HOLD-4](bugs/hold-4.md): a gateway's disk with a note of a
-latch and no entry, from more than eight cold starts ago.
+says which points were joined, and only the others vouch for a latch. That left 23 objections in a million histories, which we first
+took all for [HOLD-4](bugs/hold-4.md):
+
+| Objections | Cause | Change |
+|---|---|---|
+| 9 | A gateway's disk was older than the ancestry, but had only a note of a latch. That is HOLD-4. | The search now dates such a disk by its note. |
+| 11 | A long hold kept an ancestor for gateways that the site does not have. | Each vouch drops those gateways. |
+| 3 | A latch's note named a generation that the gateway had not checked, or lagged behind its entry. | The note moves on once the unit is released. |
 
 ## A lowered format
 

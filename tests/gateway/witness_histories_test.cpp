@@ -371,6 +371,12 @@ TEST(RandomHistories, KeepATripThatAConfirmationDidNotKnowOf) {
   EXPECT_EQ(RandomHistory{3'053'781}.play(), "");
 }
 
+// The first is a long hold. In the others, a latch was noted in another generation than the entry.
+TEST(RandomHistories, HoldNoSoundUnitWhileTheAncestryReachesTheEntry) {
+  for (const std::uint64_t seed : {3'173'104, 3'489'284, 3'943'536})
+    EXPECT_EQ(RandomHistory{seed}.play(), "");
+}
+
 TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) {
   std::uint64_t first = 0;
   std::uint64_t count = 20'000;

@@ -100,7 +100,9 @@ void WatchedLatch::note_sighting(const Report& report, const ReportStanding& sta
     note_.is_run_unsaved = true;
   }
   if (note_.is_run_unsaved) note_.seen_at = saved_at_;
-  if (is_run_saved && note_.seen_at.generation != saved_at_.generation) note_.seen_at = saved_at_;
+  // An ancestry keeps the last generation that this gateway has checked, and may drop a held one.
+  const bool is_released = standing.is_deciding && !report.seal.is_held;
+  if (is_released && note_.seen_at.generation != saved_at_.generation) note_.seen_at = saved_at_;
   note_.is_run_unsaved &= !is_run_saved;
 }
 

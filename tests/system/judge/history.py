@@ -159,19 +159,28 @@ def add_reported_values(turbine, result, sent, got):
             )
 
 
+def took_only_the_stop(request, result):
+    """The limits beside a stop may be left out only in a hold, or after a first attempt has ended."""
+    if request["change"].get("run", True) or result["outcome"] != "saved" or "reason" not in result:
+        return False
+    return result["reason"] == "locked" or "reissued" in result or len(request["attempts"]) > 1
+
+
 def add_request(turbines, clock, request):
     body = request["body"]
     attempts = [attempt for attempt in request["attempts"] if attempt["status"] != NOT_SENT]
     if not attempts:
         return
     sent = min(attempt["sent"] for attempt in attempts)
-    answers = defaultdict(list)
+    answers, changes = defaultdict(list), defaultdict(lambda: request["change"])
     for attempt in attempts:
         results = json.loads(attempt["text"] or "{}").get("results")
         outcome = "refused" if 400 <= attempt["status"] < 500 else "unknown"
         for result in results or [{"turbine": n, "outcome": outcome} for n in body["turbines"]]:
             if result["turbine"] not in turbines:
                 continue
+            if took_only_the_stop(request, result):
+                changes[result["turbine"]] = {"run": False}
             fields = result["outcome"], result.get("revision"), result.get("start_cycle")
             got = clock.cycle(result["turbine"], attempt["got"])
             answers[result["turbine"]].append(Answer(*fields, got))
@@ -186,7 +195,7 @@ def add_request(turbines, clock, request):
         last = max(gots) if request.get("key") else gots[0]  # any attempt may have applied it
         expiry = body["expires_cycle"][place] if "id" in body else last + LONGEST_LIFETIME_CYCLES
         seen, knew = body.get("if_revision"), clock.cycle(number, request.get("knew"))
-        entry = Request(name, request["change"], cycle, expiry, answers[number], seen, knew)
+        entry = Request(name, changes[number], cycle, expiry, answers[number], seen, knew)
         turbines[number].requests.append(entry)
 
 

@@ -129,7 +129,10 @@ def possible_values(turbine):
     for revision in range(1, max([0, *saved, *candidates]) + 1):
         makers = [saved[revision]] if revision in saved else candidates.get(revision, [])
         after = {name: set() for name in values[0]}
-        for change in [maker.change for maker in makers] or [{}]:
+        changes = [maker.change for maker in makers] or [{}]
+        if revision not in saved:  # the lost answer may have been that only the stop was taken
+            changes += [{"run": False} for change in changes if change.get("run") is False]
+        for change in changes:
             for name in after:
                 after[name] |= {change[name]} if name in change else values[-1][name]
         values.append(after)
