@@ -45,6 +45,8 @@ took all for [HOLD-4](bugs/hold-4.md):
 | 11 | A long hold kept an ancestor for gateways that the site does not have. | Each vouch drops those gateways. |
 | 3 | A latch's note named a generation that the gateway had not checked, or lagged behind its entry. | The note moves on once the unit is released. |
 
+A fresh million had one more: the ancestry kept nothing for a gateway that was left out after it had confirmed. It now keeps the first point that reaches the owed mark.
+
 ## A lowered format
 
 To treat it like a lost law would hold the turbine until all three replicas could agree on a raise ([TOOLS-13](bugs/tools-13.md)). But no order lowers a

@@ -371,9 +371,10 @@ TEST(RandomHistories, KeepATripThatAConfirmationDidNotKnowOf) {
   EXPECT_EQ(RandomHistory{3'053'781}.play(), "");
 }
 
-// The first is a long hold. In the others, a latch was noted in another generation than the entry.
+// A long hold, a gateway that was left out after it had confirmed, and two in which a latch was
+// noted in another generation than the entry.
 TEST(RandomHistories, HoldNoSoundUnitWhileTheAncestryReachesTheEntry) {
-  for (const std::uint64_t seed : {3'173'104, 3'489'284, 3'943'536})
+  for (const std::uint64_t seed : {3'173'104, 7'978'952, 3'489'284, 3'943'536})
     EXPECT_EQ(RandomHistory{seed}.play(), "");
 }
 
