@@ -13,12 +13,12 @@ constexpr Duration longest_wake = 500us;
 }  // namespace
 
 DeviceTurbine::DeviceTurbine(const SignalSet& signals, DriverThread& device, Duration boot,
-                             TripleBuffer<DeviceReport>& reports)
+                             TripleBuffer<DeviceReport>& reports, StopReason stopped_for)
     : device_(device),
       reports_(reports),
       channels_(signals.channels()),
       ready_by_(steady_clock::now() + boot),
-      control_(signals) {}
+      control_(signals, stopped_for) {}
 
 bool DeviceTurbine::is_ready() {
   if (is_ready_) return true;
@@ -36,7 +36,7 @@ void DeviceTurbine::advance(Duration cycle, const Demand& demand) {
   const bool was_driving = std::exchange(is_driving_, outputs.has_value());
   if (outputs) {
     device_.demand(*outputs);
-  } else if (was_driving) {
+  } else if (was_driving || device_.last_demand() == 0) {
     device_.let_go();
   }
 }
