@@ -511,8 +511,8 @@ class StageRollout {
   // An earlier run's reloads may have ended the unit of a turbine that it had brought to rest.
   [[nodiscard]] bool has_lost_its_unit(TurbineId id, const Json& row) const {
     return row.at("state") == "retired" ||
-           (row.at("whole_replicas") == 0 && !row.value("run", false) &&
-            exists(folder_.note_of_rest(id)));
+           (exists(folder_.note_of_rest(id)) && row.at("whole_replicas") == 0 &&
+            !row.value("run", false));
   }
 
   // The lock keeps every order to run away from a turbine until it has lost its controllers.

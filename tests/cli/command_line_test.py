@@ -466,6 +466,7 @@ class Backups(InAFolder):
         class EmptyArray(BaseHTTPRequestHandler):
             def do_GET(self):
                 status = {"turbines": [{"state": "retired"}], "locks": [], "role": "engineer", "by_life": []}
+                status["gateways"] = [{"url": "this", "in_touch": True}]
                 self.send_response(200)
                 self.end_headers()
                 self.wfile.write(json.dumps(status).encode())

@@ -298,7 +298,8 @@ TEST(ABackup, DoubtsAnEarlierPasswordThatARestoreWithoutARecordMayHaveBrought) {
 TEST(ABackup, DoubtsTheExportLimitOfAnUnrelatedBackupWhateverItsDate) {
   LogSegment other = password_at(90'000);
   other.rows[0].kind = "export_limit";
-  other.rows[0].body = R"({"limit_w":1,"ramp_w_s":1,"ordinal":2,"by":"ada"})";
+  other.rows[0].body =
+      R"({"limit_w":1,"ramp_w_s":1,"from_w":1,"in_service":1,"numbered":1,"ordinal":2})";
   LatestEntries at_gateways;
   restore_into(at_gateways, other);
   BackupHistory history;

@@ -179,6 +179,8 @@ TEST_F(SiteStage, TakesARetiredHostOutOfTheInventoryOnceItsReplicasHaveMoved) {
   };
   const std::string begun = text_ + last_stage_toml(after({.retired_hosts = {1}}));
   EXPECT_THAT(inventory_of(begun), HasSubstr("10.0.3.2"));
+  create_directory(stage_notes_in(scratch / "site"));
+  write_private_file(note_of_moves(scratch / "site", parse_config(begun).array), "");
   EXPECT_THAT(inventory_of(with_stage_finished(begun)), testing::Not(HasSubstr("10.0.3.2")));
 
   // A spare has none, but must still be reached, to reload first.

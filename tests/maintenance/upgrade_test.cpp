@@ -15,6 +15,7 @@
 #include "gateway/test_address.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/store.hpp"
+#include "os/this_build.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -311,7 +312,7 @@ TEST_F(AnUpgrade, GoesOnAfterAStopThatIsRiddenThrough) {
 
 TEST_F(AnUpgrade, RestartsAnIdleSpareAndSkipsADeadHostThatWasReplaced) {
   idle_hosts = {{.host = 1, .lost = true, .replaced_by = {0}},
-                {.host = 2, .role = HostRole::spare}};
+                {.host = 2, .role = HostRole::spare, .spare_build = os::name_of(os::this_build())}};
   EXPECT_TRUE(upgrade_while({}, 0));
   EXPECT_FALSE(has_restarted(1));
   EXPECT_TRUE(has_restarted(2));
@@ -322,6 +323,12 @@ TEST_F(AnUpgrade, RestartsAnActiveHostThatHasNoReplica) {
   EXPECT_TRUE(upgrade_while({}, 0));
   EXPECT_TRUE(has_restarted(1));
   EXPECT_FALSE(has_restarted(2));
+}
+
+TEST_F(AnUpgrade, FailsIfASpareComesBackOnAnotherBuild) {
+  idle_hosts = {{.host = 1, .role = HostRole::spare, .spare_build = "old"}};
+  EXPECT_FALSE(upgrade_while({}, 0, 1s));
+  EXPECT_TRUE(has_restarted(1));
 }
 
 TEST_F(AnUpgrade, StopsAtASpareThatCannotBeRestarted) {

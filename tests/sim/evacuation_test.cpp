@@ -48,6 +48,14 @@ TEST(Evacuation, EndsForAHostThatWasUndrainedWhileOffThoughAnotherWasDrainedSinc
   EXPECT_EQ(moves_to(0, run), 3);
 }
 
+TEST(Evacuation, EndsForOneHostWhileAnEarlierOneIsStillOff) {
+  const auto run = play(R"({at_s = 0.5, do = "drain", target = "host:0", for_ms = 1500},
+      {at_s = 1.5, do = "kill", target = "host:0"},
+      {at_s = 3, do = "drain", target = "host:1", for_ms = 2000})",
+                        two_spares);
+  EXPECT_EQ(moves_to(1, run), 3);
+}
+
 TEST(Evacuation, WaitsForTheSpareOfItsZoneToEndTheLastOne) {
   const auto run = play(parse_scenario(R"(
       duration_s = 7

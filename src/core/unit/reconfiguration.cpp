@@ -101,13 +101,19 @@ std::optional<Configuration> unordered_move(const Outlook& replica, const Member
     return drained == replica.index() ? std::nullopt
                                       : best_spare_for(replica, *drained, drain, passed_over);
   }
+  // Of several that are to return, all want the first whose host runs. A replica does not hear its
+  // own host, so it goes by what a peer wants.
+  std::optional<Configuration> own;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (!drain.is_evacuated(index)) continue;
     Configuration back = replica.configuration();
     back.assignment.hosts[index] = replica.topology.planned_hosts[index];
-    if (can_adopt(replica, membership, back)) return back;
+    if (!can_adopt(replica, membership, back)) continue;
+    if (index != replica.index() || replica.heard.from(replica.topology.peers[0]).wanted == back)
+      return back;
+    own = back;
   }
-  return std::nullopt;
+  return own;
 }
 
 // The other survivor may have heard from a silent replica again since it sent a heartbeat that was

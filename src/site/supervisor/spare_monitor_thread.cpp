@@ -84,15 +84,26 @@ void SpareMonitorThread::poll_once() {
   port_.flush();
   if (os::machine_time(os::true_now()) < next_advance_) return;
   next_advance_ = monitor_->advance(os::machine_time(os::true_now()));
-  if (monitor_->replicas().empty() && next_advance_ >= next_examination_) {
-    monitor_->set_report(examine(setup_));
-    next_examination_ = os::machine_time(os::true_now()) + examination_period;
-  }
+  examine_if_idle();
   if (running_ == monitor_->replicas()) return;
   running_.reset();
   setup_.run_replicas(monitor_->replicas());
   running_ = monitor_->replicas();
   is_failing_ = false;
+}
+
+// On another thread, so that a slow disk delays no heartbeat or takeover.
+void SpareMonitorThread::examine_if_idle() {
+  if (examination_.valid() && examination_.wait_for(0s) == std::future_status::ready) {
+    monitor_->set_report(examination_.get());
+  }
+  if (next_advance_ < next_examination_ || !monitor_->replicas().empty()) return;
+  next_examination_ = next_advance_ + examination_period;
+  if (examination_.valid()) {
+    monitor_->set_report({.build = os::controller_build(), .disk_failing = true});  // it hangs
+  } else {
+    examination_ = std::async(std::launch::async, examine, std::cref(setup_));
+  }
 }
 
 // Applies what other threads have asked for. Returns false while the monitor is killed or paused.

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -37,6 +38,7 @@ class SpareMonitorThread {
 
  private:
   void poll_once();
+  void examine_if_idle();
   bool apply_requests(LocalTime now);
 
   const MonitorSetup setup_;
@@ -47,6 +49,7 @@ class SpareMonitorThread {
   std::optional<std::set<NodeId>> running_;  // as last passed to `run_replicas` successfully
   LocalTime next_advance_;
   LocalTime next_examination_;
+  std::future<SpareReport> examination_;
   bool is_failing_ = false;
 
   std::mutex mutex_;  // guards the requests below, which other threads make
