@@ -155,6 +155,7 @@ class ValueRestore {
   // saves its values and its law together, so one more saved change proves them all. It is a limit,
   // which undoes no stop. A stop is given again, since an added unit is stopped without any order.
   void confirm_the_rest() {
+    const Json rows = send_with_retries(client_, "GET", gateway::status_path).at("turbines");
     Groups groups;
     for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
       const Json& wanted = wanted_[turbine];
@@ -163,7 +164,8 @@ class ValueRestore {
           present_[turbine].value("setpoints", Json{}) != wanted["setpoints"])
         continue;
       Json change{{"power_limit_w", wanted["setpoints"].at("power_limit_w")}};
-      if (wanted["setpoints"].at("run") == false) change["run"] = false;
+      if (wanted["setpoints"].at("run") == false && !rows.at(turbine).value("run", false))
+        change["run"] = false;
       groups[change].push_back(turbine);
     }
     submit_setpoints(groups);

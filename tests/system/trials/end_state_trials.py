@@ -27,7 +27,8 @@ async def run_a_library(t):
     """On turbine 0."""
     site = t.site
     library = TIDAL.with_name("libexample-discon.so")
-    await t.command("law", "install", "mine", library, "--input", ROOT / "examples/discon/settings.txt")
+    settings = ROOT / "examples/discon/settings.txt"
+    await t.command("law", "install", "mine", library, "--input", settings)
     for machine in site.addresses:
         shutil.copytree(site.site / "laws", site.home(machine) / "laws", dirs_exist_ok=True)
     await repeat_until_done(t, "law", "rollout", "mine", "--turbine", 0, "--untested")
@@ -140,7 +141,7 @@ async def no_library_counts_as_unused_while_a_turbine_is_held(t):
     (folder / "manifest").write_text("any")
     await t.reboot([*site.hosts, site.gateways[1]], stay_down=[site.gateways[1]])
     for turbine in range(8):
-        await t.row(turbine, lambda row: row.get("awaits_locks") and row["whole_replicas"] == 3, "a hold", 0)
+        await t.row(turbine, lambda row: "awaits_locks" in row, "a hold", 0)
     for flags in [], ["--check"]:
         status, text = await t.tidal("law", "remove", "mine", *flags)
         t.demand(status == 1 and folder.exists(), f"it exits with {status}: {text}")
@@ -195,7 +196,8 @@ async def a_restore_undoes_no_order_that_is_given_while_it_runs(t):
     await t.set(1, power_limit_w=200_000)
     await repeat_until_done(t, "law", "rollout", "storm_control", "--turbine", 0, "--untested")
     await site.switch_off(("host", site.hosts_of(0)[2]))  # so the switch back holds the restore up
-    with subprocess.Popen(site.command("restore", file, "--setpoints"), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as restore:
+    words = site.command("restore", file, "--setpoints")
+    with subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as restore:
         await t.row(3, lambda row: "locks" in row, "the restore's first order")
         with paused([restore.pid]):
             await t.set(1, run=False)

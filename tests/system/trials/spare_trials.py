@@ -47,7 +47,7 @@ async def an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build(t):
     await t.whole()
     async with t.hook(restart_all_but_the_spare) as restart:
         status, text = await t.tidal(*upgrade, restart, program=newer)
-    t.demand(status == 1 and "host 3, a spare, does not run" in text, f"it exits with {status}: {text}")
+    t.demand(status == 1 and "host 3, a spare, does not run" in text, f"{status}: {text}")
 
 
 @trial("G3", hosts=3, spares=1, spare_after_s=1)

@@ -47,7 +47,8 @@ async def a_retirement_keeps_an_edit_and_goes_on_once_the_unit_has_ended(t):
         await t.row(1, lambda row: not row.get("whole_replicas"), "the end of the unit", 0)
     async with t.hook(site.redeploy) as reload:
         await repeat_until_done(t, "retire", "--turbine", 1, "--reload", reload)
-    t.demand("spare_after_s = 200" in (site.home(PLANT) / "array.toml").read_text(), "the edit is lost")
+    in_force = (site.home(PLANT) / "array.toml").read_text()
+    t.demand("spare_after_s = 200" in in_force, "the edit is lost")
 
 
 @trial("G5", hosts=5)
