@@ -45,8 +45,9 @@ class RestoringOrders {
   RestoringOrders(gateway::Client& client, BackupCounts& counts)
       : client_(client), counts_(counts) {
     wait_out_older_reports(client);
-    const Json rows = send_with_retries(client, "GET", gateway::status_path).at("turbines");
-    for (const Json& row : rows) {
+    const nlohmann::json rows =
+        send_with_retries(client, "GET", gateway::status_path).at("turbines");
+    for (const nlohmann::json& row : rows) {
       const auto generation = std::stoull(row.value("generation", "0"), nullptr, 16);
       seen_.push_back({{row.value("revision", Revision{}.value)},
                        static_cast<GenerationId>(generation),

@@ -130,6 +130,13 @@ bool refuse(DrainJob& job, std::vector<DrainObstacle> obstacles, LocalTime now) 
                               [](const auto& each) { return each.ordered_against.has_value(); });
 }
 
+DrainOrder order_to_drain(const DrainJob& job, ReplicaIndex index, Cycle seen) {
+  const DrainCaller& caller = job.caller;
+  DrainOrder order{index, seen, caller.owner, job.host, caller.in_place, {caller.owner_rest}};
+  if (index == no_replica) order.replica.reset();
+  return order;
+}
+
 bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& orders) {
   std::vector<DrainObstacle> obstacles;
   bool looks_possible = true;
@@ -170,10 +177,7 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
     if (!looks_possible || is_decided) continue;
     if (!is_in_force(view.drain))
       ordered_against = view.drain.since;  // a repeat is not rolled back
-    DrainOrder order{replica.index, view.drain.since,    job.caller.owner,
-                     job.host,      job.caller.in_place, {job.caller.owner_rest}};
-    if (replica.index == no_replica) order.replica.reset();
-    orders.emplace_back(replica.unit, order);
+    orders.emplace_back(replica.unit, order_to_drain(job, replica.index, view.drain.since));
   }
   return false;
 }

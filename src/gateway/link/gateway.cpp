@@ -190,16 +190,19 @@ bool Gateway::check_delay(const Delivery& delivery, Duration delay) {
   return is_prompt;
 }
 
+void Gateway::hear_spare(const Delivery& frame, SilentNetworks silent, LocalTime arrived) {
+  const HostId spare = frame.from.unit;
+  view_.observe_path(spare, silent, arrived);
+  if (std::holds_alternative<TimeOnly>(frame.message)) spare_reports_.erase(spare);
+  if (const auto* report = std::get_if<SpareReport>(&frame.message))
+    spare_reports_[spare] = *report;
+}
+
 void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
   const Delivery* delivery = endpoint_.open(bytes, arrived);
   if (delivery == nullptr) return;
   const NodeId from = delivery->from;
-  if (from.is_monitor()) {
-    view_.observe_path(from.unit, silent, arrived);
-    if (std::holds_alternative<TimeOnly>(delivery->message)) spare_reports_.erase(from.unit);
-    if (const auto* report = std::get_if<SpareReport>(&delivery->message))
-      spare_reports_[from.unit] = *report;
-  }
+  if (from.is_monitor()) hear_spare(*delivery, silent, arrived);
   if (!from.is_replica()) return;
   view_.observe_path(endpoint_.assignment(from.unit).hosts[from.index], silent, arrived);
   const auto observe_stop = [&](SavedStop saved) {

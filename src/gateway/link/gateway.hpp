@@ -176,6 +176,7 @@ class Gateway {
   [[nodiscard]] Format format_of_array(LocalTime now) const;
   bool check_delay(const Delivery& delivery, Duration delay);
   void bear_witness(NodeId replica, const Report& report, LocalTime now);
+  void hear_spare(const Delivery& frame, SilentNetworks silent, LocalTime arrived);
   [[nodiscard]] std::optional<Reconfiguration> lost_raise(TurbineId turbine, const Report& report,
                                                           LocalTime now) const;
   [[nodiscard]] bool is_ready_to_vouch(TurbineId turbine, LocalTime now) const;
