@@ -26,7 +26,7 @@ The loop around the rig was a throwaway program.
 | speed in steps of 1 rpm | 35 | 35 |
 | speed every second | 20, for a true overspeed | 20 |
 
-The stops with a noisy flow or a coarse speed are "rotor_speed is stuck", by the older rules, which ignore the sensor's resolution. They are not mended ([DEVICE-17](bugs/device-17.md)).
+The stops with a noisy flow or a coarse speed are "rotor_speed is stuck", by the older rules, which ignore the sensor's resolution. [A reckoned speed](reckoned-speed.md) has since replaced those rules, and the others for the speed below.
 
 We first called every fall to rest a jump. That added 6 stops to the last row: with so slow a sensor the law stalls the rotor, and a bad reading then made it
 hold the torque that had done so. Now the load must be too small to explain the fall.

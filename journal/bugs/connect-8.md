@@ -1,6 +1,6 @@
 # CONNECT-8: A leak at a turbine that has already tripped shows nowhere
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `SafeStopLatch::trip` keeps the first trip, and a fault reaches people only as a latch's reason.
 
-**Fix:** None yet. To try: report the standing faults beside the signals.
+**Fix:** Each sample carries the faults that stand. The status, the API and the turbine's page show them, and the plant logs each as it comes. The stop and its alarm keep their first reason.
 
-**Test:** `tests/open_bugs/device/a_fault_at_a_stopped_turbine_shows_nowhere.py`.
+**Test:** `a_leak_shows_though_a_sensor_had_stopped_the_turbine` in `tests/system/real_turbine_test.py`.
 
-**Cost:** none
+**Cost:** Four bytes in each sample and report of format 13. In format 12 only the plant's log has them.

@@ -1,6 +1,6 @@
 # CONNECT-9: A PLC that reboots while a problem stands never gets its `safe` values
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/turbine/drivers/driver_thread.cpp writes no safe state before a first demand, and then only once. No demand is passed on during an alarm.
 
-**Fix:** None yet. To try: write the safe values whenever the device comes back.
+**Fix:** A device that is left to itself gets the safe state from the first wake on, and again whenever it is back after a lost reply or a frozen scan counter.
 
-**Test:** `tests/open_bugs/device/rebooted_plc_never_gets_its_safe_values.py`.
+**Test:** `ATurbineBehindAPlc.GetsItsSafeValuesThoughItIsNeverDriven` and `DriverThread.WritesTheSafeStateAgainOnceTheDeviceIsBack`.
 
 **Cost:** none

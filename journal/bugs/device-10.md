@@ -1,6 +1,6 @@
 # DEVICE-10: An old demand to run can reach a locked turbine
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of real turbines against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** A demand's age was checked once, before the first of its requests.
 
-**Fix:** Mended for Modbus: each request and connection has the demand's deadline as its timeout, and the connection is reset when that passes. A driver in a library is not called after the deadline, and the newest demand follows a write that overran. But such a driver is not told the deadline, so one that blocks inside `tidal_driver_write` can still write late. That needs a new version of `tidal_driver.h`. The lock is not confirmed until a later write is taken.
+**Fix:** Each Modbus request and connection has the demand's deadline as its timeout, and the connection is reset when that passes. Version 2 of `tidal_driver.h` gives a driver the deadline too, as `ms_left`, and the example obeys it. Only a driver can withdraw what it has begun to send, so an owner's must be changed to do the same.
 
-**Test:** `ModbusDriver.SendsNoPartOfADemandAfterItsDeadline` and `FilesDriver.GetsNoDemandAfterItsDeadline`. `DriverThread.DISABLED_ADemandThatExpiresInsideADriverNeverReachesTheDevice` shows the rest.
+**Test:** `ModbusDriver.SendsNoPartOfADemandAfterItsDeadline` and `FilesDriver.DropsADemandThatExpiresInsideIt`.
 
 **Cost:** A device that always needs over 200 ms for a demand stops as `turbine_fault`.

@@ -1,6 +1,6 @@
 # DEVICE-12: Reads starve the heartbeat, and the status says that all is well
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/turbine/drivers/driver_thread.cpp writes only between whole polls, and nothing compares that with 200 ms.
 
-**Fix:** A demand is now written between the requests of a poll, once 50 ms have passed since the last. With the 50 inputs, none of 563 demands was late. One request can still keep a demand waiting, unreported: a lost reply with `timeout_ms` over 200, or a library's slow read.
+**Fix:** No read waits so long that the next demand would be late ([one-connection](../one-connection.md)). A library's calls come one at a time, so its slow read cannot be cut short. With any driver, demands that are over 200 ms apart are now logged, and stop the turbine if that lasts.
 
-**Test:** `ModbusDriver.LetsAWriteInBetweenTheRequestsOfARead`. `DriverThread.DISABLED_ALostReplyToAReadKeepsNoDemandWaiting` shows the rest.
+**Test:** `DriverThread.ALostReplyToAReadKeepsNoDemandWaiting` and `DriverThread.SaysSoIfASlowReadHasStarvedTheWatchdog`.
 
-**Cost:** A poll of over 50 ms takes longer by those writes.
+**Cost:** A reply that is far slower than usual counts as lost, whatever `timeout_ms` is.

@@ -1,6 +1,6 @@
 # DEVICE-14: A turbine whose PLC died at speed cannot be retired
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/client/stage_rollout.cpp takes the stale speed for a reading. A broken wire's zero would pass for rest.
 
-**Fix:** None yet. To try: treat a speed that is not good as silence, and say that nothing shows rest.
+**Fix:** A speed that is not good proves nothing. Once the lock is saved and the turbine has latched, `tidal retire` goes on, and says that nothing shows rest.
 
-**Test:** `tests/open_bugs/device/a_turbine_whose_plc_died_cannot_be_retired.py`.
+**Test:** `a_turbine_whose_device_died_at_speed_is_retired` in `tests/system/real_turbine_test.py`.
 
 **Cost:** none

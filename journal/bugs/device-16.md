@@ -1,6 +1,6 @@
 # DEVICE-16: In the safe state, `safe` values never reach a device behind a driver's library
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/turbine/drivers/library_driver.cpp passes no values, and `TidalSignal` has none.
 
-**Fix:** None yet. To try: give drivers the safe values.
+**Fix:** Version 2 of `tidal_driver.h` gives a driver the safe values, and the example writes them.
 
-**Test:** `tests/open_bugs/device/safe_values_never_reach_a_device_behind_a_library.py`.
+**Test:** `FilesDriver.FeathersInTheSafeStateButLeavesTheTorque`.
 
-**Cost:** none
+**Cost:** An owner's driver must be changed to write them. The last release refuses one that is built for version 2.

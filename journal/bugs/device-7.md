@@ -1,6 +1,6 @@
 # DEVICE-7: A restart moved a turbine whose sensor was still frozen
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of real turbines against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** As for [DEVICE-6](device-6.md).
 
-**Fix:** As for [DEVICE-6](device-6.md). A plant that restarts while the stop is under way still forgets the sensor: [READINGS-9](readings-9.md).
+**Fix:** As for [DEVICE-6](device-6.md) and [READINGS-9](readings-9.md).
 
-**Test:** `ARestartMovesNothingAndNothingIsBookedWhileASensorIsFrozen`, and `EachFailure.GeneratesAgainOnceItIsMended` for the way back, in `tests/actuator/bad_readings_test.cpp`. `BadReadings.DISABLED_AFrozenSensorIsRememberedThoughThePlantRestartsDuringItsStop` shows the rest.
+**Test:** `ARestartMovesNothingAndNothingIsBookedWhileASensorIsFrozen` and `AFrozenSensorIsRememberedThoughThePlantRestartsDuringItsStop` in `tests/actuator/bad_readings_test.cpp`.
 
 **Cost:** A mended sensor must change by one count before a restart works.

@@ -1,6 +1,6 @@
 # FIELD-10: A map with an IPv6 device passes its checks, but the packaged service cannot reach it
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of surroundings that sites meet in the field.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The Modbus driver accepts IPv6, and `RestrictAddressFamilies` in deploy/systemd forbids it.
 
-**Fix:** None yet. To try: allow `AF_INET6` to plants and gateways, or refuse the address.
+**Fix:** `tidal-turbine@.service` may use `AF_INET6`.
 
-**Test:** `tests/open_bugs/field/ipv6_device_under_the_unit.py`.
+**Test:** `deploy/check`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # LISTED-31: A port that is taken on one network keeps the whole host out
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([communication-controller](../communication-controller.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/os/sockets.cpp gives up if either bind fails, and src/config/config.cpp does not check the kind of an address.
 
-**Fix:** None yet. To try: serve on the other network and retry. Refuse such addresses.
+**Fix:** A machine with two networks starts if one port is free, warns of the other, and tries that again every 100 ms. The config refuses multicast addresses and 255.255.255.255. It has no netmasks, so it cannot know a subnet's broadcast address.
 
-**Test:** `tests/open_bugs/cluster/a_taken_port_on_one_network_keeps_a_host_out.py`, for the port.
+**Test:** `Port.OpensWhileItsPortIsTakenOnOneNetworkButNotOnBoth` and `UdpSocket.TakesItsAddressOnceThatIsFree`.
 
 **Cost:** none

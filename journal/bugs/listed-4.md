@@ -1,6 +1,6 @@
 # LISTED-4: A turbine runs on a frozen speed sensor
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a reading of the journal, and then a trace on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** A healthy sensor may keep one value for minutes, so only other signals can show that it is frozen. In calm water none moved far enough.
 
-**Fix:** Two more rules compare it with the mean flow and with the generator. In 450 frozen runs of ten minutes, those not found fell from 147 to 125, and those that oversped first from 9 to 8. Those not found stay within 0.11 rad/s above the reading. With no load, a gust can still outrun every passive rule. A test signal on the torque or pitch has not been tried. See [readings-and-stops](../readings-and-stops.md).
+**Fix:** A rotor that is reckoned to be too fast gets load, and a reading that ignores that is stuck ([reckoned-speed](../reckoned-speed.md)). So no gust overspeeds it any more, except as in [READINGS-6](readings-6.md). In calm water a frozen reading still goes unnoticed for as long as it is nearly right, as R3 allows.
 
-**Test:** `AFrozenSpeedIsFoundWithNoLoadInACalmRisingTide`. `BadReadings.DISABLED_AFrozenSpeedIsFoundBeforeAGustOverspeedsAnUnloadedRotor` shows the rest.
+**Test:** `AFrozenSpeedIsFoundBeforeAGustOverspeedsAnUnloadedRotor` in `tests/actuator/bad_readings_test.cpp`, and `StartsNoRunawayIfItsSpeedFreezes` in `tests/actuator/reckoned_speed_test.cpp`.
 
-**Cost:** No more false stops in 360 simulated runs of an hour.
+**Cost:** As for [READINGS-6](readings-6.md).

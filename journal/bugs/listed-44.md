@@ -1,6 +1,6 @@
 # LISTED-44: A stalled plant latches real turbines as "flow is stale"
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([real-turbines](../real-turbines.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/core/sensors/sensor_monitor.cpp counts the plant's own stall into a reading's age.
 
-**Fix:** None yet. To try: give the driver one poll after a stall, and time writes in `check`.
+**Fix:** The time for which the plant stood still does not count towards a stale input's alarm. The value is still stale, so no law acts on it. `check` estimates the writes from its reads.
 
-**Test:** `tests/open_bugs/device/a_stalled_plant_blames_a_sound_sensor.py`, for the stall.
+**Test:** `OrdinaryReadings.IncludeThoseThatGrewOldWhileThePlantStoodStill` and `Check.CountsTheRequestsOfADemand`.
 
-**Cost:** none
+**Cost:** A device that dies during a stall is found up to 100 ms later.

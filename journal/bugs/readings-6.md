@@ -6,10 +6,10 @@
 
 **Showed:** With `update_ms = 200`, a reading fell from 1.08 to 0.12 rad/s. The rotor reached 1.84 rad/s, and was never stopped.
 
-**Cause:** No fix of this round caused it: 3bddfc9d has it too, and the fix of [DEVICE-1](device-1.md) missed it. No rule applied between 0.1 and 0.3 rad/s.
+**Cause:** No fix of this round caused it. Every rule judged the reading, and a slow sensor's fall takes three updates to disprove. Meanwhile the law dropped the load.
 
-**Fix:** Three rules now hold at any speed: a driven rotor slows no faster than its load explains, a lightly loaded one at fine pitch speeds up, and power over torque must not outrun the reading. That mends the reported case. But a slow sensor's smaller fall may be true, and takes three updates to disprove. At rated flow and 200 ms the rotor then reaches 2.0 rad/s before it is stopped, and at 500 ms up to 3.0. See [readings-and-stops](../readings-and-stops.md).
+**Fix:** The turbine's side reckons the speed from the generator and the water, and restrains the rotor while the reading is far below that. With 13 kinds of slow, coarse or noisy device, none of 12,480 failures now reaches the trip speed. But the reckoning needs the flow. If that is 20% off, or the blades are so unlike the reference, up to 2.3% of failures still do, by 0.05 rad/s at most. See [reckoned-speed](../reckoned-speed.md).
 
-**Test:** `ASpeedThatFallsToAnyLowValueStartsNoRunaway` and `ASpeedThatStaysJustAboveRestAtAStartIsFoundThoughItIsNoisy` in `tests/actuator/bad_readings_test.cpp`. `BadReadings.DISABLED_ASlowSpeedSensorThatFailsALittleLowStartsNoRunaway` shows the rest.
+**Test:** `ASlowSpeedSensorThatFailsALittleLowStartsNoRunaway` in `tests/actuator/bad_readings_test.cpp`, and `tests/actuator/reckoned_speed_test.cpp`. `AFlowMeterThatReadsAFifthLow.DISABLED_LetsNoFailedSpeedStartsARunaway` shows the rest.
 
-**Cost:** An unloaded rotor that truly gains under 0.025 rad/s in 1.3 s, far below its best speed in a strong flow, latches a stop.
+**Cost:** A sound turbine may be restrained, and so exceed its power limit: for about 0.5 s an hour with a flow meter far from the rotor. A map whose speed is 12.5% of rated below power over torque now latches a stop.

@@ -1,6 +1,6 @@
 # READINGS-9: A restart just after the service's moves a turbine with a frozen sensor
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the fixes to sensors, locks and drivers, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** No fix of this round caused it: 3bddfc9d has it too, and the fix of [DEVICE-7](device-7.md) missed it. A new process needed 4 s of parking to find the sensor again.
 
-**Fix:** A speed, torque or power that is far from rest on a stopped turbine is bad from the first sample, until it has moved once. No brake is released on a bad reading. But if both restarts come while the stop is still under way, a frozen value passes for that of a running turbine. That needs the monitor to start from the saved latch.
+**Fix:** The monitor starts from the saved latch. The input that it names as stuck stays so until it moves. And after any stop for a sensor or a fault, a speed, torque or power that is far from rest is bad until it has moved once. No brake is released on a bad reading.
 
-**Test:** `BadReadings.ARestartJustAfterThePlantsMovesNothingWhileASensorIsFrozen`. `BadReadings.DISABLED_AFrozenSensorIsRememberedThoughThePlantRestartsDuringItsStop` shows the rest.
+**Test:** `AFrozenSensorIsRememberedThoughThePlantRestartsDuringItsStop` and `AFrozenSpeedTakesOverNoRotorThoughAnotherSensorStoppedIt` in `tests/actuator/bad_readings_test.cpp`.
 
-**Cost:** A start waits while a standard input is briefly bad.
+**Cost:** A start waits while a standard input is briefly bad. A restart of the service no longer clears a stuck input.

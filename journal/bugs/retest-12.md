@@ -1,6 +1,6 @@
 # RETEST-12: A power that freezes with the speed stays good at a parked turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to readings and the export limit, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** No fix of this round caused it: 3bddfc9d has it too, and the fix of [DEVICE-7](device-7.md) missed it. src/core/sensors/sensor_monitor.cpp doubts a parked turbine's torque and power only while a good speed shows rest. A stuck speed never does.
 
-**Fix:** None yet. To try: while the speed is bad, let feathered blades and the time that a stop takes prove the rest.
+**Fix:** While the speed is bad, idle blades stand in for it.
 
-**Test:** `tests/open_bugs/device/a_frozen_converter_shows_power_at_rest.py`.
+**Test:** `APowerThatFreezesWithTheSpeedIsBadOnceTheTurbineIsParked` in `tests/actuator/bad_readings_test.cpp`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # RETEST-13: A demand that takes 110 ms to write starves the heartbeat, and the status shows nothing
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to readings and the export limit, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** 3bddfc9d has it too, as [DEVICE-12](device-12.md). The fix of [READINGS-1](readings-1.md) limits that bug's fix: within a poll, src/turbine/drivers/driver_thread.cpp waits as long as the last write took. So heartbeats are over two writes apart, and nothing compares that with 200 ms.
 
-**Fix:** None yet. To try: end the wait in time for the next heartbeat, and have `check` refuse a map that cannot keep both times.
+**Fix:** A demand goes before any read that would make it late ([one-connection](../one-connection.md)). `check` counts the demands, and refuses a map that cannot keep both times. It does so for this one, which needs a `stale_after_ms` of 662 and had 600.
 
-**Test:** `tests/open_bugs/device/slow_writes_starve_the_heartbeat.py`.
+**Test:** `RequestSchedule.FeedsTheWatchdogThoughADemandTakesOverHalfOfItsTime` and `Check.CountsTheRequestsOfADemand`.
 
-**Cost:** none
+**Cost:** With so slow a device, writes take more than half of the time, and values grow older.

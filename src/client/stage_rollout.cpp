@@ -529,16 +529,32 @@ class StageRollout {
     }
     print_step("stopping", fmt::format("the stop is saved, with a lock, for turbine {}",
                                        fmt::join(turbines, ", ")));
-    await("stopping", [&] {
-      return unfinished_among(
-          client, turbines, "is not at rest, with its stop in force", [](const Json& turbine) {
-            const std::string state = turbine.at("state");
-            return !turbine.value("run", true) &&
-                   (state == "switched_off" || state == "safe_stop") &&
-                   std::abs(turbine.value("speed_urad_s", INT32_MAX)) <= rest_speed_urad_s;
-          });
+    std::vector<TurbineId> unproven = turbines;
+    await("stopping", [&]() -> Remainder {
+      std::erase_if(unproven,
+                    [&](TurbineId id) { return has_stopped(id, details_of(client, id)); });
+      if (unproven.empty()) return {};
+      return {unproven.size(),
+              fmt::format("turbine {} is not at rest, with its stop in force", unproven.front())};
     });
     for (const TurbineId id : turbines) write_private_file(folder_.note_of_rest(id), "");
+  }
+
+  // A bad speed says nothing either way, and its device is left to stop the rotor.
+  static bool has_stopped(TurbineId id, const Json& turbine) {
+    const std::string state = turbine.at("state");
+    if (turbine.value("run", true) || (state != "switched_off" && state != "safe_stop"))
+      return false;
+    const Json inputs = turbine.value("inputs", Json::array());
+    if (inputs.empty() || inputs.at(standard_input::rotor_speed).at("quality") == "good") {
+      return std::abs(turbine.value("speed_urad_s", INT32_MAX)) <= rest_speed_urad_s;
+    }
+    if (!turbine.contains("stop")) return false;
+    print_step("unmeasured",
+               fmt::format("turbine {} has no good speed reading, so its device must stop it; "
+                           "nothing shows that it is at rest",
+                           id));
+    return true;
   }
 
   void distribute(const Schedule& schedule, std::string_view what) {

@@ -67,7 +67,11 @@ Ratings read_ratings(TomlTable table) {
 std::string read_address(TomlTable& table, std::string_view key,
                          std::optional<std::string_view> fallback = {}) {
   std::string address = boost::trim_copy(table.text(key, fallback));
-  if (!parse_ip(address)) table.refuse(key, "must be an IPv4 address, like \"10.0.0.7\"");
+  const std::optional<std::uint32_t> ip = parse_ip(address);
+  if (!ip) table.refuse(key, "must be an IPv4 address, like \"10.0.0.7\"");
+  if (*ip >> 28U == 0xEU || *ip == UINT32_MAX) {
+    table.refuse(key, "is a multicast or broadcast address: give the machine's own");
+  }
   return address;
 }
 

@@ -1,5 +1,7 @@
 #include "os/port.hpp"
 
+#include "core/schedule/array_config.hpp"
+
 namespace tidal::os {
 namespace {
 
@@ -23,8 +25,14 @@ void require_free(const PortAddress& address) {
   } catch (const AddressMissing&) {
     if (second.ip == 0) throw;
     UdpSocket{second};
+  } catch (const InputError& taken) {
+    if (second.ip == 0 || !UdpSocket{second, IfMissing::await}.is_bound()) throw;
+    UdpSocket{second};
+    warn(taken.what());
   }
-  if (second.ip != 0) UdpSocket{second, IfMissing::await};
+  if (second.ip != 0 && !UdpSocket{second, IfMissing::await}.is_bound()) {
+    warn("cannot listen on " + to_string(second) + ": stop what is using it");
+  }
 }
 
 Port::Port(const PortAddress& address, std::size_t most_nodes, const LabMemory* lab,
@@ -40,6 +48,8 @@ Port::Port(const PortAddress& address, std::size_t most_nodes, const LabMemory* 
   };
   listen_on(address.first);
   if (address.second_ip != 0) listen_on({address.second_ip, this->address().port});
+  const auto is_bound = [](const NetworkSocket& each) { return each.socket.is_bound(); };
+  if (std::ranges::none_of(networks_, is_bound)) require_free(address);
 }
 
 void Port::put(NodeId from, const Datagram& datagram, TrueTime sealed) {
@@ -65,6 +75,7 @@ void Port::flush() {
       lab_->send(socket, {envelope->from, host_}, LinkRoute::numbered(to.impairment), to.address,
                  envelope->bytes);
     }
+    links_.limit_envelopes(socket.unfragmented_bytes());
   }
 }
 

@@ -27,7 +27,8 @@ struct PortAddress {
   static PortAddress of(Instance node, const Schedule& schedule);
 };
 
-// Throws InputError unless a Port could listen there now. It can while one of two networks is down.
+// Throws InputError unless a Port could listen there now. It can while one of two networks is down,
+// or its port there is taken.
 void require_free(const PortAddress& address);
 
 using Inboxes = std::array<Inbox, most_networks>;

@@ -17,6 +17,7 @@ namespace {
 
 // Enough that a flood during a stall does not push out real frames. Unused space costs nothing.
 constexpr int receive_buffer_bytes = 4 << 20;
+constexpr Duration bind_period = 100ms;
 
 // The narrowest of a few readings, since an interrupt may fall into any one.
 WallLead wall_lead() {
@@ -35,9 +36,9 @@ WallLead wall_lead() {
 }
 
 // Linux gives an IP id to every datagram that it might have to fragment, from counters that all
-// cores contend for. So a socket forbids fragmentation until a datagram exceeds the path's MTU.
-// Both of these modes set the "don't fragment" bit. Any other mode is an administrator's choice,
-// and is left alone.
+// cores contend for. So a socket allows fragmentation only for a datagram that exceeds the path's
+// MTU. Both of these modes set the "don't fragment" bit. Any other mode is an administrator's
+// choice, and is left alone.
 constexpr int never_fragment = IP_PMTUDISC_DO;
 constexpr int fragment_if_need_be = IP_PMTUDISC_WANT;
 
@@ -60,17 +61,17 @@ Descriptor open_udp() {
   return socket;
 }
 
-// False only if the socket's send buffer is full. Any other failure counts as a lost datagram.
-bool hand_over(const Descriptor& socket, Address to, Bytes bytes) {
+std::size_t unfragmented_bytes_between(std::uint32_t own_ip, Address to) {
+  constexpr int header_bytes = 28;
+  const Descriptor probe = open_udp();
   const sockaddr_in remote = to_socket_address(to);
-  const auto attempt = [&] {
-    return ::sendto(socket.number(), bytes.data(), bytes.size(), 0,
-                    reinterpret_cast<const sockaddr*>(&remote), sizeof remote) >= 0;
-  };
-  if (attempt()) return true;
-  if (errno != EMSGSIZE) return errno != EAGAIN;
-  change_fragmenting(socket.number(), never_fragment, fragment_if_need_be);
-  return attempt() || errno != EAGAIN;
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  const bool is_known =
+      try_to_bind(probe, {own_ip, 0}) &&
+      ::connect(probe.number(), reinterpret_cast<const sockaddr*>(&remote), sizeof remote) == 0 &&
+      ::getsockopt(probe.number(), IPPROTO_IP, IP_MTU, &mtu, &size) == 0;
+  return is_known ? mtu - header_bytes : limits::datagram_bytes;
 }
 
 }  // namespace
@@ -133,8 +134,29 @@ UdpSocket::UdpSocket(Address address, IfMissing if_missing)
   change_fragmenting(descriptor(), fragment_if_need_be, never_fragment);
   if (const int yes = 1; if_missing == IfMissing::await) {
     ::setsockopt(descriptor(), IPPROTO_IP, IP_FREEBIND, &yes, sizeof yes);
+    if (try_to_bind(socket_, address)) return;
+    if (errno == EADDRINUSE) taken_ = address;
   }
-  bind_to(socket_, address);
+  if (!taken_) bind_to(socket_, address);
+}
+
+// False only if the socket's send buffer is full. Any other failure counts as a lost datagram.
+bool UdpSocket::hand_over(const Descriptor& socket, Address to, Bytes bytes) const {
+  const sockaddr_in remote = to_socket_address(to);
+  const auto attempt = [&] {
+    return ::sendto(socket.number(), bytes.data(), bytes.size(), 0,
+                    reinterpret_cast<const sockaddr*>(&remote), sizeof remote) >= 0;
+  };
+  if (attempt()) return true;
+  if (errno != EMSGSIZE) return errno != EAGAIN;
+  if (bytes.size() <= unfragmented_bytes_) {
+    unfragmented_bytes_ =
+        std::min(unfragmented_bytes_, unfragmented_bytes_between(address().ip, to));
+  }
+  change_fragmenting(socket.number(), never_fragment, fragment_if_need_be);
+  const bool had_room = attempt() || errno != EAGAIN;
+  change_fragmenting(socket.number(), fragment_if_need_be, never_fragment);
+  return had_room;
 }
 
 // The kernel keeps what is sent to a machine that answers no ARP, for seconds, and charges it to
@@ -143,7 +165,7 @@ UdpSocket::UdpSocket(Address address, IfMissing if_missing)
 // too is full. The kernel bounds what it keeps for each machine, and no receiver looks at the port
 // that a datagram came from.
 void UdpSocket::send(Address to, Bytes bytes) const {
-  if (hand_over(socket_, to, bytes)) return;
+  if (taken_ || hand_over(socket_, to, bytes)) return;
   if (overflow_.is_open() && hand_over(overflow_, to, bytes)) return;
   overflow_ = {};
   Descriptor fresh = open_udp();
@@ -153,6 +175,10 @@ void UdpSocket::send(Address to, Bytes bytes) const {
 }
 
 std::span<const ReceivedDatagram> UdpSocket::receive(Inbox& inbox) {
+  if (taken_ && true_now() >= next_bind_) {
+    next_bind_ = true_now() + bind_period;
+    if (try_to_bind(socket_, *taken_)) taken_.reset();
+  }
   for (mmsghdr& header : inbox.headers_) {
     header.msg_hdr.msg_controllen = sizeof(Inbox::InboxSlot::stamp);
   }
@@ -176,6 +202,6 @@ void UdpSocket::await(TrueTime deadline) const {
   ::ppoll(&readable, 1, &timeout, nullptr);
 }
 
-Address UdpSocket::address() const { return bound_address(socket_); }
+Address UdpSocket::address() const { return taken_ ? *taken_ : bound_address(socket_); }
 
 }  // namespace tidal::os

@@ -79,7 +79,8 @@ enum class IfMissing : std::uint8_t { refuse, await };
 
 class UdpSocket {
  public:
-  // Port 0 picks any free port. Throws InputError if the address cannot be bound.
+  // Port 0 picks any free port. Throws InputError if the address cannot be bound. With
+  // `await`, one that is taken is tried again as the socket is read, and nothing is sent meanwhile.
   explicit UdpSocket(Address address, IfMissing if_missing = IfMissing::refuse);
 
   // A failed send is ignored, like any other packet loss. Only one thread may send at a time.
@@ -92,10 +93,19 @@ class UdpSocket {
   // Sleeps until a datagram is waiting, `deadline` comes, or a signal is handled.
   void await(TrueTime deadline) const;
 
+  // The most that every path has carried in one packet, as far as the kernel knows.
+  [[nodiscard]] std::size_t unfragmented_bytes() const { return unfragmented_bytes_; }
+
+  [[nodiscard]] bool is_bound() const { return !taken_; }
   [[nodiscard]] Address address() const;
   [[nodiscard]] int descriptor() const { return socket_.number(); }
 
  private:
+  bool hand_over(const Descriptor& socket, Address to, Bytes bytes) const;
+
+  std::optional<Address> taken_;  // by another program
+  TrueTime next_bind_;
+  mutable std::size_t unfragmented_bytes_ = limits::datagram_bytes;
   Descriptor socket_;
   mutable Descriptor overflow_;  // sends while the buffer of `socket_` is full
   WallLead wall_lead_;           // when the socket was last empty

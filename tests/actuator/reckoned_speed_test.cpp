@@ -87,6 +87,20 @@ TEST_P(EachDevice, IsNotStoppedAndHardlyRestrainedWhileItIsHealthy) {
   }
 }
 
+TEST(AFlowMeterThatReadsAFifthLow, DISABLED_LetsNoFailedSpeedStartARunaway) {
+  for (const double flow_factor : {0.6, 0.8, 1.0}) {
+    for (const double share : {0.6, 0.8}) {
+      DeviceRig rig{{.gain = {0.8, 1, 1, 1, 0.93}, .inertia_factor = 0.7}};
+      rig.flow_factor = flow_factor;
+      rig.setpoints.power_limit_w = 0;
+      rig.run_for(6s);
+      rig.faults[rotor_speed] = [&](double) { return share * rig.rotor.speed_rad_s(); };
+      rig.run_for(1min);
+      EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s());
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(
     ThatIs, EachDevice,
     testing::Values(PlcTraits{}, PlcTraits{.name = "slow_to_reply", .poll = 50ms},

@@ -58,6 +58,18 @@ TEST_F(ALinkLayer, PacksFramesInOrderUpToTheSizeOfADatagram) {
   EXPECT_EQ(sizes, (decltype(sizes){{300, 301, 302}, {1000, 1}}));
 }
 
+TEST_F(ALinkLayer, PacksNoMoreThanANarrowPathCarriesButStillSendsALongerFrame) {
+  near.limit_envelopes(1000);
+  for (const std::size_t size : {300, 301, 302, 1000, 1}) {
+    near.put(pair.sender, pair.frame(size), now);
+  }
+  std::vector<std::size_t> counts;
+  for (const Sent& sent : flush()) {
+    if (sent.to.network == 0) counts.push_back(deliver(sent).size());
+  }
+  EXPECT_THAT(counts, testing::ElementsAre(2, 1, 1, 1));
+}
+
 Datagram routine(Datagram frame) {
   frame.may_wait = 4ms;
   return frame;

@@ -90,6 +90,7 @@ TEST(UdpSocket, TheLargestFrameCrossesAPathThatIsNarrowerThanEthernet) {
     const auto arrivals = socket.receive(inbox);
     ASSERT_EQ(arrivals.size(), 1U);
     EXPECT_EQ(arrivals[0].bytes.size(), limits::datagram_bytes);
+    EXPECT_EQ(socket.unfragmented_bytes(), 1252U);
   }}.join();
 }
 
@@ -267,6 +268,32 @@ TEST(Port, OpensWhileOneOfItsTwoAddressesIsMissingButNotBoth) {
   EXPECT_NO_THROW(require_free({{missing}, any_port.ip}));
   EXPECT_NO_THROW((Port{{{missing}, any_port.ip}, 1, nullptr}));
   EXPECT_THROW(require_free({{missing}, missing + 1}), AddressMissing);
+}
+
+TEST(Port, OpensWhileItsPortIsTakenOnOneNetworkButNotOnBoth) {
+  const UdpSocket squatter{any_port};
+  const auto [taken_ip, port] = squatter.address();
+  const std::uint32_t other_ip = taken_ip + 1;
+  for (const PortAddress& address :
+       {PortAddress{{taken_ip, port}, other_ip}, PortAddress{{other_ip, port}, taken_ip}}) {
+    EXPECT_NO_THROW(require_free(address));
+    EXPECT_NO_THROW((Port{address, 1, nullptr}));
+  }
+  const UdpSocket second_squatter{{other_ip, port}};
+  EXPECT_ANY_THROW(require_free({squatter.address(), other_ip}));
+  EXPECT_ANY_THROW((Port{{squatter.address(), other_ip}, 1, nullptr}));
+}
+
+TEST(UdpSocket, TakesItsAddressOnceThatIsFree) {
+  auto squatter = std::make_unique<UdpSocket>(any_port);
+  UdpSocket socket{squatter->address(), IfMissing::await};
+  EXPECT_FALSE(socket.is_bound());
+  squatter.reset();
+  Inbox inbox;
+  socket.receive(inbox);
+  socket.send(socket.address(), std::vector<std::byte>(1));
+  socket.await(true_now() + 10s);
+  EXPECT_EQ(socket.receive(inbox).size(), 1U);
 }
 
 TEST(UdpSocket, MarksItsDatagramsAsExpedited) {

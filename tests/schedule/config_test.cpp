@@ -125,6 +125,7 @@ TEST(Config, RefusesValuesOfTheWrongKind) {
   EXPECT_THAT(refusal_of_example_with("ppm = 200", "ppm = nan"), HasSubstr("timing.drift_ppm"));
   EXPECT_THAT(refusal_of_example_with("ppm = 200", "ppm = true"), HasSubstr("timing.drift_ppm"));
   EXPECT_THAT(refusal_of_example_with("10.0.1.1", "north1"), HasSubstr("IPv4"));
+  EXPECT_THAT(refusal_of_example_with("10.0.1.1", "239.0.1.1"), HasSubstr("multicast"));
   EXPECT_THAT(refusal_of_example_with("[[plant]]", "[plant]"), HasSubstr("write [[plant]]"));
   EXPECT_THAT(refusal_of_example_with("[timing]", "[[timing]]"), HasSubstr("write [timing]"));
   EXPECT_THAT(refusal_of_example_with("[timing]", "[timings]"), HasSubstr("`timings` is unknown"));

@@ -197,6 +197,25 @@ def a_dead_device_stops_only_its_own_turbine(site: RealSite) -> None:
     site.wait_for_service(1, restarting="bad_sensor")
 
 
+def a_leak_shows_though_a_sensor_had_stopped_the_turbine(site: RealSite) -> None:
+    with paused([site.devices[1].process.pid]):
+        site.wait_for_stop(1, "bad_sensor")
+    site.devices[1].ask(f"set holding {FAULTS} 8")
+    site.wait_for("the leak", lambda: site.status(1).get("faults") == ["leak"])
+    site.wait_for("its entry", lambda: "turbine 1 reports leak" in site.log(PLANT))
+    site.devices[1].ask(f"set holding {FAULTS} 0")
+    site.wait_for("its end", lambda: "faults" not in site.status(1))
+    site.wait_for_service(1, restarting="bad_sensor")
+
+
+def a_turbine_whose_device_died_at_speed_is_retired(site: RealSite) -> None:
+    retire = site.command("retire", "--turbine", 1, "--reload", site.reload_command)
+    with paused([site.devices[1].process.pid]):
+        site.wait_for_stop(1, "bad_sensor")
+        done = subprocess.run(retire, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    assert done.returncode == 0 and "no good speed" in " ".join(done.stdout.split()), done
+
+
 def a_leak_is_named_and_its_stop_recorded(site: RealSite) -> None:
     site.devices[0].ask(f"set holding {FAULTS} 8")
     site.wait_for_stop(0, "turbine_fault")
@@ -225,7 +244,9 @@ STEPS = [
     a_crash_puts_no_waiting_map_in_force,
     a_power_failure_with_a_warning_needs_nobody,
     a_dead_device_stops_only_its_own_turbine,
+    a_leak_shows_though_a_sensor_had_stopped_the_turbine,
     a_leak_is_named_and_its_stop_recorded,
+    a_turbine_whose_device_died_at_speed_is_retired,
     the_plcs_stop_by_themselves_when_the_station_dies,
 ]
 

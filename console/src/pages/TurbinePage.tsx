@@ -129,6 +129,12 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
           {count(unit.deputy_commands ?? 0, "deputy command")}
         </span>
       )}
+      {unit?.faults && (
+        <span class="marked">
+          <Mark severity="high" />
+          Reports {unit.faults.join(", ")}
+        </span>
+      )}
       {unit?.disk_failing && (
         <span class="marked">
           <Mark severity="medium" />

@@ -35,6 +35,9 @@ std::string signal_table(const Json& turbine) {
     text += fmt::format(row, output.value("name", ""), value_of(output), output.value("unit", ""),
                         "an output", "-");
   }
+  for (const Json& fault : turbine.value("faults", Json::array())) {
+    text += fmt::format(row, fault.get<std::string>(), "PRESENT", "", "a fault", "-");
+  }
   return text;
 }
 

@@ -397,6 +397,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
       lock_report_.shown(actuator_.locks(), cycle, samples_.has_base(), object_);
   sample.feedback.untaken_locks = {lock_report_.untaken_of(sample.feedback.locks)};
   sample.feedback.energy_j = object_.energy_j();
+  sample.feedback.faults.value = object_.instruments().faults();
   sample.feedback.losing_records = losing_records_;
   sample.feedback.disk_failing = lease_.is_disk_failing();
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {

@@ -62,6 +62,7 @@ class LinkLayer {
 
   // Whether `put` may be called. If not, take all the envelopes first.
   [[nodiscard]] bool has_room() const { return packer_.has_room(); }
+  void limit_envelopes(std::size_t bytes) { packer_.limit_envelopes(bytes); }
   // Returns false, and drops the frame, if `from` has no such link or no envelope could hold it.
   bool put(NodeId from, const Datagram& frame, LocalTime sealed,
            ImpairmentNumbers impairments = {});

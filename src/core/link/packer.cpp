@@ -79,7 +79,7 @@ Envelope Packer::pack_for(const Destination& destination, LocalTime now) {
     if (is_of_other_unit) differences = write_differences(bytes_of(frame), bytes_of(*last), room);
     if (differences.size() >= frame.size) differences = {};
     const std::size_t size = differences.empty() ? frame.size : differences.size();
-    if (envelope.bytes().size() + packing_bytes + size > envelope_.size()) {
+    if (&frame != &first && envelope.bytes().size() + packing_bytes + size > limit_bytes_) {
       frame.due = at_once;  // the rest follow now, which saves a wake
       break;
     }

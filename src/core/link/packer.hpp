@@ -41,6 +41,10 @@ class Packer {
   // Whether two more frames of any size fit. If not, take all the envelopes first.
   [[nodiscard]] bool has_room() const;
 
+  // From now on only a single frame makes a longer envelope. Fragments that lose their partners
+  // fill the receiver's memory for reassembly, which both networks share.
+  void limit_envelopes(std::size_t bytes) { limit_bytes_ = std::min(limit_bytes_, bytes); }
+
   // `to` has the keys for envelopes.
   void put(NodeId from, const Peer& to, const Destination& destination, const Datagram& frame,
            LocalTime sealed, std::uint8_t silent_networks);
@@ -70,6 +74,7 @@ class Packer {
 
   std::vector<std::byte> bytes_;
   std::vector<WaitingFrame> waiting_;
+  std::size_t limit_bytes_ = limits::datagram_bytes;
   LocalTime next_due_ = LocalTime::max();
   std::array<std::byte, limits::datagram_bytes> envelope_{};
 };

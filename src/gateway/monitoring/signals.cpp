@@ -35,6 +35,10 @@ Json LatestSignals::json(TurbineId turbine, const TurbineView& view,
   if (!view.is_measured()) return json;
   const StopReason& reason = view.sample.feedback.latch.reason;
   if (reason.rule != SensorRule::none) json["stop"]["reason"] = describe(reason, catalog);
+  for (std::size_t index = 0; index < catalog.faults.size(); ++index) {
+    if ((view.sample.feedback.faults.value >> index & 1U) == 0) continue;
+    json["faults"].push_back(catalog.faults[index]);
+  }
 
   const auto found = latest_.find(turbine);
   if (found == latest_.end() || !are_close(found->second.cycle, view.sample.cycle)) return json;

@@ -69,7 +69,7 @@ void DeviceTurbine::read_if_due() {
 }
 
 void DeviceTurbine::report() {
-  DeviceReport report{instruments().alarm()};
+  DeviceReport report{.alarm = instruments().alarm(), .faults = instruments().faults()};
   device_.problem().copy(report.problem.data(), report.problem.size() - 1);
   reports_.put(report);
 }

@@ -12,6 +12,7 @@ namespace tidal {
 struct DeviceReport {
   std::optional<SensorAlarm> alarm;
   std::array<char, 256> problem{};  // the driver's
+  std::bitset<max_turbine_faults> faults;
 };
 
 class DeviceTurbine {

@@ -70,6 +70,10 @@ class LoggedDevice {
       os::warn(fmt::format("turbine {} must stop: {}", turbine,
                            describe(*report.alarm, map_.declared.signals)));
     }
+    const auto new_faults = report.faults & ~std::exchange(logged_faults_, report.faults);
+    for (std::size_t index = 0; const TurbineFault& fault : map_.declared.signals.faults) {
+      if (new_faults[index++]) os::warn(fmt::format("turbine {} reports {}", turbine, fault.name));
+    }
   }
 
  private:
@@ -77,6 +81,7 @@ class LoggedDevice {
   DriverThread thread_;
   TripleBuffer<DeviceReport> reports_;
   std::string logged_problem_;
+  std::bitset<max_turbine_faults> logged_faults_;
   bool has_logged_alarm_ = false;
 };
 
