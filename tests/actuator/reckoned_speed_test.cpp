@@ -87,6 +87,39 @@ TEST_P(EachDevice, IsNotStoppedAndHardlyRestrainedWhileItIsHealthy) {
   }
 }
 
+TEST(ASmoothedPower, NeitherStopsNorRestrainsAHealthyTurbine) {
+  for (const double smoothing_s : {0.2, 0.7, 2.0}) {
+    DeviceRig rig;
+    rig.faults[power] = [&](double last) {
+      return last + (rig.rotor.power_w() - last) * 0.02 / smoothing_s;
+    };
+    for (const int limit_w : {500'000, 50'000, 500'000, 0, 500'000, -1, 250'000}) {
+      rig.setpoints.run = limit_w >= 0;
+      if (limit_w >= 0) rig.setpoints.power_limit_w = limit_w;
+      EXPECT_FALSE(rig.stops_within(40s))
+          << rig.reason() << " at " << limit_w << ", " << smoothing_s;
+    }
+    EXPECT_EQ(in_s(rig.overruled_for), 0) << smoothing_s;
+  }
+}
+
+TEST(APowerThatIsComputedFromTheSpeed, ExcusesNoFallOfIt) {
+  for (const Duration update : {20ms, 100ms, 500ms}) {
+    for (const double share : {0.0, 0.5, 0.75}) {
+      DeviceRig rig{{.update = {20ms, update, 20ms, 20ms, 20ms}}};
+      rig.run_for(40s);
+      double reading = rig.rotor.speed_rad_s();
+      rig.faults[rotor_speed] = [&](double) { return reading = share * rig.rotor.speed_rad_s(); };
+      rig.faults[power] = [&](double) {
+        return reference_model.watts_per_torque_and_speed() * rig.rotor.torque_nm() * reading;
+      };
+      rig.run_for(30s);
+      EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s())
+          << share << " every " << in_ms(update);
+    }
+  }
+}
+
 TEST(AFlowMeterThatReadsAFifthLow, DISABLED_LetsNoFailedSpeedStartARunaway) {
   for (const double flow_factor : {0.6, 0.8, 1.0}) {
     for (const double share : {0.6, 0.8}) {

@@ -251,12 +251,16 @@ TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {
   const PinnedMaps pinned = pin();
   EXPECT_TRUE(pinned.are_sound);
 
+  auto in_service =
+      read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
+  restore_pinned_libraries(pinned.files, in_service);
+
   put("maps/0.toml", "not a map");
   put("maps/libfiles.so", "not a library");
   auto maps = read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
   restore_pinned_libraries(pinned.files, maps);
   EXPECT_EQ(open_driver(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
-  EXPECT_EQ(in_process(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
+  EXPECT_EQ(in_process(in_service.sound.at(0))->read().at(standard_input::power).value, -2'000);
 }
 
 TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {

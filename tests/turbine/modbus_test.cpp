@@ -267,6 +267,10 @@ TEST(ModbusDriver, InServiceAsksOnceMoreForALostReply) {
   plc.ask("next drop well drop");
   EXPECT_EQ(driver->read().at(standard_input::pitch).value, 90);
   EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0300000009 ff0400140001");
+  plc.ask("next well drop");
+  driver->read();
+  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0400140001")
+      << "the oil can wait for the next poll";
 }
 
 TEST(ModbusDriver, FeathersInTheSafeStateButLeavesTorqueAndBrakeToThePlc) {

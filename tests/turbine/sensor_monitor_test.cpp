@@ -186,6 +186,20 @@ TEST_F(Monitor, FindsAStuckCounterByTimeAlone) {
   EXPECT_EQ(ran, 4s);
 }
 
+TEST_F(Monitor, RecallsAStuckSignalOfTheOwnersUntilItMoves) {
+  signals.inputs[oil].cross_checks = {{.other = rotor_speed, .counts = 500'000}};
+  signals.inputs[oil].stuck_after = 4s;
+  monitor = SensorMonitor{signals};
+  monitor.recall({SensorRule::stuck, oil});
+  demands = {90'000, 0, 1};
+  std::size_t channel = rotor_speed;
+  for (const double value : {0, 90, 0, 0}) set(channel++, value);
+  for (int cycle = 0; cycle < 1'500; ++cycle) run(10ms);
+  EXPECT_EQ(run(10ms), "oil is stuck at 40 degC");
+  set(oil, 39);
+  EXPECT_EQ(run(1s), "");
+}
+
 TEST_F(Monitor, BlamesABrokenSensorAndNotTheOneThatItChecks) {
   set(power, 3e6);
   EXPECT_EQ(run(1s), "power is out of range: 3000000 W is not within -125000 to 2000000 W");

@@ -144,9 +144,11 @@ SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCoun
 
   raise(unreadable_fault);
   // A write may fail just before a read of a whole timeout, so this waits as long as for a stale
-  // input.
+  // input. A device that answers nothing is named by its stale inputs.
+  const bool answers =
+      sample.inputs[standard_input::rotor_speed].quality != MeasurementQuality::stale;
   const Duration patience = signals_.stale_after(standard_input::rotor_speed) + least_patience;
-  if (unwritten_.add(device.write_failed, elapsed, patience)) {
+  if (unwritten_.add(device.write_failed && answers, elapsed, patience)) {
     raise(SensorAlarm{SensorRule::unwritable});
   }
   return sample;
@@ -171,14 +173,23 @@ Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channe
       history.last_good_age - std::min(channel.age, history.arrival_age) + signal.update;
   // Waiting must not make a jump plausible: a broken wire reads zero for good.
   const Duration within = history.jump_within.value_or(std::max(between, signal.update));
-  const double change = std::fabs(history.last_good.value_or(value) - value);
+  const double fall = history.last_good.value_or(value) - value;
+  // The last good value may have been a spike, and the way back from one is no fall.
+  const double net_fall = std::min(fall, history.good_before.value_or(value + fall) - value);
+  // A slow reply holds up the demands too, so the load meanwhile is not known.
+  const bool is_load_known =
+      speed_.is_driven() && channel.age <= history.arrival_age + signal.update;
+  const bool outruns_its_load =
+      input == standard_input::rotor_speed && (is_load_known || history.jump_within) &&
+      signal.to_counts(net_fall) / 1e6 > speed_.deepest_fall_rad_s(within);
   if (!signal.is_in_range(value)) {
     measurement.quality = MeasurementQuality::out_of_range;
-  } else if (signal.max_change_per_s && change > *signal.max_change_per_s * in_s(within)) {
+  } else if (outruns_its_load || (signal.max_change_per_s &&
+                                  std::fabs(fall) > *signal.max_change_per_s * in_s(within))) {
     measurement.quality = MeasurementQuality::jumped;
     history.jump_within = within;
   } else {
-    history.last_good = value;
+    if (history.last_good != value) history.good_before = std::exchange(history.last_good, value);
     history.last_good_age = channel.age;
     history.jump_within.reset();
     if (has_just_arrived) history.arrival_age = channel.age;
@@ -272,8 +283,10 @@ bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
   }
   history.unmoved_for += elapsed;
   if (history.unmoved_at != all[input].counts) {
-    if (demands[standard_output::brake] != 0 && shows_rest(all) &&
-        all[input].counts <= signals_.inputs[input].parked.stuck_above) {
+    // Without a limit, nothing tells a value at rest from the one at which it was stuck.
+    const std::int32_t limit = signals_.inputs[input].parked.stuck_above;
+    if (demands[standard_output::brake] != 0 && shows_rest(all) && all[input].counts <= limit &&
+        (limit != INT32_MAX || !history.was_stuck)) {
       history.at_rest = all[input].counts;
     }
     history.has_moved = history.unmoved_at.has_value();

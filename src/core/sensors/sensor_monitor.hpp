@@ -84,6 +84,7 @@ class SensorMonitor {
     Duration paused{};  // since the value was last fresh
 
     std::optional<double> last_good;
+    std::optional<double> good_before;  // the last that differed from it
     Duration last_good_age{};
     Duration last_age{};                  // of the value in the last sample
     Duration arrival_age{};               // how old a good value is when it is first seen

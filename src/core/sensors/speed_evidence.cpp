@@ -16,6 +16,7 @@ constexpr double one_rpm_rad_s = std::numbers::pi / 30;
 
 // A device that has been out of reach for so long may have stopped the rotor by itself.
 constexpr Duration outage = 1s;
+constexpr Duration longest_smoothing = 3s;  // the time constant of a power meter
 constexpr Duration calibration_time = 2s;
 constexpr Duration forgetting_time = 60s;  // so long that a failing sensor cannot undo it
 constexpr double largest_flow_scale = 1.5;
@@ -90,7 +91,7 @@ void SpeedEvidence::observe(const InputMeasurements& all, const OutputCounts& de
   readings_rad_s_.add(reading_rad_s(), step, inputs_[power].lag);
   model_speeds_rad_s_.add(model_rad_s_, step, inputs_[power].lag);
   weigh_reading();
-  weigh_generator();
+  weigh_generator(step);
   proven_speeds_rad_s_.add(std::min(witnessed_rad_s_, reckoned_rad_s()), step,
                            inputs_[rotor_speed].lag);
   restrained_for_ = restraint_ ? restrained_for_ + step : 0ns;
@@ -106,7 +107,7 @@ void SpeedEvidence::start_from_the_reading() {
   model_rad_s_ = moved_to_rad_s_ = reading_rad_s();
   model_error_rad_s_ = measured_error_rad_s_ = 0;
   restraint_.reset();
-  has_dropped_ = is_too_low_ = should_have_moved_ = has_ignored_restraint_ = false;
+  is_driven_ = has_dropped_ = is_too_low_ = should_have_moved_ = has_ignored_restraint_ = false;
   steady_for_ = dawdled_for_ = 0ns;
   proven_speeds_rad_s_ = {};
 }
@@ -140,24 +141,40 @@ void SpeedEvidence::calibrate_flow(Duration step) {
 
 void SpeedEvidence::weigh_reading() {
   const bool agrees = reading_rad_s() + tolerance_rad_s() >= reckoned_rad_s();
-  has_dropped_ = !agrees && (has_dropped_ || -inputs_[rotor_speed].change > tolerance_rad_s());
+  const bool drops = -inputs_[rotor_speed].change > tolerance_rad_s() &&
+                     reading_rad_s() + tolerance_rad_s() < model_rad_s_ + earlier_error_rad_s_;
+  has_dropped_ = !agrees && (has_dropped_ || drops);
   if (!is_more_than_noise(moved_to_rad_s_ * 1e6, reading_rad_s() * 1e6)) return;
   moved_to_rad_s_ = reading_rad_s();
+  earlier_error_rad_s_ = model_error_rad_s_;
   if (agrees) model_error_rad_s_ = reading_rad_s() - model_rad_s_;
   // What the generator measured no longer holds, perhaps because the rotor was only slow to follow.
   if (model_error_rad_s_ > measured_error_rad_s_ + tolerance_rad_s()) measured_error_rad_s_ = 0;
 }
 
-// A power that stands still may be frozen. A slow meter has yet to show what the rotor has gained.
-void SpeedEvidence::weigh_generator() {
-  witnessed_rad_s_ = std::min(witnessed_rad_s_, generator_rad_s());
+// A smoothed power may still show an earlier load or speed, and one that stands still may be
+// frozen. A slow meter has yet to show what the rotor has gained.
+void SpeedEvidence::weigh_generator(Duration step) {
+  const double believed_rad_s = readings_rad_s_.most() + tolerance_rad_s();
+  const double work = torques_nm_.most() * believed_rad_s;
+  fading_work_ =
+      std::max(work, fading_work_ + (work - fading_work_) * in_s(step) / in_s(longest_smoothing));
+  const double least_rad_s = generator_rad_s(fading_work_ / believed_rad_s);
+  witnessed_rad_s_ = std::min(witnessed_rad_s_, least_rad_s);
   if (inputs_[power].change == 0) return;
-  witnessed_rad_s_ = generator_rad_s();
-  model_error_rad_s_ = std::max(model_error_rad_s_, generator_rad_s() - model_speeds_rad_s_.most());
+  witnessed_rad_s_ = least_rad_s;
+  model_error_rad_s_ = std::max(model_error_rad_s_, least_rad_s - model_speeds_rad_s_.most());
+
   const bool is_steady = torques_nm_.least() >= (1 - telling_share) * torques_nm_.most();
-  if (!is_generator_loaded() || !is_steady) return;
-  model_error_rad_s_ = measured_error_rad_s_ =
-      std::max(generator_rad_s() - model_speeds_rad_s_.least(), reading_rad_s() - model_rad_s_);
+  // A power that drops with the reading may only be computed from it.
+  const bool is_unexplained =
+      has_dropped_ &&
+      reading_rad_s() + tolerance_rad_s() < model_rad_s_ + std::min(measured_error_rad_s_, 0.0);
+  if (!is_generator_loaded() || !is_steady || is_unexplained) return;
+  const double most_error_rad_s = generator_rad_s(torques_nm_.most()) - model_speeds_rad_s_.least();
+  measured_error_rad_s_ = std::max(most_error_rad_s, reading_rad_s() - model_rad_s_);
+  model_error_rad_s_ =
+      std::clamp(model_error_rad_s_, reading_rad_s() - model_rad_s_, measured_error_rad_s_);
 }
 
 // While a law ramps the torque, it can move power and pitch a long way at exactly one speed.
@@ -212,14 +229,15 @@ bool SpeedEvidence::has_water_changed() const {
 void SpeedEvidence::watch_start(const OutputCounts& demands, Duration step) {
   const double pitch_deg =
       std::max(inputs_[pitch].value, demands[standard_output::pitch_demand] / 1e3);
-  const bool is_driven = pitch_deg < working_pitch_deg && inputs_[flow].value >= strong_flow_m_s();
-  const bool is_borne_out = torques_nm_.most() > rated_.torque_nm / 50 &&
-                            generator_rad_s() < reading_rad_s() + tolerance_rad_s();
+  is_driven_ = pitch_deg < working_pitch_deg && inputs_[flow].value >= strong_flow_m_s();
+  const bool is_borne_out =
+      torques_nm_.most() > rated_.torque_nm / 50 &&
+      generator_rad_s(torques_nm_.most()) < reading_rad_s() + tolerance_rad_s();
   const bool is_far_behind =
       reading_rad_s() < Ratings::braking_speed_rad_s ||
       (!is_borne_out && reading_rad_s() + tolerance_rad_s() < reckoned_rad_s() / 2);
   dawdled_for_ += step;
-  if (!is_driven || !is_far_behind || !inputs_[rotor_speed].is_good ||
+  if (!is_driven_ || !is_far_behind || !inputs_[rotor_speed].is_good ||
       reading_rad_s() > dawdles_at_rad_s_ + noise_share * rated_.speed_rad_s()) {
     dawdled_for_ = 0ns;
     dawdles_at_rad_s_ = reading_rad_s();
@@ -245,6 +263,12 @@ void SpeedEvidence::restrain(const OutputCounts& demands, Duration step) {
                     (braking_nm > 0 ? rated_.pitch_rate_deg_s * in_s(step) : 0)};
 }
 
+// The share of the rated speed allows for a lull, noise and a coarse sensor.
+double SpeedEvidence::deepest_fall_rad_s(Duration within) const {
+  return rated_.speed_rad_s() / 4 +
+         rated_.peak_torque_nm() * rated_.load_factor() / rated_.inertia_kg_m2 * in_s(within);
+}
+
 // A heavy rotor gets twice the time that it should need in the weakest of the strong flows.
 bool SpeedEvidence::fails_to_start(Duration patience) const {
   if (dawdled_for_ < patience) return false;
@@ -264,9 +288,9 @@ double SpeedEvidence::water_nm_at(double speed_rad_s) const {
 double SpeedEvidence::reading_rad_s() const { return std::max(inputs_[rotor_speed].value, 0.0); }
 
 // It errs low, and by much under a light load or one that changes.
-double SpeedEvidence::generator_rad_s() const {
-  if (!inputs_[power].is_good || torques_nm_.most() < rated_.torque_nm / 20) return 0;
-  const double torque_nm = torques_nm_.most() + torque_offset_share * rated_.torque_nm;
+double SpeedEvidence::generator_rad_s(double torque_nm) const {
+  if (!inputs_[power].is_good || torque_nm < rated_.torque_nm / 20) return 0;
+  torque_nm += torque_offset_share * rated_.torque_nm;
   const double power_w =
       inputs_[power].value - std::min(inputs_[power].step, rated_.power_w / 20.0);
   return power_w / (rated_.watts_per_torque_and_speed() * torque_nm);

@@ -37,6 +37,11 @@ class SpeedEvidence {
   // Call this once for each sample. The answers below are for the last one.
   void observe(const InputMeasurements& all, const OutputCounts& demands, Duration elapsed);
 
+  // The brake is off, the blades are at work and the flow is strong. Then only the generator slows
+  // the rotor much, so its speed cannot fall by more than this.
+  [[nodiscard]] bool is_driven() const { return is_driven_; }
+  [[nodiscard]] double deepest_fall_rad_s(Duration within) const;
+
   // Generator and reckoning were both far above the reading, whenever that may have been measured.
   // Or a long restraint has not borne it out.
   [[nodiscard]] bool is_too_low() const { return is_too_low_; }
@@ -76,7 +81,7 @@ class SpeedEvidence {
   void run_model(Duration step);
   void calibrate_flow(Duration step);
   void weigh_reading();
-  void weigh_generator();
+  void weigh_generator(Duration step);
   void watch_steadiness(Duration step);
   void watch_start(const OutputCounts& demands, Duration step);
   void restrain(const OutputCounts& demands, Duration step);
@@ -85,7 +90,7 @@ class SpeedEvidence {
   [[nodiscard]] double water_nm_at(double speed_rad_s) const;
   [[nodiscard]] double reading_rad_s() const;
   [[nodiscard]] double reckoned_rad_s() const { return model_rad_s_ + model_error_rad_s_; }
-  [[nodiscard]] double generator_rad_s() const;
+  [[nodiscard]] double generator_rad_s(double torque_nm) const;
   [[nodiscard]] bool is_generator_loaded() const;
   [[nodiscard]] Duration generator_lag() const;
   [[nodiscard]] double resolution_rad_s() const;
@@ -96,14 +101,17 @@ class SpeedEvidence {
   Ratings rated_;
   std::array<WatchedInput, standard_input::count> inputs_{};
   double load_nm_ = 0;  // the generator's torque, as demanded
+  bool is_driven_ = false;
   bool was_out_of_reach_ = true;
 
   double flow_scale_ = 1;  // from the meter's flow to the rotor's
   double model_rad_s_ = 0;
   double model_error_rad_s_ = 0;     // by the last evidence
+  double earlier_error_rad_s_ = 0;   // before the reading last moved, in case that was a spike
   double measured_error_rad_s_ = 0;  // by the generator's
   double moved_to_rad_s_ = 0;        // the reading, when it last moved by more than noise
-  double witnessed_rad_s_ = 0;       // the generator's speed, which only a live power can raise
+  double fading_work_ = 0;      // torque times speed, which falls no faster than a smoothed power
+  double witnessed_rad_s_ = 0;  // the generator's speed, which only a live power can raise
   bool has_dropped_ = false;
 
   // These three cover the generator's lag, and the fourth the reading's.

@@ -32,6 +32,13 @@ ModbusDriver::ModbusDriver(ModbusDevice device, const SignalSet& signals)
       written_(device_.outputs),
       read_blocks_(plan_blocks(device_.channels, ModbusConnection::longest_read, device_.max_gap)),
       connection_(device_.server) {
+  Duration soonest = Duration::max();
+  for (std::size_t index = 0; index < signals.channels(); ++index) {
+    soonest = std::min(soonest, signals.stale_after(index));
+  }
+  for (std::size_t index = 0; index < device_.channels.size(); ++index) {
+    is_urgent_.push_back(index == signals.channels() || signals.stale_after(index) == soonest);
+  }
   written_.push_back(device_.heartbeat);
   write_blocks_ = plan_blocks(written_, ModbusConnection::longest_write, 0);
   std::stable_partition(write_blocks_.begin(), write_blocks_.end(), [&](const ModbusBlock& block) {
@@ -116,7 +123,10 @@ void ModbusDriver::read_points(std::span<const ModbusPoint> points,
   };
   const auto fetch = [&](const ModbusBlock& block) {
     auto failure = silence ? silence : ask(block);
-    if (failure && failure->exception == 0 && std::exchange(may_ask_again, false)) {
+    const auto is_urgent = [&](std::size_t index) { return is_urgent_.at(index); };
+    if (failure && failure->exception == 0 && may_ask_again &&
+        std::ranges::any_of(block.points, is_urgent)) {
+      may_ask_again = false;
       failure = ask(block);
     }
     if (failure && failure->exception == 0) silence = failure;

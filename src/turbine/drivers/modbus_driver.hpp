@@ -54,6 +54,7 @@ class ModbusDriver final : public Driver {
   ModbusDevice device_;
   std::vector<OutputSignal> outputs_;
   std::vector<ModbusPoint> written_;  // the outputs, and then the heartbeat
+  std::vector<bool> is_urgent_;       // for each channel, whether none goes stale sooner
   std::vector<ModbusBlock> read_blocks_;
   std::vector<ModbusBlock> write_blocks_;
   ModbusConnection connection_;

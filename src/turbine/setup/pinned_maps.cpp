@@ -164,20 +164,16 @@ PlantMaps read_pinned_maps(const PinnedFiles& files, const fs::path& folder,
 
 void restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps) {
   const auto is_map = [](const fs::path& file) { return file.extension() == ".toml"; };
-  const bool has_changed = std::ranges::any_of(files, [&](const auto& file) {
-    return !is_map(file.first) && content_of(file.first) != file.second;
-  });
+  if (std::ranges::all_of(files, [&](const auto& file) { return is_map(file.first); })) return;
+  static std::list<MirroredFiles> mirrors;  // a driver may load a library at any time
+  MirroredFiles& mirror = mirrors.emplace_back();
   std::map<std::string, std::string> copies;
-  if (has_changed) {
-    static std::list<MirroredFiles> mirrors;  // a driver may load a library at any time
-    MirroredFiles& mirror = mirrors.emplace_back();
-    for (const auto& [file, content] : files) {
-      if (!is_map(file)) copies.emplace(file, mirror.replace(file, content));
-    }
+  for (const auto& [file, content] : files) {
+    if (!is_map(file)) copies.emplace(file, mirror.replace(file, content));
   }
   for (auto& [turbine, map] : maps.sound) {
     auto* library = std::get_if<DriverLibrary>(&map.device);
-    if (library != nullptr && has_changed) library->path = copies.at(library->path);
+    if (library != nullptr) library->path = copies.at(library->path);
   }
 }
 

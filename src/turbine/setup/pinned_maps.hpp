@@ -31,9 +31,9 @@ PlantMaps read_pinned_maps(const PinnedFiles& files, const std::filesystem::path
                            std::span<const TurbineId> turbines, const Ratings& ratings,
                            const SignalCatalog& signals);
 
-// If any pinned library has changed on the disk, points the maps to copies of the pinned ones,
-// which find each other and all else by the same relative paths. The copies last as long as the
-// process.
+// A driver may be started again at any time. So this points the maps to copies of the pinned
+// libraries, which find each other and all else by the same relative paths. The copies last as long
+// as the process.
 void restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps);
 
 }  // namespace tidal
