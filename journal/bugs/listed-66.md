@@ -1,6 +1,6 @@
 # LISTED-66: Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([format-12-review](../format-12-review.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/gateway/link/witness.cpp takes in only saved states, and has room for six holders.
 
-**Fix:** None yet. To try: witness a lock when it is first seen, and fail a confirmation that cannot retake every holder.
+**Fix:** A witness now also takes in a lock that the turbine has had for half a second, and so has on its own disk. If a cold start lacks it, the turbine is held, and a confirmation retakes it. That mends the case. We first took in every decided lock, but then a plain power cut could hold the turbine, against P16. What is open is a lock that is lost within that half second, or while the turbine's disk is known to fail, and the seventh holder: the turbine stays locked, but under `unknown:displaced`.
 
-**Test:** `tests/open_bugs/cluster/a_lock_that_only_the_turbine_had_is_lost_unnoticed.py`, for the unsaved lock.
+**Test:** None yet. What is open has no case. `AColdStart.ThatLacksALockWhichWasListedButNeverSavedGetsItBack` guards the rest.
 
-**Cost:** none
+**Cost:** A turbine's disk that has just begun to fail counts as one that went back, if no host has saved the lock either.

@@ -19,9 +19,10 @@ class EnergyBackfill {
  public:
   static constexpr std::string_view prefix = "meters ";  // of its messages
 
-  // `ledger` says which other gateways there are, and which are in touch.
+  // `ledger` says which other gateways there are, and which are in touch. `trail` says which have
+  // lost their disks, as every start adds to it.
   EnergyBackfill(EnergyRecorder& recorder, EventLoop& loop, PeerTransport transport,
-                 const Ledger& ledger);
+                 const Ledger& ledger, const Ledger& trail);
 
   void advance();
   std::string answer(std::string_view message);
@@ -30,6 +31,9 @@ class EnergyBackfill {
   [[nodiscard]] bool has_all_of(std::uint16_t gateway) const;
   // The same for every gateway that is in touch and is not leaving.
   [[nodiscard]] bool is_complete() const;
+  // Whether a gateway has come back empty, and neither sweeps nor has asked for all that it lost.
+  // It would not keep this one from leaving.
+  [[nodiscard]] bool has_only_copy() const { return !lost_until_.empty(); }
 
  private:
   // The copying of one length of period from one gateway.
@@ -59,6 +63,7 @@ class EnergyBackfill {
   };
 
   [[nodiscard]] bool is_done(const Sweep& sweep) const;
+  void note_losses();
   void advance(Sweep& sweep);
   void ask(Sweep& sweep, UtcTime merged);
   void take(Sweep& sweep, std::optional<EnergyPeriod> period);
@@ -72,8 +77,11 @@ class EnergyBackfill {
   EventLoop& loop_;
   PeerTransport transport_;
   const Ledger& ledger_;
+  const Ledger& trail_;
   std::vector<Sweep> sweeps_;
   std::vector<BackfillSource> sources_;
+  std::map<std::uint16_t, LogId> runs_;  // these two by gateway
+  std::map<std::uint16_t, UtcTime> lost_until_;
   // By gateway and length: the last question, and its answer once that has been looked up.
   std::map<std::pair<std::uint16_t, std::int64_t>, std::pair<std::string, std::string>> answers_;
 };

@@ -17,7 +17,7 @@ constexpr std::int64_t timeout_cycles = 300;  // for each change
 // In format 12 an order that is forwarded to the leader begins its lifetime anew. A failure is told
 // only once the last order has lapsed and the unit has reported, or the change could still follow.
 constexpr std::int64_t lapse_cycles =
-    2 * limits::order_lifetime_cycles + 2 * limits::report_period_cycles;
+    2 * limits::request_lifetime_cycles + 2 * limits::report_period_cycles;
 
 // A move loads the disks and the network, so only about one host's worth of units change at
 // once. The same number of failures ends the job.
@@ -123,6 +123,8 @@ bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result
   const Configuration next = next_towards(task.goal, view);
   if (view.reintegrated_replicas == 0 || next == current) return false;
   if (awaits_witness(task.goal, view.seal)) return false;
+  const std::optional<ReplicaIndex> moving = moved_replica(current, next);
+  if (moving && view.drain.host == next.assignment.hosts[*moving]) return false;
   Reconfiguration order{next};
   if (task.goal.is_retaken) {
     if (!view.seal.is_held) return false;
@@ -175,7 +177,8 @@ std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& arr
     Goal goal{turbine};
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       const ReplicaPlan& plan = schedule.units[turbine].replicas[index];
-      const bool is_evacuated = view.drain.has_emptied_host() && view.drain.host == plan.host;
+      const bool is_evacuated = view.drain.has_emptied_host() && view.drain.host == plan.host &&
+                                view.drain.is_evacuated(index);
       const bool is_meant =
           host ? host == plan.host || host == replica_hosts[index] : !is_evacuated || plan.previous;
       const bool is_settled = is_known && replica_hosts[index] == plan.host && !plan.previous;
