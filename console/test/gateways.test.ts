@@ -130,6 +130,22 @@ describe("when gateways fail", () => {
     await page.getByRole("row", { name: new RegExp(`Applied .* ${await first}$`) }).waitFor();
   });
 
+  it("gives a change again that a gateway's slow disk has let expire", async () => {
+    const page = await loggedInPage("olga", "turbine/1");
+    let first: string | undefined;
+    await page.route("**/setpoints?*", async (route) => {
+      const { id } = route.request().postDataJSON();
+      if (id !== (first ??= id)) return route.continue();
+      await sleep(500);
+      const response = await route.fetch();
+      await route.fulfill({ response, json: { ...(await response.json()), slow_disk: true } });
+    });
+    await setPowerLimit(page, 135);
+    await page.getByText(/^Applied/).waitFor();
+    assert.equal((await statusOf(1)).power_limit_w, 135_000);
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
   it("calls a change unknown if no gateway answers, even though it was applied", async () => {
     const page = await loggedInPage("olga", "turbine/2");
     await page.route("**/setpoints?*", (route) => route.fetch().then(() => route.abort()));

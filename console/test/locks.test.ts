@@ -67,4 +67,21 @@ describe("maintenance locks", () => {
     await erin.getByText("has locked it again meanwhile").waitFor();
     assert.equal((await statusOf(0)).locks?.[0]?.reason, "divers");
   });
+
+  it("are not removed through a gateway that has missed their renewal", async () => {
+    await array.call("/lock", { turbines: [1], holder: "olga", reason: "oil change" });
+    const old = (await statusOf(1)).locks?.map((one) => ({ ...one, may_be_outdated: true }));
+    const erin = await loggedInPage("erin", "turbine/1");
+    await erin.route("**/turbines/1", async (route) => {
+      const response = await route.fetch();
+      await route.fulfill({ response, json: { ...(await response.json()), locks: old } });
+    });
+    await button(erin, "Remove the lock of olga").click();
+    await erin.getByLabel("Why you remove").fill("she has gone home");
+    await array.call("/lock", { turbines: [1], holder: "olga", reason: "divers" });
+    await button(erin.getByRole("dialog"), "Unlock").click();
+    await erin.getByText("locked or stopped again meanwhile").waitFor();
+    assert.equal((await statusOf(1)).locks?.[0]?.reason, "divers");
+    await erin.unrouteAll({ behavior: "wait" });
+  });
 });

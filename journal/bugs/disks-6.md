@@ -1,6 +1,6 @@
 # DISKS-6: Beside a gateway of 3bddfc9d, a gateway leaves without handing over its energy
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of the fixes to stores and handover.
 
@@ -8,8 +8,10 @@
 
 **Cause:** That release has [STORED-1](stored-1.md), and never asks a leaving gateway to stay.
 
-**Fix:** None yet. To try: exit with 1 unless the peer has asked for every ended period. That must not fail a rollback's restarts.
+**Fix:** In part. A gateway that has seen such a peer come back empty exits with 1, until the peer has asked for every period up to then. That mends the case that showed it, and a rollback's restarts still exit with 0.
 
-**Test:** `tests/open_bugs/stored/exit_0_beside_the_last_release_loses_energy.py`.
+What remains: a gateway that is itself restarted in those minutes forgets the loss. To try: note it in the energy log.
 
-**Cost:** none
+**Test:** `ALeavingGateway.DISABLED_RemembersThroughARestartThatTheOtherHasLostItsEnergyRecords` shows the remainder. The fixed part has `ALeavingGateway.FailsIfOneOfTheLastReleaseHasJustLostItsEnergyRecords`.
+
+**Cost:** Beside that release, the second disk can go only after up to 11 minutes.

@@ -1,6 +1,6 @@
 # HISTORY-1: A gateway that fills a gap in its energy records erases the downtime that only it had observed
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,6 +8,10 @@
 
 **Cause:** `EnergyLog::merge` in src/gateway/energy/energy_log.cpp replaces a period's whole row of times and losses if `is_better` finds that the other gateway observed longer. It does not add what each saw alone.
 
-**Fix:** None yet.
+**Fix:** In part. A period keeps the higher of the two gateways' figures for each kind of time and loss, as far as the better row has missed any time. That mends the case that showed it.
 
-**Test:** `tests/open_bugs/record/filling_a_gap_erases_time_that_only_one_gateway_observed.py`.
+What remains: if each gateway alone saw another downtime of the same kind, at one turbine in one period, only the longer counts, and the other shows as a gap. To try: keep times and losses with each span, and not only with the period.
+
+**Test:** `TwoGapsInOnePeriod.DISABLED_AddUpTheDowntimesThatEachSawAlone` shows the remainder. The fixed part has `TwoGapsInOnePeriod.KeepADowntimeThatOnlyOneGatewaySaw`.
+
+**Cost:** none

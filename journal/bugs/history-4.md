@@ -1,6 +1,6 @@
 # HISTORY-4: An orderly restart of the plant ends a rising export ramp
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `ExportController::run_round` in src/gateway/link/export_controller.cpp drops `ramp_` whenever the gateway does not act, as when it measures under half of the turbines. `present_ramp` then reads the ramp from the lapsed allowances, and takes it as over once the units have forgotten those, after 14 s.
 
-**Fix:** None yet.
+**Fix:** Once most units report that they have no samples, each gateway keeps the ramp until it sees an allowance again.
 
-**Test:** `tests/open_bugs/record/a_restart_of_the_plant_ends_the_export_limits_ramp.py`.
+**Test:** `ExportControl.RampsOnAfterThePlantHasBeenOff`.
+
+**Cost:** none

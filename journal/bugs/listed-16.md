@@ -8,7 +8,7 @@
 
 **Cause:** src/gateway/energy dates readings by the wall clock, and a backup holds only the ledgers.
 
-**Fix:** None yet. To try: date readings by cycles, and add the energy records to backups.
+**Fix:** None yet. To try: date readings by cycles, and add the energy records to backups. That needs new routes, and G8 leaves energy out of a backup.
 
 **Test:** `tests/open_bugs/stored/a_backup_holds_no_energy.py`, for the backup.
 

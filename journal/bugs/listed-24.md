@@ -8,7 +8,7 @@
 
 **Cause:** src/gateway/http/rate_limiter.hpp counts by the peer's address.
 
-**Fix:** None yet. To try: trust named proxies for the caller's address.
+**Fix:** None yet. No default can mend it: a gateway cannot tell a proxy's `X-Forwarded-For` from a guesser's, and tests/system/attacks.py demands that a forged one gains no guess. To try: a list of trusted proxies for each gateway in array.toml, which the case must then set. The bridge must send that header too.
 
 **Test:** `tests/open_bugs/cluster/wrong_passwords_behind_a_proxy_lock_an_operator_out.py`, for the proxy.
 

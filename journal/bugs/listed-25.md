@@ -8,7 +8,7 @@
 
 **Cause:** Keys and certificates have no revocation (src/core/wire/keys.cpp, src/site/secrets.cpp), and a reset ends only sessions.
 
-**Fix:** None yet. To try: end tokens at a reset, audit takeovers, and rotate when a host is replaced.
+**Fix:** None yet. Each part needs a new capability, and none seems to break a promise. C4 has a new password end only sessions, and docs/security.md tells an engineer to revoke the tokens, which works. To end them at each reset would cut off the programs of whoever has forgotten a password. C5 covers calls, and a takeover is none. C11 assumes that no host lies. To try: a reset that is asked to end the tokens too, entries for takeovers, and a rotation when a host is replaced.
 
 **Test:** `tests/open_bugs/cluster/a_token_outlives_the_reset_of_its_owners_password.py`, for the tokens.
 

@@ -1,6 +1,6 @@
 # LISTED-34: A gateway's overload feeds itself
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([gateway-cost](../gateway-cost.md), [separate-servers](../separate-servers.md), [durable-before-ordered](../durable-before-ordered.md)). It rests on that record, and has not been reproduced since.
 
@@ -8,8 +8,8 @@
 
 **Cause:** One loop does all the work (src/gateway/http/event_loop.cpp), and clients that time out connect again.
 
-**Fix:** None yet. To try: shed new connections before orders, and have an upgrade wait while a gateway makes progress.
+**Fix:** In part. A client that has given up while its connection queued no longer costs a TLS handshake. That has not been measured under overload. To try: have an upgrade wait while a gateway checks its trail.
 
-**Test:** None yet. It needs a large machine, or a trail of several GiB.
+**Test:** None yet. It needs a large machine, or a trail of several GiB. The fixed part has `Tls.AClientThatGaveUpWhileItQueuedCostsNoHandshake`.
 
 **Cost:** none

@@ -8,8 +8,10 @@
 
 **Cause:** An order waits for its entry in the trail, and its answer for src/gateway/locks/witness_file.cpp.
 
-**Fix:** The wait for the trail does not use up a plain order's lifetime ([DEADLINE-6](deadline-6.md)). That rule cannot help an order with its own expiry, as the command line and the console send: under a later expiry its id could apply twice. To send it before the sync would allow a change with no entry. To try: a client that is told for certain that its order expired gives it again under a new id, with the same conditions.
+**Fix:** In part. The wait for the trail does not use up a plain order's lifetime ([DEADLINE-6](deadline-6.md)). An order with its own expiry that has lost a third of its time there is answered with `slow_disk`. Where it has expired, the command line gives it again, twice at most, under a new id and with the same conditions and known stops. So does the console, but for a start or a restart.
 
-**Test:** `tests/open_bugs/cluster/a_gateways_slow_disk_expires_orders.py`.
+That outlasts a stall. What remains is a disk whose every sync takes 0.4 s, at each gateway that runs. No gateway can save such an order there: to apply it after its expiry breaks O2 and O4, and to send it before its entry is on a disk breaks C5. To try: let a client's last attempt be a plain order.
 
-**Cost:** none
+**Test:** `tests/open_bugs/cluster/a_gateways_slow_disk_expires_orders.py` shows the remainder. The fixed part has `ACallsDeadline.ThatItsClientChoseIsNotPutOffButTheAnswerBlamesTheDisk`, `AnOrderToRun.ThatASlowDiskHasExpiredIsGivenAgainAndLiftsNoLaterStop`, and "gives a change again…" in console/test/gateways.test.ts.
+
+**Cost:** While its sender waits, such an order may apply up to about three seconds after it was first given.

@@ -8,7 +8,7 @@
 
 **Cause:** For the first, the test is right. With one gateway killed and the other's sync held up for 0.5 s, an order with the console's lifetime was refused in 3 runs of 3, and saved in both runs without the stall. That is [LISTED-45](listed-45.md). The other three have only likely causes: [a stale revision](../flaky-tests.md) and [a bound port](../format-12-review.md), both since mended, and [slow syncs](../promise-check-runs.md).
 
-**Fix:** None. The first needs the fix of LISTED-45, as that of [DEADLINE-6](deadline-6.md) moves no expiry that a client chose, and its test is unchanged. The other three were not tried again.
+**Fix:** For the first, the console now gives such an order again ([LISTED-45](listed-45.md)), and its test is unchanged. The case sends a single copy by itself, which still expires. The other three were not tried again.
 
 **Test:** `tests/open_bugs/clients/slow_sync_expires_an_order_at_the_last_gateway.py`.
 

@@ -1,6 +1,6 @@
 # SHIFT-1: A turbine that gives 3% more than the law assumes never gets a lower export limit
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of plain use by operators and their programs.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The shipped law turns a cap into torque by the fixed `Ratings::generator_efficiency` of 0.944, so such a turbine follows its cap, but over 2% above it. After ten rounds `ExportAllocator::allocate` in src/gateway/link/export_allocator.cpp takes it to ignore its cap, and `plan_for` makes it `Uptake::fixed`. `cut_to` never cuts a fixed turbine, so its old allowance is renewed for ever, and overrides its lower share.
 
-**Fix:** None yet.
+**Fix:** The allowance of a turbine that seems to ignore its cap still follows the farm's error, down and up, by a tenth in each round.
 
-**Test:** `tests/open_bugs/device/an_efficient_turbine_ignores_a_lower_export_limit.py`.
+**Test:** `ExportControl.KeepsToEachLimitThoughTurbinesGiveMoreOrLessThanTheLawAssumes`.
+
+**Cost:** none

@@ -1,6 +1,6 @@
 # SHIFT-2: With house load, the farm stays well under a low export limit, and shares it unevenly
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of plain use by operators and their programs.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `plan_for` in src/gateway/link/export_allocator.cpp counts a turbine as held only within 2% of its allowance. Below 100 kW the house load is more than that, so a held turbine passes for `free`. Each round then starts its allowance anew from its net power, and `even_out` leaves it out. `most_overbooked` and `most_trim` give back only 2.3% of the target.
 
-**Fix:** None yet.
+**Fix:** The allocator works out from torque and speed what the law reckons that the turbine gives. That says whether it is held, and the trim may make up for what is lost from there to the meter.
 
-**Test:** `tests/open_bugs/record/house_load_keeps_the_farm_under_its_export_limit.py`.
+**Test:** `ExportControl.KeepsToALowLimitAndSharesItEvenlyDespiteHouseLoad`.
+
+**Cost:** none

@@ -1,6 +1,6 @@
 # SHIFT-3: Each export order makes a falling ramp skip 0.5%
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of plain use by operators and their programs.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `ExportController::order_for` in src/gateway/link/export_controller.cpp starts each falling ramp from the measured output, if that is below the target. The farm aims at 0.5% under its target, so each order drops the target by that much at once.
 
-**Fix:** None yet.
+**Fix:** If the farm is within 2% of its target, a new ramp starts from the target.
 
-**Test:** `tests/open_bugs/clients/each_export_order_speeds_up_a_falling_ramp.py`.
+**Test:** `ExportControl.KeepsTheRateOfAFallingRampThroughManyOrders`.
+
+**Cost:** none

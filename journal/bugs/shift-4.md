@@ -1,6 +1,6 @@
 # SHIFT-4: Under an export limit, a turbine's start is missing from the lost energy
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of plain use by operators and their programs.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `EnergyReader::read` in src/gateway/energy/accounting.cpp ends a recovery once the power is nine tenths of the limit, which includes the allowance. A turbine that does not generate has an allowance of zero, so it has recovered at its first reading. Technical standby then has no loss.
 
-**Fix:** None yet.
+**Fix:** A turbine has recovered only once it generates, and gives nine tenths of its share as well as of its allowance.
 
-**Test:** `tests/open_bugs/clients/a_start_under_an_export_limit_is_missing_from_the_losses.py`.
+**Test:** `OneReading.TheWayBackUnderAnExportLimitLastsUntilTheTurbineGivesItsShare`.
+
+**Cost:** If the export limit keeps it below its share, the stop is charged for up to a minute.

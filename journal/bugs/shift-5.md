@@ -1,6 +1,6 @@
 # SHIFT-5: An export limit with a very fast ramp raises `export_exceeded` for a farm that obeys it
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of plain use by operators and their programs.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `ExportController::add_mean` in src/gateway/link/export_controller.cpp compares the 10 s mean with the highest target that it has sampled, and allows no time for shedding. If the farm was free and the ramp is over by a gateway's first sample, the seconds of shedding count against the new limit. `AlarmRules::on_array` takes that as it is.
 
-**Fix:** None yet.
+**Fix:** The mean is compared with the highest target of the last 15 s, which leaves five for shedding. For a farm that was free, its output stands for the target before.
 
-**Test:** `tests/open_bugs/clients/a_fast_export_ramp_raises_a_needless_alarm.py`.
+**Test:** `ExportControl.DoesNotCallALimitExceededWhileTheFarmShedsAfterAStep`.
+
+**Cost:** A gateway that has just started sees a steady excess 15 s later.

@@ -1,6 +1,6 @@
 # SHIFT-6: History gives the mean of an earlier span than was asked for
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of plain use by operators and their programs.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `read_trend` in src/gateway/monitoring/trends.cpp rounds the span's end down to a multiple of the whole step, and counts the steps back from there. To round it to the stored tier's step would do.
 
-**Fix:** None yet.
+**Fix:** A span's end is rounded only to the stored step, and a coarse tier is used only if the span has a hundred of its steps.
 
-**Test:** `tests/open_bugs/clients/history_gives_the_mean_of_another_span.py`.
+**Test:** `TheHistory.GivesTheMeanOfTheVerySpanThatWasAskedFor`.
+
+**Cost:** none

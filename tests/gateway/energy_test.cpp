@@ -95,6 +95,25 @@ TEST_F(OneReading, TheWayBackToPowerIsChargedToWhatStoppedIt) {
   EXPECT_THAT(with_power(100'000), is(TimeCategory::full_performance));
 }
 
+TEST_F(OneReading, TheWayBackUnderAnExportLimitLastsUntilTheTurbineGivesItsShare) {
+  view.newest.setpoints.export_share_w = 300'000;
+  view.allowance = Allowance{};
+  view.newest.setpoints.run = false;
+  with_power(0);
+  view.newest.setpoints.run = true;
+  view.state = TurbineState::parked;
+  with_power(0);
+  view.state = TurbineState::starting;
+  EXPECT_THAT(with_power(0), is(TimeCategory::technical_standby, {{LossCause::stop, 500'000}}));
+  view.state = TurbineState::generating;
+  for (const auto& [power_w, cause] :
+       {std::pair{100'000, LossCause::stop}, {290'000, LossCause::export_limit}}) {
+    view.allowance = Allowance{.power_w = power_w};
+    EXPECT_THAT(with_power(power_w),
+                is(TimeCategory::partial_performance, {{cause, 500'000 - power_w}}));
+  }
+}
+
 TEST_F(OneReading, ARestartBetweenTwoReadingsIsAFault) {
   with_power(500'000);
   view.state = TurbineState::starting;
@@ -666,6 +685,32 @@ TEST(EnergyOfTwoGateways, AlwaysSumsToTheMeter) {
     }
   }
 }
+
+// In one period, `own` misses the fifth and sixth minutes, and `other` the second.
+class TwoGapsInOnePeriod : public EnergyOnDisk {
+ protected:
+  void expect_locked_in(const std::set<std::int64_t>& minutes) {
+    for (Duration time = 0s; time <= 10min; time += 30s) {
+      EnergyReading reading = reading_at(1h + time, 1);
+      if (minutes.contains((time + 30s) / 1min)) {
+        reading.point = OperatingPoint{TimeCategory::scheduled_maintenance};
+      }
+      for (const auto& [log, from, to] : {std::tuple{&own, 4min, 6min}, {&other, 1min, 2min}}) {
+        reading.follows_restart = time == to;
+        if (time <= from || time >= to) log->record({{0, {reading}}}, reading.at);
+      }
+    }
+    exchange(2h);
+    for (EnergyLog* log : {&own, &other}) {
+      EXPECT_EQ(report(*log, midnight + 2h)["time_s"]["scheduled_maintenance"],
+                60 * minutes.size());
+    }
+  }
+};
+
+TEST_F(TwoGapsInOnePeriod, KeepADowntimeThatOnlyOneGatewaySaw) { expect_locked_in({2}); }
+
+TEST_F(TwoGapsInOnePeriod, DISABLED_AddUpTheDowntimesThatEachSawAlone) { expect_locked_in({2, 5}); }
 
 TEST_F(EnergyOnDisk, ARetiredTurbineKeepsItsGapsUntilItsRetirement) {
   observe(own, 1h, 2h);

@@ -103,6 +103,16 @@ TEST_F(ALeavingGateway, FailsIfOneOfTheLastReleaseHasJustLostItsEnergyRecords) {
   }
 }
 
+TEST_F(ALeavingGateway, DISABLED_RemembersThroughARestartThatTheOtherHasLostItsEnergyRecords) {
+  machines[1].answers_sweeps = false;
+  kill(1);
+  remove_all(folder(1));
+  start(1);
+  kill(0);
+  start(0);
+  EXPECT_EQ(leave(0), Departure::failed);
+}
+
 class TwoOfThreeGateways : public ALeavingGateway {
  protected:
   TwoOfThreeGateways() : ALeavingGateway(3) {}

@@ -59,6 +59,16 @@ TEST_F(TheHistory, SurvivesARestartAndShowsItAsAGap) {
   EXPECT_THAT(history->history({39, now.utc - 9s, now.utc, 9}, now)["power_w"], Each(nullptr));
 }
 
+TEST_F(TheHistory, KeepsItsDatesThroughQuickRestarts) {
+  const ClockReadings first = now;
+  for (int count = 0; count < 3; ++count) {
+    record(3s, 100);
+    history->record({now, std::vector(42, no_readings)});
+    restart();
+  }
+  EXPECT_EQ(history->time_of(first.cycle, now)["utc_ms"], milliseconds_of(first.utc));
+}
+
 TEST_F(TheHistory, KeepsTheOldOnlyCoarsely) {
   record(5min, 100);
   pass(5min);
@@ -74,6 +84,12 @@ TEST_F(TheHistory, KeepsTheOldOnlyCoarsely) {
   const auto [seconds] =
       Database{file, {}}.query<int>("SELECT count(*) FROM trends WHERE step = 1 AND first = 0")[0];
   EXPECT_NEAR(seconds, 7200, 60);
+}
+
+TEST_F(TheHistory, GivesTheMeanOfTheVerySpanThatWasAskedFor) {
+  record(33s, 500);
+  record(21s, 100);
+  EXPECT_THAT(last(20s, 1)["power_w"], ElementsAre(100));
 }
 
 TEST_F(TheHistory, ShowsNoCoarseStepBeforeItsMeanIsWritten) {

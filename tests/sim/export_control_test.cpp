@@ -25,6 +25,9 @@ class LimitedFarm {
     FarmOutput output;
     bool reports = true;
     bool listens = true;
+    bool samples = true;
+    double gain = 1;  // of its power over what the law assumes
+    double house_load_w = 0;
 
     Setpoints& setpoints() { return state.setpoint_state.in_force.setpoints; }
   };
@@ -103,6 +106,8 @@ class LimitedFarm {
       input.export_cap_w = export_cap_for_law(turbine.state);
       return turbine.loop.law(memory, input);
     });
+    sensors.power_w =
+        static_cast<std::int32_t>(sensors.power_w * turbine.gain - turbine.house_load_w);
     const bool is_generating = turbine.loop.actuation.mode == Mode::generating;
     const double offered_w =
         offered_power_w(reference_model, turbine.setpoints(), sensors.flow_mm_s / 1e3);
@@ -121,6 +126,7 @@ class LimitedFarm {
         .configuration = turbine.state.setpoint_state.configuration,
         .allowance = turbine.state.allowance};
     report.newest.export_order = turbine.state.setpoint_state.export_order;
+    if (!turbine.samples) report.sample = {};
     view_.observe(NodeId::replica(id, 0), report, now());
   }
 
@@ -458,6 +464,70 @@ TEST(ExportControl, AllowsForATurbineThatIgnoresItsCapAndSaysWhenItCannot) {
   farm.limit(0.02);
   farm.run(15s);
   EXPECT_TRUE(farm.status().is_exceeded);
+}
+
+TEST(ExportControl, KeepsToEachLimitThoughTurbinesGiveMoreOrLessThanTheLawAssumes) {
+  for (const auto& [first, second] :
+       {std::pair{1.03, 1.03}, {1.05, 1.0}, {0.97, 0.97}, {1.2, 1.2}}) {
+    SCOPED_TRACE(first);
+    LimitedFarm farm{2, SeaProfile::flood};
+    farm.turbines[0].gain = first;
+    farm.turbines[1].gain = second;
+    for (const double part_of_rated : {0.85, 0.2, 0.6}) {
+      farm.limit(part_of_rated);
+      farm.run(60s);
+    }
+    expect_within_band(farm);
+  }
+}
+
+TEST(ExportControl, KeepsToALowLimitAndSharesItEvenlyDespiteHouseLoad) {
+  for (const double part_of_rated : {0.1, 0.05, 0.025}) {
+    LimitedFarm farm{4, SeaProfile::flood};
+    for (auto& turbine : farm.turbines) turbine.house_load_w = 2'000;
+    farm.limit(part_of_rated);
+    farm.run(90s);
+    expect_within_band(farm);
+    for (const auto& turbine : farm.turbines) {
+      EXPECT_GT(turbine.state.allowance.value().power_w, part_of_rated * farm.rated_w() / 5);
+    }
+  }
+}
+
+TEST(ExportControl, KeepsTheRateOfAFallingRampThroughManyOrders) {
+  LimitedFarm farm{4, SeaProfile::flood};
+  farm.limit(0.8);
+  farm.run(20s);
+  for (int second = 0; second < 20; ++second) {
+    farm.order(0.15, 3'333);
+    farm.run(1s);
+  }
+  EXPECT_NEAR(0.8 * farm.rated_w() - static_cast<double>(farm.status().target_w.value()),
+              20 * 3'333, 10'000);
+}
+
+TEST(ExportControl, DoesNotCallALimitExceededWhileTheFarmShedsAfterAStep) {
+  LimitedFarm farm{4, SeaProfile::flood};
+  for (const double part_of_rated : {0.6, 0.05}) {
+    farm.order(part_of_rated, 1'000'000'000'000);
+    for (int tenth = 0; tenth < 300; ++tenth) {
+      farm.run(100ms);
+      ASSERT_FALSE(farm.status().is_exceeded) << tenth;
+    }
+  }
+}
+
+TEST(ExportControl, RampsOnAfterThePlantHasBeenOff) {
+  LimitedFarm farm{4, SeaProfile::flood};
+  farm.limit(0.2);
+  farm.run(10s);
+  farm.order(0.9, 5'000);
+  for (const bool is_on : {true, false, true}) {
+    for (auto& turbine : farm.turbines) turbine.samples = is_on;
+    farm.run(20s);
+  }
+  EXPECT_NEAR(static_cast<double>(farm.status().target_w.value()), 400'000 + 60 * 5'000, 5'000);
+  EXPECT_LE(farm.status().output_w, farm.status().target_w);
 }
 
 }  // namespace

@@ -54,26 +54,35 @@ function confirmLock(id: number) {
 
 const isMine = (lock: Lock) => lock.holder === (identity.value?.holder ?? identity.value?.name);
 
+type KnownStops = string[] | undefined;
+
+async function knownStopsOf(id: number): Promise<KnownStops> {
+  return (await get<GetBody<"/api/v1/cycles">>("/cycles")).known_stops?.slice(id, id + 1);
+}
+
 /**
  * It removes only the lock that was shown. That is looked up after the known stops, which keep it
- * from removing a later one.
+ * from removing a later one. A gateway that may have missed a renewal cannot tell the two apart, so
+ * there the stops count that were known when it was shown.
  */
-async function removeLock(id: number, shown: Lock, reason: unknown) {
+async function removeLock(id: number, shown: Lock, whenShown: KnownStops, reason: unknown) {
   const { holder } = shown;
-  const { known_stops } = await get<GetBody<"/api/v1/cycles">>("/cycles");
+  const latest = await knownStopsOf(id);
   const { locks } = await get<Schema<"Turbine">>(`/turbines/${id}`);
   const held = locks?.find((lock) => lock.holder === holder) ?? shown;
   if (held.since_utc_ms !== shown.since_utc_ms || held.reason !== shown.reason) {
     throw new Error(`${holder} has locked it again meanwhile. Look at that lock first`);
   }
+  const known_stops = held.may_be_outdated || !held.reason ? whenShown : latest;
   return callOnce("/unlock", {
     method: "POST",
-    body: { turbines: [id], holder, reason, known_stops: known_stops?.slice(id, id + 1) },
+    body: { turbines: [id], holder, reason, known_stops },
     timeout_ms: lock_timeout_ms,
   });
 }
 
-function confirmUnlock(id: number, lock: Lock) {
+async function confirmUnlock(id: number, lock: Lock) {
+  const whenShown = await knownStopsOf(id);
   const { holder, reason = "Not known" } = lock;
   const fields = (
     <>
@@ -87,7 +96,7 @@ function confirmUnlock(id: number, lock: Lock) {
   ask(`Unlock ${turbinesInBrief([id])}?`, fields, "Unlock", (form) =>
     announce(
       `The lock of ${holder} is removed`,
-      removeLock(id, lock, form.get("reason") ?? undefined),
+      removeLock(id, lock, whenShown, form.get("reason") ?? undefined),
     ),
   );
 }
@@ -154,6 +163,7 @@ export function Locks({ id, unit }: { id: number; unit: Resource<Schema<"Turbine
                 </span>
                 <p>{lock.reason ?? "This gateway has no record of why"}</p>
                 {lock.since_utc_ms && <small>Since {dateAndTime(lock.since_utc_ms)}</small>}
+                {lock.may_be_outdated && <p class="muted">Another gateway may know a later reason</p>}
                 {!lock.confirmed && (
                   <span class="marked">
                     <Mark severity="medium" />
@@ -163,7 +173,7 @@ export function Locks({ id, unit }: { id: number; unit: Resource<Schema<"Turbine
                 {may(isMine(lock) ? "operator" : "engineer") && (
                   <button
                     aria-label={`Remove the lock of ${lock.holder}`}
-                    onClick={() => confirmUnlock(id, lock)}
+                    onClick={() => void confirmUnlock(id, lock).catch(warn)}
                   >
                     Unlock
                   </button>

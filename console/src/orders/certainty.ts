@@ -4,6 +4,7 @@ import type { Schema } from "../api/gateways";
 export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
   reason?: Schema<"TurbineResult">["reason"] | "no_gateway" | "rejected";
   record?: Schema<"Result">["record"]; // of a lock's holder and reason
+  slow_disk?: boolean;
 };
 
 /** The replicas' own refusals. Any other comes from one gateway, and another gateway may differ. */

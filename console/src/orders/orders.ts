@@ -6,7 +6,7 @@ import { whenSessionEnds } from "../api/session";
 import { turbines, type Turbine } from "../api/turbines";
 import { turbinesInBrief } from "../format";
 import { warn } from "../parts/Dialog";
-import { label, send, sendStop, type Outcome } from "./send";
+import { label, send, sendChange, sendStop, type Outcome } from "./send";
 import { groupsOf } from "./wording";
 
 export interface Order {
@@ -61,11 +61,7 @@ function follow(title: string, turbines: readonly number[], outcomes: Promise<Ou
 }
 
 export function placeOrder({ title, path, turbines, fields }: Order) {
-  follow(
-    title,
-    turbines,
-    send(turbines, { path, fields: { ...fields, ...label(turbines, turbines.length > 1) } }),
-  );
+  follow(title, turbines, sendChange(turbines, { path, fields }));
 }
 
 /** A stop needs no confirmation. */

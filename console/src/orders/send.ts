@@ -24,6 +24,7 @@ const start_lead_cycles = 18;
 const hedge_delay_cycles = 15;
 const timed_hedge_delay_cycles = start_lead_cycles + 8;
 
+const most_reissues = 2;
 const restraint_rounds = 3;
 const longest_way_ms = 2000; // of a lock's first copies
 
@@ -37,8 +38,8 @@ async function ask(gateway: string, path: string, turbines: readonly number[], c
     const response = await callAt(gateway, path, { method: "POST", ...call });
     const { status } = response;
     const answer: Partial<Schema<"Result"> & Schema<"Problem">> = await response.json();
-    const { results, record, detail } = answer;
-    if (results) return results.map((one): Outcome => ({ ...one, record }));
+    const { results, record, slow_disk, detail } = answer;
+    if (results) return results.map((one): Outcome => ({ ...one, record, slow_disk }));
     if (status === 400) return forAll({ outcome: "refused", reason: "rejected", detail });
     const isRefusal = status === 503 || (status > 400 && status < 500);
     return forAll({ outcome: isRefusal ? "refused" : "unknown", reason: "unheard", detail });
@@ -87,6 +88,24 @@ export async function send(
     patience: patience ?? (() => sleep(cycle_ms.value * delay_cycles)),
   });
   return known!;
+}
+
+/**
+ * A change that has expired never applies. So where a gateway's disk has used up its time, it is
+ * given again. An order to run is not, as it could then lift a stop that came meanwhile.
+ */
+export async function sendChange(
+  turbines: readonly number[],
+  { path, fields }: Round,
+  reissues = most_reissues,
+): Promise<Outcome[]> {
+  const labelled = { ...fields, ...label(turbines, turbines.length > 1) };
+  const outcomes = await send(turbines, { path, fields: labelled });
+  const wasHeldUp =
+    outcomes.some((one) => one.slow_disk) &&
+    outcomes.every((one) => one.outcome === "refused" && one.reason === "expired");
+  if (!wasHeldUp || reissues === 0 || "run" in fields) return outcomes;
+  return sendChange(turbines, { path, fields }, reissues - 1);
 }
 
 /**

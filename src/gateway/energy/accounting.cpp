@@ -41,6 +41,14 @@ double own_limit_w(const TurbineView& turbine, const Ratings& ratings) {
                           is_held_by_speed ? std::max(sensors.power_w, 0) : at_rated_torque_w);
 }
 
+// A turbine's allowance follows its power as it starts, so it must reach its share too.
+bool has_recovered(const TurbineView& turbine, double power_w, double unlimited_w) {
+  const double cap_w = std::max(export_cap_of(turbine).value_or(no_export_share),
+                                turbine.newest.setpoints.export_share_w.value_or(0));
+  return turbine.state == TurbineState::generating &&
+         power_w >= recovered_share * std::min(unlimited_w, cap_w);
+}
+
 std::optional<LossCause> cause_of_standstill(const TurbineView& turbine, bool is_first_start,
                                              bool awaits_first_restart) {
   if (turbine.newest.locks.is_locked() || turbine.sample.feedback.locks.is_locked()) {
@@ -181,7 +189,7 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
   if (standstill || (!is_first && was_interrupted(turbine, now))) {
     stopped_by_ = standstill.value_or(LossCause::fault);
     stopped_at_ = now.local;
-  } else if (power_w >= recovered_share * std::min(potential_w, limit_w) ||
+  } else if (has_recovered(turbine, power_w, std::min(potential_w, derate_w)) ||
              (point.category == TimeCategory::out_of_environmental_specification &&
               now.local > stopped_at_ + mode_delay)) {
     stopped_at_ = LocalTime::min();

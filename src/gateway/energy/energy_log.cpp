@@ -149,6 +149,32 @@ EnergyTotals at_most(const EnergyTotals& totals, UtcTime::duration so_far) {
   return totals.scaled(static_cast<double>(most_ms) / static_cast<double>(totals.observed_ms()));
 }
 
+// Each of two gateways may have observed what the other missed. A row does not say when, but the
+// period had at least as much of each kind of time and loss as either saw. Clocks that differ also
+// make rows differ, so no more is added than the better row has missed.
+EnergyTotals united(EnergyTotals better, const EnergyTotals& other, UtcTime::duration so_far) {
+  constexpr std::int64_t least_missed_ms = 1'000;
+  const std::int64_t missed_ms = so_far / 1ms - better.observed_ms();
+  if (missed_ms < least_missed_ms) return better;
+  EnergyTotals::Columns beyond = (other - better).columns();
+  for (std::int64_t& each : beyond) each = std::max<std::int64_t>(each, 0);
+  return better += at_most(EnergyTotals::of(beyond), 1ms * missed_ms);
+}
+
+// What another gateway's row adds to ours. The energy of ten minutes comes with their spans.
+EnergyTotals to_add(const EnergyTotals& mine, const EnergyTotals& theirs, PeriodLength length,
+                    UtcTime::duration so_far) {
+  const bool takes_theirs = is_better(theirs, mine, length);
+  if (length == one_day || theirs.observed_ms() > length / 1ms) {
+    return takes_theirs ? theirs - mine : EnergyTotals{};
+  }
+  so_far = std::min<UtcTime::duration>(so_far, length);
+  EnergyTotals more =
+      (takes_theirs ? united(theirs, mine, so_far) : united(mine, theirs, so_far)) - mine;
+  more.energy_j = more.gap_energy_j = more.metered_ms = 0;
+  return more;
+}
+
 }  // namespace
 
 Database& EnergyLog::open() {
@@ -500,12 +526,10 @@ void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
     std::map<TurbineId, EnergyTotals> own;
     for (const EnergyRow& row : rows(length, start, start + length)) own[row.turbine] = row.totals;
     for (const EnergyRow& row : theirs.rows) {
-      const EnergyTotals totals =
-          gateway ? row.totals : at_most(row.totals, counted_until(row.turbine, now) - start);
-      if (!is_better(totals, own[row.turbine], length)) continue;
-      EnergyTotals more = totals - own[row.turbine];
-      if (length != one_day) more.energy_j = more.gap_energy_j = more.metered_ms = 0;
-      add(length, {start, row.turbine, more});
+      const UtcTime::duration so_far = gateway ? length : counted_until(row.turbine, now) - start;
+      const EnergyTotals more = to_add(
+          own[row.turbine], gateway ? row.totals : at_most(row.totals, so_far), length, so_far);
+      if (more.columns() != EnergyTotals::Columns{}) add(length, {start, row.turbine, more});
     }
     for (const auto& [turbine, at] : theirs.retirements) note_retired(turbine, at);
     for (const EnergySpan& span : theirs.spans) {

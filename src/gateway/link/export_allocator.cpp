@@ -22,10 +22,16 @@ constexpr double least_margin = 0.0002;
 constexpr double rounds_of_delay = 2;
 
 // A turbine that stays above its allowance for this many rounds, and is not on its way down, is not
-// expected to follow it.
+// expected to follow it. It may only be far more efficient than its law assumes, so its allowance
+// still moves, by this part of the farm's error in each round.
 constexpr int most_rounds_over = 10;
+constexpr double ignored_allowance_gain = 0.1;
+
+// House load and a poor generator may take this part of rated power from what the law asks for.
+constexpr double most_lost_of_rated = 0.05;
 
 // The trim's bounds are parts of the target. With the upper, the aim is still below the target.
+// It is higher by what is known to be lost on the way from the shafts.
 constexpr double trim_gain = 0.05;
 constexpr double least_trim = -0.1;
 constexpr double most_trim = 0.003;
@@ -64,9 +70,21 @@ double margin_for(const TurbineView& turbine, double rated_w) {
   return std::max(margin_of_power * power_of(turbine), least_margin * rated_w);
 }
 
+// The law holds the shaft to the cap, by the ratings' efficiency. This is how much less the turbine
+// exports than the law reckons.
+double unreckoned_loss_w(const TurbineView& turbine, const Ratings& ratings) {
+  const auto torque_nm = turbine.reading(standard_input::torque);
+  const auto speed_urad_s = turbine.reading(standard_input::rotor_speed);
+  const double reckoned_w =
+      ratings.watts_per_torque_and_speed() * torque_nm.value_or(0) * speed_urad_s.value_or(0) / 1e6;
+  return std::clamp(reckoned_w - turbine.power_w().value_or(0), 0.0,
+                    most_lost_of_rated * ratings.power_w);
+}
+
 // A turbine keeps as much of its last allowance as it is expected to use.
 TurbinePlan plan_for(const TurbineView& turbine, double trend_w, double last_w, bool ignores_cap,
-                     double rated_w) {
+                     const Ratings& ratings) {
+  const double rated_w = ratings.power_w;
   const double power_w = power_of(turbine);
   const double step_w = step_of_rated * rated_w;
   const double drifting_w = std::max(power_w + trend_w * (trend_w > 0 ? rounds_of_delay : 1), 0.0);
@@ -83,7 +101,9 @@ TurbinePlan plan_for(const TurbineView& turbine, double trend_w, double last_w, 
   } else if (turbine.state == TurbineState::stopping) {
     plan.planned_w = plan.lingering_w = std::max(std::min(drifting_w, power_w - step_w), 0.0);
   } else if (turbine.state == TurbineState::generating) {
-    const bool is_held = power_w >= std::min(cap_w, last_w) - margin_for(turbine, rated_w);
+    const double reckoned_w = turbine.power_w().value_or(0) + unreckoned_loss_w(turbine, ratings);
+    const bool is_held =
+        std::max(power_w, reckoned_w) >= std::min(cap_w, last_w) - margin_for(turbine, rated_w);
     plan.uptake = is_held ? Uptake::held : Uptake::free;
     if (is_held) plan.planned_w = std::min(last_w, std::max(plan.own_limit_w, plan.lingering_w));
   }
@@ -197,6 +217,7 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
   last_rounds_.resize(turbines.size());
   std::vector<TurbinePlan> plans(turbines.size());
   double output_w = 0;
+  double lost_w = 0;
   double reserved_w = silent_w;
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
@@ -212,22 +233,27 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
         turbine.allowance && power_w > cap_w + margin_w && trend_w > -margin_w / 10;
     const int rounds_over = is_over ? std::min(before.rounds_over + 1, most_rounds_over) : 0;
     plans[id] =
-        plan_for(turbine, trend_w, before.allowance_w, rounds_over == most_rounds_over, rated_w);
+        plan_for(turbine, trend_w, before.allowance_w, rounds_over == most_rounds_over, ratings);
     last_rounds_[id] = {power_w, cap_w, rounds_over};
-    output_w += power_w;
+    output_w += std::max<double>(turbine.power_w().value_or(0), -most_lost_of_rated * rated_w);
+    if (plans[id].uptake != Uptake::free) lost_w += unreckoned_loss_w(turbine, ratings);
     reserved_w += unchecked_rise_w(turbine);
   }
 
   const double aim_w = target_w * export_aim - reserved_w;
   trim_w_ = std::clamp(trim_w_ + trim_gain * (aim_w - output_w), least_trim * target_w,
-                       most_trim * target_w);
+                       most_trim * target_w + lost_w);
   share_out(plans, aim_w + trim_w_, target_w, rated_w);
   std::vector<std::int32_t> allowances(turbines.size());
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     std::optional<LastRound>& round = last_rounds_[id];
     if (!round) continue;
     // One that ignores its cap is counted at its output, but is not allowed that.
-    const double most_w = round->rounds_over == most_rounds_over ? round->allowance_w : rated_w;
+    const double part_of_error_w =
+        (aim_w - output_w) * round->power_w / std::max({output_w, round->power_w, 1.0});
+    const double moved_w =
+        std::max(round->allowance_w + ignored_allowance_gain * part_of_error_w, 0.0);
+    const double most_w = round->rounds_over == most_rounds_over ? moved_w : rated_w;
     round->allowance_w = std::min(plans[id].planned_w, most_w);
     allowances[id] = rounded(round->allowance_w);
   }

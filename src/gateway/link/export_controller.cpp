@@ -33,7 +33,9 @@ constexpr std::int64_t full_ramp_s = 30;
 constexpr Duration overtaking_period = 30s;
 
 constexpr Duration mean_span = 10s;
+constexpr Duration time_to_shed = 5s;  // from rated power, after a step of the target
 constexpr double tolerated_excess = 0.005;
+constexpr double tolerated_shortfall = 0.02;
 constexpr double meter_noise = 1e-4;  // of the farm's rated power, for a limit of zero
 
 std::int64_t output_of(std::span<const TurbineView> turbines) {
@@ -188,7 +190,8 @@ bool ExportController::knows_ramp(const ArrayView& array) const {
          (caught_up_at_ >= followed_since_ || !history_.has_gap_after_last_ramp());
 }
 
-// A falling ramp starts from the output, or it would spend its first part above the farm.
+// A falling ramp starts from the output, or it would spend its first part above the farm. But a
+// farm that keeps to its target is a little under it, and each order must not skip that much.
 std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
                                                       std::optional<std::int64_t> limit_w,
                                                       std::optional<std::int64_t> ramp_w_s,
@@ -206,6 +209,9 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
                                       : allowed_by_units_w(turbines, array.ratings());
   const std::int64_t output_w =
       output_of(with_bounds(turbines, unseen_)) + silent_w(array, turbines, now);
+  const bool is_at_target =
+      old_w < rated_w(array) &&
+      static_cast<double>(output_w) >= (1 - tolerated_shortfall) * static_cast<double>(old_w);
   const double part_of_rated =
       static_cast<double>(new_w) / static_cast<double>(std::max<std::int64_t>(rated_w(array), 1));
   note_ordinal(ordinal_for(std::max(tick_of(highest_) + 1, arrived_in), part_of_rated, gateway_),
@@ -213,7 +219,7 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
   return LimitOrder{.ordinal = highest_,
                     .limit_w = limit_w,
                     .ramp_w_s = ramp_w_s.value_or(0),
-                    .from_w = std::min(old_w, std::max(new_w, output_w)),
+                    .from_w = is_at_target ? old_w : std::min(old_w, std::max(new_w, output_w)),
                     .replaces = history_.to_replace(turbines),
                     .outranks_earlier = all_have_vouched(turbines),
                     .in_service = array.numbers().in_service().size(),
@@ -306,6 +312,14 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   note_unseen_caps(array, turbines, now);
   note_shedding(array, turbines, now);
 
+  const bool is_plant_off = are_under_half(array, turbines, [](const TurbineView& turbine) {
+    return turbine.condition != Condition::silent && turbine.state != TurbineState::retired;
+  });
+  const bool is_granted = std::ranges::any_of(turbines, [](const TurbineView& turbine) {
+    return turbine.is_measured() && turbine.allowance;
+  });
+  awaits_plant_ = target && (is_plant_off || (awaits_plant_ && !is_granted));
+
   const bool has_work = target || (is_known && std::ranges::any_of(turbines, is_held_back));
   if (has_work && take_turn(array, turbines, now)) {
     const bool is_first_grant = !ramp_;
@@ -317,7 +331,7 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
     if (is_first_grant) return std::nullopt;
   } else {
     allocator_.reset();
-    ramp_.reset();
+    ramp_ = awaits_plant_ ? std::optional{present_ramp(array, turbines, now)} : std::nullopt;
   }
   if (is_writing_) return std::nullopt;
   std::optional<Submission> submission = shares_.next(turbines, now);
@@ -327,10 +341,15 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
 
 void ExportController::note_output(const ArrayView& array, Turbines turbines,
                                    std::optional<std::int64_t> target_w, LocalTime now) {
-  std::erase_if(outputs_, [&](const auto& each) { return !target_w || now - each.at > mean_span; });
+  std::erase_if(outputs_, [&](const auto& each) {
+    return !target_w || now - each.at > mean_span + time_to_shed;
+  });
   if (!target_w) return;
   const bool is_partial = are_under_half(array, turbines, &TurbineView::is_metered);
-  outputs_.push_back({now, output_of(turbines), *target_w, is_partial});
+  const std::int64_t output_w = output_of(turbines);
+  const bool was_free = outputs_.empty();
+  outputs_.push_back(
+      {now, output_w, was_free ? std::max(*target_w, output_w) : *target_w, is_partial});
 }
 
 // Another gateway may reach a turbine that this one does not hear. It writes each order's share
@@ -507,13 +526,16 @@ ExportStatus ExportController::status(const ArrayView& array, Turbines turbines,
 void ExportController::add_mean(ExportStatus& status) const {
   if (outputs_.empty()) return;
   std::int64_t sum_w = 0;
-  for (const OutputSample& each : outputs_) sum_w += each.output_w;
-  const std::int64_t mean_w = sum_w / std::ssize(outputs_);
+  const std::ranges::subrange recent{
+      std::ranges::lower_bound(outputs_, outputs_.back().at - mean_span, {}, &OutputSample::at),
+      outputs_.end()};
+  for (const OutputSample& each : recent) sum_w += each.output_w;
+  const std::int64_t mean_w = sum_w / std::ssize(recent);
   const std::int64_t highest_w = std::ranges::max(outputs_, {}, &OutputSample::target_w).target_w;
   status.is_exceeded =
       static_cast<double>(mean_w) > static_cast<double>(highest_w) * (1 + tolerated_excess) +
                                         static_cast<double>(status.rated_w) * meter_noise;
-  if (status.is_exceeded || std::ranges::none_of(outputs_, &OutputSample::is_partial)) {
+  if (status.is_exceeded || std::ranges::none_of(recent, &OutputSample::is_partial)) {
     status.mean_w = mean_w;
   }
 }

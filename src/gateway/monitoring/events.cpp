@@ -286,6 +286,7 @@ HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
     forget_at_ = snapshot.clocks.local + dedup_period;
     stops_seen_.clear();
     entries_seen_.clear();
+    signals_seen_.clear();
   }
   return std::exchange(batch_, {});
 }

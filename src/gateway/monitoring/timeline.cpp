@@ -8,7 +8,7 @@ namespace tidal::gateway {
 namespace {
 
 // Even if the wall clock has gone back, a restart shows as a gap.
-constexpr HistoryTime least_downtime = 2s;
+constexpr HistoryTime assumed_downtime = 2s;
 
 // A cycle that is this recent is dated from the present, and not from an anchor.
 constexpr Duration recent = 2s;
@@ -18,6 +18,10 @@ constexpr std::int64_t tolerated_drift_cycles = 2;
 
 // After a blackout, cycles begin again at a ceiling that was from 30 to 60 minutes ahead.
 constexpr Duration least_leap = 25min;
+
+HistoryTime downtime_for(HistoryTime measured) {
+  return measured >= 0s ? measured : assumed_downtime;
+}
 
 // By way of a time that no row has, or a row could replace one that has yet to move.
 void move_rows(Database& database, const char* table, std::int64_t after, std::int64_t by,
@@ -41,7 +45,7 @@ Timeline::Timeline(Database& database, const ClockReadings& now) : database_(dat
   for (const auto& [last, utc_ms] :
        database.query<std::int64_t, std::int64_t>("SELECT at, utc FROM last_seen")) {
     const UtcTime last_utc{HistoryTime{utc_ms}};
-    const HistoryTime downtime = std::max(now.utc - last_utc, least_downtime);
+    const HistoryTime downtime = downtime_for(now.utc - last_utc);
     restart_ = {HistoryTime{last}, last_utc, now.local, downtime, downtime};
     time = HistoryTime{last} + downtime;
   }
@@ -60,7 +64,7 @@ void Timeline::revise_downtime(const ClockReadings& now) {
   const HistoryTime measured = now.utc - restart_->last_seen_utc -
                                std::chrono::floor<HistoryTime>(now.local - restart_->started);
   const HistoryTime downtime =
-      measured < -least_downtime ? restart_->first_downtime : std::max(measured, least_downtime);
+      measured < -assumed_downtime ? restart_->first_downtime : downtime_for(measured);
   const auto shift =
       std::chrono::duration_cast<std::chrono::seconds>(downtime - restart_->downtime);
   if (shift == 0s) return;
@@ -99,7 +103,7 @@ void Timeline::record(const ClockReadings& now, Cycle last_cold_start) {
     const std::int64_t drift_cycles = std::abs(now.cycle - expected);
     if (restart_ && !std::exchange(restart_->has_seen_cycles, true)) {
       // Cycles that ran on meanwhile confirm the downtime.
-      if (drift_cycles <= 2 * least_downtime / now.cycle_length) {
+      if (drift_cycles <= 2 * assumed_downtime / now.cycle_length) {
         restart_.reset();
       } else {
         note_missed_cycles(now);
@@ -184,7 +188,7 @@ std::optional<HistoryTime> Timeline::of(Cycle cycle, const ClockReadings& now) c
   }
   const Duration by_cycles = now.cycle_length * (next.cycle - from.cycle);
   const bool ran_on =
-      abs(by_cycles - (next.at - from.at)) <= 2 * least_downtime + by_cycles / 1'000;
+      abs(by_cycles - (next.at - from.at)) <= 2 * assumed_downtime + by_cycles / 1'000;
   if (!ran_on && !follows_last_leap && !has_no_leap(from.cycle, cycle) &&
       !has_no_leap(cycle, next.cycle)) {
     return std::nullopt;

@@ -16,6 +16,9 @@ struct TrendTier {
 // About 75 MB each at 400 turbines.
 constexpr std::array tiers{TrendTier{1s, 2h}, TrendTier{10s, 24h}, TrendTier{5min, 31 * 24h}};
 
+// A span's ends are rounded to its tier's step, which should be a small part of it.
+constexpr std::int64_t least_steps_in_span = 100;
+
 constexpr std::size_t series_per_row = 32;
 
 // It hops from step to step. A plain range would pass over every turbine's rows, to read one's.
@@ -118,9 +121,10 @@ void prune_trends(Database& database) {
 Trend read_trend(Database& database, const TrendQuery& query) {
   // The coarsest that gives half the points wanted, unless a finer one would not reach back.
   const Seconds span = query.to - query.from;
+  const std::int64_t least_steps = std::max((query.most_points + 1) / 2, least_steps_in_span);
   const auto* tier = tiers.begin();
   while (tier + 1 != tiers.end() &&
-         (query.now - query.from > tier->kept || span / tier[1].step * 2 >= query.most_points)) {
+         (query.now - query.from > tier->kept || span / tier[1].step >= least_steps)) {
     ++tier;
   }
   const std::int64_t parts =
@@ -128,7 +132,7 @@ Trend read_trend(Database& database, const TrendQuery& query) {
   const Seconds step = tier->step * parts;
   // A coarse step is written only with the second that follows it.
   const Seconds to = tier == tiers.begin() ? query.to : std::min(query.to, query.now - 1s);
-  const Seconds end = to - to % step;
+  const Seconds end = to - to % tier->step;
   const std::int64_t points =
       std::clamp<std::int64_t>((end - query.from + step - 1s) / step, 0, query.most_points);
   Trend trend{end - step * points, step};
