@@ -16,7 +16,8 @@ case of its own: after 40 cycles its old reports are stale, and every route alre
 `await_reports` before it does anything, and the router serves the call anew, as it does after asking the other gateways. The
 deadline stands still meanwhile.
 
-**A wrong guess.** The wait first seemed to belong to the jobs, in `JobList`. But a move's goals and a drain's replicas are chosen from the view
-before any job begins.
+**Wrong guesses.** The wait first seemed to belong to the jobs, in `JobList`. But a move's goals and a drain's replicas are chosen from the view
+before any job begins. And an expiry that a client has chosen cannot stand still, so such a restart is sent first, and checked
+afterwards ([ANSWERS-6](bugs/answers-6.md)).
 
 The status does not wait, since every screen polls it. It may be one report behind, and says `locks_unknown` beyond that.

@@ -1,6 +1,6 @@
 # ANSWERS-3: New alarms lengthen the webhook's back-off, so a short outage delays them by minutes
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the gateway and its clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `Webhook::advance` in src/gateway/shift/webhook.cpp doubles the pause for each failure of any message. Each new message is now tried at once, so failures add up with the alarms, not with time.
 
-**Fix:** None yet.
+**Fix:** The pause goes by the most failures of any one message.
 
-**Test:** `tests/open_bugs/record/new_alarms_lengthen_the_webhooks_back_off.py`.
+**Test:** `TheWebhook.PausesNoLongerForManyAlarmsThanForOne`.
+
+**Cost:** none

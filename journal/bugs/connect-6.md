@@ -12,4 +12,4 @@
 
 **Test:** `ALaggingGateway.SendsARestartThatNamesAStopWhichItHasNotSeen`.
 
-**Cost:** The call takes up to 0.1 s longer, and up to 0.45 s just as a unit falls silent. That comes out of an expiry that the client has chosen, so a restart of many may expire if one running turbine's reports are very late.
+**Cost:** The call takes up to 0.1 s longer, and up to 0.45 s just as a unit falls silent. The first version caused [ANSWERS-6](answers-6.md).

@@ -41,6 +41,8 @@ TEST_F(ALocksReason, IsInDoubtAtAGatewayApartOnceTheLocksHaveChangedWithoutIt) {
   lock(olga, "divers");
   EXPECT_FALSE(locks(0)[0].contains("may_be_outdated"));
   EXPECT_EQ(locks(1)[0]["may_be_outdated"], true);
+  EXPECT_THAT(post(otto, "setpoints", {{"turbines", {1}}, {"run", true}}, 1).body.dump(),
+              testing::HasSubstr("may be outdated"));
   heal();
   pass(3s);
   EXPECT_EQ(locks(1), locks(0));

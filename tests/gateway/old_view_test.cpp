@@ -62,6 +62,20 @@ TEST_F(ALaggingGateway, SendsARestartThatNamesAStopWhichItHasNotSeen) {
   EXPECT_EQ(answer->body["results"][0]["outcome"], "saved");
 }
 
+TEST_F(ALaggingGateway, SendsARestartThatHasAnExpiryAtOnceAndThenChecksWhatItSkipped) {
+  const auto latch = [](Report& it) { it.sample.feedback.latch = {{990}, StopCause::overspeed}; };
+  report(0, latch);
+  const Json order{{"turbines", "all"},
+                   {"id", "00000000000000a1"},
+                   {"first_attempt", true},
+                   {"expires_cycle", machines[1].array.cycle().value + 70}};
+  const auto answer = call_after(latch, "restart", order);
+  EXPECT_THAT(requests(1, 0), testing::Not(IsEmpty()));
+  ASSERT_TRUE(decide_until([&] { return answer->status != 0; }, 1));
+  EXPECT_EQ(answer->body["results"][0]["outcome"], "saved");
+  EXPECT_EQ(answer->body["results"][1]["reason"], "other_stop");
+}
+
 TEST_F(ALaggingGateway, ListsAConfirmedLockOrSaysThatItDoesNotKnow) {
   let_hear(false);
   ASSERT_EQ(lock(olga, "divers").body["results"][0]["confirmed"], true);

@@ -496,6 +496,18 @@ TEST_F(TheWebhook, SendsTheFirstAlarmWithin30SecondsThoughMoreFollowAndItsGatewa
   EXPECT_THAT(senders(), ElementsAre(1));
 }
 
+TEST_F(TheWebhook, PausesNoLongerForManyAlarmsThanForOne) {
+  turn_on();
+  answer = [](int) { return "it answered 503"; };
+  for (int count = 0; count < 5; ++count) {
+    stop(0);
+    pass(7s);
+  }
+  answer = [](int) { return ""; };
+  pass(15s);
+  EXPECT_EQ(status(0)["waiting"], 0);
+}
+
 using TheWebhookOfThree = TheLogbookOfThree;
 
 TEST_F(TheWebhookOfThree, IsNotChangedInPartByAGatewayThatMayLackTheRest) {

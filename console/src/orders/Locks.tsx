@@ -163,7 +163,6 @@ export function Locks({ id, unit }: { id: number; unit: Resource<Schema<"Turbine
                 </span>
                 <p>{lock.reason ?? "This gateway has no record of why"}</p>
                 {lock.since_utc_ms && <small>Since {dateAndTime(lock.since_utc_ms)}</small>}
-                {lock.may_be_outdated && <p class="muted">Another gateway may know a later reason</p>}
                 {!lock.confirmed && (
                   <span class="marked">
                     <Mark severity="medium" />

@@ -234,7 +234,11 @@ std::string LockTable::describe(TurbineId turbine, const std::set<LockId>& ids) 
   std::vector<std::string> parts;
   for (const LockId id : ids) {
     const auto [holder, reason, since] = text_of(turbine, id);
-    parts.push_back(reason.empty() ? holder : fmt::format("{} ({})", holder, reason));
+    const auto change = changes_.find(turbine);
+    const bool is_in_doubt =
+        change != changes_.end() && may_be_outdated(turbine, id, change->second.cycle);
+    const char* caveat = is_in_doubt ? "; this reason may be outdated" : "";
+    parts.push_back(reason.empty() ? holder : fmt::format("{} ({}{})", holder, reason, caveat));
   }
   std::ranges::sort(parts);
   return parts.empty() ? "not locked" : fmt::format("locked by {}", fmt::join(parts, " and by "));

@@ -38,14 +38,17 @@ Json stop_cycles_of(const Result& result) {
   return cycles.empty() ? cycles : shortened(cycles);
 }
 
+// With no cause, by any.
+bool is_stopped_by(std::optional<StopCause> cause, const TurbineView& view) {
+  return view.sample.feedback.latch.is_set() && (!cause || cause == view.first_cause_of_stop());
+}
+
 // The turbines that seem to need no such restart, and so would not be sent it.
 std::vector<TurbineId> left_alone_by(const Submission& restart, const ArrayView& array,
                                      LocalTime now) {
   std::vector<TurbineId> turbines = restart.turbines;
   std::erase_if(turbines, [&](TurbineId turbine) {
-    const TurbineView view = array.turbine(turbine, now);
-    const StopCause cause = view.first_cause_of_stop();
-    return view.sample.feedback.latch.is_set() && restart.cause.value_or(cause) == cause;
+    return is_stopped_by(restart.cause, array.turbine(turbine, now));
   });
   return turbines;
 }
@@ -149,6 +152,7 @@ OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledg
 void OrderRoutes::advance() {
   idempotency_.advance();
   dispatcher_.advance();
+  for (const auto& check : std::exchange(unchecked_restarts_, {})) check();
 }
 
 // A repeat for "all" is for the turbines that its first attempt found.
@@ -181,7 +185,10 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
     if (submission.turbines.empty() || is_bound) require_unrevoked(call);
   }
   if (submission.change.release_stop) {
-    await_reports(call, gateway_.view(), left_alone_by(submission, gateway_.view(), call.now));
+    // An expiry that the client has chosen would run on, so then `check_skipped` waits instead.
+    const auto skipped = left_alone_by(submission, gateway_.view(), call.now);
+    if (!submission.label || skipped == submission.turbines)
+      await_reports(call, gateway_.view(), skipped);
   }
   Dispatcher::date(submission, call);
   const std::optional<KeyedCall> keyed = keyed_call_of(call, submission);
@@ -219,6 +226,12 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
   const auto done = [=, this](const Result& result) {
     finish(audit_result_of(result), [this, respond, result] { answer(respond, result); });
   };
+  if (submission.label && submission.change.release_stop) {
+    return dispatcher_.submit(
+        submission, [this, done, cause = submission.cause, since = loop_.now()](Result result) {
+          check_skipped(std::move(result), cause, since, done);
+        });
+  }
   if (!keyed) return dispatcher_.submit(submission, done);
 
   if (idempotency_.is_misused(*keyed)) {
@@ -234,6 +247,23 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
   } else {
     idempotency_.submit(*keyed, submission, done);
   }
+}
+
+// A turbine needed no restart only if a report from after the order says so too.
+void OrderRoutes::check_skipped(Result result, std::optional<StopCause> cause, LocalTime since,
+                                const Dispatcher::Done& done) {
+  const ArrayView& array = gateway_.view();
+  for (TurbineResult& one : result.turbines) {
+    if (!one.is_skipped()) continue;
+    if (!array.has_caught_up(one.turbine, since, loop_.now())) {
+      unchecked_restarts_.emplace_back([=, this] { check_skipped(result, cause, since, done); });
+      return;
+    }
+    const TurbineView view = array.turbine(one.turbine, loop_.now());
+    if (is_stopped_by(cause, view)) one.reason = Reason::other_stop;
+    if (!view.is_measured()) one.reason = Reason::unheard;
+  }
+  done(std::move(result));
 }
 
 void OrderRoutes::answer(const Respond& respond, const Result& result) {

@@ -45,6 +45,8 @@ class OrderRoutes {
   void post_order(const std::string& action, Submission submission, const Call& call);
   void carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
                  bool may_await_disk, const Respond& respond, const AuditLog::Conclude& conclude);
+  void check_skipped(Result result, std::optional<StopCause> cause, LocalTime since,
+                     const Dispatcher::Done& done);
   void answer(const Respond& respond, const Result& result);
   void post_forced_cold_start(const Call& call);
 
@@ -52,6 +54,7 @@ class OrderRoutes {
   const EventLoop& loop_;
   Dispatcher dispatcher_;
   Idempotency idempotency_;
+  std::vector<std::function<void()>> unchecked_restarts_;
   OutcomeCounts outcomes_{};
   ColdStartHook confirm_cold_start_;
 };

@@ -169,7 +169,7 @@ void Webhook::advance() {
   const auto* next = next_to_send();
   if (next == nullptr) return;
   const auto& [id, message] = *next;
-  const Duration pause = message.was_tried ? back_off(failures_.size()) : 0s;
+  const Duration pause = message.was_tried ? back_off(most_failures()) : 0s;
   if (now < turn_began_ + pause + place * handover) return;
   post(id, message.body, std::bind_front(&Webhook::record_attempt, this, id));
 }
@@ -334,11 +334,23 @@ bool Webhook::is_waiting(const WebhookMessage& message) const {
          loop_.now() - message.learned < give_up_after;
 }
 
+std::map<std::string_view, std::size_t> Webhook::failures_by_message() const {
+  std::map<std::string_view, std::size_t> counts;
+  for (const auto& [stamp, attempt] : failures_) ++counts[attempt.message];
+  return counts;
+}
+
+// Of any one message, so that the back-off grows with time, and not with the number of alarms.
+std::size_t Webhook::most_failures() const {
+  std::size_t most = 0;
+  for (const auto& [id, count] : failures_by_message()) most = std::max(most, count);
+  return most;
+}
+
 // A receiver may refuse one message for good, and take every other. So a new one goes first, and
 // the rest take turns, from the oldest.
 const Webhook::Messages::value_type* Webhook::next_to_send() const {
-  std::map<std::string_view, int> failures;
-  for (const auto& [stamp, attempt] : failures_) ++failures[attempt.message];
+  auto failures = failures_by_message();
   const auto rank = [&](const Messages::value_type& one) {
     return std::tuple{one.second.was_tried, failures[one.first], one.second.stamp};
   };

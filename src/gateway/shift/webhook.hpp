@@ -84,6 +84,8 @@ class Webhook {
   [[nodiscard]] bool is_failing() const { return !failures_.empty() && !settings_.url.empty(); }
   [[nodiscard]] Alarm new_part_of(const Alarm& alarm) const;
   [[nodiscard]] LocalTime end_of_gathering(int place) const;
+  [[nodiscard]] std::map<std::string_view, std::size_t> failures_by_message() const;
+  [[nodiscard]] std::size_t most_failures() const;
   [[nodiscard]] bool is_waiting(const WebhookMessage& message) const;
   [[nodiscard]] const Messages::value_type* next_to_send() const;
 
