@@ -1,6 +1,6 @@
 # ANSWERS-6: `tidal restart --all` always expires on a slow link to the gateways
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the gateway and its clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `OrderRoutes::post_order` in src/gateway/orders/routes.cpp holds the whole order for a round trip, until each running turbine has reported. The call's deadline stands still meanwhile, but the client's `expires_cycle` does not.
 
-**Fix:** None yet.
+**Fix:** A restart with its own expiry leaves at once if any of its turbines is seen to need it. Its answer then waits for the reports of those that it skipped, and gives `other_stop` for one that turns out to be stopped.
 
-**Test:** `tests/open_bugs/frames/restart_of_all_expires_on_a_slow_link.py`.
+**Test:** `ALaggingGateway.SendsARestartThatHasAnExpiryAtOnceAndThenChecksWhatItSkipped`.
+
+**Cost:** none
