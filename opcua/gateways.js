@@ -123,10 +123,10 @@ export class Gateways {
   }
 
   /** Asks each gateway in turn until one can answer, so it must be safe to repeat. */
-  async call(path, request) {
+  async call(path, request, attempt = (url) => this.callAt(url, path, request)) {
     let reply;
     for (const url of this.urls) {
-      reply = await this.callAt(url, path, request);
+      reply = await attempt(url);
       if (![0, 421, 503].includes(reply.status)) break;
     }
     return reply;

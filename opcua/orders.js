@@ -12,6 +12,7 @@ import { randomBytes } from "node:crypto";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { StatusCodes } from "node-opcua";
 import { log } from "./messages.js";
+import { callAs } from "./users.js";
 
 const lifetime_cycles = 40; // a unit takes at most 45
 const order_timeout_ms = 3000;
@@ -250,7 +251,7 @@ export class Orders {
     if (!farmSize) return false;
     const stopped = new Set(reply.body.results?.map(({ turbine }) => turbine));
     if (body.turbines.every((turbine) => stopped.has(turbine))) return false;
-    const plan = await this.#gateways.callAt(url, "/cycles", { token: user.token });
+    const plan = await callAs(user, this.#gateways, url, "/cycles");
     return !(plan.body.cycles?.length >= farmSize);
   }
 
@@ -264,7 +265,7 @@ export class Orders {
   async #sendOnce(user, order, receipt) {
     let status = StatusCodes.BadNoCommunication;
     for (const url of this.#gateways.urls) {
-      const reply = await this.#gateways.callAt(url, "/cycles", { token: user.token });
+      const reply = await callAs(user, this.#gateways, url, "/cycles");
       if (reply.status === 401) return statusOf(reply);
       if (!reply.body.cycles?.some(Boolean)) continue;
       if (reply.body.cycles.length > order.farmSize) {
@@ -299,8 +300,8 @@ export class Orders {
   }
 
   async #post(url, user, { path, body, mayArriveLate }) {
-    const request = { method: "POST", token: user.token, body, timeout_ms: order_timeout_ms };
-    const reply = await this.#gateways.callAt(url, path, { ...request, mayArriveLate });
+    const request = { method: "POST", body, timeout_ms: order_timeout_ms };
+    const reply = await callAs(user, this.#gateways, url, path, { ...request, mayArriveLate });
     const status = statusOf(reply);
     // A status code has no room for the gateway's sentence.
     if (!status.isGood()) log(`${path} by ${user.name}: ${status.name}: ${reply.body.detail}`);

@@ -15,6 +15,32 @@ const refusals = {
   429: StatusCodes.BadServerTooBusy,
 };
 
+const loginOf = ({ name, password }) => ({
+  method: "POST",
+  body: { name, password },
+  timeout_ms: login_timeout_ms,
+});
+
+/**
+ * One call in a user's name. A login that is not saved may be known only to a gateway that is cut
+ * off, so the user is then logged in, once, at each other gateway that refuses it.
+ */
+export async function callAs(user, gateways, url, path, request) {
+  const logins = user.unsavedLogins; // the token, or its promise, by gateway
+  const token = (await logins?.get(url)) ?? user.token;
+  const reply = await gateways.callAt(url, path, { ...request, token });
+  if (reply.status !== 401 || !logins) return reply;
+  if (!logins.has(url)) {
+    const login = gateways.callAt(url, "/session", loginOf(user));
+    logins.set(
+      url,
+      login.then(({ body }) => body.token),
+    );
+  }
+  const own = await logins.get(url);
+  return own && own !== token ? gateways.callAt(url, path, { ...request, token: own }) : reply;
+}
+
 export class Users {
   #gateways;
   #bySession = new Map();
@@ -66,20 +92,18 @@ export class Users {
 
   /** While no gateway answers, a session goes on: it can then neither read nor change anything. */
   async #checkLogin(user) {
-    const { status, body } = await this.#gateways.call("/session", { token: user.token });
+    const attempt = (url) => callAs(user, this.#gateways, url, "/session");
+    const { status, body } = await this.#gateways.call("/session", {}, attempt);
     if (status === 200) user.role = body.role;
     if (status === 401) return "the account was removed, or has a new password";
     if (status === 200 && performance.now() > user.renewal_ms) await this.#renew(user);
   }
 
   async #renew(user) {
-    const { status, body } = await this.#gateways.call("/session", {
-      method: "POST",
-      body: { name: user.name, password: user.password },
-      timeout_ms: login_timeout_ms,
-    });
+    const { url, status, body } = await this.#gateways.call("/session", loginOf(user));
     if (status === 201) {
       user.token = body.token;
+      user.unsavedLogins = body.outcome === "saved" ? undefined : new Map([[url, body.token]]);
       user.role = body.role;
       user.renewal_ms = performance.now() + renew_after_ms;
     }
@@ -89,6 +113,12 @@ export class Users {
   async logOut(session) {
     const user = this.of(session);
     this.#bySession.delete(session);
-    if (user) await this.#gateways.call("/session", { method: "DELETE", token: user.token });
+    if (user?.unsavedLogins) {
+      const end = async ([url, token]) =>
+        this.#gateways.callAt(url, "/session", { method: "DELETE", token: await token });
+      await Promise.all([...user.unsavedLogins].map(end));
+    } else if (user) {
+      await this.#gateways.call("/session", { method: "DELETE", token: user.token });
+    }
   }
 }

@@ -287,3 +287,18 @@ for (const scheme of ["http", "https"]) {
     assert.equal(await endOfOrder(scheme, { mayArriveLate: true }), "closed");
   });
 }
+
+it("logs in at a gateway that lacks an unsaved login, and only then, to get a stop through", async () => {
+  const gateways = {
+    urls: ["cut off", "sound"],
+    async callAt(url, path, { token }) {
+      if (url === "cut off") return { status: 503, body: {} };
+      if (path === "/session") return { status: 201, body: { token: "second" } };
+      return { status: token === "second" ? 200 : 401, body: {} };
+    },
+  };
+  const stopAs = async (login) =>
+    (await new Orders(gateways).give({ queues: new Map(), token: "first", ...login }, stop)).name;
+  assert.equal(await stopAs({ unsavedLogins: new Map([["cut off", "first"]]) }), "Good");
+  assert.equal(await stopAs({}), "BadUserAccessDenied");
+});

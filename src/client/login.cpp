@@ -36,4 +36,15 @@ Reply open_session(Access access, const std::string& name, const std::string& pa
   return best;
 }
 
+Reply close_session(const Access& session) {
+  Reply known = Client{session}.send("DELETE", "/api/v1/session");
+  if (HttpStatus{known.status} != HttpStatus::unauthorized) return known;
+  for (const std::string& url : session.gateways) {
+    Reply reply = Client{session.only(url)}.send("DELETE", "/api/v1/session");
+    if (HttpStatus{reply.status} == HttpStatus::ok) return reply;
+    if (HttpStatus{reply.status} != HttpStatus::unauthorized) known = std::move(reply);
+  }
+  return known;
+}
+
 }  // namespace tidal::gateway

@@ -10,4 +10,7 @@ namespace tidal::gateway {
 // hears turbines. Failing that, it is the session that hears the most.
 Reply open_session(Access access, const std::string& name, const std::string& password);
 
+// Ends it at a gateway that knows it. The reply is a 401 only if every gateway gives that.
+Reply close_session(const Access& session);
+
 }  // namespace tidal::gateway

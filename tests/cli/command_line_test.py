@@ -441,6 +441,12 @@ class ScriptedOrders(InAFolder):
         self.assertIn("WTG_1: oil_heat", page)
         self.assertIn("new_sensor f\u00fcr ?[2J", page)
 
+    def test_a_locks_reason_is_marked_if_it_may_be_outdated(self):
+        lock = {"turbine": 0, "holder": "olga", "reason": "oil", "confirmed": True, "may_be_outdated": True}
+        url, _ = self.scripted_gateway({"locks": [lock]}, {}, 200)
+        self.environment["TIDAL_TOKEN"] = "secret"
+        self.assertIn("may be outdated", self.tidal(f"locks --gateway {url}").stdout)
+
     def test_an_export_limit_that_gets_no_answer_goes_to_the_next_gateway(self):
         shown = {"cycle_us": 10_000, "cycles": [7, 7], "order": "5-1", "rated_w": 10**6}
         self.environment["TIDAL_TOKEN"] = "secret"
@@ -530,6 +536,8 @@ class ChoiceOfGateway(InAFolder):
                     return self.answer({"token": token, "outcome": "one_copy"}, 201)
                 self.answer({"taken_by": name, "if_order": order["if_order"]})
 
+            do_DELETE = do_GET
+
             def answer(self, body, code=200):
                 self.send_response(code)
                 self.end_headers()
@@ -564,6 +572,7 @@ class ChoiceOfGateway(InAFolder):
         (self.folder / "password").write_text("slack water at noon")
         self.tidal("login olga --json --password-file password" + gateways)
         self.assertEqual(self.answer_to("export-limit 100kW" + gateways)["taken_by"], "informed")
+        self.assertEqual(self.answer_to("logout").get("order"), "informed")
 
     def test_a_stop_is_exported_from_the_one_that_has_most_of_it(self):
         short = self.gateway("short", [], recorded=15)

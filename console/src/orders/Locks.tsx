@@ -154,6 +154,12 @@ export function Locks({ id, unit }: { id: number; unit: Resource<Schema<"Turbine
                 </span>
                 <p>{lock.reason ?? "This gateway has no record of why"}</p>
                 {lock.since_utc_ms && <small>Since {dateAndTime(lock.since_utc_ms)}</small>}
+                {lock.may_be_outdated && (
+                  <span class="marked">
+                    <Mark severity="medium" />
+                    This date and reason may be outdated
+                  </span>
+                )}
                 {!lock.confirmed && (
                   <span class="marked">
                     <Mark severity="medium" />

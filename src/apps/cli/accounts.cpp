@@ -21,7 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-constexpr const char* session_path = "/api/v1/session";
 constexpr const char* accounts_path = "/api/v1/accounts";
 constexpr const char* tokens_path = "/api/v1/tokens";
 
@@ -124,7 +123,7 @@ void log_out(bool json) {
   const std::optional<gateway::Access> session = saved_session();
   if (!session) throw InputError("nobody is logged in");
   fs::remove(session_file());
-  const gateway::Reply reply = gateway::Client{*session}.send("DELETE", session_path);
+  const gateway::Reply reply = gateway::close_session(*session);
   if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::unauthorized) {
     return fmt::print("{}\n", json ? "{}" : "The session had ended already.");
   }

@@ -340,6 +340,7 @@ std::string lock_text(const Json& lock) {
   std::string text = "locked by " + holder;
   if (lock.contains("since_utc_ms")) text += " since " + utc_text(lock.at("since_utc_ms")) + " UTC";
   text += ": " + lock.value("reason", "this gateway has no record of why");
+  if (lock.value("may_be_outdated", false)) text += " (this date and reason may be outdated)";
   // An older build took names that cannot be typed.
   if (gateway::has_control_characters(holder)) {
     text += fmt::format(" (to remove it, give --holder {})",
