@@ -99,8 +99,21 @@ export class Users {
     if (status === 200 && performance.now() > user.renewal_ms) await this.#renew(user);
   }
 
+  /** A gateway that is cut off may lack a new account or password, and may still have an old one. */
+  async #open(user) {
+    const first = await this.#gateways.call("/session", loginOf(user));
+    if (first.status !== 401) return first;
+    for (const url of this.#gateways.urls.filter((other) => other !== first.url)) {
+      const reply = await this.#gateways.callAt(url, "/session", loginOf(user));
+      if (reply.status !== 201) continue;
+      const { body } = await this.#gateways.callAt(url, "/cycles", { token: reply.body.token });
+      if (body.cycles?.length > (body.unheard?.length ?? 0)) return reply;
+    }
+    return first;
+  }
+
   async #renew(user) {
-    const { url, status, body } = await this.#gateways.call("/session", loginOf(user));
+    const { url, status, body } = await this.#open(user);
     if (status === 201) {
       user.token = body.token;
       user.unsavedLogins = body.outcome === "saved" ? undefined : new Map([[url, body.token]]);

@@ -1,6 +1,6 @@
 # ANSWERS-1: `tidal logout` says that a session has ended, and it still gives orders
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the gateway and its clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `open_session` in src/client/login.cpp may keep a session that only a later gateway knows. `log_out` in src/apps/cli/accounts.cpp asks only the first, and takes its 401 for the session's end.
 
-**Fix:** None yet.
+**Fix:** After a 401 the logout goes to each gateway. It says that the session had ended only if all say so.
 
-**Test:** `tests/open_bugs/record/logout_leaves_a_session_that_the_first_gateway_lacks.py`.
+**Test:** `test_a_login_that_one_gateway_keeps_to_itself_is_made_where_the_turbines_are_heard` in `tests/cli/command_line_test.py`.
+
+**Cost:** With a gateway away, the logout of an expired session exits with 1.

@@ -1,6 +1,6 @@
 # ANSWERS-2: A dead flow meter's last value is still given as live
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the gateway and its clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `ShownReadings` in src/gateway/link/shown_readings.hpp goes by the sample's `suspect` bits. For the laws' sake, `Instruments::read` in src/core/sensors/instruments.cpp keeps the last good flow, and never again sets its bit.
 
-**Fix:** None yet.
+**Fix:** The gateway takes the flow's quality from the turbine's signals.
 
-**Test:** `tests/open_bugs/clients/a_dead_flow_meters_last_value_is_given_as_live.py`.
+**Test:** `MonitoringOfSignals.HasNoFlowWhileItIsBadThoughTheSampleKeepsTheLastGoodOne`.
+
+**Cost:** none

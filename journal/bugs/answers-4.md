@@ -1,6 +1,6 @@
 # ANSWERS-4: An OPC UA session that is opened as its gateway is cut off cannot stop a turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the gateway and its clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `Users.#renew` in opcua/users.js takes the first gateway's answer, even a login that only that gateway has, or a 401 for an account that it lacks. On another gateway's 401 neither `#checkLogin` nor `Orders.#sendStop` logs in there, though the password is kept.
 
-**Fix:** None yet.
+**Fix:** If a login is not saved, the bridge logs its user in at any other gateway that refuses it. A refused login is tried at the others, and taken from one that hears turbines.
 
-**Test:** `tests/open_bugs/record/opcua_login_at_a_cut_off_gateway_cannot_stop_a_turbine.py`.
+**Test:** `opcua/test/orders.test.js`.
+
+**Cost:** A wrong password counts at every gateway.

@@ -1,6 +1,6 @@
 # ANSWERS-5: `tidal locks` and the console give a removed lock's reason with no caveat
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of the fixes to the gateway and its clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `LockTable::json` in src/gateway/locks/lock_table.cpp adds `may_be_outdated`, and nothing in src/apps/cli or console/src reads it. The console was not tried. `LockTable::describe`, which words refusals, leaves it out too.
 
-**Fix:** None yet.
+**Fix:** The command line and the console's list of locks say that the date and reason may be outdated. The sentence of a refusal still gives the reason with no caveat.
 
-**Test:** `tests/open_bugs/record/command_line_gives_a_removed_locks_reason_without_a_caveat.py`.
+**Test:** None yet. What remains was found by reading. The lists have `test_a_locks_reason_is_marked_if_it_may_be_outdated` in `tests/cli/command_line_test.py`.
+
+**Cost:** none

@@ -302,3 +302,16 @@ it("logs in at a gateway that lacks an unsaved login, and only then, to get a st
   assert.equal(await stopAs({ unsavedLogins: new Map([["cut off", "first"]]) }), "Good");
   assert.equal(await stopAs({}), "BadUserAccessDenied");
 });
+
+it("takes a login that one gateway refuses only from another that hears turbines", async () => {
+  const { Users } = await import("../users.js");
+  const logIn = async (unheard) => {
+    const gateways = {
+      urls: ["refusing", "other"],
+      call: async () => ({ url: "refusing", status: 401, body: {} }),
+      callAt: async (url) => ({ url, status: 201, body: { token: "new", cycles: [9], unheard } }),
+    };
+    return (await new Users(gateways).logIn({}, "olga", "secret")).name;
+  };
+  assert.deepEqual([await logIn([]), await logIn([0])], ["Good", "BadUserAccessDenied"]);
+});
