@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <deque>
-#include <future>
 #include <thread>
 
+#include "apps/cli/restoring_orders.hpp"
 #include "client/backup_history.hpp"
 #include "core/base/errors.hpp"
 #include "gateway/http/messages.hpp"
@@ -27,33 +26,6 @@ Ratings ratings_of(gateway::Client& client) {
       .value_or(gateway::Summary{})
       .ratings;
 }
-
-// Each turbine may need an order of its own, and each order takes several cycles. So many are under
-// way at once. Their answers are taken on the caller's thread, in the order of the calls.
-template <typename Answer>
-class CallWindow {
- public:
-  // Waits for room. Give the result to the client, as the call's callback.
-  std::function<void(Answer)> add(std::function<void(Answer)> take) {
-    constexpr std::size_t most_calls = 32;
-    while (calls_.size() >= most_calls) take_oldest();
-    const auto answer = std::make_shared<std::promise<Answer>>();
-    calls_.emplace_back(answer->get_future(), std::move(take));
-    return [answer](Answer given) { answer->set_value(std::move(given)); };
-  }
-
-  void finish() {
-    while (!calls_.empty()) take_oldest();
-  }
-
- private:
-  void take_oldest() {
-    calls_.front().second(calls_.front().first.get());
-    calls_.pop_front();
-  }
-
-  std::deque<std::pair<std::future<Answer>, std::function<void(Answer)>>> calls_;
-};
 
 void count_lock(const Json& lock, BackupCounts& counts, const gateway::Reply& reply) {
   const std::optional<gateway::Result> result = gateway::result_from(reply.body);
@@ -90,47 +62,6 @@ void restore_locks(gateway::Client& client, const Json& wanted, BackupCounts& co
   window.finish();
 }
 
-// No two may name one turbine. Returns each with the turbines that refused it because they are
-// locked or held. A lock is meant to keep its turbine from starting, so that refusal is no failure.
-std::vector<gateway::Submission> restore_unless_locked(
-    gateway::Client& client, const std::vector<gateway::Submission>& submissions,
-    BackupCounts& counts) {
-  std::vector<gateway::Submission> refusals;
-  CallWindow<gateway::Result> window;
-  const auto take = [&](const Change& change, const gateway::Result& result) {
-    gateway::Submission refused{.change = change};
-    for (const gateway::TurbineResult& one : result.turbines) {
-      const bool is_locked = one.reason == gateway::Reason::locked;
-      if (is_locked) refused.turbines.push_back(one.turbine);
-      if (is_locked && !one.has_no_holder && change.run == true) {
-        counts.not_started[one.turbine] = explain(one);
-      } else if (one.outcome != RequestOutcome::saved) {
-        counts.leave_out(one.turbine, explain(one));
-      }
-    }
-    if (!refused.turbines.empty()) refusals.push_back(std::move(refused));
-  };
-  for (const gateway::Submission& each : submissions) {
-    client.submit(each, window.add(std::bind_front(take, each.change)));
-  }
-  window.finish();
-  return refusals;
-}
-
-// A held unit takes a lower limit, but not in one change with a start or with a higher limit.
-void restore_each_limit(gateway::Client& client, const std::vector<gateway::Submission>& refusals,
-                        BackupCounts& counts) {
-  for (const auto limit : {&Change::power_limit_w, &Change::speed_limit_urad_s}) {
-    std::vector<gateway::Submission> submissions;
-    for (const gateway::Submission& refused : refusals) {
-      Change change;
-      change.*limit = refused.change.*limit;
-      if (change.*limit) submissions.push_back({refused.turbines, change});
-    }
-    restore_unless_locked(client, submissions, counts);
-  }
-}
-
 using Groups = std::map<Json, std::vector<TurbineId>>;  // turbines that need the same change
 
 // The backup's first line, as far as it differs from what the array has.
@@ -161,6 +92,7 @@ class ValueRestore {
   void run(const std::function<bool()>& may_start) {
     restore_locks(client_, locks_, counts_);
     restore_setpoints(/*running=*/false);
+    leave_out_those_without_libraries();
     drop_later_parameters();
     restore_unused_parameters();
     restore_kept_parameters();
@@ -355,6 +287,34 @@ class ValueRestore {
       }
       if (!change.empty()) groups[change].push_back(turbine);
     }
+    submit_before_switch(groups);
+  }
+
+  // These come into force under a law that the backup does not run, and stay so if the switch
+  // fails. So their turbines are stopped first, and started again only with all of the backup's
+  // values.
+  void submit_before_switch(Groups groups) {
+    gateway::Submission stop{.change = {.run = false}};
+    for (const auto& [values, turbines] : groups) {
+      const std::string name = values.at("parameters").begin().key();
+      std::ranges::copy_if(turbines, std::back_inserter(stop.turbines), [&](TurbineId id) {
+        return parameters_in(present_[id], "parameters").contains(name) &&
+               present_[id].at("setpoints").at("run") == true;
+      });
+    }
+    const gateway::Result result = stop.turbines.empty() ? gateway::Result{} : client_.submit(stop);
+    for (const gateway::TurbineResult& one : result.turbines) {
+      present_[one.turbine]["setpoints"]["run"] = false;
+      orders_.pass_over(one);
+      if (one.outcome == RequestOutcome::saved) continue;
+      counts_.leave_out(one.turbine, explain(one));
+      for (auto& group : groups) std::erase(group.second, one.turbine);
+    }
+    if (!stop.turbines.empty()) {
+      fmt::print(stderr, "Stopping turbines {} for the switch of law\n",
+                 fmt::join(stop.turbines, ", "));
+    }
+    std::erase_if(groups, [](const auto& group) { return group.second.empty(); });
     submit(groups);
   }
 
@@ -388,7 +348,7 @@ class ValueRestore {
   void restore_kept_parameters() {
     Groups groups = differing("kept_parameters");
     std::erase_if(groups, [](const auto& group) { return group.first.at("parameters").empty(); });
-    submit(groups);
+    submit_before_switch(groups);
     for (const auto& [values, turbines] : groups) {
       for (const TurbineId turbine : turbines) {
         if (counts_.left_out.contains(turbine)) leave_out_with_its_law(turbine);
@@ -424,17 +384,22 @@ class ValueRestore {
     return missing;
   }
 
-  void restore_laws() {
+  void leave_out_those_without_libraries() {
     const std::set<Json> missing = missing_libraries();
+    for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
+      if (!wanted_[turbine].contains("parameters") || !missing.contains(wanted_laws_[turbine]))
+        continue;
+      counts_.left_out.insert(turbine);
+      for (const char* part : parameter_parts) wanted_[turbine].erase(part);
+    }
+  }
+
+  void restore_laws() {
     Groups groups;
     for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
       const Json& law = wanted_laws_[turbine];
       if (!wanted_[turbine].contains("parameters") || law.is_null()) continue;
-      if (missing.contains(law)) {
-        counts_.left_out.insert(turbine);
-      } else if (law != present_laws_[turbine]) {
-        groups[law].push_back(turbine);
-      }
+      if (law != present_laws_[turbine]) groups[law].push_back(turbine);
     }
     for (const auto& [law, turbines] : groups) {
       gateway::LawSwitch order{turbines, law};
@@ -465,7 +430,7 @@ class ValueRestore {
         counts_.left_out.insert(turbines.begin(), turbines.end());
       }
     }
-    restore_each_limit(client_, restore_unless_locked(client_, submissions, counts_), counts_);
+    orders_.submit(submissions);
   }
 
   // A unit's word that it has saved a setpoint is as good as a reading, and stays so if an operator
@@ -482,6 +447,7 @@ class ValueRestore {
 
   gateway::Client& client_;
   BackupCounts& counts_;
+  RestoringOrders orders_{client_, counts_};
   Json wanted_;       // what is to be sent
   Json end_state_;    // what has yet to be read back
   Json wanted_laws_;  // null where the backup does not say

@@ -50,6 +50,16 @@ std::vector<TurbineId> left_alone_by(const Submission& restart, const ArrayView&
   return turbines;
 }
 
+// No gateway may move an expiry that the client has chosen, but the client can give a new one.
+Respond blaming_disk(const Respond& respond) {
+  return [respond](HttpResponse response) {
+    auto body = nlohmann::ordered_json::parse(*response.body);
+    body["slow_disk"] = true;
+    response.body = std::make_shared<const std::string>(body.dump());
+    respond(std::move(response));
+  };
+}
+
 Json versioned_json(const VersionedSetpoints& versioned) {
   const Version version = versioned.version;
   Json values{{"formation", version.generation.value}, {"revision", version.revision.value}};
@@ -154,21 +164,35 @@ Submission OrderRoutes::submission_in(const Call& call, const Parse& parse) cons
   return parse(call.request.body, claimed.value_or(gateway_.view().numbers()));
 }
 
+// Nothing if the order is to be taken whole.
+std::optional<Submission> OrderRoutes::part_to_take(const Submission& order, const Call& call) {
+  const std::optional<KeyedCall> whole = keyed_call_of(call, order);
+  if (whole && idempotency_.is_misused(*whole)) {
+    for (const std::vector<TurbineId>& turbines : idempotency_.parts_of(*whole)) {
+      Submission part = part_for(order, turbines);
+      if (!idempotency_.is_misused(keyed_call_of(call, part).value_or(*whole))) return part;
+    }
+  }
+  // Every gateway must send one body under one id, and a stop is never refused.
+  const bool stays_whole = order.label && is_stop(order.change);
+  if (!call.may_be_revoked || stays_whole || only_restrains(order, gateway_.view(), call.now))
+    return std::nullopt;
+  Submission part = restraining_part(order, gateway_.view(), call.now);
+  // A key that stands for the whole order cannot stand for a part of it too.
+  const bool is_claimed = whole && idempotency_.is_claimed(*whole);
+  if (part.turbines.empty() || (is_claimed && !idempotency_.is_misused(*whole)))
+    require_unrevoked(call);
+  if (whole && !is_claimed) idempotency_.note_part(*whole, part.turbines);
+  return part;
+}
+
 void OrderRoutes::post_order(const std::string& action, Submission submission, const Call& call) {
   Respond respond = call.respond;
-  // Every gateway must send one body under one id, and a stop is never refused.
-  const bool stays_whole = submission.label && is_stop(submission.change);
-  if (call.may_be_revoked && !stays_whole &&
-      !only_restrains(submission, gateway_.view(), call.now)) {
-    const std::optional<KeyedCall> whole = keyed_call_of(call, submission);
-    respond = [respond, submission, has_key = whole.has_value()](HttpResponse to_part) {
+  if (std::optional<Submission> part = part_to_take(submission, call)) {
+    respond = [respond, submission, has_key = key_of(call).has_value()](HttpResponse to_part) {
       respond(answer_to_whole(submission, has_key, std::move(to_part)));
     };
-    submission = restraining_part(std::move(submission), gateway_.view(), call.now);
-    // A key that stands for the whole order cannot stand for a part of it too.
-    const bool is_bound =
-        whole && idempotency_.is_claimed(*whole) && !idempotency_.is_misused(*whole);
-    if (submission.turbines.empty() || is_bound) require_unrevoked(call);
+    submission = std::move(*part);
   }
   if (submission.change.release_stop) {
     await_reports(call, gateway_.view(), left_alone_by(submission, gateway_.view(), call.now));
@@ -185,8 +209,12 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
   // Over Modbus, which names its own caller, a stop may be queued behind this order's answer.
   const bool may_await_disk = !call.request.caller;
   audit_order(call, loop_, audit_event_of(action, submission, gateway_.view(), call.now),
-              submission, [=, this](const Submission& order, const auto& conclude) {
-                carry_out(order, keyed, may_await_disk, respond, conclude);
+              submission,
+              [=, this, begun = call.now](const Submission& order, const auto& conclude) {
+                const std::int64_t waited = (loop_.now() - begun) / gateway_.view().cycle_length();
+                const bool is_held_up = order.label && waited > lifetime_cycles / 3;
+                carry_out(order, keyed, may_await_disk,
+                          is_held_up ? blaming_disk(respond) : respond, conclude);
               });
 }
 
@@ -203,6 +231,7 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
     conclude(audited);
   };
   const auto done = [=, this](const Result& result) {
+    if (keyed) gateway_.note_replayed(result);  // another gateway may have got a part of it
     finish(audit_result_of(result), [this, respond, result] { answer(respond, result); });
   };
   if (!keyed) return dispatcher_.submit(submission, done);

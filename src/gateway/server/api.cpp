@@ -40,6 +40,7 @@ HttpResponse console_response(const ArrayConfig& config) {
 Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
     : setup_(std::move(setup)),
       ledgers_(loop, setup_.folder, ledger_setup(setup_, gateway.formats().newest)),
+      counted_answers_(loop, ledgers_),
       trail_(
           loop, ledgers_.audit(), setup_.index,
           [&] { return gateway.view().clocks(loop.now(), loop.utc()).cycle; },
@@ -56,7 +57,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
           {setup_.index, setup_.schedule, setup_.folder, setup_.names, &locks_, setup_.is_running}),
       calls_(loop),
       energy_(gateway.view(), loop, setup_.folder),
-      backfill_(energy_, loop, setup_.transport, ledgers_.accounts()),
+      backfill_(energy_, loop, setup_.transport, ledgers_.accounts(), ledgers_.audit()),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
       account_routes_(router_, credentials_, passwords_),
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index,
@@ -67,13 +68,14 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
                      gateway.view()},
                     copies_),
       confirmations_(router_, gateway, loop, trail_, order_routes_, locks_),
-      lost_latches_(gateway, loop, trail_, order_routes_.dispatcher(), setup_.transport),
+      lost_latches_(gateway, loop, trail_, order_routes_.dispatcher(), ledgers_.accounts(),
+                    setup_.transport),
       lock_routes_(router_, gateway.view(), loop, credentials_, order_routes_.dispatcher(), locks_,
                    plans_),
       monitoring_routes_(router_, gateway.view(), monitoring_, locks_),
       export_routes_(router_, gateway, loop, ledgers_.accounts()),
       maintenance_routes_(router_, gateway, loop, monitoring_, credentials_, copies_,
-                          ledgers_.accounts(), ledgers_.audit(), setup_.index),
+                          ledgers_.accounts(), setup_.index),
       logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config, setup_.names),
       webhook_(loop, ledgers_.accounts(), monitoring_, setup_.index, setup_.post),
       webhook_routes_(router_, webhook_),
@@ -117,7 +119,7 @@ Departure Api::departure() {
   Departure worst = Departure::done;
   for (const Ledgers::Named& each : ledgers_.all())
     worst = std::min(worst, each.ledger.departure());
-  return worst;
+  return worst == Departure::done && backfill_.has_only_copy() ? Departure::failed : worst;
 }
 
 // From the audit trail to the orders, these are in the order that a setpoint passes them, so that
@@ -138,6 +140,7 @@ void Api::advance() {
   maintenance_routes_.advance();
   export_routes_.advance();
   router_.advance();
+  counted_answers_.advance();
   monitoring_.set_disk_failing(is_disk_failing());
   monitoring_.advance();
   webhook_.advance();
