@@ -35,6 +35,14 @@ TurbineState state_of(const TurbineView& view) {
   return stopping;
 }
 
+void add_allowance(TurbineView& view, const Allowance& allowance) {
+  if (view.cycle <= allowance.until) {
+    view.allowance = allowance;
+  } else if (view.cycle <= allowance.until + allowance.hold_cycles) {
+    view.lapsed_allowance = allowance;
+  }
+}
+
 }  // namespace
 
 bool is_deciding(const Report& report) {
@@ -346,11 +354,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);
   view.restarts = unit.restarts;
-  if (unit.allowance && view.cycle <= unit.allowance->until) view.allowance = unit.allowance;
-  if (unit.allowance && !view.allowance &&
-      view.cycle <= unit.allowance->until + unit.allowance->hold_cycles) {
-    view.lapsed_allowance = unit.allowance;
-  }
+  if (unit.allowance) add_allowance(view, *unit.allowance);
   const std::optional<LocalTime>& oldest = unit.release_times.front();
   view.stops_often = oldest && now - *oldest < frequent_stops_window;
   if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);
