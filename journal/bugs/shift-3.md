@@ -8,7 +8,7 @@
 
 **Cause:** `ExportController::order_for` in src/gateway/link/export_controller.cpp starts each falling ramp from the measured output, if that is below the target. The farm aims at 0.5% under its target, so each order drops the target by that much at once.
 
-**Fix:** If the farm is within 2% of its target, a new ramp starts from the target.
+**Fix:** If the farm is within 2% of its target, a new ramp starts from the target. That goes for `present_ramp` too, which starts it if a round comes before the order is saved.
 
 **Test:** `ExportControl.KeepsTheRateOfAFallingRampThroughManyOrders`.
 

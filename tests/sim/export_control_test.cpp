@@ -54,6 +54,7 @@ class LimitedFarm {
     if (part_of_rated) limit_w = std::llround(*part_of_rated * rated_w());
     controller_.add_order(
         view_, controller_.order_for(view_, limit_w, ramp_w_s, now(), now()).value(), now());
+    run(time_to_save);
     controller_.insist(now());
     const Duration ramp = controller_.status(view_, now()).ramp_left;
     periods_.push_back({true_now(), true_now() + ramp, limit_w});
@@ -87,6 +88,7 @@ class LimitedFarm {
 
   std::deque<Turbine> turbines;
   bool has_gateway = true;
+  Duration time_to_save{};  // an order in the ledger
 
  private:
   static constexpr Duration cycle = 10ms;
@@ -499,8 +501,9 @@ TEST(ExportControl, KeepsTheRateOfAFallingRampThroughManyOrders) {
   farm.limit(0.8);
   farm.run(20s);
   for (int second = 0; second < 20; ++second) {
+    farm.time_to_save = 100ms * (second % 2);
     farm.order(0.15, 3'333);
-    farm.run(1s);
+    farm.run(1s - farm.time_to_save);
   }
   EXPECT_NEAR(0.8 * farm.rated_w() - static_cast<double>(farm.status().target_w.value()),
               20 * 3'333, 10'000);

@@ -116,6 +116,15 @@ std::optional<std::int64_t> target_by_caps(std::span<const TurbineView> turbines
 // The law is told its cap, and sheds down to that at the default ramp.
 double shedding_w_s() { return power_ramp_w_s({}); }
 
+// A falling ramp starts from the output, or it would spend its first part above the farm. But a
+// farm that keeps to its target is a little under it, and each order must not skip that much.
+std::int64_t ramp_start_w(std::int64_t old_w, std::int64_t new_w, std::int64_t output_w,
+                          std::int64_t rated_w) {
+  const double least_w = (1 - tolerated_shortfall) * static_cast<double>(old_w);
+  const bool is_at_target = old_w < rated_w && static_cast<double>(output_w) >= least_w;
+  return is_at_target ? old_w : std::min(old_w, std::max(new_w, output_w));
+}
+
 bool is_behind(const TurbineView& turbine, const LimitOrder& order) {
   return turbine.newest.export_order < order.ordinal;
 }
@@ -190,8 +199,6 @@ bool ExportController::knows_ramp(const ArrayView& array) const {
          (caught_up_at_ >= followed_since_ || !history_.has_gap_after_last_ramp());
 }
 
-// A falling ramp starts from the output, or it would spend its first part above the farm. But a
-// farm that keeps to its target is a little under it, and each order must not skip that much.
 std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
                                                       std::optional<std::int64_t> limit_w,
                                                       std::optional<std::int64_t> ramp_w_s,
@@ -209,9 +216,6 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
                                       : allowed_by_units_w(turbines, array.ratings());
   const std::int64_t output_w =
       output_of(with_bounds(turbines, unseen_)) + silent_w(array, turbines, now);
-  const bool is_at_target =
-      old_w < rated_w(array) &&
-      static_cast<double>(output_w) >= (1 - tolerated_shortfall) * static_cast<double>(old_w);
   const double part_of_rated =
       static_cast<double>(new_w) / static_cast<double>(std::max<std::int64_t>(rated_w(array), 1));
   note_ordinal(ordinal_for(std::max(tick_of(highest_) + 1, arrived_in), part_of_rated, gateway_),
@@ -219,7 +223,7 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
   return LimitOrder{.ordinal = highest_,
                     .limit_w = limit_w,
                     .ramp_w_s = ramp_w_s.value_or(0),
-                    .from_w = is_at_target ? old_w : std::min(old_w, std::max(new_w, output_w)),
+                    .from_w = ramp_start_w(old_w, new_w, output_w, rated_w(array)),
                     .replaces = history_.to_replace(turbines),
                     .outranks_earlier = all_have_vouched(turbines),
                     .in_service = array.numbers().in_service().size(),
@@ -616,7 +620,9 @@ ExportController::Ramp ExportController::present_ramp(const ArrayView& array, Tu
   if (is_over) return {0, now};
   if (is_new) return {end_w(array) - order_.from_w, now};
   // The order may be an old one by now, so a falling ramp begins no higher than the output.
-  return {end_w(array) - std::min(order_.from_w, std::max(end_w(array), output_of(turbines))), now};
+  return {
+      end_w(array) - ramp_start_w(order_.from_w, end_w(array), output_of(turbines), rated_w(array)),
+      now};
 }
 
 // The target never rises at a rate that is only a guess.
