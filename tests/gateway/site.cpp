@@ -166,6 +166,7 @@ void Site::deliver(PeerMessage pending) {
     if (!receiver.answers_sweeps) boost::replace_first(reply, R"("utc_ms":)", R"("ignored_ms":)");
     if (!receiver.answers_sweeps) boost::replace_first(reply, "wants_more", "ignored");
     if (!receiver.names_its_format) {
+      if (pending.message.starts_with(LostLatches::prefix)) reply.clear();
       const std::string earlier = R"("format":)" + std::to_string(first_format) + R"(,"ignored":)";
       boost::replace_first(reply, R"("format":)", earlier);
     }

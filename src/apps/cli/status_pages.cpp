@@ -35,6 +35,9 @@ std::string signal_table(const Json& turbine) {
     text += fmt::format(row, output.value("name", ""), value_of(output), output.value("unit", ""),
                         "an output", "-");
   }
+  for (const Json& fault : turbine.value("faults", Json::array())) {
+    text += fmt::format(row, fault.get<std::string>(), "PRESENT", "", "a fault", "-");
+  }
   return text;
 }
 
@@ -340,6 +343,7 @@ std::string lock_text(const Json& lock) {
   std::string text = "locked by " + holder;
   if (lock.contains("since_utc_ms")) text += " since " + utc_text(lock.at("since_utc_ms")) + " UTC";
   text += ": " + lock.value("reason", "this gateway has no record of why");
+  if (lock.value("may_be_outdated", false)) text += " (this date and reason may be outdated)";
   // An older build took names that cannot be typed.
   if (gateway::has_control_characters(holder)) {
     text += fmt::format(" (to remove it, give --holder {})",

@@ -4,7 +4,8 @@
 // in the unit name the same one, the leader writes it in a note. A replica comes to want a change
 // on an engineer's order. It also wants to move a peer that is drained or has long been silent, if
 // a spare host has a *candidate* for it: a process that runs, but is not yet assigned the replica.
-// And once a drain has ended, it wants to move back the replica that was evacuated for it.
+// And once a drain has ended, it wants to move back the replica that was evacuated for it. A spare
+// whose move does not end is passed over, if another has a candidate.
 //
 // A move must keep every acknowledged setpoint on two disks, whichever hosts a cold start then
 // asks. So it takes three notes:
@@ -37,6 +38,8 @@ inline constexpr int candidate_heartbeat_period_cycles = 10;
 // The drained replica, if it should move to a spare.
 std::optional<ReplicaIndex> replica_to_evacuate(const Outlook& replica, const Drain& drain);
 
+using SpareList = Bounded<HostId, limits::spares>;
+
 // Which change this replica is ready for, and whether the others are too.
 class ReconfigurationPolicy {
  public:
@@ -52,12 +55,16 @@ class ReconfigurationPolicy {
   void write(Note& note, const Outlook& replica, const GroundState& state) const;
 
  private:
+  std::optional<Configuration> move_in_turn(const Outlook& replica, const Membership& membership,
+                                            const AvailableLaws& laws);
   [[nodiscard]] std::optional<Configuration> agreed_change(const Outlook& replica,
                                                            const GroundState& state) const;
 
   std::optional<Reconfiguration> ordered_;
   bool is_to_forward_ = false;
   std::optional<Configuration> wanted_;
+  std::int64_t turn_cycles_ = 0;
+  SpareList passed_over_;
 };
 
 }  // namespace tidal

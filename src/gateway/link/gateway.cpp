@@ -190,11 +190,19 @@ bool Gateway::check_delay(const Delivery& delivery, Duration delay) {
   return is_prompt;
 }
 
+void Gateway::hear_spare(const Delivery& frame, SilentNetworks silent, LocalTime arrived) {
+  const HostId spare = frame.from.unit;
+  view_.observe_path(spare, silent, arrived);
+  if (std::holds_alternative<TimeOnly>(frame.message)) spare_reports_.erase(spare);
+  if (const auto* report = std::get_if<SpareReport>(&frame.message))
+    spare_reports_[spare] = *report;
+}
+
 void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
   const Delivery* delivery = endpoint_.open(bytes, arrived);
   if (delivery == nullptr) return;
   const NodeId from = delivery->from;
-  if (from.is_monitor()) view_.observe_path(from.unit, silent, arrived);
+  if (from.is_monitor()) hear_spare(*delivery, silent, arrived);
   if (!from.is_replica()) return;
   view_.observe_path(endpoint_.assignment(from.unit).hosts[from.index], silent, arrived);
   const auto observe_stop = [&](SavedStop saved) {
@@ -218,6 +226,7 @@ void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
     if (is_in_order(report->newest)) bear_witness(delivery->from, *report, arrived);
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* signals = std::get_if<SignalReport>(&delivery->message)) {
+    view_.observe(from.unit, signals->latest);
     if (signal_listener_) signal_listener_(from.unit, *signals);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
     view_.observe(delivery->from.unit, answer->newest, arrived, answer->outcome == Outcome::on_disk,
@@ -310,31 +319,38 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   }
   if (!is_deciding(report)) return;
   if (report.is_seal_saved) witness_.on_saved(replica, state);
-  restore_format(replica, report, now);
+  const std::optional<Reconfiguration> raise = lost_raise(turbine, report, now);
+  if (raise) outbox_.push_back({replica, *raise});
   if (!report.seal.is_held && !report.seal.owes_any()) return;
 
   export_controller_.note_share(witness_.entry(turbine).values, now);
   if (witness_.objects(turbine)) export_controller_.note_lost(witness_.entry(turbine).values);
   const bool is_ready = is_ready_to_vouch(turbine, now);
   view_.set_awaits_export_limit(turbine, !is_ready);
-  if (const std::optional<Testimony> testimony = witness_.testimony(turbine, now, is_ready)) {
+  const std::optional<Testimony> testimony = witness_.testimony(turbine, now, is_ready);
+  if (testimony && !(raise && testimony->confirmation)) {
     outbox_.push_back({replica, *testimony});
   }
 }
 
 // Old disks may be from before a raise. No order lowers a format, so it takes no engineer to tell
-// which is the later. But a held unit may yet get its right disks back, and a raise that the unit
-// cannot agree on would keep out other changes.
-void Gateway::restore_format(NodeId replica, const Report& report, LocalTime now) {
+// which is the later. But until it is confirmed, a held unit may yet get its right disks back. And
+// a raise that the unit cannot agree on would keep out other changes.
+std::optional<Reconfiguration> Gateway::lost_raise(TurbineId turbine, const Report& report,
+                                                   LocalTime now) const {
   Configuration wanted = report.configuration;
-  wanted.format = witness_.highest_format(replica.unit);
-  if (wanted.format <= report.configuration.format || report.seal.is_held) return;
+  wanted.format = witness_.highest_format(turbine);
+  if (wanted.format <= report.configuration.format) return std::nullopt;
+  if (report.seal.is_held && !witness_.is_confirming(turbine, now)) return std::nullopt;
+  const TurbineView view = view_.turbine(turbine, now);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const std::optional<ReceivedReport>& each = view_.replica(replica.unit, index);
-    if (!each || !each->report.build.formats.speaks(wanted.format)) return;
+    const std::optional<ReceivedReport>& each = view_.replica(turbine, index);
+    if (!each || !view.healthy[index]) return std::nullopt;
+    const Build& build = each->report.build;
+    if (!build.formats.speaks(wanted.format) || !contains(build.laws, wanted.law))
+      return std::nullopt;
   }
-  if (std::ranges::count(view_.turbine(replica.unit, now).healthy, true) == replicas_per_unit)
-    outbox_.push_back({replica, Reconfiguration{wanted}});
+  return Reconfiguration{wanted};
 }
 
 // No gateway may live to give the turbine its share of the export limit once it runs.
@@ -405,6 +421,11 @@ void Gateway::note_replayed(const Result& result) {
     if (one.outcome == RequestOutcome::saved)
       view_.note_acknowledged(one.turbine, one.generation, one.revision);
   }
+}
+
+std::optional<SpareReport> Gateway::report_of_spare(HostId spare) const {
+  const auto found = spare_reports_.find(spare);
+  return found == spare_reports_.end() ? std::nullopt : std::optional{found->second};
 }
 
 bool Gateway::is_reachable(Instance instance, LocalTime now) const {

@@ -164,6 +164,14 @@ void drop_unlocked(WitnessEntry& entry, const VersionedSetpoints& before,
   entry.values.locks.held.erase_if(has_unlocked);
 }
 
+// Until then, a mere power cut may lose them, and that must need no engineer.
+bool has_turbine_saved_locks(const Report& report) {
+  constexpr std::int64_t saving_cycles = 50;
+  const ActuatorFeedback& turbine = report.sample.feedback;
+  return turbine.locks == report.newest.locks && !turbine.disk_failing &&
+         report.sample.cycle > turbine.locks.changed + saving_cycles;
+}
+
 }  // namespace
 
 Locks WitnessEntry::locks() const {
@@ -218,6 +226,22 @@ bool Witness::has_only_gone_back(const Unit& unit) const {
   return seal.spoken_for.empty() && !starts.empty() && std::ranges::all_of(starts, is_in_its_past);
 }
 
+// A lock is listed as soon as it is decided, and someone may rely on it though no host saves it.
+bool Witness::add_unsaved_locks(Unit& unit) const {
+  WitnessEntry& entry = unit.entry;
+  const SealedState& state = unit.decided;
+  const bool is_ahead = state.values.generation_id == entry.taken_in.generation &&
+                        state.seal.top > entry.taken_in.top && !state.seal.owes(self_);
+  Locks unsaved = state.values.locks.held;
+  const LockSet known{.held = entry.locks()};
+  unsaved.erase_if([&](LockId id) { return known.holds(id); });
+  if (!is_ahead || unsaved.empty() || known.held.size() + unsaved.size() > limits::locks)
+    return false;
+  add_holders(entry.added, unsaved);
+  note_addition(entry, state);
+  return true;
+}
+
 // While the unit owes this gateway, the entry must stay comparable with the mark that is owed.
 //
 // A gateway that has missed something may vouch for the wrong disks, and its vouch raises their top
@@ -243,6 +267,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
     if (has_only_waited(state) && unit.checked_generation == state.values.generation_id) {
       entry.seal.top = std::max(before.seal.top, unit.checked_top);
     }
+    if (!before.added.empty() && before.added_in.top > state.seal.top) add_unsaved_locks(unit);
   } else {
     unit.checked_generation = state.values.generation_id;
     unit.checked_top = state.seal.top;
@@ -351,8 +376,11 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
                                 is_on_history_of_latch(unit)};
   update_latch(unit, [&](WatchedLatch& latch) { latch.observe(report, standing); });
   unit.has_objected |= objects(turbine);
+  if (is_deciding && has_turbine_saved_locks(report) && add_unsaved_locks(unit)) ++changes_;
   const Format format = report.configuration.format;
-  if (is_deciding && report.configuration_saved && format > std::max(unit.format, first_format)) {
+  // A unit on empty disks begins in the newest format, which is no raise.
+  const bool is_accepted = is_deciding && !report.seal.is_held && !report.seal.owes(self_);
+  if (is_accepted && report.configuration_saved && format > std::max(unit.format, first_format)) {
     unit.format = format;
     if (is_loaded_) ++changes_;
   }

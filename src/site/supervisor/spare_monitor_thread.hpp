@@ -2,7 +2,9 @@
 // monitor has no deadlines, so it runs on an ordinary thread of the supervisor.
 #pragma once
 
+#include <filesystem>
 #include <functional>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -21,6 +23,8 @@ class SpareMonitorThread {
     // Both are called on the monitor's thread.
     std::function<std::vector<NodeId>()> replicas_on_disk;
     std::function<void(const std::set<NodeId>&)> run_replicas;  // may throw InputError
+    std::filesystem::path data;
+    std::filesystem::path laws;
   };
 
   // Throws InputError if its port is taken.
@@ -34,6 +38,7 @@ class SpareMonitorThread {
 
  private:
   void poll_once();
+  void examine_if_idle();
   bool apply_requests(LocalTime now);
 
   const MonitorSetup setup_;
@@ -43,6 +48,8 @@ class SpareMonitorThread {
   std::optional<SpareMonitor> monitor_;
   std::optional<std::set<NodeId>> running_;  // as last passed to `run_replicas` successfully
   LocalTime next_advance_;
+  LocalTime next_examination_;
+  std::future<SpareReport> examination_;
   bool is_failing_ = false;
 
   std::mutex mutex_;  // guards the requests below, which other threads make
