@@ -351,8 +351,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
       view.cycle <= unit.allowance->until + unit.allowance->hold_cycles) {
     view.lapsed_allowance = unit.allowance;
   }
-  const std::optional<LocalTime>& oldest = unit.release_times.front();
-  view.stops_often = oldest && now - *oldest < frequent_stops_window;
+  view.stops_often = unit.release_times.front() > now - frequent_stops_window;
   if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);
   return view;
 }

@@ -530,16 +530,16 @@ ExportStatus ExportController::status(const ArrayView& array, Turbines turbines,
 void ExportController::add_mean(ExportStatus& status) const {
   if (outputs_.empty()) return;
   std::int64_t sum_w = 0;
-  const std::ranges::subrange recent{
-      std::ranges::lower_bound(outputs_, outputs_.back().at - mean_span, {}, &OutputSample::at),
-      outputs_.end()};
-  for (const OutputSample& each : recent) sum_w += each.output_w;
-  const std::int64_t mean_w = sum_w / std::ssize(recent);
+  const auto recent =
+      std::ranges::lower_bound(outputs_, outputs_.back().at - mean_span, {}, &OutputSample::at);
+  for (auto each = recent; each != outputs_.end(); ++each) sum_w += each->output_w;
+  const std::int64_t mean_w = sum_w / (outputs_.end() - recent);
   const std::int64_t highest_w = std::ranges::max(outputs_, {}, &OutputSample::target_w).target_w;
   status.is_exceeded =
       static_cast<double>(mean_w) > static_cast<double>(highest_w) * (1 + tolerated_excess) +
                                         static_cast<double>(status.rated_w) * meter_noise;
-  if (status.is_exceeded || std::ranges::none_of(recent, &OutputSample::is_partial)) {
+  if (status.is_exceeded ||
+      std::ranges::none_of(recent, outputs_.end(), &OutputSample::is_partial)) {
     status.mean_w = mean_w;
   }
 }

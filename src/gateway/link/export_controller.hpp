@@ -183,15 +183,15 @@ class ExportController {
   bool has_read_orders_ = true;
   ShareWriter shares_;
   bool is_writing_ = false;
+  // No allowance has been seen since most turbines fell silent, so each gateway keeps the ramp.
+  bool awaits_plant_ = false;
   LocalTime round_due_;
   std::deque<OutputSample> outputs_;
 
   LocalTime acts_from_;
   std::optional<ExportAllocator> allocator_;  // while this gateway acts
   std::uint32_t priority_ = 0;
-  std::optional<Ramp> ramp_;  // while it acts on the present order
-  // No allowance has been seen since most turbines fell silent, so each gateway keeps the ramp.
-  bool awaits_plant_ = false;
+  std::optional<Ramp> ramp_;                     // while it acts on the present order
   LocalTime overtakes_from_ = LocalTime::min();  // a rival that hears less of the farm
   std::vector<UnseenCaps> unseen_;               // by turbine
   std::deque<QueuedAllowance> queue_;
