@@ -360,6 +360,9 @@ class StageRollout {
     std::set<HostId> targets;
     for (const TurbineId id : schedule.config.turbines_in_service()) {
       const bool is_new = id >= schedule.config.earlier_stages.back().turbines;
+      for (const Location& spare : schedule.spares) {
+        if (is_new) targets.insert(spare.host);
+      }
       for (const ReplicaPlan& replica : schedule.units[id].replicas) {
         if (is_new || replica.previous) targets.insert(replica.host);
       }

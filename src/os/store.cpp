@@ -58,6 +58,27 @@ bool is_file_at(const std::filesystem::path& path, const Descriptor& file) {
          named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
 }
 
+// The mount that has this file, or would have it. None if its disk fails.
+std::optional<std::uint64_t> mount_of(const std::filesystem::path& path) {
+  struct statx found {};
+  std::filesystem::path each = absolute(path);
+  while (::statx(AT_FDCWD, each.c_str(), 0, STATX_MNT_ID, &found) != 0) {
+    if (errno != ENOENT || !each.has_relative_path()) return std::nullopt;
+    each = each.parent_path();
+  }
+  return found.stx_mnt_id;
+}
+
+// Each line of that table begins with a mount's id.
+bool is_mounted(std::uint64_t mount) {
+  const Descriptor file{::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)};
+  std::string table = "\n";
+  std::array<char, 4096> block{};
+  for (ssize_t count = 0; (count = ::read(file.number(), block.data(), block.size())) > 0;)
+    table.append(block.data(), static_cast<std::size_t>(count));
+  return table.find('\n' + std::to_string(mount) + ' ') != std::string::npos;
+}
+
 bool write_all(const Descriptor& file, std::size_t offset, Bytes bytes) {
   return ::pwrite(file.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
          std::ssize(bytes);
@@ -169,12 +190,15 @@ bool sync_file_and_path(const std::filesystem::path& file) {
   return is_synced || errno == EROFS || errno == EINVAL;
 }
 
-std::uint64_t mount_of(const std::filesystem::path& path) {
-  struct statx found {};
-  std::filesystem::path each = absolute(path);
-  while (::statx(AT_FDCWD, each.c_str(), 0, STATX_MNT_ID, &found) != 0 && each.has_relative_path())
-    each = each.parent_path();
-  return found.stx_mnt_id;
+LateMountWatch::LateMountWatch(std::filesystem::path file)
+    : file_(std::move(file)), mount_(mount_of(file_)) {}
+
+bool LateMountWatch::has_another_file() {
+  const std::optional<std::uint64_t> present = mount_of(file_);
+  if (!present || !mount_ || present == mount_ || !is_mounted(*mount_)) return false;
+  if (::access(file_.c_str(), F_OK) == 0) return true;
+  mount_ = present;  // an empty disk has nothing to lose
+  return false;
 }
 
 Descriptor lock_folder(const std::filesystem::path& folder) {
@@ -253,7 +277,7 @@ bool DiskFile::sync() {
 bool DiskFile::prepare() {
   if (prepared_) return true;
   // A disk that is mounted late has a value that this process has not read.
-  if (mount_ != mount_of(path_)) return false;
+  if (mounts_.has_another_file()) return false;
   const std::filesystem::path folder = path_.parent_path();
   ::mkdir(folder.c_str(), 0777);
   file_ = Descriptor{::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};

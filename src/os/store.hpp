@@ -122,8 +122,17 @@ bool sync_folder_and_path(const std::filesystem::path& folder);
 // file system that takes no writes, needs no sync.
 bool sync_file_and_path(const std::filesystem::path& file);
 
-// Identifies the mount that has this file, or would have it.
-std::uint64_t mount_of(const std::filesystem::path& path);
+// Notices a disk that is mounted over a file's folder, and has a file of that name. A disk that is
+// unmounted or fails is only lost, and does not count.
+class LateMountWatch {
+ public:
+  explicit LateMountWatch(std::filesystem::path file);
+  bool has_another_file();
+
+ private:
+  std::filesystem::path file_;
+  std::optional<std::uint64_t> mount_;
+};
 
 // Creates a folder if necessary, and locks it until the descriptor is closed. Throws InputError if
 // another process holds the lock, or if the folder is not writable.
@@ -157,7 +166,7 @@ class DiskFile final : public File {
   std::size_t size_;
   FaultControls* controls_;
   Descriptor file_;
-  std::uint64_t mount_ = mount_of(path_);
+  LateMountWatch mounts_{path_};
   bool prepared_ = false;
 };
 

@@ -447,6 +447,14 @@ TEST_F(ADrainOfAnUnusedHost, LetsItStopWithoutAnAlarm) {
   EXPECT_THAT(active_host_alarms(), IsEmpty());
 }
 
+TEST_F(ADrainOfAnUnusedHost, ShowsAsPartialIfAUnitLacksIt) {
+  order("hosts/3/drain");
+  EXPECT_EQ(get("hosts")["hosts"][3]["drain_missed"], false);
+  for_unit(0, [](Replica& each) { each.report.membership.drain.host.reset(); });
+  pass(200ms);
+  EXPECT_EQ(get("hosts")["hosts"][3]["drain_missed"], true);
+}
+
 TEST_F(ADrainOfAnUnusedHost, IsRefusedWhileAnothersReplicasMayMoveThere) {
   EXPECT_THAT(order("hosts/0/drain"), HasSubstr("have not yet moved"));
   EXPECT_THAT(order("hosts/3/drain"), HasSubstr("as host 0 is drained"));

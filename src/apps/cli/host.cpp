@@ -133,7 +133,7 @@ class RunningShare {
 
   // To restart at once would not do: its replicas would join any that run on empty folders too.
   void require_same_disk() {
-    if (data_mount_ == os::mount_of(launch_.data)) return;
+    if (!mounts_.has_another_file()) return;
     std::ignore = supervisor_.stop();
     throw InputError(fmt::format(
         "a disk was mounted on {} after this had started without it, and is untouched; mount the "
@@ -244,7 +244,7 @@ class RunningShare {
   std::filesystem::path config_file_;
   std::string config_text_;
   SiteConfig first_site_;
-  std::uint64_t data_mount_ = os::mount_of(first_site_.files.data);
+  os::LateMountWatch mounts_{first_site_.files.data / "run.json"};
   LaunchPlan launch_;
   Supervisor supervisor_{launch_};
   std::optional<ProbeResponder> responder_;

@@ -64,18 +64,29 @@ class RestoringOrders {
     submit_alone(&Change::run, refusals);
   }
 
-  // The restore's own stop bars none of its later orders, unless another order may have come first.
+  // The restore may undo its own stop, unless another had stopped the turbine already.
   void pass_over(const gateway::TurbineResult& own_stop) {
-    Revision& seen = seen_.at(own_stop.turbine).revision;
-    if (own_stop.revision == seen + 1) seen = own_stop.revision;
+    SeenUnit& seen = seen_.at(own_stop.turbine);
+    if (own_stop.revision == seen.revision + 1) {
+      seen.revision = own_stop.revision;
+    } else if (!own_stop.before) {
+      seen.is_in_doubt = true;
+    } else if (own_stop.before->run) {
+      seen.own_stop = own_stop.revision;
+    }
   }
 
  private:
   struct SeenUnit {
     Revision revision;
     GenerationId generation{};
-    bool is_held = false;  // so a later order may only be a witness's, and older than the backup
+    bool is_in_doubt = false;  // a later order may only be a witness's, or the restore's own
+    Revision own_stop;
   };
+
+  static bool names_a_limit(const Change& change) {
+    return change.power_limit_w || change.speed_limit_urad_s;
+  }
 
   void submit_alone(auto Change::*value, const std::vector<gateway::Submission>& refusals) {
     std::vector<gateway::Submission> submissions;
@@ -107,8 +118,10 @@ class RestoringOrders {
       // Parameters take several orders of the restore's own.
       if (each.change.tuning == Tuning{}) {
         for (const TurbineId id : each.turbines) {
-          each.seen.push_back(seen_.at(id).revision);
-          each.seen_in.push_back(seen_.at(id).generation);
+          const SeenUnit& seen = seen_.at(id);
+          each.seen.push_back(names_a_limit(each.change) ? seen.revision
+                                                         : std::max(seen.revision, seen.own_stop));
+          each.seen_in.push_back(seen.generation);
         }
       }
       client_.submit(each, window.add(std::bind_front(take, each.change)));
@@ -122,10 +135,10 @@ class RestoringOrders {
     const SeenUnit& seen = seen_.at(one.turbine);
     const bool is_locked = one.reason == gateway::Reason::locked;
     const bool is_overtaken =
-        one.reason == gateway::Reason::conflict && !seen.is_held &&
+        one.reason == gateway::Reason::conflict && !seen.is_in_doubt &&
         (one.current ? one.current->generation_id : one.generation) == seen.generation;
     if (is_overtaken) {
-      if (overtaken_.insert(one.turbine).second)
+      if (!(change.run && names_a_limit(change)) && overtaken_.insert(one.turbine).second)
         fmt::print(stderr, "Turbine {} keeps an order that was given meanwhile\n", one.turbine);
     } else if (is_locked && !one.has_no_holder && change.run == true) {
       counts_.not_started[one.turbine] = explain(one);

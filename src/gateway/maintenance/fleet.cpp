@@ -46,7 +46,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, format, laws)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostFacts, host, replicas, whole, drained, leading,
                                                 planned_leading, role, lost, standing_in_for,
                                                 replaced_by, builds, lacks_format, evacuated,
-                                                drain_noted, unfit, spare_build)
+                                                drain_noted, unfit, spare_build, drain_missed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatFacts, format, units)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts,
                                    laws, formats, turbine_formats)
@@ -104,6 +104,11 @@ Fleet fleet_of(const Snapshot& snapshot, const Schedule& schedule, std::uint16_t
                     .drain_noted = host.is_drained_unused,
                     .unfit = host.is_unfit_spare(),
                     .spare_build = host.spare_build ? os::name_of(*host.spare_build) : ""};
+    facts.drain_missed =
+        facts.drain_noted && host.role == HostRole::spare &&
+        std::ranges::any_of(snapshot.turbines, [&](const TurbineView& turbine) {
+          return turbine.state != TurbineState::retired && turbine.drain.host != facts.host;
+        });
     for (const Build& build : host.builds) facts.builds.insert(os::name_of(build));
     fleet.hosts.push_back(std::move(facts));
   }

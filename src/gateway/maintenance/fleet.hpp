@@ -40,15 +40,18 @@ struct HostFacts {
   bool lacks_format = false;     // it is a spare that runs, with a build that the units refuse
   int evacuated =
       0;  // on a spare while it is drained. These count as `drained`, but not as `replicas`
-  bool drain_noted = false;  // a unit that has no replica there keeps its drain
-  bool unfit = false;        // it is a spare that runs, but could not stand in
-  std::string spare_build;   // that of an idle spare's `tidal`, if it says
+  bool drain_noted = false;   // a unit that has no replica there keeps its drain
+  bool unfit = false;         // it is a spare that runs, but could not stand in
+  std::string spare_build;    // that of an idle spare's `tidal`, if it says
+  bool drain_missed = false;  // some unit could use this spare, and lacks its drain
 
   [[nodiscard]] bool has_drain() const { return drained > 0 || drain_noted; }
 
   [[nodiscard]] bool is_reintegrated() const { return whole == replicas && !lost; }
 
-  [[nodiscard]] bool is_wholly_drained() const { return drained == replicas + evacuated; }
+  [[nodiscard]] bool is_wholly_drained() const {
+    return drained == replicas + evacuated && !drain_missed;
+  }
 
   // The host is dead, and no unit has a replica on it.
   [[nodiscard]] bool is_absent() const { return replicas == 0 && lost; }

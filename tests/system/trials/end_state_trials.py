@@ -171,6 +171,10 @@ async def disks_that_are_mounted_late_keep_what_they_have(t):
     site.switch_on(*machines)
     await t.row(1, lambda row: row.get("power_limit_w") == 123_000, "the saved limit")
 
+    subprocess.run(["umount", "--lazy", points[-1]], check=True)
+    await asyncio.sleep(1)
+    t.demand(site.services[PLANT].poll() is None, "the plant has ended with the loss of its disk")
+
 
 @trial("G9")
 async def a_restore_that_cannot_switch_the_law_runs_no_turbine_on_reset_parameters(t):
@@ -206,3 +210,22 @@ async def a_restore_undoes_no_order_that_is_given_while_it_runs(t):
     rows = [await t.settled(1), await t.row(2)]
     t.demand(not rows[0]["run"] and rows[1]["power_limit_w"] == 50_000, f"it has left {rows}")
     t.demand(rows[0]["power_limit_w"] > 200_000, "the stopped turbine lacks the backup's limit")
+
+
+@trial("G9")
+async def a_restore_undoes_its_own_stop_whatever_limits_are_set_meanwhile(t):
+    file = t.site.folder / "backup"
+
+    async def set_limits():
+        while True:
+            await t.call("/setpoints", {"turbines": [0], "power_limit_w": t.watts()})
+
+    await run_a_library(t)
+    await repeat_until_done(t, "backup", file)
+    await repeat_until_done(t, "law", "rollout", "pitch_and_brake", "--turbine", 0, "--untested")
+    await t.must("/parameters", {"turbines": [0], "parameters": {"cut_out_mm_s": 2900}})
+    setters = [asyncio.create_task(set_limits()) for _ in range(4)]
+    await repeat_until_done(t, "restore", file, "--setpoints")
+    for setter in setters:
+        setter.cancel()
+    t.demand((await t.settled(0))["run"], "the restore has left it stopped")

@@ -67,3 +67,10 @@ async def a_hand_back_waits_as_long_as_a_library_may_take_to_start(t):
         await asyncio.sleep(3.5)
     status, text = await hand_back
     t.demand(status == 0, f"it exits with {status}: {text}")
+
+
+@trial("G4 G5", hosts=3, spares=1)
+async def no_turbine_is_added_beside_a_drained_spare(t):
+    await t.command("drain", 3)
+    status, text = await t.tidal("grow", "--turbines", 10, "--reload", "false")
+    t.demand(status == 1 and "host 3 is drained" in text, f"it exits with {status}: {text}")
