@@ -1,0 +1,13 @@
+# UPKEEP-2: Once this build is installed, a running service of the last release cannot start a library
+
+**State:** open, not reached
+
+**Found by:** an independent test of the fixes to the operator's tools.
+
+**Showed:** A site of 3bddfc9d ran a library, and this build's programs were put over the old ones, as the manual's first step of `tidal upgrade` does. A host then died. The spare did not take over in 20 s, with `spare_after_s = 2`, and logged "/tidal-law-runtime.so: cannot open shared object file". `tidal hosts` called it an idle spare. That breaks G3 during an upgrade (G6). It showed in 2 of 2 runs, and not without the installation, nor with the last release installed over this build. The fix of [LISTED-20](listed-20.md) caused it: with the earlier build the spare takes over.
+
+**Cause:** `open_programs` in src/site/supervisor/supervisor.cpp does not hold `tidal-law-host` open, so the old supervisor starts the new one. `open_for_linker` in src/law/host/confinement.cpp now finds only files that were passed as descriptors, and the old `HostedLibrary::spawn` passes neither the runtime, the linker nor its cache.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/moves/the_new_package_keeps_old_services_from_starting_a_library.py`
