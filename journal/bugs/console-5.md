@@ -1,6 +1,6 @@
 # CONSOLE-5: The console rewrites a lock's reason to name another turbine
 
-**State:** fixed
+**State:** open, tried
 
 **Found by:** an independent test of the console, in a browser.
 
@@ -10,6 +10,6 @@
 
 **Fix:** A lock's holder and reason are left alone up to the gateway's next clause, whatever brackets they hold. A reason that itself spells out such a clause, like "; turbine 3 refused: ", is still taken for one.
 
-**Test:** `console/test/wording.test.ts`.
+**Test:** None yet. What remains was found by reading. For the rest: `console/test/wording.test.ts`.
 
 **Cost:** none

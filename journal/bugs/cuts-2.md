@@ -1,6 +1,6 @@
 # CUTS-2: A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing
 
-**State:** fixed
+**State:** open, tried
 
 **Found by:** an independent test of power cuts and faults during the operator's procedures.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `note_sighting` in src/gateway/link/watched_latch.cpp notes such a latch with `is_run_unsaved` and without `is_counted`, since it has heard no deciding replica. `has_counted_a_restart` can then never hold, so `may_be_lost` holds in any later run of the turbine. That code came with the fixes of [UNIT-1](unit-1.md) and [LATCH-1](latch-1.md), whose cost names only a needless `earlier_cause`.
 
-**Fix:** A turbine obeys only in a run that its unit has saved. So a lone replica that confirmed the last obeyed command shows that the run was saved, and the latch then ends like any other. For a run without a command, a report names the last stop that an operator has lifted. Neither needs a raise of the format.
+**Fix:** A turbine obeys only in a run that its unit has saved. So a lone replica that confirmed the last obeyed command shows that the run was saved, and the latch then ends like any other. For a run without a command, a report names the last stop that an operator has lifted. Neither needs a raise of the format. What remains: a gateway that has neither proof cannot tell the stop from a lost one, and still restores it.
 
-**Test:** `AWitnessOfASecondTrip.ThatItSawOnlyInAnOutageTakesItForLiftedInALaterRun` and `AWitnessOfASecondTrip.FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitNamesIt`.
+**Test:** None yet. What remains was found by reading. For the rest: `AWitnessOfASecondTrip.ThatItSawOnlyInAnOutageTakesItForLiftedInALaterRun` and `AWitnessOfASecondTrip.FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitNamesIt`.
 
-**Cost:** A gateway that has neither proof cannot tell the stop from a lost one, and still restores it.
+**Cost:** none

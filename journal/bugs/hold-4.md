@@ -8,7 +8,7 @@
 
 **Cause:** The fix of [HOLD-1](hold-1.md). A unit remembers eight ancestors, so an older entry looks like one from another branch.
 
-**Fix:** None. To trust the marks of such an entry would bring HOLD-1 back, for a clock that is far behind. More ancestors would make it rarer, but no more fit a report. To avoid it, restore a gateway while the turbines run.
+**Fix:** None. To trust the marks of such an entry would bring HOLD-1 back, for a clock that is far behind. More ancestors would make it rarer, but no more fit a report. A disk that has only the note of a latch does the same, in 9 of a million random histories, which the search does not excuse. To avoid it, restore a gateway while the turbines run.
 
 **Test:** `AWitness.DISABLED_WithAVeryOldDiskHoldsNoTurbineForALockThatWasRemoved`.
 

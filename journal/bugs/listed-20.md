@@ -8,8 +8,8 @@
 
 **Cause:** src/law/host/confinement.cpp allows opening any path for reading until the library has started.
 
-**Fix:** No system call that names a file reaches the kernel. The host is given a descriptor for each file, also for those of the dynamic linker. An installation adds the system's libraries one at a time, as the linker misses them, and takes nothing but compiled code. Landlock would have been shorter, but needs a kernel and a service's filter that allow it. ROSCO's fingerprint and digests are unchanged.
+**Fix:** No system call that names a file reaches the kernel. The host opens each file before it confines itself, also those of the dynamic linker. An installation adds the system's libraries one at a time, as the linker misses them, and takes nothing but compiled code. Landlock would have been shorter, but needs a kernel and a service's filter that allow it. ROSCO's fingerprint and digests are unchanged.
 
 **Test:** `Library.CannotReachAFileByASystemCallOfItsOwnWhileItStarts`.
 
-**Cost:** An installation starts the library once more for each of the system's libraries. Between the new package's installation and its service's restart, a host cannot start a library that it is not running.
+**Cost:** An installation starts the library once more for each of the system's libraries. The first version of this fix caused [UPKEEP-2](upkeep-2.md).

@@ -1,6 +1,6 @@
 # LISTED-68: The documents disagree with each other
 
-**State:** fixed
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([docs/shift.md](../../docs/shift.md), [docs/api.md](../../docs/api.md), [docs/records.md](../../docs/records.md), [CHANGELOG.md](../../CHANGELOG.md)). It is confirmed in the code.
 
@@ -8,8 +8,13 @@
 
 **Cause:** Each was changed in one place only.
 
-**Fix:** The shift's page has the API's meaning of `saved`. Records outlast a hung disk for some 40 s, as the backlog of eight rings gives. The changelog says that no gateway brings a lock back by itself, and the README that a stop may ride through.
+**Fix:** In part. The shift's page has the API's meaning of `saved`. Records outlast a hung disk for some 40 s. The changelog says that no gateway brings a lock back by itself, and the README that a stop may ride through. What remains:
 
-**Test:** none: it is a fault of wording.
+- spec/turbine-wire.md wants an overspeed trip with a sensor of its own, and that of `tidal-turbine` has none.
+- P3 applies a request at most once, but a keyed stop or a deputy's order may apply twice ([LISTED-8](listed-8.md), [LISTED-12](listed-12.md)).
+- The changelog says without P1's conditions that cycles no longer go back.
+- The brief wants one agreed leader's command, two missed cycles at most, clocks fit for 1 ms slots, and silence from any unsure node. Tidal obeys any two replicas, allows two in a row, bounds clocks at 4 ms, and lets an unsynchronized turbine sample.
+
+**Test:** None yet. It is a fault of wording, which no program judges.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # UPKEEP-2: Once this build is installed, a running service of the last release cannot start a library
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `open_programs` in src/site/supervisor/supervisor.cpp does not hold `tidal-law-host` open, so the old supervisor starts the new one. `open_for_linker` in src/law/host/confinement.cpp now finds only files that were passed as descriptors, and the old `HostedLibrary::spawn` passes neither the runtime, the linker nor its cache.
 
-**Fix:** None yet.
+**Fix:** The host opens the dynamic linker's files itself, before it confines itself. So it is started exactly as in 3bddfc9d.
 
-**Test:** `tests/open_bugs/moves/the_new_package_keeps_old_services_from_starting_a_library.py`
+**Test:** `library.StartsUnderTheLastRelease` in tests/system/CMakeLists.txt.
+
+**Cost:** none

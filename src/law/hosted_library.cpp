@@ -35,11 +35,6 @@ constexpr Duration copy_check_period = 100ms;
 // A stall of the machine can be booked as processor time. However long, it counts as one check.
 Duration check_period(Duration budget) { return std::min<Duration>(budget / 16, 10ms); }
 
-// What the dynamic linker reads beside the law's own files.
-std::array<fs::path, 3> files_for_linker(const fs::path& programs) {
-  return {programs / "tidal-law-runtime.so", "/lib64/ld-linux-x86-64.so.2", "/etc/ld.so.cache"};
-}
-
 std::vector<std::string> lines_of(std::span<const char> text) {
   std::vector<std::string> lines;
   for (std::string_view rest{text.data(), strnlen(text.data(), text.size())}; !rest.empty();) {
@@ -158,26 +153,15 @@ void HostedLibrary::spawn(const LawFiles& files, const os::Descriptor& mailbox) 
 
   const std::string program = options_.programs / "tidal-law-host";
   std::vector<std::string> names{program};
-  // Each file is opened anew, so that hosts which start together do not share its position.
-  const auto path_of = [](const LawFile& file) {
-    return "/proc/self/fd/" + std::to_string(file.content.number());
+  std::vector passed{mailbox.number(), host_end.number(), files.library().content.number()};
+  const auto pass = [&](const std::vector<LawFile>& some, const char* prefix) {
+    for (const LawFile& file : some) {
+      names.push_back(prefix + file.name);
+      passed.push_back(file.content.number());
+    }
   };
-  std::vector<os::Descriptor> opened;
-  std::vector passed{mailbox.number(), host_end.number()};
-  const auto open_for_host = [&](const std::string& path) {
-    passed.push_back(opened.emplace_back(open(path.c_str(), O_RDONLY | O_CLOEXEC)).number());
-    if (!opened.back().is_open())
-      os::fail_to("read " + path, "keep all of a build's programs together");
-  };
-  const auto pass = [&](const std::string& name, const std::string& path) {
-    names.push_back(name);
-    open_for_host(path);
-  };
-  open_for_host(path_of(files.library()));
-  for (const LawFile& file : files.inputs()) pass(file.name, path_of(file));
-  for (const LawFile& file : files.system_libraries()) pass("/" + file.name, path_of(file));
-  for (const fs::path& path : files_for_linker(options_.programs))
-    pass("/" / path.filename(), path);
+  pass(files.inputs(), "");
+  pass(files.system_libraries(), "/");
   std::vector<const char*> arguments;
   std::ranges::transform(names, std::back_inserter(arguments), &std::string::c_str);
   arguments.push_back(nullptr);

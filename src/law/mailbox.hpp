@@ -18,7 +18,7 @@
 namespace tidal::law {
 
 // The descriptors that the host is started with. Its arguments name the input files, which follow
-// the library in that order. A name that begins with a slash is for the dynamic linker.
+// the library in that order. A name that begins with a slash is that of a system's library.
 inline constexpr int mailbox_descriptor = 3;
 // The host ends when the other end of this is closed. It is a pipe, or for a template a socket.
 inline constexpr int lifeline_descriptor = 4;

@@ -168,9 +168,7 @@ class RandomHistory {
     for (ReplicaIndex disk = 0; disk < 2; ++disk) at.witness.on_saved({0, disk}, sealed);
     // HOLD-4: the ancestry keeps the last generation that each gateway has checked, and besides
     // those only the latest. So it may not reach an entry that is older than that check.
-    // A disk that was copied before it had any entry is as old as its note of a latch.
-    GenerationId taken_in = at.witness.entry(0).taken_in.generation;
-    if (taken_in == GenerationId{}) taken_in = at.witness.latch(0).note().seen_at.generation;
+    const GenerationId taken_in = at.witness.entry(0).taken_in.generation;
     const std::size_t age = cold_starts_ - static_cast<std::size_t>(taken_in);
     may_object_ |= taken_in != GenerationId{} && taken_in != at.checked &&
                    age > limits::ancestors - (count_ - 1U);

@@ -1,4 +1,4 @@
-// A library keeps its state for as long as its turbine generates.
+// The open bug LISTED-17. tests/open_bugs/run runs this, and expects it to fail.
 #include "law_host/rig.hpp"
 #include "plant/closed_loop.hpp"
 
@@ -37,7 +37,7 @@ int calls_remembered(Duration longest_run) {
 }
 
 // Seven seconds stand for the nine hours.
-TEST(ALongRun, CostsALibraryNoneOfItsStateWhileTheTurbineGenerates) {
+TEST(ALongRun, DISABLED_CostsALibraryNoneOfItsStateWhileTheTurbineGenerates) {
   EXPECT_EQ(calls_remembered(7s), calls_remembered(longest_library_run));
 }
 

@@ -159,3 +159,9 @@ script_test(opcua.TheTrustListOutlastsItsDisksFaults SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/trust.test.js)
 script_test(opcua.AnOrderIsFixedWhenItIsReceived SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/orders.test.js)
+
+add_test(NAME library.StartsUnderTheLastRelease
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/last_releases_library.sh
+                 ${CMAKE_BINARY_DIR}/last-release/build ${CMAKE_BINARY_DIR})
+set_tests_properties(library.StartsUnderTheLastRelease PROPERTIES LABELS realtime
+                                                                  SKIP_RETURN_CODE 77)

@@ -167,7 +167,7 @@ LawStep LibraryLaw::step(const LawInput& input) {
     const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ns, 100ms));
     if (state.initialized == 0 || input.stop_latched) take_over(state, input);
     const bool generating = command.mode == Mode::generating && !input.stop_latched;
-    if (!generating || (input.format < 13 && cycle_ * state.calls >= longest_run_)) {
+    if (!generating || cycle_ * state.calls >= longest_run_) {
       blank_library();
       state.calls = 0;
     }

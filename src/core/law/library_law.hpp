@@ -15,8 +15,8 @@
 namespace tidal {
 
 // DISCON's time is a 32-bit float. Up to here it resolves 2 ms, and after 36 hours it cannot tell
-// one cycle from the next. So a library's time counts from when the turbine began to generate,
-// which every slack water ends. Before format 13, the library also begins afresh after this long.
+// one cycle from the next. So a library's time counts from when the turbine began to generate, and
+// the library begins afresh after this long. A tide turns sooner.
 inline constexpr Duration longest_library_run = 9h;
 
 class LibraryLaw final : public RunningLaw {

@@ -9,9 +9,10 @@
 #include <sys/uio.h>
 
 #include <cerrno>
-#include <charconv>
 #include <cstdlib>
 #include <cstring>
+#include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -25,11 +26,14 @@ enum class HostStage { loading, starting, running };
 
 struct ConfinementState {
   HostMailbox* mailbox;
-  std::span<char* const> input_names;
   HostStage stage;
   std::size_t objects;
   std::array<char, 1024> looked_for;  // a file, in vain, during this call
 } confinement;
+
+// Every file that the library or the dynamic linker can read. The latter's names begin with a
+// slash.
+std::map<std::string_view, int> descriptors;
 
 const sigset_t no_signals{};
 constexpr int log_descriptor = 1'000;  // which is never open: reading from it is a fault
@@ -78,12 +82,23 @@ greg_t map_object(const Arguments& arguments) {
                           arguments[3] | MAP_FIXED_NOREPLACE, arguments[4], arguments[5]));
 }
 
+// The passed files are opened anew, so that hosts which start together do not share a position.
+void open_files(std::span<char* const> input_names) {
+  const auto add = [](std::string_view name, const std::string& path) {
+    descriptors.emplace(name, open(path.c_str(), O_RDONLY));
+  };
+  add(library_path, library_path);
+  for (int passed = library_descriptor; const char* name : input_names) {
+    add(name, "/proc/self/fd/" + std::to_string(++passed));
+  }
+  add(runtime_path, std::filesystem::read_symlink("/proc/self/exe").parent_path() += runtime_path);
+  add("/ld-linux-x86-64.so.2", "/lib64/ld-linux-x86-64.so.2");
+  add("/ld.so.cache", "/etc/ld.so.cache");
+}
+
 std::optional<int> find_passed(std::string_view name, std::string_view path,
                                std::span<char> missing) {
-  for (int descriptor = library_descriptor + 1; const char* each : confinement.input_names) {
-    if (name == each) return descriptor;
-    ++descriptor;
-  }
+  if (const auto found = descriptors.find(name); found != descriptors.end()) return found->second;
   append_text(missing, path);
   append_text(missing, "\n");
   return std::nullopt;
@@ -109,10 +124,9 @@ greg_t open_input(const char* path, greg_t flags) {
 
 // Wherever the dynamic linker looks for a library of which the law has a copy, it finds that copy.
 greg_t open_for_linker(std::string_view path) {
-  const std::string_view name = path.substr(std::min(path.rfind('/'), path.size()));
-  const std::optional<int> copy =
-      path == library_path ? library_descriptor
-                           : find_passed(name, path, confinement.mailbox->missing_objects);
+  const std::string_view name =
+      path == library_path ? path : path.substr(std::min(path.rfind('/'), path.size()));
+  const std::optional<int> copy = find_passed(name, path, confinement.mailbox->missing_objects);
   if (!copy) return -ENOENT;
   lseek(*copy, 0, SEEK_SET);
   return or_errno(fcntl(*copy, F_DUPFD, 0));
@@ -209,7 +223,8 @@ std::optional<greg_t> answer_at_any_time(int call, const Arguments& arguments) {
 }  // namespace
 
 bool confine_for_start_up(HostMailbox& mailbox, std::span<char* const> input_names) {
-  confinement = {&mailbox, input_names, HostStage::loading};
+  open_files(input_names);
+  confinement = {&mailbox, HostStage::loading};
   SystemCallFilter filter;
   filter.allow({SYS_read, SYS_pread64, SYS_lseek, SYS_close, SYS_close_range, SYS_fcntl, SYS_fstat,
                 SYS_memfd_create, SYS_sendfile, SYS_munmap, SYS_madvise, SYS_brk, SYS_prctl,

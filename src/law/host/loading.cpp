@@ -48,7 +48,7 @@ bool track_object(WrittenPages& pages, const link_map& object) {
 }  // namespace
 
 DisconFunction load_library() {
-  runtime = open_object(LM_ID_NEWLM, "/tidal-law-runtime.so");
+  runtime = open_object(LM_ID_NEWLM, runtime_path);
   Lmid_t space{};
   dlinfo(runtime, RTLD_DI_LMID, &space);
   library = open_object(space, library_path);

@@ -9,6 +9,7 @@ namespace tidal::law {
 
 // What the dynamic linker is told to load. The library has no folder in which it could find others.
 inline constexpr const char* library_path = "/proc/self/fd/5";
+inline constexpr const char* runtime_path = "/tidal-law-runtime.so";
 
 using DisconFunction = void (*)(float* records, std::int32_t* failure, const char* input_name,
                                 const char* output_name, char* message);

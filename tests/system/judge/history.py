@@ -159,11 +159,14 @@ def add_reported_values(turbine, result, sent, got):
             )
 
 
-def took_only_the_stop(request, result):
+def took_only_the_stop(request, result, turbine):
     """The limits beside a stop may be left out only in a hold, or after a first attempt has ended."""
     if request["change"].get("run", True) or result["outcome"] != "saved" or "reason" not in result:
         return False
-    return result["reason"] == "locked" or "reissued" in result or len(request["attempts"]) > 1
+    if result["reason"] == "locked":
+        return any(reading.row.get("awaits_locks") for reading in turbine.readings)
+    sent = sum(attempt["status"] != NOT_SENT for attempt in request["attempts"])
+    return result["reason"] == "expired" and ("reissued" in result or sent > 1)
 
 
 def add_request(turbines, clock, request):
@@ -179,7 +182,7 @@ def add_request(turbines, clock, request):
         for result in results or [{"turbine": n, "outcome": outcome} for n in body["turbines"]]:
             if result["turbine"] not in turbines:
                 continue
-            if took_only_the_stop(request, result):
+            if took_only_the_stop(request, result, turbines[result["turbine"]]):
                 changes[result["turbine"]] = {"run": False}
             fields = result["outcome"], result.get("revision"), result.get("start_cycle")
             got = clock.cycle(result["turbine"], attempt["got"])
@@ -343,11 +346,11 @@ def gather(record, boots, numbers):
     clock = ElapsedClock() if faults is None else CycleClock(readings)
     for folder, horizon in zip(boots, record.get("horizons", [None] * len(boots)), strict=True):
         add_exports(turbines, folder, horizon)
-    for request in record["requests"]:
-        add_request(turbines, clock, request)
     for reading in readings:
         if reading["path"].startswith(STATUS_PATHS):
             add_reading(turbines, clock, reading, gateway_incarnation(reading, faults or []))
+    for request in record["requests"]:
+        add_request(turbines, clock, request)
     for turbine in turbines.values():
         add_stalls(turbine, record)
         if faults is None:
