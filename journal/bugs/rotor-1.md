@@ -1,6 +1,6 @@
 # ROTOR-1: With a smoothed power reading, a turbine stays far above a lowered limit at peak torque, or latches
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines.
 
@@ -8,6 +8,8 @@
 
 **Cause:** By the code: `weigh_generator` in src/core/sensors/speed_evidence.cpp takes power over torque for a least speed. While the torque falls, a lagging power makes that far too high. `restrain` then steps to peak torque, which raises the power again. When the restraint ends, the torque steps down, and the same happens anew.
 
-**Fix:** None yet.
+**Fix:** The power is compared with a torque times speed that fades no faster than with a time constant of 3 s.
 
-**Test:** `tests/open_bugs/device/a_smoothed_power_reading_defeats_the_power_limit.py`.
+**Test:** `ASmoothedPower.NeitherStopsNorRestrainsAHealthyTurbine`.
+
+**Cost:** A small fall of the reading takes some seconds to disprove, in which the rotor is restrained.

@@ -1,6 +1,6 @@
 # ROTOR-2: A speed reading that halves, with a power computed from it, runs the rotor at twice its rated speed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `SensorMonitor::measure` in src/core/sensors/sensor_monitor.cpp no longer refuses a fall that the load cannot explain. `weigh_generator` in src/core/sensors/speed_evidence.cpp lets power over torque talk the model down by any amount, even just after such a fall, and so takes the failed encoder for its own witness.
 
-**Fix:** None yet.
+**Fix:** The rule for a fall that the load cannot explain is back. And after any sudden drop of the reading, the generator may not bear it out. That covers the fall to three quarters too. [READINGS-6](readings-6.md) has a slow drift.
 
-**Test:** `tests/open_bugs/device/a_halved_speed_doubles_the_rotors.py`.
+**Test:** `APowerThatIsComputedFromTheSpeed.ExcusesNoFallOfIt`.
+
+**Cost:** none

@@ -1,6 +1,6 @@
 # ROTOR-3: A driver that crashes comes back as whatever library is on the disk
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `restore_pinned_libraries` in src/turbine/setup/pinned_maps.cpp uses the pinned copies only if the files have changed by the time that the plant's process starts. Otherwise `DriverProcess::start` in src/turbine/run/driver_process.cpp gives each new process the path on the disk.
 
-**Fix:** None yet.
+**Fix:** A driver is always loaded from the pinned copy.
 
-**Test:** `tests/open_bugs/device/a_crashed_driver_comes_back_as_the_deployed_one.py`.
+**Test:** `FilesDriver.IsLoadedAsItWasPinnedWhateverIsDeployedLater`.
+
+**Cost:** A plant with a library needs a temporary folder.

@@ -1,6 +1,6 @@
 # ROTOR-4: A restart of the service forgets a frozen signal of one's own
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `SensorMonitor::is_stuck` in src/core/sensors/sensor_monitor.cpp takes the first value that it sees under the brake for the input's `at_rest`, before it looks at `was_stuck`. So `may_be_parked_value` excuses the frozen value of any input that has no `stuck_above`. By the code, that includes the flow.
 
-**Fix:** None yet.
+**Fix:** The first value of an input that was stuck is not taken for its value at rest, unless the input has a limit that bears that out.
 
-**Test:** `tests/open_bugs/device/a_restart_forgets_a_frozen_signal_of_ones_own.py`.
+**Test:** `Monitor.RecallsAStuckSignalOfTheOwnersUntilItMoves`.
+
+**Cost:** none

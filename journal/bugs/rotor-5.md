@@ -1,6 +1,6 @@
 # ROTOR-5: Asking again for a slow signal makes the sound inputs stale, and latches the turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `ModbusDriver::read_points` in src/turbine/drivers/modbus_driver.cpp asks for the failed block again at once in each poll, though its values have seconds left and the others' have none. `RequestSchedule::read_deadline` lets the two waits run some 60 ms past the fast inputs' limit. That is safe once, but in each poll it keeps them stale for over a quarter of the time.
 
-**Fix:** None yet.
+**Fix:** Only a request for the inputs that go stale soonest is repeated at once. Any other waits for the next poll.
 
-**Test:** `tests/open_bugs/device/a_repeated_read_makes_sound_inputs_stale.py`.
+**Test:** `ModbusDriver.InServiceAsksOnceMoreForALostReply`.
+
+**Cost:** none

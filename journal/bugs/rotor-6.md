@@ -1,6 +1,6 @@
 # ROTOR-6: A slow power meter and a flow meter that reads high get a sound speed sensor called stuck
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines.
 
@@ -8,6 +8,8 @@
 
 **Cause:** By the code: `weigh_generator` in src/core/sensors/speed_evidence.cpp lowers the reckoning only at a torque that is steady over the meter's lag. But `restrain` turns the blades towards feather, so the true rotor slows and the torque keeps changing. `SpeedEvidence::observe` then takes the long restraint for proof against the reading.
 
-**Fix:** None yet.
+**Fix:** A long restraint counts against the reading only while the generator shows a higher speed. Under a changing load, the generator still limits the reckoning.
 
-**Test:** `tests/open_bugs/device/a_slow_meter_gets_a_sound_speed_blamed.py`.
+**Test:** `ASlowPowerMeter.GetsNoSpeedBlamedForAFlowThatReadsHigh`.
+
+**Cost:** Such a turbine is still restrained for up to 7 s an hour.

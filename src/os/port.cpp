@@ -27,7 +27,7 @@ void require_free(const PortAddress& address) {
     UdpSocket{second};
   } catch (const InputError& taken) {
     if (second.ip == 0 || !UdpSocket{second, IfMissing::await}.is_bound()) throw;
-    UdpSocket{second};
+    const UdpSocket unless_missing{second};
     warn(taken.what());
   }
   if (second.ip != 0 && !UdpSocket{second, IfMissing::await}.is_bound()) {

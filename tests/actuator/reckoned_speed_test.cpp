@@ -103,6 +103,16 @@ TEST(ASmoothedPower, NeitherStopsNorRestrainsAHealthyTurbine) {
   }
 }
 
+TEST(ASlowPowerMeter, GetsNoSpeedBlamedForAFlowThatReadsHigh) {
+  for (const double gain : {1.2, 1.3}) {
+    for (std::uint64_t seed = 0; seed < 6; ++seed) {
+      DeviceRig rig{{.update = {20ms, 20ms, 20ms, 20ms, 1s}, .gain = {gain, 1, 1, 1, 1}},
+                    {.seed = seed}};
+      EXPECT_FALSE(rig.stops_within(2min)) << rig.reason() << " at " << gain << ", seed " << seed;
+    }
+  }
+}
+
 TEST(APowerThatIsComputedFromTheSpeed, ExcusesNoFallOfIt) {
   for (const Duration update : {20ms, 100ms, 500ms}) {
     for (const double share : {0.0, 0.5, 0.75}) {

@@ -94,7 +94,8 @@ void SpeedEvidence::observe(const InputMeasurements& all, const OutputCounts& de
   weigh_generator(step);
   proven_speeds_rad_s_.add(std::min(witnessed_rad_s_, reckoned_rad_s()), step,
                            inputs_[rotor_speed].lag);
-  restrained_for_ = restraint_ ? restrained_for_ + step : 0ns;
+  const bool generator_objects = witnessed_rad_s_ > readings_rad_s_.most();
+  restrained_for_ = restraint_ && generator_objects ? restrained_for_ + step : 0ns;
   is_too_low_ = proven_speeds_rad_s_.least() > readings_rad_s_.most() + tolerance_rad_s() ||
                 restrained_for_ > longest_restraint + generator_lag();
   watch_steadiness(step);
@@ -170,9 +171,13 @@ void SpeedEvidence::weigh_generator(Duration step) {
   const bool is_unexplained =
       has_dropped_ &&
       reading_rad_s() + tolerance_rad_s() < model_rad_s_ + std::min(measured_error_rad_s_, 0.0);
-  if (!is_generator_loaded() || !is_steady || is_unexplained) return;
-  const double most_error_rad_s = generator_rad_s(torques_nm_.most()) - model_speeds_rad_s_.least();
-  measured_error_rad_s_ = std::max(most_error_rad_s, reading_rad_s() - model_rad_s_);
+  if (!is_generator_loaded() || is_unexplained) return;
+  // Under a load that changes, the generator gives only a limit.
+  const double most_rad_s = generator_rad_s(is_steady ? torques_nm_.most() : torques_nm_.least());
+  double error_rad_s = most_rad_s - model_speeds_rad_s_.least();
+  if (!is_steady)
+    error_rad_s = std::min(error_rad_s, std::max(measured_error_rad_s_, model_error_rad_s_));
+  measured_error_rad_s_ = std::max(error_rad_s, reading_rad_s() - model_rad_s_);
   model_error_rad_s_ =
       std::clamp(model_error_rad_s_, reading_rad_s() - model_rad_s_, measured_error_rad_s_);
 }
@@ -192,7 +197,7 @@ void SpeedEvidence::watch_steadiness(Duration step) {
   }
   const double unresolved_w =
       rated_.watts_per_torque_and_speed() * load_nm_ * 2 * resolution_rad_s();
-  const bool is_jolted = restraint_ &&
+  const bool is_jolted = restraint_ && load_nm_ <= restraint_->least_torque_nm + 1 &&
                          load_nm_ >= torques_nm_.least() + measuring_share * rated_.torque_nm &&
                          reckoned_rad_s() > reading_rad_s() + telling_rad_s();
   has_ignored_restraint_ =

@@ -101,8 +101,6 @@ class SpeedEvidence {
   Ratings rated_;
   std::array<WatchedInput, standard_input::count> inputs_{};
   double load_nm_ = 0;  // the generator's torque, as demanded
-  bool is_driven_ = false;
-  bool was_out_of_reach_ = true;
 
   double flow_scale_ = 1;  // from the meter's flow to the rotor's
   double model_rad_s_ = 0;
@@ -112,23 +110,26 @@ class SpeedEvidence {
   double moved_to_rad_s_ = 0;        // the reading, when it last moved by more than noise
   double fading_work_ = 0;      // torque times speed, which falls no faster than a smoothed power
   double witnessed_rad_s_ = 0;  // the generator's speed, which only a live power can raise
-  bool has_dropped_ = false;
 
   // These three cover the generator's lag, and the fourth the reading's.
   RecentRange torques_nm_;
   RecentRange readings_rad_s_;
   RecentRange model_speeds_rad_s_;
   RecentRange proven_speeds_rad_s_;
-  bool is_too_low_ = false;
   std::optional<Restraint> restraint_;
   Duration restrained_for_{};
-  bool has_ignored_restraint_ = false;
 
   SteadyPoint steady_at_;
   Duration steady_for_{};
-  bool should_have_moved_ = false;
   double dawdles_at_rad_s_ = 0;
   Duration dawdled_for_{};
+
+  bool is_driven_ = false;
+  bool was_out_of_reach_ = true;
+  bool has_dropped_ = false;
+  bool is_too_low_ = false;
+  bool has_ignored_restraint_ = false;
+  bool should_have_moved_ = false;
 };
 
 }  // namespace tidal
