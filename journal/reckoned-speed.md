@@ -44,4 +44,4 @@ wrong model, and none tests blades that stall.
 - That what the generator measured stays true. A heavy rotor lags the model in a start, and that credit later hid an overspeed.
 - That a rotor which outruns the model can be allowed for by an offset. It also runs away sooner, so the flow is scaled instead.
 - That power over torque is always a speed. Real meters smooth it ([ROTOR-1](bugs/rotor-1.md)), or compute it from the speed itself ([ROTOR-2](bugs/rotor-2.md)).
-  The table is from before those fixes, which left each zero in it as it is.
+  The table is from before those fixes, which changed one zero: one healthy run with a 500 ms sensor trips on overspeed.

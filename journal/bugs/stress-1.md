@@ -1,6 +1,6 @@
 # STRESS-1: Below an MTU of 1500, one lossy network of two latches the farm
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of lanes, networks and clock sources.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Envelopes fill 1472 bytes (src/core/link/packer.cpp), and are fragmented. Orphaned fragments fill the receiver's reassembly memory, which both networks share.
 
-**Fix:** None yet. To try: pack to each path's MTU, and have the doctor check it.
+**Fix:** A port learns the smallest MTU that the kernel knows for its paths, and packs to that. In one rerun none of the 50 latched. But a single frame that is longer, such as a part of a checkpoint, is still fragmented, and the doctor checks nothing.
 
-**Test:** `tests/open_bugs/stress/lossy_network_stops_the_farm_at_a_small_mtu.py`.
+**Test:** None yet. No case makes enough long frames. `ALinkLayer.PacksNoMoreThanANarrowPathCarriesButStillSendsALongerFrame` guards the rest.
 
-**Cost:** none
+**Cost:** One narrow path shortens all of a port's envelopes, until its process restarts.

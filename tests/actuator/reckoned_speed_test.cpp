@@ -136,8 +136,11 @@ TEST(AFlowMeterThatReadsAFifthLow, DISABLED_LetsNoFailedSpeedStartARunaway) {
       DeviceRig rig{{.gain = {0.8, 1, 1, 1, 0.93}, .inertia_factor = 0.7}};
       rig.flow_factor = flow_factor;
       rig.setpoints.power_limit_w = 0;
-      rig.run_for(6s);
-      rig.faults[rotor_speed] = [&](double) { return share * rig.rotor.speed_rad_s(); };
+      rig.run_for(40s);
+      rig.faults[rotor_speed] = [&, gain = 1.0](double) mutable {
+        gain = std::max(share, gain - 0.0004);
+        return gain * rig.rotor.speed_rad_s();
+      };
       rig.run_for(1min);
       EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s());
     }

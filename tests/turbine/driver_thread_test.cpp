@@ -157,6 +157,21 @@ TEST(DriverThread, WritesTheSafeStateAndNotADemandThatWaitedTooLong) {
   EXPECT_EQ(device.written(), "safe;safe;safe;");
 }
 
+// Like a driver for version 1 of tidal_driver.h, this one cannot be given a deadline.
+TEST(DriverThread, DISABLED_ADemandThatExpiresInsideADriverNeverReachesTheDevice) {
+  ScriptedDevice device;
+  device.write_hangs = true;
+  auto thread = start(device, 50ms);
+  EXPECT_TRUE(eventually([&] {
+    thread->demand({1'000});
+    return device.is_hanging.load();
+  }));
+  std::this_thread::sleep_for(100ms);
+  device.write_hangs = false;
+  thread.reset();
+  EXPECT_EQ(device.written(), "safe;");
+}
+
 TEST(DriverThread, WritesTheSafeStateAgainOnceTheDeviceIsBack) {
   Plc plc;
   const TurbineMap map = parsed(plc.map());
