@@ -135,9 +135,8 @@ TEST(AFlowMeterThatReadsAFifthLow, DISABLED_LetsNoFailedSpeedStartARunaway) {
     for (const double share : {0.35, 0.6, 0.8}) {
       DeviceRig rig{{.gain = {0.8, 1, 1, 1, 0.93}, .inertia_factor = 0.7}};
       rig.flow_factor = flow_factor;
+      rig.setpoints.power_limit_w = 100'000;
       rig.run_for(40s);
-      rig.setpoints.power_limit_w = 0;
-      rig.run_for(500ms);
       rig.faults[rotor_speed] = [&, gain = 1.0](double) mutable {
         gain = std::max(share, gain - 0.0004);
         return gain * rig.rotor.speed_rad_s();
