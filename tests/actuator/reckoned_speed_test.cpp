@@ -103,6 +103,16 @@ TEST(ASmoothedPower, NeitherStopsNorRestrainsAHealthyTurbine) {
   }
 }
 
+TEST(ASlowPowerMeter, GetsNoSpeedBlamedForAFlowThatReadsHigh) {
+  for (const double gain : {1.2, 1.3}) {
+    for (std::uint64_t seed = 0; seed < 6; ++seed) {
+      DeviceRig rig{{.update = {20ms, 20ms, 20ms, 20ms, 1s}, .gain = {gain, 1, 1, 1, 1}},
+                    {.seed = seed}};
+      EXPECT_FALSE(rig.stops_within(2min)) << rig.reason() << " at " << gain << ", seed " << seed;
+    }
+  }
+}
+
 TEST(APowerThatIsComputedFromTheSpeed, ExcusesNoFallOfIt) {
   for (const Duration update : {20ms, 100ms, 500ms}) {
     for (const double share : {0.0, 0.5, 0.75}) {
@@ -121,13 +131,16 @@ TEST(APowerThatIsComputedFromTheSpeed, ExcusesNoFallOfIt) {
 }
 
 TEST(AFlowMeterThatReadsAFifthLow, DISABLED_LetsNoFailedSpeedStartARunaway) {
-  for (const double flow_factor : {0.6, 0.8, 1.0}) {
-    for (const double share : {0.6, 0.8}) {
+  for (const double flow_factor : {0.6, 0.8, 1.0, 1.15}) {
+    for (const double share : {0.35, 0.6, 0.8}) {
       DeviceRig rig{{.gain = {0.8, 1, 1, 1, 0.93}, .inertia_factor = 0.7}};
       rig.flow_factor = flow_factor;
-      rig.setpoints.power_limit_w = 0;
-      rig.run_for(6s);
-      rig.faults[rotor_speed] = [&](double) { return share * rig.rotor.speed_rad_s(); };
+      rig.setpoints.power_limit_w = 100'000;
+      rig.run_for(40s);
+      rig.faults[rotor_speed] = [&, gain = 1.0](double) mutable {
+        gain = std::max(share, gain - 0.0004);
+        return gain * rig.rotor.speed_rad_s();
+      };
       rig.run_for(1min);
       EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s());
     }
