@@ -1,6 +1,6 @@
 # ANSWERS-5: `tidal locks` and the console give a removed lock's reason with no caveat
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the gateway and its clients.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `LockTable::json` in src/gateway/locks/lock_table.cpp adds `may_be_outdated`, and nothing in src/apps/cli or console/src reads it. The console was not tried. `LockTable::describe`, which words refusals, leaves it out too.
 
-**Fix:** The command line and the console's list of locks say that the date and reason may be outdated. The sentence of a refusal still gives the reason with no caveat.
+**Fix:** The command line, the console's list of locks and the sentence of a refusal all say that the reason may be outdated.
 
-**Test:** None yet. What remains was found by reading. The lists have `test_a_locks_reason_is_marked_if_it_may_be_outdated` in `tests/cli/command_line_test.py`.
+**Test:** `test_a_locks_reason_is_marked_if_it_may_be_outdated` in `tests/cli/command_line_test.py`, and `ALocksReason.IsInDoubtAtAGatewayApartOnceTheLocksHaveChangedWithoutIt`.
 
 **Cost:** none

@@ -10,7 +10,9 @@
 
 **Fix:** An idle spare writes and syncs a block every 5 s, and its heartbeat says whether that worked, and which laws it has. An unfit one is `degraded`, and raises `spare_lost`. From format 13 on, an owner has 48 bits, of which 28 tell two places of one account apart.
 
-What remains: the webhook and the unlock. To try: make both changes conditional.
+If a lock's reason is missing or may be outdated, the console's unlock names the stops that were known when its dialog opened (console/test/locks.test.ts).
+
+What remains: the webhook. To try: make its change conditional.
 
 **Test:** None yet. The remainder rests on the record. The trial `an_idle_spare_that_cannot_save_is_not_shown_as_up` and `ADrainOfAnUnusedHost.IsNotEndedByAnOwnerWhoSharesSixteenBits` guard the rest.
 

@@ -203,6 +203,16 @@ TEST_F(ACallsDeadline, ThatItsClientChoseIsNotPutOffButTheAnswerBlamesTheDisk) {
   EXPECT_EQ(answer->body["slow_disk"], true);
 }
 
+using AStalledTrail = ACallsDeadline;
+
+TEST_F(AStalledTrail, DISABLED_LetsNoStopBeCalledSavedWithoutItsEntry) {
+  stall_the_trail([&] {
+    const auto answer = begin(olga, "setpoints", {{"turbines", {1}}, {"run", false}});
+    serve(3s);
+    EXPECT_NE(answer->status, 200);
+  });
+}
+
 TEST_F(ACallsDeadline, CountsAHangDuringTheWaitForTheAuditTrail) {
   std::shared_ptr<Answered> answer;
   stall_the_trail([&] {
