@@ -350,6 +350,7 @@ TEST_F(AWrongWallClock, ThatIsSetRevivesNoSessionThatWasEndedMeanwhile) {
 TEST_F(AWrongWallClock, DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime) {
   for (const auto error : {-6h, 6h}) {
     machines[0].loop.step_wall_clock(error);
+    pass(500ms);
     const std::string session = log_in(0, "eve");
     for (const int gateway : {0, 1}) kill(gateway);
     machines[0].loop.step_wall_clock(-error);
