@@ -10,6 +10,6 @@
 
 **Fix:** The command line, the console's list of locks and the sentence of a refusal all say that the reason may be outdated.
 
-**Test:** `test_a_locks_reason_is_marked_if_it_may_be_outdated` in `tests/cli/command_line_test.py`.
+**Test:** `test_a_locks_reason_is_marked_if_it_may_be_outdated` in `tests/cli/command_line_test.py`, and `ALocksReason.IsInDoubtAtAGatewayApartOnceTheLocksHaveChangedWithoutIt`.
 
 **Cost:** none
