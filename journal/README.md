@@ -99,6 +99,11 @@ injected fault, usually of `scenarios/calm.toml`.
 - [placement-and-packing](placement-and-packing.md): spread or grouped units, and what stations gain
 - [benchmark](benchmark.md): the machine's floor, and etcd
 - [witness](witness.md): why gateways no longer restore locks
+- [format-13](format-13.md): what the fixes needed from a new format
+- [answers-from-later-reports](answers-from-later-reports.md): why a gateway waits before it says that there is nothing to do
+- [one-drained-host](one-drained-host.md): drains that units keep, in place of the gateways' notes
+- [credentials-and-clocks](credentials-and-clocks.md): the lifetime of a session under a wrong clock
+- [reaching-a-sound-gateway](reaching-a-sound-gateway.md): how each client goes on to another gateway
 - [witness-without-guesses](witness-without-guesses.md): descent in place of clocks, and when a latch has ended
 - [restart-proof](restart-proof.md): when a restarted turbine may run
 - [durable-before-ordered](durable-before-ordered.md): what a gateway may call durable
@@ -115,6 +120,8 @@ injected fault, usually of `scenarios/calm.toml`.
 - [law-host](law-host.md): running a DISCON library in a confined process
 - [libraries-in-service](libraries-in-service.md): installing a library, starting it beside the cycle, and what it costs
 - [libraries-in-the-lab](libraries-in-the-lab.md): simulating and replaying a library, how well ROSCO controls, and two holes in the limiter
+- [reckoned-speed](reckoned-speed.md): a second opinion on the rotor's speed
+- [one-connection](one-connection.md): demands and readings on one Modbus connection
 - [readings-and-stops](readings-and-stops.md): a broken speed wire, sensors that recover without evidence, and when a lock is confirmed
 - [real-turbines](real-turbines.md): a device in the place of the model, and who stops its rotor
 - [declared-signals](declared-signals.md): telling a stuck sensor from ordinary data
