@@ -1,6 +1,6 @@
 # CUTS-4: After a power cut in its drain, a repeated `tidal upgrade` takes that drain for somebody else's
 
-**State:** fixed
+**State:** open, tried
 
 **Found by:** an independent test of power cuts and faults during the operator's procedures.
 
@@ -10,6 +10,8 @@
 
 **Fix:** The note is deleted only if the gateway could show the drain: the host's replicas are all reintegrated, or every unit has a leader. A refusal is no proof, since a gateway that died may have made the drain first.
 
-**Test:** The trial `an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build`.
+What remains, by reading: the note of a drain that was refused while a unit was not deciding stays until the next run. An engineer's drain of that host from the same place before then passes for the upgrade's, which ends it. To try: give the upgrade's drains an owner of their own, once no rollback needs the last release's `tidal`.
+
+**Test:** None yet. The remainder needs a refused upgrade and then a drain. The trial `an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build` guards the rest.
 
 **Cost:** While a unit is not deciding, a note outlasts a refused drain until the next run.

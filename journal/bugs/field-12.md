@@ -8,10 +8,10 @@
 
 **Cause:** The services start on the empty folders beneath, and `DiskFile` saves into whatever file is at its path later.
 
-**Fix:** A store is written only on the mount that had its path when the process began. `tidal host` sees another mount on its data folder within 250 ms, stops its processes, says why, and exits with 2. It does not restart by itself, since its replicas would join any that still run on empty folders.
+**Fix:** A store is never written over one on a disk that was mounted after the process began. `tidal host` sees such a disk within 250 ms, stops its processes, says why, and exits with 2. It does not restart by itself, since its replicas would join any that still run on empty folders.
 
 What remains: an engineer who starts such a host again while the other two of a unit still run without their disks, against that message, has its limits replaced. To a unit that is a disk which returns after a total loss. To refuse an empty data folder would end this, but a host with a new disk must catch up by itself, and /etc/tidal is read-only to the service.
 
 **Test:** None yet. The remainder needs hosts that are mounted and restarted one at a time. The trial `disks_that_are_mounted_late_keep_what_they_have` guards the rest.
 
-**Cost:** A service on whose data folder anything is mounted or unmounted ends, and needs a person to start it.
+**Cost:** A service over whose data folder a disk with saved data is mounted ends, and needs a person to start it.

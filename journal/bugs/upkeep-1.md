@@ -1,6 +1,6 @@
 # UPKEEP-1: A plant whose data disk is unmounted in service exits for good, and its turbines stop
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `RunningShare::require_same_disk` in src/apps/cli/host.cpp takes any change of the mount id for a late mount. By reading, `os::mount_of` also gives the parent's mount after any error of `statx`, so a failed filesystem that answers `EIO` would have the same effect without an unmount.
 
-**Fix:** None yet.
+**Fix:** Only a disk that covers the first one counts, and only if it has saved data. One that is unmounted or fails is merely lost, and the service runs on.
 
-**Test:** `tests/open_bugs/moves/a_plant_whose_disk_drops_out_stops_its_turbines.py`
+**Test:** The trial `disks_that_are_mounted_late_keep_what_they_have`.
+
+**Cost:** none

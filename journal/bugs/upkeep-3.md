@@ -1,6 +1,6 @@
 # UPKEEP-3: A restore takes its own stop for an operator's, leaves the turbine stopped, and exits with 0
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `RestoringOrders::pass_over` in src/apps/cli/restoring_orders.hpp passes over the restore's stop only if that is the very next revision. After an order for any other value, the final start conflicts with that stop, and `may_take_a_part` counts the conflict as a later order.
 
-**Fix:** None yet.
+**Fix:** If the turbine ran until the restore's own stop, the start is conditional on that stop's revision, and the limits still on the first reading. If the answer does not show whether it ran, a conflict leaves the turbine out.
 
-**Test:** `tests/open_bugs/moves/a_restore_takes_its_own_stop_for_an_operators.py`
+**Test:** The trial `a_restore_undoes_its_own_stop_whatever_limits_are_set_meanwhile`.
+
+**Cost:** none

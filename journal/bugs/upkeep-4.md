@@ -1,6 +1,6 @@
 # UPKEEP-4: New turbines move to a drained spare
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause:** A new unit starts with no drain, and `tidal grow` does not refuse a drained spare. `count_drain` in src/gateway/monitoring/snapshot.cpp calls an unused host drained if any one unit has its drain.
 
-**Fix:** None yet.
+**Fix:** A stage that adds turbines is refused while a spare is drained. A spare whose drain some unit lacks is shown as partly drained.
 
-**Test:** `tests/open_bugs/moves/new_turbines_ignore_a_spares_drain.py`
+**Test:** The trial `no_turbine_is_added_beside_a_drained_spare`, and `ADrainOfAnUnusedHost.ShowsAsPartialIfAUnitLacksIt`.
+
+**Cost:** A growth waits for the spare's undrain.

@@ -1,6 +1,6 @@
 # UPKEEP-5: After a hand-back, a spare is shown as drained, and still takes over
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of the fixes to the operator's tools.
 
@@ -8,6 +8,10 @@
 
 **Cause:** `follow_move` in src/core/unit/membership.cpp drops the drain in each unit whose replica leaves the spare, and the other units keep it. `count_drain` in src/gateway/monitoring/snapshot.cpp calls an unused host drained if any one unit has its drain.
 
-**Fix:** None yet.
+**Fix:** Such a spare is now shown as partly drained.
 
-**Test:** `tests/open_bugs/moves/a_hand_back_ends_part_of_a_spares_drain.py`
+What remains: the hand-back still ends the drain in the units that leave the spare, so they may use it again until the drain is repeated. To try: have the step keep a spare's drain when its replica leaves.
+
+**Test:** `tests/open_bugs/moves/a_hand_back_ends_part_of_a_spares_drain.py`. `ADrainOfAnUnusedHost.ShowsAsPartialIfAUnitLacksIt` guards the status.
+
+**Cost:** none

@@ -1,6 +1,6 @@
 # UPKEEP-6: While an undrained host is off, the next drained host does not get its replicas back
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause:** By reading, `unordered_move` in src/core/unit/reconfiguration.cpp wants the first evacuated index that `can_adopt` allows, and `can_move` always allows a replica's own move, though its host is unheard. So where host 0 has the lower index, its replica on the spare wants only its own return, and never agrees to host 1's.
 
-**Fix:** None yet.
+**Fix:** A replica on a spare puts its own return first only if a peer wants it too.
 
-**Test:** `tests/open_bugs/moves/an_absent_host_keeps_anothers_replicas_on_the_spare.py`
+**Test:** `Evacuation.EndsForOneHostWhileAnEarlierOneIsStillOff`.
+
+**Cost:** none
