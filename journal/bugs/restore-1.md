@@ -8,7 +8,7 @@
 
 **Cause:** src/apps/cli/value_restore.cpp chose its orders from one reading at its start, and sent them without a condition.
 
-**Fix:** Each order of setpoints names the revision that the restore read. After a conflict each value is sent alone, so only what was set meanwhile stays, and the restore names that turbine. A conflict at a unit that was held, or has made a cold start, leaves the turbine out.
+**Fix:** Each order of setpoints names the revision that the restore read. After a conflict each value is sent alone, so only what was set meanwhile stays, and the restore names that turbine. A conflict at a unit that was held, or has made a cold start, leaves the turbine out. So does a start that the backup's stop has undone, since a stop takes no condition.
 
 What remains, by reading: parameters and laws are still sent without a condition, so one that is set while the restore runs is undone if that turbine's had differed from the backup's.
 

@@ -12,6 +12,6 @@
 
 What remains: the hand-back still ends the drain in the units that leave the spare, so they may use it again until the drain is repeated. To try: have the step keep a spare's drain when its replica leaves.
 
-**Test:** `tests/open_bugs/moves/a_hand_back_ends_part_of_a_spares_drain.py`. `ADrainOfAnUnusedHost.ShowsAsPartialIfAUnitLacksIt` guards the status.
+**Test:** None yet. The first case judged only the status, and now passes. `ADrainOfAnUnusedHost.ShowsAsPartialIfAUnitLacksIt` guards the status.
 
 **Cost:** none

@@ -52,6 +52,7 @@ class RestoringOrders {
       seen_.push_back({{row.value("revision", Revision{}.value)},
                        static_cast<GenerationId>(generation),
                        row.contains("awaits_locks") || row.contains("hold")});
+      seen_.back().was_stopped = !row.value("run", true);
     }
   }
 
@@ -82,6 +83,7 @@ class RestoringOrders {
     GenerationId generation{};
     bool is_in_doubt = false;  // a later order may only be a witness's, or the restore's own
     Revision own_stop;
+    bool was_stopped = false;
   };
 
   static bool names_a_limit(const Change& change) {
@@ -144,6 +146,9 @@ class RestoringOrders {
       counts_.not_started[one.turbine] = explain(one);
     } else if (one.outcome != RequestOutcome::saved || one.reason != gateway::Reason::none) {
       counts_.leave_out(one.turbine, explain(one));
+    } else if (change.run == false && seen.was_stopped && one.before && one.before->run) {
+      // No condition holds a stop back.
+      counts_.leave_out(one.turbine, "it was started meanwhile, and this has stopped it again");
     }
     return is_locked || is_overtaken;
   }
