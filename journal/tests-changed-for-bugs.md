@@ -47,3 +47,33 @@ Each group of fixes had a tester who wrote none of it, and who also read its cha
 
 `PromisesHoldUnderLoadAndFaults` failed twice at a load average over 100, as an emptied gateway took over 8 s to catch up. It passed on the quiet machine.
 Why it was slow was not traced; see [LISTED-34](bugs/listed-34.md).
+
+## The fixes that came with format 13
+
+A second reader, who wrote none of it, read aaaad633 to cea04927, and 7e220623. No test was run.
+
+| Changed | Is the new one as strict? |
+|---|---|
+| `judge/setpoints.py` | **No.** Any stop with limits whose outcome is unknown may now have applied without them, even with no hold or repeat. Allow that only after a hold, a reissue or an attempt with no answer |
+| `judge/history.py` | **Nearly.** A stop may be saved alone only after a repeat, or at a turbine that was seen held. But that hold may be at any time, no limit need be higher, and `limits_match_answers` ignores the limit that was left out |
+| `device_rig.hpp` | Yes for the old tests. **No** for the new `IsNotStoppedAndHardlyRestrained…`. It failed, with 3.09 s against 2, and `overruled_for` then stopped counting while a sound sensor lags. The first count is now the expected failure of [RESTRAINT-1](bugs/restraint-1.md) |
+| `check/replay.cpp` | Yes. It puts off a switch by format 13's rule |
+| The simulator's runner and generator, `format_test.cpp` | Yes. Each seed keeps its faults, and 70% of upgrades now go from format 12 to 13 |
+| `witness_histories_test.cpp` | Yes, now in format 13. A wider excuse for [HOLD-4](bugs/hold-4.md) was taken back |
+| `sick_replicas_test.cpp`, `confirmations_test.cpp` | Yes. The old demands hold in format 12, and new tests cover 13 |
+| `waiting_orders_test.cpp` | Yes for the tests that passed. The case of [FRAMES-1](bugs/frames-1.md) now allows 50 cycles, not 30, as [RAISE-4](bugs/raise-4.md) needs |
+| `ledger_test.cpp`, `shift_test.cpp` | Reversed, rightly. They had demanded [LISTED-10](bugs/listed-10.md) and [CONNECT-10](bugs/connect-10.md) |
+| `api_test.cpp`, `monitoring_routes_test.cpp` | Yes. They wait up to 100 ms more for an entry or a report. Drains of unused hosts are now tested, and kept, only in format 13 |
+| `noted_drains_test.cpp`, `hang_alert_test.cpp`, `address_layout_test.cpp` | Deleted with the code that they tested |
+| `sensor_monitor_test.cpp` | Yes. Its mended speed now has a power that fits |
+| `async_site.py`, `surroundings_test.py`, `real_turbine_test.py`, `lock_confirmation_test.cpp`, `bad_readings_test.cpp`, `shut_out_test.cpp`, `kernel_faults_test.cpp`, `call_deadline_test.cpp`, `cold_start_test.cpp`, `driver_thread_test.cpp`, `check-laws`, `open_bugs/run` | Stricter |
+| Other fixtures and mocks, the trials, `check-upgrade`, `formats.txt` | Yes. No digest of format 12 has changed |
+| The mutants in `bugs.toml`, `cycle.toml` and `mended.toml` | Yes. None is gone, and every quote matches the source once. Nine now plant a narrower bug |
+
+Two tests of a library's reset after nine hours had come to prove nothing about format 13. The fix that caused that was undone ([LISTED-17](bugs/listed-17.md)).
+
+Seventeen bugs that were called fixed had a remainder, or no run to show the fix, and are open again. [RETEST-13](bugs/retest-13.md) stays closed, though only a copy of its case
+with a longer `stale_after_ms` was seen to pass. `check` refuses the first map. Fifteen cases were deleted though their bugs are still open. They showed the parts that were mended, and most of those remainders have no case.
+
+**`PROMISES.md`.** D4, D7 and R5 are stricter, and C3's exception is smaller. P17 gains a condition. The four rows that were first listed as designed for safety were so designed, and are in the changelog.
+So are the three that this release adds. But a stop need not lose a *lower* limit to be safe, and that is a narrowing. The list of contradictions is gone from the page, and [LISTED-68](bugs/listed-68.md) stays open for it.

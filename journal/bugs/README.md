@@ -4,138 +4,86 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-181 are open. Of those, 19 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+93 are open. Of those, 43 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (30)
+## Open: tried, and not fixed in full (49)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
 
 **Found since the audit**
-- A limit whose sender has left is sent again, and undoes a later, lower one ([DEADLINE-5](deadline-5.md))
-- A broken speed wire passed for good, and a lock braked the rotor at speed ([DEVICE-1](device-1.md))
+- Modbus and OPC UA give a dead device's readings as live ([CLIENTS-4](clients-4.md), no test yet)
+- A proxy's error in JSON keeps a stop from the sound gateway ([CLIENTS-8](clients-8.md), no test yet)
+- The console rewrites a lock's reason to name another turbine ([CONSOLE-5](console-5.md), no test yet)
+- A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing ([CUTS-2](cuts-2.md), no test yet)
+- After a power cut in its drain, a repeated `tidal upgrade` takes that drain for somebody else's ([CUTS-4](cuts-4.md), no test yet)
 - An old demand to run can reach a locked turbine ([DEVICE-10](device-10.md))
-- Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md))
-- A restart moved a turbine whose sensor was still frozen ([DEVICE-7](device-7.md))
+- Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md), no test yet)
+- In the safe state, `safe` values never reach a device behind a driver's library ([DEVICE-16](device-16.md), no test yet)
+- Beside a gateway of 3bddfc9d, a gateway leaves without handing over its energy ([DISKS-6](disks-6.md))
+- Beside a gateway of 3bddfc9d, a gateway is not current while the plant is off ([DISKS-8](disks-8.md))
 - A clock that was once ahead brings expired sessions and tokens back at every restart ([DURABLE-1](durable-1.md))
-- A late frame switches the law after its order has failed ([FRAMES-1](frames-1.md))
-- A late frame forces a cold start after its second ([FRAMES-5](frames-5.md))
+- A session or token that is `saved` at a gateway whose clock is behind is refused at the sound one ([DURABLE-4](durable-4.md))
+- Disks that are mounted after their services have started are overwritten ([FIELD-12](field-12.md), no test yet)
+- A gateway that fills a gap in its energy records erases the downtime that only it had observed ([HISTORY-1](history-1.md))
 - A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4, LISTED-41](hold-4.md))
+- A returning gateway switches a turbine off for a trip that was dealt with ([LATCH-4](latch-4.md), no test yet)
 - With a dead gateway and a dead host, `restart --unproven` is refused ([LATCH-5](latch-5.md))
-- `restore --ledgers` exits with 0 with one copy, if a gateway is down ([LISTED-14](listed-14.md), no test yet)
+- A power cut loses the trail's entries of stops and locks ([LISTED-10](listed-10.md))
+- A library is blanked every nine hours, even at full load ([LISTED-17](listed-17.md))
+- Four small wrong answers about spares, the webhook, unlocks and drains ([LISTED-18](listed-18.md), no test yet)
+- `restart --unproven` lifted a trip that only another gateway had seen ([LISTED-2](listed-2.md), no test yet)
 - A gateway that has lost its peers honours revoked accounts and tokens without a time limit ([LISTED-21](listed-21.md))
-- A power cut and damage to the log's tail undo a revocation at a lone gateway ([LISTED-22](listed-22.md))
-- A turbine runs on a frozen speed sensor ([LISTED-4](listed-4.md))
+- A power cut and damage to the log's tail undo a revocation at a lone gateway ([LISTED-22](listed-22.md), no test yet)
+- Four safeguards are missing: random addresses, a sealed webhook secret, signed probes and Modbus logins ([LISTED-26](listed-26.md), no test yet)
+- A gateway's overload feeds itself ([LISTED-34](listed-34.md), no test yet)
+- One bad map or crashing driver stops a whole plant ([LISTED-35](listed-35.md), no test yet)
+- A turbine runs on a frozen speed sensor ([LISTED-4](listed-4.md), no test yet)
+- Libraries that hang together cost their neighbours one or two cycles ([LISTED-40](listed-40.md), no test yet)
 - A gateway's sync of 0.4 s expires orders ([LISTED-45](listed-45.md))
 - The drill of bad clocks and states failed once ([LISTED-52](listed-52.md), no test yet)
 - Four sightings in real-time tests, of which a slow sync explains one ([LISTED-53](listed-53.md))
-- A lock can be confirmed though the device has taken no write ([LISTED-6](listed-6.md))
 - The limit for one percent of loss holds only on lucky draws, and the models have two gaps ([LISTED-64](listed-64.md))
-- A drain moves its replicas to a drained spare, and one failure then stops the farm ([MENDED-7](mended-7.md))
-- The drain of a host that a spare has replaced holds nothing ([MOVES-4](moves-4.md))
+- Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md), no test yet)
+- History and a stop's recording can be lost, and HTTP switches a law untested ([LISTED-67](listed-67.md))
+- The documents disagree with each other ([LISTED-68](listed-68.md), no test yet)
+- A backup that 3bddfc9d restored outranks a later backup, so the old password holds ([MENDED-13](mended-13.md))
 - A speed that fails to just above rest lets the rotor run away ([READINGS-6](readings-6.md))
-- A stall of the plant confirms a lock that the PLC refused ([READINGS-7](readings-7.md))
-- A restart just after the service's moves a turbine with a frozen sensor ([READINGS-9](readings-9.md))
+- A restore undoes a stop or a limit that is saved while it runs ([RESTORE-1](restore-1.md), no test yet)
+- A restraint of a sound rotor exceeds its power limit ([RESTRAINT-1](restraint-1.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 - After a total loss, a restore undoes an acknowledgement and a shelving that were saved since ([STORED-5](stored-5.md))
+- Below an MTU of 1500, one lossy network of two latches the farm ([STRESS-1](stress-1.md), no test yet)
+- A repeated `tidal grow` starts a turbine whose saved stop was restored or confirmed ([TOOLS-7](tools-7.md), no test yet)
 - A gateway that knows it is behind honours a revoked token ([TRACED-4](traced-4.md))
-- An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md))
-- An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
+- An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md), no test yet)
+- Cycles are commanded twice if the plant loses its disk and a host that was away boots first ([UNIT-2](unit-2.md), no test yet)
+- After a hand-back, a spare is shown as drained, and still takes over ([UPKEEP-5](upkeep-5.md), no test yet)
+- An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md), no test yet)
 
-## Open: not reached (151)
+## Open: not reached (44)
 
 **Found since the audit**
-- `tidal restart --unproven` says that a tripped turbine "needs no restart" ([CLIENTS-10](clients-10.md))
-- The command line never shows why an alarm was shelved ([CLIENTS-12](clients-12.md))
-- With the first gateway cut off, whoever logs in cannot stop or lock a turbine ([CLIENTS-2](clients-2.md))
-- Modbus and OPC UA give a dead device's readings as live ([CLIENTS-4](clients-4.md))
-- A proxy's error in JSON keeps a stop from the sound gateway ([CLIENTS-8](clients-8.md))
-- A quiet OPC UA subscription dies when its keys are renewed ([CLIENTS-9](clients-9.md))
-- A change of the webhook's priority brings back a replaced URL and secret ([CONNECT-1](connect-1.md))
-- One message that the pager refuses keeps every later alarm from it ([CONNECT-10](connect-10.md))
-- With one gateway dead, each new alarm postpones the page ([CONNECT-11](connect-11.md))
-- A gateway that knows it is apart hides an alarm that was taken off the shelf ([CONNECT-12](connect-12.md))
-- A gateway apart lists a new lock with a removed lock's reason and date ([CONNECT-13](connect-13.md))
-- A viewer's abandoned sessions keep operators out of OPC UA ([CONNECT-14](connect-14.md))
-- Modbus gives a switched-off turbine a nonzero `SetRun`, with good quality ([CONNECT-15](connect-15.md))
-- A 33rd Modbus connection replaces the newest, whose stop is lost ([CONNECT-16](connect-16.md))
-- OPC UA refuses its own registered node ids in a Call and in a subscription ([CONNECT-17](connect-17.md))
-- `tidal alarms` calls the turbine WTG_1 "WTG 1" ([CONNECT-18](connect-18.md))
-- `TidalSpareDown` holds for a host that is drained to a spare and switched off ([CONNECT-19](connect-19.md))
-- One lost Modbus reply latches a turbine, with the default map ([CONNECT-2](connect-2.md))
-- A power cut undoes `tidal opcua distrust`, and `trust` ([CONNECT-3](connect-3.md))
-- An unlock erases the reason and date of a lock that is decided after it ([CONNECT-4](connect-4.md))
-- An unlock at a lagging gateway gets 200, and the lock stays ([CONNECT-5](connect-5.md))
-- A restart at a lagging gateway gets 200, and the stop that it names stays latched ([CONNECT-6](connect-6.md))
-- `tidal locks` says "No turbine is locked" after a lock was confirmed ([CONNECT-7](connect-7.md))
-- A leak at a turbine that has already tripped shows nowhere ([CONNECT-8](connect-8.md))
-- A PLC that reboots while a problem stands never gets its `safe` values ([CONNECT-9](connect-9.md))
-- Logging in to the console takes 16 s while the page's gateway hangs ([CONSOLE-10](console-10.md))
-- A turbine whose cold start is blocked has no Stop on its page ([CONSOLE-11](console-11.md))
-- The console's searches miss words that are on the screen ([CONSOLE-12](console-12.md))
-- In the console, a lost replica hides that a turbine is stopped ([CONSOLE-13](console-13.md))
-- A lock from the console does not go to the other gateway ([CONSOLE-3](console-3.md))
-- An export limit from the console is dropped, with no sign for 20 s ([CONSOLE-4](console-4.md))
-- The console rewrites a lock's reason to name another turbine ([CONSOLE-5](console-5.md))
-- The trail shows one successful restart twice, lastly as Unknown ([CONSOLE-6](console-6.md))
-- The trail puts an operator's orders under "a stranger" ([CONSOLE-7](console-7.md))
-- The console loses logbook text ([CONSOLE-8](console-8.md))
-- On a phone's Turbine page, a failed stop shows nothing in view ([CONSOLE-9](console-9.md))
-- A turbine whose PLC died at speed cannot be retired ([DEVICE-14](device-14.md))
-- In the safe state, `safe` values never reach a device behind a driver's library ([DEVICE-16](device-16.md))
-- The rules for stuck sensors stop healthy turbines whose speed sensor is coarse ([DEVICE-17](device-17.md))
-- A slow torque or power meter gets a healthy sensor called stuck ([DEVICE-18](device-18.md), no test yet)
-- Beside a gateway of 3bddfc9d, a gateway leaves without handing over its energy ([DISKS-6](disks-6.md))
-- Beside a gateway of 3bddfc9d, a gateway is not current while the plant is off ([DISKS-8](disks-8.md))
-- A session or token that is `saved` at a gateway whose clock is behind is refused at the sound one ([DURABLE-4](durable-4.md))
-- A map with an IPv6 device passes its checks, but the packaged service cannot reach it ([FIELD-10](field-10.md))
-- A library that is marked for an executable stack is refused, with the wrong cause ([FIELD-11](field-11.md))
-- Disks that are mounted after their services have started are overwritten ([FIELD-12](field-12.md))
-- A library is silently denied a file, and runs with other settings ([FIELD-5](field-5.md))
-- A moment of full disk breaks the OPC UA trust list for good ([FIELD-6](field-6.md))
-- After any past move, one disk that cannot sync blocks the cold start ([FRAMES-2](frames-2.md))
-- One slow host blanks the signals in the status ([FRAMES-3](frames-3.md))
-- Late reports make a timed order start early at one turbine ([FRAMES-4](frames-4.md))
-- A switch of law is answered `saved` from an old view, and is never made ([FRAMES-6](frames-6.md))
-- A returning gateway switches a turbine off for a trip that was dealt with ([LATCH-4](latch-4.md))
-- A leaking library latches turbines that run the shipped law ([LIBRARY-1](library-1.md))
-- The way back from ROSCO breaks the export limit ([LIBRARY-10](library-10.md))
-- A switch of law during one bad reading drops the whole load ([LIBRARY-2](library-2.md))
-- `law install` ignores the site's signals, ratings and timing ([LIBRARY-3](library-3.md))
-- `law test` passes a library whose state outgrows its room, which then stops every turbine ([LIBRARY-4](library-4.md))
-- A library that slows to 0.4 ms briefly stops other turbines ([LIBRARY-5](library-5.md))
-- A timestamp in a library's log line latches the turbine ([LIBRARY-6](library-6.md))
-- Each blade's demand jumps while a reading is briefly bad ([LIBRARY-7](library-7.md))
-- There is no switch back from a library that two hosts lack ([LIBRARY-8](library-8.md))
-- Half of the promised heap is refused as a leak ([LIBRARY-9](library-9.md))
-- A power cut loses the trail's entries of stops and locks ([LISTED-10](listed-10.md))
+- A unit on three empty disks starts in format 13, though its site has not been raised ([FORMAT-1](format-1.md), no test yet)
+- A held turbine drops a lower limit beside a stop, if the other limit is higher ([FORMAT-2](format-2.md), no test yet)
 - At horizon 3 a deputy carries out an order that the unit then drops, or takes again ([LISTED-12](listed-12.md))
 - Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md))
 - Synchronized clocks may be further apart than a slot ([LISTED-15](listed-15.md), no test yet)
 - Energy is misdated or lost under wrong clocks, and is in no backup ([LISTED-16](listed-16.md))
-- A library is blanked every nine hours, even at full load ([LISTED-17](listed-17.md))
-- Four small wrong answers about spares, the webhook, unlocks and drains ([LISTED-18](listed-18.md))
 - If the turbine's, the unit's and all gateways' disks go back together, locks and stops vanish unnoticed ([LISTED-19](listed-19.md))
-- While it starts, a library may read any file that its user can ([LISTED-20](listed-20.md))
 - Replayed or junk datagrams cost cycles, with no key ([LISTED-23](listed-23.md))
 - Behind a proxy or the OPC UA bridge, anyone can lock operators out ([LISTED-24](listed-24.md))
 - Some access cannot be taken back ([LISTED-25](listed-25.md))
-- Four safeguards are missing: random addresses, a sealed webhook secret, signed probes and Modbus logins ([LISTED-26](listed-26.md))
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - A large array may never start ([LISTED-28](listed-28.md))
 - Two equally damaged replicas outvote the sound one ([LISTED-3](listed-3.md))
 - A replica that spins while its mailbox says asleep holds its core ([LISTED-30](listed-30.md), no test yet)
-- A port that is taken on one network keeps the whole host out ([LISTED-31](listed-31.md))
 - A flipped bit in a library's template keeps that host's restarted replicas `joining` ([LISTED-32](listed-32.md))
 - A unit waits for an engineer if a staying replica dies as the turbine restarts in mid-move ([LISTED-33](listed-33.md))
-- A gateway's overload feeds itself ([LISTED-34](listed-34.md), no test yet)
-- One bad map or crashing driver stops a whole plant ([LISTED-35](listed-35.md))
 - On three servers with one dead, 400 turbines lose many of their cycles ([LISTED-36](listed-36.md), no test yet)
 - With 1,000 turbines, a server that returned empty latched 39 ([LISTED-37](listed-37.md), no test yet)
-- Libraries that hang together cost their neighbours one or two cycles ([LISTED-40](listed-40.md), no test yet)
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
 - A step of a turbine's clock costs cycles, and can latch a stop early ([LISTED-43](listed-43.md))
-- A stalled plant latches real turbines as "flow is stale" ([LISTED-44](listed-44.md))
 - Turbines wait for a person after an unwarned power cut, or while a gateway is away ([LISTED-46](listed-46.md))
 - With stations, and one replica and one network out, a turbine misses single cycles ([LISTED-50](listed-50.md), no test yet)
 - No audit of 400 turbines has held P4 ([LISTED-51](listed-51.md), no test yet)
@@ -147,57 +95,21 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The judges' excuses have grown wider than the promises ([LISTED-62](listed-62.md), no test yet)
 - `tidal check` has blind spots, and a partly judged run exits with 0 ([LISTED-63](listed-63.md))
 - Tests skip without root, real time or ROSCO, and the trials are out of date ([LISTED-65](listed-65.md), no test yet)
-- Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
-- History and a stop's recording can be lost, and HTTP switches a law untested ([LISTED-67](listed-67.md))
-- The documents disagree with each other ([LISTED-68](listed-68.md), no test yet)
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md), no test yet)
 - A keyed order can apply twice ([LISTED-8](listed-8.md))
-- A backup that 3bddfc9d restored outranks a later backup, so the old password holds ([MENDED-13](mended-13.md))
-- A repeated drain says that a dead spare runs the replicas ([MOVES-10](moves-10.md))
-- The replicas of a host that was undrained while off never return ([MOVES-11](moves-11.md))
-- `tidal grow` refuses its own plan as an "unsound schedule" ([MOVES-12](moves-12.md))
-- The doctor fails on a plant whose turbines are all retired ([MOVES-13](moves-13.md))
-- One unfit spare keeps the sound spare from ever taking over ([MOVES-2](moves-2.md))
-- An interrupted `tidal retire --turbine` can never be finished by repeating it ([MOVES-5](moves-5.md))
-- After a second network is added, the loss of network 0 leaves nobody able to stop a turbine ([MOVES-6](moves-6.md))
-- A drain takes another zone's spare, though its own zone's holds nothing ([MOVES-7](moves-7.md))
-- A power that freezes with the speed stays good at a parked turbine ([RETEST-12](retest-12.md))
-- A demand that takes 110 ms to write starves the heartbeat, and the status shows nothing ([RETEST-13](retest-13.md))
-- A spare "may be stopped" while a drained host's replicas move to it ([RETEST-14](retest-14.md))
-- An abandoned confirmation switches the law after a later one kept it ([RETEST-2](retest-2.md))
 - The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md), no test yet)
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
 - Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md))
 - The doctor fails beside a turbine's side of one's own, and a long trail outlasts an upgrade's wait ([SCALE-5](scale-5.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
-- After the upgrade from format 10, a gateway never gets the energy that it lacked ([STORED-6](stored-6.md))
-- A site that once rolled back from format 11 loses its export limit in the upgrade, and every turbine is held ([STORED-7](stored-7.md))
-- `tidal upgrade` says that every host runs the new build while the spare runs the old one ([STORED-8, MOVES-9](stored-8.md))
-- Below an MTU of 1500, one lossy network of two latches the farm ([STRESS-1](stress-1.md))
 - Replicas that resume from a pause hold up the healthy ones beside them ([STRESS-5](stress-5.md))
-- A stage silently undoes a config edit that was reloaded while it ran ([TOOLS-10](tools-10.md))
-- Growth rewrites the gaps and coverage of periods that were finished ([TOOLS-11](tools-11.md))
-- `stop-and-upgrade.yml` stops the whole site for a package that it cannot install ([TOOLS-12](tools-12.md))
-- Old disks lower a raised format, and the confirmation leaves it so ([TOOLS-13](tools-13.md))
-- `retire --host` advises a retirement that `retire --turbine` refuses ([TOOLS-14](tools-14.md))
-- With two gateways apart, a backup lacks what the other saved, and is called whole ([TOOLS-2](tools-2.md))
-- A restore silently loses every token of an account that was made again ([TOOLS-3](tools-3.md))
-- `tidal law remove` deletes the saved library of a held turbine ([TOOLS-4](tools-4.md))
-- `rotate-keys.yml` starts a plant that was stopped on purpose, and its turbines run ([TOOLS-5](tools-5.md))
-- `upgrade.yml` ends a maintenance drain, so two drained hosts stop the farm ([TOOLS-6](tools-6.md))
-- A repeated `tidal grow` starts a turbine whose saved stop was restored or confirmed ([TOOLS-7](tools-7.md))
-- `laws.yml -e remove=` deletes the last copies of a library that turbines run ([TOOLS-8](tools-8.md))
-- `tidal init` takes a hand-written stage, and the reload latches turbines ([TOOLS-9](tools-9.md))
-- Cycles are commanded twice if the plant loses its disk and a host that was away boots first ([UNIT-2](unit-2.md))
 - With one host dead, another's reboot blocks its units, which then take no restart or lock ([UNIT-4](unit-4.md))
 - A leader that is cut from the gateways takes 50 orders a second, and the rest expire ([UNIT-5](unit-5.md))
 - One slow disk, the leader's, makes a busy unit refuse orders ([UNIT-6](unit-6.md))
-- A held unit takes a higher limit that comes beside a stop ([WITNESS-10, RECORD-1](witness-10.md))
-- With an Idempotency-Key, a parameter that the law lacks is `saved` ([WITNESS-7](witness-7.md))
-- One gateway's read-only disk holds the whole farm, for an export limit that was never set ([WITNESS-9, FIELD-7](witness-9.md))
+- Seven promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md), no test yet)
 
-## Fixed (610)
+## Fixed (743)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -365,30 +277,79 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The README leaves out a worse run ([DOCS-18](docs-18.md))
 
 **Found since the audit**
+- `tidal logout` says that a session has ended, and it still gives orders ([ANSWERS-1](answers-1.md))
+- A dead flow meter's last value is still given as live ([ANSWERS-2](answers-2.md))
+- New alarms lengthen the webhook's back-off, so a short outage delays them by minutes ([ANSWERS-3](answers-3.md))
+- An OPC UA session that is opened as its gateway is cut off cannot stop a turbine ([ANSWERS-4](answers-4.md))
+- `tidal locks` and the console give a removed lock's reason with no caveat ([ANSWERS-5](answers-5.md))
+- `tidal restart --all` always expires on a slow link to the gateways ([ANSWERS-6](answers-6.md))
 - One subscriber's full queue keeps old OPC UA values Good for every client ([CLIENTS-1](clients-1.md))
+- `tidal restart --unproven` says that a tripped turbine "needs no restart" ([CLIENTS-10](clients-10.md))
 - A cut-off gateway's metrics give the farm 0 W ([CLIENTS-11](clients-11.md))
+- The command line never shows why an alarm was shelved ([CLIENTS-12](clients-12.md))
+- With the first gateway cut off, whoever logs in cannot stop or lock a turbine ([CLIENTS-2](clients-2.md))
 - The stream and OPC UA show a dead turbine at its last power ([CLIENTS-3](clients-3.md))
 - After a rename, OPC UA stops the wrong turbine ([CLIENTS-5](clients-5.md))
 - `tidal restart --unproven=false` releases every safe stop ([CLIENTS-6](clients-6.md))
 - An engineer's token can take its owner's account, and so make tokens ([CLIENTS-7](clients-7.md))
+- A quiet OPC UA subscription dies when its keys are renewed ([CLIENTS-9](clients-9.md))
+- A change of the webhook's priority brings back a replaced URL and secret ([CONNECT-1](connect-1.md))
+- One message that the pager refuses keeps every later alarm from it ([CONNECT-10](connect-10.md))
+- With one gateway dead, each new alarm postpones the page ([CONNECT-11](connect-11.md))
+- A gateway that knows it is apart hides an alarm that was taken off the shelf ([CONNECT-12](connect-12.md))
+- A gateway apart lists a new lock with a removed lock's reason and date ([CONNECT-13](connect-13.md))
+- A viewer's abandoned sessions keep operators out of OPC UA ([CONNECT-14](connect-14.md))
+- Modbus gives a switched-off turbine a nonzero `SetRun`, with good quality ([CONNECT-15](connect-15.md))
+- A 33rd Modbus connection replaces the newest, whose stop is lost ([CONNECT-16](connect-16.md))
+- OPC UA refuses its own registered node ids in a Call and in a subscription ([CONNECT-17](connect-17.md))
+- `tidal alarms` calls the turbine WTG_1 "WTG 1" ([CONNECT-18](connect-18.md))
+- `TidalSpareDown` holds for a host that is drained to a spare and switched off ([CONNECT-19](connect-19.md))
+- One lost Modbus reply latches a turbine, with the default map ([CONNECT-2](connect-2.md))
+- A power cut undoes `tidal opcua distrust`, and `trust` ([CONNECT-3](connect-3.md))
+- An unlock erases the reason and date of a lock that is decided after it ([CONNECT-4](connect-4.md))
+- An unlock at a lagging gateway gets 200, and the lock stays ([CONNECT-5](connect-5.md))
+- A restart at a lagging gateway gets 200, and the stop that it names stays latched ([CONNECT-6](connect-6.md))
+- `tidal locks` says "No turbine is locked" after a lock was confirmed ([CONNECT-7](connect-7.md))
+- A leak at a turbine that has already tripped shows nowhere ([CONNECT-8](connect-8.md))
+- A PLC that reboots while a problem stands never gets its `safe` values ([CONNECT-9](connect-9.md))
 - A grouped alarm calls running turbines stopped, and shelving it silences their new stops ([CONSOLE-1](console-1.md))
+- Logging in to the console takes 16 s while the page's gateway hangs ([CONSOLE-10](console-10.md))
+- A turbine whose cold start is blocked has no Stop on its page ([CONSOLE-11](console-11.md))
+- The console's searches miss words that are on the screen ([CONSOLE-12](console-12.md))
+- In the console, a lost replica hides that a turbine is stopped ([CONSOLE-13](console-13.md))
 - The restart dialog hid an earlier cause, and released that stop ([CONSOLE-2](console-2.md))
+- A lock from the console does not go to the other gateway ([CONSOLE-3](console-3.md))
+- An export limit from the console is dropped, with no sign for 20 s ([CONSOLE-4](console-4.md))
+- The trail shows one successful restart twice, lastly as Unknown ([CONSOLE-6](console-6.md))
+- The trail puts an operator's orders under "a stranger" ([CONSOLE-7](console-7.md))
+- The console loses logbook text ([CONSOLE-8](console-8.md))
+- On a phone's Turbine page, a failed stop shows nothing in view ([CONSOLE-9](console-9.md))
+- A restore that cannot switch the law resets a turbine's parameters, and the parked turbine generates ([CUTS-1](cuts-1.md))
+- After a power cut in the upgrade, `restart --unproven` is refused beside a gateway of 3bddfc9d ([CUTS-3](cuts-3.md))
+- Under a library that is slow to start, a hand-back fails and blames a sound host's link ([CUTS-5](cuts-5.md))
+- After the plant's disk loses a `faulty_law` stop, a repeated rollout spreads that law ([CUTS-6](cuts-6.md))
 - Cycle numbers repeat if a turbine loses its disk while all its replicas are down ([CYCLE-1](cycle-1.md))
 - With one dead PLC, lifting the export limit takes the whole farm to zero ([DEADLINE-1](deadline-1.md))
 - A lower export limit at a cut-off gateway ends a rising ramp ([DEADLINE-2](deadline-2.md))
 - A gateway of 3bddfc9d beside this build loses the export ramp ([DEADLINE-3](deadline-3.md))
 - An abandoned switch of law applies after 1.4 s, and undoes a later one ([DEADLINE-4](deadline-4.md))
+- A limit whose sender has left is sent again, and undoes a later, lower one ([DEADLINE-5](deadline-5.md))
 - Slow gateway disks refuse every plain lower limit, and drains ([DEADLINE-6](deadline-6.md))
 - A burst of Modbus curtailments loses its newest, lowest one ([DEADLINE-7](deadline-7.md))
 - With dead PLCs at most turbines, an export order has no ramp ([DEADLINE-8](deadline-8.md))
+- A broken speed wire passed for good, and a lock braked the rotor at speed ([DEVICE-1](device-1.md))
 - A 32-bit word was rounded to tens ([DEVICE-11](device-11.md))
 - `tidal grow` fails for every real turbine, and blames sound replicas ([DEVICE-13, MOVES-8](device-13.md))
+- A turbine whose PLC died at speed cannot be retired ([DEVICE-14](device-14.md))
 - A torque limit in the map gets a healthy sensor blamed ([DEVICE-15](device-15.md))
+- The rules for stuck sensors stop healthy turbines whose speed sensor is coarse ([DEVICE-17](device-17.md))
+- A slow torque or power meter gets a healthy sensor called stuck ([DEVICE-18](device-18.md))
 - Restarted soon after a speed wire broke, a turbine never stopped again ([DEVICE-2](device-2.md))
 - One bad power sensor curtails the whole farm to zero ([DEVICE-3](device-3.md))
 - A locked, parked turbine had its brake released ([DEVICE-4](device-4.md))
 - A crash put a waiting map in force ([DEVICE-5](device-5.md))
 - A stuck power reading was shown and booked while parked ([DEVICE-6](device-6.md))
+- A restart moved a turbine whose sensor was still frozen ([DEVICE-7](device-7.md))
 - A frozen pitch sensor is never found while the turbine runs ([DEVICE-8](device-8.md))
 - Two maps could write one device's outputs ([DEVICE-9](device-9.md))
 - A sweep books time and lost energy twice if gateways' clocks differ ([DISKS-1](disks-1.md))
@@ -406,11 +367,26 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Two export limits in one hold keep turbines held, though no disk has gone back ([EXPORT-2](export-2.md))
 - A gateway that is still reading its ledger shows a lost export limit as off ([EXPORT-3](export-3.md))
 - Stores that cannot be read count as empty, and are then overwritten ([FIELD-1](field-1.md))
+- A map with an IPv6 device passes its checks, but the packaged service cannot reach it ([FIELD-10](field-10.md))
+- A library that is marked for an executable stack is refused, with the wrong cause ([FIELD-11](field-11.md))
 - A site that boots with one of its two networks down holds every turbine ([FIELD-2](field-2.md))
 - Two services on one machine race to convert its data, and one stays down ([FIELD-3](field-3.md))
 - An orderly stop during a short disk stall throws away the plant's proofs ([FIELD-4](field-4.md))
+- A library is silently denied a file, and runs with other settings ([FIELD-5](field-5.md))
+- A moment of full disk breaks the OPC UA trust list for good ([FIELD-6](field-6.md))
 - A ledger behind a symbolic link has the wrong file synced ([FIELD-8](field-8.md))
 - A gateway whose key is of another kind than its certificate starts, and serves nobody ([FIELD-9](field-9.md))
+- A late frame switches the law after its order has failed ([FRAMES-1](frames-1.md))
+- After any past move, one disk that cannot sync blocks the cold start ([FRAMES-2](frames-2.md))
+- One slow host blanks the signals in the status ([FRAMES-3](frames-3.md))
+- Late reports make a timed order start early at one turbine ([FRAMES-4](frames-4.md))
+- A late frame forces a cold start after its second ([FRAMES-5](frames-5.md))
+- A switch of law is answered `saved` from an old view, and is never made ([FRAMES-6](frames-6.md))
+- The unchanged repeat of a keyed order gets 422, once a gateway has taken half of it ([HISTORY-2](history-2.md))
+- A drained spare raises `spare_lost` when it is stopped ([HISTORY-3](history-3.md))
+- An orderly restart of the plant ends a rising export ramp ([HISTORY-4](history-4.md))
+- Each quick restart of a gateway moves all dates in its history back ([HISTORY-5](history-5.md))
+- The repeat of a keyed order calls `unknown` what its first answer called `saved` ([HISTORY-6](history-6.md))
 - A gateway's slow clock can hide an order that was given to old disks ([HOLD-1](hold-1.md))
 - An order that is saved just before a power cut can be lost with old disks ([HOLD-2](hold-2.md))
 - After old disks, a turbine runs on a parameter that a later order had replaced ([HOLD-3](hold-3.md))
@@ -423,10 +399,23 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After a rollback and a second upgrade, stale notes erased a trip's cause ([LATCH-2](latch-2.md))
 - A confirmation brought back a withdrawn law without asking ([LATCH-3](latch-3.md))
 - A held turbine showed its lost trip only now and then ([LATCH-6](latch-6.md))
+- A leaking library latches turbines that run the shipped law ([LIBRARY-1](library-1.md))
+- The way back from ROSCO breaks the export limit ([LIBRARY-10](library-10.md))
+- A switch of law during one bad reading drops the whole load ([LIBRARY-2](library-2.md))
+- `law install` ignores the site's signals, ratings and timing ([LIBRARY-3](library-3.md))
+- `law test` passes a library whose state outgrows its room, which then stops every turbine ([LIBRARY-4](library-4.md))
+- A library that slows to 0.4 ms briefly stops other turbines ([LIBRARY-5](library-5.md))
+- A timestamp in a library's log line latches the turbine ([LIBRARY-6](library-6.md))
+- Each blade's demand jumps while a reading is briefly bad ([LIBRARY-7](library-7.md))
+- There is no switch back from a library that two hosts lack ([LIBRARY-8](library-8.md))
+- Half of the promised heap is refused as a leak ([LIBRARY-9](library-9.md))
 - A wrong clock let a turbine run on a parameter that a saved order had replaced ([LISTED-1](listed-1.md))
 - After two histories, a confirmation could keep the earlier law or parameter ([LISTED-11](listed-11.md))
-- `restart --unproven` lifted a trip that only another gateway had seen ([LISTED-2](listed-2.md))
+- `restore --ledgers` exits with 0 with one copy, if a gateway is down ([LISTED-14](listed-14.md))
+- While it starts, a library may read any file that its user can ([LISTED-20](listed-20.md))
 - A process that hangs before its first answer is never killed ([LISTED-29](listed-29.md))
+- A port that is taken on one network keeps the whole host out ([LISTED-31](listed-31.md))
+- A stalled plant latches real turbines as "flow is stale" ([LISTED-44](listed-44.md))
 - Two of 4,000 simulated runs with old disks lost a turbine's saved limit ([LISTED-47](listed-47.md))
 - An audit empties the second gateway's disk before the first has caught up ([LISTED-48](listed-48.md))
 - An aborted rehearsal reports saved limits as lost ([LISTED-49](listed-49.md))
@@ -434,6 +423,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A drill accuses replicas that it has not yet paused ([LISTED-55](listed-55.md))
 - A drill's slow signals shorten its pause ([LISTED-56](listed-56.md))
 - The test of latched stops can pass without its own pause latching anything ([LISTED-57](listed-57.md))
+- A lock can be confirmed though the device has taken no write ([LISTED-6](listed-6.md))
 - The Modbus driver takes another unit's reply ([LISTED-9](listed-9.md))
 - After a restore, a safe stop's alarm can never be acknowledged ([MENDED-1](mended-1.md))
 - The last release's `tidal` cannot finish "Replace a dead host" at this build's gateways ([MENDED-10](mended-10.md))
@@ -445,10 +435,20 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - One boot with a slow clock at an only gateway revokes an old token, for good ([MENDED-4](mended-4.md))
 - With one gateway of three dead and one restarted, no session can revoke a stolen token ([MENDED-5](mended-5.md))
 - The last gateway of three refuses a farm's curtailment, and its stop, if one turbine is already lower ([MENDED-6](mended-6.md))
+- A drain moves its replicas to a drained spare, and one failure then stops the farm ([MENDED-7](mended-7.md))
 - A drain that was ended during a rollback is back after the next upgrade, and bars other drains ([MENDED-8](mended-8.md))
 - A restore brings back a drain that had ended ([MENDED-9](mended-9.md))
 - `tidal grow` starts new turbines in a farm where none is running ([MOVES-1](moves-1.md))
+- A repeated drain says that a dead spare runs the replicas ([MOVES-10](moves-10.md))
+- The replicas of a host that was undrained while off never return ([MOVES-11](moves-11.md))
+- `tidal grow` refuses its own plan as an "unsound schedule" ([MOVES-12](moves-12.md))
+- The doctor fails on a plant whose turbines are all retired ([MOVES-13](moves-13.md))
+- One unfit spare keeps the sound spare from ever taking over ([MOVES-2](moves-2.md))
 - A stage puts replicas on a drained host, so two drains stop a turbine ([MOVES-3](moves-3.md))
+- The drain of a host that a spare has replaced holds nothing ([MOVES-4](moves-4.md))
+- An interrupted `tidal retire --turbine` can never be finished by repeating it ([MOVES-5](moves-5.md))
+- After a second network is added, the loss of network 0 leaves nobody able to stop a turbine ([MOVES-6](moves-6.md))
+- A drain takes another zone's spare, though its own zone's holds nothing ([MOVES-7](moves-7.md))
 - After old disks, a keyed start that is sent just before the cold start is saved under a lock ([NEW-1](new-1.md))
 - Gateways that lost their disks confirm a cold start without a lock that they have just shown ([NEW-10](new-10.md))
 - Three sound disks needed an engineer, if the newest had missed a generation that only its peer remembered ([NEW-100](new-100.md))
@@ -792,33 +792,78 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - On a machine that withholds CPU, a request is dated after it arrived ([NOISE-4](noise-4.md))
 - The repeat of a keyed order is answered before a slow disk has its outcome ([NOISE-5](noise-5.md))
 - A plant whose disk fails as it starts stays down after the disk has recovered ([PROMISES-15](promises-15.md))
+- A reboot of the plant and two hosts puts units an hour apart ([RAISE-1](raise-1.md))
+- One start on empty folders makes the gateways raise the format, and ends the rollback ([RAISE-2](raise-2.md))
+- A held turbine drops the limits beside a stop, and the answer does not say so ([RAISE-3](raise-3.md))
+- Over a path of 300 ms no law is switched, and sound replicas are blamed ([RAISE-4](raise-4.md))
 - Writes between reads made a healthy device stale ([READINGS-1](readings-1.md))
 - After a driver was deployed, a crash kept the plant down ([READINGS-2](readings-2.md))
 - A mended sensor with a small offset could never restart ([READINGS-3](readings-3.md))
 - A rotor that its PLC stopped during an outage got its sensor blamed ([READINGS-4](readings-4.md))
 - An upgrade kept down a plant with a 32-bit counter ([READINGS-5](readings-5.md))
+- A stall of the plant confirms a lock that the PLC refused ([READINGS-7](readings-7.md))
 - A lock was confirmed at a PLC that had been found frozen ([READINGS-8](readings-8.md))
+- A restart just after the service's moves a turbine with a frozen sensor ([READINGS-9](readings-9.md))
 - A gateway shows a lower revision than it has just acknowledged for a key ([RECORD-3](record-3.md))
 - `tidal set --run` undoes a stop that was saved after a gateway had the order ([RECORD-4](record-4.md))
 - A stop with a limit applies twice under one id, and undoes a later run ([RETEST-1](retest-1.md))
 - One high reading of a slow speed sensor latches its turbine ([RETEST-11](retest-11.md))
+- A power that freezes with the speed stays good at a parked turbine ([RETEST-12](retest-12.md))
+- A demand that takes 110 ms to write starves the heartbeat, and the status shows nothing ([RETEST-13](retest-13.md))
+- A spare "may be stopped" while a drained host's replicas move to it ([RETEST-14](retest-14.md))
+- An abandoned confirmation switches the law after a later one kept it ([RETEST-2](retest-2.md))
+- With a smoothed power reading, a turbine stays far above a lowered limit at peak torque, or latches ([ROTOR-1](rotor-1.md))
+- A speed reading that halves, with a power computed from it, runs the rotor at twice its rated speed ([ROTOR-2](rotor-2.md))
+- A driver that crashes comes back as whatever library is on the disk ([ROTOR-3](rotor-3.md))
+- A restart of the service forgets a frozen signal of one's own ([ROTOR-4](rotor-4.md))
+- Asking again for a slow signal makes the sound inputs stale, and latches the turbine ([ROTOR-5](rotor-5.md))
+- A slow power meter and a flow meter that reads high get a sound speed sensor called stuck ([ROTOR-6](rotor-6.md))
+- A turbine that gives 3% more than the law assumes never gets a lower export limit ([SHIFT-1](shift-1.md))
+- With house load, the farm stays well under a low export limit, and shares it unevenly ([SHIFT-2](shift-2.md))
+- Each export order makes a falling ramp skip 0.5% ([SHIFT-3](shift-3.md))
+- Under an export limit, a turbine's start is missing from the lost energy ([SHIFT-4](shift-4.md))
+- An export limit with a very fast ramp raises `export_exceeded` for a farm that obeys it ([SHIFT-5](shift-5.md))
+- History gives the mean of an earlier span than was asked for ([SHIFT-6](shift-6.md))
 - Replacing the gateways' disks in turn loses the energy records ([STORED-1](stored-1.md))
 - A restore exits with 0 without a held turbine's limits, and the turbine then runs uncurtailed ([STORED-2](stored-2.md))
 - A gateway left out of the upgrade from format 10 brings back a replaced export limit ([STORED-3](stored-3.md))
 - After a total loss, a restore acknowledges an alarm that nobody has seen ([STORED-4](stored-4.md))
+- After the upgrade from format 10, a gateway never gets the energy that it lacked ([STORED-6](stored-6.md))
+- A site that once rolled back from format 11 loses its export limit in the upgrade, and every turbine is held ([STORED-7](stored-7.md))
+- `tidal upgrade` says that every host runs the new build while the spare runs the old one ([STORED-8, MOVES-9](stored-8.md))
 - A backup that lacks turbines is not named `.partial`, unless its name was taken ([STORED-9](stored-9.md))
 - One slow host silences the healthy replicas on the other hosts ([STRESS-2](stress-2.md))
 - A plant with a slow clock source rejects timely votes, and makes safe stops ([STRESS-3](stress-3.md))
 - Every step of a plant's wall clock costs all its turbines a cycle ([STRESS-4](stress-4.md))
 - A drain or a raise of the format in a hold made the confirmation drop the saved law ([TOOLS-1](tools-1.md))
+- A stage silently undoes a config edit that was reloaded while it ran ([TOOLS-10](tools-10.md))
+- Growth rewrites the gaps and coverage of periods that were finished ([TOOLS-11](tools-11.md))
+- `stop-and-upgrade.yml` stops the whole site for a package that it cannot install ([TOOLS-12](tools-12.md))
+- Old disks lower a raised format, and the confirmation leaves it so ([TOOLS-13](tools-13.md))
+- `retire --host` advises a retirement that `retire --turbine` refuses ([TOOLS-14](tools-14.md))
+- With two gateways apart, a backup lacks what the other saved, and is called whole ([TOOLS-2](tools-2.md))
+- A restore silently loses every token of an account that was made again ([TOOLS-3](tools-3.md))
+- `tidal law remove` deletes the saved library of a held turbine ([TOOLS-4](tools-4.md))
+- `rotate-keys.yml` starts a plant that was stopped on purpose, and its turbines run ([TOOLS-5](tools-5.md))
+- `upgrade.yml` ends a maintenance drain, so two drained hosts stop the farm ([TOOLS-6](tools-6.md))
+- `laws.yml -e remove=` deletes the last copies of a library that turbines run ([TOOLS-8](tools-8.md))
+- `tidal init` takes a hand-written stage, and the reload latches turbines ([TOOLS-9](tools-9.md))
 - The checker takes a disk for emptied that was only corrupted ([TRACED-1](traced-1.md))
 - The checker credits a former host's decisions to the spare ([TRACED-2](traced-2.md))
 - Replacing a gateway's disk by the manual's rule loses trail entries ([TRACED-3](traced-3.md))
 - A confirmation that had timed out started held turbines long afterwards ([UNIT-3](unit-3.md))
+- A plant whose data disk is unmounted in service exits for good, and its turbines stop ([UPKEEP-1](upkeep-1.md))
+- Once this build is installed, a running service of the last release cannot start a library ([UPKEEP-2](upkeep-2.md))
+- A restore takes its own stop for an operator's, leaves the turbine stopped, and exits with 0 ([UPKEEP-3](upkeep-3.md))
+- New turbines move to a drained spare ([UPKEEP-4](upkeep-4.md))
+- While an undrained host is off, the next drained host does not get its replicas back ([UPKEEP-6](upkeep-6.md))
 - A lower export limit is never written, and is called replaced ([WITNESS-1](witness-1.md))
+- A held unit takes a higher limit that comes beside a stop ([WITNESS-10, RECORD-1](witness-10.md))
 - After a raise of the export limit, one dead unit keeps another held ([WITNESS-11](witness-11.md))
 - A confirmation dropped all saved parameters if the present law did not use one ([WITNESS-3](witness-3.md))
 - An order to run that was given up starts a turbine when its hold ends ([WITNESS-4](witness-4.md))
 - A later export order drops the saved ramp ([WITNESS-5](witness-5.md))
 - The repeat by id of a bulk order names a false common start ([WITNESS-6, RECORD-2](witness-6.md))
+- With an Idempotency-Key, a parameter that the law lacks is `saved` ([WITNESS-7](witness-7.md))
 - Removing a dead gateway held every turbine ([WITNESS-8](witness-8.md))
+- One gateway's read-only disk holds the whole farm, for an export limit that was never set ([WITNESS-9, FIELD-7](witness-9.md))

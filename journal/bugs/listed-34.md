@@ -4,7 +4,7 @@
 
 **Found by:** a review of the project's own record ([gateway-cost](../gateway-cost.md), [separate-servers](../separate-servers.md), [durable-before-ordered](../durable-before-ordered.md)). It rests on that record, and has not been reproduced since.
 
-**Showed:** That was seen at 2,000 turbines, and at 200 TLS connections a second. Checking a full trail takes 75 s, and an upgrade waits 60. That breaks C12, O8 and G6.
+**Showed:** That was seen at 2,000 turbines, and at 200 TLS connections a second. Checking a full trail takes 75 s, and an upgrade waits 60. That breaks C12, O8 and G6. On a machine that was also compiling, `PromisesHoldUnderLoadAndFaults` once got no answers for 100 s. Its judge then found 12 revisions with no request. Those that we looked at fell in that time, in which it could not date requests. That is not traced further.
 
 **Cause:** One loop does all the work (src/gateway/http/event_loop.cpp), and clients that time out connect again.
 

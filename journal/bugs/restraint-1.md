@@ -10,6 +10,6 @@
 
 **Fix:** The fixes of [ROTOR-1](rotor-1.md) and [ROTOR-6](rotor-6.md) made it rarer. The restraint stays, since without it 2,589 of 13,440 failures overspeeded the rotor.
 
-**Test:** None yet. The trial of sound rotors only bounds how long they are restrained.
+**Test:** `EachDevice.DISABLED_IsHardlyRestrainedEvenWhileItsSoundReadingLags`: with a sensor that measures twice a second it is restrained for 3.09 s, and may be for 2.
 
 **Cost:** none

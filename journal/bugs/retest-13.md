@@ -12,4 +12,4 @@
 
 **Test:** `RequestSchedule.FeedsTheWatchdogThoughADemandTakesOverHalfOfItsTime` and `Check.CountsTheRequestsOfADemand`.
 
-**Cost:** With so slow a device, writes take more than half of the time, and values grow older.
+**Cost:** With so slow a device, writes take more than half of the time, and values grow older. A site that keeps this map gets stale inputs, and so a stop, by our reading. The case was rerun only with a `stale_after_ms` of 750: 37 trips of the watchdog before, and none now.

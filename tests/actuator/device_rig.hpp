@@ -92,6 +92,7 @@ class DeviceRig {
   double top_speed_rad_s = 0;
   double top_braked_rad_s = 0;  // at which the PLC was told to brake
   Duration overruled_for{};     // with more torque than was demanded, and for no need
+  Duration restrained_for{};    // whatever the reading
 
  private:
   [[nodiscard]] SignalSet signals() const {
@@ -112,6 +113,7 @@ class DeviceRig {
     if (const auto outputs = control.advance(cycle, demand)) {
       written = Demand{(*outputs)[0] / 1e3, 1.0 * (*outputs)[1], (*outputs)[2] != 0};
       const bool reads_true = rotor.speed_rad_s() < control.speed_rad_s() + 0.06;
+      if (written->torque_nm > demand.torque_nm + 1) restrained_for += cycle;
       if (reads_true && written->torque_nm > demand.torque_nm + 1) overruled_for += cycle;
       if (written->brake) top_braked_rad_s = std::max(top_braked_rad_s, rotor.speed_rad_s());
     }

@@ -72,9 +72,9 @@ TEST_P(EachDevice, StartsNoRunawayIfItsSpeedLosesPulses) {
   }
 }
 
-TEST_P(EachDevice, IsNotStoppedAndHardlyRestrainedWhileItIsHealthy) {
+void expect_no_stop_and_little(Duration DeviceRig::*restraint, const auto& device) {
   for (const double turbulence : {0.0, 0.005, 0.05}) {
-    DeviceRig rig{GetParam(), {.turbulence = turbulence}};
+    DeviceRig rig{device, {.turbulence = turbulence}};
     for (const std::int32_t speed_limit_urad_s : {1'204'000, 430'000, 1'204'000}) {
       rig.setpoints.speed_limit_urad_s = speed_limit_urad_s;
       for (const int limit_w : {30'000, 500'000, 0, 250'000, -1, 30'000}) {
@@ -83,8 +83,16 @@ TEST_P(EachDevice, IsNotStoppedAndHardlyRestrainedWhileItIsHealthy) {
         ASSERT_FALSE(rig.stops_within(1min)) << rig.reason() << " at " << limit_w;
       }
     }
-    EXPECT_LE(in_s(rig.overruled_for), 2) << turbulence;
+    EXPECT_LE(in_s(rig.*restraint), 2) << turbulence;
   }
+}
+
+TEST_P(EachDevice, IsNotStoppedAndHardlyRestrainedWhileItIsHealthy) {
+  expect_no_stop_and_little(&DeviceRig::overruled_for, GetParam());
+}
+
+TEST_P(EachDevice, DISABLED_IsHardlyRestrainedEvenWhileItsSoundReadingLags) {
+  expect_no_stop_and_little(&DeviceRig::restrained_for, GetParam());
 }
 
 TEST(ASmoothedPower, NeitherStopsNorRestrainsAHealthyTurbine) {

@@ -75,7 +75,7 @@ TEST_F(APlantsRestart, NeedsOneCommandAfterACutWithNoWarningWhichLeavesOtherStop
   ASSERT_TRUE(shows(0, "/stop/cause", "unproven"));
   ASSERT_TRUE(shows(1, "/stop/cause", "no_majority"));
   EXPECT_THAT(tidal({"restart", "--unproven"}),
-              HasSubstr("turbine A02: skipped: no safe stop with that cause is latched"));
+              HasSubstr("turbine A02: skipped: it stays stopped for no_majority"));
   EXPECT_TRUE(shows(0, "/condition", "commanded"));
   EXPECT_TRUE(shows(1, "/stop/cause", "no_majority"));
 }
