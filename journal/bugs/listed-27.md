@@ -10,6 +10,6 @@
 
 **Fix:** None yet. To try: find out which. Do not remove that block, which mended [LISTED-47](listed-47.md).
 
-**Test:** `tests/open_bugs/unit/a_unit_stays_blocked_after_forced_starts.py`.
+**Test:** `tests/open_bugs/unit/a_unit_stays_blocked_after_forced_starts.py`. In format 13 that scenario recovers. Why is not traced, so the bug stays open.
 
 **Cost:** none

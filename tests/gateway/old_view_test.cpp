@@ -21,7 +21,7 @@ class ALaggingGateway : public MaintenanceLocks {
     let_hear(false);
     report(1, change);
     pass(110ms);
-    const auto answer = begin(erin, path, body, 1);
+    auto answer = begin(erin, path, body, 1);
     pass(20ms);
     let_hear(true);
     return answer;

@@ -189,7 +189,8 @@ TEST_F(TheReplayOfALibrary, FindsOneCommandThatIsOffByOneNewtonMetre) {
 
 // As if all three replicas had agreed on the results of some other library.
 TEST_F(TheReplayOfALibrary, FindsCommandsThatTheLibraryWouldNotHaveGiven) {
-  libraries.at(0).files = {law::quirky_library, folder.with_quirk("wants_everything")};
+  libraries.at(0).files = law::gather_files(
+      law::quirky_library, folder.with_quirk("wants_everything"), law::host_options);
   EXPECT_THAT(summarize(verdict()), AllOf(HasSubstr("P1 BROKEN"), HasSubstr("the replay gives")));
 }
 

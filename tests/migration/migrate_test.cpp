@@ -290,6 +290,7 @@ TEST(OldExportOrder, FromAfterARollbackOutranksAllThatWereNumbered) {
   std::array<std::string, 4> bodies{R"({"ordinal":1})", R"({"ordinal":900})", R"({"ordinal":800})",
                                     R"({"ordinal":1})"};
   std::vector<ExportOrderRow> orders;
+  orders.reserve(bodies.size());
   for (std::string& body : bodies) orders.push_back({{std::ssize(orders), 7}, &body});
   number_orders_since_rollback(orders);
   EXPECT_EQ(bodies[0], R"({"ordinal":1})");
