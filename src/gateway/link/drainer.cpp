@@ -301,8 +301,9 @@ std::vector<NodeId> replicas_of_host(HostId host, const ArrayView& array, const 
                                      LocalTime now) {
   std::vector<NodeId> replicas;
   // The next stage may give such a host a replica of any unit.
-  const bool is_idle =
-      schedule.config.hosts[host].role == HostRole::active && schedule.replicas_on(host).empty();
+  const bool is_idle = host < schedule.config.hosts.size() &&
+                       schedule.config.hosts[host].role == HostRole::active &&
+                       schedule.replicas_on(host).empty();
   for (const TurbineId turbine : array.numbers().in_service()) {
     const TurbineView view = array.turbine(turbine, now);
     const UnitHosts replica_hosts = replica_hosts_of(turbine, view, schedule);

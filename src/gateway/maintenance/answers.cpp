@@ -119,7 +119,8 @@ MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draini
   }
 
   const auto host_in = [&](const DrainObstacle& obstacle) {
-    return obstacle.host ? *obstacle.host : replica_hosts[obstacle.turbine][obstacle.index];
+    if (obstacle.host) return *obstacle.host;
+    return obstacle.index == no_replica ? host : replica_hosts[obstacle.turbine][obstacle.index];
   };
   const bool refused = result.outcome == DrainOutcome::refused;
   MaintenanceAnswer answer{refused ? HttpStatus::conflict : HttpStatus::gateway_timeout};
