@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-93 are open. Of those, 43 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+94 are open. Of those, 43 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (49)
 
@@ -61,7 +61,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After a hand-back, a spare is shown as drained, and still takes over ([UPKEEP-5](upkeep-5.md), no test yet)
 - An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md), no test yet)
 
-## Open: not reached (44)
+## Open: not reached (45)
 
 **Found since the audit**
 - A unit on three empty disks starts in format 13, though its site has not been raised ([FORMAT-1](format-1.md), no test yet)
@@ -97,6 +97,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Tests skip without root, real time or ROSCO, and the trials are out of date ([LISTED-65](listed-65.md), no test yet)
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md), no test yet)
 - A keyed order can apply twice ([LISTED-8](listed-8.md))
+- Four planted bugs are no longer caught by their tests ([PLANTED-1](planted-1.md))
 - The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md), no test yet)
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
