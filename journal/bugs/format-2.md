@@ -1,6 +1,6 @@
 # FORMAT-2: A held turbine drops a lower limit beside a stop, if the other limit is higher
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of format 13 ([RAISE-3](raise-3.md)), and a second reading of the promises.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The fix of [WITNESS-10](witness-10.md). A receipt can say only that all limits were left out (`omission_for` in src/core/unit/setpoint_state.cpp).
 
-**Fix:** None yet. To try: give the receipt a bit for each limit.
+**Fix:** A held unit leaves out only the limit that would rise. Its receipt and the answer's detail say which.
 
-**Test:** None yet. The tests of format 13 demand today's answer.
+**Test:** `AStopWithALimit.TakesTheLowerOfTwoAlongInAHoldWhicheverThatIs`.
 
 **Cost:** none

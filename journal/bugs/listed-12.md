@@ -1,6 +1,6 @@
 # LISTED-12: At horizon 3 a deputy carries out an order that the unit then drops, or takes again
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([format-12-review](../format-12-review.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/core/actuator/actuator.cpp obeys a deputy for up to three cycles that no pair has confirmed.
 
-**Fix:** None yet. To try: delay orders by three cycles at that horizon.
+**Fix:** From format 13, a unit with deputies starts each revision, switch of law and end of a hold as many cycles later as the horizon is long. A lone vote is obeyed in that cycle only if a pair has had the order. [The design](../one-survivor.md#orders-and-deputies).
 
-**Test:** `tests/open_bugs/unit/a_deputy_carries_out_an_order_that_is_then_dropped.py`.
+**Test:** `Setpoints.ThatADeputyHasCarriedOutAreNeverDropped` and `Dispatch.ToALargeFarmStartsInOneCycleWithDeputiesToo`.
 
-**Cost:** none
+**Cost:** At horizon 3 every order, a stop too, starts 30 ms later. A lock does not. Sites without deputies pay nothing.

@@ -1,6 +1,6 @@
 # LISTED-13: Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([CYCLE-1](cycle-1.md), [resumption](../resumption.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,10 @@
 
 **Cause:** No disk that is left has the reserved cycles (src/core/clock/reserved_cycles.hpp).
 
-**Fix:** None yet. To try: reserve cycles on empty disks too, and leap past what the gateways have seen.
+**Fix:** Each gateway keeps a cycle that the unit has not reached, and a cold start on empty or old disks leaps past it. That mends the first case. [The design](../one-survivor.md#empty-disks).
 
-**Test:** `tests/open_bugs/cluster/cycles_repeat_after_the_plant_and_hosts_lose_their_disks.py`.
+What remains: cycles repeat if the gateways' disks are lost too, or if the only gateway that has one stays away while another answers. No fix is possible for the first, since no bit is left that differs from a new site's. For the second, the unit could only wait for every gateway. But an engineer leaves a dead one out by a confirmation, which takes a running unit, so the turbine could then never start. P1 has always had the condition that the turbine or its replicas keep their disks.
 
-**Cost:** none
+**Test:** `AUnit.DISABLED_CommandsNoCycleAgainThoughEveryDiskIsLost`. `AUnit.CommandsNoCycleAgainIfOnlyAGatewayKeepsItsDisk` guards the rest.
+
+**Cost:** A gateway saves its witness's notes every half hour.

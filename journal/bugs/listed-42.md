@@ -8,7 +8,7 @@
 
 **Cause:** A clock counts as synchronized only while it hears a peer (src/core/clock/array_clock.hpp, proof 2).
 
-**Fix:** None yet. To try: relay through the turbine, or through a peer.
+**Fix:** None. We hold that it breaks no promise. A replica that is cut off from anyone counts as failed, so here all three have, and P6 demands the stop. P5 forbids a vote on the turbine's clock alone, since a replica could not then tell its own fault from the turbine's. To go on would take a new capability: clock readings, heartbeats and checkpoints that are relayed through the turbine.
 
 **Test:** `tests/open_bugs/cluster/hosts_that_lose_each_other_stop_a_turbine_that_all_reach.py`.
 

@@ -1,6 +1,6 @@
 # LISTED-7: Orders that are saved after a start was forced during a move can be lost
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([sample-log](../sample-log.md), [spec/sample-log/README.md](../../spec/sample-log/README.md)). It rests on that record, and has not been reproduced since.
 
@@ -8,8 +8,8 @@
 
 **Cause:** A force in src/core/unit/base_search.cpp may pass over the last copy of those orders.
 
-**Fix:** None yet. To try: check that the gateways' witnesses notice every such loss, and hold the turbine.
+**Fix:** None is possible in the unit. The loss that remains in the model needs no move: an order is on two disks, one is emptied, and an engineer forces a start without the other. No disk that takes part has the order, and the promises except a setpoint that an engineer so overrides. But the loss does not pass unnoticed. `saved` is answered only once a gateway has a copy, that gateway objects to any generation which does not descend from it, whatever its hosts, and the turbine stays held until a confirmation retakes the order.
 
-**Test:** None yet. It has shown only in the model, which has no witnesses.
+**Test:** `AUnit.DISABLED_KeepsASavedOrderThroughAForceAndAnEmptiedDisk`. `AUnit.HoldsItsTurbineIfAForceAndAnEmptiedDiskHaveLostASavedOrder` shows that a gateway notices.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # UNIT-2: Cycles are commanded twice if the plant loses its disk and a host that was away boots first
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of replicas and the turbine's log.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `resumption` is only a clock's first guess (src/core/unit/replica.cpp). Any running clock overrides it, and cold starts ignore it.
 
-**Fix:** If the turbine's disk is empty, or from an earlier generation, a cold start begins after the resumption that each replica found on its disk. That mends the case, and needs no raise of the format. To do so after every restart of the turbine caused [RAISE-1](raise-1.md). So, by the code, cycles can still repeat if the plant gets a copy of its disk that is over an hour old but of the present generation.
+**Fix:** If the turbine's disk is empty, or from an earlier generation, a cold start begins after the resumption that each replica found on its disk. To do so after every restart of the turbine caused [RAISE-1](raise-1.md). From format 13 it also does so after any other disk, unless a replica has run on, the disk was written at the end of the unit's last run, or the time is already within half an hour of the resumption. That needs a plant of this build. [The design](../one-survivor.md#empty-disks).
 
-**Test:** None yet. What is open has not been reproduced. `AUnit.CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo` guards the rest.
+**Test:** `AUnit.CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo`, `AUnit.CommandsNoCycleAgainThoughItsTurbineHasAnOldDiskOfItsGeneration` and `AUnit.KeepsTheTimeOfOtherUnitsIfAllOfItRestartsInGoodOrder`.
 
-**Cost:** If a plant loses its disk and two of a unit's hosts restart, that unit's cycles leap by up to an hour, even if another clock has kept the time.
+**Cost:** A unit's cycles leap by up to an hour, even if other units have kept the time, if its plant loses its disk as two of its hosts restart, or stops without warning as all three do.

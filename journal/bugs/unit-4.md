@@ -1,6 +1,6 @@
 # UNIT-4: With one host dead, another's reboot blocks its units, which then take no restart or lock
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of replicas and the turbine's log.
 
@@ -8,8 +8,8 @@
 
 **Cause:** After 256 cycles without a pair the turbine ends the run (src/core/actuator/sample_log.cpp), though the survivor is current. The survivor then sets its state aside, and gives no checkpoint.
 
-**Fix:** None yet. To try: keep the run while a member follows it.
+**Fix:** While a run has no base, the turbine's samples name its last pair. A member that has stepped so far has all that was confirmed, so the next base comes from it alone. [The design](../one-survivor.md). The plant must have been restarted with this build.
 
-**Test:** `tests/open_bugs/unit/two_replicas_cannot_be_restarted_after_one_host_rebooted_while_another_is_dead.py`.
+**Test:** `AUnit.TakesARestartOnceOneOfTwoDeadReplicasIsBackHoweverLongThatTakes` and `AUnit.DoesNotGoOnFromOneSurvivorThatHasMissedAPair`.
 
-**Cost:** none
+**Cost:** One more byte in each sample. A turbine's side that speaks only format 12 cannot name its last pair.

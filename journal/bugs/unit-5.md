@@ -1,6 +1,6 @@
 # UNIT-5: A leader that is cut from the gateways takes 50 orders a second, and the rest expire
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of replicas and the turbine's log.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Followers forward only their oldest request, and repeat it until the log shows it (src/core/unit/request_queue.cpp).
 
-**Fix:** None yet. To try: forward up to `requests_per_cycle` in a wake, and others in the next.
+**Fix:** A follower forwards up to twelve requests in a wake, each once, and only one of the earlier ones again.
 
-**Test:** `tests/open_bugs/unit/orders_expire_while_the_leader_is_cut_from_the_gateways.py`.
+**Test:** `Setpoints.AreAllSavedAtABusyUnitWhoseLeaderIsCutFromTheGateways`.
 
-**Cost:** none
+**Cost:** A leader that is behind with its requests gets each twice more.

@@ -1,6 +1,6 @@
 # UNIT-6: One slow disk, the leader's, makes a busy unit refuse orders
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of replicas and the turbine's log.
 
@@ -8,8 +8,8 @@
 
 **Cause:** An applied request stays queued until this replica's own disk has it (src/core/unit/request_queue.cpp). The 256 places fill, and new requests are dropped.
 
-**Fix:** None yet. To try: let applied requests give way in a full queue, or hand over the lead.
+**Fix:** In a full queue, a request that is decided gives way to a new one. Its gateway sends it again if it still needs this replica's answer.
 
-**Test:** `tests/open_bugs/unit/orders_expire_while_the_leaders_disk_is_slow.py`.
+**Test:** `Setpoints.AreAllSavedAtABusyUnitWhoseLeadersDiskIsSlow`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # UPKEEP-5: After a hand-back, a spare is shown as drained, and still takes over
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the fixes to the operator's tools.
 
@@ -8,10 +8,8 @@
 
 **Cause:** `follow_move` in src/core/unit/membership.cpp drops the drain in each unit whose replica leaves the spare, and the other units keep it. `count_drain` in src/gateway/monitoring/snapshot.cpp calls an unused host drained if any one unit has its drain.
 
-**Fix:** Such a spare is now shown as partly drained.
+**Fix:** From format 13, the note that seats a replica says whether the drained host is a spare, and the step then keeps that drain. Before the raise, such a spare is shown as partly drained.
 
-What remains: the hand-back still ends the drain in the units that leave the spare, so they may use it again until the drain is repeated. To try: have the step keep a spare's drain when its replica leaves.
-
-**Test:** None yet. The first case judged only the status, and now passes. `ADrainOfAnUnusedHost.ShowsAsPartialIfAUnitLacksIt` guards the status.
+**Test:** `ASpare.StaysDrainedOnceItHasHandedItsReplicasBack` and `ADrainOfAnUnusedHost.ShowsAsPartialIfAUnitLacksIt`.
 
 **Cost:** none

@@ -123,7 +123,7 @@ asio::awaitable<IssuedOrder> issue(GatewayPool& gateways, CycleEstimate& estimat
       submission.known_stops.push_back(now.known_stops[turbine]);
     }
   }
-  submission.start = start_for(submission, cycles);
+  submission.start = start_for(submission, cycles, now.horizon_cycles);
 
   const Cycle common = common_cycle(submission, cycles);
   const std::int64_t delay = hedge_delay_cycles_for(submission, common);

@@ -85,6 +85,16 @@ TEST(ASpare, ThatIsDrainedGetsNoReplicaThoughEveryGatewayIsDead) {
   EXPECT_EQ(moves_to(4, run), 3);
 }
 
+TEST(ASpare, StaysDrainedOnceItHasHandedItsReplicasBack) {
+  const auto run = play(R"({at_s = 0.2, do = "kill", target = "host:0", for_ms = 2300},
+      {at_s = 3, do = "drain", target = "host:3"},
+      {at_s = 4, do = "hand_back", target = "host:0"},
+      {at_s = 6, do = "kill", target = "host:0"})",
+                        {.duration_s = 9, .spares = 1});
+  EXPECT_EQ(moves_to(0, run), 1);
+  EXPECT_EQ(moves_to(3, run), 1);
+}
+
 TEST(ASpare, IsNeverDrainedAlongWithAHostThatWouldMoveThere) {
   for (int after_ms = 100; after_ms < 400; after_ms += 50) {
     const auto run = play(fmt::format(R"({{at_s = 0.5, do = "drain", target = "host:3"}},

@@ -54,6 +54,70 @@ TEST(Setpoints, AreSavedThoughTheLeaderIsCutFromTheGatewaysAndFromAFollower) {
   }
 }
 
+// Returns how many of 700 a second are not saved.
+std::int64_t unsaved_at_a_busy_unit(std::string_view fault) {
+  Scenario scenario = scenario_with(fault, {.setpoints_per_s = 700});
+  scenario.operators.setpoints_until = scenario.duration;
+  scenario.duration += 2s;  // for the last answers
+  const auto figures = play(scenario).report.figures;
+  EXPECT_GT(figures.setpoints_saved, 1'800);
+  return figures.setpoints_refused + figures.setpoints_unknown;
+}
+
+TEST(Setpoints, AreAllSavedAtABusyUnitWhoseLeaderIsCutFromTheGateways) {
+  EXPECT_EQ(unsaved_at_a_busy_unit(
+                R"({at_s = 0.5, do = "cut", target = "leader:0", from = "gateway:all"})"),
+            0);
+}
+
+TEST(Setpoints, AreAllSavedAtABusyUnitWhoseLeadersDiskIsSlow) {
+  EXPECT_EQ(unsaved_at_a_busy_unit(
+                R"({at_s = 0.5, do = "slow_disk", target = "leader:0", delay_ms = 1500})"),
+            0);
+}
+
+// Only host 0 hears the plant for three cycles, and both then restart.
+TEST(Setpoints, ThatADeputyHasCarriedOutAreNeverDropped) {
+  Scenario scenario = scenario_with(R"(
+      {at_s = 1, do = "cut", target = "plant", from = ["host:1", "host:2"], one_way = true, for_ms = 30},
+      {at_s = 1.028, do = "kill", target = "plant", for_ms = 50},
+      {at_s = 1.028, do = "kill", target = "host:0", for_ms = 400})",
+                                    {.duration_s = 4, .setpoints_per_s = 100, .horizon_cycles = 3});
+  std::int64_t by_deputies = 0;
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    const auto run = play(scenario);
+    const UnitEvidence& unit = run.evidence.units.at(0);
+    const DecisionHistory history{unit};
+    for (const CommandRecord& command : unit.commands) {
+      if (command.verdict != Verdict::accepted || !command.is_solo()) continue;
+      ++by_deputies;
+      // The revision as the deputy knew it must be the one that the unit has kept.
+      const auto is_kept = [&](const Recorded<RevisionAssigned>& each) {
+        return each.revision == command.revision && each.start <= command.cycle &&
+               std::ranges::any_of(history.steps(), [&](const HistoryStep& step) {
+                 return step.record->hash == each.step;
+               });
+      };
+      EXPECT_TRUE(std::ranges::any_of(unit.revisions, is_kept)) << "seed " << scenario.seed;
+    }
+  }
+  EXPECT_GT(by_deputies, 20);
+}
+
+TEST(Dispatch, ToALargeFarmStartsInOneCycleWithDeputiesToo) {
+  Scenario scenario =
+      scenario_with("", {.turbines = 100, .hosts = 10, .duration_s = 1.5, .horizon_cycles = 3});
+  scenario.operators.dispatch_hz = 2;
+  const auto run = play(scenario);
+  const auto is_dispatch = [](const Requested& one) { return one.named_start != Cycle{}; };
+  EXPECT_GE(count_requests(run, is_dispatch), 200);
+  EXPECT_EQ(count_requests(run,
+                           [&](const Requested& one) {
+                             return is_dispatch(one) && one.start != one.named_start;
+                           }),
+            0);
+}
+
 TEST(Setpoints, ForTheHottestTurbineAreNotRefusedAtASlowCycle) {
   Scenario scenario = scenario_with("", {.duration_s = 60, .setpoints_per_s = 40});
   scenario.timing.cycle = 20ms;

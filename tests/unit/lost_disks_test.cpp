@@ -46,6 +46,16 @@ class AUnit : public testing::Test {
     restart_replicas(true);
     unit.perform(Restart{turbine_node_index, turbine_keeps_disk});
   }
+  // The rig has no other units, so its clocks' first guesses are set to the time that those keep.
+  void restart_among_running_clocks(TurbineDiskState disk, Cycle now) {
+    const Cycle resumption = unit.rig().disk(0).value().resumption;
+    restart_replicas(true);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+      unit.rig().step_clock(index, -10ms * (resumption - now));
+    disk.ceiling = now;
+    unit.rig().restart_turbine(disk);
+    run(8s);
+  }
   Latch latch_a_stop() {
     for (const Duration span : {1000ms, 300ms}) {
       unit.perform(Mute{0});
@@ -54,6 +64,35 @@ class AUnit : public testing::Test {
     }
     EXPECT_TRUE(sample.feedback.latch.needs_restart());
     return sample.feedback.latch;
+  }
+  // It latches before the run's first pair. At most replica 2 hears that, and no gateway can act.
+  void lose_a_trip(bool is_heard) {
+    const TurbineDiskState old_disk = unit.rig().turbine_disk(true);
+    unit.perform(Mute{gateway_node_index});
+    unit.rig().restart_turbine(old_disk);
+    unit.rig().set_sensor_fault(SensorFault::out_of_range);
+    run(5s, [&](Rig::Frame& frame) {
+      return !frame.as<SampleFrame>() || (is_heard && frame.to.index == 2);
+    });
+    ASSERT_EQ(sample.feedback.latch.cause, StopCause::bad_sensor);
+    unit.rig().restart_turbine(old_disk);
+    run(8s);
+  }
+  // A limit of 111 kW is on two disks. One is emptied, and the start is forced without the other.
+  void force_past_the_last_copy() {
+    const std::optional<DiskState> before = unit.rig().disk(1);
+    const TurbineDiskState old_disk = unit.rig().turbine_disk(true);
+    order({.power_limit_w = 111'000});
+    unit.rig().hold_for_locks();
+    unit.rig().disk(0).reset();
+    unit.rig().disk(1) = before;
+    unit.perform(Mute{2});
+    restart_replicas(true);
+    unit.rig().restart_turbine(old_disk);
+    run(8s);
+    unit.tell_replicas(ForceColdStart{before.value().setpoint_state.version});
+    run(5s);
+    ASSERT_TRUE(is_commanded());
   }
   void restart_unproven() {
     ASSERT_EQ(sample.feedback.latch.cause, StopCause::unproven);
@@ -111,6 +150,118 @@ TEST_F(AUnit, KeepsItsTimeIfItsTurbineAndTwoReplicasRestartOnTheirOwnDisks) {
   EXPECT_LT(sample.cycle, last + 1'000);
 }
 
+TEST_F(AUnit, CommandsNoCycleAgainThoughItsTurbineHasAnOldDiskOfItsGeneration) {
+  run(2s);
+  const TurbineDiskState old_disk = unit.rig().turbine_disk(false);
+  run(60s);
+  const Cycle last = sample.cycle;
+  restart_among_running_clocks(old_disk, last - 4'500);
+  restart_unproven();
+  ASSERT_TRUE(is_commanded());
+  EXPECT_GT(sample.cycle, last);
+}
+
+TEST_F(AUnit, KeepsTheTimeOfOtherUnitsIfAllOfItRestartsInGoodOrder) {
+  run(2s);
+  const Cycle last = sample.cycle;
+  restart_among_running_clocks(unit.rig().turbine_disk(true), last);
+  ASSERT_TRUE(is_commanded());
+  EXPECT_LT(sample.cycle, last + 2'000);
+}
+
+TEST_F(AUnit, CommandsNoCycleAgainIfOnlyAGatewayKeepsItsDisk) {
+  run(20s);
+  const Cycle last = sample.cycle;
+  const gateway::Witness& witness = unit.gateway().witness();
+  const gateway::WitnessEntries entries{witness.entry(Rig::unit)};
+  const gateway::WitnessNotes notes = witness.notes();
+  unit.gateway().witness() = {0, 1};
+  unit.gateway().witness().load(entries, notes);
+  unit.rig().hold_for_locks();
+  restart_replicas(false);
+  unit.perform(Restart{turbine_node_index, false});
+  run(8s);
+  ASSERT_TRUE(is_commanded());
+  EXPECT_GT(sample.cycle, last);
+}
+
+TEST_F(AUnit, DISABLED_CommandsNoCycleAgainThoughEveryDiskIsLost) {
+  run(20s);
+  const Cycle last = sample.cycle;
+  unit.gateway().witness() = {0, 1};
+  unit.gateway().witness().load({});
+  restart_replicas(false);
+  unit.perform(Restart{turbine_node_index, false});
+  run(8s);
+  EXPECT_GT(sample.cycle, last);
+}
+
+class AUnitInTheOlderFormat : public AUnit {
+ protected:
+  AUnitInTheOlderFormat() {
+    unit = Insider{};
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+      unit.rig().restart(index, false, {}, previous_build);
+    run(6s);
+    EXPECT_EQ(report.configuration.format, oldest_format);
+    unit.rig().hold_for_locks();
+  }
+};
+
+TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksSinceAGatewayRemembersIt) {
+  unit.perform(Mute{gateway_node_index});
+  restart_replicas(false);
+  unit.perform(Restart{turbine_node_index, false});
+  run(8s);
+  unit.perform(Mute{gateway_node_index});
+  run(3s);
+  ASSERT_TRUE(is_commanded());
+  EXPECT_EQ(report.configuration.format, oldest_format);
+}
+
+TEST_F(AUnit, TakesARestartOnceOneOfTwoDeadReplicasIsBackHoweverLongThatTakes) {
+  run(100ms);
+  const GenerationId generation = report.newest.generation_id;
+  unit.perform(Mute{0});
+  unit.perform(Mute{1});
+  run(10s);
+  unit.perform(Restart{1, false});
+  unit.perform(Mute{1});
+  run(3s);
+  order({.release_stop = sample.feedback.latch.since});
+  EXPECT_TRUE(is_commanded());
+  EXPECT_EQ(report.newest.generation_id, generation);
+  EXPECT_EQ(report.newest.setpoints.power_limit_w, 400'000);
+}
+
+TEST_F(AUnit, DoesNotGoOnFromOneSurvivorThatHasMissedAPair) {
+  const auto spares_two = [](Rig::Frame& frame) { return frame.to.index != 2; };
+  unit.perform(Change{.power_limit_w = 111'000});
+  run(200ms, spares_two);
+  unit.perform(Mute{0});
+  unit.perform(Mute{1});
+  run(5s, spares_two);
+  unit.perform(Restart{1, false});
+  unit.perform(Mute{1});
+  run(3s);
+  EXPECT_EQ(unit.gateway().view().turbine(Rig::unit, unit.now()).blocked_by,
+            ColdStartBlock::replica_missing);
+}
+
+TEST_F(AUnit, ObeysNothingAfterAnOldDiskHasLostATripThatOnlyOneReplicaSaw) {
+  lose_a_trip(/*is_heard=*/true);
+  EXPECT_EQ(sample.feedback.accepted_cycle, Cycle{});
+  unit.perform(Mute{gateway_node_index});
+  run(200ms);
+  restart_unproven();
+  EXPECT_TRUE(is_commanded());
+}
+
+TEST_F(AUnit, DISABLED_ObeysNothingAfterAnOldDiskHasLostATripThatNobodySaw) {
+  lose_a_trip(/*is_heard=*/false);
+  EXPECT_EQ(sample.feedback.accepted_cycle, Cycle{});
+}
+
 TEST_F(AUnit, MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk) {
   const auto ask = [&] {
     unit.gateway().submit(
@@ -122,6 +273,21 @@ TEST_F(AUnit, MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk) {
   restart_unproven();
   ask();
   EXPECT_TRUE(is_commanded());
+}
+
+// A gateway sees a trip before the first pair, and is then away while the turbine loses that latch
+// and a later one. Each is latched again, and lifted by an operator.
+TEST(AWatchedLatch, DISABLED_IsSettledForAGatewayThatWasAwayForTwoThatWereLatchedAgain) {
+  gateway::WatchedLatch latch;
+  Report report{.sample = {.cycle = {100}, .feedback = {.latch = {{90}, StopCause::bad_sensor}}},
+                .restarts = 0};
+  latch.observe(report, {.is_same_history = true});
+  report.sample = {.cycle = {9'000}, .feedback = {.run = RunId{5}}};
+  report.restarts = 2;
+  report.relatched = {stop_id_of({5'000})};
+  report.released = {stop_id_of({6'000})};
+  latch.observe(report, {.is_deciding = true, .is_same_history = true});
+  EXPECT_FALSE(latch.may_be_lost(/*is_same_history=*/true));
 }
 
 TEST(ADisk, NeedsNoNewSyncForAnAssignmentThatWasSyncedBeforeTheRestart) {
@@ -195,6 +361,42 @@ TEST_F(AUnit, IsBlockedByOneDiskFromAHistoryThatWasGivenUpUntilThatIsEmptied) {
   run(5s);
   EXPECT_TRUE(is_commanded());
   EXPECT_FALSE(report.newest.setpoints.run);
+}
+
+// The unit cannot tell whether that disk has the last copy of an order that was acknowledged.
+TEST_F(AUnit, NeedsASecondForceIfADiskThatTheFirstPassedOverReturnsInAPowerCut) {
+  const std::array before{unit.rig().disk(0), unit.rig().disk(1)};
+  order({.power_limit_w = 111'000});
+  unit.rig().disk(0) = before[0];
+  unit.rig().disk(1) = before[1];
+  unit.perform(Mute{2});
+  cut_power(true);
+  run(8s);
+  unit.tell_replicas(ForceColdStart{report.newest.version});
+  run(2s, [](Rig::Frame& frame) { return frame.to.index != 2; });
+  ASSERT_TRUE(is_commanded());
+  const Version forced = report.newest.version;
+  unit.perform(Mute{2});
+  cut_power(true);
+  run(8s);
+  EXPECT_EQ(unit.gateway().view().turbine(Rig::unit, unit.now()).blocked_by,
+            ColdStartBlock::disks_disagree);
+  unit.tell_replicas(ForceColdStart{forced});
+  run(2s);
+  EXPECT_TRUE(is_commanded());
+}
+
+TEST_F(AUnit, DISABLED_KeepsASavedOrderThroughAForceAndAnEmptiedDisk) {
+  force_past_the_last_copy();
+  EXPECT_EQ(report.newest.setpoints.power_limit_w, 111'000);
+}
+
+TEST_F(AUnit, HoldsItsTurbineIfAForceAndAnEmptiedDiskHaveLostASavedOrder) {
+  force_past_the_last_copy();
+  EXPECT_TRUE(report.seal.is_held);
+  EXPECT_TRUE(unit.gateway().witness().objects(Rig::unit));
+  EXPECT_EQ(unit.gateway().witness().retaking(Rig::unit).value().power_limit_w, 111'000);
+  EXPECT_EQ(sample.sensors.pitch_mdeg, feathered_mdeg);
 }
 
 TEST_F(AUnit, ColdStartsFromTheOnlyDiskThatSavedItsLastGeneration) {

@@ -69,6 +69,26 @@ TEST_F(AStopWithALimit, TakesALowerOneAlongInAHold) {
   EXPECT_EQ(view().newest.setpoints.power_limit_w, low_w / 2);
 }
 
+TEST_F(AStopWithALimit, TakesTheLowerOfTwoAlongInAHoldWhicheverThatIs) {
+  const std::int32_t slow_urad_s = view().newest.setpoints.speed_limit_urad_s - 2'000;
+  unit.perform(Change{.speed_limit_urad_s = slow_urad_s});
+  unit.run(200ms);
+  hold();
+  const auto expect_twice = [&](const Change& change, const char* taken) {
+    order.change = change;
+    label(gateway::lifetime_cycles);
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      const gateway::TurbineResult result = submit();
+      EXPECT_EQ(result.reason, Reason::locked);
+      EXPECT_THAT(result.detail, testing::StartsWith(taken));
+    }
+  };
+  expect_twice({low_w / 2, slow_urad_s + 1'000, false}, "only the stop and the power limit");
+  expect_twice({low_w, slow_urad_s - 1'000, false}, "only the stop and the speed limit");
+  EXPECT_EQ(view().newest.setpoints.power_limit_w, low_w / 2);
+  EXPECT_EQ(view().newest.setpoints.speed_limit_urad_s, slow_urad_s - 1'000);
+}
+
 TEST_F(AStopWithALimit, LeavesItBehindOnceItsExpiryHasPassed) {
   label(-10);
   expect_only_the_stop_twice(Reason::expired);

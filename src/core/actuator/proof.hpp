@@ -17,9 +17,9 @@
 // does not. That is how a first start differs from a lost disk.
 //
 // The unit accepts an old proof if its disks have gone back with the turbine's, or if the stop
-// latched in a run that it never saw. A gateway that saw the latch then has the unit *refute* the
-// run: at once or, if the unit is held, with an engineer's confirmation. See
-// gateway/link/watched_latch.hpp.
+// latched in a run that it never saw. A replica that saw the latch then has the unit *refute* the
+// run, before any command (core/unit/unsaved_latch.hpp). So does a gateway: at once or, if the unit
+// is held, with an engineer's confirmation. See gateway/link/watched_latch.hpp.
 #pragma once
 
 #include <algorithm>

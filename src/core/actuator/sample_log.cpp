@@ -27,8 +27,10 @@ bool fits(const SampleFrame& frame) {
 
 }  // namespace
 
-SampleLog::SampleLog(const Timing& timing, Incarnation turbine, std::size_t measurements_per_sample)
+SampleLog::SampleLog(const Timing& timing, Incarnation turbine, std::size_t measurements_per_sample,
+                     RunId saved_by)
     : frame_{.run = {1, turbine}},
+      preface_{.saved_by = saved_by},
       entry_room_bytes_(max_encoded_bytes<LogEntry>() -
                         (max_input_signals - measurements_per_sample) * measurement_bytes),
       entries_(static_cast<std::size_t>(
@@ -84,6 +86,7 @@ void SampleLog::append(const Sample& sample, const std::optional<BlackBoxEntry>&
   frame_.recorded = recorded;
   frame_.earlier.reset();
   frame_.measurements = measurements;
+  frame_.preface = {has_base() ? std::nullopt : std::optional{preface_}};
   if (recorded && !fits(frame_)) frame_.recorded.reset();
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const LogReader& reader = readers_[index];
@@ -206,6 +209,7 @@ void SampleLog::close(const VoteCount& count) {
   if (!count.pair) return;
   poll.note.append(readers_[owner_of(count.pair->epoch)].note.bytes());
   paired_ = frame_.place;
+  preface_.last_pair = frame_.sample.cycle;
 }
 
 std::array<bool, replicas_per_unit> SampleLog::last_voters() const {

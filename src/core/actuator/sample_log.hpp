@@ -18,7 +18,8 @@ namespace tidal {
 
 class SampleLog {
  public:
-  SampleLog(const Timing& timing, Incarnation turbine, std::size_t measurements_per_sample = 0);
+  SampleLog(const Timing& timing, Incarnation turbine, std::size_t measurements_per_sample = 0,
+            RunId saved_by = {});
 
   [[nodiscard]] const LogRun& run() const { return frame_.run; }
   [[nodiscard]] bool has_base() const { return frame_.base.has_value(); }
@@ -74,6 +75,7 @@ class SampleLog {
   SampleFrame frame_;  // of the open cycle
   std::array<LogReader, seats> readers_;
   Place paired_;  // the last entry whose cycle had a pair
+  Preface preface_;
   std::uint32_t outbid_ = 0;
   int lossy_cycles_ = 0;  // left
   // A ring of encoded entries, by place. Each has the room of the longest that this turbine can

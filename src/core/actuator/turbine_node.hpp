@@ -73,6 +73,11 @@ struct TurbineStart {
     if (retained) return retained;
     return disk_state ? disk_state->proof : Proof{};
   }
+  // The run that wrote this disk after its last wake, if any did.
+  [[nodiscard]] RunId saved_by() const {
+    const Runs runs = disk_state.value_or(TurbineDiskState{}).proof.value_or(Proof{}).runs;
+    return runs.empty() ? RunId{} : runs.back();
+  }
 };
 
 template <ControlledObject Object>
@@ -187,7 +192,7 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
                 start.proof().value_or(Proof{saved.latch}).latch, saved.durable, saved.locks,
                 saved.unit_format, {run_id_of(start.incarnation), start.proof()}),
       samples_(timetable_.timing, start.incarnation,
-               object_.instruments().measurements_per_sample()),
+               object_.instruments().measurements_per_sample(), start.saved_by()),
       black_box_(timetable_.timing, object_.instruments().measurements_per_sample() > 0),
       fence_lost_(start.disk_state.has_value()),
       lease_(timetable_.timing.cycle, timetable_.sanitized(saved.used),

@@ -66,8 +66,6 @@ inline constexpr std::size_t requests_per_cycle = 12;  // fewer if the note has 
 
 // A request whose expiry is further ahead than this is not accepted.
 inline constexpr std::int64_t request_lifetime_cycles = 50;
-// An engineer's drain, reconfiguration or confirmation lapses this long after it was sent.
-inline constexpr std::int64_t order_lifetime_cycles = 30;
 // A unit keeps a receipt for each request that it applies, to recognize a retry. It can still
 // answer a retry this long after the request has expired.
 inline constexpr std::int64_t receipt_grace_cycles = 30;

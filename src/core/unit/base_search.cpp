@@ -5,6 +5,7 @@
 
 #include "core/unit/membership.hpp"
 #include "core/unit/seal.hpp"
+#include "core/unit/setpoint_state.hpp"
 
 namespace tidal {
 namespace {
@@ -35,7 +36,8 @@ Format format_of_gateways(const Outlook& replica) {
   return 0;
 }
 
-DiskReport disk_report(const Outlook& replica, const Follower& follower, const Drain& drain) {
+DiskReport disk_report(const Outlook& replica, const Follower& follower, const Drain& drain,
+                       const UnsavedLatch& latch) {
   const SetpointPersister& persister = replica.persister;
   const bool has_turbine_restarted = replica.sample.feedback.accepted_cycle == Cycle{};
   const Cycle ceiling = has_turbine_restarted ? persister.ceiling() : Cycle{};
@@ -54,7 +56,10 @@ DiskReport disk_report(const Outlook& replica, const Follower& follower, const D
           .formats = replica.build.formats,
           .earlier_generations = persister.earlier_generations(),
           .hears_both = replica.heard.audible_peers() == 2,
-          .has_decided = persister.cycle() != Cycle{}};
+          .has_decided = persister.cycle() != Cycle{},
+          .has_last_pair = {follower.has_last_pair()},
+          .resumption = {persister.found_resumption()},
+          .lost_latch = {latch.lost()}};
 }
 
 void send_offer(const BaseSearch::ProposedBase& base, const Outlook& replica, Outbox& outbox) {
@@ -95,14 +100,35 @@ bool has_old_host_left(const Newcomer& newcomer, const Outlook& replica) {
   return replica.endpoint.saved_assignment_of(old) >= replica.assignment().since;
 }
 
+// Time has gone on unbroken if a replica has run on. And a turbine opens no cycle again if its disk
+// was written at the end of the unit's last run. Otherwise all four clocks may have taken their
+// time from a host that has long been away. Each resumption is renewed half its span before it is
+// reached, so a time in that last half is safe.
+//
+// The leap is by whole spans, so that units which leap at different moments stay in step.
+Cycle first_unused_cycle(const ColdStartTally& tally, const Outlook& replica,
+                         const Follower& follower, Cycle remembered) {
+  const std::optional<Preface>& preface = follower.preface();
+  const bool is_disk_current =
+      preface ? tally.is_last_run(preface->saved_by) : replica.sample.feedback.durable != Version{};
+  if (tally.has_run_on() || is_disk_current || replica.sample.feedback.accepted_cycle != Cycle{})
+    return {};
+  const Timetable& timetable = replica.topology.timetable;
+  const std::int64_t span = reserved_span / timetable.timing.cycle;
+  const std::int64_t ahead =
+      timetable.sanitized(std::max(tally.resumption(), remembered)) - replica.cycle;
+  return ahead > span / 2 ? replica.cycle + (ahead + span - 1) / span * span : Cycle{};
+}
+
 // A base may complete a move, or undo one.
 void end_move(GroundState& state, const Outlook& replica) {
   state.move.reset();
   state.setpoint_state.newcomer.reset();
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const HostId host = replica.assignment().hosts[index];
-    follow_move(state.membership.drain, index, host, replica.topology.is_spare(host), state.cycle,
-                state.configuration().format);
+    Drain& drain = state.membership.drain;
+    follow_move(drain, index, host, replica.topology.is_spare(host), state.cycle,
+                state.configuration().format, drain.host && replica.topology.is_spare(*drain.host));
   }
 }
 
@@ -183,7 +209,8 @@ void BaseSearch::on_confirmation() {
 }
 
 ColdStartBlock BaseSearch::blocked_by(const Outlook& replica, const Follower& follower) const {
-  if (follower.has_state()) return ColdStartBlock::none;
+  if (follower.has_state() || follower.has_last_pair()) return ColdStartBlock::none;
+  if (is_searching_ && warm_generation() != GenerationId{}) return ColdStartBlock::none;
   bool is_cold = !follower.is_member();
   for (const ReplicaIndex peer : replica.topology.peers) {
     const Heartbeat& heartbeat = replica.heard.from(peer);
@@ -222,7 +249,7 @@ BaseSearch::Detour BaseSearch::advance(const Outlook& replica, const Follower& f
     forced_.reset();
     offered.reset();
   }
-  const Detour detour = offered ? Detour{} : propose(replica, output);
+  const Detour detour = offered ? Detour{} : propose(replica, follower, output);
   has_chosen_ = offered.has_value();
   if (!offered) return detour;
   attempt_.chosen = *offered;
@@ -239,7 +266,7 @@ void BaseSearch::report(const Outlook& replica, const Follower& follower, const 
   if (!has_saved_hosts(replica) &&
       !is_forced_from(replica.persister.state().version, replica.cycle))
     return;
-  const DiskReport disk = disk_report(replica, follower, drain);
+  const DiskReport disk = disk_report(replica, follower, drain, latch_);
   attempt_.reports[replica.index()] = {disk};
   outbox.post(replica.topology.both_peers, disk);
   if (!follower.is_member()) return;
@@ -248,18 +275,24 @@ void BaseSearch::report(const Outlook& replica, const Follower& follower, const 
   outbox.post(replica.topology.both_peers, member);
 }
 
-BaseSearch::Detour BaseSearch::propose(const Outlook& replica, ReplicaOutput& output) {
+BaseSearch::Detour BaseSearch::propose(const Outlook& replica, const Follower& follower,
+                                       ReplicaOutput& output) {
   const GenerationId generation = warm_generation();
   const GroundState* latest = latest_of(generation);
   const auto tally = generation == GenerationId{} ? tally_disks(replica) : std::nullopt;
   if (latest == nullptr && !tally) return {};
+  if (tally && holds_for_locks_ && tally->needs_gateways() && !recollections_.wait(replica))
+    return {};
 
   const Assignment& decided =
       tally ? tally->best_configuration().assignment : assignment_for(*latest);
   const Assignment& present = replica.assignment();
   if (moves_on(decided, replica) && replica.is_scheduled(decided.hosts))
     return {.assignment = decided};
-  const Cycle cycle = tally ? tally->latest() : std::max(latest->cycle, present.since);
+  const Cycle remembered = holds_for_locks_ ? recollections_.merged(replica).resumption : Cycle{};
+  const Cycle cycle =
+      tally ? std::max(tally->latest(), first_unused_cycle(*tally, replica, follower, remembered))
+            : std::max(latest->cycle, present.since);
   if (cycle > replica.cycle + longest_wait_cycles) {
     return {.leap = Leap{replica.cycle, replica.topology.timetable.sanitized(cycle)}};
   }
@@ -275,7 +308,17 @@ Hash BaseSearch::unique(const Outlook& replica) const {
   return hash_of(Origin{run_, replica.endpoint.incarnation(), replica.cycle});
 }
 
+// A unit that has since saved another run has dealt with the latch, perhaps unseen by the reporter.
+void BaseSearch::restore_lost_latch(SetpointState& state) const {
+  if (state.configuration.format < 13) return;
+  for (const Reports& each : attempt_.reports) {
+    const std::optional<LostLatch> lost = each.disk ? each.disk->lost_latch.value : std::nullopt;
+    if (lost && lost->after == state.turbine_run.id) latch_again(state, lost->stop);
+  }
+}
+
 void BaseSearch::adopt(GroundState state, const Outlook& replica) {
+  restore_lost_latch(state.setpoint_state);
   const NoteKey key =
       replica.endpoint.secrets(replica.instance_of(replica.topology.peers[0]), unique(replica))[0];
   state.run = run_;
@@ -287,7 +330,7 @@ void BaseSearch::adopt(GroundState state, const Outlook& replica) {
   attempt_.offered = {replica.index(), state, key, hash_of(state)};
 }
 
-// ---- From two members ----
+// ---- From members ----
 
 // After a forced cold start, the replica that was left out is still a member of its old generation.
 GenerationId BaseSearch::warm_generation() const {
@@ -295,26 +338,33 @@ GenerationId BaseSearch::warm_generation() const {
     return each.disk ? each.disk->member_of : GenerationId{};
   };
   for (const Reports& each : attempt_.reports) {
+    if (each.disk && each.disk->has_last_pair.value) return member_of(each);
+  }
+  for (const Reports& each : attempt_.reports) {
     if (std::ranges::count(attempt_.reports, member_of(each), member_of) >= 2)
       return member_of(each);
   }
   return {};
 }
 
-// Null unless two members of that generation have reported.
+// Null unless enough members of that generation have reported, and two replicas in all.
 const GroundState* BaseSearch::latest_of(GenerationId generation) const {
   const auto position = [](const GroundState& state) {
     return std::pair{state.run.number, state.place};
   };
   const GroundState* latest = nullptr;
   int members = 0;
+  int reporters = 0;
+  bool has_last_pair = false;
   for (const Reports& each : attempt_.reports) {
+    if (each.disk) ++reporters;
     if (!each.member || each.member->state.setpoint_state.generation_id != generation) continue;
     ++members;
+    has_last_pair |= each.disk && each.disk->has_last_pair.value;
     if (latest == nullptr || position(each.member->state) > position(*latest))
       latest = &each.member->state;
   }
-  return members >= 2 ? latest : nullptr;
+  return members >= 2 || (has_last_pair && reporters >= 2) ? latest : nullptr;
 }
 
 const Assignment& BaseSearch::assignment_for(const GroundState& latest) const {
@@ -366,8 +416,11 @@ std::optional<ColdStartTally> BaseSearch::tally_disks(const Outlook& replica) {
 // format.
 std::optional<Format> BaseSearch::choose_format(const Outlook& replica,
                                                 const ColdStartTally& tally) const {
-  if (forced_) return tally.format(forced_->format);
-  if (!replica.topology.was_added || !tally.is_new_unit()) return tally.format();
+  const Format remembered = holds_for_locks_ ? recollections_.merged(replica).format : Format{0};
+  if (forced_ && (forced_->format != 0 || !tally.is_new_unit()))
+    return tally.format(forced_->format);
+  if (forced_) return tally.format(remembered != 0 ? remembered : newest_format);
+  if (!replica.topology.was_added || !tally.is_new_unit()) return tally.format(remembered);
   const Format of_array = format_of_gateways(replica);
   if (of_array == 0 && !replica.topology.gateways.empty()) return std::nullopt;
   return tally.format(of_array);

@@ -2,7 +2,8 @@
 //
 // Each replica reports to its peers what is on its disk and, if it is a member, its furthest state.
 // Two members have between them all that was confirmed (follower.hpp), so the later of their states
-// will do. That is a *warm start*. With fewer members it takes a cold start (cold_start.hpp). A
+// will do. That is a *warm start*. One member is enough if the turbine has not restarted, and says
+// that no pair came after that member's state. Otherwise it takes a cold start (cold_start.hpp). A
 // replica that has enough reports offers its peers a base, and votes for it. The first base that
 // gets two votes is the run's. Each peer passes the offer on, since its author may reach only one.
 //
@@ -32,6 +33,8 @@
 
 #include "core/unit/cold_start.hpp"
 #include "core/unit/follower.hpp"
+#include "core/unit/recollections.hpp"
+#include "core/unit/unsaved_latch.hpp"
 
 namespace tidal {
 
@@ -65,6 +68,10 @@ class BaseSearch {
   void on_offer(ReplicaIndex from, const BaseOffer& offer, const Outlook& replica);
   void on_force(const ForceColdStart& order, Cycle sent);
   void on_leap(const Leap& leap);
+  void on_sample(const SampleFrame& frame, RunId known) { latch_.on_sample(frame, known); }
+  void on_recollection(GatewayIndex gateway, const Recollection& recollection) {
+    recollections_.add(gateway, recollection);
+  }
   void on_confirmation();
 
   // Call in each cycle whose sample shows that the run has no base, if the clock is synchronized.
@@ -109,7 +116,7 @@ class BaseSearch {
 
   void forget_reports();
   void report(const Outlook& replica, const Follower& follower, const Drain& drain, Outbox& outbox);
-  Detour propose(const Outlook& replica, ReplicaOutput& output);
+  Detour propose(const Outlook& replica, const Follower& follower, ReplicaOutput& output);
   [[nodiscard]] GenerationId warm_generation() const;
   [[nodiscard]] const Assignment& assignment_for(const GroundState& latest) const;
   [[nodiscard]] const GroundState* latest_of(GenerationId generation) const;
@@ -118,6 +125,7 @@ class BaseSearch {
                                                     const ColdStartTally& tally) const;
   void start_warm(GroundState state, const Outlook& replica, ReplicaOutput& output);
   void start_cold(const ColdStartTally& tally, const Outlook& replica, ReplicaOutput& output);
+  void restore_lost_latch(SetpointState& state) const;
   void adopt(GroundState state, const Outlook& replica);
   [[nodiscard]] bool is_its_turn(const Outlook& replica);
   [[nodiscard]] bool is_forced_from(Version best, Cycle now) const {
@@ -132,6 +140,8 @@ class BaseSearch {
   bool is_searching_ = false;  // `attempt_` is in use
   bool has_chosen_ = false;
   std::optional<Forced> forced_;
+  UnsavedLatch latch_;
+  Recollections recollections_;
   int futile_wakes_ = 0;                         // of a search, since it last had all three disks
   ColdStartBlock found_ = ColdStartBlock::none;  // by its last attempt with all three
   BaseAttempt attempt_;

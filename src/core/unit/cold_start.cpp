@@ -13,6 +13,7 @@ void ColdStartTally::add(const DiskReport& report) {
                     report.earlier_generations, saved.sealed()});
   latest_ = std::max({latest_, report.latest, report.assigned, saved.version.generation + 1,
                       saved.configuration.since, saved.newest_start});
+  resumption_ = std::max(resumption_, report.resumption.value);
   if (report.drain.since > drain_.since) drain_ = report.drain;
   oldest_common_ = std::max(oldest_common_, report.formats.oldest());
   newest_common_ = std::min(newest_common_, report.formats.newest);
@@ -26,9 +27,18 @@ void ColdStartTally::add(const ActuatorFeedback& turbine) {
 
 Format ColdStartTally::format(Format of_array) const {
   const Format saved = best_.configuration.format;
-  if (saved == 0 && of_array == 0 && disks() == replicas_per_unit) return newest_common_;
   const Format known = std::max(at_turbine_, saved == 0 ? of_array : Format{0});
+  if (saved == 0 && known == 0 && disks() == replicas_per_unit) return newest_common_;
   return std::max({saved, oldest_common_, std::min(known, newest_common_)});
+}
+
+bool ColdStartTally::has_run_on() const {
+  return std::ranges::any_of(
+      disks_, [&](const Disk& disk) { return disk.has_decided && disk.id == best_.generation_id; });
+}
+
+bool ColdStartTally::needs_gateways() const {
+  return !has_run_before_ && std::ranges::none_of(disks_, &Disk::has_decided);
 }
 
 ColdStartBlock ColdStartTally::blocked_by(Version durable) const {

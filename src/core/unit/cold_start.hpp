@@ -45,13 +45,22 @@ class ColdStartTally {
   void add(const ActuatorFeedback& turbine);
 
   // The saved format, or the higher one that the turbine remembers, unless a replica no longer
-  // speaks that. With empty disks it is `of_array`, or without that the newest that all three
-  // speak.
+  // speaks that. With empty disks `of_array` counts too, and if nobody knows of any it is the
+  // newest that all three speak.
   [[nodiscard]] Format format(Format of_array = 0) const;
 
   [[nodiscard]] bool is_new_unit() const {
     return best_.configuration.format == 0 && !has_run_before_;
   }
+
+  // See recollections.hpp.
+  [[nodiscard]] bool needs_gateways() const;
+  // Whether a replica has decided in the newest generation, and has not restarted since.
+  [[nodiscard]] bool has_run_on() const;
+  [[nodiscard]] bool is_last_run(RunId run) const {
+    return run != RunId{} && run == best_.turbine_run.id;
+  }
+  [[nodiscard]] Cycle resumption() const { return resumption_; }  // the latest on any disk
 
   // Why the disks so far are not enough, if they are not.
   [[nodiscard]] ColdStartBlock blocked_by(Version durable) const;
@@ -76,6 +85,7 @@ class ColdStartTally {
   Format oldest_common_ = first_format;
   Format newest_common_ = UINT8_MAX;
   Cycle latest_;
+  Cycle resumption_;
   Format at_turbine_ = 0;
   bool has_run_before_ = false;  // as far as the turbine knows
   SetpointState best_;

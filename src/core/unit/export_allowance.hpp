@@ -11,7 +11,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/wire/ground_state.hpp"
+#include "core/unit/in_force.hpp"
 
 namespace tidal {
 
@@ -41,7 +41,7 @@ inline void drop_spent_allowance(GroundState& state) {
 // What the share and the allowance leave the turbine in the state's cycle.
 inline std::int32_t export_cap_w(const GroundState& state) {
   const std::int32_t share_w =
-      state.setpoint_state.in_force.setpoints.export_share_w.value_or(no_export_share);
+      orders_in_force(state).setpoints.export_share_w.value_or(no_export_share);
   const std::optional<Allowance>& allowance = state.allowance;
   if (!allowance) return share_w;
   const bool has_lapsed = state.cycle > allowance->until;
@@ -55,9 +55,9 @@ inline std::optional<std::int32_t> export_cap_for_law(const GroundState& state) 
 
 // The setpoints that the control law gets in the state's cycle.
 inline Setpoints effective_setpoints(const GroundState& state) {
-  Setpoints setpoints = state.setpoint_state.in_force.setpoints;
+  Setpoints setpoints = orders_in_force(state).setpoints;
   setpoints.power_limit_w = std::min(setpoints.power_limit_w, export_cap_w(state));
-  if (state.is_held()) setpoints.run = false;
+  if (is_hold_in_force(state)) setpoints.run = false;
   return setpoints;
 }
 

@@ -13,6 +13,7 @@ void Follower::on_sample(const SampleFrame& frame) {
     base_.reset();
     oldest_ = replayed_ = {};
   }
+  if (!base_) preface_ = frame.preface.value;
   if (!frame.base) return;
   base_ = frame.base;
   oldest_ = std::max(oldest_, frame.oldest);
@@ -83,6 +84,11 @@ const GroundState* Follower::furthest() const {
 
 GenerationId Follower::member_of() const {
   return is_member_ ? furthest()->setpoint_state.generation_id : GenerationId{};
+}
+
+bool Follower::has_last_pair() const {
+  return is_member_ && preface_ && furthest()->run.turbine == run_.turbine &&
+         furthest()->cycle >= preface_->last_pair;
 }
 
 void Follower::on_reincarnation() {

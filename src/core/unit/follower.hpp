@@ -43,6 +43,8 @@ class Follower {
   }
   [[nodiscard]] const LogRun& run() const { return run_; }
   [[nodiscard]] const std::optional<Hash>& base() const { return base_; }
+  // While the run has no base, unless the turbine speaks only format 12.
+  [[nodiscard]] const std::optional<Preface>& preface() const { return preface_; }
 
   // ---- Stepping ----
 
@@ -76,6 +78,8 @@ class Follower {
   // Null unless it is a member.
   [[nodiscard]] const GroundState* furthest() const;
   [[nodiscard]] GenerationId member_of() const;
+  // Whether it is a member, and the turbine has shown that no pair came after its furthest state.
+  [[nodiscard]] bool has_last_pair() const;
   [[nodiscard]] Place wanted() const {
     return has_state_ ? entries_.first_missing(state().place + 1) : Place{};
   }
@@ -111,6 +115,7 @@ class Follower {
 
   LogRun run_;
   std::optional<Hash> base_;
+  std::optional<Preface> preface_;
   Place oldest_;    // that the turbine still has
   Place replayed_;  // the last state from which it has gone back
   bool has_state_ = false;

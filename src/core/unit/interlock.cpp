@@ -80,7 +80,9 @@ std::optional<Request> relock_request(const SetpointState& state, const LockSet&
   if (!is_lost || at_turbine.changed >= cycle) return std::nullopt;
   const Change change{.run = false, .lock = at_turbine.held, .displaces = true};
   const Hash id = hash_of(LockSet{cycle, at_turbine.held});
-  return Request{.id = static_cast<RequestId>(id), .expiry = cycle, .change = change};
+  return Request{.id = static_cast<RequestId>(id),
+                 .expiry = cycle + state.delay_cycles.value,
+                 .change = change};
 }
 
 }  // namespace tidal

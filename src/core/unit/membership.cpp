@@ -82,12 +82,15 @@ void apply_drain(Drain& drain, const DrainOrder& order, const UnitHosts& seated,
 }
 
 void follow_move(Drain& drain, ReplicaIndex index, HostId host, bool is_spare, Cycle now,
-                 Format format) {
+                 Format format, bool is_spare_drained) {
   if (drain.host == host && drain.subject().value_or(index) == index) {
     drain.replica = index;
   } else if (drain.subject() == index && is_spare) {
     drain.replica.reset();
     set_evacuated(drain, index, format);
+  } else if (drain.subject() == index && is_spare_drained && format >= 13) {
+    drain.replica.reset();
+    if (drain.evacuated != index) set_evacuated(drain, std::nullopt, format);
   } else if (drain.subject() == index) {
     drain = {
         .since = now, .evacuated = drain.evacuated, .evacuated_earlier = drain.evacuated_earlier};

@@ -69,7 +69,7 @@ class Outbox {
   void add_to(WorkingSet& set) const { set.add(queue_.data(), 3); }
 
  private:
-  static constexpr std::size_t capacity = 96;
+  static constexpr std::size_t capacity = 96 + limits::requests_per_cycle;
 
   std::size_t sent_ = 0;
   std::vector<Queued> queue_;  // reserved, so the pages of unused entries are never mapped

@@ -238,8 +238,10 @@ void ReconfigurationPolicy::write(Note& note, const Outlook& replica,
       return disk.configuration == current.since;
     };
     const bool is_on_spare = state.move && replica.topology.is_spare(state.move->host);
-    if (replica.count_disks(state.seated, has_it) >= 2)
-      note.move_step = is_on_spare ? MoveStep::seat_on_spare : MoveStep::seat;
+    if (replica.count_disks(state.seated, has_it) < 2) return;
+    note.move_step = is_on_spare ? MoveStep::seat_on_spare : MoveStep::seat;
+    const std::optional<HostId> drained = state.membership.drain.host;
+    note.is_spare_drained = {drained && replica.topology.is_spare(*drained)};
     return;
   }
   // The turbine has yet to count the last move's new host.

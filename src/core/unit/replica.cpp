@@ -279,9 +279,11 @@ void Replica::forward_orders() {
   orders_.forward(leader, state, output_.outbox);
   if (const auto order = reconfiguration_.take_order_to_forward())
     output_.outbox.post(leader, *order);
-  if (const auto request = requests_.to_forward(state.setpoint_state, persister_.log(), cycle_)) {
+  if (requests_.is_empty()) return;
+  for (const Request& request :
+       requests_.take_to_forward(state.setpoint_state, persister_.log(), cycle_)) {
     output_.count(Branch::forwarded_request);
-    output_.outbox.post(leader, ForwardedRequest{*request, cycle_});
+    output_.outbox.post(leader, ForwardedRequest{request, cycle_});
   }
 }
 
@@ -439,7 +441,8 @@ Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
       follower_({{start.laws, start.guard, start.hosted_laws},
                  config.timetable.timing.cycle,
                  config.ratings,
-                 config.signals}),
+                 config.signals,
+                 config.timetable.timing.horizon_cycles}),
       base_search_(start.holds_for_locks),
       requests_(start.laws),
       persister_(start.disk

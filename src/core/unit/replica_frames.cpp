@@ -103,6 +103,7 @@ void Replica::on_turbine_frame(const Delivery& frame, LocalTime arrived) {
 
   const bool follows_last = sampled->sample.cycle == sample_.cycle + 1;
   sample_ = sampled->sample;
+  base_search_.on_sample(*sampled, persister_.state().turbine_run.id);
   votes_twice_ = sampled->is_lossy;
   reporter_.on_sample(*sampled, frame.formats.newest);
   // A peer that voted in the last cycle was synchronized then, or it would have been silent.
@@ -175,6 +176,9 @@ void Replica::on_gateway_frame(const Delivery& frame, Cycle now, LocalTime arriv
       },
       [&](const DrainOrder& order) { on_drain_order(dated(order, sent), frame, now); },
       [&](const Reconfiguration& order) { reconfiguration_.on_order(dated(order, sent)); },
+      [&](const Recollection& recollection) {
+        base_search_.on_recollection(static_cast<GatewayIndex>(frame.from.unit), recollection);
+      },
       [&](const ForceColdStart& order) {
         if (base_search_.blocked_by(outlook(arrived), follower_) != ColdStartBlock::none)
           base_search_.on_force(order, sent);

@@ -116,9 +116,11 @@ void RequestQueue::receive(const Request& request, NodeId from, Cycle now, Cycle
     return each.request.id == request.id && receipt_id_of(each.request) == receipt_id_of(request);
   });
   if (entry == waiting_.end()) {
-    const bool full = waiting_.size() == limits::waiting_requests;
-    if (full && !is_stop(request.change)) return;
-    if (full) waiting_.erase(waiting_.begin());
+    if (waiting_.size() == limits::waiting_requests) {
+      const auto decided = std::ranges::find_if(waiting_, &Waiting::awaits_disk);
+      if (decided == waiting_.end() && !is_stop(request.change)) return;
+      waiting_.erase(decided != waiting_.end() ? decided : waiting_.begin());
+    }
     entry = waiting_.insert(waiting_.end(), {request, now});
   }
   if (from.is_gateway()) entry->is_answered_with_save = false;
@@ -162,13 +164,31 @@ Requests RequestQueue::due(const SetpointState& state, const RevisionLog& log, C
   return chosen;
 }
 
-std::optional<Request> RequestQueue::to_forward(const SetpointState& state, const RevisionLog& log,
-                                                Cycle cycle) const {
-  std::optional<Request> chosen;
-  for (const Waiting& each : waiting_) {
-    if (chosen && (is_stop(chosen->change) || !is_stop(each.request.change))) continue;
-    if (each.since + 1 < cycle && may_be_taken(each, state, log, cycle + 1, laws_)) {
-      chosen = each.request;
+// A leader that is merely busy has them all, so only one a cycle is forwarded again.
+Requests RequestQueue::take_to_forward(const SetpointState& state, const RevisionLog& log,
+                                       Cycle cycle) {
+  const auto is_overdue = [&](const Waiting& each) {
+    return each.since + 1 < cycle && may_be_taken(each, state, log, cycle + 1, laws_);
+  };
+  const auto rank = [](const Waiting& each) {
+    return std::pair{!is_stop(each.request.change), each.forwarded_in};
+  };
+  Requests chosen;
+  const auto choose = [&](Waiting& each) {
+    each.forwarded_in = cycle;
+    chosen.push_back(each.request);
+  };
+  Waiting* again = nullptr;
+  for (Waiting& each : waiting_) {
+    const bool is_next = again == nullptr || rank(each) < rank(*again);
+    if (each.forwarded_in != Cycle{} && is_next && is_overdue(each)) again = &each;
+  }
+  if (again != nullptr) choose(*again);
+  for (const bool stops : {true, false}) {
+    for (Waiting& each : waiting_) {
+      if (chosen.full()) return chosen;
+      if (each.forwarded_in == Cycle{} && is_stop(each.request.change) == stops && is_overdue(each))
+        choose(each);
     }
   }
   return chosen;
@@ -198,6 +218,10 @@ std::optional<Cycle> RequestQueue::earliest_named_start() const {
 // again.
 void RequestQueue::answer(SetpointPersister& persister, Outbox& outbox, Cycle deputies_until) {
   int answered = 0;
+  for (Waiting& each : waiting_) {
+    each.awaits_disk = waiting_.size() > limits::waiting_requests / 2 &&
+                       persister.log().revision_of(each.request).has_value();
+  }
   std::erase_if(waiting_, [&](const Waiting& each) {
     if (answered == answers_per_wake) return false;
     auto answer = answer_to(each.request, persister);

@@ -18,9 +18,10 @@ class RequestQueue {
     waiting_.reserve(limits::waiting_requests);
   }
 
-  // A full queue drops the request, unless it is a stop, which pushes out the oldest. The gateway
-  // sends again until it has its answers. A follower that forwards a request has found it in no
-  // revision decided up to `checked_through`, which helps a leader with a gap in its log.
+  // In a full queue, a request that only waits for this replica's disk gives way. Failing that the
+  // new one is dropped, unless it is a stop, which pushes out the oldest. The gateway sends again
+  // until it has its answers. A follower that forwards a request has found it in no revision
+  // decided up to `checked_through`, which helps a leader with a gap in its log.
   void receive(const Request& request, NodeId from, Cycle now, Cycle checked_through = {});
 
   // The requests for a note that follows `state` and has this much room left. Stops go first,
@@ -28,10 +29,10 @@ class RequestQueue {
   [[nodiscard]] Requests due(const SetpointState& state, const RevisionLog& log, Cycle cycle,
                              std::size_t room_bytes) const;
 
-  // A request that the leader has had time to log, and has not. Perhaps it cannot hear that
-  // gateway, or cannot rule out a repeat. Stops go first. `state` is that of `cycle`.
-  [[nodiscard]] std::optional<Request> to_forward(const SetpointState& state,
-                                                  const RevisionLog& log, Cycle cycle) const;
+  // Requests that the leader has had time to log, and has not. Perhaps it cannot hear that gateway,
+  // or cannot rule out a repeat. Stops go first, and then those that have not been forwarded yet.
+  // `state` is that of `cycle`.
+  Requests take_to_forward(const SetpointState& state, const RevisionLog& log, Cycle cycle);
 
   // Tells the log the keys of waiting requests that have become revisions. It has not been given
   // those that came before a checkpoint.
@@ -63,6 +64,8 @@ class RequestQueue {
     Cycle checked_through;
     Recipients gateways;
     bool is_answered_with_save = false;
+    bool awaits_disk = false;
+    Cycle forwarded_in;
   };
 
   [[nodiscard]] bool has_taken_its_key(const Request& request, const SetpointState& state,

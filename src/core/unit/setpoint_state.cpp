@@ -58,18 +58,19 @@ void drop_oldest_receipt(SetpointState& state) {
   state.receipts.pop_front();
 }
 
-// Each gateway that saw the stop asks for this, and only the first may have it latched again.
-void latch_again(SetpointState& state, StopId lost) {
-  if (std::exchange(state.relatched.value, lost) != lost) state.turbine_run.id = refuted_run;
-}
-
 Omission omission_for(const SetpointState& state, const Request& request) {
   const Change& change = request.change;
   if (state.configuration.format < 13 || !is_stop(change) || is_bare_stop(change))
     return Omission::none;
   if (request.only_stop.value) return Omission::overdue;
-  const bool loosens = !change.only_in_hold && raises_a_limit(state.in_force.setpoints, change);
-  return state.seal.is_held && loosens ? Omission::held : Omission::none;
+  const Setpoints& present = state.in_force.setpoints;
+  if (!state.seal.is_held || change.only_in_hold || !raises_a_limit(present, change))
+    return Omission::none;
+  for (const Omission one : {Omission::held_power_limit, Omission::held_speed_limit}) {
+    const Change rest = without(change, one);
+    if (!is_bare_stop(rest) && !raises_a_limit(present, rest)) return one;
+  }
+  return Omission::held;
 }
 
 void record_isolated_use(IsolatedUse& use, std::uint8_t gateway, Cycle cycle) {
@@ -161,11 +162,12 @@ bool is_within_reach(const Request& request, Cycle cycle) {
 }
 
 bool is_due(const SetpointState& state, const Request& request, Cycle cycle) {
-  const bool is_early = cycle < request.start;
+  const Cycle start = cycle + state.delay_cycles.value;
+  const bool is_early = start < request.start;
   if (format_to_save(request.change) > std::max(state.configuration.format, oldest_format))
     return false;
   if (is_barred(state, request.change)) return false;
-  return cycle <= request.expiry && is_within_reach(request, cycle) &&
+  return start <= request.expiry && is_within_reach(request, cycle) &&
          !revision_of(state, request) && (!is_early || is_stop(request.change)) &&
          !conflict_of(state, request) && !may_have_conflicted(state, request) &&
          !may_repeat_a_key(state, request) && !would_undo_a_stop(state, request);
@@ -187,22 +189,26 @@ void drop_old_receipts(SetpointState& state, Cycle cycle) {
   }
 }
 
+void latch_again(SetpointState& state, StopId lost) {
+  if (std::exchange(state.relatched.value, lost) != lost) state.turbine_run.id = refuted_run;
+}
+
 void assign_revision(SetpointState& state, const Request& request, Cycle cycle) {
   if (!is_due(state, request, cycle)) return;
   const Cycle released_before = state.in_force.released_stop;
   const Omission omission = omission_for(state, request);
-  state.in_force = with(state.in_force, without(request.change, omission));
+  const Change taken = without(request.change, omission);
+  state.in_force = with(state.in_force, taken);
   if (state.in_force.released_stop != released_before) ++state.restarts;
   state.export_order =
       std::max(state.export_order, request.change.export_order.value_or(ExportOrder{}));
 
   if (state.receipts.full()) drop_oldest_receipt(state);
-  state.newest_start = cycle;
-  state.receipts.push_back(
-      {with_omission(receipt_id_of(request), omission), static_cast<std::uint8_t>(cycle.value)});
+  state.newest_start = cycle + state.delay_cycles.value;
+  state.receipts.push_back({with_omission(receipt_id_of(request), omission),
+                            static_cast<std::uint8_t>(state.newest_start.value)});
   state.version.revision = state.version.revision + 1;
-  for_each_named(state.last_set, request.change,
-                 [&](Revision& set) { set = state.version.revision; });
+  for_each_named(state.last_set, taken, [&](Revision& set) { set = state.version.revision; });
   const bool was_locked = state.locks.is_locked();
   count_revision(state.seal, request);
   apply_to_locks(state.locks, request.change, cycle);
@@ -236,7 +242,9 @@ std::optional<Omission> omission_in(RequestId kept, RequestId receipt) {
 }
 
 Change without(Change change, Omission omission) {
-  if (omission != Omission::none) change.power_limit_w = change.speed_limit_urad_s = std::nullopt;
+  if (omission == Omission::none) return change;
+  if (omission != Omission::held_speed_limit) change.power_limit_w.reset();
+  if (omission != Omission::held_power_limit) change.speed_limit_urad_s.reset();
   return change;
 }
 

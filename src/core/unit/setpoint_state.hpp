@@ -6,8 +6,9 @@
 // turbine the leader looks up the rest in its own log (revision_log.hpp), and notes no request
 // that it cannot rule out as a repeat.
 //
-// A revision takes effect in the cycle of the entry that holds it. A request for a later cycle is
-// not taken until then, so it waits outside the state, and nothing can queue behind it.
+// A revision takes effect a fixed time after the entry that holds it (in_force.hpp). A request for
+// a later cycle is not taken until then, so it waits outside the state, and nothing can queue
+// behind it.
 //
 // Requests can overtake each other, so their order of arrival does not show which was sent first. A
 // request that would start the turbine must therefore name the newest stop, which its gateway does
@@ -63,6 +64,9 @@ bool postdates_generation(const SetpointState& state, const Request& request);
 
 // Drops the receipts that nobody may ask about any more.
 void drop_old_receipts(SetpointState& state, Cycle cycle);
+
+// Refutes the turbine's run. Each node that saw the stop asks for this, and only the first counts.
+void latch_again(SetpointState& state, StopId lost);
 
 // Makes the request the next revision, if it is due.
 void assign_revision(SetpointState& state, const Request& request, Cycle cycle);

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "core/unit/export_allowance.hpp"
+#include "core/unit/in_force.hpp"
 #include "core/unit/interlock.hpp"
 #include "core/unit/membership.hpp"
 #include "core/unit/seal.hpp"
@@ -113,8 +114,7 @@ bool StateMachine::step(const LogEntry& entry, ReplicaLog& log) {
 bool StateMachine::step(const LogEntry& entry, const Note* note, ReplicaLog& log) {
   const StepLog before{state_};
   const std::int64_t cycles = state_.place == Place{} ? 0 : entry.cycle - state_.cycle;
-  const SetpointState& setpoints = state_.setpoint_state;
-  const Cycle released = setpoints.in_force.released_stop;
+  const Cycle released = orders_in_force(state_).released_stop;
 
   GroundState first = state_;
   step_agreed(entry, note);
@@ -123,7 +123,7 @@ bool StateMachine::step(const LogEntry& entry, const Note* note, ReplicaLog& log
 
   constexpr std::int64_t most_cycles = std::numeric_limits<std::int32_t>::max();
   run_law(entry, cycle_length_ * std::clamp<std::int64_t>(cycles, 0, most_cycles),
-          setpoints.in_force.released_stop != released);
+          orders_in_force(state_).released_stop != released);
   digest_ = present_digest();
   if (!agree(first, state_)) return false;
   before.write(log, state_, digest_, requests_);
@@ -142,11 +142,14 @@ void StateMachine::step_agreed(const LogEntry& entry, const Note* note) {
   drop_spent_allowance(state_);
   count_poll(state_, entry.poll);
 
+  if (format() >= 13) setpoints.delay_cycles = {horizon_cycles_};
+  const Outgoing before = newest_orders(state_);
   // Lost locks come back before any request is taken.
   if (const auto relock = relock_request(setpoints, entry.locks, state_.cycle)) {
     assign_revision(setpoints, *relock, state_.cycle);
   }
   if (note != nullptr) apply(*note);
+  keep_outgoing(state_, before);
   follow_turbine_run(state_, entry.turbine_run, has_told_refutation);
   choose_leader(state_, note != nullptr && note->stands_down);
 }
@@ -174,7 +177,7 @@ void StateMachine::apply(const Note& note) {
     apply_drain(state_.membership.drain, *note.drain, state_.seated.hosts, now, format());
   if (!has_lapsed(note.reconfiguration_expiry, now)) {
     if (note.reconfiguration) reconfigure(*note.reconfiguration);
-    advance_move(note.move_step);
+    advance_move(note);
   }
   if (note.testimony &&
       !has_lapsed(note.testimony->confirmation.value_or(Confirmation{}).expiry, now))
@@ -193,7 +196,8 @@ void StateMachine::reconfigure(const Configuration& wanted) {
   state_.move = {*moved, wanted.assignment.hosts[*moved], state_.setpoint_state.version};
 }
 
-void StateMachine::advance_move(MoveStep step) {
+void StateMachine::advance_move(const Note& note) {
+  const MoveStep step = note.move_step;
   const bool is_on_spare = step == MoveStep::seat_on_spare;
   if (step == MoveStep::seat || is_on_spare) {
     state_.seated = state_.configuration().assignment;
@@ -214,7 +218,8 @@ void StateMachine::advance_move(MoveStep step) {
   }
   state_.move.reset();
   if (state_.seated.hosts[move.replica] != move.host) return;
-  follow_move(drain, move.replica, move.host, is_on_spare, state_.cycle, format());
+  follow_move(drain, move.replica, move.host, is_on_spare, state_.cycle, format(),
+              note.is_spare_drained.value);
   // An order that is on its way was meant for the old host.
   if (!drain.subject()) drain.since = state_.cycle;
 }
@@ -249,7 +254,8 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
     load_law();
   }
   const bool may_switch =
-      fault != LawFault::none || !must_keep_law(input, entry.stop, state_.actuation);
+      is_configuration_in_force(state_) &&
+      (fault != LawFault::none || !must_keep_law(input, entry.stop, state_.actuation));
   if (state_.configuration().law != state_.law.fingerprint && may_switch) {
     if (fault == LawFault::none) input.handover = state_.actuation;
     state_.law = {state_.configuration().law};
@@ -295,9 +301,9 @@ Ballot StateMachine::ballot(TurbineId unit) const {
   Command command{.cycle = state_.cycle,
                   .epoch = state_.epoch,
                   .actuation = state_.actuation,
-                  .revision = setpoints.version.revision,
+                  .revision = revision_in_force(state_),
                   .generation = setpoints.version.generation,
-                  .released_stop = setpoints.in_force.released_stop,
+                  .released_stop = orders_in_force(state_).released_stop,
                   .locks = setpoints.locks,
                   .stop = !effective_setpoints(state_).run,
                   .turbine_run = setpoints.turbine_run.id,

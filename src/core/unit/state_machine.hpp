@@ -55,11 +55,12 @@ bool needs_no_law(const GroundState& state);
 class StateMachine {
  public:
   StateMachine(const AvailableLaws& laws, Duration cycle_length, const Ratings& ratings,
-               const SignalTable& signals = {})
+               const SignalTable& signals = {}, std::int64_t horizon_cycles = 0)
       : laws_(laws),
         signals_(signals.empty() ? nullptr : std::make_shared<SignalTable>(signals)),
         cycle_length_(cycle_length),
-        ratings_(ratings) {}
+        ratings_(ratings),
+        horizon_cycles_(static_cast<std::uint8_t>(horizon_cycles)) {}
 
   // From the base of a run, whose digest is its `hash_of`. The law starts afresh.
   void start(const GroundState& base, const NoteKey& key);
@@ -98,7 +99,7 @@ class StateMachine {
   void step_agreed(const LogEntry& entry, const Note* note);
   void apply(const Note& note);
   void reconfigure(const Configuration& wanted);
-  void advance_move(MoveStep step);
+  void advance_move(const Note& note);
   void configure(const Configuration& wanted);
   void run_law(const LogEntry& entry, Duration elapsed, bool is_restarted);
   void load_law();
@@ -116,6 +117,7 @@ class StateMachine {
   RunningLaw* hosted_ = nullptr;
   Duration cycle_length_;
   Ratings ratings_;
+  std::uint8_t horizon_cycles_;
   GroundState state_;
   NoteKey key_{};
   bool is_law_lost_ = false;

@@ -9,19 +9,20 @@ void StepLog::write(ReplicaLog& log, const GroundState& state, Hash digest,
   const Hash step = state.lineage;
   const SetpointState& after = state.setpoint_state;
   const Revision revision = after.version.revision;
+  const Orders& orders = orders_in_force(state);
   const bool begins_run = state.place == Place{1};
-  log.emplace_back(Stepped{state.cycle, lineage_, step, revision, after.in_force.setpoints, digest,
-                           begins_run, state.epoch});
+  log.emplace_back(Stepped{state.cycle, lineage_, step, revision_in_force(state), orders.setpoints,
+                           digest, begins_run, state.epoch});
 
-  const bool was_tried = state.law.fault != fault_ || after.restarts != restarts_ ||
-                         after.configuration.law != configuration_.law;
+  const bool was_tried = state.law.fault != fault_ || orders.released_stop != released_stop_ ||
+                         state.law.fingerprint != law_;
   if (state.law.fault != LawFault::none && was_tried)
     log.emplace_back(LawFailed{step, state.law.fault});
   for (std::int64_t back = revision - revision_; back > 0; --back) {
     const Receipt& receipt = *(after.receipts.end() - back);
     const Request* request = request_of(receipt, requests);
     const RequestId id = request != nullptr ? request->id : receipt.request;
-    log.emplace_back(RevisionAssigned{step, id, revision + (1 - back), state.cycle});
+    log.emplace_back(RevisionAssigned{step, id, revision + (1 - back), after.newest_start});
   }
   if (state.allowance && state.allowance != allowance_) {
     log.emplace_back(AllowanceGranted{step, *state.allowance, state.cycle});

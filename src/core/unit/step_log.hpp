@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/unit/in_force.hpp"
 #include "core/unit/output.hpp"
 
 namespace tidal {
@@ -12,7 +13,8 @@ class StepLog {
   explicit StepLog(const GroundState& before)
       : lineage_(before.lineage),
         revision_(before.setpoint_state.version.revision),
-        restarts_(before.setpoint_state.restarts),
+        released_stop_(orders_in_force(before).released_stop),
+        law_(before.law.fingerprint),
         fault_(before.law.fault),
         allowance_(before.allowance),
         is_held_(before.is_held()),
@@ -25,7 +27,8 @@ class StepLog {
  private:
   Hash lineage_;
   Revision revision_;
-  std::uint32_t restarts_;
+  Cycle released_stop_;
+  Hash law_;
   LawFault fault_;
   std::optional<Allowance> allowance_;
   bool is_held_;

@@ -100,6 +100,14 @@ struct Sample {
   ActuatorFeedback feedback;
 };
 
+// What a turbine knows of the time before a run of its log; see core/unit/base_search.hpp.
+struct Preface {
+  Cycle last_pair;   // since the turbine started, or zero
+  RunId saved_by{};  // the run whose final record it found on its disk, or zero
+
+  friend bool operator==(const Preface&, const Preface&) = default;
+};
+
 // What the turbine sends each replica in each cycle.
 struct SampleFrame {
   Sample sample;
@@ -112,6 +120,7 @@ struct SampleFrame {
   std::optional<BlackBoxEntry> recorded;
   std::optional<Extract<256>> earlier;  // saves a Backlog after a vote that was late or lost
   PackedMeasurements measurements{};    // these may leave no room for `recorded` and `earlier`
+  Since<13, std::optional<Preface>> preface{};  // while the run has no base
 
   [[nodiscard]] LogEntry entry() const {
     const ActuatorFeedback& feedback = sample.feedback;
@@ -217,6 +226,14 @@ struct MemberReport {
   GroundState state;
 };
 
+// See core/unit/unsaved_latch.hpp.
+struct LostLatch {
+  StopId stop{};
+  RunId after{};  // the last run that the unit knew of while it showed
+
+  friend bool operator==(const LostLatch&, const LostLatch&) = default;
+};
+
 // The newest setpoints that the sender knows were confirmed.
 struct DiskReport {
   LogRun run;
@@ -227,8 +244,11 @@ struct DiskReport {
   Drain drain;  // as it last knew
   Formats formats;
   EarlierGenerations earlier_generations;
-  bool hears_both = false;   // its peers
-  bool has_decided = false;  // since it read its disk, so these setpoints are no old copy
+  bool hears_both = false;          // its peers
+  bool has_decided = false;         // since it read its disk, so these setpoints are no old copy
+  Since<13, bool> has_last_pair{};  // its MemberReport has all that was ever confirmed
+  Since<13, Cycle> resumption{};    // that it found on its disk, until it has decided
+  Since<13, std::optional<LostLatch>> lost_latch{};
 };
 
 struct BaseOffer {
@@ -303,7 +323,16 @@ enum class ColdStartBlock : std::uint8_t {
 // cycles after it was sent.
 struct ForceColdStart {
   Version seen;
-  Format format = 0;  // of the rest of the array, for a unit that has lost its own
+  Format format = 0;  // as in a Recollection, for a unit that has lost its own
+};
+
+// What a gateway remembers of a unit, for a cold start in which the unit's own disks cannot tell.
+// It answers each report of a replica that has decided nothing since it started.
+struct Recollection {
+  static constexpr Format new_in = 13;
+  bool is_loaded = false;  // from the gateway's disk; if not, it may yet know more
+  Format format = 0;       // of the unit or else of the array, or zero if it has seen none
+  Cycle resumption;        // a cycle that it has not seen the unit reach
 };
 
 // `wanted.since` names the configuration that its sender saw. So like a DrainOrder it does nothing
@@ -380,10 +409,11 @@ struct SpareReport {
   bool disk_failing = false;
 };
 
-using Message = std::variant<Challenge, TimeOnly, SampleFrame, Backlog, Vote, SafeStop, Heartbeat,
-                             CheckpointPart, ForwardedRequest, MemberReport, DiskReport, BaseOffer,
-                             Request, ForceColdStart, Answer, Report, DrainOrder, SavedStop,
-                             Reconfiguration, MissingReplicas, ExportAllowance, Testimony,
-                             SavedSeal, Leap, SignalValues, SignalReport, SpareReport>;
+using Message =
+    std::variant<Challenge, TimeOnly, SampleFrame, Backlog, Vote, SafeStop, Heartbeat,
+                 CheckpointPart, ForwardedRequest, MemberReport, DiskReport, BaseOffer, Request,
+                 ForceColdStart, Answer, Report, DrainOrder, SavedStop, Reconfiguration,
+                 MissingReplicas, ExportAllowance, Testimony, SavedSeal, Leap, SignalValues,
+                 SignalReport, SpareReport, Recollection>;
 
 }  // namespace tidal

@@ -206,8 +206,16 @@ struct Request {
   Since<rehearsal_format, bool> unused{};  // makes it longer in a rehearsal
 };
 
-// Why a unit has taken a request's stop without the limits beside it.
-enum class Omission : std::uint8_t { none, overdue, held, last = held };
+// Why a unit has taken a request's stop without the limits beside it. The last two leave out only
+// that one of two limits, since a held unit takes the other.
+enum class Omission : std::uint8_t {
+  none,
+  overdue,
+  held,
+  held_power_limit,
+  held_speed_limit,
+  last = held_speed_limit,
+};
 
 // Never zero. Two stops of one cycle share a name.
 constexpr StopId stop_id_of(Cycle cycle) {
@@ -387,7 +395,9 @@ struct SetpointState {
   Seal seal;
   std::optional<Newcomer> newcomer;
   Ancestry ancestry;
-  Since<13, StopId> relatched{};  // the last Request::lost_latch
+  Since<13, StopId> relatched{};  // the last stop that the turbine was made to latch again
+  // From a revision's entry to its start; see core/unit/in_force.hpp.
+  Since<13, std::uint8_t> delay_cycles{};
 
   [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
     return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
@@ -555,6 +565,16 @@ struct Relocation {
   Version began;          // the last for which the old host may answer
 };
 
+// What the law goes by until a later revision starts; see core/unit/in_force.hpp.
+struct Outgoing {
+  Cycle until;  // its last cycle
+  Revision revision;
+  Orders orders;
+  bool is_held = false;
+
+  friend bool operator==(const Outgoing&, const Outgoing&) = default;
+};
+
 struct GroundState {
   LogRun run;
   Place place;  // of the last entry that was stepped; zero in the run's base
@@ -571,6 +591,7 @@ struct GroundState {
   Assignment seated;                   // whose votes the turbine is to count
   std::optional<Relocation> move;
   bool is_run_saved = false;  // two disks have `setpoint_state.turbine_run`
+  Since<13, Bounded<Outgoing, limits::longest_horizon_cycles>> outgoing{};  // oldest first
   // A rehearsal loses this if it picks a wrong format.
   Since<rehearsal_format, bool> is_rehearsed{};
 

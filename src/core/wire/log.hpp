@@ -35,6 +35,7 @@ struct Note {
   std::optional<Testimony> testimony;
   Requests requests;
   OrderExpiry reconfiguration_expiry{};  // also for the decision of a move
+  Since<13, bool> is_spare_drained{};    // with a seat: the drain's host is a spare
 };
 
 // A Note and its tag (core/unit/note.hpp), or nothing if it says nothing. The turbine only copies

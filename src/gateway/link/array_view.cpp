@@ -115,11 +115,13 @@ void Summary::add(const TurbineView& turbine, std::int64_t weight) {
   power_limit_w += weight * std::min(setpoints.power_limit_w, ratings.power_w);
 }
 
-ArrayView::ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings)
+ArrayView::ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings,
+                     std::int64_t horizon_cycles)
     : numbers_{turbines},
       units_(turbines),
       cycles_(turbines),
       cycle_length_(cycle_length),
+      horizon_cycles_(horizon_cycles),
       ratings_(ratings),
       last_updates_(turbines) {}
 

@@ -259,7 +259,8 @@ struct Summary {
 
 class ArrayView {
  public:
-  ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings = {});
+  ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings = {},
+            std::int64_t horizon_cycles = 0);
 
   // Adopts a new plan's turbines, and forgets everything about the retired ones.
   void follow(TurbineNumbers numbers);
@@ -343,6 +344,7 @@ class ArrayView {
   [[nodiscard]] const TurbineNumbers& numbers() const { return numbers_; }
   [[nodiscard]] const Ratings& ratings() const { return ratings_; }
   [[nodiscard]] Duration cycle_length() const { return cycle_length_; }
+  [[nodiscard]] std::int64_t horizon_cycles() const { return horizon_cycles_; }
   [[nodiscard]] Duration stale_after() const;
 
  private:
@@ -406,6 +408,7 @@ class ArrayView {
   std::vector<ReportedCycle> cycles_;  // by turbine
   std::map<HostId, std::pair<SilentNetworks, LocalTime>> paths_;
   Duration cycle_length_;
+  std::int64_t horizon_cycles_;
   Ratings ratings_;
   std::uint64_t setpoint_updates_ = 0;
   std::vector<std::uint64_t> last_updates_;  // by turbine

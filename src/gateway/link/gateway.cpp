@@ -147,7 +147,8 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
           .retired_turbines = schedule.config.retired_turbines,
           .ratings = schedule.config.ratings,
           .laws = laws,
-          .first_stage = stages.empty() ? schedule.config.turbines : stages.front().turbines};
+          .first_stage = stages.empty() ? schedule.config.turbines : stages.front().turbines,
+          .horizon_cycles = schedule.config.timing.horizon_cycles};
 }
 
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
@@ -159,7 +160,8 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
 Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats)
     : endpoint_(node_config.self, incarnation, node_config.schedule, node_config.peers, {},
                 formats),
-      view_(node_config.turbines, node_config.cycle_length, node_config.ratings),
+      view_(node_config.turbines, node_config.cycle_length, node_config.ratings,
+            node_config.horizon_cycles),
       witness_(static_cast<GatewayIndex>(node_config.self.unit),
                static_cast<GatewayIndex>(std::max<std::size_t>(node_config.gateways, 1))),
       export_controller_(node_config.self.unit),
@@ -289,17 +291,15 @@ void Gateway::send_time_to(TurbineId turbine) { send_to_unit(turbine, TimeOnly{}
 
 bool Gateway::force_cold_start(TurbineId turbine, Version seen, LocalTime now) {
   if (!is_blocked_at(turbine, seen, now)) return false;
-  order_unit(turbine, ForceColdStart{seen, format_of_array(now)}, now);
+  order_unit(turbine, ForceColdStart{seen, recollection_of(turbine).format}, now);
   return true;
 }
 
-// The highest that any unit has reached. A site where none has ever run is new.
-Format Gateway::format_of_array(LocalTime now) const {
-  Format highest = 0;
-  for (TurbineId turbine = 0; turbine < view_.turbines(); ++turbine) {
-    highest = std::max(highest, view_.turbine(turbine, now).configuration.format);
-  }
-  return highest != 0 ? highest : newest_format;
+// A unit that this gateway has never witnessed is in the format of the others.
+Recollection Gateway::recollection_of(TurbineId turbine) const {
+  Recollection recollection = witness_.recollection(turbine);
+  if (recollection.format == 0) recollection.format = format_of_array_;
+  return recollection;
 }
 
 // A testimony goes only to the replica that has just reported, which passes it on to its leader.
@@ -317,7 +317,13 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
     view_.set_witnessed_cause(turbine, witness_.latch(turbine).cause(),
                               witness_.awaits_a_cause(turbine));
   }
+  format_of_array_ = std::max(format_of_array_, report.configuration.format);
+  if (report.decided == Cycle{} &&
+      endpoint_.speaks({replica, endpoint_.assignment(turbine).hosts[replica.index]},
+                       Recollection::new_in))
+    outbox_.push_back({replica, recollection_of(turbine)});
   if (!is_deciding(report)) return;
+  witness_.reserve_cycles(turbine, report.decided, view_.cycle_length());
   if (report.is_seal_saved) witness_.on_saved(replica, state);
   const std::optional<Reconfiguration> raise = lost_raise(turbine, report, now);
   if (raise) outbox_.push_back({replica, *raise});
@@ -540,7 +546,7 @@ void Gateway::choose_start(PendingSubmission& pending, LocalTime now) const {
   pending.has_start = true;
   if (submission.turbines.size() == 1 && submission.start == Cycle{}) return;
   const std::vector<Cycle> cycles = view_.cycles(now);
-  pending.result.start = start_for(submission, cycles);
+  pending.result.start = start_for(submission, cycles, view_.horizon_cycles());
   const Cycle common = common_cycle(submission, cycles);
   // A client's guess of the cycle may be a little ahead of this gateway's.
   pending.starts_too_far = pending.result.start > common + (furthest_start_cycles + 2);

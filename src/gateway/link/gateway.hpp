@@ -41,6 +41,7 @@ struct GatewayNodeConfig {
   Ratings ratings;
   Laws laws;
   TurbineId first_stage = 0;
+  std::int64_t horizon_cycles = 0;
 };
 
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
@@ -166,14 +167,14 @@ class Gateway {
   struct Outgoing {
     NodeId to;
     std::variant<Request, TimeOnly, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
-                 Testimony>
+                 Testimony, Recollection>
         message;
     LocalTime until = LocalTime::max();  // it is dropped if it has not left by then
   };
 
   void send_to_unit(TurbineId turbine, const auto& message, LocalTime until = LocalTime::max());
   void order_unit(TurbineId turbine, const auto& order, LocalTime now);
-  [[nodiscard]] Format format_of_array(LocalTime now) const;
+  [[nodiscard]] Recollection recollection_of(TurbineId turbine) const;
   bool check_delay(const Delivery& delivery, Duration delay);
   void bear_witness(NodeId replica, const Report& report, LocalTime now);
   void hear_spare(const Delivery& frame, SilentNetworks silent, LocalTime arrived);
@@ -229,6 +230,7 @@ class Gateway {
   LinkKey id_key_;
   std::array<std::uint64_t, 2> id_count_;  // the incarnation, and how many it has made
   Laws laws_;
+  Format format_of_array_ = 0;  // the highest that any unit has reported
   Ticket last_ticket_;
   std::map<Ticket, PendingSubmission> submissions_;
   Subrequests subrequests_;

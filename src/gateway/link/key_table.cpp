@@ -63,7 +63,7 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
   if (std::ranges::any_of(submission.turbines, is_in_doubt)) return nullptr;
   if (std::ranges::all_of(submission.turbines, [&](TurbineId one) { return is_unheard(one); }))
     return nullptr;
-  KeyClaim claim{key, body, self_, start_for(submission, cycles)};
+  KeyClaim claim{key, body, self_, start_for(submission, cycles, array_.horizon_cycles())};
   // Each process counts from elsewhere, since old disks can bring a cycle round again.
   if (last_number_ == 0) last_number_ = static_cast<std::uint32_t>(key);
   ++last_number_;

@@ -72,9 +72,13 @@ std::vector<Cycle> cycles_of(const Submission& submission, std::span<const Cycle
 
 void note_omission(TurbineResult& result, Omission omission) {
   if (omission == Omission::none) return;
-  const bool is_held = omission == Omission::held;
+  const bool is_held = omission != Omission::overdue;
   result.reason = is_held ? Reason::locked : Reason::expired;
-  result.detail = "only the stop, and not the other values: ";
+  result.detail = omission == Omission::held_power_limit
+                      ? "only the stop and the speed limit, and not the power limit: "
+                  : omission == Omission::held_speed_limit
+                      ? "only the stop and the power limit, and not the speed limit: "
+                      : "only the stop, and not the other values: ";
   result.detail += is_held ? "a turbine takes no higher limit while it is held after a cold start"
                            : explain(Reason::expired);
 }
@@ -132,13 +136,14 @@ Cycle common_cycle(const Submission& submission, std::span<const Cycle> cycles) 
   return median_of(cycles_of(submission, cycles));
 }
 
-Cycle start_for(const Submission& submission, std::span<const Cycle> cycles) {
+Cycle start_for(const Submission& submission, std::span<const Cycle> cycles,
+                std::int64_t horizon_cycles) {
   if (is_stop(submission.change)) return {};
   if (submission.start != Cycle{} || submission.turbines.size() == 1) return submission.start;
   const Cycle now = common_cycle(submission, cycles);
   if (now == Cycle{}) return now;
   const std::int64_t margin =
-      start_margin_cycles + (is_dispatch(submission) ? 0 : resend_margin_cycles);
+      start_margin_cycles + horizon_cycles + (is_dispatch(submission) ? 0 : resend_margin_cycles);
   const std::int64_t lead = std::min(
       margin + std::ssize(submission.turbines) / turbines_reached_per_cycle, furthest_start_cycles);
 

@@ -193,8 +193,10 @@ Cycle common_cycle(const Submission& submission, std::span<const Cycle> cycles);
 
 // The cycle from which a submission is to be in force at all its turbines: the one that it names,
 // or else the first that leaves time to reach them all with one resend. For a stop, and by default
-// for a single turbine, it is zero, which means as soon as possible.
-Cycle start_for(const Submission& submission, std::span<const Cycle> cycles);
+// for a single turbine, it is zero, which means as soon as possible. With deputies, a unit needs
+// its horizon longer (core/unit/in_force.hpp).
+Cycle start_for(const Submission& submission, std::span<const Cycle> cycles,
+                std::int64_t horizon_cycles = 0);
 
 // The median of those that are not zero, or else zero.
 Cycle median_of(std::vector<Cycle> cycles);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <utility>
 
+#include "core/clock/reserved_cycles.hpp"
 #include "core/unit/ancestry.hpp"
 #include "core/unit/interlock.hpp"
 #include "core/unit/seal.hpp"
@@ -386,6 +387,21 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
   }
 }
 
+// All units renew theirs in the same cycle, so that takes only a few saves.
+void Witness::reserve_cycles(TurbineId turbine, Cycle reached, Duration cycle_length) {
+  const auto half = static_cast<std::uint64_t>(reserved_span / cycle_length / 2);
+  const Cycle wanted{(reached.value / half + 2) * half};
+  if (!is_loaded_ || wanted <= of(turbine).resumption) return;
+  at(turbine).resumption = wanted;
+  ++changes_;
+}
+
+Recollection Witness::recollection(TurbineId turbine) const {
+  const Unit& unit = of(turbine);
+  const Format least = unit.entry.values.version != Version{} ? first_format : Format{0};
+  return {is_loaded_, std::max(unit.format, least), unit.resumption};
+}
+
 void Witness::on_cause(TurbineId turbine, GatewayIndex gateway, Cycle since, StopCause cause) {
   update_latch(at(turbine), [&](WatchedLatch& latch) { latch.hear(gateway, since, cause); });
 }
@@ -510,6 +526,7 @@ void Witness::load(const WitnessEntries& entries, const WitnessNotes& notes) {
     unit.entry = turbine < entries.size() ? entries[turbine] : WitnessEntry{};
     unit.of_entry = note.lineage;
     unit.format = note.format.value;
+    unit.resumption = std::max(unit.resumption, note.resumption.value);
     // A note that is older than its entry may be about an earlier latch.
     const bool is_stale = !reaches(note.lineage, unit.entry.taken_in);
     unit.latch.load(unit.entry.latched, is_stale ? LatchNote{} : note.latch);
@@ -547,7 +564,8 @@ WitnessNotes Witness::notes() const {
     const bool is_latched = unit.entry.latched != StopCause::none;
     notes.push_back({is_latched ? up_to(unit.entry.taken_in, unit.of_entry) : unit.of_entry,
                      unit.latch.note(),
-                     {unit.format}});
+                     {unit.format},
+                     {unit.resumption}});
   }
   return notes;
 }

@@ -66,7 +66,8 @@ struct Lineage {
 struct WitnessNote {
   Lineage lineage;  // of `taken_in`
   LatchNote latch;
-  Since<13, Format> format{};  // as Witness::highest_format
+  Since<13, Format> format{};     // as Witness::highest_format
+  Since<13, Cycle> resumption{};  // see Recollection
 
   friend bool operator==(const WitnessNote&, const WitnessNote&) = default;
 };
@@ -137,6 +138,10 @@ class Witness {
 
   // The highest that the unit has been seen to have saved, or zero if that is only the first.
   [[nodiscard]] Format highest_format(TurbineId turbine) const { return of(turbine).format; }
+  // Keeps a cycle that the unit has not reached, as its replicas do
+  // (core/clock/reserved_cycles.hpp).
+  void reserve_cycles(TurbineId turbine, Cycle reached, Duration cycle_length);
+  [[nodiscard]] Recollection recollection(TurbineId turbine) const;
 
   // ---- Latched stops ----
 
@@ -201,6 +206,7 @@ class Witness {
     WatchedLatch latch;
     Lineage of_entry, of_present;
     Format format = 0;
+    Cycle resumption;
     bool has_objected = false;    // since this gateway started
     VersionedSetpoints recorded;  // the last that two disks had
     // Of the last saved state that owed this gateway and was not behind.

@@ -82,6 +82,7 @@ void MonitoringRoutes::describe_schedule() {
 void MonitoringRoutes::get_cycles(const Call& call) const {
   Cycles cycles{array_.cycle_length(), array_.cycles(call.now),
                 array_.known_stops(every_turbine(array_.turbines()), call.now)};
+  cycles.horizon_cycles = array_.horizon_cycles();
   for (const TurbineId turbine : array_.numbers().in_service()) {
     const auto is_heard = [&](ReplicaIndex index) {
       return array_.is_fresh(array_.replica(turbine, index), call.now) &&

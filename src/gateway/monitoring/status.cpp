@@ -228,6 +228,8 @@ std::string to_json(const Cycles& cycles) {
     text.append(fmt::format_int{cycle.value}.c_str()) += ',';
   text.back() = ']';
   text += R"(,"unheard":)" + nlohmann::json(cycles.unheard).dump();
+  if (cycles.horizon_cycles > 0)
+    text += fmt::format(R"(,"horizon_cycles":{})", cycles.horizon_cycles);
   text += R"(,"known_stops":[)";
   for (const KnownStops& known : cycles.known_stops)
     text.append(R"(")").append(text_of(known)).append(R"(",)");
@@ -337,6 +339,7 @@ std::optional<Cycles> cycles_from(std::string_view json) try {
   for (const auto& cycle : body.at("cycles")) cycles.by_turbine.push_back({cycle});
   cycles.known_stops = known_stops_from(body.value("known_stops", nlohmann::json::array()));
   cycles.unheard = body.value("unheard", cycles.unheard);
+  cycles.horizon_cycles = body.value("horizon_cycles", 0);
   if (cycles.length <= 0ns || cycles.by_turbine.empty()) return std::nullopt;
   return cycles;
 } catch (const std::exception&) {

@@ -22,6 +22,7 @@ struct Cycles {
   std::vector<Cycle> by_turbine;
   std::vector<KnownStops> known_stops;  // by turbine
   std::vector<TurbineId> unheard;       // those with fewer than two replicas heard
+  std::int64_t horizon_cycles = 0;
 };
 
 std::string to_json(const Cycles& cycles);

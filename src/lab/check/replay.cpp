@@ -40,6 +40,7 @@ class LawReplay {
     const Configured* first = known_ ? configured_by(generation.cold_start()->hash) : nullptr;
     law_ = first != nullptr ? first->configuration.law : laws.first_built_in();
     configuration_.law = law_;
+    if (first != nullptr) configuration_.format = first->configuration.format;
     running_ = laws.start(law_);
   }
 
@@ -76,6 +77,7 @@ class LawReplay {
     input.signals = {&signals_, &measurements};
     input.export_cap_w = in_force_.export_cap_w(cycle);
     if (step.begins_run && !failed_) begin_afresh(input);
+    follow_delay(step, input);
     if (const Configured* record = configured_by(step.hash)) configuration_ = record->configuration;
     input.format = configuration_.format;
     switch_law_if_due(*sample, input);
@@ -86,6 +88,14 @@ class LawReplay {
     if (last_.trip != Trip::none && !is_trip(sample->stop_cause)) actuation.trip = last_.trip;
     last_ = actuation;
     return actuation;
+  }
+
+  // From format 13, the end of a hold and a switch of law wait for as long as a deputy may serve.
+  void follow_delay(const Stepped& step, LawInput& input) {
+    delay_cycles_ = configuration_.format >= 13 ? run_.info.timing.horizon_cycles : 0;
+    if (std::ranges::count(run_.evidence.ended_holds, step.hash, &HoldEnded::step) > 0)
+      released_in_ = step.cycle + delay_cycles_;
+    if (step.cycle < released_in_) input.setpoints.run = false;
   }
 
   void resume_on_restart(LawInput& input) {
@@ -102,7 +112,8 @@ class LawReplay {
     const bool is_stopped =
         is_trip(sample.stop_cause) || (!input.setpoints.run && last_.torque_nm == 0);
     const bool waits = input.format >= 13 && !failed_ && sample.sensors.suspect != 0 && !is_stopped;
-    if (configuration_.law == law_ || waits) return;
+    const bool is_early = delay_cycles_ > 0 && cycle_ < configuration_.since + delay_cycles_;
+    if (configuration_.law == law_ || waits || is_early) return;
     if (!failed_) input.handover = last_;
     law_ = configuration_.law;
     begin_afresh(input);
@@ -137,6 +148,8 @@ class LawReplay {
   LoneLaws& laws_;
   Hash law_{};  // that is running
   Configuration configuration_;
+  std::int64_t delay_cycles_ = 0;
+  Cycle released_in_;  // from the last hold
   SetpointsInForce in_force_;
   bool known_;
   Cycle cycle_;

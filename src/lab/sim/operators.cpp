@@ -121,7 +121,8 @@ void SimulatedOperators::request(OperatorRequest request) {
   }
   if (!request.keyed && !request.plain) {
     call.submission.label = {call.id, gateway::expiries_for(request.turbines, cycles)};
-    call.submission.start = gateway::start_for(call.submission, cycles);
+    call.submission.start =
+        gateway::start_for(call.submission, cycles, asked->view().horizon_cycles());
   }
   attempt(calls_[call.id] = call);
 }

@@ -1,0 +1,61 @@
+// What the gateways remember of a unit whose turbine has an empty disk. Its replicas' disks may be
+// empty or old too, and cannot then tell which format the site is in, or which cycles were used.
+//
+// So such a cold start waits for the gateways. That stops nothing, since they must vouch for it
+// before the turbine runs. It waits only a second for one that is dead, or cannot read its disk.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "core/unit/outlook.hpp"
+
+namespace tidal {
+
+class Recollections {
+ public:
+  void add(GatewayIndex gateway, const Recollection& recollection) {
+    if (gateway < heard_.size()) heard_[gateway] = recollection;
+  }
+
+  // Call once in each cycle of waiting. Returns whether the wait is over.
+  bool wait(const Outlook& replica) {
+    std::size_t answered = 0;
+    std::size_t sure = 0;
+    for (const NodeId gateway : replica.topology.gateways) {
+      const std::optional<Recollection> each = of(gateway, replica);
+      if (each) ++answered;
+      if (each && each->is_loaded) ++sure;
+    }
+    if (answered > 0) waited_wakes_ = std::min(waited_wakes_ + 1, patience_wakes);
+    return sure == replica.topology.gateways.size() || waited_wakes_ == patience_wakes;
+  }
+
+  // The highest of each value.
+  [[nodiscard]] Recollection merged(const Outlook& replica) const {
+    Recollection all;
+    for (const NodeId gateway : replica.topology.gateways) {
+      const Recollection each = of(gateway, replica).value_or(Recollection{});
+      all.format = std::max(all.format, each.format);
+      all.resumption = std::max(all.resumption, each.resumption);
+    }
+    return all;
+  }
+
+ private:
+  static constexpr int patience_wakes = 100;
+
+  // A gateway of format 12 sends none, but its site cannot have been raised.
+  [[nodiscard]] std::optional<Recollection> of(NodeId gateway, const Outlook& replica) const {
+    if (gateway.unit >= heard_.size()) return std::nullopt;
+    const bool is_old = replica.endpoint.speaks({gateway}, first_format) &&
+                        !replica.endpoint.speaks({gateway}, Recollection::new_in);
+    return is_old ? Recollection{.is_loaded = true, .format = first_format} : heard_[gateway.unit];
+  }
+
+  std::array<std::optional<Recollection>, limits::gateways> heard_;
+  int waited_wakes_ = 0;
+};
+
+}  // namespace tidal
