@@ -12,4 +12,4 @@
 
 **Test:** `Setpoints.ThatADeputyHasCarriedOutAreNeverDropped` and `Dispatch.ToALargeFarmStartsInOneCycleWithDeputiesToo`.
 
-**Cost:** At horizon 3 every order, a stop too, starts 30 ms later. A lock does not. Sites without deputies pay nothing.
+**Cost:** At horizon 3 every order, a stop too, starts 30 ms later, and is answered as much later. A lock still reaches the turbine at once. Sites without deputies pay nothing.

@@ -1,5 +1,7 @@
 #include "core/unit/confirmations.hpp"
 
+#include "core/unit/in_force.hpp"
+
 namespace tidal {
 namespace {
 
@@ -53,7 +55,7 @@ void ConfirmedStates::record(const GroundState& state, const Poll& poll, Replica
   log.emplace_back(Decided{.cycle = state.cycle,
                            .epoch = last_.epoch,
                            .hash = state.lineage,
-                           .revision = state.setpoint_state.version.revision,
+                           .revision = revision_in_force(state),
                            .reintegrated = reintegrated,
                            .restarts = state.setpoint_state.restarts,
                            .digest = last_.digest});

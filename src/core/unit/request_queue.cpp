@@ -61,6 +61,7 @@ std::optional<Answer> answer_to(const Request& request, const SetpointPersister&
     if (start < newest.version.generation) {
       return Answer{.request = request.id, .outcome = Outcome::forgotten, .newest = newest};
     }
+    if (start > persister.cycle()) return std::nullopt;  // what is called saved must be in force
     const bool saved = persister.has_saved(revision);
     if (!saved && !persister.failed_to_save(revision)) return std::nullopt;
     return answer_for(request, *assigned, saved ? Outcome::on_disk : Outcome::disk_failed,
@@ -243,7 +244,7 @@ void RequestQueue::answer_with_save(const SetpointPersister& persister, Outbox& 
   for (Waiting& each : waiting_) {
     const std::optional<AssignedRevision> assigned = persister.log().revision_of(each.request);
     if (!assigned || assigned->start < persister.state().version.generation ||
-        !persister.is_saving(assigned->revision)) {
+        assigned->start > persister.cycle() || !persister.is_saving(assigned->revision)) {
       continue;
     }
     outbox.post_after_save(each.gateways,

@@ -211,7 +211,7 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
   for_each_named(state.last_set, taken, [&](Revision& set) { set = state.version.revision; });
   const bool was_locked = state.locks.is_locked();
   count_revision(state.seal, request);
-  apply_to_locks(state.locks, request.change, cycle);
+  apply_to_locks(state.locks, request.change, state.newest_start);
   // The last unlock counts as a stop too, or it would let in a start that was sent while locked.
   const bool is_last_unlock = was_locked && !state.locks.is_locked();
   if (is_last_unlock) state.last_set.run = state.version.revision;
