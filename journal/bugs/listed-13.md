@@ -10,7 +10,7 @@
 
 **Fix:** Each gateway keeps a cycle that the unit has not reached, and a cold start on empty or old disks leaps past it. That mends the first case. [The design](../one-survivor.md#empty-disks).
 
-What remains: cycles repeat if the gateways' disks are lost too, or if the only gateway that has one stays away while another answers. No fix is possible for the first, since no bit is left that differs from a new site's. For the second, the unit could only wait for every gateway. But an engineer leaves a dead one out by a confirmation, which takes a running unit, so the turbine could then never start. P1 has always had the condition that the turbine or its replicas keep their disks.
+What remains: cycles repeat if the gateways' disks are lost too, or if the only gateway that has one stays away while another answers or the unit starts from old disks. No fix is possible for the first, since no bit is left that differs from a new site's. For the second, the unit could only wait for every gateway. But an engineer leaves a dead one out by a confirmation, which takes a running unit, so the turbine could then never start. P1 has always had the condition that the turbine or its replicas keep their disks.
 
 **Test:** `AUnit.DISABLED_CommandsNoCycleAgainThoughEveryDiskIsLost`. `AUnit.CommandsNoCycleAgainIfOnlyAGatewayKeepsItsDisk` guards the rest.
 

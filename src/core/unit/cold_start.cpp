@@ -37,10 +37,6 @@ bool ColdStartTally::has_run_on() const {
       disks_, [&](const Disk& disk) { return disk.has_decided && disk.id == best_.generation_id; });
 }
 
-bool ColdStartTally::needs_gateways() const {
-  return !has_run_before_ && std::ranges::none_of(disks_, &Disk::has_decided);
-}
-
 ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
   if (disks() < replicas_per_unit) return ColdStartBlock::replica_missing;
   if (best_.version < durable) return ColdStartBlock::setpoints_lost;

@@ -53,8 +53,6 @@ class ColdStartTally {
     return best_.configuration.format == 0 && !has_run_before_;
   }
 
-  // See recollections.hpp.
-  [[nodiscard]] bool needs_gateways() const;
   // Whether a replica has decided in the newest generation, and has not restarted since.
   [[nodiscard]] bool has_run_on() const;
   [[nodiscard]] bool is_last_run(RunId run) const {

@@ -1,8 +1,9 @@
-// What the gateways remember of a unit whose turbine has an empty disk. Its replicas' disks may be
-// empty or old too, and cannot then tell which format the site is in, or which cycles were used.
+// What the gateways remember of a unit. Empty disks cannot tell which format the site is in, nor
+// old ones which cycles were used.
 //
-// So such a cold start waits for the gateways. That stops nothing, since they must vouch for it
-// before the turbine runs. It waits only a second for one that is dead, or cannot read its disk.
+// A cold start from nothing but empty disks waits for the gateways. That stops nothing, since they
+// must vouch for it before the turbine runs. It waits only a second for one that is dead, or cannot
+// read its disk. Any other cold start uses what has come by then.
 #pragma once
 
 #include <algorithm>
