@@ -139,13 +139,18 @@ TEST_F(AReconfiguration, OrdersNothingMoreOnceItsGatewayHasHung) {
   EXPECT_EQ(result.value().failures.at(0).kind, FailureKind::interrupted);
 }
 
+// After the longer hang the job is also too near its timeout to ask.
 TEST_F(AReconfiguration, AsksForNoMoveOnceItsGatewayHasHung) {
-  begin({move_of_seat_0});
-  run(20ms);
-  now += 2s;
-  replica(0, 2).wanted.clear();
-  run(500ms);
-  EXPECT_THAT(replica(0, 2).wanted, IsEmpty());
+  for (const Duration hang : {Duration{600ms}, Duration{2s}}) {
+    begin({move_of_seat_0});
+    run(20ms);
+    now += hang;
+    replica(0, 2).wanted.clear();
+    const auto result = result_after(500ms);
+    EXPECT_THAT(replica(0, 2).wanted, IsEmpty());
+    ASSERT_TRUE(result);
+    EXPECT_EQ(result->failures.at(0).kind, FailureKind::interrupted);
+  }
 }
 
 TEST_F(AReconfiguration, OrdersNoLawAgainAfterAChangeThatItsGatewayDidNotSee) {

@@ -298,6 +298,23 @@ TEST_F(AWrongWallClock, ThatWasAheadGivesNoNewLifetimeAtEachRestart) {
   expect_at_both(for_a_day, 401);
 }
 
+// No gateway saw the clocks differ, so none issues the session again.
+TEST_F(AWrongWallClock, ThatWasAheadAtEveryGatewayGivesNoNewLifetimeAtEachRestart) {
+  for (const int gateway : {0, 1}) kill(gateway);
+  for (auto& machine : machines) machine.loop.step_wall_clock(year);
+  restart_both_after(1s);
+  const std::string session = log_in(0, "eve");
+  pass(500ms);
+  for (const int gateway : {0, 1}) kill(gateway);
+  for (auto& machine : machines) machine.loop.step_wall_clock(-year);
+  restart_both_after(1s);
+  pass(2s);
+  restart_both_after(11h);
+  expect_at_both(session, 200);
+  restart_both_after(2h);
+  expect_at_both(session, 401);
+}
+
 TEST_F(AWrongWallClock, ThatWasAheadGivesNoNewLifetimeWhenItsDateComes) {
   machines[0].loop.step_wall_clock(year);
   const std::array<std::string, 2> secrets{log_in(0, "eve"), make_token(1)["token"]};

@@ -27,8 +27,11 @@ enum Subject : std::uint8_t { lock_a, lock_b, stop, limit, tune_a, tune_b, law, 
 
 class RandomHistory {
  public:
-  explicit RandomHistory(std::uint64_t seed)
-      : random_(seed), count_(static_cast<GatewayIndex>(1 + seed % 3)), goes_back_(seed % 4 != 0) {
+  explicit RandomHistory(std::uint64_t seed, Format format = newest_format)
+      : random_(seed),
+        count_(static_cast<GatewayIndex>(1 + seed % 3)),
+        goes_back_(seed % 4 != 0),
+        format_(format) {
     for (GatewayIndex index = 0; index < count_; ++index) {
       gateways_.push_back({Witness{index, count_}});
       reboot(gateways_.back(), {});
@@ -57,7 +60,7 @@ class RandomHistory {
 
  private:
   struct UnitDisks {
-    SetpointState state{.configuration = {.format = newest_format}};
+    SetpointState state;
     Latch latch;  // on the turbine's
     OrderNumbers taken_in;
   };
@@ -138,6 +141,7 @@ class RandomHistory {
   }
 
   void cold_start(UnitDisks disks) {
+    disks.state.configuration.format = format_;
     const HistoryPoint parent = disks.state.sealed().point();
     disks.state.generation_id = static_cast<GenerationId>(++cold_starts_);
     add_ancestor(disks.state, parent);
@@ -210,7 +214,7 @@ class RandomHistory {
 
   void switch_law(Hash wanted) {
     state().seal.has_switched_law = true;
-    state().configuration = {.since = cycle_ = cycle_ + 1, .law = wanted, .format = newest_format};
+    state().configuration = {.since = cycle_ = cycle_ + 1, .law = wanted, .format = format_};
     count_change(state().seal);
   }
 
@@ -340,6 +344,7 @@ class RandomHistory {
   std::mt19937_64 random_;
   GatewayIndex count_;
   bool goes_back_;
+  Format format_;
   bool may_object_ = false;
   std::vector<Machine> gateways_;
   UnitDisks unit_;
@@ -376,7 +381,7 @@ TEST(RandomHistories, HoldNoSoundUnitWhileTheAncestryReachesTheEntry) {
     EXPECT_EQ(RandomHistory{seed}.play(), "");
 }
 
-TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) {
+void search_histories(Format format) {
   std::uint64_t first = 0;
   std::uint64_t count = 20'000;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread
@@ -386,7 +391,7 @@ TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) {
   }
   std::map<std::string, std::vector<std::string>> by_kind;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
-    const std::string failure = RandomHistory{seed}.play();
+    const std::string failure = RandomHistory{seed, format}.play();
     if (failure.empty()) continue;
     by_kind[failure.substr(0, failure.find(':'))].push_back(fmt::format("{}, {}", seed, failure));
   }
@@ -394,6 +399,13 @@ TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) {
     ADD_FAILURE() << failures.size() << " like seed "
                   << std::ranges::min(failures, {}, &std::string::size);
   }
+}
+
+TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) { search_histories(newest_format); }
+
+// Its ancestry does not mark what a confirmation has joined.
+TEST(RandomHistories, InTheFirstFormatLoseNoWitnessedOrderAndHoldNoSoundUnit) {
+  search_histories(first_format);
 }
 
 }  // namespace

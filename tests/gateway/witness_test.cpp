@@ -83,7 +83,7 @@ class AWitness : public testing::Test {
     run = static_cast<RunId>(ids);
     add_ancestor(disks, parent);
     disks.version.generation = unit.cycle;
-    disks.configuration.format = newest_format;
+    disks.configuration.format = format;
     state() = disks;
     begin_hold(state().seal);
     talk();
@@ -113,6 +113,7 @@ class AWitness : public testing::Test {
 
   SetpointState& state() { return unit.setpoint_state; }
 
+  Format format = newest_format;  // of the next cold start
   GroundState unit{.cycle = Cycle{1000}};
   SetpointState first_disks;
   std::array<Witness, 2> witnesses{Witness{0, 2}, Witness{1, 2}};
@@ -425,7 +426,11 @@ TEST_F(AWitness, ObjectsToALostLatchThoughAGatewayThatNeverSawItIsConfirmed) {
 }
 
 TEST_F(AWitness, ObjectsToALostLatchThoughItFirstHearsTheUnitAfterTheConfirmation) {
-  for (const GatewaySet left_out : {GatewaySet{}, gateway_1}) {
+  for (const auto& [in_format, left_out] : {std::pair{first_format, GatewaySet{}},
+                                            {first_format, gateway_1},
+                                            {newest_format, GatewaySet{}},
+                                            {newest_format, gateway_1}}) {
+    format = in_format;
     latch = {};
     order({.run = true});
     away = GatewaySet::first(1);

@@ -82,6 +82,11 @@ script_test(system.OldDisksRunNoLatchedTurbine SIDE_BY_SIDE
             python3 old_disks_test.py latched ${tidal})
 script_test(system.PromisesHoldThroughRandomFaults SIDE_BY_SIDE
             python3 promises_test.py ${tidal} --mix all --turbines 8 --hosts 4 --seconds 25)
+set(short_audit ${tidal} --turbines 6 --hosts 4 --seconds 20)
+script_test(system.PromisesHoldOnTwoNetworksWithStations SIDE_BY_SIDE
+            python3 promises_test.py ${short_audit} --mix networks --turbines-per-station 3)
+script_test(system.PromisesHoldBehindPlcs SIDE_BY_SIDE
+            python3 promises_with.py --plcs ${short_audit} --mix units)
 
 # The programs on a machine whose power, disk and clocks a test controls. Their controller is linked
 # dynamically, so that it can still reach the C library's functions that these sources replace.
@@ -120,6 +125,9 @@ if(TARGET tidal-law-host)
   add_dependencies(signal_laws blade-probe tidal-turbine)
   script_test(system.EverySignalPassesBetweenAPlcAndTheLaw SIDE_BY_SIDE
               python3 all_signals_test.py --tidal ${CMAKE_BINARY_DIR}/signal_laws/tidal)
+  script_test(system.PromisesHoldUnderALibrary SIDE_BY_SIDE
+              python3 promises_with.py --library ${CMAKE_BINARY_DIR}/libexample-discon.so
+              ${PROJECT_SOURCE_DIR}/examples/discon/settings.txt ${short_audit} --mix units)
 endif()
 
 foreach(horizon 0 3)

@@ -7,8 +7,9 @@ import struct
 import unittest
 from dataclasses import replace
 from functools import partial
+from types import SimpleNamespace
 
-from judge import forgeries, gateways, maintenance, probes, setpoints, verdict
+from judge import forgeries, gateways, history, maintenance, probes, promises, setpoints, verdict
 from judge.history import Answer, Command, Event, Fault, Hash, Reading, Request, Turbine
 
 LAST_CYCLE = 600
@@ -225,6 +226,63 @@ class TheJudge(unittest.TestCase):
         self.assertTrue(
             maintenance.has_saved_setpoints(store_with(1, LIMIT_W), self.turbine, RESTART - 1)
         )
+
+
+class ALimitBesideAStop(unittest.TestCase):
+    """The stop is revision 2, and the limit before it is LIMIT_W."""
+
+    def findings(self, limit_w, sent=RESTART - 5, held_in=None, **result):
+        turbine = sound_turbine()
+        del turbine.requests[-1]
+        last = turbine.readings[-1]
+        turbine.readings[-1] = last._replace(row=last.row | {"run": False})
+        if held_in:
+            row = {"awaits_locks": True, "condition": "waiting"}
+            turbine.readings.insert(0, Reading(held_in, held_in, row, None, 0, 0))
+        text = json.dumps({"results": [result | {"turbine": 0}]})
+        attempt = {"status": 200, "text": text, "sent": sent / 100, "got": (RESTART + 2) / 100}
+        request = {"path": "/setpoints", "body": {"turbines": [0]}, "attempts": [attempt]}
+        request["change"] = {"run": False, "power_limit_w": limit_w}
+        history.add_request({0: turbine}, history.ElapsedClock(), request)
+        return list(setpoints.values_follow_requests(turbine))
+
+    def test_is_left_out_only_if_it_is_higher_and_in_a_hold_of_that_time(self):
+        saved = {"outcome": "saved", "revision": 2, "start_cycle": RESTART, "reason": "locked"}
+        self.assertFalse(self.findings(LIMIT_W + 1, held_in=RESTART, **saved))
+        self.assertTrue(self.findings(LIMIT_W - 1, held_in=RESTART, **saved))
+        self.assertTrue(self.findings(LIMIT_W + 1, held_in=START, **saved))
+
+    def test_whose_outcome_is_unknown_is_left_out_only_after_a_hold_or_a_delay(self):
+        self.assertFalse(self.findings(7, held_in=RESTART, outcome="unknown"))
+        self.assertFalse(self.findings(7, sent=RESTART - 40, outcome="unknown"))
+        self.assertTrue(self.findings(7, outcome="unknown"))
+
+
+class StartsAndStops(unittest.TestCase):
+    def run_of(self, stop_sent, start_wrote=100, **of_start):
+        def order(sent, wrote, revision, run):
+            times = {"sent": sent, "wrote": wrote, "last_wrote": wrote, "acked": wrote + 0.1}
+            kind = {"run": run, "is_start": run, "is_stop": not run, "path": "/setpoints"}
+            fate = {"revision": revision, "is_refused": False, "may_repeat": False}
+            return times | kind | fate | {"calls": [{"key": "key", "got": wrote + 0.1}]}
+
+        start, stop = order(100, start_wrote, 1, True), order(stop_sent, stop_sent, 2, False)
+        orders = [SimpleNamespace(**start | of_start), SimpleNamespace(**stop)]
+        turbine = SimpleNamespace(number=0, orders=orders, saved=orders)
+        turbine.readings = [({"sent": 123, "got": 123.1}, {"run": True, "revision": 2})]
+        turbine.is_comparable = lambda *_: True
+        return SimpleNamespace(all=[turbine] * 100)
+
+    def test_a_keyed_start_undoes_a_stop_only_if_it_may_repeat_and_was_repeated(self):
+        _, check = promises.CHECKS["earlier_orders_undo_no_stop"]
+        self.assertTrue(any(check(self.run_of(120))))
+        self.assertTrue(any(check(self.run_of(120, last_wrote=121))))
+        self.assertTrue(any(check(self.run_of(120, may_repeat=True))))
+        self.assertFalse(any(check(self.run_of(120, may_repeat=True, last_wrote=121))))
+
+    def test_a_race_is_not_judged_if_the_start_was_stamped_after_the_stop(self):
+        self.assertEqual(promises.share_of_races_not_judged(self.run_of(100.02)), 0)
+        self.assertEqual(promises.share_of_races_not_judged(self.run_of(100.02, 100.03)), 1)
 
 
 class Starvation(unittest.TestCase):

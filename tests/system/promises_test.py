@@ -2,8 +2,8 @@
 """Loads a real site, breaks it, and judges what its clients were told against PROMISES.md.
 
 Exits 1 on a breach, 2 if it could not run or its judge is blind, and 77 without the right to make
-namespaces. The seed fixes the kinds of load and fault; the timing is the machine's, so two runs
-differ.
+namespaces or if too little could be judged. The seed fixes the kinds of load and fault; the timing
+is the machine's, so two runs differ.
 """
 
 import asyncio
@@ -21,6 +21,7 @@ from judge import promises, verdict
 from judge.timeline import Run
 
 SKIPPED = 77
+MOST_RACES_NOT_JUDGED = 0.03  # clients that keep up leave 0.3%
 
 
 async def read_meters(site: AsyncSite, meters: list[dict[str, object]]) -> None:
@@ -80,6 +81,9 @@ def judge(flags, tidal, folder, record):
     verdict.export(tidal, [folder / boot["folder"] for boot in record["boots"]])
     run = Run(record, folder)
     broken = promises.report(run, flags.show)
+    if not broken and (share := promises.share_of_races_not_judged(run)) > MOST_RACES_NOT_JUDGED:
+        print(f"NOT JUDGED: O5 and O6 in {share:.0%} of their races, since the clients fell behind.")
+        sys.exit(SKIPPED)
     print(f"{record['about']}:", f"BROKEN {' '.join(broken)}" if broken else "every promise held")
     if flags.forge and not broken and (missed := promises.unnoticed_forgeries(run)):
         raise CannotSetUp(f"the judge missed forgeries of {', '.join(missed)}")

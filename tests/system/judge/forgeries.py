@@ -13,7 +13,7 @@ from functools import partial
 from itertools import groupby, product
 
 from judge import control, gateways, maintenance, probes, setpoints
-from judge.history import Answer, Event, Fault, ReportedValues, Request, Stall
+from judge.history import Answer, Event, Fault, ReportedValues, Request, Stall, may_have_cold_started
 from judge.spans import Spans
 
 # Forgeries of a turbine's history. `row` is a command in a stretch without gaps.
@@ -257,7 +257,7 @@ def steady_command(turbine):
     def is_plain(row):
         near = row.cycle - setpoints.STALE_CYCLES, row.cycle + setpoints.STALE_CYCLES
         is_excused = control.may_be_unwritten(turbine, row.cycle)
-        is_excused |= setpoints.may_have_cold_started(turbine, *near)
+        is_excused |= may_have_cold_started(turbine, *near)
         return row.cycle > turbine.readings[0].got and row.reason != "deputy" and not is_excused
 
     rows = enumerate(filter(is_plain, control.accepted(turbine, "control")))

@@ -12,7 +12,7 @@ from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 from itertools import pairwise, zip_longest
 
-from harness.client import NOT_SENT
+from harness.client import NO_ANSWER, NOT_SENT
 from harness.stalls import STALL_S
 from judge.spans import Spans
 
@@ -20,6 +20,8 @@ CYCLE_S = 0.01
 BUCKET_S = 0.5
 LOST_LIMIT = 200  # cycles after its fault for which a replica may count as lost
 LONGEST_LIFETIME_CYCLES = 50  # of a request that names no expiry, past its answer
+SHORTEST_LIFETIME_CYCLES = 25  # of such a request, past its sending
+HOLD_SEEN_CYCLES = 100  # within which some reading shows a hold
 STATUS_PATHS = ("/status", "/turbines", "/parameters", "stream", "modbus")
 INVALID = 0x8000  # in a Modbus register
 CONDITIONS = ["stale", "silent", "no_majority", "stopped", "waiting", "commanded"]
@@ -32,7 +34,13 @@ Gap = namedtuple("Gap", "first last from_s until_s plant_late")
 Move = namedtuple("Move", "cycle replica old new")
 # From the clients. `seen` is a request's `if_revision`, and `knew` when its `known_stops` were read.
 Answer = namedtuple("Answer", "outcome revision start got")
-Request = namedtuple("Request", "name change sent expiry answers seen knew", defaults=[None, None])
+# A stop may be taken without its other values from the cycle `splits_from` on. Those that its answer
+# says were not taken are `left_out`, each with the reason, and are not in `change`.
+Request = namedtuple(
+    "Request",
+    "name change sent expiry answers seen knew splits_from left_out",
+    defaults=[None, None, math.inf, {}],
+)
 ReportedValues = namedtuple("ReportedValues", "source revision values sent got")
 Reading = namedtuple("Reading", "sent got row incarnation sent_s got_s")
 # From the fault injector and the stall detector. A stall's node is a replica index or "plant".
@@ -159,12 +167,29 @@ def add_reported_values(turbine, result, sent, got):
             )
 
 
-def took_only_the_stop(request, result, turbine):
+def may_have_cold_started(turbine, first, last):
+    """A cold start may drop a revision that no client was told of, and reuse its number."""
+    return any(
+        fault.kills and len(fault.replicas) > 1 and first <= fault.healed and fault.begin <= last
+        for fault in turbine.faults
+    )
+
+
+def may_have_been_held(turbine, first, last):
+    """The hold of a cold start may be too short for any reading."""
+    return may_have_cold_started(turbine, first, last) or any(
+        first - HOLD_SEEN_CYCLES <= reading.got and reading.sent <= last + HOLD_SEEN_CYCLES
+        for reading in turbine.readings
+        if reading.row.get("awaits_locks")
+    )
+
+
+def took_only_the_stop(request, result, turbine, span):
     """The limits beside a stop may be left out only in a hold, or after a first attempt has ended."""
     if request["change"].get("run", True) or result["outcome"] != "saved" or "reason" not in result:
         return False
     if result["reason"] == "locked":
-        return any(reading.row.get("awaits_locks") for reading in turbine.readings)
+        return may_have_been_held(turbine, *span)
     sent = sum(attempt["status"] != NOT_SENT for attempt in request["attempts"])
     return result["reason"] == "expired" and ("reissued" in result or sent > 1)
 
@@ -175,17 +200,19 @@ def add_request(turbines, clock, request):
     if not attempts:
         return
     sent = min(attempt["sent"] for attempt in attempts)
-    answers, changes = defaultdict(list), defaultdict(lambda: request["change"])
+    answers, left_out = defaultdict(list), defaultdict(dict)
     for attempt in attempts:
         results = json.loads(attempt["text"] or "{}").get("results")
         outcome = "refused" if 400 <= attempt["status"] < 500 else "unknown"
         for result in results or [{"turbine": n, "outcome": outcome} for n in body["turbines"]]:
             if result["turbine"] not in turbines:
                 continue
-            if took_only_the_stop(request, result, turbines[result["turbine"]]):
-                changes[result["turbine"]] = {"run": False}
             fields = result["outcome"], result.get("revision"), result.get("start_cycle")
             got = clock.cycle(result["turbine"], attempt["got"])
+            span = clock.cycle(result["turbine"], sent), got
+            if took_only_the_stop(request, result, turbines[result["turbine"]], span):
+                others = request["change"].items() - {("run", False)}
+                left_out[result["turbine"]] = {name: (it, result["reason"]) for name, it in others}
             answers[result["turbine"]].append(Answer(*fields, got))
             asked = clock.cycle(result["turbine"], attempt["sent"])
             add_reported_values(turbines[result["turbine"]], result, asked, got)
@@ -198,8 +225,15 @@ def add_request(turbines, clock, request):
         last = max(gots) if request.get("key") else gots[0]  # any attempt may have applied it
         expiry = body["expires_cycle"][place] if "id" in body else last + LONGEST_LIFETIME_CYCLES
         seen, knew = body.get("if_revision"), clock.cycle(number, request.get("knew"))
-        entry = Request(name, changes[number], cycle, expiry, answers[number], seen, knew)
-        turbines[number].requests.append(entry)
+        splits_from = min(expiry, cycle + SHORTEST_LIFETIME_CYCLES)
+        is_unanswered = any(attempt["status"] == NO_ANSWER for attempt in attempts)
+        if request["change"].get("run", True):
+            splits_from = math.inf
+        elif is_unanswered or may_have_been_held(turbines[number], cycle, max(gots)):
+            splits_from = cycle
+        change = {key: it for key, it in request["change"].items() if key not in left_out[number]}
+        times = cycle, expiry, answers[number], seen, knew, splits_from
+        turbines[number].requests.append(Request(name, change, *times, left_out[number]))
 
 
 def gateway_incarnation(reading, faults):
@@ -349,8 +383,6 @@ def gather(record, boots, numbers):
     for reading in readings:
         if reading["path"].startswith(STATUS_PATHS):
             add_reading(turbines, clock, reading, gateway_incarnation(reading, faults or []))
-    for request in record["requests"]:
-        add_request(turbines, clock, request)
     for turbine in turbines.values():
         add_stalls(turbine, record)
         if faults is None:
@@ -359,4 +391,6 @@ def gather(record, boots, numbers):
             add_faults(turbine, clock, record)
         if record.get("expects_moves"):  # in any other run, a move excuses nothing
             add_moves(turbine, boots)
+    for request in record["requests"]:
+        add_request(turbines, clock, request)
     return list(turbines.values())

@@ -15,6 +15,7 @@ from judge.promise_forgeries import FORGERIES
 from judge.timeline import NEVER
 
 STALE_S = 0.55  # 40 cycles, a report's period, and the status's own age
+SHORTEST_LIFETIME_S = 0.25  # of an order that names no expiry
 KILLS = "crash", "reboot", "blackout"
 CHECKS = {}
 
@@ -262,6 +263,14 @@ def values_shown(turbine):
         yield from ((order.sent, got, *shown) for shown, got in told.items())
 
 
+def may_lose_its_limit(run, turbine, stop):
+    """The hold of a cold start may be too short for any reading."""
+    if stop.saved["reason"] != "locked":
+        return len(stop.calls) > 1 or stop.acked - stop.sent > SHORTEST_LIFETIME_S or "expires_cycle" in stop.body
+    is_shown_held = any(row.get("awaits_locks") for call, row in turbine.readings if stop.sent - 1 < call["got"] and call["sent"] < stop.acked + 1)
+    return is_shown_held or any(run.hit(owner, stop.sent, stop.acked) for owner in (turbine.number, "plant"))
+
+
 @check("O1")
 def refused_never_applies(run, turbine):
     shown = {value: (got, revision) for _, got, revision, value, _ in values_shown(turbine)}
@@ -270,6 +279,7 @@ def refused_never_applies(run, turbine):
             yield unless(not order.saved and order.power not in shown, order.sent,
                          lambda: f"{order} took effect: shown {shown.get(order.power)}")
         if order.is_only_the_stop:
+            yield unless(may_lose_its_limit(run, turbine, order), order.sent, lambda: f"{order} lost its limit with no hold or delay")
             yield unless(order.power not in shown, order.sent, lambda: f"the limit beside {order} took effect: shown {shown[order.power]}")
 
 
@@ -345,6 +355,18 @@ def undone_stops(turbine, is_keyed):
                     yield unless((order.revision or 0) < stop.revision, order.sent, lambda: f"{order} undid {stop}")
 
 
+def share_of_races_not_judged(run):
+    """Clients that fall behind stamp a start late, and a stop before that stamp may have come first."""
+    unjudged = races = 0
+    for turbine in run.all:
+        stops = sorted(order.sent for order in turbine.saved if order.is_stop)
+        for start in (order for order in turbine.orders if order.is_start and order.wrote < NEVER):
+            first = bisect_right(stops, start.sent)
+            unjudged += bisect_right(stops, start.wrote) - first
+            races += bisect_right(stops, start.calls[-1]["got"] + 1) - first
+    return unjudged / max(races, 100)
+
+
 @check("O5")
 def earlier_orders_undo_no_stop(run, turbine):
     yield from undone_stops(turbine, is_keyed=False)
@@ -355,8 +377,7 @@ def earlier_orders_undo_no_stop(run, turbine):
         if row.get("run") and (place := bisect_left(times, call["sent"] - STALE_S)):
             stop = stops[place - 1]
             if turbine.is_comparable(stop.sent, call["got"]) and row["revision"] >= stop.revision:
-                yield unless(any(one.sent < call["got"] and one.last_wrote > stop.sent
-                                 and (one.revision or NEVER) > stop.revision or one.calls[0]["key"] for one in runs
+                yield unless(any(one.last_wrote > stop.sent and (one.may_repeat or (one.revision or NEVER) > stop.revision) for one in runs
                                  if stop.sent - 25 < one.sent < call["got"]), call["sent"], lambda: f"it runs after {stop}")
 
 

@@ -2,10 +2,12 @@
 force. They cover P3 of docs/promises.md, and the promises of docs/api.md and docs/watching.md."""
 
 import bisect
+import math
 from collections import namedtuple
 from itertools import pairwise
 
 from judge.control import SLACK, accepted
+from judge.history import may_have_cold_started
 
 DEFAULTS = {"power_limit_w": 500_000, "speed_limit_urad_s": 1_204_000, "run": True}
 PARAMETERS = {"integral_gain_per_s": 250}
@@ -37,14 +39,6 @@ def open_requests(turbine):
 def revisions_in_force(turbine):
     rows = turbine.hashes + accepted(turbine, "control")
     return sorted({(row.cycle, row.revision) for row in rows})
-
-
-def may_have_cold_started(turbine, first, last):
-    """A cold start may drop a revision that no client was told of, and reuse its number."""
-    return any(
-        fault.kills and len(fault.replicas) > 1 and first <= fault.healed and fault.begin <= last
-        for fault in turbine.faults
-    )
 
 
 def may_have_been_dropped(turbine, name, value, seen):
@@ -123,7 +117,7 @@ def nothing_else_is_applied(turbine):
 def possible_values(turbine):
     """For each revision, the values that each setpoint can have: one, unless an answer was lost."""
     saved = {one.revision: one.request for one in saved_requests(turbine)}
-    candidates = candidates_by_revision(turbine)
+    candidates, history = candidates_by_revision(turbine), revisions_in_force(turbine)
     at_birth = DEFAULTS | PARAMETERS | {"run": not turbine.was_added}
     values = [{name: {value} for name, value in at_birth.items()}]
     for revision in range(1, max([0, *saved, *candidates]) + 1):
@@ -131,7 +125,8 @@ def possible_values(turbine):
         after = {name: set() for name in values[0]}
         changes = [maker.change for maker in makers] or [{}]
         if revision not in saved:  # the lost answer may have been that only the stop was taken
-            changes += [{"run": False} for change in changes if change.get("run") is False]
+            since = min((cycle for cycle, each in history if each >= revision), default=math.inf)
+            changes += [{"run": False} for maker in makers if maker.splits_from - SLACK <= since < math.inf]
         for change in changes:
             for name in after:
                 after[name] |= {change[name]} if name in change else values[-1][name]
@@ -142,6 +137,10 @@ def possible_values(turbine):
 def values_follow_requests(turbine):
     """P3: the values shown equal the saved changes, applied in the order of their revisions."""
     values = possible_values(turbine)
+    for one in saved_requests(turbine):
+        for name, (limit, reason) in one.request.left_out.items():
+            if reason == "locked" and limit <= min(values[one.revision - 1][name]):
+                yield f"revision {one.revision} left out {name} {limit} in a hold, though it is no higher"
     for reading in turbine.readings:
         for row in (reading.row, *reading.row.get("replicas", [])):
             if "revision" not in row or "run" not in row:
@@ -160,6 +159,7 @@ def limits_match_answers(turbine):
     for request in turbine.requests:
         is_refused = any(answer.outcome == "refused" for answer in request.answers)
         (refused if is_refused else others).add(request.change.get("power_limit_w"))
+        refused.add(request.left_out.get("power_limit_w", [None])[0])
     refused -= others | {None}
     for row in (one.row for one in turbine.readings if one.row["condition"] == "commanded"):
         if (limit_w := row.get("power_limit_w")) in refused:
