@@ -1,6 +1,6 @@
 # LISTED-60: About 20 planted bugs also switch off a newer guard
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([tests-changed-for-scale](../tests-changed-for-scale.md)). It is confirmed in the code.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The newer guard hid them, so their edits in tests/mutants were widened.
 
-**Fix:** None yet. To try: aim a test at each mark, where the newer guard does not apply.
+**Fix:** Each such guard is also switched off alone, in tests/mutants/overlapping.toml. Tests that we had caught nine of those fourteen. Five new tests aim at the rest, in states where the other guard does not apply.
 
-**Test:** None yet. It is a gap in the tests, which only the missing tests would show.
+**Test:** `tests/mutants/plant`, with the names in that table.
 
 **Cost:** none

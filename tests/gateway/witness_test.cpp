@@ -352,6 +352,42 @@ TEST_F(AWitness, PassesOnWhatItsUnitOwedToAnotherGateway) {
   EXPECT_TRUE(witnesses[1].objects(0));
 }
 
+TEST_F(AWitness, RaisesTheMarkThatAnotherGatewayIsOwedToTheOneThatItWitnessed) {
+  order({.power_limit_w = 9});
+  const Mark witnessed = state().seal.top;
+  away = gateway_1;
+  cold_start_from(first_disks);
+  ASSERT_LT(state().seal.mark_for(1), witnessed);
+  confirm_at(0);
+  EXPECT_EQ(state().seal.mark_for(1), witnessed);
+}
+
+// The values are the same on both branches, so only the mark tells them apart.
+TEST_F(AWitness, ThatWasLeftOutObjectsToALowerMarkThoughTheUnitHasRunOn) {
+  away = GatewaySet::first(1);
+  order({.run = false});
+  order({.run = true});
+  away = gateway_1;
+  cold_start_from(first_disks);
+  confirm_at(0, gateway_1);
+  for (int count = 0; count < 5; ++count) order({.run = true});
+  ASSERT_FALSE(unit.is_held());
+  away = {};
+  talk();
+  EXPECT_TRUE(unit.is_held());
+}
+
+TEST_F(AWitness, RetakesNoLawUnaskedOnceAConfirmationHasSpokenForAGateway) {
+  state().configuration = {.since = unit.cycle, .law = Hash{7}, .format = format};
+  count_change(state().seal);
+  talk();
+  cold_start_from(first_disks);
+  ASSERT_EQ(witnesses[0].lost_law(0), Hash{7});
+  state().seal.spoken_for.insert(1);
+  talk();
+  EXPECT_FALSE(witnesses[0].lost_law(0));
+}
+
 TEST_F(AWitness, IsNotHeededWithATestimonyFromBeforeAConfirmation) {
   away = gateway_1;
   cold_start_from(state());
@@ -558,6 +594,15 @@ TEST_F(AWitnessOfAHold, ObjectsToAnotherHistoryThatLacksItsLaw) {
   EXPECT_EQ(witnesses[0].lost_law(0, Keep::witnessed), Hash{7});
   EXPECT_FALSE(witnesses[0].lost_law(0)) << "the gateway that vouched may know of a later order";
   EXPECT_FALSE(witnesses[0].confirm(0, state().generation_id, {}, now + 2s));
+  EXPECT_TRUE(unit.is_held());
+}
+
+TEST_F(AWitnessOfAHold, ObjectsToAnotherHistoryIfTheUnitWasReconfiguredInTheHold) {
+  cold_start_from(first_disks);
+  state().configuration.since = unit.cycle;
+  count_change(state().seal);
+  talk();
+  put_back_the_other_history();
   EXPECT_TRUE(unit.is_held());
 }
 

@@ -150,6 +150,14 @@ TEST(ColdStartTally, DoubtsTheNewestDiskIfTheOthersOrTheTurbineAreOfAnotherHisto
   EXPECT_TRUE(disagree({disk_of(3, {500}), kept, {}}, {500})) << "both began in one cycle";
 }
 
+TEST(ColdStartTally, DoubtsTwoDisksOfTheNewestCycleIfTheThirdHasAHigherSeal) {
+  const DiskReport copy = disk_of(3, {900}, 1);
+  DiskReport kept = disk_of(2, {500}, 1);
+  EXPECT_FALSE(disagree({copy, copy, kept}, {900}));
+  kept.setpoint_state.seal.top = Mark{7};
+  EXPECT_TRUE(disagree({copy, copy, kept}, {900}));
+}
+
 TEST(ColdStartTally, TakesWhatCameBeforeTheNewestGenerationFromAnyOfItsDisks) {
   DiskReport was_away = disk_of(3, {900}, 1);
   was_away.setpoint_state.version.revision = Revision{99};
