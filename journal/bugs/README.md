@@ -4,9 +4,9 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-94 are open. Of those, 43 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+91 are open. Of those, 41 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (49)
+## Open: tried, and not fixed in full (51)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -43,6 +43,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A gateway's sync of 0.4 s expires orders ([LISTED-45](listed-45.md))
 - The drill of bad clocks and states failed once ([LISTED-52](listed-52.md), no test yet)
 - Four sightings in real-time tests, of which a slow sync explains one ([LISTED-53](listed-53.md))
+- The witness's oracle follows no latch, law or parameter, and CI lacks the trials ([LISTED-61](listed-61.md), no test yet)
+- The judges' excuses have grown wider than the promises ([LISTED-62](listed-62.md))
 - The limit for one percent of loss holds only on lucky draws, and the models have two gaps ([LISTED-64](listed-64.md))
 - Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md), no test yet)
 - History and a stop's recording can be lost, and HTTP switches a law untested ([LISTED-67](listed-67.md))
@@ -61,7 +63,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After a hand-back, a spare is shown as drained, and still takes over ([UPKEEP-5](upkeep-5.md), no test yet)
 - An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md), no test yet)
 
-## Open: not reached (45)
+## Open: not reached (40)
 
 **Found since the audit**
 - A unit on three empty disks starts in format 13, though its site has not been raised ([FORMAT-1](format-1.md), no test yet)
@@ -89,15 +91,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - No audit of 400 turbines has held P4 ([LISTED-51](listed-51.md), no test yet)
 - Three sightings under load are not traced: traffic, skew and memory ([LISTED-54](listed-54.md), no test yet)
 - At 5% of steal time, real-time tests excuse every breach of service ([LISTED-58](listed-58.md))
-- Under overload the judge leaves up to 30% of starts and stops unjudged ([LISTED-59](listed-59.md))
-- About 20 planted bugs also switch off a newer guard ([LISTED-60](listed-60.md), no test yet)
-- The witness's oracle follows no latch, law or parameter, and CI lacks the trials ([LISTED-61](listed-61.md), no test yet)
-- The judges' excuses have grown wider than the promises ([LISTED-62](listed-62.md), no test yet)
 - `tidal check` has blind spots, and a partly judged run exits with 0 ([LISTED-63](listed-63.md))
 - Tests skip without root, real time or ROSCO, and the trials are out of date ([LISTED-65](listed-65.md), no test yet)
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md), no test yet)
 - A keyed order can apply twice ([LISTED-8](listed-8.md))
-- Four planted bugs are no longer caught by their tests ([PLANTED-1](planted-1.md))
 - The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md), no test yet)
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
@@ -110,7 +107,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - One slow disk, the leader's, makes a busy unit refuse orders ([UNIT-6](unit-6.md))
 - Seven promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md), no test yet)
 
-## Fixed (743)
+## Fixed (747)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -284,6 +281,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An OPC UA session that is opened as its gateway is cut off cannot stop a turbine ([ANSWERS-4](answers-4.md))
 - `tidal locks` and the console give a removed lock's reason with no caveat ([ANSWERS-5](answers-5.md))
 - `tidal restart --all` always expires on a slow link to the gateways ([ANSWERS-6](answers-6.md))
+- A gateway read past two arrays in the drain of an unused or unknown host ([BOUNDS-1](bounds-1.md))
 - One subscriber's full queue keeps old OPC UA values Good for every client ([CLIENTS-1](clients-1.md))
 - `tidal restart --unproven` says that a tripped turbine "needs no restart" ([CLIENTS-10](clients-10.md))
 - A cut-off gateway's metrics give the farm 0 W ([CLIENTS-11](clients-11.md))
@@ -424,7 +422,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A drill accuses replicas that it has not yet paused ([LISTED-55](listed-55.md))
 - A drill's slow signals shorten its pause ([LISTED-56](listed-56.md))
 - The test of latched stops can pass without its own pause latching anything ([LISTED-57](listed-57.md))
+- Under overload the judge leaves up to 30% of starts and stops unjudged ([LISTED-59](listed-59.md))
 - A lock can be confirmed though the device has taken no write ([LISTED-6](listed-6.md))
+- About 20 planted bugs also switch off a newer guard ([LISTED-60](listed-60.md))
 - The Modbus driver takes another unit's reply ([LISTED-9](listed-9.md))
 - After a restore, a safe stop's alarm can never be acknowledged ([MENDED-1](mended-1.md))
 - The last release's `tidal` cannot finish "Replace a dead host" at this build's gateways ([MENDED-10](mended-10.md))
@@ -792,6 +792,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 - On a machine that withholds CPU, a request is dated after it arrived ([NOISE-4](noise-4.md))
 - The repeat of a keyed order is answered before a slow disk has its outcome ([NOISE-5](noise-5.md))
+- Four planted bugs are no longer caught by their tests ([PLANTED-1](planted-1.md))
 - A plant whose disk fails as it starts stays down after the disk has recovered ([PROMISES-15](promises-15.md))
 - A reboot of the plant and two hosts puts units an hour apart ([RAISE-1](raise-1.md))
 - One start on empty folders makes the gateways raise the format, and ends the rollback ([RAISE-2](raise-2.md))

@@ -1,6 +1,6 @@
 # LISTED-61: The witness's oracle follows no latch, law or parameter, and CI lacks the trials
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([simulated-gateways](../simulated-gateways.md), [witness](../witness.md)). It rests on that record, and has not been reproduced since.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/lab/sim/witness_oracle.cpp follows only locks, stops and limits.
 
-**Fix:** None yet. To try: keep a search of histories in CI, on the real `Witness`, with latches, laws and shares.
+**Fix:** In part. CI searches histories on the real `Witness`, with latches, laws, parameters and shares, in both formats. It has short audits with two networks and stations, with PLCs, and with a library. What remains: whole gateways meet no move, stage or upgrade in the simulator, and CI runs only some of the trials.
 
-**Test:** None yet. It is a gap in the tests, which only the missing tests would show.
+**Test:** None yet. It is a gap in the tests, which only the missing tests would show. The fixed part is `RandomHistories.*`, `system.PromisesHoldOnTwoNetworksWithStations`, `system.PromisesHoldBehindPlcs` and `system.PromisesHoldUnderALibrary`.
 
-**Cost:** none
+**Cost:** About a minute of CI.
