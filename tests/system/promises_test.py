@@ -82,7 +82,7 @@ def judge(flags, tidal, folder, record):
     run = Run(record, folder)
     broken = promises.report(run, flags.show)
     if not broken and (share := promises.share_of_races_not_judged(run)) > MOST_RACES_NOT_JUDGED:
-        print(f"NOT JUDGED: O5 and O6 in {share:.0%} of their races, since the clients fell behind.")
+        print(f"NOT JUDGED: O5 and O6 in {share:.0%} of their races, as the clients fell behind.")
         sys.exit(SKIPPED)
     print(f"{record['about']}:", f"BROKEN {' '.join(broken)}" if broken else "every promise held")
     if flags.forge and not broken and (missed := promises.unnoticed_forgeries(run)):
