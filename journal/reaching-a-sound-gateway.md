@@ -20,7 +20,12 @@ export order that it replaces. A change with none of those still goes to one gat
 
 The body cannot tell, since both may use RFC 9457. A new header would make every gateway of the last release look like a proxy. All releases send
 `Vary: Origin`, which a proxy must pass on, so a 5xx without it counts as silence. Demanding it even of an answer with the turbines' results was
-wrong: that threw away outcomes which no proxy makes up. A proxy that adds the header to its own problems is still taken for a gateway.
+wrong: that threw away outcomes which no proxy makes up. A proxy that adds the header to its own problems was still taken for a gateway,
+and so was any that answered 400, 401 or 429 in JSON: of eight statuses, seven kept a stop, a lock or a lower limit from the sound gateway.
+
+So an order no longer asks who answered. It goes on after anything but its result. The one refusal that ends an export order is 409, because the
+next gateway may lack the newer order that caused it. Who answered now decides only between "refused" and "unknown", by a member that a gateway
+adds to its problems. The command line still reads `Vary` for reads and maintenance, since `tidal upgrade` needs the last release's 503s.
 
 ## A Modbus block that is partly known
 

@@ -28,14 +28,10 @@ function withdraw(request) {
   if (tcp && !tcp.pending && !request.destroyed) tcp.resetAndDestroy();
 }
 
-/**
- * A proxy answers for a gateway that is dead, and may do so in a gateway's form. But every release's
- * answers vary by origin, and a proxy must pass that on.
- */
-function isFromGateway({ statusCode: status, headers }, body) {
+/** A proxy's failure leaves open whether the gateway acted. Its refusal is as good as a gateway's. */
+function isFromGateway(status, body) {
   if (status < 300 || body?.results) return Boolean(body);
-  if (status === 502 || (status >= 500 && !/origin/i.test(headers.vary ?? ""))) return false;
-  return typeof body?.detail === "string";
+  return status >= 500 ? body?.from === "gateway" : typeof body?.detail === "string";
 }
 
 export class Gateways {
@@ -82,13 +78,14 @@ export class Gateways {
   }
 
   /** The response, with its body unread. `signal` withdraws the call, unless it `mayArriveLate`. */
-  async open(route, path, { method = "GET", token, body, signal, mayArriveLate = !body }) {
+  async open(route, path, { method = "GET", token, client, body, signal, mayArriveLate = !body }) {
     const { url, address: hostname } = partsOf(route);
     if (!hostname) throw new Error("its name was not found");
     const isSecure = url.startsWith("https:");
     const agent = isSecure ? this.#agents.https : this.#agents.http;
     const headers = { Host: new URL(url).host };
     if (token) headers.Authorization = `Bearer ${token}`;
+    if (client) headers["X-Forwarded-For"] = client;
     if (body) headers["Content-Type"] = "application/json";
     return new Promise((resolve, reject) => {
       // This listener must come before the request's own, which closes the socket.
@@ -108,7 +105,7 @@ export class Gateways {
       const response = await this.open(url, path, { ...request, signal: late.signal });
       const { statusCode: status } = response;
       const body = await json(response).catch(() => undefined);
-      if (isFromGateway(response, body)) return { url, status, body };
+      if (isFromGateway(status, body)) return { url, status, body };
       throw new Error(`its answer, ${status}, is cut short or not a gateway's`);
     } catch (error) {
       this.demote(url);

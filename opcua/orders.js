@@ -1,6 +1,6 @@
 // Takes an order to a gateway, and turns its outcome into a status code. Only `saved` is Good.
 //
-// An order is sent once, with an expiry, so that a gateway which hangs cannot apply it when it
+// An order applies once, and has an expiry, so that a gateway which hangs cannot apply it when it
 // wakes. A stop or a lock has none, and every gateway is tried. One that hung drops its copy, or
 // it could undo what followed the answer. So a copy that is still on its way is withdrawn too,
 // and it names its last cycle, in case a proxy holds it.
@@ -261,29 +261,38 @@ export class Orders {
     );
   }
 
-  /** Asking for the cycles also finds a gateway that is alive, before anything is at stake. */
+  /**
+   * Asking for the cycles also finds a gateway that is alive, before anything is at stake. Any answer
+   * but the order's result may be a proxy's, so then the next gateway is given it. If a copy may have
+   * applied, only a limit goes on, under the same label.
+   */
   async #sendOnce(user, order, receipt) {
     let status = StatusCodes.BadNoCommunication;
+    let open; // the label of a copy that may have applied
     for (const url of this.#gateways.urls) {
       const reply = await callAs(user, this.#gateways, url, "/cycles");
-      if (reply.status === 401) return statusOf(reply);
+      if (reply.status === 401) status = statusOf(reply);
       if (!reply.body.cycles?.some(Boolean)) continue;
-      if (reply.body.cycles.length > order.farmSize) {
+      if (!open && reply.body.cycles.length > order.farmSize) {
         log(`${order.path} by ${user.name}: not sent, as the farm has grown since the last frame`);
         return StatusCodes.BadNoCommunication;
       }
-      const label = order.namesPrevious
-        ? receipt.exportLabel
-        : labelFor(order, receipt, reply.body.cycles);
+      const label =
+        open ??
+        (order.namesPrevious ? receipt.exportLabel : labelFor(order, receipt, reply.body.cycles));
       if (!label) break;
-      if (isOverdue(receipt)) return StatusCodes.BadServerTooBusy;
+      if (isOverdue(receipt)) return open ? unknown : StatusCodes.BadServerTooBusy;
       const answer = await this.#post(url, user, { ...order, body: { ...order.body, ...label } });
       if (order.namesPrevious) await this.#followOwnExport(user, label, answer);
       status = statusOf(answer);
       if (order.isUnlock && status.isGood()) await this.learnStops(url); // it may count as a stop
-      if (status !== StatusCodes.BadNotSupported) break; // else this one is of an earlier build
+      if (answer.status === 200) return status;
+      if (answer.status === 409 || answer.body.results) break;
+      if (status !== unknown) continue;
+      if (!isLimit(order)) break;
+      open = { ...label, first_attempt: undefined };
     }
-    return status;
+    return open ? unknown : status;
   }
 
   /**
@@ -311,6 +320,8 @@ export class Orders {
 
 const mayBeDropped = ({ status, body }) =>
   status === 0 || body.results?.some(({ reason }) => reason === "expired");
+
+const isLimit = ({ body }) => (body.limit_w ?? body.power_limit_w ?? body.speed_limit_urad_s) >= 0;
 
 const isOverdue = ({ deadline_ms }) => performance.now() > deadline_ms;
 

@@ -59,6 +59,31 @@ describe("an operator who must stop a turbine", () => {
     await eventually("the stop", async () => (await statusOf(1)).run === false);
   });
 
+  it("stops it and lowers the export limit, whatever a proxy answers", async () => {
+    await array.call("/export-limit", { limit_w: 1_200_000 });
+    const page = await loggedInPage("olga", "array");
+    for (const [index, status] of [400, 401, 429, 504].entries()) {
+      const refusal = { status, headers: { Vary: "Origin" }, json: { detail: "by policy" } };
+      await page.unrouteAll();
+      await page.route(atFirst("export-limit?*"), (route) => route.fulfill(refusal));
+      await page
+        .getByText(`${(1.2 - 0.1 * index).toFixed(2)} MW`)
+        .first()
+        .waitFor();
+      const limit_mw = (1.1 - 0.1 * index).toFixed(2);
+      await button(page, "Change").click();
+      await page.getByLabel("Limit, in MW", { exact: true }).fill(limit_mw);
+      await button(page, "Next").click();
+      await button(page, "Confirm").press("Enter");
+      await page.getByText(`The export limit is ${limit_mw} MW`).waitFor();
+    }
+    const turbine = await loggedInPage("olga", "turbine/3");
+    const refusal = { status: 400, json: { detail: "by policy" } };
+    await turbine.route(atFirst("setpoints?*"), (route) => route.fulfill(refusal));
+    await button(turbine, "Stop").click();
+    await eventually("the stop", async () => (await statusOf(3)).run === false);
+  });
+
   it("sees on a phone's screen that a stop has failed, and whose", async () => {
     const page = await visit("turbine/2", undefined, phone);
     await logIn(page, "olga");

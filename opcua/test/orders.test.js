@@ -262,6 +262,34 @@ it("learns of stops and export orders under a session's login once its token has
   assert.equal((await gateways.next()).body.if_order, "7-1");
 });
 
+it("takes a limit to the next gateway after any answer that is not its result", async (test) => {
+  test.mock.method(performance, "now", () => 0);
+  const reads = { cycles: [9], order: "7-1" };
+  for (const order of [limit, farmMethods.SetExportLimit.call([], 0, 1)]) {
+    for (const failure of [0, 400, 401, 403, 429, 503, 504]) {
+      const ids = new Set();
+      const callAt = async (url, _, { body }) => {
+        if (body) ids.add(`${body.id} ${body.expires_cycle} ${body.if_order}`);
+        return body && url === "proxy"
+          ? { status: failure, body: {} }
+          : { status: 200, body: reads };
+      };
+      const orders = new Orders({ urls: ["proxy", "sound"], callAt });
+      await orders.learnStops("sound");
+      assert.equal((await orders.give({ queues: new Map() }, order)).name, "Good", `${failure}`);
+      assert.equal(ids.size, 1);
+    }
+  }
+});
+
+it("does not call a limit refused if an earlier copy of it may have applied", async (test) => {
+  test.mock.method(performance, "now", () => 0);
+  const callAt = async (url, _, { body }) =>
+    body ? { status: url === "proxy" ? 0 : 403, body: {} } : { status: 200, body: { cycles: [9] } };
+  const orders = new Orders({ urls: ["proxy", "sound"], callAt });
+  assert.equal((await orders.give({ queues: new Map() }, limit)).name, "BadTimeout");
+});
+
 /** How the connection of an order that is given up ends, at a gateway that never answers. */
 async function endOfOrder(scheme, options) {
   const server = createServer().listen(0, "127.0.0.1");

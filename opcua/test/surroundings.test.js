@@ -35,7 +35,9 @@ const run = (line) => execFileSync("sh", ["-c", line]);
 run("ip link set lo up && hostname first-name");
 
 async function serve(test, status, body, address = "127.0.0.1", port = 0) {
-  const server = createServer((_, response) => response.writeHead(status).end(body));
+  const server = createServer((_, response) =>
+    response.writeHead(status, { Vary: "Origin" }).end(body),
+  );
   await once(server.listen(port, address), "listening");
   test.after(() => server.close().closeAllConnections());
   return server.address().port;

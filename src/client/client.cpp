@@ -47,6 +47,11 @@ std::optional<std::size_t> unheard_in(const std::vector<TurbineId>& named, const
   });
 }
 
+auto weight_of_failure(const Reply& reply) {
+  const bool is_passing = HttpStatus{reply.status} == HttpStatus::service_unavailable;
+  return std::tuple{reply.may_have_been_read, reply.status != 0, !is_passing};
+}
+
 std::string move_body(std::optional<HostId> host) {
   return host ? fmt::format(R"({{"host":{}}})", *host) : "{}";
 }
@@ -74,6 +79,11 @@ Access read_access(const std::filesystem::path& file) {
   }
 }
 
+bool leaves_open(const Reply& failure) {
+  if (HttpStatus{failure.status} != HttpStatus::service_unavailable) return failure.status >= 500;
+  return !nlohmann::json::parse(failure.body, nullptr, false).contains("from");
+}
+
 std::string body_of(Reply reply) {
   if (reply.may_have_been_read && reply.status == 0) {
     throw std::runtime_error(
@@ -92,6 +102,15 @@ std::string body_of(Reply reply) {
   }
   if (is_from_older_build(reply)) {
     throw std::runtime_error("the gateways that answer are of a build without this; upgrade them");
+  }
+  // The command line sends only the fields that its own build knows.
+  const bool is_older = !nlohmann::json::parse(reply.body, nullptr, false).contains("from");
+  if (status == HttpStatus::bad_request && is_older &&
+      reply.body.find(" is unknown; use ") != std::string::npos) {
+    throw InputError(
+        fmt::format("the gateway is of an older build, which lacks one of these flags; name an "
+                    "upgraded one with --gateway, or use the tidal of its build ({})",
+                    detail_of(reply.body)));
   }
   if (status == HttpStatus::too_many_requests || status >= HttpStatus::service_unavailable) {
     throw std::runtime_error(detail_of(reply.body));
@@ -229,12 +248,19 @@ Reply Client::send(std::string method, std::string path, std::string json) {
   return impl_->wait_for(impl_->send(std::move(method), std::move(path), std::move(json)));
 }
 
-void Client::post_in_turn(const std::string& path, const std::string& json,
-                          const std::function<bool(const Reply&)>& accept) {
+Reply Client::post_in_turn(const std::string& path, const std::string& json,
+                           const std::function<bool(const Reply&)>& is_result) {
   GatewayPool::Tried tried;
-  while (const auto reply = impl_->wait_for(impl_->post_to_next(path, json, tried))) {
-    if (accept(*reply)) return;
+  Reply known;
+  while (auto reply = impl_->wait_for(impl_->post_to_next(path, json, tried))) {
+    if (is_result(*reply)) {
+      reply->may_have_been_read = known.may_have_been_read;
+      return *reply;
+    }
+    reply->may_have_been_read |= leaves_open(*reply);
+    if (weight_of_failure(*reply) >= weight_of_failure(known)) known = std::move(*reply);
   }
+  return known;
 }
 
 void Client::prefer_best_informed(std::vector<TurbineId> named) {

@@ -56,6 +56,9 @@ struct Reply {
   bool may_have_been_read = false;  // it got no answer, but a gateway may have acted on it
 };
 
+// Whether a gateway may have acted in spite of this status. A proxy's 503 proves nothing.
+bool leaves_open(const Reply& failure);
+
 // From the reply to a drain or an undrain.
 int replicas_yet_to_move(const Reply& reply);
 
@@ -85,10 +88,12 @@ class Client {
   // repeat would be a new order.
   Reply send(std::string method, std::string path, std::string json = {});
 
-  // For a change that is safe to repeat, but not at two gateways at once. Each gateway that is
-  // alive is given it in turn, until `accept` takes a reply.
-  void post_in_turn(const std::string& path, const std::string& json,
-                    const std::function<bool(const Reply&)>& accept);
+  // For an order that is safe to repeat, but not at two gateways at once. Each gateway that is
+  // alive is given it in turn, until a reply `is_result`: any other may be a proxy's. Without one,
+  // this gives the reply that says the most. `may_have_been_read` is set if any gateway but that of
+  // the result may have acted.
+  Reply post_in_turn(const std::string& path, const std::string& json,
+                     const std::function<bool(const Reply&)>& is_result);
 
   // Makes the gateway that hears the most units the first choice. One that is cut off from
   // them still answers, with what it knew before. If any are `named`, only those count.

@@ -50,6 +50,10 @@ Reply without_refusals(const Reply& answer) {
   return with_results(answer, results);
 }
 
+Reply as_far_as_known(const Reply& answer) {
+  return answer.may_have_been_read && result_from(answer.body) ? without_refusals(answer) : answer;
+}
+
 }  // namespace
 
 // A gateway that hung drops the first copy, which could otherwise follow the repeat and its unlock.
@@ -57,14 +61,14 @@ Reply without_refusals(const Reply& answer) {
 Reply send_lock(const PostLock& post, std::optional<Cycle> last_cycle) {
   std::string path = "/api/v1/lock?unless_hung=1";
   if (last_cycle) path += "&last_cycle=" + std::to_string(last_cycle->value);
-  Reply first = post(path, /*chooses_anew=*/false);
+  Reply first = as_far_as_known(post(path, /*chooses_anew=*/false));
   const Result told = result_from(first.body).value_or(Result{});
   const bool lacks_a_unit = told.count(Reason::no_answer) + told.count(Reason::one_disk) > 0;
   const bool was_dropped = told.count(Reason::expired) > 0;
-  if (!first.may_have_been_read && !lacks_a_unit && !was_dropped) return first;
-  // A gateway that got no answer now lists the unit as unheard, so a new choice falls on another.
-  Reply second = post("/api/v1/lock", /*chooses_anew=*/lacks_a_unit);
   const bool has_first = !told.turbines.empty();
+  if ((has_first || !first.may_have_been_read) && !lacks_a_unit && !was_dropped) return first;
+  // A gateway that got no answer now lists the unit as unheard, so a new choice falls on another.
+  Reply second = as_far_as_known(post("/api/v1/lock", /*chooses_anew=*/lacks_a_unit));
   if (result_from(second.body))
     return has_first ? combined(first, second) : without_refusals(second);
   if (!has_first || !second.may_have_been_read) return first;

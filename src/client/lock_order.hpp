@@ -5,7 +5,8 @@
 
 namespace tidal::gateway {
 
-// Posts the lock to `path`. With `chooses_anew`, through the gateway that now hears the most units.
+// Posts the lock to `path`, as Client::post_in_turn does. With `chooses_anew`, first through the
+// gateway that now hears the most units.
 using PostLock = std::function<Reply(const std::string& path, bool chooses_anew)>;
 
 // Repeats it once if its answer is lost, or if its gateway hung or got no answer from a unit.

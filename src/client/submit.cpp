@@ -34,7 +34,7 @@ constexpr std::size_t least_probed_turbines = 100;
 // Other orders are reissued only if a gateway's disk has used up their time.
 constexpr int reissues = 2;
 
-// Why a gateway rejected the HTTP request itself, if it did.
+// Why a gateway or its proxy rejected the HTTP request itself, if it did.
 Reason rejection_in(const Reply& reply) {
   switch (HttpStatus{reply.status}) {
     case HttpStatus::bad_request: return Reason::out_of_range;
@@ -71,10 +71,6 @@ void mark_gateway_refusals_unknown(Result& result) {
 std::optional<Result> result_in(const Reply& reply, bool only_attempt,
                                 const Submission& submission) {
   std::optional<Result> result = result_from(reply.body);
-  if (const Reason reason = rejection_in(reply);
-      !result && only_attempt && reason != Reason::none) {
-    result = unsent(submission, RequestOutcome::refused, reason);
-  }
   if (!result) return std::nullopt;
   result->change = submission.change;
   if (only_attempt) result->written = reply.written;
@@ -141,8 +137,18 @@ asio::awaitable<IssuedOrder> issue(GatewayPool& gateways, CycleEstimate& estimat
 
   std::optional<Result> best;
   IssuedOrder issued{.known_stops = submission.known_stops};
+  // A rejection may be a proxy's, so it stands only once no gateway has done better.
+  Reason rejection = Reason::none;
+  std::size_t idle_replies = 0;  // which show that nothing was done
+  bool may_have_acted = false;
   call.accept = [&](const Reply& reply, bool only_attempt) {
     std::optional<Result> result = result_in(reply, only_attempt, submission);
+    may_have_acted |= result || reply.may_have_been_read || leaves_open(reply);
+    if (rejection_in(reply) != Reason::none) rejection = rejection_in(reply);
+    if (!may_have_acted && ++idle_replies >= gateways.size() && rejection != Reason::none) {
+      best = unsent(submission, RequestOutcome::refused, rejection);
+      return true;
+    }
     if (best) mark_gateway_refusals_unknown(*best);
     if (!result) return false;
     issued.met_slow_disk |= result->count(Reason::expired) > 0 && blames_disk(reply);

@@ -120,17 +120,13 @@ export async function callAt(gateway: string, path: string, call: Call = {}): Pr
   return response;
 }
 
-/**
- * A proxy's error leaves open whether the gateway acted. A gateway's errors have a `detail`, and vary
- * by origin. A page cannot see that of another origin, whose proxy's errors it cannot read either.
- */
+/** A proxy's failure leaves open whether the gateway acted. Its refusal is as good as a gateway's. */
 async function isFromGateway(response: Response): Promise<boolean> {
-  const varies = response.type === "cors" || /origin/i.test(response.headers.get("Vary") ?? "");
   const body = await response
     .clone()
     .json()
     .catch(() => undefined);
-  if (response.status >= 500 && !varies) return Array.isArray(body?.results);
+  if (response.status >= 500) return body?.from === "gateway" || Array.isArray(body?.results);
   return typeof body?.detail === "string";
 }
 
@@ -148,10 +144,15 @@ export async function untilSilent(gateway: string, ended: AbortSignal) {
 }
 
 /** One gateway may be catching up or lack what another has, and a proxy has rules of its own. */
-const local_refusals = [403, 404, 421, 503];
+const local_refusals = [403, 404, 421, 429, 503];
 
-/** For calls that are safe to repeat. */
-export async function callAny(path: string, call: Call = {}, among = gateways.value) {
+/** For calls that are safe to repeat. The next gateway is asked until a refusal `isFinal`. */
+export async function callAny(
+  path: string,
+  call: Call = {},
+  among = gateways.value,
+  isFinal = (status: number) => !local_refusals.includes(status),
+) {
   const isChange = (call.method ?? "GET") !== "GET";
   const answers: (Response | Problem)[] = [];
   let asked = 0;
@@ -160,13 +161,15 @@ export async function callAny(path: string, call: Call = {}, among = gateways.va
       asked++;
       const response = await callAt(gateway, path, call).catch(() => undefined);
       if (response) answers.push(response.ok ? response : await problemOf(response));
-      return !!response && !local_refusals.includes(response.status);
+      return !!response && (response.ok || isFinal(response.status));
     },
     // Reads are many, and begin again when the stream moves on.
     patience: isChange ? untilSilent : () => new Promise(() => {}),
   });
-  const last = answers.at(-1);
-  if (last instanceof Response) return last;
+  const done = answers.find((answer) => answer instanceof Response);
+  if (done) return done;
+  // A copy that may have been taken is why a later one is refused.
+  const last = answers.find(({ status }) => status === 504 || status === 500) ?? answers.at(-1);
   const mayBeDone = isChange && answers.length < asked && last?.status !== 504;
   if (!mayBeDone) throw last ?? new Error("No gateway answered");
   const who = last ? "One gateway did not answer, and another refused" : "No gateway answered";

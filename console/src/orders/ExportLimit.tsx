@@ -1,5 +1,5 @@
 // The farm's export limit against its output, and the dialogs that change it.
-import { callAny, type Schema } from "../api/gateways";
+import { callAny, gateways, type Schema } from "../api/gateways";
 import { frame } from "../api/live";
 import { poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
@@ -17,10 +17,14 @@ const timeout_ms = 20_000;
 const limitOf = ({ state, limit_w }: Status) =>
   state === "unknown" ? "Unknown" : limit_w === null ? "Off" : `${exportMegawatts(limit_w)} MW`;
 
+/** Any other refusal may be a proxy's. A gateway that lacks the newer order must not be asked. */
+const isConflict = (status: number) => status === 409;
+
 /** All that was confirmed is sent. No copy replaces any order but the one that was `shown`. */
 function send(done: string, shown: Status, limit_w: number | null, ramp_w_s?: number) {
   const body: Schema<"ExportOrder"> = { limit_w, ramp_w_s, if_order: shown.order };
-  const call = callAny("/export-limit", { method: "POST", body, timeout_ms });
+  const order = { method: "POST", body, timeout_ms } as const;
+  const call = callAny("/export-limit", order, gateways.value, isConflict);
   inform("Export limit: pending…", call);
   return attempt(done, call);
 }

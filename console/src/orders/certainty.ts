@@ -23,9 +23,14 @@ const finalReasons: readonly Outcome["reason"][] = [
 const isFinal = ({ reason, unsent }: Outcome, hasId: boolean) =>
   hasId && !unsent && finalReasons.includes(reason);
 
+/** The call was refused, and gave no turbine's result. */
+const mayBeAProxys = ({ outcome, reason }: Outcome) =>
+  outcome === "refused" && reason === "rejected";
+
 /** Where two gateways differ, the more certain outcome is the true one. */
 function certainty(one: Outcome, hasId: boolean): number {
   if (one.outcome === "saved") return 4;
+  if (mayBeAProxys(one)) return -1;
   if (one.outcome === "refused") return isFinal(one, hasId) ? 3 : 0;
   return one.reason === "no_gateway" ? 1 : 2;
 }
@@ -38,10 +43,10 @@ export const moreCertain = (one: Outcome, other: Outcome, hasId: boolean) =>
  */
 export function isSettled(one: Outcome, isOnlyAttempt: boolean, hasId: boolean): boolean {
   if (one.outcome !== "refused") return one.outcome === "saved";
-  return isOnlyAttempt ? one.reason !== "unheard" : isFinal(one, hasId);
+  return isOnlyAttempt ? one.reason !== "unheard" && !mayBeAProxys(one) : isFinal(one, hasId);
 }
 
-const lastingReasons: readonly Outcome["reason"][] = ["rejected", "retired", "too_many_locks"];
+const lastingReasons: readonly Outcome["reason"][] = ["retired", "too_many_locks"];
 
 /** Whether a stop or a lock needs no further attempt. */
 export const endsRestraint = ({ outcome, reason }: Outcome): boolean =>

@@ -121,7 +121,10 @@ async function restrain(turbines: readonly number[], first: Round, later: Round)
       const mayHaveStopped = outcomes.get(one.turbine)?.outcome === "unknown";
       if (one.outcome === "saved" || !mayHaveStopped) outcomes.set(one.turbine, one);
     }
-    left = turbines.filter((id) => !endsRestraint(outcomes.get(id)!));
+    left = turbines.filter((id) => {
+      const one = outcomes.get(id)!;
+      return !endsRestraint(one) && one.reason !== "rejected"; // by every gateway
+    });
   }
   return [...outcomes.values()];
 }

@@ -89,15 +89,16 @@ std::optional<std::int64_t> export_limit_from(const std::string& text,
 // answer may itself be why the next is refused.
 gateway::Reply send_export_order(gateway::Client& client, const std::string& order) {
   using enum gateway::HttpStatus;
-  gateway::Reply known;
-  client.post_in_turn(gateway::export_limit_path, order, [&](const gateway::Reply& reply) {
-    const gateway::HttpStatus status{reply.status};
-    const bool is_taken = status == ok || status == gateway_timeout;
-    const bool says_more = reply.status != 0 || reply.may_have_been_read || known.status == 0;
-    if (is_taken || (says_more && !known.may_have_been_read)) known = reply;
-    return reply.status != 0 && status != service_unavailable && status != misdirected_request;
-  });
-  return known;
+  std::optional<gateway::Reply> unconfirmed;
+  const gateway::Reply last =
+      client.post_in_turn(gateway::export_limit_path, order, [&](const gateway::Reply& reply) {
+        const gateway::HttpStatus status{reply.status};
+        if (status == gateway_timeout) unconfirmed = reply;
+        return status == ok || status == conflict;
+      });
+  if (gateway::HttpStatus{last.status} != conflict || !last.may_have_been_read) return last;
+  return unconfirmed.value_or(gateway::Reply{
+      .body = "the next gateway has another order than before", .may_have_been_read = true});
 }
 
 void run_export_limit(const ExportFlags& flags) {

@@ -106,7 +106,9 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   std::vector<TurbineId> unsaved = turbines;
   const auto post_lock = [&](const std::string& path, bool chooses_anew) {
     if (chooses_anew) client.prefer_best_informed(unsaved);
-    gateway::Reply answer = client.send("POST", path, text_of(body));
+    gateway::Reply answer = client.post_in_turn(path, text_of(body), [](const auto& reply) {
+      return gateway::result_from(reply.body).has_value();
+    });
     const gateway::Result told = gateway::result_from(answer.body).value_or(gateway::Result{});
     for (const gateway::TurbineResult& one : told.turbines) {
       if (one.outcome == RequestOutcome::saved) std::erase(unsaved, one.turbine);
@@ -287,7 +289,10 @@ Json send_confirmation(const LockFlags& flags, gateway::Client& client) {
   Json answer = Json::parse(body_of(post(client, flags.order.turbines(client), keeps_present)));
   const auto differences_after = [&](const gateway::Reply& reply) {
     const Json more = Json::parse(reply.body, nullptr, false);
-    if (!more.contains("confirmed")) return Differences{};
+    if (!more.contains("confirmed")) {
+      fmt::print(stderr, "A gateway has not confirmed: {}\n", gateway::detail_of(reply.body));
+      return Differences{};
+    }
     merge_confirmed(answer, more);
     return differences_in(more);
   };

@@ -39,8 +39,11 @@ bool has_left(const std::weak_ptr<Subscription>& reader) { return reader.expired
 }  // namespace
 
 Json problem(HttpStatus status, std::string_view detail) {
-  return {
-      {"type", "about:blank"}, {"title", title_of(status)}, {"status", status}, {"detail", detail}};
+  return {{"type", "about:blank"},
+          {"title", title_of(status)},
+          {"status", status},
+          {"detail", detail},
+          {"from", "gateway"}};
 }
 
 std::string problem_json(HttpStatus status, std::string_view detail) {
