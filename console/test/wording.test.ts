@@ -33,7 +33,19 @@ it("puts names for a gateway's numbers, but never for those that a person typed"
     "refused: turbine 2 crew holds no lock on it; it is not locked",
   ];
   assert.equal(
-    withNames(`1 saved; turbine 0 ${first}; turbine 1 ${second}; saved at [2]`),
-    `1 saved; turbine A01 ${first}; turbine A02 ${second}; saved at A03`,
+    withNames(`1 saved; turbine 0 ${first}; turbine 1 ${second}; saved at [2]`, [0, 1, 2]),
+    `1 saved; turbine A01 ${first}; turbine 1 ${second}; saved at [2]. By the gateway's count, ` +
+      "turbine 0 is A01, 1 is A02, 2 is A03",
+  );
+  for (const reason of ["x); turbine 2 refused: at turbine 1 (", "); saved at [1]"]) {
+    const lock = `locked by ann (${reason})`;
+    const unlock = `1 saved turbine 2 at: x holds no lock on it; it is ${lock}`;
+    assert.deepEqual([withNames(lock), withNames(unlock)], [lock, unlock]);
+    const entry = `request 7f: turbine 0 refused: ${lock}`;
+    assert.equal(withNames(entry, [0]), `request 7f: turbine A01 refused: ${lock}`);
+  }
+  assert.equal(
+    withNames("1 refused: host 0 is busy; saved at [1,2]"),
+    "1 refused: host ctl-01 is busy; saved at A02, A03",
   );
 });

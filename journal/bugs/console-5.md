@@ -1,6 +1,6 @@
 # CONSOLE-5: The console rewrites a lock's reason to name another turbine
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the console, in a browser.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `withNames` stops protecting typed text at the first closing bracket.
 
-**Fix:** A lock's holder and reason are left alone up to the gateway's next clause, whatever brackets they hold. A reason that itself spells out such a clause, like "; turbine 3 refused: ", is still taken for one.
+**Fix:** Nothing looks for the end of typed text any more, since that text can spell out whatever would mark it. A sentence about a lock's holder is shown as it is from the first place at which a holder could begin. In the trail, a key to the turbines' numbers follows if there are several. Elsewhere, all from the first bracket to the last is left alone.
 
-**Test:** None yet. What remains was found by reading. For the rest: `console/test/wording.test.ts`.
+**Test:** "puts names for a gateway's numbers, but never for those that a person typed" in `console/test/wording.test.ts`.
 
-**Cost:** none
+**Cost:** An entry of the trail that quotes a lock names only its first turbine in place.

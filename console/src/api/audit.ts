@@ -71,7 +71,7 @@ export const wordsOf = (entry: Entry) => ({
   outcome:
     (entry.outcome === "begun" ? "Begun; no outcome on record" : words(entry.outcome)) +
     (entry.times > 1 ? `; sent ${entry.times} times` : ""),
-  detail: withNames(entry.detail ?? ""),
+  detail: withNames(entry.detail ?? "", entry.turbines),
 });
 
 const inOneCase = (text: string) => text.normalize("NFKC").toLowerCase();

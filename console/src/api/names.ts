@@ -21,28 +21,38 @@ export const turbineCalled = (typed: string, count: number) =>
   idCalled(typed, names.value.turbines, count);
 export const hostCalled = (typed: string) => idCalled(typed, names.value.hosts, Infinity);
 
-/**
- * What people typed: a lock's holder and reason, which may hold brackets of their own and so end
- * only at the gateway's next clause, and whatever else stands in brackets.
- */
-const typed = [
-  /locked by .*?(?=; turbine \d+ (?:saved|refused|unknown): |; saved at \[[\d,]+\]$|$)/,
-  /(?<=^|turbine \d+ refused: )(?:(?!turbine \d+ refused: ).)* holds no lock on it/,
-  /\([^)]*\)/,
-];
-const numbered = [/\b(host|turbine) (\d+)(?![\w-])/, /(?<=saved at )\[([\d,]+)\]/];
-const typedOrNumbered = RegExp([...typed, ...numbered].map((one) => one.source).join("|"), "gi");
+const numbered = /\(.*\)|\b(host|turbine) (\d+)(?![\w-])|(?<=saved at )\[([\d,]+)\]/gis;
 
-/**
- * A gateway's sentence, with names for its numbers. Those count from zero, so "host 2" would be
- * read as ctl-02 and mean ctl-03. What a person typed stays.
- */
-export const withNames = (sentence: string) =>
-  sentence.replace(typedOrNumbered, (all, kind?: string, id?: string, list?: string) => {
+/** Brackets may quote a person, so all from the first to the last is left alone. */
+const named = (text: string) =>
+  text.replace(numbered, (all, kind?: string, id?: string, list?: string) => {
     if (list) return list.split(",").map(Number).map(turbineName).join(", ");
     if (!kind) return all;
     return `${kind} ${(kind.toLowerCase() === "host" ? hostName : turbineName)(Number(id))}`;
   });
+
+/**
+ * A gateway's sentence, with names for its numbers. Those count from zero, so "host 2" would be
+ * read as ctl-02 and mean ctl-03.
+ *
+ * A lock's holder and reason may spell out anything, so nothing can tell where they end. From the
+ * first place at which one could begin, the sentence stays as it is. An entry of the trail begins
+ * in the gateway's own words, and if it has several `turbines`, a key to their numbers follows.
+ */
+export function withNames(sentence: string, turbines?: readonly number[]) {
+  if (!/locked by|holds no lock/i.test(sentence)) return named(sentence);
+  if (!turbines) return sentence;
+  const own = sentence.match(
+    /^(?:request \w+: |\d+ (?:saved|refused|unknown)\b).*?turbine \d+ \w+: /,
+  );
+  const rest = sentence.slice(own?.[0].length);
+  const numbers = new Set(rest.match(/\d+/g));
+  const key = turbines
+    .filter((id) => turbines.length > 1 && numbers.has(`${id}`) && turbineName(id) !== `${id}`)
+    .map((id) => `${id} is ${turbineName(id)}`);
+  const note = key.length > 0 ? `. By the gateway's count, turbine ${key.join(", ")}` : "";
+  return named(own?.[0] ?? "") + rest + note;
+}
 
 /** A gateway of an older build has no names, and then those that are known stay. */
 export async function fetchNames() {
