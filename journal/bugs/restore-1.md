@@ -1,6 +1,6 @@
 # RESTORE-1: A restore undoes a stop or a limit that is saved while it runs
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,10 +8,10 @@
 
 **Cause:** src/apps/cli/value_restore.cpp chose its orders from one reading at its start, and sent them without a condition.
 
-**Fix:** Each order of setpoints names the revision that the restore read. After a conflict each value is sent alone, so only what was set meanwhile stays, and the restore names that turbine. A conflict at a unit that was held, or has made a cold start, leaves the turbine out. So does a start that the backup's stop has undone, since a stop takes no condition.
+**Fix:** Each order of setpoints or parameters names the revision that the restore read, or that of its own last order of parameters. After a conflict each limit is sent alone, so only what was set meanwhile stays, and the restore names that turbine. A switch of law names the cycle of the reading (`seen_cycle`), and a unit whose configuration was decided after it is not switched.
 
-What remains, by reading: parameters and laws are still sent without a condition, so one that is set while the restore runs is undone if that turbine's had differed from the backup's.
+A turbine that keeps a law or parameter is left out, and not started. So is one with a conflict that was held, or has made a cold start, or whose start the backup's stop has undone, since a stop takes no condition.
 
-**Test:** None yet. The remainder needs a parameter that is set in the middle of a restore. The trial `a_restore_undoes_no_order_that_is_given_while_it_runs` guards the rest.
+**Test:** The trials `a_restore_undoes_no_order_that_is_given_while_it_runs` and `a_restore_undoes_no_law_or_parameter_that_is_set_while_it_runs`.
 
-**Cost:** A restore first waits 80 cycles, until no report from before it can be shown.
+**Cost:** A restore first waits 80 cycles, until no report from before it can be shown. If a replica moves meanwhile, the restore must be repeated to switch that unit's law. A gateway of 3bddfc9d ignores `seen_cycle`.

@@ -70,10 +70,12 @@ Json send_with_retries(gateway::Client& client, const std::string& method, const
   }
 }
 
-void wait_out_older_reports(gateway::Client& client) {
+std::vector<Cycle> wait_out_older_reports(gateway::Client& client) {
   const auto cycles =
       gateway::cycles_from(send_with_retries(client, "GET", "/api/v1/cycles").dump());
-  if (cycles) std::this_thread::sleep_for(2 * gateway::stale_cycles * cycles->length);
+  if (!cycles) return {};
+  std::this_thread::sleep_for(2 * gateway::stale_cycles * cycles->length);
+  return cycles->by_turbine;
 }
 
 Json values_in_force(gateway::Client& client, Json& laws) {

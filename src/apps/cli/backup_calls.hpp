@@ -38,7 +38,8 @@ nlohmann::json send_with_retries(gateway::Client& client, const std::string& met
 
 // A gateway may not have heard of a change that another has just saved. But a report that took long
 // on its way is not taken, and one that was taken shows only for as long again.
-void wait_out_older_reports(gateway::Client& client);
+// Returns each turbine's cycle from before the wait.
+std::vector<Cycle> wait_out_older_reports(gateway::Client& client);
 
 // For each turbine {"setpoints": ..., "parameters": ...}, or null if they are not known. A
 // retired turbine has an empty object. `laws` gets the name of each turbine's law, or null.

@@ -7,6 +7,7 @@
 #include <future>
 
 #include "apps/cli/backup_calls.hpp"
+#include "gateway/maintenance/fleet.hpp"
 #include "gateway/orders/json.hpp"
 
 namespace tidal {
@@ -43,8 +44,7 @@ class CallWindow {
 class RestoringOrders {
  public:
   RestoringOrders(gateway::Client& client, BackupCounts& counts)
-      : client_(client), counts_(counts) {
-    wait_out_older_reports(client);
+      : client_(client), counts_(counts), began_(wait_out_older_reports(client)) {
     const nlohmann::json rows =
         send_with_retries(client, "GET", gateway::status_path).at("turbines");
     for (const nlohmann::json& row : rows) {
@@ -63,6 +63,13 @@ class RestoringOrders {
     submit_alone(&Change::power_limit_w, refusals);
     submit_alone(&Change::speed_limit_urad_s, refusals);
     submit_alone(&Change::run, refusals);
+  }
+
+  gateway::Reply switch_law(const gateway::LawSwitch& order) {
+    const TurbineId first = order.turbines.at(0);
+    const Cycle seen = first < began_.size() ? began_[first] : Cycle{};
+    return client_.reconfigure(
+        fmt::format("{}?seen_cycle={}", gateway::law_switch_path, seen.value), to_json(order));
   }
 
   // The restore may undo its own stop, unless another had stopped the turbine already.
@@ -84,6 +91,12 @@ class RestoringOrders {
     bool is_in_doubt = false;  // a later order may only be a witness's, or the restore's own
     Revision own_stop;
     bool was_stopped = false;
+    Revision own_tuning;  // parameters take several orders, each of which may replace the last
+
+    [[nodiscard]] Revision condition_for(const Change& change) const {
+      if (change.tuning != Tuning{}) return std::max(revision, own_tuning);
+      return names_a_limit(change) ? revision : std::max(revision, own_stop);
+    }
   };
 
   static bool names_a_limit(const Change& change) {
@@ -117,14 +130,9 @@ class RestoringOrders {
       if (!refused.turbines.empty()) refusals.push_back(std::move(refused));
     };
     for (gateway::Submission each : submissions) {
-      // Parameters take several orders of the restore's own.
-      if (each.change.tuning == Tuning{}) {
-        for (const TurbineId id : each.turbines) {
-          const SeenUnit& seen = seen_.at(id);
-          each.seen.push_back(names_a_limit(each.change) ? seen.revision
-                                                         : std::max(seen.revision, seen.own_stop));
-          each.seen_in.push_back(seen.generation);
-        }
+      for (const TurbineId id : each.turbines) {
+        each.seen.push_back(seen_.at(id).condition_for(each.change));
+        each.seen_in.push_back(seen_.at(id).generation);
       }
       client_.submit(each, window.add(std::bind_front(take, each.change)));
     }
@@ -134,12 +142,16 @@ class RestoringOrders {
 
   // A lock is meant to keep its turbine from starting, so that refusal is no failure.
   bool may_take_a_part(const Change& change, const gateway::TurbineResult& one) {
-    const SeenUnit& seen = seen_.at(one.turbine);
+    SeenUnit& seen = seen_.at(one.turbine);
+    const bool is_tuning = change.tuning != Tuning{};
+    if (is_tuning && one.outcome == RequestOutcome::saved) seen.own_tuning = one.revision;
     const bool is_locked = one.reason == gateway::Reason::locked;
     const bool is_overtaken =
         one.reason == gateway::Reason::conflict && !seen.is_in_doubt &&
         (one.current ? one.current->generation_id : one.generation) == seen.generation;
-    if (is_overtaken) {
+    if (is_overtaken && is_tuning) {
+      counts_.leave_out(one.turbine, "it keeps parameters that were set meanwhile");
+    } else if (is_overtaken) {
       if (!(change.run && names_a_limit(change)) && overtaken_.insert(one.turbine).second)
         fmt::print(stderr, "Turbine {} keeps an order that was given meanwhile\n", one.turbine);
     } else if (is_locked && !one.has_no_holder && change.run == true) {
@@ -155,7 +167,8 @@ class RestoringOrders {
 
   gateway::Client& client_;
   BackupCounts& counts_;
-  std::vector<SeenUnit> seen_;  // by turbine
+  std::vector<Cycle> began_;    // by turbine
+  std::vector<SeenUnit> seen_;  // likewise
   std::set<TurbineId> overtaken_;
 };
 

@@ -407,7 +407,7 @@ class ValueRestore {
       gateway::LawSwitch order{turbines, law};
       if (wanted_libraries_.contains(order.law))
         order.fingerprint = wanted_libraries_[order.law].get<std::string>();
-      const gateway::Reply reply = client_.reconfigure(gateway::law_switch_path, to_json(order));
+      const gateway::Reply reply = orders_.switch_law(order);
       // Parameters are shown for the law that runs, so what was read of them no longer counts.
       for (const TurbineId turbine : turbines) {
         for (const char* part : parameter_parts) present_[turbine][part] = nullptr;

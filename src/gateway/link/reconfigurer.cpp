@@ -104,7 +104,8 @@ bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result
   }
   // Asking again would let two engineers' jobs switch the law back and forth forever.
   const bool has_law = task.goal.law == current.law;
-  if (std::exchange(task.had_law, has_law) && !has_law) {
+  const bool is_unseen = current.since > task.goal.seen_at.value_or(current.since);
+  if ((std::exchange(task.had_law, has_law) || is_unseen) && !has_law) {
     result.failures.push_back({turbine, FailureKind::superseded});
     return true;
   }

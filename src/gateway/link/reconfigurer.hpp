@@ -18,8 +18,9 @@ struct Goal {
   std::array<std::optional<HostId>, replicas_per_unit> hosts;  // by replica index
   std::optional<Hash> law;
   std::optional<Format> format;
-  Duration start_up{};      // that the replicas may need to get ready
-  bool is_retaken = false;  // by a confirmation, after old disks
+  Duration start_up{};           // that the replicas may need to get ready
+  bool is_retaken = false;       // by a confirmation, after old disks
+  std::optional<Cycle> seen_at;  // a configuration that was decided after this keeps its law
 };
 
 std::vector<Goal> goals_for_law(std::span<const TurbineId> turbines, Hash law,

@@ -307,7 +307,14 @@ void MaintenanceRoutes::switch_law(const Call& call) {
   const Hash law{std::stoull(order.fingerprint.value_or(""), nullptr, 16)};
   const std::string remedy =
       is_library(law) ? "copy it to every host, and see their logs" : "finish the upgrade first";
-  reconfigure(call, goals_for_law(order.turbines, law, is_library(law) ? longest_start_up : 0ns),
+  std::vector<Goal> goals =
+      goals_for_law(order.turbines, law, is_library(law) ? longest_start_up : 0ns);
+  if (const auto seen = call.number("seen_cycle"); seen && !goals.empty()) {
+    const std::int64_t age =
+        array_.turbine(goals.front().turbine, call.now).cycle - (Cycle{} + *seen);
+    for (Goal& goal : goals) goal.seen_at = array_.turbine(goal.turbine, call.now).cycle - age;
+  }
+  reconfigure(call, goals,
               {.action = "law", .before = shortened(before), .after = {{"law", order.law}}},
               {"run " + order.law, "one of its replicas lacks that law; " + remedy});
 }

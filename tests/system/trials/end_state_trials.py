@@ -3,10 +3,11 @@
 import asyncio
 import json
 import shutil
+import signal
 import subprocess
 
 from harness.async_site import need, until
-from harness.launcher import PLANT, ROOT, paused
+from harness.launcher import PLANT, ROOT, paused, send_signal
 from trials.trial import TIDAL, trial
 
 
@@ -210,6 +211,46 @@ async def a_restore_undoes_no_order_that_is_given_while_it_runs(t):
     rows = [await t.settled(1), await t.row(2)]
     t.demand(not rows[0]["run"] and rows[1]["power_limit_w"] == 50_000, f"it has left {rows}")
     t.demand(rows[0]["power_limit_w"] > 200_000, "the stopped turbine lacks the backup's limit")
+
+
+@trial("G9")
+async def a_restore_undoes_no_law_or_parameter_that_is_set_while_it_runs(t):
+    site, file = t.site, t.site.folder / "backup"
+
+    async def tune(turbine, ramp):
+        values = {"power_ramp_kw_s": ramp}
+        await t.must("/parameters", {"turbines": [turbine], "parameters": values})
+
+    async def switch(law):
+        await repeat_until_done(t, "law", "rollout", law, "--turbine", 0, "--untested")
+
+    await t.lock(3, holder="ann")
+    await repeat_until_done(t, "backup", file)
+    await t.must("/unlock", {"turbines": [3], "holder": "ann", "reason": "done"})
+    await switch("storm_control")
+    await tune(1, 90)
+    await tune(2, 90)
+    words = site.command("restore", file, "--setpoints")
+    with subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as restore:
+        # Its first order, the lock, waits for this unit.
+        async with t.paused(*(("turbine", 3, seat) for seat in range(3))):
+            async def has_begun():
+                return (await t.must("/audit?action=lock"))["entries"][1:]
+
+            await need(has_begun, "the restore's first order")
+            send_signal([restore.pid], signal.SIGSTOP)
+        try:
+            await switch("pitch_and_brake")
+            await switch("storm_control")
+            await tune(1, 70)
+        finally:
+            send_signal([restore.pid], signal.SIGCONT)
+        status = await asyncio.to_thread(restore.wait)
+    await asyncio.sleep(0.6)
+    rows = (await t.must("/parameters"))["turbines"]
+    ramps = [row["parameters"]["power_ramp_kw_s"] for row in rows[1:3]]
+    t.demand(rows[0]["law"] == "storm_control" and ramps[0] == 70, f"it has left {rows[:3]}")
+    t.demand(status == 1 and ramps[1] != 90, f"it exits with {status}, and has left {rows[:3]}")
 
 
 @trial("G9")
