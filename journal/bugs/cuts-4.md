@@ -1,6 +1,6 @@
 # CUTS-4: After a power cut in its drain, a repeated `tidal upgrade` takes that drain for somebody else's
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of power cuts and faults during the operator's procedures.
 
@@ -10,8 +10,8 @@
 
 **Fix:** The note is deleted only if the gateway could show the drain: the host's replicas are all reintegrated, or every unit has a leader. A refusal is no proof, since a gateway that died may have made the drain first.
 
-What remains, by reading: the note of a drain that was refused while a unit was not deciding stays until the next run. An engineer's drain of that host from the same place before then passes for the upgrade's, which ends it. To try: give the upgrade's drains an owner of their own, once no rollback needs the last release's `tidal`.
+So a note may outlive its drain, as it also does after `undrain --force`, and an engineer's next drain from the same place passed for the upgrade's. Once the array is in format 13, an upgrade's drains have an owner of their own, and the units refuse it anybody else's. In format 12 they keep the engineer's, because 3bddfc9d's `tidal` must be able to end them in a rollback.
 
-**Test:** None yet. The remainder needs a refused upgrade and then a drain. The trial `an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build` guards the rest.
+**Test:** The trials `an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build` and `an_upgrade_never_ends_a_drain_that_was_made_by_hand`.
 
-**Cost:** While a unit is not deciding, a note outlasts a refused drain until the next run.
+**Cost:** In format 13, to end by hand a drain that an upgrade has left takes `undrain --force`.

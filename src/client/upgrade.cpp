@@ -262,6 +262,13 @@ class RollingUpgrade {
     }
   }
 
+  // What the upgrade adds to its place, so that no drain by hand has the same owner. The note of a
+  // drain keeps it. The tidal of format 12 adds nothing, and may have to roll this upgrade back.
+  std::string mark_of_owner() {
+    const std::vector<FormatFacts> formats = fetch_fleet(client_).formats;
+    return formats.empty() || formats.front().format < 13 ? "" : "%20for%20an%20upgrade";
+  }
+
   // Whoever drained a host may stop it at any moment, and relies on the drain until then.
   void require_no_foreign_drain(HostId host) {
     if (!fetch_fleet(client_).hosts.at(host).has_drain() || exists(note_of_drain(host))) return;
@@ -301,7 +308,7 @@ class RollingUpgrade {
     const std::size_t stopped = stopped_turbines();
     show_step(fmt::format("draining host {}", host));
     require_no_foreign_drain(host);
-    write_private_file(note_of_drain(host), "");
+    if (!exists(note_of_drain(host))) write_private_file(note_of_drain(host), mark_of_owner());
     try {
       drain(host);
     } catch (const UpgradeFailure&) {
@@ -431,7 +438,9 @@ class RollingUpgrade {
   }
 
   void set_drained(HostId host, bool drained) {
-    const Reply reply = client_.set_drained(host, drained);
+    Access owner = access_;
+    owner.place += read_text_file(note_of_drain(host));
+    const Reply reply = Client{owner}.set_drained(host, drained);
     if (HttpStatus{reply.status} != HttpStatus::ok) throw UpgradeFailure(detail_of(reply.body));
   }
 

@@ -62,6 +62,7 @@ script_test(system.BackupsAndLateDisksLoseNothing SIDE_BY_SIDE python3 trials_te
             a_restore_gives_an_account_that_was_made_again_its_tokens
             a_restore_that_cannot_switch_the_law_runs_no_turbine_on_reset_parameters
             a_restore_undoes_no_order_that_is_given_while_it_runs
+            a_restore_undoes_no_law_or_parameter_that_is_set_while_it_runs
             a_restore_undoes_its_own_stop_whatever_limits_are_set_meanwhile
             no_library_counts_as_unused_while_a_turbine_is_held
             disks_that_are_mounted_late_keep_what_they_have)
@@ -73,6 +74,7 @@ script_test(system.WhatIsSaidOfASpareIsTrue SIDE_BY_SIDE python3 trials_test.py
             a_hand_back_waits_as_long_as_a_library_may_take_to_start
             no_turbine_is_added_beside_a_drained_spare
             an_idle_spare_that_cannot_save_is_not_shown_as_up
+            an_upgrade_never_ends_a_drain_that_was_made_by_hand
             an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build)
 script_test(system.LocksHoldUnderLoadAndFaults SIDE_BY_SIDE python3 locks_test.py ${tidal})
 script_test(system.NoSetOfOldDisksUndoesAnOrder SIDE_BY_SIDE python3 old_disks_test.py old ${tidal})

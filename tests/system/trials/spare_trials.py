@@ -50,6 +50,18 @@ async def an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build(t):
     t.demand(status == 1 and "host 3, a spare, does not run" in text, f"{status}: {text}")
 
 
+@trial("G4 G20")
+async def an_upgrade_never_ends_a_drain_that_was_made_by_hand(t):
+    upgrade = "upgrade", "--config", t.site.site / "array.toml", "--even-if-current", "--restart"
+    status, text = await t.tidal(*upgrade, "false")
+    t.demand(status == 1 and "failed for host 0" in text, f"at first, {status}: {text}")
+    await t.command("undrain", 0, "--force")
+    await t.command("drain", 0)
+    status, text = await t.tidal(*upgrade, "true")
+    t.demand(status == 1 and "restarting" not in text, f"it exits with {status}: {text}")
+    t.demand((await t.must("/hosts"))["hosts"][0]["drained"], "the engineer's drain is over")
+
+
 @trial("G3", hosts=3, spares=1, spare_after_s=1)
 async def a_hand_back_waits_as_long_as_a_library_may_take_to_start(t):
     site, host = t.site, ("host", 0)
