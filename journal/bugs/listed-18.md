@@ -1,6 +1,6 @@
 # LISTED-18: Four small wrong answers about spares, the webhook, unlocks and drains
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a review of the project's own record ([NEW-333](new-333.md), [NEW-164](new-164.md), [NEW-290](new-290.md), [SITE-8](site-8.md)). It has been reproduced, as far as its test goes.
 
@@ -12,8 +12,8 @@
 
 If a lock's reason is missing or may be outdated, the console's unlock names the stops that were known when its dialog opened (console/test/locks.test.ts).
 
-What remains: the webhook. To try: make its change conditional.
+The webhook shows a `revision`. The command line and the console name it in each change, as `if_revision`, and the gateway refuses one that would replace other settings.
 
-**Test:** None yet. The remainder rests on the record. The trial `an_idle_spare_that_cannot_save_is_not_shown_as_up` and `ADrainOfAnUnusedHost.IsNotEndedByAnOwnerWhoSharesSixteenBits` guard the rest.
+**Test:** `TheWebhook.IsNotChangedByACallThatWasHeldUpUntilAfterALaterChange`, `test_a_change_of_the_webhook_names_the_settings_that_it_replaces` in `tests/cli/command_line_test.py`, the trial `an_idle_spare_that_cannot_save_is_not_shown_as_up`, and `ADrainOfAnUnusedHost.IsNotEndedByAnOwnerWhoSharesSixteenBits`.
 
-**Cost:** none
+**Cost:** `tidal webhook off` first reads the webhook, which the last gateway of three refuses until it is trusted.

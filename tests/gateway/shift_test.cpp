@@ -450,6 +450,19 @@ TEST_F(TheWebhook, IsNotFailingBecauseOfAnAttemptWhoseMessageWasDropped) {
   for (const int gateway : {0, 1}) EXPECT_EQ(status(gateway)["state"], "on");
 }
 
+TEST_F(TheWebhook, IsNotChangedByACallThatWasHeldUpUntilAfterALaterChange) {
+  const auto as_shown = [&] {
+    return "webhook?if_revision=" + call(0, "GET", "webhook").body.value("revision", "");
+  };
+  call(0, "POST", "webhook", {{"url", "https://pager.example.org/"}});
+  const std::string late = as_shown();
+  EXPECT_EQ(call(1, "POST", late, {{"priority", "low"}}).status, 200);
+  EXPECT_EQ(call(0, "DELETE", late).status, 409);
+  EXPECT_EQ(call(0, "POST", late, {{"priority", "high"}}).status, 409);
+  EXPECT_EQ(call(1, "GET", "webhook").body["priority"], "low");
+  EXPECT_EQ(call(1, "DELETE", as_shown()).body["state"], "off");
+}
+
 TEST_F(TheWebhook, RefusesBadSettingsAndShowsViewersNoSecret) {
   turn_on();
   for (const Json& body :

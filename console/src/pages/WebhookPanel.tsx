@@ -1,5 +1,5 @@
 // Where new alarms are sent, and whether they get there.
-import { callOnce, type Schema } from "../api/gateways";
+import { callOnce, query, type Schema } from "../api/gateways";
 import { slow_poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
 import { count, dateAndTime, words } from "../format";
@@ -12,7 +12,10 @@ type Webhook = Schema<"Webhook">;
 const test_timeout_ms = 15_000;
 const priorities = { "High only": "high", "Medium and high": "medium", All: "low" };
 
-function configure({ url, priority = "medium", signed }: Webhook) {
+/** A change replaces only the settings that were shown, however late it arrives. */
+const pathFor = (revision?: string) => `/webhook${query({ if_revision: revision })}`;
+
+function configure({ url, priority = "medium", signed, revision }: Webhook) {
   const fields = (
     <>
       <Field label="URL" name="url" type="url" defaultValue={url} placeholder="https://" />
@@ -32,7 +35,7 @@ function configure({ url, priority = "medium", signed }: Webhook) {
   );
   ask("Webhook", fields, "Save", (form) => {
     const body = { ...Object.fromEntries(form), secret: form.get("secret") || undefined };
-    return announce("The webhook is set", callOnce("/webhook", { method: "POST", body }));
+    return announce("The webhook is set", callOnce(pathFor(revision), { method: "POST", body }));
   });
 }
 
@@ -43,9 +46,9 @@ async function sendTest() {
   return response;
 }
 
-const turnOff = () =>
+const turnOff = ({ revision }: Webhook) =>
   confirm("Turn the webhook off?", { Effect: "No alarm is sent, not even those that wait." }, () =>
-    attempt("The webhook is off", callOnce("/webhook", { method: "DELETE" })),
+    attempt("The webhook is off", callOnce(pathFor(revision), { method: "DELETE" })),
   );
 
 function factsOf({ state, origin, priority, signed, waiting, delivered_utc_ms, failure }: Webhook) {
@@ -83,7 +86,7 @@ export function WebhookPanel() {
               >
                 Test
               </button>
-              <button disabled={isOff} onClick={turnOff}>
+              <button disabled={isOff} onClick={() => turnOff(hook)}>
                 Turn off
               </button>
             </div>

@@ -45,6 +45,7 @@ class Webhook {
   void send_test(const std::string& by, const PostEnded& ended);
 
   [[nodiscard]] const WebhookSettings& settings() const { return settings_; }
+  [[nodiscard]] LamportStamp settings_stamp() const { return settings_stamp_; }
   [[nodiscard]] bool knows_settings() const { return ledger_.status().is_current(); }
 
   // How its deliveries are going.

@@ -1,5 +1,7 @@
 #include "gateway/shift/webhook_routes.hpp"
 
+#include <fmt/format.h>
+
 #include "gateway/http/fields.hpp"
 
 namespace tidal::gateway {
@@ -64,6 +66,7 @@ void WebhookRoutes::post_webhook(const Call& call) {
 
 void WebhookRoutes::delete_webhook(const Call& call) {
   require_caught_up();
+  if (call.text("if_revision")) call.require_all_saved();
   change(call, "webhook.off", {});
 }
 
@@ -94,7 +97,14 @@ void WebhookRoutes::change(const Call& call, std::string action, const WebhookSe
   event.needs_no_disk = true;
   call.audit_unless_overdue(
       std::move(event),
-      [this, settings, respond = call.respond](const AuditLog::Conclude& conclude) {
+      [this, settings, seen = call.text("if_revision"),
+       respond = call.respond](const AuditLog::Conclude& conclude) {
+        if (seen && *seen != revision()) {
+          constexpr const char* why =
+              "nothing was changed, as someone else changed the webhook first; look at it again";
+          conclude({AuditOutcome::refused, why});
+          return respond(problem_response(HttpStatus::conflict, why));
+        }
         webhook_.configure(settings, [this, respond, conclude](LedgerReceipt receipt) {
           conclude({receipt.saved ? AuditOutcome::saved : AuditOutcome::done});
           respond(json_response(with_receipt(describe(AccessRole::engineer), receipt).dump()));
@@ -111,10 +121,15 @@ void WebhookRoutes::require_caught_up() const {
                   1s);
 }
 
+std::string WebhookRoutes::revision() const {
+  return fmt::format("{:x}-{:x}", webhook_.settings_stamp().tick, webhook_.settings_stamp().log);
+}
+
 Json WebhookRoutes::describe(AccessRole reader) const {
   const WebhookSettings& settings = webhook_.settings();
   Json json = webhook_.status();
   json.update(public_part(settings));
+  json["revision"] = revision();
   if (reader == AccessRole::engineer && !settings.url.empty()) json["url"] = settings.url;
   return json;
 }
