@@ -15,8 +15,11 @@ const refusals = {
   429: StatusCodes.BadServerTooBusy,
 };
 
-const loginOf = ({ name, password }) => ({
+/** A gateway counts wrong passwords by address, so it is told whose, and if they logged in before. */
+const loginOf = ({ name, password, address, knownClient }) => ({
   method: "POST",
+  client: address,
+  token: knownClient,
   body: { name, password },
   timeout_ms: login_timeout_ms,
 });
@@ -44,6 +47,7 @@ export async function callAs(user, gateways, url, path, request) {
 export class Users {
   #gateways;
   #bySession = new Map();
+  #knownClients = new Map(); // by name and address
 
   constructor(gateways) {
     this.#gateways = gateways;
@@ -61,7 +65,9 @@ export class Users {
   async logIn(session, name, password) {
     const known = this.of(session);
     if (known?.name === name && known.password === password) return StatusCodes.Good;
-    const user = { name, password, queues: new Map() };
+    const address = session.channel?.remoteAddress;
+    const knownClient = this.#knownClients.get(`${name} ${address}`);
+    const user = { name, password, address, knownClient, queues: new Map() };
     const status = await this.#renew(user);
     if (status !== 201) return refusals[status] ?? StatusCodes.BadResourceUnavailable;
     this.logOut(session);
@@ -118,6 +124,8 @@ export class Users {
       user.token = body.token;
       user.unsavedLogins = body.outcome === "saved" ? undefined : new Map([[url, body.token]]);
       user.role = body.role;
+      user.knownClient = body.known_client;
+      this.#knownClients.set(`${user.name} ${user.address}`, user.knownClient);
       user.renewal_ms = performance.now() + renew_after_ms;
     }
     return status;

@@ -1,6 +1,6 @@
 # LISTED-24: Behind a proxy or the OPC UA bridge, anyone can lock operators out
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([docs/security.md](../../docs/security.md), [docs/opcua.md](../../docs/opcua.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,13 @@
 
 **Cause:** src/gateway/http/rate_limiter.hpp counts by the peer's address.
 
-**Fix:** None yet. No default can mend it: a gateway cannot tell a proxy's `X-Forwarded-For` from a guesser's, and tests/system/attacks.py demands that a forged one gains no guess. To try: a list of trusted proxies for each gateway in array.toml, which the case must then set. The bridge must send that header too.
+**Fix:** Two rules, which need no setting. See [the design](../logins-behind-a-proxy.md).
 
-**Test:** `tests/open_bugs/cluster/wrong_passwords_behind_a_proxy_lock_an_operator_out.py`, for the proxy.
+- The client that a proxy names last in `X-Forwarded-For` gets only a part of the proxy's tries, so one guesser leaves some for everybody else. A forged name gains none. The bridge sends that header.
+- A login returns `known_client`, which the console, `tidal` and the bridge give with later ones. Those count against an allowance of the account's own, so no number of guessers keeps out a client that has logged in before.
 
-**Cost:** none
+What remains: guessers at several addresses behind one proxy, or one behind a proxy that names no client, keep out a client that has never logged in with the present password. No fix seems possible. Until its password is checked, that login is byte for byte one more guess from that address, and C9 demands that those are limited. A gateway that believed the header would give any guesser endless tries. Only a new setting, which names the proxies to trust, would tell the two apart.
+
+**Test:** `tests/open_bugs/cluster/wrong_passwords_behind_a_proxy_lock_an_operator_out.py` shows what remains. `AccountsBehindAProxy.OneGuesserLeavesTriesForTheOthersWhateverItForges`, `AccountsBehindAProxy.ManyGuessersKeepOutNoClientThatHasLoggedInBefore` and `test_a_login_outlasts_strangers_wrong_passwords_from_its_address` guard the rest.
+
+**Cost:** Behind a proxy or the bridge, a new client has 3 tries at a name and then one a minute. Whoever has once known a password has twice the tries until it changes.

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "client/request_text.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/monitoring/status.hpp"
 
@@ -23,9 +24,8 @@ std::ptrdiff_t worth_of(const Reply& login, Access access) {
 
 }  // namespace
 
-Reply open_session(Access access, const std::string& name, const std::string& password) {
-  access.token.clear();
-  const std::string body = Json{{"name", name}, {"password", password}}.dump();
+Reply open_session(const Access& access, const std::string& name, const std::string& password) {
+  const std::string body = text_for_gateway({{"name", name}, {"password", password}});
   Reply best;
   std::ptrdiff_t best_worth = PTRDIFF_MIN;
   Client{access}.post_in_turn("/api/v1/session", body, [&](const Reply& login) {

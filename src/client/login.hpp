@@ -8,7 +8,8 @@ namespace tidal::gateway {
 
 // The reply of one gateway to this login. Further gateways are tried until a session is saved and
 // hears turbines. Failing that, it is the session that hears the most.
-Reply open_session(Access access, const std::string& name, const std::string& password);
+// The token of `access` is the `known_client` of an earlier login, or empty.
+Reply open_session(const Access& access, const std::string& name, const std::string& password);
 
 // Ends it at a gateway that knows it. The reply is a 401 only if every gateway gives that.
 Reply close_session(const Access& session);

@@ -187,6 +187,44 @@ TEST_F(Accounts, GuessesAreThrottledWithoutLockingTheOwnerOut) {
   for (int login = 0; login < 8; ++login) EXPECT_EQ(guess("ada", password), 201);
 }
 
+class AccountsBehindAProxy : public Accounts {
+ protected:
+  Answered log_in_from(const std::string& client, const std::string& word,
+                       const std::string& name = "ada", const std::string& known_client = "") {
+    const Headers headers{{"X-Forwarded-For", client}, {"Authorization", "Bearer " + known_client}};
+    const Json body{{"name", name}, {"password", word}};
+    const auto answered = ask(0, {"POST", "/api/v1/session", headers, body.dump()});
+    EXPECT_TRUE(until([&] { return answered->status != 0; }));
+    return *answered;
+  }
+};
+
+TEST_F(AccountsBehindAProxy, OneGuesserLeavesTriesForTheOthersWhateverItForges) {
+  for (int attempt = 0; attempt < 40; ++attempt) {
+    const std::string client = fmt::format("10.0.0.{0}, 10.1.0.1:{0}", attempt);
+    log_in_from(client, "wrong");
+    log_in_from(client, "wrong", "u" + std::to_string(attempt));
+  }
+  EXPECT_EQ(log_in_from("10.1.0.1", password).status, 429);
+  EXPECT_EQ(log_in_from("10.1.0.2", password).status, 201);
+}
+
+TEST_F(AccountsBehindAProxy, ManyGuessersKeepOutNoClientThatHasLoggedInBefore) {
+  add_account(0, "eve", "viewer");
+  const std::string adas = log_in_from("10.1.0.2", password).body.value("known_client", "");
+  const std::string eves = log_in_from("10.1.0.3", password, "eve").body.value("known_client", "");
+  EXPECT_EQ(status_with(0, adas), 401);
+  int guesses = 0;
+  for (int host = 0; host < 40; ++host) {
+    guesses += log_in_from(fmt::format("10.0.0.{}", host), "wrong", "ada", eves).status == 401;
+  }
+  EXPECT_EQ(guesses, 5);
+  EXPECT_EQ(log_in_from("10.1.0.2", password, "ada", adas).status, 201);
+
+  call(0, "PATCH", "accounts/ada", {{"password", password}});
+  EXPECT_EQ(log_in_from("10.1.0.2", password, "ada", adas).status, 429);
+}
+
 TEST_F(Accounts, ACallThatWaitedDoesNotOutliveItsCallersRights) {
   const std::string eve = engineers_session();
   const Json door{{"name", "door"}, {"role", "engineer"}, {"password", password}};

@@ -14,12 +14,17 @@ import { hedge } from "./hedge";
 /** Passwords are slow to hash, on purpose, and a gateway queues them. */
 export const hashing_timeout_ms = 15_000;
 
-type Session = Schema<"Identity"> & Schema<"Receipt"> & { token: string };
+type Session = Schema<"Identity"> & Schema<"Receipt"> & { token: string; known_client?: string };
 type Login = { gateway: string; session: Session; heard: number };
 
-async function logInAt(gateway: string, body: object): Promise<Login | Error> {
+/** It outlasts a logout, so that the next login does not wait for strangers' wrong passwords. */
+const knownClientKey = (name: string) => `known client ${name}`;
+
+async function logInAt(gateway: string, name: string, password: string): Promise<Login | Error> {
   try {
-    const call = { method: "POST", body, timeout_ms: hashing_timeout_ms } as const;
+    const token = localStorage.getItem(knownClientKey(name)) ?? undefined;
+    const body = { name, password };
+    const call = { method: "POST", body, token, timeout_ms: hashing_timeout_ms } as const;
     const response = await callAt(gateway, "/session", call);
     if (!response.ok) return await problemOf(response);
     const session = (await response.json()) as Session;
@@ -40,7 +45,7 @@ export async function openSession(name: string, password: string): Promise<Login
   const logins: (Login | Error)[] = [];
   await hedge(gateways.value, {
     async attempt(gateway) {
-      const login = await logInAt(gateway, { name, password });
+      const login = await logInAt(gateway, name, password);
       logins.push(login);
       return "session" in login && login.heard > 0 && login.session.outcome === "saved";
     },
@@ -49,5 +54,7 @@ export async function openSession(name: string, password: string): Promise<Login
   });
   const best = logins.reduce((one, other) => (worthOf(other) > worthOf(one) ? other : one));
   if (best instanceof Error) throw best;
+  const { known_client } = best.session;
+  if (known_client) localStorage.setItem(knownClientKey(name), known_client);
   return best;
 }

@@ -10,8 +10,10 @@
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
 #include "client/login.hpp"
+#include "client/request_text.hpp"
 #include "client/terminal.hpp"
 #include "config/typed_text.hpp"
+#include "gateway/accounts/credentials.hpp"
 #include "gateway/http/messages.hpp"
 #include "site/secrets.hpp"
 
@@ -95,8 +97,18 @@ std::string read_new_password(const std::string& file) {
   return password;
 }
 
+// It outlasts a logout, so that the next login does not wait for strangers' wrong passwords.
+fs::path known_client_file(const gateway::Access& access, const std::string& name) {
+  const std::string site = access.gateways.empty() ? "" : std::ranges::min(access.gateways);
+  return session_file().replace_filename("known-" +
+                                         gateway::digest_of(name + '@' + site).substr(0, 16));
+}
+
 void log_in(const GatewayFlags& flags, const std::string& name, const std::string& password) {
-  const gateway::Access access = flags.addresses();
+  gateway::Access access = flags.addresses();
+  const fs::path known_client = known_client_file(access, name);
+  access.token.clear();
+  std::ifstream{known_client} >> access.token;
   const gateway::Reply reply = gateway::open_session(access, name, password);
   if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::unauthorized) {
     const bool is_padded = boost::trim_copy(password) != password;
@@ -115,6 +127,9 @@ void log_in(const GatewayFlags& flags, const std::string& name, const std::strin
   }
   fs::create_directories(session_file().parent_path());
   write_private_file(session_file(), session.dump(2) + '\n');
+  if (answer.contains("known_client"))
+    write_private_file(known_client, answer["known_client"].get<std::string>());
+  answer.erase("known_client");
   answer.erase("token");
   fmt::print("{}", flags.json() ? answer.dump() + '\n' : identity_page(reply.body));
 }
@@ -141,7 +156,8 @@ struct AccountFlags {
 
   void send(const char* method, const std::string& path, const Json& body = {},
             TextPage page = receipt_page) const {
-    gateway.print(gateway.connect().send(method, path, body.is_null() ? "" : body.dump()), page);
+    const std::string text = body.is_null() ? "" : text_for_gateway(body);
+    gateway.print(gateway.connect().send(method, path, text), page);
   }
 
   [[nodiscard]] std::string path_in(const std::string& collection) const {

@@ -28,7 +28,19 @@ std::string name_and_address(const LoginAttempt& attempt) {
   return attempt.name + '@' + attempt.from;
 }
 
+std::string client_of(const LoginAttempt& attempt) {
+  return attempt.from + ' ' + attempt.forwarded_for;
+}
+
+std::string name_and_client(const LoginAttempt& attempt) {
+  return attempt.name + '@' + client_of(attempt);
+}
+
 }  // namespace
+
+std::string known_client_of(const Account& account) {
+  return digest_of("known client " + account.password_hash);
+}
 
 PasswordHasher::PasswordHasher(EventLoop& loop, HashCost cost) : cost_(cost), worker_(loop) {
   ensure(::sodium_init() >= 0, "there is no source of random numbers");
@@ -85,9 +97,21 @@ void PasswordHasher::verify(std::string password, std::string hash, Rank rank,
       std::move(done), std::move(failed));
 }
 
+LoginAttempt LoginChecker::as_counted(LoginAttempt attempt) const {
+  const Account* account = credentials_.account_named(attempt.name);
+  if (account == nullptr || digest_of(attempt.known_client) != digest_of(known_client_of(*account)))
+    return attempt;
+  LoginAttempt known = attempt;
+  known.from = "the known clients of " + attempt.name;
+  known.forwarded_for.clear();
+  return wait(known) <= wait(attempt) ? known : attempt;
+}
+
 Duration LoginChecker::wait(const LoginAttempt& attempt) const {
   return std::max({guesses_at_name_.wait(name_and_address(attempt), attempt.at),
                    guesses_at_any_.wait(attempt.from, attempt.at),
+                   forwarded_at_name_.wait(name_and_client(attempt), attempt.at),
+                   forwarded_at_any_.wait(client_of(attempt), attempt.at),
                    successes_.wait(attempt.name, attempt.at)});
 }
 
@@ -105,6 +129,9 @@ void LoginChecker::count(const LoginAttempt& attempt) {
   recent_guesses_.take(attempt.from, attempt.at);
   guesses_at_name_.take(name_and_address(attempt), attempt.at);
   guesses_at_any_.take(attempt.from, attempt.at);
+  if (attempt.forwarded_for.empty()) return;
+  forwarded_at_name_.take(name_and_client(attempt), attempt.at);
+  forwarded_at_any_.take(client_of(attempt), attempt.at);
 }
 
 void LoginChecker::check(const LoginAttempt& attempt, Checked checked, Worker::Failed failed) {
@@ -116,6 +143,8 @@ void LoginChecker::check(const LoginAttempt& attempt, Checked checked, Worker::F
     if (!matches || account == nullptr || account->password_hash != hash) return checked(nullptr);
     guesses_at_name_.give_back(name_and_address(attempt));
     guesses_at_any_.give_back(attempt.from);
+    forwarded_at_name_.give_back(name_and_client(attempt));
+    forwarded_at_any_.give_back(client_of(attempt));
     recent_guesses_.give_back(attempt.from);
     successes_.take(attempt.name, attempt.at);
     checked(account);

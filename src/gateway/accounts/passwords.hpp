@@ -53,13 +53,22 @@ struct LoginAttempt {
   std::string password;
   std::string from;  // a network address
   LocalTime at;
+  std::string forwarded_for;  // the client that `from` names, if it says that it is a proxy
+  std::string known_client;   // what an earlier login was given, if anything
 };
+
+// Only a login shows it, and the hash's salt keeps it from saying anything about the password.
+std::string known_client_of(const Account& account);
 
 // Checks logins at a rate that makes guessing hopeless.
 //
 // Guesses count against the address that they come from, so nobody can lock an operator out from
 // elsewhere. They are counted in advance, or many could be made at once, and a correct password is
 // refunded.
+//
+// Many may share the address of a proxy. Anyone can claim to be one, so the clients that it names
+// get no further tries. But each gets only a part of the address's, which leaves some for the rest.
+// And those who have logged in before have an allowance that no stranger can draw on.
 class LoginChecker {
  public:
   // Null if the name or the password is wrong.
@@ -67,6 +76,9 @@ class LoginChecker {
 
   LoginChecker(const Credentials& credentials, PasswordHasher& passwords)
       : credentials_(credentials), passwords_(passwords) {}
+
+  // The attempt as it is to be counted, which the following take.
+  [[nodiscard]] LoginAttempt as_counted(LoginAttempt attempt) const;
 
   // Zero if the attempt may be made now. Then `count` it at once, and `check` it when ready.
   [[nodiscard]] Duration wait(const LoginAttempt& attempt) const;
@@ -81,6 +93,8 @@ class LoginChecker {
   PasswordHasher& passwords_;
   RateLimiter guesses_at_name_{5, 30s};
   RateLimiter guesses_at_any_{30, 1s};
+  RateLimiter forwarded_at_name_{3, 1min};
+  RateLimiter forwarded_at_any_{10, 3s};
   RateLimiter recent_guesses_{2, 1min};  // limits nothing, but ranks the addresses
   LocalTime last_attempt_;
   RateLimiter successes_{200, 10s};  // limited too, as the ledger must keep each

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "gateway/accounts/credentials.hpp"
 #include "gateway/http/fields.hpp"
 #include "site/secrets.hpp"
@@ -62,6 +64,24 @@ std::string take_name(Fields& fields) {
   if (is_account_name(name)) return name;
   reject("name", fmt::format("must be a small letter, and up to {} more or digits or ._-",
                              longest_name - 1));
+}
+
+// A proxy adds its client after whatever that has sent, so only the last address is the proxy's.
+LoginAttempt attempt_in(const Call& call, std::string name, std::string password) {
+  const auto last_word = [](std::string_view text) {
+    constexpr std::size_t longest = 128;
+    return std::string{text.substr(text.find_last_of(", ") + 1, longest)};
+  };
+  LoginAttempt attempt{std::move(name), std::move(password), call.request.from, call.now};
+  for (const auto& [header, value] : call.request.headers) {
+    if (boost::iequals(header, "X-Forwarded-For")) attempt.forwarded_for = last_word(value);
+  }
+  // Some proxies add the port, which is new with each connection.
+  std::string& client = attempt.forwarded_for;
+  if (std::ranges::count(client, ':') == 1 || client.starts_with('['))
+    client.resize(std::min(client.size(), client.rfind(':')));
+  attempt.known_client = last_word(call.header("Authorization"));
+  return attempt;
 }
 
 std::string take_password(Fields& fields) {
@@ -251,15 +271,17 @@ void AccountRoutes::log_in(const Call& call) {
 
   const auto open = [this](const Account& account, const AccountChange& change) {
     const std::string holder = credentials_.holder_of(account);
+    const std::string known_client = known_client_of(account);
     credentials_.open_session(
         account, [=](const std::string& secret, const Credential& session, LedgerReceipt receipt) {
           Json answer = identity(account.name, account.role, &session);
           answer["token"] = secret;
           answer["holder"] = holder;
+          answer["known_client"] = known_client;
           change.finish(receipt, HttpStatus::created, answer);
         });
   };
-  verify_password(call, "login", {name, password, call.request.from, call.now},
+  verify_password(call, "login", logins_.as_counted(attempt_in(call, name, password)),
                   HttpStatus::unauthorized, open);
 }
 
@@ -290,12 +312,11 @@ void AccountRoutes::change_password(const Call& call) {
     credentials_.change_account(account, caller, {}, hash, session, change.when_settled());
   };
   // A wrong password gets 403 here, as 401 would say that the session is over.
-  verify_password(call, "password.change",
-                  {call.caller.name, password, call.request.from, call.now}, HttpStatus::forbidden,
-                  [this, chosen, set](const Account& account, const AccountChange& change) {
-                    passwords_.hash(*chosen, std::bind_front(set, account, change),
-                                    change.when_failed());
-                  });
+  verify_password(
+      call, "password.change", attempt_in(call, call.caller.name, password), HttpStatus::forbidden,
+      [this, chosen, set](const Account& account, const AccountChange& change) {
+        passwords_.hash(*chosen, std::bind_front(set, account, change), change.when_failed());
+      });
 }
 
 void AccountRoutes::verify_password(const Call& call, const char* action,

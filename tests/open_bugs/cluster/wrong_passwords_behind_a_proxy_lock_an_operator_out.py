@@ -1,7 +1,7 @@
-"""Two callers reach a gateway as through one proxy, which names each one's address. The first gives
-wrong passwords. The second must still be able to log in (C9).
+"""Three callers reach a gateway as through one proxy, which names each one's address. Two give
+wrong passwords. The third, who has never logged in, must still be able to (C9).
 
---control: they come from two addresses.
+--control: they come from three addresses.
 """
 
 import json
@@ -21,10 +21,10 @@ async def log_in(trial, password, caller):
 
 async def case(trial):
     await trial.must("/accounts", {"name": "olga", "role": "operator", "password": PASSWORD})
-    for _ in range(7):
-        await log_in(trial, "not her password", "127.0.0.2")
+    for guesser in ["127.0.0.2", "127.0.0.4"] * 4:
+        await log_in(trial, "not her password", guesser)
     status = await log_in(trial, PASSWORD, "127.0.0.3")
-    trial.demand(status == 201, f"after another caller's wrong passwords, her own gets {status}")
+    trial.demand(status == 201, f"after other callers' wrong passwords, her own gets {status}")
 
 
 run(case, turbines=1, hosts=3)
