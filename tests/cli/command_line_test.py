@@ -342,6 +342,7 @@ class ScriptedOrders(InAFolder):
         """Its URL, and what is posted to it. It has two turbines, and answers other reads with `shown`.
         It has `added` more from the first order on, or fails to list them if that is None."""
         orders, running = [], {"turbines": [{"state": "generating"}] * 2}
+        paths = self.paths = []
 
         class Gateway(BaseHTTPRequestHandler):
             def do_GET(self):
@@ -351,6 +352,7 @@ class ScriptedOrders(InAFolder):
 
             def do_POST(self):
                 orders.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+                paths.append(self.path)
                 running["turbines"] = [{"state": "generating"}] * (2 + (added or 0))
                 self.reply(code, answer(orders[-1]) if callable(answer) else answer)
 
@@ -381,11 +383,37 @@ class ScriptedOrders(InAFolder):
         orders = self.orders_of("unlock --turbine 1", shown, {"detail": "no"}, 403, 2)
         self.assertEqual(orders, [{"turbines": [1], "known_stops": ["5:0"]}])
 
+    def test_a_change_of_the_webhook_names_the_settings_that_it_replaces(self):
+        url, _ = self.scripted_gateway({"revision": "7-1"}, {"state": "off"}, 200)
+        self.environment["TIDAL_TOKEN"] = "secret"
+        self.tidal(f"webhook set --priority low --gateway {url}", 0)
+        self.assertEqual(self.paths, ["/api/v1/webhook?if_revision=7-1"])
+
+    def test_a_flag_that_an_older_gateway_lacks_is_named_as_the_cause(self):
+        self.environment["TIDAL_TOKEN"] = "secret"
+        shown = {"hold": {"formation": 9, "revision": 1, "reason": "locks_unconfirmed"}}
+        url, _ = self.scripted_gateway(shown, {"detail": "keep is unknown; use turbines"}, 400)
+        for line in (
+            "force-cold-start --turbine 0 --generation 9 --revision 1 --json --without-gateway 1",
+            "confirm-locks --turbine 0 --reason checked --choose present",
+        ):
+            self.assertIn("older build", self.tidal(f"{line} --gateway {url}", 2).stderr)
+
+    def test_a_list_that_is_cut_off_says_so(self):
+        self.environment["TIDAL_TOKEN"] = "secret"
+        stop = {"id": "0-9", "turbine": 0, "cause": "watchdog", "utc_ms": 0}
+        shown = {"stops": [stop], "more": True, "utc_ms": [], "step_ms": 1, "more_events": True}
+        url, _ = self.scripted_gateway(shown, {}, 200)
+        self.assertIn("earlier ones", self.tidal(f"stops --gateway {url}", 0).stdout)
+        self.assertIn("left out", self.tidal(f"history --gateway {url}", 0).stdout)
+
     def test_a_lock_and_an_unlock_go_to_the_gateway_that_hears_their_turbine(self):
         shown = {"cycle_us": 10_000, "cycles": [7, 7], "known_stops": ["3:0", "5:0"]}
+        refused = {"turbine": 1, "outcome": "refused", "reason": "retired"}
+        answer = {"id": "00000000000000a1", "holder": "olga", "results": [refused]}
         for line in "lock --reason divers --turbine 1", "unlock --turbine 1":
             deaf, at_deaf = self.scripted_gateway(shown | {"unheard": [1]}, {"detail": "no"}, 403)
-            orders = self.orders_of(f"{line} --gateway {deaf}", shown | {"unheard": [0]}, {"detail": "no"}, 403, 2)
+            orders = self.orders_of(f"{line} --gateway {deaf}", shown | {"unheard": [0]}, answer, 409, 1)
             self.assertEqual((len(at_deaf), len(orders)), (0, 1))
 
     def test_a_stop_of_all_reaches_a_turbine_that_is_added_meanwhile(self):

@@ -59,6 +59,26 @@ TEST_F(TheHistory, SurvivesARestartAndShowsItAsAGap) {
   EXPECT_THAT(history->history({39, now.utc - 9s, now.utc, 9}, now)["power_w"], Each(nullptr));
 }
 
+TEST_F(TheHistory, SaysThatItLeavesOutTheEarliestStopsAndEvents) {
+  const auto stop_often = [&](int times) {
+    HistoryBatch batch{.clocks = now, .readings = std::vector(42, no_readings)};
+    for (int each = 1; each <= times; ++each) {
+      batch.stops.push_back({40, {now.cycle - each, StopCause::overspeed}});
+    }
+    history->record(batch);
+    record(10s, 100);
+  };
+  record(10s, 100);
+  for (const bool has_more : {false, true}) {
+    stop_often(500);
+    EXPECT_EQ(last(60s)["more_events"], has_more);
+    EXPECT_EQ(history->stops({}, now)["more"], false);
+  }
+  stop_often(1);
+  EXPECT_EQ(history->stops({}, now)["more"], true);
+  EXPECT_EQ(history->stops({}, now)["stops"].size(), 1000);
+}
+
 TEST_F(TheHistory, KeepsItsDatesThroughQuickRestarts) {
   const ClockReadings first = now;
   for (int count = 0; count < 3; ++count) {

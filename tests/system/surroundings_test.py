@@ -12,8 +12,10 @@ import sys
 import tempfile
 import threading
 import unittest
+from contextlib import closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from unittest import mock
 from urllib.parse import urlsplit
 
 from harness.launcher import ROOT, LocalArray
@@ -47,6 +49,34 @@ def answering(status, content_type, body):
 
 class ServerOnIpv6(ThreadingHTTPServer):
     address_family = socket.AF_INET6
+
+
+def refusing_changes(status, port):
+    """A proxy for the gateway at `port`, whose errors are as like a gateway's as any could be."""
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self):
+            with closing(http.client.HTTPConnection("127.0.0.1", port)) as link:
+                headers = {"Authorization": self.headers["Authorization"]}
+                link.request("GET", self.path, None, headers)
+                reply = link.getresponse()
+                self.answer(reply.status, "application/json", reply.read())
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.answer(status, "application/problem+json", b'{"detail": "by policy"}')
+
+        def answer(self, code, kind, body):
+            self.send_response(code)
+            self.send_header("Vary", "Origin")
+            self.send_header("Content-Type", kind)
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, *_):
+            pass
+
+    return Proxy
 
 
 def setUpModule():
@@ -113,6 +143,16 @@ class Routes(WithAnArray):
             with self.subTest(answer):
                 port = self.serve(ThreadingHTTPServer(("127.0.0.1", 0), answering(*answer)))
                 self.assert_orders_pass(f"http://127.0.0.1:{port}", self.url)
+
+    def test_a_proxy_that_lets_only_reads_through_keeps_nothing_from_being_lowered(self):
+        for status in 400, 401, 403, 408, 429, 500, 503, 504:
+            with self.subTest(status):
+                proxy = ThreadingHTTPServer(("127.0.0.1", 0), refusing_changes(status, self.port))
+                urls = "--gateway", f"http://127.0.0.1:{self.serve(proxy)}", "--gateway", self.url
+                for line in "set --all --stop", "curtail 50", f"export-limit {999 - status}kW":
+                    self.tidal(*line.split(), *urls)
+                self.tidal("lock", "--turbine", 1, "--reason", "divers", *urls)
+                self.tidal("unlock", "--turbine", 1, "--gateway", self.url)
 
     def test_a_silent_name_server_delays_no_other_route(self):
         self.assert_orders_pass("http://unanswered.test:8080", f"http://localhost:{self.port}")
@@ -259,6 +299,36 @@ class TypedText(WithAnArray):
         for search in "ölwechsel", "o\u0308LWECHSEL", " STRASSE ":
             self.assertIn("Ölwechsel", self.tidal("logbook", "--search", search))
             self.assertIn("Ölwechsel", self.tidal("audit", "--search", search, "--json"))
+
+    def test_a_search_finds_quotes_and_backslashes(self):
+        reason = r'see "permit 7" in C:\permits'
+        self.call("POST", "lock", {"turbines": [0], "reason": reason})
+        self.addCleanup(self.tidal, "unlock", "--turbine", 0, "--gateway", self.url)
+        for text in reason, '"permit 7"', r"c:\p":
+            self.assertIn("lock", self.tidal("audit", "--search", text, "--gateway", self.url))
+
+    def test_a_filter_that_means_nothing_is_refused(self):
+        said = self.tidal("audit", "--outcome", "failed", "--gateway", self.url, status=2)
+        self.assertIn("refused, unknown", said)
+        for path in "report", "audit", "alarms", "logbook", "stops", "history":
+            status, answer = self.call("GET", f"{path}?date=2020-01-01")
+            self.assertEqual((status, "date is unknown" in answer["detail"]), (400, True))
+
+    def test_text_in_latin_1_is_refused_as_such(self):
+        (folder / "latin").write_bytes("Stillwasser am Öresund".encode("latin-1"))
+        for line in "login ada", "account add ada --role viewer":
+            words = *line.split(), "--password-file", "latin", "--gateway", self.url
+            self.assertIn("must be UTF-8", self.tidal(*words, status=2))
+
+    def test_a_login_outlasts_strangers_wrong_passwords_from_its_address(self):
+        self.call("POST", "accounts", {"name": "olga", "role": "viewer", "password": PASSWORD})
+        self.enterContext(mock.patch.dict(os.environ, XDG_STATE_HOME=str(folder / "olga")))
+        log_in = "login", "olga", "--gateway", self.url
+        self.tidal(*log_in, piped=PASSWORD.encode())
+        self.tidal("logout")
+        while self.call("POST", "session", {"name": "olga", "password": "a guess"})[0] != 429:
+            pass
+        self.tidal(*log_in, piped=PASSWORD.encode())
 
     def test_a_length_is_counted_in_characters(self):
         self.tidal("logbook", "add", "ö" * 2000)

@@ -200,6 +200,7 @@ function Stops() {
           </li>
         ))}
       </ul>
+      {source.value?.more && <p class="empty">Earlier ones are left out</p>}
     </Panel>
   );
 }

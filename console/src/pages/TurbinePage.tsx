@@ -241,6 +241,7 @@ function BlockedColdStart({ id, hold }: { id: number; hold: NonNullable<Unit["ho
 
 function Events({ id, history }: { id: number; history: History }) {
   const events = history.value?.events.slice(-100).reverse();
+  const hasMore = history.value?.events.length !== events?.length;
   return (
     <Panel title="Events" class="events" source={history}>
       {events?.length === 0 && <p class="empty">None in this span</p>}
@@ -258,6 +259,7 @@ function Events({ id, history }: { id: number; history: History }) {
           </li>
         ))}
       </ul>
+      {hasMore && <p class="empty">Earlier ones are left out</p>}
     </Panel>
   );
 }

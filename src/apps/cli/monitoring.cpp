@@ -7,6 +7,7 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
+#include "client/request_text.hpp"
 #include "client/terminal.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/monitoring/events.hpp"
@@ -141,7 +142,8 @@ CLI::App* add_alarm_action(CLI::App& alarms, AlarmsFlags& flags, const char* nam
 // It is sent once, as a second shelving would outlast an unshelving that came in between.
 void post_alarm_action(const AlarmsFlags& flags, std::string_view action, const Json& body) {
   const std::string path = fmt::format("/api/v1/alarms/{}/{}", percent_encoded(flags.id), action);
-  flags.gateway.print(flags.gateway.connect().send("POST", path, body.dump()), alarm_page);
+  flags.gateway.print(flags.gateway.connect().send("POST", path, text_for_gateway(body)),
+                      alarm_page);
 }
 
 void add_alarms_command(CLI::App& app) {
@@ -209,7 +211,8 @@ void add_history_command(CLI::App& app) {
 }
 
 std::string stops_page(std::string_view json, const SiteNames& names) {
-  const Json stops = Json::parse(json).at("stops");
+  const Json list = Json::parse(json);
+  const Json& stops = list.at("stops");
   if (stops.empty()) return "This gateway has recorded no safe stop.\n";
   constexpr std::string_view row = "{:<19}  {:>{}}  {:<14} {}\n";
   const std::size_t width = column_width("turbine", names.turbines);
@@ -223,7 +226,8 @@ std::string stops_page(std::string_view json, const SiteNames& names) {
                         plain(stop, "id") + note +
                             (stop.contains("reason") ? "  " + stop.value("reason", "") : ""));
   }
-  return text;
+  if (!list.value("more", false)) return text;
+  return text + "There are earlier ones; narrow them with --turbine.\n";
 }
 
 // A gateway has only the cycles that it received itself, so another may have more.

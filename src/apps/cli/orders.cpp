@@ -318,7 +318,12 @@ bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen
   if (!without_gateways.empty()) order["without_gateways"] = without_gateways;
   bool has_started = false;
   for (int attempt = 0; !has_started && attempt < attempts; ++attempt) {
-    if (blocked_at() == seen) client.post(path + "/reform", order.dump());
+    if (blocked_at() == seen) {
+      // One that is out of date is answered by the next look.
+      const gateway::Reply reply = client.post(path + "/reform", order.dump());
+      const bool is_refused = reply.status >= 400 && reply.status < 404;
+      if (is_refused && attempt == 0) body_of(reply);  // which throws
+    }
     std::this_thread::sleep_for(retry_period);
     has_started = is_deciding();
   }

@@ -6,6 +6,7 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
+#include "client/request_text.hpp"
 #include "config/toml_table.hpp"
 #include "os/system.hpp"
 
@@ -16,12 +17,6 @@ using Json = nlohmann::json;
 
 constexpr const char* logbook_path = "/api/v1/logbook";
 constexpr const char* webhook_path = "/api/v1/webhook";
-
-std::string text_for_gateway(const Json& body) try {
-  return body.dump();
-} catch (const Json::type_error&) {
-  throw InputError("the text must be UTF-8");
-}
 
 std::string unsaved_warning(const Json& answer) {
   return answer.value("outcome", "saved") == "saved" ? "" : "Not yet on two gateways' disks.\n";
@@ -120,6 +115,15 @@ std::string webhook_test_page(std::string_view json) {
   return test.contains("why") ? "Not delivered: " + test.value("why", "") + ".\n" : "Delivered.\n";
 }
 
+// It names the settings that it replaces, so it undoes no later change if the network holds it up.
+void change_webhook(const GatewayFlags& flags, const char* method, std::string body = {}) {
+  gateway::Client client = flags.connect();
+  const Json shown = Json::parse(body_of(client.send("GET", webhook_path)));
+  std::string path = webhook_path;
+  if (shown.contains("revision")) path += "?if_revision=" + shown["revision"].get<std::string>();
+  flags.print(client.send(method, path, std::move(body)), webhook_page);
+}
+
 void add_webhook_set_command(CLI::App& webhook, const std::shared_ptr<GatewayFlags>& gateway) {
   struct WebhookFlags {
     std::optional<std::string> url;
@@ -140,8 +144,7 @@ void add_webhook_set_command(CLI::App& webhook, const std::shared_ptr<GatewayFla
     if (flags->url) body["url"] = *flags->url;
     if (flags->priority) body["priority"] = *flags->priority;
     if (flags->secret_file) body["secret"] = boost::trim_copy(read_text_file(*flags->secret_file));
-    gateway->print(gateway->connect().send("POST", webhook_path, text_for_gateway(body)),
-                   webhook_page);
+    change_webhook(*gateway, "POST", text_for_gateway(body));
   });
 }
 
@@ -159,8 +162,7 @@ void add_webhook_command(CLI::App& app) {
   CLI::App* off = webhook->add_subcommand("off", "Turn it off, and drop what is still to be sent");
   flags->add_to(*off);
   off->footer("Example: tidal webhook off");
-  off->callback(
-      [flags] { flags->print(flags->connect().send("DELETE", webhook_path), webhook_page); });
+  off->callback([flags] { change_webhook(*flags, "DELETE"); });
 
   CLI::App* test = webhook->add_subcommand("test", "Send a test message now");
   flags->add_to(*test);

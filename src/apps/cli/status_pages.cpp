@@ -516,6 +516,8 @@ std::string history_page(std::string_view json, const SiteNames& names) {
     if (history.contains(column.field)) text += fmt::format("{:>11}", column.heading);
   }
   for (const auto& [utc_ms, line] : lines) text += '\n' + utc_text(utc_ms) + line;
+  if (history.value("more_events", false))
+    text += "\nThe earliest events of this span are left out.";
   return text + '\n';
 }
 

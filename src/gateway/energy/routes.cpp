@@ -4,6 +4,7 @@
 
 #include "core/base/errors.hpp"
 #include "gateway/energy/report.hpp"
+#include "gateway/http/known_parameters.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -29,6 +30,7 @@ EnergyRoutes::EnergyRoutes(Router& router, const ArrayView& array, EventLoop& lo
 }
 
 void EnergyRoutes::get_report(const Call& call) {
+  expect_only(call, {"day", "month", "year", "turbine", "by", "format"});
   const UtcTime now = loop_.utc();
   const EnergyQuery query{
       period_named_in(call, now),

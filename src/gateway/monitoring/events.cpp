@@ -152,14 +152,20 @@ void prune_events(Database& database) {
 Json read_events(Database& database, const EventQuery& query, const Timeline& timeline,
                  const ClockReadings& now) {
   std::vector<Json> found;
+  bool has_more = false;
   const auto add = [&](const char* kind, std::string_view table) {
+    std::int64_t count = 0;
     for (const auto& [at, cycle, details, is_dated] :
          database.query<std::int64_t, std::uint64_t, std::string, bool>(
              fmt::format(
                  "SELECT at, cycle, details, is_dated FROM {} WHERE kind = ? AND turbine = ? AND "
                  "at BETWEEN ? AND ? ORDER BY at DESC LIMIT ?",
                  table),
-             kind, query.turbine, query.from.count(), query.to.count(), events_shown)) {
+             kind, query.turbine, query.from.count(), query.to.count(), events_shown + 1)) {
+      if (++count > events_shown) {
+        has_more = true;
+        break;
+      }
       Json event{{"kind", kind}, {"cycle", cycle}};
       put_date(event, timeline.utc_ms(HistoryTime{at}, now), is_dated);
       event.update(Json::parse(details));
@@ -174,7 +180,7 @@ Json read_events(Database& database, const EventQuery& query, const Timeline& ti
   std::ranges::stable_sort(found, {}, [](const Json& it) {
     return it.value("first_seen_utc_ms", it["utc_ms"]).get<std::int64_t>();
   });
-  return found;
+  return {{"events", found}, {"more_events", has_more}};
 }
 
 void record_stop(Database& database, TurbineId turbine, const Latch& latch,

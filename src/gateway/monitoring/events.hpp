@@ -49,7 +49,8 @@ struct EventQuery {
   HistoryTime to{};
 };
 
-// The latest of each kind, and the turbine's safe stops among them, oldest first.
+// As `events`, the latest of each kind and the turbine's safe stops among them, oldest first. As
+// `more_events`, whether any kind has earlier ones.
 nlohmann::ordered_json read_events(Database& database, const EventQuery& query,
                                    const Timeline& timeline, const ClockReadings& now);
 

@@ -157,12 +157,15 @@ Json History::history(const HistoryQuery& query, const ClockReadings& now) {
   json["turbine"] = *query.turbine;
   json["speed_urad_s"] = column_of(trend, Quantity::speed);
   json["pitch_mdeg"] = column_of(trend, Quantity::pitch);
-  json["events"] = read_events(database, {*query.turbine, from, to}, timeline, now);
+  json.update(read_events(database, {*query.turbine, from, to}, timeline, now));
   return json;
 }
 
 Json History::stops(std::optional<TurbineId> turbine, const ClockReadings& now) {
-  return {{"stops", select_stops(turbine, std::nullopt, now)}};
+  Json stops = select_stops(turbine, std::nullopt, now);
+  const bool has_more = std::ssize(stops) > stops_shown;
+  if (has_more) stops.erase(stops.size() - 1);
+  return {{"stops", stops}, {"more", has_more}};
 }
 
 Json History::stop(TurbineId turbine, Cycle since, const ClockReadings& now) {
@@ -182,7 +185,7 @@ Json History::select_stops(std::optional<TurbineId> turbine, std::optional<std::
        database.query<TurbineId, std::uint64_t, std::string, std::int64_t, bool, std::string>(
            "SELECT * FROM stops WHERE turbine = coalesce(?, turbine) AND "
            "since = coalesce(?, since) ORDER BY at DESC LIMIT ?",
-           turbine, since, stops_shown)) {
+           turbine, since, stops_shown + 1)) {
     list.push_back({{"id", fmt::format("{}-{}", id, cycle)},
                     {"turbine", id},
                     {"since", cycle},

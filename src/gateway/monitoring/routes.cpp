@@ -6,6 +6,7 @@
 
 #include "config/describe.hpp"
 #include "gateway/http/fields.hpp"
+#include "gateway/http/known_parameters.hpp"
 #include "gateway/link/submission.hpp"
 #include "gateway/monitoring/events.hpp"
 #include "gateway/monitoring/status.hpp"
@@ -139,6 +140,7 @@ void MonitoringRoutes::get_stream(const Call& call) {
 }
 
 void MonitoringRoutes::get_alarms(const Call& call) {
+  expect_only(call, {"show", "search", "limit"});
   const AlarmQuery query{parse_show(call.text("show").value_or("current")),
                          call.text("search").value_or(""),
                          static_cast<std::size_t>(call.number("limit", 1, 1'000).value_or(200))};
@@ -243,6 +245,7 @@ void MonitoringRoutes::change_alarm(const Call& call, const Alarm& alarm, AuditE
 }
 
 void MonitoringRoutes::get_history(const Call& call) {
+  expect_only(call, {"last_s", "from_utc_ms", "to_utc_ms", "points"});
   const ClockReadings now = monitoring_.clocks();
   const auto instant = [&](std::string_view name, UtcTime otherwise) {
     return UtcTime{1ms * call.number(name, 0, latest_utc_ms).value_or(milliseconds_of(otherwise))};
@@ -261,6 +264,7 @@ void MonitoringRoutes::get_history(const Call& call) {
 }
 
 void MonitoringRoutes::get_stops(const Call& call) {
+  expect_only(call, {"turbine"});
   const std::optional<TurbineId> turbine{call.number("turbine", 0, turbines() - 1)};
   answer_from_history(call, [turbine, now = monitoring_.clocks()](History& history) {
     return json_response(history.stops(turbine, now).dump());

@@ -4,6 +4,7 @@
 
 #include "gateway/accounts/credentials.hpp"
 #include "gateway/http/fields.hpp"
+#include "gateway/http/known_parameters.hpp"
 #include "os/system.hpp"
 
 namespace tidal::gateway {
@@ -91,6 +92,7 @@ LamportStamp LogbookRoutes::before_in(const Call& call) const {
 }
 
 void LogbookRoutes::get_entries(const Call& call) const {
+  expect_only(call, {"turbine", "search", "limit", "before"});
   const auto turbine = call.number("turbine", 0, config_.turbines - 1);
   const std::string search = call.text("search").value_or("");
   const auto limit = static_cast<std::size_t>(call.number("limit", 1, 1'000).value_or(100));

@@ -82,6 +82,14 @@ Json entry_listed_at(LedgerFile& file, const LedgerFile::RowGroup& group) {
   return mark == true || mark == group.position.tick ? entry : Json::object();
 }
 
+// As it was typed, or as JSON writes it.
+bool has_text(const Json& entry, const std::string& text) {
+  const std::string shown = folded(entry.dump());
+  const std::string quoted = Json(text).dump(-1, ' ', false, Json::error_handler_t::replace);
+  return shown.find(folded_word(text)) != std::string::npos ||
+         shown.find(folded_word(quoted.substr(1, quoted.size() - 2))) != std::string::npos;
+}
+
 bool fits(const Json& entry, const AuditQuery& query) {
   if (!entry.contains("action")) return false;  // a result whose event has been pruned
   if (entry.at("utc_ms") < query.from_utc_ms) return false;
@@ -91,8 +99,7 @@ bool fits(const Json& entry, const AuditQuery& query) {
   const Json turbines = entry.value("turbines", Json::array());
   return (!query.turbine ||
           std::find(turbines.begin(), turbines.end(), *query.turbine) != turbines.end()) &&
-         (query.text.empty() ||
-          folded(entry.dump()).find(folded_word(query.text)) != std::string::npos);
+         (query.text.empty() || has_text(entry, query.text));
 }
 
 // Parsing an entry takes several times as long as reading it. So a search first looks in the stored

@@ -4,8 +4,10 @@
 
 #include <sstream>
 
+#include "config/typed_text.hpp"
 #include "core/schedule/array_config.hpp"
 #include "gateway/http/fields.hpp"
+#include "gateway/http/known_parameters.hpp"
 #include "gateway/link/key_table.hpp"
 #include "gateway/store/audit_trail.hpp"
 
@@ -24,6 +26,8 @@ constexpr std::string_view keys_name = "idempotency";
 constexpr Retention accounts_retention{.grace = 7 * 24h};
 
 constexpr Retention keys_retention{.grace = key_lifetime};
+
+constexpr std::array outcomes{"saved", "done", "partial", "refused", "unknown", "begun"};
 
 // Reads wait in the same queue as writes, which they must not hold up for long.
 constexpr std::size_t longest_queue = 8;
@@ -105,6 +109,12 @@ void answer_from_file(Ledger& ledger, const Call& call, Job job) {
 }
 
 AuditQuery query_in(const Call& call) {
+  expect_only(call, {"who", "action", "outcome", "turbine", "text", "from_utc_ms", "until_utc_ms",
+                     "limit", "before"});
+  const std::string outcome = folded_word(call.text("outcome").value_or("saved"));
+  if (std::ranges::count(outcomes, outcome) == 0) {
+    throw InputError(fmt::format("outcome must be one of {}", fmt::join(outcomes, ", ")));
+  }
   AuditQuery query{.turbine = call.number("turbine"),
                    .text = call.text("text").value_or(""),
                    .from_utc_ms = call.number("from_utc_ms").value_or(0),
