@@ -16,3 +16,7 @@ An alarm needs 200 ms. `tidal-turbine check` runs the same schedule on the times
 
 We first let a read wait for its whole timeout while no demands came. A reply that was lost just before the first demand then held that up for 3 s.
 So only a read that follows a failed poll gets it.
+
+Giving up a reply meant connecting anew, and we took that for quick. With a PLC that takes 120 ms to accept, it tripped the watchdog, and the next write's own
+100 ms then cut each new connection short. Now a new connection gets 200 ms, and one that took 20 ms longer to open than a reply takes is kept through one missing reply.
+Keeping every connection was not tried: a new one is the only way past a server's thread that hangs.

@@ -46,16 +46,14 @@ static void read_file(const struct Turbine* turbine, const char* name, struct Ti
 }
 
 /* The file is replaced whole. If it were written in place, the device could find it empty, and
- * take that for a demand of zero. The disk may be slow, so a demand's age is checked last. */
-static const char* write_file(struct Turbine* turbine, const char* name, double value,
-                              int is_demand) {
+ * take that for a demand of zero. */
+static const char* write_file(struct Turbine* turbine, const char* name, double value) {
   const struct Path draft = path_of(turbine, ".tidal-draft");
   const struct Path path = path_of(turbine, name);
   FILE* file = fopen(draft.text, "w");
   if (file == NULL) return failure(turbine, "write", name);
   const int printed = fprintf(file, "%.9g\n", value);
   if (fclose(file) != 0 || printed <= 0) return failure(turbine, "write", name);
-  if (is_demand && turbine->setup->ms_left(turbine->setup) <= 0) return "the demand grew too old";
   return rename(draft.text, path.text) == 0 ? NULL : failure(turbine, "write", name);
 }
 
@@ -83,22 +81,23 @@ const char* tidal_driver_read(void* handle, struct TidalValue* inputs,
 const char* tidal_driver_write(void* handle, const double* outputs) {
   struct Turbine* turbine = handle;
   for (int i = 0; i < turbine->setup->output_count; ++i) {
-    const char* problem = write_file(turbine, turbine->setup->outputs[i].name, outputs[i], 1);
+    const char* problem = write_file(turbine, turbine->setup->outputs[i].name, outputs[i]);
     if (problem != NULL) return problem;
   }
   turbine->heartbeat = turbine->heartbeat % 32767 + 1;
-  return write_file(turbine, "heartbeat", turbine->heartbeat, 1);
+  return write_file(turbine, "heartbeat", turbine->heartbeat);
 }
 
-const char* tidal_driver_safe_state(void* handle) {
+const char* tidal_driver_safe_state(void* handle) { return write_file(handle, "heartbeat", 0); }
+
+const char* tidal_driver_write_safe_values(void* handle, const struct TidalValue* safe) {
   struct Turbine* turbine = handle;
-  const struct TidalSetup* setup = turbine->setup;
-  const char* problem = write_file(turbine, "heartbeat", 0, 0);
-  for (int i = 0; i < setup->output_count && problem == NULL; ++i) {
-    if (setup->safe[i].quality != TIDAL_GOOD) continue;
-    problem = write_file(turbine, setup->outputs[i].name, setup->safe[i].value, 0);
+  for (int i = 0; i < turbine->setup->output_count; ++i) {
+    if (safe[i].quality != TIDAL_GOOD) continue;
+    const char* problem = write_file(turbine, turbine->setup->outputs[i].name, safe[i].value);
+    if (problem != NULL) return problem;
   }
-  return problem;
+  return NULL;
 }
 
 void tidal_driver_close(void* handle) { free(handle); }

@@ -1,6 +1,6 @@
 # DEVICE-10: An old demand to run can reach a locked turbine
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of real turbines against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** A demand's age was checked once, before the first of its requests.
 
-**Fix:** Each Modbus request and connection has the demand's deadline as its timeout, and the connection is reset when that passes. Version 2 of `tidal_driver.h` gives a driver the deadline too, as `ms_left`, and the example obeys it. Only a driver can withdraw what it has begun to send, so an owner's must be changed to do the same. One that was built for version 1 is still loaded, and still has the bug.
+**Fix:** Each Modbus request and connection has the demand's deadline as its timeout, and the connection is reset when that passes. An owner's driver is not trusted to do the same: the kernel kills its process at the deadline, and its sockets discard what they hold when they are closed or a write fails ([late-demands](../late-demands.md)). A driver must still not report success for a demand that it has only queued, which tidal_driver.h now says.
 
-**Test:** `ModbusDriver.SendsNoPartOfADemandAfterItsDeadline` and `FilesDriver.DropsADemandThatExpiresInsideIt`. `DriverThread.DISABLED_ADemandThatExpiresInsideADriverNeverReachesTheDevice` shows the rest.
+**Test:** `ModbusDriver.SendsNoPartOfADemandAfterItsDeadline`, `FilesDriver.IsEndedIfADemandExpiresInsideIt` and `FilesDriver.LeavesNoPartOfAFailedDemandInItsSocket`.
 
-**Cost:** A device that always needs over 200 ms for a demand stops as `turbine_fault`.
+**Cost:** A device that always needs over 200 ms for a demand stops as `turbine_fault`. A driver whose write takes that long is opened anew. Its connections end with a reset.

@@ -1,15 +1,15 @@
 # DEVICE-12: Reads starve the heartbeat, and the status says that all is well
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
-**Showed:** With 50 scattered inputs and replies of 5 ms, the PLC gets a demand every 290 ms, and its watchdog trips each time. `check` passes, and the status says `commanded`, with no alarm. By R4 a turbine goes on with slow replies.
+**Showed:** With 50 scattered inputs and replies of 5 ms, the PLC gets a demand every 290 ms, and its watchdog trips each time. `check` passes, and the status says `commanded`, with no alarm. By R4 a turbine goes on with slow replies. The first fix made it worse for a PLC that takes 120 ms to accept a connection: 15 of 24 slow or lost replies and broken connections tripped its watchdog.
 
-**Cause:** src/turbine/drivers/driver_thread.cpp writes only between whole polls, and nothing compares that with 200 ms.
+**Cause:** src/turbine/drivers/driver_thread.cpp wrote only between whole polls, and nothing compared that with 200 ms. The first fix gave up a reply by connecting anew, and cut that short too.
 
-**Fix:** No read waits so long that the next demand would be late ([one-connection](../one-connection.md)). A library's calls come one at a time, so its slow read cannot be cut short. With any driver, demands that are over 200 ms apart are now logged, and stop the turbine if that lasts. But by R4 slow data should stop nothing. And giving up a read means connecting anew, which one unconfirmed trial found to starve the watchdog of a PLC that takes 120 ms to accept.
+**Fix:** No read waits so long that the next demand would be late ([one-connection](../one-connection.md)). A Modbus connection that is slow to open is kept through one missing reply, and a new one gets time to open: none of the 24 now trips the watchdog. A library's process is replaced if its read hangs, and it is quick to open. A device or driver that can neither answer nor be reached anew within 200 ms cannot be fed by anyone. Its turbine stops if that lasts, and the log says why.
 
-**Test:** None yet. What remains has no agreed right behaviour to assert. The rest is guarded by `DriverThread.ALostReplyToAReadKeepsNoDemandWaiting` and `DriverThread.SaysSoIfASlowReadHasStarvedTheWatchdog`.
+**Test:** `DriverThread.ALostReplyToAReadKeepsNoDemandWaiting`, `DriverThread.SaysSoIfASlowReadHasStarvedTheWatchdog`, `ModbusConnection.KeepsOneThatIsSlowToOpenThroughOneMissingReply`, `ModbusConnection.GivesANewOneTimeToOpenHoweverSoonAReplyIsWanted` and `FilesDriver.IsReplacedIfAReadHangsThatWouldKeepADemandWaiting`.
 
-**Cost:** A reply that is far slower than usual counts as lost, whatever `timeout_ms` is.
+**Cost:** A reply that is far slower than usual counts as lost, whatever `timeout_ms` is. A driver's process may be killed in a read.

@@ -1,6 +1,6 @@
 # DEVICE-16: In the safe state, `safe` values never reach a device behind a driver's library
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/turbine/drivers/library_driver.cpp passes no values, and `TidalSignal` has none.
 
-**Fix:** Version 2 of `tidal_driver.h` gives a driver the safe values, and the example writes them. One that was built for version 1 is still loaded, and writes none.
+**Fix:** A driver has a sixth function, `tidal_driver_write_safe_values`. One that lacks it is refused by name, and its turbine stays stopped. The last release ignores the function, so one library serves both ([late-demands](../late-demands.md)).
 
-**Test:** None yet. The tests have no driver for version 1. `FilesDriver.FeathersInTheSafeStateButLeavesTheTorque`.
+**Test:** `FilesDriver.FeathersInTheSafeStateButLeavesTheTorque` and `FilesDriver.ThatCannotWriteSafeValuesIsNeverGivenADemand`.
 
-**Cost:** An owner's driver must be changed to write them. The last release refuses one that is built for version 2.
+**Cost:** An owner must add the function before upgrading a plant.

@@ -1,10 +1,13 @@
 // The commissioning check, with each driver, and the program around it.
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <fstream>
 
 #include "os/scratch_folder.hpp"
+#include "os/system.hpp"
 #include "turbine/fixtures.hpp"
 #include "turbine/run/driver_process.hpp"
 #include "turbine/setup/commissioning.hpp"
@@ -184,17 +187,68 @@ TEST_F(FilesDriver, FeathersInTheSafeStateButLeavesTheTorque) {
 }
 
 // The driver's draft is a pipe, so it waits there until the test opens the other end.
-TEST_F(FilesDriver, DropsADemandThatExpiresInsideIt) {
-  const auto driver = open_driver(parsed(map()));
+TEST_F(FilesDriver, IsEndedIfADemandExpiresInsideIt) {
   ASSERT_EQ(::mkfifo((folder / ".tidal-draft").c_str(), 0600), 0);
+  const auto driver = in_process(parsed(map()));
+  driver->read();
   const WriteDeadline deadline = std::chrono::steady_clock::now() + 50ms;
-  std::jthread writer{[&] {
-    EXPECT_TRUE(driver->write(std::vector{9.25, 8300.0, 0.0}, deadline));
+  std::fstream other_end;
+  std::jthread opener{[&] {
+    std::this_thread::sleep_until(deadline + 500ms);
+    other_end.open(folder / ".tidal-draft");
   }};
-  std::this_thread::sleep_until(deadline);
-  const std::fstream other_end{folder / ".tidal-draft"};
-  writer.join();
+  EXPECT_TRUE(driver->write(std::vector{9.25, 8300.0, 0.0}, deadline));
+  opener.join();
   EXPECT_FALSE(exists(folder / "pitch_demand") || exists(folder / "heartbeat"));
+  EXPECT_TRUE(eventually([&] { return !driver->enter_safe_state(); }));
+}
+
+// The driver waits for the pipe's other end. A busy machine may start it too slowly to be replaced.
+TEST_F(FilesDriver, IsReplacedIfAReadHangsThatWouldKeepADemandWaiting) {
+  EXPECT_TRUE(eventually([&] {
+    const auto driver = in_process(parsed(map()));
+    driver->read();
+    std::this_thread::sleep_for(1s);
+    remove(folder / "leak");
+    ::mkfifo((folder / "leak").c_str(), 0600);
+    const std::jthread opener{[&] {
+      std::this_thread::sleep_for(500ms);
+      const std::fstream other_end{folder / "leak"};
+      remove(folder / "leak");
+    }};
+    driver->give_up_waiting_at(std::chrono::steady_clock::now() + 50ms);
+    return driver->read().at(0).problem.ends_with("kept a demand waiting") &&
+           !driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
+  }));
+}
+
+// The server reads nothing until the write is over. Then it must find a reset, and not the rest.
+TEST_F(FilesDriver, LeavesNoPartOfAFailedDemandInItsSocket) {
+  for (const char* ending : {"hang", "fail", "close"}) {
+    const os::Descriptor server{::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr{htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    auto* any = reinterpret_cast<sockaddr*>(&address);
+    ASSERT_EQ(::bind(server.number(), any, size) | ::listen(server.number(), 1), 0);
+    ::getsockname(server.number(), any, &size);
+    ::setenv("TIDAL_TEST_PORT", std::to_string(ntohs(address.sin_port)).c_str(), 1);
+    ::setenv("TIDAL_TEST_ENDING", ending, 1);
+    const auto driver = in_process(parsed(map("libsends_in_a_write.so")));
+    driver->read();
+    EXPECT_TRUE(
+        driver->write(std::vector{9.25, 8300.0, 0.0}, std::chrono::steady_clock::now() + 2s));
+
+    const os::Descriptor link{::accept(server.number(), nullptr, nullptr)};
+    pollfd reset{.fd = link.number()};
+    EXPECT_EQ(::poll(&reset, 1, 5'000), 1) << ending;
+  }
+}
+
+TEST_F(FilesDriver, ThatCannotWriteSafeValuesIsNeverGivenADemand) {
+  const auto driver = in_process(parsed(map("libof_the_last_release.so")));
+  EXPECT_THAT(driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max()),
+              testing::Optional(HasSubstr("lacks tidal_driver_write_safe_values")));
+  EXPECT_FALSE(exists(folder / "heartbeat"));
 }
 
 TEST_F(FilesDriver, WorksTheSameInAProcessOfItsOwn) {

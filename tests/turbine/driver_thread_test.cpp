@@ -38,7 +38,6 @@ using std::chrono::steady_clock;
 struct ScriptedDevice {
   std::atomic<bool> hangs = false;
   std::atomic<bool> is_hanging = false;
-  std::atomic<bool> write_hangs = false;
   bool needs_two_requests = false;  // of which the first gives one channel
   std::atomic<int> reads = 0;
   std::atomic<int> refusals = 0;
@@ -81,10 +80,6 @@ class ScriptedDriver final : public Driver {
     return {ChannelRead{device_.reads + 1}};
   }
   DeviceProblem write(std::span<const double> outputs, WriteDeadline /*deadline*/) override {
-    while (device_.write_hangs) {
-      device_.is_hanging = true;
-      std::this_thread::sleep_for(1ms);
-    }
     return device_.note(fmt::format("{:g}", fmt::join(outputs, " ")));
   }
   DeviceProblem enter_safe_state() override { return device_.note("safe"); }
@@ -155,21 +150,6 @@ TEST(DriverThread, WritesTheSafeStateAndNotADemandThatWaitedTooLong) {
   EXPECT_TRUE(device.is_polled_again());
   thread.reset();
   EXPECT_EQ(device.written(), "safe;safe;safe;");
-}
-
-// Like a driver for version 1 of tidal_driver.h, this one cannot be given a deadline.
-TEST(DriverThread, DISABLED_ADemandThatExpiresInsideADriverNeverReachesTheDevice) {
-  ScriptedDevice device;
-  device.write_hangs = true;
-  auto thread = start(device, 50ms);
-  EXPECT_TRUE(eventually([&] {
-    thread->demand({1'000});
-    return device.is_hanging.load();
-  }));
-  std::this_thread::sleep_for(100ms);
-  device.write_hangs = false;
-  thread.reset();
-  EXPECT_EQ(device.written(), "safe;");
 }
 
 TEST(DriverThread, WritesTheSafeStateAgainOnceTheDeviceIsBack) {

@@ -113,6 +113,41 @@ TEST(ModbusConnection, NeverTakesALateReplyForTheNext) {
   EXPECT_EQ(words[0], 7);
 }
 
+TEST(ModbusConnection, KeepsOneThatIsSlowToOpenThroughOneMissingReply) {
+  Plc plc;
+  plc.ask("accept 1000");
+  ModbusConnection connection{plc.address()};
+  Words words(1);
+  ASSERT_FALSE(connection.read(holding, 0, words));
+  const auto is_given_up = [&] {
+    connection.give_up_waiting_at(std::chrono::steady_clock::now() + 300ms);
+    const bool has_failed = connection.read(holding, 0, words).has_value();
+    connection.give_up_waiting_at(WriteDeadline::max());
+    return has_failed;
+  };
+  for (const std::string how : {"lost", "late"}) {
+    plc.ask("next " + how);
+    EXPECT_TRUE(is_given_up());
+    EXPECT_FALSE(connection.read(holding, 2, words));
+    EXPECT_EQ(words[0], 9000);
+    EXPECT_EQ(plc.ask("connections"), "1") << how;
+  }
+  plc.ask("next lost lost");
+  EXPECT_TRUE(is_given_up() && is_given_up());
+  EXPECT_FALSE(connection.read(holding, 0, words));
+  EXPECT_EQ(plc.ask("connections"), "2");
+}
+
+TEST(ModbusConnection, GivesANewOneTimeToOpenHoweverSoonAReplyIsWanted) {
+  Plc plc;
+  plc.ask("accept 120");
+  EXPECT_TRUE(eventually([&] {
+    ModbusConnection connection{plc.address()};
+    connection.give_up_waiting_at(std::chrono::steady_clock::now() + 100ms);
+    return !connection.write(holding, 100, Words{1});
+  }));
+}
+
 TEST(ModbusConnection, GivesUpOnAReplyThatTrickles) {
   Plc plc;
   std::string all_registers = "set holding 0";

@@ -7,6 +7,7 @@ It prints its port, and then answers each line of its input with one line:
     get TABLE ADDRESS COUNT
     count [ADDRESS]               adds 1 to that holding register, or to none, at each request
     delay MS                      before every reply
+    accept MS                     before a connection is served
     next MISBEHAVIOUR...          for the next requests, one each: an exception's code, or see
                                   Plc.misbehave
     pending                       how many of those are left
@@ -43,6 +44,7 @@ class Plc:
         self.tables = {name: {} for name in TABLES.values()}
         self.lock = threading.Lock()
         self.delay_s = 0
+        self.accept_s = 0
         self.counters = []
         self.misbehaviours = []
         self.requests = []
@@ -96,7 +98,7 @@ class Plc:
             client.sendall(framed(transaction, unit, bytes([pdu[0], pdu[1] - 2]) + pdu[2:-2]))
         elif how == "too_many":
             client.sendall(framed(transaction, unit, bytes([pdu[0], 255]) + bytes(255)))
-        elif how != "drop":
+        elif how not in ("drop", "lost"):
             client.sendall(reply)
         return how not in ("cut", "drop")
 
@@ -122,6 +124,7 @@ class Plc:
         with client:
             try:
                 client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                time.sleep(self.accept_s)
                 while self.answer(client):
                     pass
             except OSError:
@@ -145,6 +148,8 @@ class Plc:
             self.counters = [*map(int, words)]
         elif command == "delay":
             self.delay_s = int(words[0]) / 1000
+        elif command == "accept":
+            self.accept_s = int(words[0]) / 1000
         elif command == "next":
             self.misbehaviours += words
         elif command == "requests":

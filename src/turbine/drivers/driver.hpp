@@ -17,6 +17,10 @@ using DeviceProblem = std::optional<std::string>;
 // After this, no part of a demand may be sent to the device.
 using WriteDeadline = std::chrono::steady_clock::time_point;
 
+// A reply is given up this long before the device's watchdog trips. So starting afresh helps only
+// if that takes no longer.
+inline constexpr std::chrono::milliseconds quick_opening{20};
+
 struct ChannelRead {
   std::optional<double> value;  // in the signal's unit; NaN if the device says that it is bad
   double age_ms = 0;            // how old the device says that the value already was
@@ -53,8 +57,8 @@ class Driver {
   virtual void between_requests(const std::function<void()>& /*work*/) {}
   // For `work`: what the read in progress will give, with no value for what is yet to be asked.
   [[nodiscard]] virtual std::vector<ChannelRead> read_so_far() const { return {}; }
-  // A read waits for no reply beyond this, if the driver can help it.
-  virtual void give_up_reading_at(std::chrono::steady_clock::time_point /*deadline*/) {}
+  // The next read or write waits for no reply beyond this, if it is better off asking again.
+  virtual void give_up_waiting_at(std::chrono::steady_clock::time_point /*time*/) {}
 
   // Takes a value for each output, in its unit and within its range. A write that succeeds also
   // feeds the device's own watchdog.

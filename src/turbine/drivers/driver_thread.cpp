@@ -102,7 +102,8 @@ void DriverThread::write_what_is_due() {
       outputs.push_back(std::clamp(value, signal.min, signal.max));
     }
     is_safe_ = false;  // even a write that fails may have reached the device
-    write_problem_ = driver_->write(outputs, std::min(deadline, schedule_.write_deadline(began)));
+    driver_->give_up_waiting_at(schedule_.write_deadline(began));
+    write_problem_ = driver_->write(outputs, deadline);
     if (!write_problem_) schedule_.on_demand_taken(began, steady_clock::now());
   }
   has_written_ = true;
@@ -155,7 +156,7 @@ void DriverThread::begin_request() {
     const Instant stale_at = device_.channels[index].measured + signals_.stale_after(index);
     if (stale_at > asked_at_) next_stale = std::min(next_stale.value_or(stale_at), stale_at);
   }
-  driver_->give_up_reading_at(schedule_.read_deadline(asked_at_, next_stale));
+  driver_->give_up_waiting_at(schedule_.read_deadline(asked_at_, next_stale));
 }
 
 // A frozen program's server takes writes too. Only two counts that differ, and were both read after

@@ -23,16 +23,6 @@ ChannelRead channel_from(const TidalValue& given) {
           std::isnan(given.age_ms) ? oldest_ms : std::clamp(given.age_ms, 0.0, oldest_ms)};
 }
 
-struct TimedSetup : TidalSetup {
-  WriteDeadline deadline;
-};
-
-double ms_left(const TidalSetup* setup) {
-  const Duration left =
-      static_cast<const TimedSetup*>(setup)->deadline - std::chrono::steady_clock::now();
-  return in_ms(std::max(left, 0ns));
-}
-
 class LibraryDriver final : public Driver {
  public:
   LibraryDriver(DriverLibrary library, SignalSet signals)
@@ -44,8 +34,8 @@ class LibraryDriver final : public Driver {
       outputs_.push_back(declared(output));
       safe_.push_back({output.safe.value_or(0), 0, output.safe ? TIDAL_GOOD : TIDAL_NO_VALUE});
     }
-    setup_ = {{library_.settings.c_str(), static_cast<int>(inputs_.size()), inputs_.data(),
-               static_cast<int>(outputs_.size()), outputs_.data(), safe_.data(), ms_left}};
+    setup_ = {library_.settings.c_str(), static_cast<int>(inputs_.size()), inputs_.data(),
+              static_cast<int>(outputs_.size()), outputs_.data()};
   }
 
   ~LibraryDriver() override {
@@ -73,11 +63,16 @@ class LibraryDriver final : public Driver {
   DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override {
     if (DeviceProblem problem = open()) return problem;
     if (std::chrono::steady_clock::now() >= deadline) return "the demand is too old to write";
-    setup_.deadline = deadline;
     return call(write_, outputs.data());
   }
 
-  DeviceProblem enter_safe_state() override { return call(safe_state_); }
+  // Each of these helps by itself, so a failure of the first does not hold back the second.
+  DeviceProblem enter_safe_state() override {
+    if (DeviceProblem problem = open()) return problem;
+    const DeviceProblem stopping = call(safe_state_);
+    const DeviceProblem writing = call(write_safe_values_, safe_.data());
+    return stopping ? stopping : writing;
+  }
 
  private:
   template <typename Function, typename... Arguments>
@@ -101,7 +96,7 @@ class LibraryDriver final : public Driver {
     };
     const int* version = nullptr;
     find(version, "tidal_driver_version");
-    if (*version < 1 || *version > TIDAL_DRIVER_VERSION) {
+    if (*version != TIDAL_DRIVER_VERSION) {
       throw InputError{fmt::format("is for version {} of tidal_driver.h: build it for version {}",
                                    *version, TIDAL_DRIVER_VERSION)};
     }
@@ -109,6 +104,7 @@ class LibraryDriver final : public Driver {
     find(read_, "tidal_driver_read");
     find(write_, "tidal_driver_write");
     find(safe_state_, "tidal_driver_safe_state");
+    find(write_safe_values_, "tidal_driver_write_safe_values");
     find(close_, "tidal_driver_close");
   }
 
@@ -118,12 +114,13 @@ class LibraryDriver final : public Driver {
   std::vector<TidalSignal> inputs_;
   std::vector<TidalSignal> outputs_;
   std::vector<TidalValue> safe_;
-  TimedSetup setup_{};
+  TidalSetup setup_{};
 
   decltype(&tidal_driver_open) open_ = nullptr;
   decltype(&tidal_driver_read) read_ = nullptr;
   decltype(&tidal_driver_write) write_ = nullptr;
   decltype(&tidal_driver_safe_state) safe_state_ = nullptr;
+  decltype(&tidal_driver_write_safe_values) write_safe_values_ = nullptr;
   decltype(&tidal_driver_close) close_ = nullptr;
   void* handle_ = nullptr;
   bool is_open_ = false;

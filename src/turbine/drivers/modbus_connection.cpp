@@ -2,10 +2,12 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <modbus.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -21,6 +23,11 @@ static_assert(ModbusConnection::longest_read == MODBUS_MAX_READ_REGISTERS &&
 
 namespace {
 
+using std::chrono::steady_clock;
+
+// A connection that takes longer cannot save the device from its watchdog.
+constexpr Duration time_to_open = 200ms;
+
 using AddressInfo = std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)>;
 
 AddressInfo parse_address(const std::string& host, int port) {
@@ -28,6 +35,11 @@ AddressInfo parse_address(const std::string& host, int port) {
   addrinfo* found = nullptr;
   const int error = ::getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found);
   return {error == 0 ? found : nullptr, ::freeaddrinfo};
+}
+
+bool is_ready(int socket, std::int16_t events, Duration within) {
+  pollfd watched{.fd = socket, .events = events};
+  return ::poll(&watched, 1, static_cast<int>(std::max(within, 0ns) / 1ms)) > 0;
 }
 
 // Returns 0 or an errno.
@@ -44,8 +56,7 @@ int connect_within(int socket, const addrinfo& address, Duration timeout) {
 
   if (::connect(socket, address.ai_addr, address.ai_addrlen) == 0) return 0;
   if (errno != EINPROGRESS) return errno;
-  pollfd writable{.fd = socket, .events = POLLOUT};
-  if (::poll(&writable, 1, static_cast<int>(timeout / 1ms)) <= 0) return ETIMEDOUT;
+  if (!is_ready(socket, POLLOUT, timeout)) return ETIMEDOUT;
   int error = 0;
   socklen_t size = sizeof error;
   return ::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size) == 0 ? error : errno;
@@ -104,8 +115,9 @@ struct ModbusConnection::LibmodbusContext {
   std::unique_ptr<modbus_t, decltype(&::modbus_free)> modbus{::modbus_new_tcp(nullptr, 0),
                                                              ::modbus_free};
 
+  [[nodiscard]] int socket() const { return ::modbus_get_socket(modbus.get()); }
   void disconnect() const {
-    if (const int socket = ::modbus_get_socket(modbus.get()); socket >= 0) ::close(socket);
+    if (socket() >= 0) ::close(socket());
     ::modbus_set_socket(modbus.get(), -1);
   }
 };
@@ -121,15 +133,14 @@ ModbusConnection::ModbusConnection(ModbusServerAddress server)
 ModbusConnection::~ModbusConnection() { context_->disconnect(); }
 
 std::optional<ModbusFailure> ModbusConnection::read(ModbusTable table, int address,
-                                                    std::span<std::uint16_t> words,
-                                                    WriteDeadline deadline) {
+                                                    std::span<std::uint16_t> words) {
   constexpr std::array<std::uint8_t, 4> functions{
       MODBUS_FC_READ_HOLDING_REGISTERS, MODBUS_FC_READ_INPUT_REGISTERS, MODBUS_FC_READ_COILS,
       MODBUS_FC_READ_DISCRETE_INPUTS};
   const Pdu request = head_of(functions.at(static_cast<std::size_t>(table)), address, words.size());
   Pdu data(bytes_for(table, words.size()));
   const Pdu echo{request[0], static_cast<std::uint8_t>(data.size())};
-  if (auto failure = ask(request, echo, data, deadline)) return failure;
+  if (auto failure = ask(request, echo, data, WriteDeadline::max())) return failure;
   for (std::size_t at = 0; at < words.size(); ++at) {
     words[at] = static_cast<std::uint16_t>(
         holds_bits(table) ? data[at / 8] >> (at % 8) & 1 : data[2 * at] << 8 | data[2 * at + 1]);
@@ -164,15 +175,8 @@ std::optional<ModbusFailure> ModbusConnection::ask(std::span<const std::uint8_t>
                                                    WriteDeadline deadline) {
   const Pdu sent = framed(++transaction_, server_.unit_id, request, 0);
   const Pdu expected = framed(transaction_, server_.unit_id, echo, data.size());
-  if (auto failure = prepare(deadline)) return failure;
-  modbus_t* modbus = context_->modbus.get();
-  const auto count = ::send(::modbus_get_socket(modbus), sent.data(), sent.size(), MSG_NOSIGNAL);
-  if (count != std::ssize(sent)) return broken_by(count < 0 ? errno : EAGAIN);
-
-  Pdu reply(MODBUS_TCP_MAX_ADU_LENGTH);
-  const int length = ::modbus_receive_confirmation(modbus, reply.data());
-  if (length <= 0) return broken_by(errno);
-  reply.resize(length);
+  Pdu reply;
+  if (auto failure = exchange(sent, reply, deadline)) return failure;
   if (reply.size() == expected.size() + data.size() &&
       std::equal(expected.begin(), expected.end(), reply.begin())) {
     std::ranges::copy(std::span{reply}.last(data.size()), data.begin());
@@ -189,23 +193,60 @@ std::optional<ModbusFailure> ModbusConnection::ask(std::span<const std::uint8_t>
                        code};
 }
 
-std::optional<ModbusFailure> ModbusConnection::prepare(WriteDeadline deadline) {
+std::optional<ModbusFailure> ModbusConnection::exchange(std::span<const std::uint8_t> frame,
+                                                        Pdu& reply, WriteDeadline deadline) {
+  const auto began = steady_clock::now();
+  const bool is_new = context_->socket() < 0;
+  deadline = std::min(deadline, is_new ? std::max(give_up_at_, began + time_to_open) : give_up_at_);
   const auto time_left = [&] {
-    return std::clamp<Duration>(deadline - std::chrono::steady_clock::now(), 0ns, server_.timeout);
+    return std::chrono::floor<std::chrono::milliseconds>(
+        std::clamp<Duration>(deadline - steady_clock::now(), 0ns, server_.timeout));
   };
-  if (const Duration left = time_left(); left >= 1ms) {
+  if (const Duration left = time_left(); is_new && left > 0ns) {
     if (auto failure = connect(left)) return failure;
   }
-  timeout_ = std::chrono::floor<std::chrono::milliseconds>(time_left());
+  timeout_ = time_left();
   if (timeout_ == 0ns)
     return ModbusFailure{"the device is so slow that no time was left to ask it"};
-  ::modbus_set_response_timeout(context_->modbus.get(), static_cast<std::uint32_t>(timeout_ / 1s),
-                                static_cast<std::uint32_t>(timeout_ % 1s / 1us));
+  const auto until = steady_clock::now() + timeout_;
+  const auto count = ::send(context_->socket(), frame.data(), frame.size(), MSG_NOSIGNAL);
+  if (count != std::ssize(frame)) return broken_by(count < 0 ? errno : EAGAIN);
+
+  const std::optional<std::uint16_t> missing = missing_reply_;
+  if (auto failure = receive(reply, until)) return failure;
+  if (missing == (reply.at(0) << 8 | reply.at(1))) {
+    if (auto failure = receive(reply, until)) return failure;
+  }
+  missing_reply_.reset();
+  if (!missing) (is_new ? opening_ : reply_) = steady_clock::now() - began;
   return std::nullopt;
 }
 
+std::optional<ModbusFailure> ModbusConnection::receive(Pdu& reply, WriteDeadline until) {
+  if (!is_ready(context_->socket(), POLLIN, until - steady_clock::now())) {
+    if (!is_worth_keeping()) return broken_by(ETIMEDOUT);
+    missing_reply_ = transaction_;
+    return no_reply();
+  }
+  modbus_t* modbus = context_->modbus.get();
+  const Duration left = std::max<Duration>(until - steady_clock::now(), 1ms);
+  ::modbus_set_response_timeout(modbus, static_cast<std::uint32_t>(left / 1s),
+                                static_cast<std::uint32_t>(left % 1s / 1us));
+  reply.resize(MODBUS_TCP_MAX_ADU_LENGTH);
+  const int length = ::modbus_receive_confirmation(modbus, reply.data());
+  if (length <= 0) return broken_by(errno);
+  reply.resize(length);
+  return std::nullopt;
+}
+
+// Only dropping the connection withdraws a request that the device has yet to receive.
+bool ModbusConnection::is_worth_keeping() const {
+  int undelivered = 0;
+  return !missing_reply_ && opening_ > reply_ + quick_opening &&
+         ::ioctl(context_->socket(), SIOCOUTQ, &undelivered) == 0 && undelivered == 0;
+}
+
 std::optional<ModbusFailure> ModbusConnection::connect(Duration timeout) {
-  if (::modbus_get_socket(context_->modbus.get()) >= 0) return std::nullopt;
   const AddressInfo address = parse_address(server_.host, server_.port);
   ensure(address != nullptr, "a device's host is not an IP address");
   const int socket = ::socket(address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
@@ -217,12 +258,14 @@ std::optional<ModbusFailure> ModbusConnection::connect(Duration timeout) {
                                    ::modbus_strerror(error))};
 }
 
+ModbusFailure ModbusConnection::no_reply() const {
+  return {fmt::format("no reply from unit {} within {:g} ms", server_.unit_id, in_ms(timeout_))};
+}
+
 ModbusFailure ModbusConnection::broken_by(int error) {
   context_->disconnect();
-  if (error == ETIMEDOUT) {
-    return ModbusFailure{
-        fmt::format("no reply from unit {} within {:g} ms", server_.unit_id, in_ms(timeout_))};
-  }
+  missing_reply_.reset();
+  if (error == ETIMEDOUT) return no_reply();
   return ModbusFailure{
       fmt::format("{} ({})", error >= MODBUS_ENOBASE ? "a malformed reply" : "the connection broke",
                   ::modbus_strerror(error))};

@@ -1,11 +1,15 @@
 // A Modbus TCP client's connection, over libmodbus. It connects when it is needed, and is dropped
-// after any failure but an exception, so that a late reply is never taken for a later request's.
+// after any failure but an exception, since a new connection is the quickest way past a hung one.
+//
+// But some devices take so long to accept a connection that their watchdog would trip meanwhile.
+// Theirs is kept after one missing reply. If that comes late, its transaction id gives it away.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "core/base/time.hpp"
 #include "turbine/drivers/driver.hpp"
@@ -39,9 +43,11 @@ class ModbusConnection {
   ModbusConnection& operator=(const ModbusConnection&) = delete;
   ~ModbusConnection();
 
+  // Shortens the timeout of the requests that follow. A new connection still gets time to open.
+  void give_up_waiting_at(WriteDeadline time) { give_up_at_ = time; }
+
   // A bit takes a whole element, which is 0 or 1.
-  std::optional<ModbusFailure> read(ModbusTable table, int address, std::span<std::uint16_t> words,
-                                    WriteDeadline deadline = WriteDeadline::max());
+  std::optional<ModbusFailure> read(ModbusTable table, int address, std::span<std::uint16_t> words);
   // Nothing is sent after the deadline, and what is still unanswered then is discarded.
   std::optional<ModbusFailure> write(ModbusTable table, int address,
                                      std::span<const std::uint16_t> words,
@@ -50,17 +56,25 @@ class ModbusConnection {
  private:
   struct LibmodbusContext;
 
-  std::optional<ModbusFailure> prepare(WriteDeadline deadline);
   std::optional<ModbusFailure> connect(Duration timeout);
+  std::optional<ModbusFailure> exchange(std::span<const std::uint8_t> frame,
+                                        std::vector<std::uint8_t>& reply, WriteDeadline deadline);
+  std::optional<ModbusFailure> receive(std::vector<std::uint8_t>& reply, WriteDeadline until);
+  [[nodiscard]] bool is_worth_keeping() const;
   // The reply must be exactly `echo`, and then the bytes that fill `data`.
   std::optional<ModbusFailure> ask(std::span<const std::uint8_t> request,
                                    std::span<const std::uint8_t> echo, std::span<std::uint8_t> data,
                                    WriteDeadline deadline);
+  [[nodiscard]] ModbusFailure no_reply() const;
   ModbusFailure broken_by(int error);
 
   ModbusServerAddress server_;
   Duration timeout_{};  // of the request in progress
+  WriteDeadline give_up_at_ = WriteDeadline::max();
+  Duration opening_{};  // what the first request on the newest connection took
+  Duration reply_{};    // what the last of the others took
   std::uint16_t transaction_ = 0;
+  std::optional<std::uint16_t> missing_reply_;  // its transaction
   std::unique_ptr<LibmodbusContext> context_;
 };
 

@@ -78,6 +78,7 @@ DeviceProblem ModbusDriver::write(std::span<const double> outputs, WriteDeadline
 }
 
 DeviceProblem ModbusDriver::enter_safe_state() {
+  connection_.give_up_waiting_at(WriteDeadline::max());
   // Each of these helps by itself, so one that is refused does not hold back the rest.
   std::optional<ModbusFailure> first = write_point(device_.heartbeat, 0);
   for (std::size_t index = 0; index < outputs_.size(); ++index) {
@@ -149,8 +150,7 @@ std::optional<ModbusFailure> ModbusDriver::read_block(std::span<const ModbusPoin
                                                       const ModbusBlock& block,
                                                       std::span<PointRead> reads) {
   std::vector<std::uint16_t> words(block.count);
-  if (auto failure = connection_.read(block.table, block.address, words, read_deadline_))
-    return failure;
+  if (auto failure = connection_.read(block.table, block.address, words)) return failure;
   for (const std::size_t index : block.points) {
     std::copy_n(words.begin() + (points[index].address - block.address), points[index].width(),
                 reads[index].words.begin());

@@ -27,7 +27,7 @@ class ModbusDriver final : public Driver {
   std::vector<ChannelRead> read() override;
   void between_requests(const std::function<void()>& work) override { between_requests_ = work; }
   [[nodiscard]] std::vector<ChannelRead> read_so_far() const override;
-  void give_up_reading_at(WriteDeadline deadline) override { read_deadline_ = deadline; }
+  void give_up_waiting_at(WriteDeadline time) override { connection_.give_up_waiting_at(time); }
   DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override;
   DeviceProblem enter_safe_state() override;
   std::vector<ChannelRead> read_back() override;
@@ -60,7 +60,6 @@ class ModbusDriver final : public Driver {
   ModbusConnection connection_;
   std::vector<PointRead> last_read_;
   std::function<void()> between_requests_;
-  WriteDeadline read_deadline_ = WriteDeadline::max();
   int heartbeat_ = 0;
 };
 

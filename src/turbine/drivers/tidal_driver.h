@@ -15,8 +15,7 @@
 extern "C" {
 #endif
 
-/* Version 2 added `safe` and `ms_left`. A driver that was built for version 1 is still loaded. */
-#define TIDAL_DRIVER_VERSION 2
+#define TIDAL_DRIVER_VERSION 1
 
 struct TidalSignal {
   const char* name;
@@ -40,10 +39,6 @@ struct TidalSetup {
   const struct TidalSignal* inputs; /* the map's inputs, and then its faults */
   int output_count;
   const struct TidalSignal* outputs;
-  /* Each output's value in the safe state. One with TIDAL_NO_VALUE is to be left alone. */
-  const struct TidalValue* safe;
-  /* For tidal_driver_write: how long its demand may still reach the device. Pass this setup. */
-  double (*ms_left)(const struct TidalSetup* setup);
 };
 
 /* Define this as TIDAL_DRIVER_VERSION. */
@@ -59,21 +54,31 @@ const char* tidal_driver_open(const struct TidalSetup* setup, void** handle);
  * The scan counter is a number that the device's own program changes each time it runs, such as a
  * count or the time of its last measurement. While that stands still every input grows older, and
  * until it has changed once none is used. Never count in the driver: a device that has frozen
- * would then pass for a healthy one. */
+ * would then pass for a healthy one.
+ *
+ * No demand can be written during a read. If one hangs, and the driver was quick to open, Tidal
+ * kills the process and starts it again. */
 const char* tidal_driver_read(void* handle, struct TidalValue* inputs,
                               struct TidalValue* scan_counter);
 
 /* Gets one value for each output, within its range. Feed the device's watchdog here and nowhere
  * else, so that the device stops the turbine by itself if Tidal dies.
  *
- * An old demand could move a turbine that has been locked since. So make `ms_left` the timeout of
- * each wait, and once it is 0, discard what has not been sent, and fail. */
+ * Return success only once the device has taken the values, and keep none to send later: an old
+ * demand could move a turbine that has been locked since. If the demand grows 200 ms old during the
+ * call, Tidal kills the process and starts it again, so a timeout of 100 ms is wise. What a
+ * TCP socket has not delivered is discarded after a failure, and whenever it is closed, provided
+ * that the C library's socket() made it. */
 const char* tidal_driver_write(void* handle, const double* outputs);
 
-/* Makes the device stop the turbine by itself, and writes the `safe` values. It is called when
- * demands have ceased, again and again until it succeeds, again if the device has been away since,
- * and once when Tidal ends after a demand. */
+/* Makes the device stop the turbine by itself. It is called when demands have ceased, again and
+ * again until it succeeds, again if the device has been away since, and once when Tidal ends after
+ * a demand. */
 const char* tidal_driver_safe_state(void* handle);
+
+/* Follows each call of tidal_driver_safe_state, with one element for each output. Write those that
+ * are TIDAL_GOOD, leave the others alone, and do not feed the watchdog. */
+const char* tidal_driver_write_safe_values(void* handle, const struct TidalValue* safe);
 
 /* Like tidal_driver_open, it must change nothing in the device. */
 void tidal_driver_close(void* handle);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -13,6 +14,7 @@
 #include "os/launch_args.hpp"
 #include "os/pack.hpp"
 #include "os/system.hpp"
+#include "turbine/run/demand_guard.hpp"
 
 namespace tidal {
 namespace {
@@ -100,14 +102,39 @@ class DriverProcess final : public Driver {
     return problem_of(call({DriverFunction::safe_state}));
   }
 
+  void give_up_waiting_at(WriteDeadline time) override { give_up_at_ = time; }
+
  private:
   DriverReply call(const DriverCall& request) {
-    if (!child_ && steady_clock::now() >= next_start_) start();
-    DriverReply reply;
-    if (child_ && !(send_to(socket_.number(), request) && receive_from(socket_.number(), reply))) {
-      bury(*child_);
+    const auto began = steady_clock::now();
+    const bool is_first = !child_;
+    if (is_first && began >= next_start_) start();
+    if (!child_) return reply_of(why_down_);
+
+    const bool is_read = request.function == DriverFunction::read;
+    const bool is_sent = send_to(socket_.number(), request);
+    if (is_sent && is_read && is_quick_to_start() && !answers_in_time()) {
+      return bury(*child_, "its read would have kept a demand waiting");
     }
-    return child_ ? reply : reply_of(why_down_);
+    DriverReply reply;
+    if (!is_sent || !receive_from(socket_.number(), reply)) {
+      const bool is_overdue = request.function == DriverFunction::write &&
+                              steady_clock::now() >= WriteDeadline{request.deadline};
+      return bury(*child_, is_overdue ? "its write outlasted the demand" : "");
+    }
+    if (is_first || is_read) (is_first ? opening_ : reading_) = steady_clock::now() - began;
+    return reply;
+  }
+
+  // Calls come one at a time, so only a new process gets a demand past a read that hangs.
+  [[nodiscard]] bool is_quick_to_start() const {
+    return opening_ <= reading_ + quick_opening && steady_clock::now() >= next_start_;
+  }
+
+  [[nodiscard]] bool answers_in_time() const {
+    const Duration left = std::clamp<Duration>(give_up_at_ - steady_clock::now(), 0ns, 24h);
+    pollfd answer{.fd = socket_.number(), .events = POLLIN};
+    return ::poll(&answer, 1, static_cast<int>(left / 1ms)) != 0;
   }
 
   void start() {
@@ -123,16 +150,20 @@ class DriverProcess final : public Driver {
     send_to(socket_.number(), launch_);
   }
 
-  // It may be alive, and only have closed or spoilt its socket.
-  void bury(pid_t child) {
+  // It may be alive, and only have closed or spoilt its socket. So may a program that it ran.
+  DriverReply bury(pid_t child, std::string_view ended_because) {
     int status = 0;
+    ::kill(-child, SIGKILL);
     ::kill(child, SIGKILL);
     TEMP_FAILURE_RETRY(::waitpid(child, &status, 0));
     child_.reset();
     why_down_ = WIFSIGNALED(status)
                     ? fmt::format("the driver crashed ({})", ::strsignal(WTERMSIG(status)))
                     : fmt::format("the driver exited with status {}", WEXITSTATUS(status));
+    if (!ended_because.empty())
+      why_down_ = fmt::format("the driver was ended, as {}", ended_because);
     os::warn(fmt::format("{}: {}, and is started again", title_, why_down_));
+    return reply_of(why_down_);
   }
 
   std::filesystem::path program_;
@@ -142,12 +173,15 @@ class DriverProcess final : public Driver {
   std::optional<pid_t> child_;
   std::string why_down_;
   steady_clock::time_point next_start_;
+  WriteDeadline give_up_at_ = WriteDeadline::max();
+  Duration opening_{};  // what the process's start and its first call took
+  Duration reading_{};  // what the last read since then took
 };
 
-DriverReply carry_out(const DriverCall& call, Driver& driver) {
+DriverReply carry_out(const DriverCall& call, Driver& driver, DemandGuard& guard) {
   if (call.function == DriverFunction::read) return {.reads = driver.read()};
   return reply_of(call.function == DriverFunction::write
-                      ? driver.write(call.outputs, WriteDeadline{call.deadline})
+                      ? guard.write(driver, call.outputs, WriteDeadline{call.deadline})
                       : driver.enter_safe_state());
 }
 
@@ -167,6 +201,7 @@ int serve_driver() {
   ::prctl(PR_SET_NAME, "tidal-driver");
   ::fcntl(socket, F_SETFD, FD_CLOEXEC);  // or a program that the driver runs would hide its death
   os::catch_termination();               // the plant still has the safe state to write
+  ::setpgid(0, 0);
   DriverLaunch launch;
   if (!receive_from(socket, launch)) return 1;
   SignalSet signals;
@@ -175,6 +210,7 @@ int serve_driver() {
     signals.outputs.push_back({{each.name, each.unit}, each.safe});
   }
 
+  DemandGuard guard;
   std::unique_ptr<Driver> driver;
   DeviceProblem unloaded;
   try {
@@ -183,7 +219,7 @@ int serve_driver() {
     unloaded = fmt::format("the driver {}", error.what());
   }
   for (DriverCall call; receive_from(socket, call);) {
-    if (!send_to(socket, driver ? carry_out(call, *driver) : reply_of(unloaded))) return 1;
+    if (!send_to(socket, driver ? carry_out(call, *driver, guard) : reply_of(unloaded))) return 1;
   }
   return 0;
 }
