@@ -67,6 +67,7 @@ class AsyncSite(Site):
             raise CannotSetUp(f"needs {tidal}: see tests/system/README.md")
         self.networks = networks
         super().__init__(tidal, folder, turbines, hosts, subnets=SUBNETS * (networks > 1), turbines_per_station=turbines_per_station, **layout)
+        self.moved_http = {}  # for gateways that serve operators at another address than their first
         self.calls, self._idle, self._cuts = [], [[] for _ in self.gateways], itertools.count()
         self._configure(spare_after_s, horizon)
         self.controls, self._disks = {}, {}
@@ -287,7 +288,7 @@ class AsyncSite(Site):
         call |= {"sent": now(), "wrote": None, "status": 0, "answer": {}}
         self.calls.append(call)
         content = b"" if body is None else json.dumps(body).encode()
-        head = f"{method} /api/v1{path} HTTP/1.1\r\nHost: {self.addresses['gateway', gateway]}:8080\r\n"
+        head = f"{method} /api/v1{path} HTTP/1.1\r\nHost: {self.http_address(gateway)}:8080\r\n"
         head += f"Authorization: Bearer {token or self.token}\r\nContent-Length: {len(content)}\r\n"
         head += f"Idempotency-Key: {key}\r\n" if key else ""
         writer = None
@@ -317,7 +318,10 @@ class AsyncSite(Site):
             if now() - since < 3 and not reader.at_eof() and not writer.is_closing():
                 return reader, writer
             writer.transport.abort()
-        return await asyncio.open_connection(self.addresses["gateway", gateway], 8080, limit=2**22)
+        return await asyncio.open_connection(self.http_address(gateway), 8080, limit=2**22)
+
+    def http_address(self, gateway):
+        return self.moved_http.get(gateway, self.addresses["gateway", gateway])
 
     async def get(self, gateway, path):
         call = await self.call(gateway, path)

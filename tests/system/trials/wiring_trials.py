@@ -11,12 +11,18 @@ from trials.trial import Trial, trial
 async def a_network_that_is_added_in_service_can_carry_the_site(t: Trial) -> None:
     site = t.site
     async with t.keeping_orders():
-        for first in site.addresses.values():
-            line, second = f'\naddress = "{first}"', re.sub(r"^127\.\d+", "127.199", first)
+        seconds = {it: re.sub(r"^127\.\d+", "127.199", it) for it in site.addresses.values()}
+        old = site.addresses["gateway", 1]
+        (site.site / "machines" / old / "gateway.pem").unlink()
+        site.edit_config(f'http_address = "{old}"', f'http_address = "{seconds[old]}"')
+        for first, second in seconds.items():
+            line = f'\naddress = "{first}"'
             site.edit_config(line, f'\nsecond_address = "{second}"{line}')
         for machine in [*site.gateways, *site.hosts, PLANT]:
             site.deploy(machine)
             await site.shut_down(machine)
+            if machine == ("gateway", 1):
+                site.moved_http[1] = seconds[old]
             site.switch_on(machine)
             await t.whole()
         with site.cut(site.udp(site.addresses, site.addresses)):
