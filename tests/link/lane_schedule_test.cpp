@@ -117,5 +117,98 @@ TEST_F(AFullLane, ServesAllAgainWithinTwoCyclesOfAnOverload) {
   EXPECT_EQ(run(1s, 170us), replicas_per_lane);
 }
 
+// A full lane whose turbines send a sample in each cycle. A wake takes longer for each frame that
+// it reads. A replica that has been away is sent three more frames for every 32 cycles that it
+// lacks.
+class ALaneWithReplicasAway : public testing::Test {
+ protected:
+  struct Replica {
+    bool is_paused = false;
+    bool owes_answer = false;
+    int unread = 0;
+    int lacking = 0;
+    LocalTime due;
+    int missed = 0;
+  };
+
+  void SetUp() override {
+    for (std::size_t unit = 0; unit < replicas.size(); ++unit) {
+      lane.add(unit, static_cast<TurbineId>(unit), now);
+      replicas[unit].due = now + static_cast<int>(unit % 10) * timing.slot;
+      answer(unit);
+    }
+  }
+
+  void answer(std::size_t unit) {
+    Replica& replica = replicas[unit];
+    const int frames = std::exchange(replica.unread, 0);
+    now += per_wake + std::max(frames - 1, 0) * per_wake / 2;
+    if (frames != 1 || replica.lacking > 0 || now > replica.due - 2ms) ++replica.missed;
+    replica.lacking = frames > 4 ? frames : std::max(replica.lacking - 32, 0);
+    replica.owes_answer = false;
+    lane.note_asleep(unit, replica.due, replica.due + 8ms, now);
+  }
+
+  void run(Duration span) {
+    for (const LocalTime end = now + span; now < end;) {
+      for (std::size_t unit = 0; unit < replicas.size(); ++unit) {
+        Replica& replica = replicas[unit];
+        for (; replica.due <= now; replica.due += timing.cycle) {
+          const bool gets_backlog = replica.lacking > 0 && replica.unread == 0;
+          for (int frames = gets_backlog ? 4 : 1; frames > 0; --frames, ++replica.unread)
+            lane.note_sample(unit, replica.due);
+        }
+      }
+      for (const auto [unit, since] : lane.next_batch(now)) {
+        replicas[unit].owes_answer = true;
+        if (!replicas[unit].is_paused) answer(unit);
+      }
+      now = lane.plan_sleep(now, lane.next_due(now));
+    }
+  }
+
+  void pause(const auto& is_hit, Duration span) {
+    for (std::size_t unit = 0; unit < replicas.size(); ++unit)
+      replicas[unit].is_paused = is_hit(unit);
+    run(span);
+    for (std::size_t unit = 0; unit < replicas.size(); ++unit) {
+      if (std::exchange(replicas[unit].is_paused, false)) lane.note_asleep(unit, now, now, now);
+    }
+  }
+
+  // The turbines whose replicas cast no timely vote in some cycle of this span.
+  std::vector<std::size_t> missing_in(Duration span) {
+    std::vector<int> before;
+    for (const Replica& replica : replicas) before.push_back(replica.missed);
+    run(span);
+    std::vector<std::size_t> units;
+    for (std::size_t unit = 0; unit < replicas.size(); ++unit) {
+      if (replicas[unit].missed > before[unit] || replicas[unit].unread > 1) units.push_back(unit);
+    }
+    return units;
+  }
+
+  Duration per_wake = 10us;
+  LocalTime now = at(0ms);
+  LaneSchedule lane{timing, now};
+  std::array<Replica, replicas_per_lane> replicas;
+};
+
+TEST_F(ALaneWithReplicasAway, LetsThemCatchUpWithoutDelayingTheOthers) {
+  const auto is_away = [](std::size_t unit) { return unit % 3 == 0; };
+  per_wake = 40us;
+  pause(is_away, 1s);
+  EXPECT_THAT(missing_in(500ms), testing::Each(testing::Truly(is_away)));
+  EXPECT_THAT(missing_in(500ms), testing::IsEmpty());
+}
+
+// Otherwise each host would shed whichever turbines had last been away there.
+TEST_F(ALaneWithReplicasAway, BringsLowTurbinesBackThoughItIsFull) {
+  per_wake = 250us;
+  pause([](std::size_t unit) { return unit < 5; }, 100ms);
+  run(1s);
+  EXPECT_THAT(missing_in(500ms), testing::Each(testing::Ge(replicas_per_lane / 2)));
+}
+
 }  // namespace
 }  // namespace tidal

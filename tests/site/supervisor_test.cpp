@@ -177,6 +177,24 @@ TEST(CorePlan, HostsThatShareAllOfAMachineLoadItsCoresAlikeWithoutCoordination) 
   for (const auto& [core, lanes] : lanes_on) EXPECT_LE(lanes, 2) << core;
 }
 
+// No guardian sees another supervisor's lanes, so each takes its fallback core for empty.
+TEST(CorePlan, HostsThatShareAllOfAMachineDoNotAllFallBackToOneCore) {
+  for (const auto& [hosts, core_count] : {std::pair{40, 32}, {6, 4}, {12, 8}}) {
+    const Schedule schedule = plan(loopback_config(static_cast<TurbineId>(10 * hosts), hosts));
+    std::vector<os::Core> cores(core_count);
+    std::iota(cores.begin(), cores.end(), 0);
+    std::set<std::pair<os::Core, os::Core>> moves;
+    std::map<os::Core, int> falling_back_to;
+    for (HostId host = 0; host < hosts; ++host) {
+      const CorePlan own = plan_cores(schedule, Share{{host}}.instances(schedule), cores);
+      for (const auto& [lane, core] : own.fallback_of) {
+        EXPECT_TRUE(moves.emplace(own.core_of.at(lane), core).second) << "two lanes move alike";
+        EXPECT_LE(++falling_back_to[core], 2) << "core " << core << " of " << core_count;
+      }
+    }
+  }
+}
+
 TEST(CorePlan, ReplicasTurbinesAndTheRestKeepApartWithinTheMask) {
   const std::uint32_t plant_ip = schedule_on(6).units.front().turbine_address.ip;
   for (int core_count = 5; core_count <= 64; ++core_count) {

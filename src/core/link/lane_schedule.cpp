@@ -29,7 +29,9 @@ void LaneSchedule::remove(Place place) {
 }
 
 void LaneSchedule::note_sample(Place place, LocalTime arrived) {
-  replicas_.at(place).sample_at = std::min(replicas_.at(place).sample_at, arrived);
+  ScheduledReplica& replica = replicas_.at(place);
+  replica.sample_at = std::min(replica.sample_at, arrived);
+  replica.unread = std::min(replica.unread + 1, batch_size);
 }
 
 void LaneSchedule::note_asleep(Place place, LocalTime at, LocalTime latest, LocalTime now) {
@@ -51,32 +53,50 @@ bool LaneSchedule::may_send(Place place, std::size_t frame_bytes, LocalTime now)
   return true;
 }
 
+// Takes the lowest turbines that are due, for as long as their work fits. The first always does.
+void LaneSchedule::fill(WakeBatch& batch, std::size_t room, LocalTime now,
+                        const auto& is_eligible) {
+  std::size_t work = 0;
+  for (const Place place : by_unit_) {
+    const ScheduledReplica& replica = replicas_.at(place);
+    if (!replica.is_due(now) || !is_eligible(replica)) continue;
+    work += replica.work();
+    if (work > room && !batch.empty()) return;
+    batch.push_back({place, replica.due()});
+  }
+}
+
 LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now) {
   WakeBatch batch;
   std::size_t room = wakes_before_rest(now);
   if (room == 0) return batch;
   // On a slow core, a lower turbine that falls due meanwhile must not wait for a whole batch.
   room = std::min(room, static_cast<std::size_t>(2 * timing_.slot / per_wake_));
-  shed_ = 0;
+
+  const ScheduledReplica* keeps_turn = nullptr;
   for (const Place place : by_unit_) {
-    ScheduledReplica& replica = replicas_.at(place);
-    if (replica.is_awake || replica.due() > now) continue;
-    // One that has missed cycles has several times the work, so no other waits for it.
-    const bool is_overdue = replica.due() < now - timing_.cycle;
-    if (is_overdue) room = std::max<std::size_t>(batch.size(), 1);
-    if (batch.size() == room) {
-      if (is_overdue) ++shed_;
-      continue;
-    }
-    batch.push_back({place, replica.due()});
+    const ScheduledReplica& replica = replicas_.at(place);
+    if (keeps_turn != nullptr || now < next_turn_for_behind_) break;
+    if (!replica.is_awake && replica.is_behind()) keeps_turn = &replica;
+  }
+  fill(batch, room, now,
+       [&](const auto& each) { return !each.is_behind() || &each == keeps_turn; });
+  if (batch.empty()) fill(batch, room, now, [](const auto&) { return true; });
+
+  for (const DueReplica& due : batch) {
+    ScheduledReplica& replica = replicas_.at(due.place);
+    if (&replica == keeps_turn) next_turn_for_behind_ = now + timing_.cycle - timing_.slot;
     replica.is_awake = true;
     replica.woken_at = now;
     replica.sample_at = LocalTime::max();
+    replica.unread = 0;
     replica.wakes.spend(timing_.cycle / wakes_per_cycle, now, timing_.cycle);
   }
   batch_began_ = now;
   untimed_wakes_ = std::ssize(batch);
-  most_shed_ = std::max(most_shed_, shed_);
+  const auto shed = std::ranges::count_if(
+      by_unit_, [&](Place each) { return replicas_.at(each).is_due(now - timing_.cycle); });
+  most_shed_ = std::max(most_shed_, static_cast<std::uint8_t>(shed));
   return batch;
 }
 

@@ -5,7 +5,12 @@
 // Replicas are woken a few at a time, and of those that are due, the lowest turbines go first. With
 // enough CPU the order hardly matters. Without, the highest turbines are never reached: they are
 // shed. Every host sheds in the same order, so the other units keep their replicas, where a fair
-// queue would make all of them late. Shedding has no state, and so ends as soon as its cause does.
+// queue would make all of them late.
+//
+// A replica that has been paused or shed is *behind*: many of its turbine's frames wait for it, and
+// its next wakes take many times as long. It catches up in the time that the others leave. Only the
+// lowest such turbine keeps its turn, once a cycle, so that a full lane still comes to shed its
+// highest. See journal/stalls-and-shedding.md.
 #pragma once
 
 #include <array>
@@ -59,12 +64,13 @@ class LaneSchedule {
   using WakeBatch = Bounded<DueReplica, batch_size>;
 
   LaneSchedule(const Timing& timing, LocalTime now)
-      : timing_(timing), idle_until_(now), measured_from_(now) {}
+      : timing_(timing), idle_until_(now), next_turn_for_behind_(now), measured_from_(now) {}
 
   // A new replica counts as awake, until it has been seen asleep.
   void add(Place place, TurbineId unit, LocalTime now);
   void remove(Place place);
 
+  // Call for each frame from the replica's turbine.
   void note_sample(Place place, LocalTime arrived);
   // `at` and `latest` are as in a Wake (core/clock/node.hpp), and may have any value.
   void note_asleep(Place place, LocalTime at, LocalTime latest, LocalTime now);
@@ -94,11 +100,19 @@ class LaneSchedule {
     LocalTime at;
     LocalTime latest;
     LocalTime sample_at = LocalTime::max();  // of the first since it was woken
+    std::size_t unread = 0;                  // its turbine's frames since then, up to a batch
     CycleQuota wakes;
     CycleQuota bytes;
 
     [[nodiscard]] LocalTime due() const { return std::clamp(sample_at, at, latest); }
+    [[nodiscard]] bool is_due(LocalTime now) const { return !is_awake && due() <= now; }
+    // A late sample and the next one make two.
+    [[nodiscard]] bool is_behind() const { return unread > 2; }
+    // What its next wake will take, in usual wakes.
+    [[nodiscard]] std::size_t work() const { return std::max<std::size_t>(unread, 1); }
   };
+
+  void fill(WakeBatch& batch, std::size_t room, LocalTime now, const auto& is_eligible);
 
   [[nodiscard]] LocalTime next_look_at(const ScheduledReplica& replica, LocalTime now) const;
   [[nodiscard]] std::size_t wakes_before_rest(LocalTime now) const;
@@ -106,8 +120,8 @@ class LaneSchedule {
   Timing timing_;
   std::array<ScheduledReplica, replicas_per_lane> replicas_{};
   Bounded<Place, replicas_per_lane> by_unit_;
-  std::uint8_t shed_ = 0;
   LocalTime idle_until_;  // when the lane last had nothing to do
+  LocalTime next_turn_for_behind_;
   LocalTime batch_began_;
   std::int64_t untimed_wakes_ = 0;  // of that batch
   Duration per_wake_ = 1us;         // a moving average

@@ -113,11 +113,24 @@ std::size_t lanes_before(Address first, const Schedule& schedule) {
   return before.size();
 }
 
+std::vector<os::Core> rotated(std::span<const os::Core> cores, std::size_t by) {
+  std::vector<os::Core> turned;
+  turned.reserve(cores.size());
+  for (std::size_t i = 0; i < cores.size(); ++i) turned.push_back(cores[(i + by) % cores.size()]);
+  return turned;
+}
+
 // The lanes of one core get different fallbacks, so that they overload none. Housekeeping cores are
 // the last resort, because process starts and disks delay them.
+//
+// No supervisor knows of another's lanes. So each begins its choice at a distance from its first
+// home core that grows with every lap of lanes round the cores, or all would fall back to one core.
 void choose_fallbacks(CorePlan& plan, const std::vector<PlannedLane>& lanes,
-                      const CoreDivision& division, std::map<os::Core, CoreLoad> loads) {
-  std::vector<os::Core> choice{division.replicas.begin(), division.replicas.end()};
+                      const CoreDivision& division, std::size_t earlier_lanes,
+                      std::map<os::Core, CoreLoad> loads) {
+  const std::size_t laps = earlier_lanes / division.replicas.size();
+  const std::size_t distance = 1 + laps % std::max<std::size_t>(division.replicas.size() - 1, 1);
+  std::vector<os::Core> choice = rotated(division.replicas, earlier_lanes + distance);
   if (choice.size() < 2 * std::size_t{replicas_per_unit}) {
     choice.insert(choice.end(), division.housekeeping.begin(), division.housekeeping.end());
   }
@@ -137,9 +150,9 @@ void choose_fallbacks(CorePlan& plan, const std::vector<PlannedLane>& lanes,
 
 void place_lanes(CorePlan& plan, const Schedule& schedule, const std::vector<PlannedLane>& lanes,
                  const CoreDivision& division) {
-  std::vector<os::Core> cores{division.replicas.begin(), division.replicas.end()};
-  const auto start = static_cast<int>(lanes_before(lanes.front().address, schedule) % cores.size());
-  std::rotate(cores.begin(), cores.begin() + start, cores.end());
+  const std::size_t earlier_lanes = lanes_before(lanes.front().address, schedule);
+  const std::vector<os::Core> cores = rotated(division.replicas, earlier_lanes);
+  plan.relief = rotated(plan.relief, earlier_lanes);
   std::map<os::Core, CoreLoad> loads;
   for (const PlannedLane& lane : lanes) {
     const os::Core best = std::ranges::min(cores, {}, [&](os::Core core) {
@@ -151,7 +164,7 @@ void place_lanes(CorePlan& plan, const Schedule& schedule, const std::vector<Pla
     loads[best].phases.insert(lane.phases.begin(), lane.phases.end());
     loads[best].units.insert(lane.units.begin(), lane.units.end());
   }
-  choose_fallbacks(plan, lanes, division, loads);
+  choose_fallbacks(plan, lanes, division, earlier_lanes, loads);
 }
 
 // Another supervisor may run lanes or stations on a gateway's machine, but then at its address.
