@@ -105,7 +105,8 @@ struct SlowSaveFinished {
 struct FaultInForce {};
 
 // Written by a controller that finished a wake over a slot after it was due, by its timer or by a
-// datagram. Entry::at is when it finished.
+// datagram. Entry::at is when it finished. If its lane then took over a slot to send its frames, it
+// writes another, without `queued`, whose Entry::at is when they left.
 struct LateWake {
   TrueTime due;
   std::uint16_t core = 0;          // on which it had gone to sleep

@@ -83,11 +83,38 @@ TEST_F(LateNodes, ExplainAStopThatTheyLedTo) {
   EXPECT_TRUE(report().failed_by_starvation());
 }
 
-TEST_F(LateNodes, NeedNoEvidenceOfTheirOwnInARunThatWasHeavilyStarved) {
-  miss(3, 1, 0ms);
+TEST_F(LateNodes, AreNotPutDownToStealThatMissedTheirCoresOrTheirCycles) {
   info.steal_percent = 13;
-  EXPECT_FALSE(report().passed());
+  add(1, 0ms, CpuWithheld{now() + 7ms, 4ms, 5});
+  serve(30);
+  idle(3);
+  serve(10);
+  miss(3, 1, 0ms);
+  EXPECT_EQ(report().delays.starved, 0);
+  EXPECT_FALSE(report().failed_by_starvation());
+}
+
+TEST_F(LateNodes, NeedOnlyOverlapWithheldTimeUnderHeavySteal) {
+  miss(3, 1, 1ms);
+  serve(50);
+  info.steal_percent = 13;
   EXPECT_TRUE(report().failed_by_starvation());
+  EXPECT_FALSE(report().is_too_starved_to_judge());
+}
+
+TEST_F(LateNodes, LeaveARunUnjudgedIfItMissedCyclesAndMostWereWithheld) {
+  info.steal_percent = 13;
+  add(1, 0ms, CpuWithheld{now() + 1s, 200ms, 5, true});
+  serve(50);
+  EXPECT_TRUE(report().passed());
+  idle();
+  serve(10);
+  EXPECT_FALSE(report().passed());
+  EXPECT_TRUE(report().is_too_starved_to_judge());
+  EXPECT_THAT(summarize(report()), HasSubstr("NOT JUDGED"));
+  EXPECT_THAT(summarize(report()), HasSubstr("P4 not judged"));
+  disagree();
+  EXPECT_THAT(summarize(report()), HasSubstr("FAILED, P2"));
 }
 
 TEST_F(LateNodes, ExplainNothingInASimulation) {

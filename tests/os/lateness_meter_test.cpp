@@ -25,6 +25,17 @@ TEST(LatenessMeter, CountsFromADatagramThatWasAwaitedButNotFromBeforeTheSleep) {
   EXPECT_FALSE(meter.finish_wake(at(9500us), at(7ms), 0));
 }
 
+TEST(LatenessMeter, ReportsAPunctualWakeWhoseFramesItsLaneSentLate) {
+  LatenessMeter meter{1ms};
+  EXPECT_FALSE(meter.note_sending(at(4ms), at(5ms)));
+  meter.finish_wake(at(5ms), at(5ms), 3);
+  EXPECT_FALSE(meter.finish_wake(at(10100us), at(10ms), 3));
+  EXPECT_FALSE(meter.note_sending(at(11ms), at(20ms)));
+  EXPECT_EQ(meter.note_sending(at(19ms), at(20ms)).value().due, at(10ms));
+  EXPECT_FALSE(meter.note_sending(TrueTime::max(), at(20ms)));
+  EXPECT_FALSE(meter.note_sending(TrueTime::min(), at(20ms)));
+}
+
 TEST(LatenessMeter, ReportsAPossibleWaitWhateverIsScribbledOverTheCall) {
   const auto queued_if_rung = [](TrueTime rung_at) {
     const WakeCall call{.due = at(20ms), .rung_at = rung_at};

@@ -37,7 +37,7 @@ void add_verdict_flags(CLI::App& command, bool& json, const std::string& example
   command.add_flag("--json", json, "Print report.json, with any other `failures`");
   command.footer("Example: " + example +
                  "\n\nWrites report.json and report.html. Exits with 0 if every promise held, 1 if "
-                 "not, 2 on bad input.");
+                 "not, 2 on bad input, and 77 if the machine stalled too much to tell.");
 }
 
 // Writes report.html, prints the verdict, and exits with 1 unless the run passed. `failures` are
@@ -55,6 +55,9 @@ void give_verdict(const std::filesystem::path& run, const lab::RunReport& report
     for (const std::string& each : failures) fmt::print("FAILED: {}\n", each);
     fmt::print("Pictures: {}\n", (run / "report.html").string());
   }
+  constexpr int not_judged = 77;  // which test runners take for a skip
+  if (report.is_too_starved_to_judge() && report.failed_by_starvation() && failures.empty())
+    throw CLI::RuntimeError(not_judged);
   fail_unless(report.passed() && failures.empty());
 }
 

@@ -40,10 +40,27 @@ class WithheldTime {
   std::array<std::map<std::pair<std::uint16_t, bool>, SpansByEnd>, turbine_node_index + 1> spans_;
 };
 
+// Drills on a quiet virtual machine show up to 2%. Those that failed with no fault had over 13%.
+constexpr double heavy_steal_percent = 5;
+
+// Steal is counted in ticks and read every 100 ms, so the records show only a part of a spell.
+constexpr Duration unseen_spell = 200ms;
+
+CycleSet withheld_cycles(const UnitRun& run) {
+  CycleSet cycles;
+  if (run.info.steal_percent < heavy_steal_percent) return cycles;
+  for (const auto& span : run.evidence.withheld) {
+    if (run.host_history.is_from_host(span))
+      cycles += run.timeline.during(span.at - run.info.timing.cycle, span.until + unseen_spell);
+  }
+  return cycles;
+}
+
 }  // namespace
 
 Lateness::Lateness(const UnitRun& run, const std::vector<Outage>& outages) {
   if (run.info.kind != RunKind::drill) return;
+  any_starved_ = starved_in_service_ = withheld_ = withheld_cycles(run);
   const WithheldTime withheld{run};
   std::array<CycleSet, turbine_node_index + 1> starved;
   const auto add = [&](ReplicaIndex index, TrueTime due, TrueTime done, CycleRange cycles,
@@ -75,7 +92,7 @@ Lateness::Lateness(const UnitRun& run, const std::vector<Outage>& outages) {
     if (outage.is(FaultKind::kill)) starved.at(outage.index()) -= outage.lost;
   }
   for (const CycleSet& cycles : starved) starved_in_service_ += cycles;
-  beyond_promise_ = in_any_two({down[0], down[1], down[2]}) + down[turbine_node_index];
+  beyond_promise_ = in_any_two({down[0], down[1], down[2]}) + down[turbine_node_index] + withheld_;
 }
 
 bool Lateness::starved_any_in(CycleRange cycles) const { return intersects(any_starved_, cycles); }

@@ -1,6 +1,10 @@
 // Says which of a unit's nodes were late in a breach of service, and why. That never excuses the
 // breach. It tells a fault of the protocol, where every node was punctual, from the system's own
 // backlog, and both from a machine that withheld CPU.
+//
+// Under heavy steal, cores also slow down in ways that no record shows. Nobody can then say whose
+// fault a late cycle was, if it overlaps time that was withheld from a core of its own unit. Such a
+// cycle is *withheld*, and is not judged. The unit's other cycles are judged as on a quiet machine.
 #pragma once
 
 #include <string>
@@ -24,6 +28,11 @@ class Lateness {
   // The cycles in which two replicas, or the turbine, were each either starved or lost.
   [[nodiscard]] const CycleSet& beyond_promise() const { return beyond_promise_; }
 
+  [[nodiscard]] const CycleSet& withheld() const { return withheld_; }
+
+  // Those, and the cycles in which it took the machine to put the unit beyond the promise.
+  [[nodiscard]] CycleSet unjudged() const { return beyond_promise_ & any_starved_; }
+
   // Each node's latest wake in these cycles, as a clause. `otherwise` if none was late.
   [[nodiscard]] std::string describe(CycleRange cycles, std::string_view otherwise) const;
 
@@ -38,6 +47,7 @@ class Lateness {
   };
 
   std::array<std::vector<Delay>, turbine_node_index + 1> delays_;
+  CycleSet withheld_;
   CycleSet any_starved_;
   CycleSet starved_in_service_;
   CycleSet beyond_promise_;

@@ -16,10 +16,10 @@ using nlohmann::json;
 constexpr std::size_t gaps_in_evidence_shown = 5;
 constexpr Duration longest_gap_while_running = 500ms;
 
-// Drills on a quiet virtual machine show up to 2%. Those that failed with no fault had over 13%.
-constexpr double heavy_steal_percent = 5;
-
 std::string_view verdict_on(const RunReport& report, PromiseId promise) {
+  const bool is_of_service = promise == PromiseId::p4 || promise == PromiseId::p7;
+  if (is_of_service && report.is_too_starved_to_judge() && report.failed_by_starvation())
+    return "not judged";
   const bool skipped = std::ranges::any_of(report.not_judged, [&](const NotJudged& part) {
     return std::ranges::count(part.promises, promise) > 0;
   });
@@ -33,6 +33,7 @@ std::string verdict_on_promises(const RunReport& report) {
   }
   if (names.contains("broken"))
     return fmt::format("FAILED, {} broken", fmt::join(names["broken"], " "));
+  if (report.failed_by_starvation()) return "NOT JUDGED: the machine withheld too much CPU";
   if (!report.passed()) return "FAILED, not judged: evidence is missing";
   const std::size_t in_doubt = all_promises.size() - names["held"].size();
   return in_doubt == 0 ? "every promise held"
@@ -129,6 +130,11 @@ std::string summarize_machine(const RunReport& report) {
         report.delays.starved, report.delays.broken,
         steal ? fmt::format("{:.1f}%", *steal) : "unknown");
   }
+  if (report.delays.unjudged_cycles > 0) {
+    text +=
+        fmt::format("  unjudged   the service of {} of {} cycles, as the machine withheld CPU\n",
+                    report.delays.unjudged_cycles, report.delays.cycles);
+  }
   return text;
 }
 
@@ -211,20 +217,28 @@ void add_tallies(CheckCounts& sum, const CheckCounts& more) {
   }
 }
 
+DelayCount& DelayCount::operator+=(const DelayCount& more) {
+  broken += more.broken;
+  starved += more.starved;
+  cycles += more.cycles;
+  withheld_cycles += more.withheld_cycles;
+  unjudged_cycles += more.unjudged_cycles;
+  return *this;
+}
+
 bool RunReport::passed() const {
-  return missing_evidence.empty() &&
+  return missing_evidence.empty() && !is_too_starved_to_judge() &&
          std::ranges::all_of(promises, [](const CheckCount& tally) { return tally.broken == 0; });
 }
 
-bool RunReport::was_heavily_starved() const {
-  return run.kind == RunKind::drill && run.steal_percent >= heavy_steal_percent;
+bool RunReport::is_too_starved_to_judge() const {
+  return figures.missed > 0 && 2 * delays.unjudged_cycles > delays.cycles;
 }
 
 bool RunReport::failed_by_starvation() const {
   std::uint64_t broken = 0;
   for (const CheckCount& tally : promises) broken += tally.broken;
-  return broken > 0 && broken == delays.broken && missing_evidence.empty() &&
-         (delays.starved == broken || was_heavily_starved());
+  return !passed() && broken == delays.starved && missing_evidence.empty();
 }
 
 bool RunReport::kept_running() const {
@@ -265,7 +279,8 @@ json report_json(const RunReport& report) {
       {"unwhole_turbines", report.degraded_turbines},
       {"stalled_turbines", report.stalled_turbines},
       {"starved_turbines", report.starved_turbines},
-      {"failed_by_starvation", report.failed_by_starvation()}};
+      {"failed_by_starvation", report.failed_by_starvation()},
+      {"too_starved_to_judge", report.is_too_starved_to_judge()}};
   for (const PromiseId promise : all_promises) {
     const auto [checked, broken, unjudged] = report.tally(promise);
     out["promises"][name_of(promise)] = {{"checked", checked},
@@ -326,8 +341,7 @@ std::string summarize(const RunReport& report) {
 
 void Findings::add_to(RunReport& report) const {
   add_tallies(report.promises, tallies_);
-  report.delays.broken += delays_.broken;
-  report.delays.starved += delays_.starved;
+  report.delays += delays_;
   std::ranges::copy(missing_evidence_, std::back_inserter(report.missing_evidence));
   for (const Violation& violation : violations_) keep_if_early(report.violations, violation);
 }

@@ -35,6 +35,11 @@ void add_tallies(CheckCounts& sum, const CheckCounts& more);
 struct DelayCount {
   std::uint64_t broken = 0;
   std::uint64_t starved = 0;  // of those, where the machine withheld CPU from the nodes concerned
+  std::uint64_t cycles = 0;   // of all turbines
+  std::uint64_t withheld_cycles = 0;  // these two are as in lateness.hpp
+  std::uint64_t unjudged_cycles = 0;
+
+  DelayCount& operator+=(const DelayCount& more);
 };
 
 struct Violation {
@@ -143,11 +148,11 @@ struct RunReport {
   }
   [[nodiscard]] bool passed() const;
 
-  // Whether the hypervisor withheld so much of the run that overload may explain any delay.
-  [[nodiscard]] bool was_heavily_starved() const;
+  // Cycles were missed, and the machine left under half of all cycles to judge. That is no pass.
+  [[nodiscard]] bool is_too_starved_to_judge() const;
 
-  // It failed, but only by delays, and its records put each of those down to the machine. That is
-  // the open bug NOISE-3, and still no pass.
+  // It has not passed, but the records put all that is amiss down to the machine. That is the open
+  // bug NOISE-3.
   [[nodiscard]] bool failed_by_starvation() const;
 
   // Every turbine is commanded at the end, and none had a latched stop or over 0.5 s unserved.
@@ -211,6 +216,8 @@ class Findings {
     ++delays_.broken;
     if (starved) ++delays_.starved;
   }
+
+  void count_cycles(const DelayCount& cycles) { delays_ += cycles; }
 
   // Counts many checks that held.
   void credit(PromiseId promise, std::uint64_t checks) {

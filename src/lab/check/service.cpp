@@ -310,6 +310,9 @@ void check_continuity(const Service& service, const Lateness& lateness, Findings
   constexpr PromiseId p4 = PromiseId::p4;
   constexpr std::string_view nobody_late = "with at most one replica lost";
   findings.credit(p4, count(service.judged));
+  findings.count_cycles({.cycles = count(service.cycles),
+                         .withheld_cycles = count(service.cycles & lateness.withheld()),
+                         .unjudged_cycles = count(service.cycles & lateness.unjudged())});
   for (const auto& [cycles, excuse, starved] : service.long_gaps) {
     if (excuse != Excuse::none) continue;
     findings.expect(false, p4, first_of(cycles), "missed {} cycles in a row, {}", count(cycles),

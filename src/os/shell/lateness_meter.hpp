@@ -18,8 +18,13 @@ class LatenessMeter {
   std::optional<LateWake> finish_wake(TrueTime now, TrueTime called_for, Core core,
                                       Duration queued = {});
 
+  // Call before that, with the time at which the lane sent the frames of the wake before. Returns a
+  // record of that wake if they waited for over a slot. The record's time is `sent_at`.
+  [[nodiscard]] std::optional<LateWake> note_sending(TrueTime sent_at, TrueTime now) const;
+
  private:
   Duration slot_;
+  TrueTime due_;  // of the last wake
   TrueTime slept_at_ = TrueTime::max();
   Core core_ = 0;
 };

@@ -24,11 +24,12 @@ class DrillCommand : public testing::Test {
     if (is_starved_ && !HasFailure()) GTEST_SKIP() << lab::starvation_notice << "a drill failed";
   }
 
-  // Even a drill that fails only by starvation must exit with 1.
+  // Even a drill that fails only by starvation must exit with 1, or with 77 if it is not judged.
   void expect_pass(int status) {
     const auto report = nlohmann::json::parse(std::ifstream{out_ / "report.json"});
     const bool is_starved = report.at("failed_by_starvation");
-    EXPECT_EQ(status, is_starved ? 1 : 0) << report.at("violations");
+    const int if_starved = report.at("too_starved_to_judge") ? 77 : 1;
+    EXPECT_EQ(status, is_starved ? if_starved : 0) << report.at("violations");
     is_starved_ |= is_starved;
   }
 

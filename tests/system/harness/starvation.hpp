@@ -27,6 +27,7 @@ class Starvation {
     }
   }
 
+  // A demand on the run as a whole cannot be judged if some of its cycles cannot.
   void expect_service(const RunReport& report, bool held, const std::string& what,
                       const Turbines& concerned) {
     if (held) return;
@@ -35,7 +36,7 @@ class Starvation {
     };
     const std::string shortfall =
         fmt::format("it is untrue that {} (turbines: {})", what, fmt::join(concerned, " "));
-    if (report.was_heavily_starved() ||
+    if (report.delays.withheld_cycles > 0 ||
         (!concerned.empty() && std::ranges::all_of(concerned, is_starved))) {
       shortfalls_.push_back(shortfall);
     } else {
