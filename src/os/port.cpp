@@ -88,12 +88,16 @@ std::optional<TrueTime> Port::unread_since() const {
 }
 
 // Reading a million datagrams a second takes a whole core. Of two networks, the one that brings a
-// flood is read no faster than this, and the other brings the frames that are then lost.
+// flood is read only so fast, and the other brings the frames that are then lost. That takes about
+// two fifths of a core while it has to serve alone, and otherwise a twelfth.
 void Port::ration_flooded_network() {
-  constexpr Duration per_datagram = 5us;
   if (networks_.size() == 1) return;
   NetworkSocket& flooded = *std::ranges::max_element(networks_, {}, &NetworkSocket::received);
+  const auto serves_instead = [&](const NetworkSocket& each) {
+    return &each != &flooded && each.served_at >= last_read_ - longest_useful_wait;
+  };
   if (was_mostly_junk_) {
+    const Duration per_datagram = std::ranges::any_of(networks_, serves_instead) ? 25us : 5us;
     flooded.ignored_until = last_read_ + per_datagram * static_cast<int>(flooded.received);
   }
   for (const NetworkSocket& network : networks_) is_flooded_ |= network.ignored_until > last_read_;
@@ -104,7 +108,7 @@ std::optional<std::pair<NetworkIndex, ReceivedDatagram>> Port::next_datagram(
     Inboxes& inboxes, std::size_t most_datagrams) {
   std::optional<std::pair<NetworkIndex, ReceivedDatagram>> oldest;
   for (NetworkIndex index = 0; index < static_cast<NetworkIndex>(networks_.size()); ++index) {
-    auto& [socket, delayed, ignored_until, unread, may_have_more, received, reached] =
+    auto& [socket, delayed, ignored_until, served_at, unread, may_have_more, received, reached] =
         networks_[index];
     if (unread.empty() && may_have_more && received < most_datagrams) {
       Inbox& inbox = inboxes.at(index);

@@ -85,6 +85,7 @@ class Port {
     UdpSocket socket;
     std::unique_ptr<DelayQueue> delayed;
     TrueTime ignored_until{};
+    TrueTime served_at{};  // when it last brought the first copy of a frame
     // These describe the current read.
     std::span<const ReceivedDatagram> unread{};
     bool may_have_more = false;
@@ -108,6 +109,7 @@ class Port {
       links_.unpack(next->second.bytes, next->first, clock_.read(arrived),
                     [&](const UnpackedFrame& frame) {
                       ++frames;
+                      networks_[next->first].served_at = arrived;
                       take(frame, arrived);
                     });
     }

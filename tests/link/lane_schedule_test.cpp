@@ -210,5 +210,42 @@ TEST_F(ALaneWithReplicasAway, BringsLowTurbinesBackThoughItIsFull) {
   EXPECT_THAT(missing_in(500ms), testing::Each(testing::Ge(replicas_per_lane / 2)));
 }
 
+// Each lane has a batch of low turbines and one of high, as with stations. The core has time for
+// about three fifths of them, and the lanes take turns.
+TEST(LanesOnOneCore, ShedTheHighestTurbinesOfAllOfThem) {
+  constexpr std::size_t count = 4;
+  LocalTime now = at(0ms);
+  std::vector<LaneSchedule> lanes(count, LaneSchedule{timing, now});
+  const auto unit_at = [](std::size_t lane, std::size_t place) {
+    return (place / replicas_per_batch * count + lane) * replicas_per_batch +
+           place % replicas_per_batch;
+  };
+  const auto put_to_sleep = [&](std::size_t lane, std::size_t place) {
+    const LocalTime next = now + timing.cycle - now.time_since_epoch() % timing.cycle;
+    lanes[lane].note_asleep(place, next, next, now);
+  };
+  for (std::size_t each = 0; each < count * replicas_per_lane; ++each) {
+    const std::size_t place = each / count;
+    lanes[each % count].add(place, static_cast<TurbineId>(unit_at(each % count, place)), now);
+    put_to_sleep(each % count, place);
+  }
+  std::vector<int> wakes(count * replicas_per_lane);
+  for (std::size_t turn = 0; now < at(1s); ++turn, now += 5us) {
+    LaneSchedule& lane = lanes[turn % count];
+    auto elsewhere = LaneSchedule::Rank::none;
+    for (const LaneSchedule& other : lanes) {
+      if (&other != &lane) elsewhere = std::min(elsewhere, other.first_waiting());
+    }
+    for (const auto [place, since] : lane.next_batch(now, elsewhere)) {
+      now += 75us;
+      ++wakes[unit_at(turn % count, place)];
+      put_to_sleep(turn % count, place);
+    }
+    lane.plan_sleep(now, lane.next_due(now));
+  }
+  EXPECT_THAT(std::vector(wakes.begin(), wakes.begin() + 110), testing::Each(testing::Ge(98)));
+  EXPECT_THAT(std::vector(wakes.end() - 50, wakes.end()), testing::Each(testing::Le(2)));
+}
+
 }  // namespace
 }  // namespace tidal

@@ -194,6 +194,60 @@ TEST_F(ALinkLayer, DropsReplaysOfEarlierIncarnationsAndNeverTheLiveOnesFrames) {
   }
 }
 
+// The receiver has outlived five incarnations of the sender, and all their frames are on record.
+class ReplayedFrames : public ALinkLayer {
+ protected:
+  ReplayedFrames() { pair.echoed_incarnation = reverse.incarnation; }
+
+  void SetUp() override {
+    ALinkLayer::SetUp();
+    far.put(reverse.sender, reverse.frame(), now);
+    for (int earlier = 0; earlier < 5; ++earlier) {
+      for (int frames = 0; frames < 100; ++frames) recorded.push_back(next_live());
+      restart_sender();
+    }
+  }
+
+  Sent next_live() {
+    ++pair.echoed_sequence;
+    return send_one().front();
+  }
+
+  void restart_sender() {
+    pair.incarnation = Incarnation{static_cast<std::uint32_t>(pair.incarnation) + 1};
+    pair.sequence = 0;
+  }
+
+  std::size_t replay_all() {
+    std::size_t passed = 0;
+    for (const Sent& sent : recorded) passed += deliver(sent).size();
+    return passed;
+  }
+
+  LinkedPair reverse{pair.schedule, pair.receiver, pair.sender, Incarnation{77}};
+  std::vector<Sent> recorded;
+};
+
+TEST_F(ReplayedFrames, OfFiveIncarnationsFillNoInboxAndHoldUpNoLiveFrame) {
+  for (int cycle = 0; cycle < 100; ++cycle, now += 10ms) {
+    if (cycle == 50) restart_sender();
+    for (int frames = 0; frames < 20; ++frames) {
+      recorded.push_back(next_live());
+      ASSERT_EQ(deliver(recorded.back()).size(), 1U);
+    }
+    ASSERT_LE(replay_all(), 8U);
+  }
+}
+
+TEST_F(ReplayedFrames, DoNotKeepOutASenderThatHasYetToHearTheReceiver) {
+  deliver(next_live());
+  restart_sender();
+  pair.echoed_incarnation = {};
+  for (int cycle = 0; cycle < 100; ++cycle, now += 10ms) {
+    for (int frames = 0; frames < 4; ++frames) ASSERT_EQ(deliver(next_live()).size(), 1U);
+  }
+}
+
 TEST_F(ALinkLayer, UnderstandsAPeerThatIsOneStepOfARotationAway) {
   const auto relink = [&](LinkLayer& layer, NodeId node, int step) {
     const Instance self = pair.schedule.planned(node);

@@ -16,6 +16,8 @@ struct LinkedPair {
   Incarnation incarnation{1};
   std::uint64_t sequence = 0;
   std::vector<std::byte> last_frame{};
+  Incarnation echoed_incarnation{};
+  std::uint64_t echoed_sequence = 0;
 
   void link(NodeId node, LinkLayer& layer) const {
     layer.relink(node, peers_of(node, schedule, SiteKey{}));
@@ -27,6 +29,8 @@ struct LinkedPair {
                                 .to = receiver,
                                 .incarnation = incarnation,
                                 .sequence = ++sequence,
+                                .echoed_incarnation = echoed_incarnation,
+                                .echoed_sequence = echoed_sequence,
                                 .host = schedule.planned(sender).host}};
     last_frame.assign(header.bytes().begin(), header.bytes().end());
     last_frame.resize(last_frame.size() + body_bytes);

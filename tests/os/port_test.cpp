@@ -262,6 +262,21 @@ TEST(Port, ReadsAFloodOnOneOfTwoNetworksOnlySoFast) {
   EXPECT_GE(true_now() - began, 1ms);
 }
 
+TEST_F(TwoNetworks, AFloodOnOneIsReadMoreSlowlyWhileTheOtherServes) {
+  constexpr std::uint64_t junk = 400;
+  last_body_size_read_by(port);
+  for (std::uint64_t sent = 0; sent < junk; ++sent) sender.send(port.address(), payload);
+  sender.send({second_ip, port.address().port}, pair.envelope());
+  const TrueTime began = true_now();
+  std::uint64_t read = 0;
+  const TrueTime stalled = began + 50ms;
+  while (read < junk && true_now() < stalled) {
+    last_body_size_read_by(port);
+    read += port.links().take_counts({}).malformed;
+  }
+  EXPECT_GE(true_now() - began, 6ms);
+}
+
 TEST(Port, OpensWhileOneOfItsTwoAddressesIsMissingButNotBoth) {
   constexpr std::uint32_t missing = 0xc633'6401;  // 198.51.100.1, which is kept for examples
   EXPECT_NO_THROW(require_free({any_port, missing}));

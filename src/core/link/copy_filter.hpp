@@ -2,10 +2,12 @@
 // does (IEC 62439-3). It also counts the copies by network, so that a dead network is noticed while
 // the other still serves.
 //
-// As in PRP, it may let a copy pass but never drops a frame that the node would have taken. The
-// node's Endpoint decides what is fresh. This filter only keeps copies and replays from filling the
-// node's mailbox. It cannot know which incarnation of the sender is the live one, so it follows the
-// few that it heard last.
+// As in PRP, it may let a copy pass. The node's Endpoint decides what is fresh, and this filter
+// only keeps copies and replays from filling the node's mailbox.
+//
+// The sender's *live* incarnation is the one that has echoed the node's latest frame, which no
+// recording can do. Its new frames always pass. Those of any other only earn a challenge, so they
+// pass no faster than the node answers them.
 #pragma once
 
 #include <array>
@@ -32,8 +34,9 @@ enum class Novelty : std::uint8_t {
 
 class CopyFilter {
  public:
-  // Only for a frame that is known to be authentic.
-  Novelty admit(Incarnation sender, std::uint64_t sequence, NetworkIndex network, LocalTime at);
+  // Only for a frame that is known to be authentic. `own` is the receiving node's incarnation, or
+  // zero if that has sent nothing yet.
+  Novelty admit(const Header& header, Incarnation own, NetworkIndex network, LocalTime at);
 
   [[nodiscard]] const Receptions& receptions() const { return receptions_; }
 
@@ -47,10 +50,17 @@ class CopyFilter {
     std::array<std::uint64_t, most_networks> seen{};  // bit n stands for frame `newest` - n
   };
 
+  void note_echo(const Header& header, Incarnation own);
   SequenceWindow& window_of(Incarnation sender);
+  Novelty check_window(const Header& header, NetworkIndex network, LocalTime at);
+  bool is_within_quota(LocalTime at);
 
   Receptions receptions_;
   std::array<SequenceWindow, 4> windows_{};  // the most recently used is first
+  Incarnation live_{};
+  Incarnation echoed_incarnation_{};  // these two are the latest that it has echoed
+  std::uint64_t echoed_sequence_ = 0;
+  LocalTime quota_spent_until_{-max_duration};
 };
 
 }  // namespace tidal

@@ -36,6 +36,7 @@ LinkLayer::LinkLayer(std::size_t most_nodes, NetworkIndex networks)
       nodes_(most_nodes),
       links_(most_nodes + 1),
       sent_(most_nodes + 1),
+      incarnations_(most_nodes + 1),
       packer_(packer_room_bytes) {
   for (auto& links : std::span{links_}.first(most_nodes)) links.reserve(2 * limits::links);
 }
@@ -67,6 +68,7 @@ void LinkLayer::remove(NodeId node) {
   const std::size_t place = place_of(node);
   if (place < nodes_.size()) nodes_[place].reset();
   links_[place].clear();
+  incarnations_[place] = {};
 }
 
 std::span<const LinkLayer::PeerLink> LinkLayer::links_of(NodeId node) const {
@@ -83,6 +85,8 @@ bool LinkLayer::put(NodeId from, const Datagram& frame, LocalTime sealed,
   if (link == nullptr || frame.bytes.empty() || frame.bytes.size() > longest_packed_frame_bytes) {
     return false;
   }
+  if (Header header; Decoder{frame.bytes}.get(header))
+    incarnations_[place_of(from)] = header.incarnation;
   const auto send_to = [&](Address address, NetworkIndex network, bool is_repeat) {
     packer_.put(from, link->peer, {address, network, is_repeat, impairments.at(network)}, frame,
                 sealed, silent_networks_of(*link, sealed));
@@ -115,12 +119,13 @@ LinkCounts LinkLayer::take_counts(NodeId node) {
     ++junk_.malformed;
     return std::nullopt;
   }
-  PeerLink* link = find_link(std::span{links_[place_of(header.to)]}, {header.from, header.host});
+  const std::size_t place = place_of(header.to);
+  PeerLink* link = find_link(std::span{links_[place]}, {header.from, header.host});
   if (link == nullptr || !packed.is_packed_by(link->peer)) {
     ++junk_.forged;
     return std::nullopt;
   }
-  const Novelty novelty = link->filter.admit(header.incarnation, header.sequence, network, arrived);
+  const Novelty novelty = link->filter.admit(header, incarnations_[place], network, arrived);
   if (novelty == Novelty::repeated) ++junk_.repeated;
   if (novelty != Novelty::first_copy) return std::nullopt;
   return UnpackedFrame{

@@ -100,6 +100,7 @@ class LinkLayer {
   std::vector<std::optional<NodeId>> nodes_;
   std::vector<std::vector<PeerLink>> links_;  // of each of `nodes_`, and an empty list after them
   std::vector<LinkCounts> sent_;              // likewise
+  std::vector<Incarnation> incarnations_;     // likewise, by the last frame that each has sent
   Packer packer_;
   LinkCounts junk_;
 };
