@@ -19,7 +19,7 @@ constexpr std::string_view shipped =
 
 // A size may be larger than the shipped one, and anything else smaller.
 bool suffices(std::string_view key, std::int64_t found, std::int64_t wanted) {
-  const bool is_size = key.ends_with("_max") || key.find("gc_thresh") != std::string_view::npos;
+  const bool is_size = key.ends_with("_max") || key.find("_thresh") != std::string_view::npos;
   return is_size ? found >= wanted : found <= wanted;
 }
 

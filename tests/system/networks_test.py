@@ -6,16 +6,18 @@ A network is lost for far longer than the ride-through, so a turbine that needed
 
 import json
 import os
+import socket
 import subprocess
 import sys
 import tempfile
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from harness.bridged_site import CLONE_NEWNET, LIBC, BridgedSite, Machine, checked, ip
+from harness.bridged_site import CLONE_NEWNET, LIBC, BridgedSite, Machine, checked, ip, port_of
 from harness.client import call, tls_context
 from harness.launcher import LONG_WAIT_S, PLANT, START_LIMIT_S, wait_until
 from harness.stalls import stolen_s_by_core
@@ -52,6 +54,11 @@ class OnBridges(unittest.TestCase):
         is_served = wait_until(lambda: wanted.items() <= self.summary().items(), START_LIMIT_S, 0.1)
         self.assertTrue(is_served, self.summary())
 
+    def counted_by_rules(self) -> list[int]:
+        listed = json.loads(subprocess.check_output(["nft", "--json", "list", "ruleset"]))
+        rules = (each["rule"] for each in listed["nftables"] if "rule" in each)
+        return [rule["expr"][-1]["counter"]["packets"] for rule in rules]
+
     def findings_on(self, machine: Machine) -> Any:
         config = self.site.home(machine) / "array.toml"
         with self.site.inside(machine):
@@ -77,14 +84,27 @@ class OneNetwork(OnBridges):
         }; }"""
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
         self.ask("set", "--all", "--power", "300kW")
-        listed = json.loads(subprocess.check_output(["nft", "--json", "list", "ruleset"]))
-        marked, unmarked = (
-            each["rule"]["expr"][-1]["counter"]["packets"]
-            for each in listed["nftables"]
-            if "rule" in each
-        )
+        marked, unmarked = self.counted_by_rules()
         self.assertGreater(marked, 0)
         self.assertEqual(unmarked, 0)
+
+    def test_a_burst_of_orders_needs_no_long_datagram(self) -> None:
+        ports = ", ".join(port_of(gateway, 0) for gateway in self.site.gateways)
+        rules = f"""table bridge sizes {{ chain passing {{
+            type filter hook forward priority 0
+            iifname {{ {ports} }} ip protocol udp ip length > 200 counter
+            iifname {{ {ports} }} ip protocol udp ip length > 576 counter
+        }}; }}"""
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+        def order(kilowatts: int) -> None:
+            self.site.ask("set", "--all", "--power", f"{kilowatts}kW")
+
+        with ThreadPoolExecutor(12) as pool:
+            list(pool.map(order, range(300, 324)))
+        packed, too_long = self.counted_by_rules()
+        self.assertGreater(packed, 0)
+        self.assertEqual(too_long, 0)
 
     def test_the_doctor_notices_a_kernel_that_would_forget_its_neighbours(self) -> None:
         self.assertNotIn("arp_evict_nocarrier", self.findings_on(PLANT)["kernel"]["seen"])
@@ -173,6 +193,23 @@ class TwoNetworks(OnBridges):
         with self.site.inside(gateway):
             ip(f"address add {address}")
         self.assertTrue(wait_until(lambda: is_in_touch(urls[1]), LONG_WAIT_S, 0.1))
+
+    def test_fragments_that_one_loses_do_not_keep_out_those_of_the_other(self) -> None:
+        for machine in self.site.addresses:
+            with self.site.inside(machine):
+                ip("link set eth0 mtu 576", "link set eth1 mtu 576")
+        rules = """table bridge lossy { chain after { type filter hook postrouting priority 0
+            ip daddr 10.1.0.0/16 ip frag-off & 0x1fff != 0 drop
+        }; }"""
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+        # As many orphans as a large farm leaves within seconds.
+        with self.site.inside(PLANT), socket.socket(type=socket.SOCK_DGRAM) as sender:
+            for gateway in self.site.gateways * 6000:
+                address = self.site.addresses[gateway].replace("10.0", "10.1", 1)
+                sender.sendto(bytes(1000), (address, 9))
+        time.sleep(2)
+        # By default, Linux would keep them for 30 s.
+        self.assertTrue(wait_until(lambda: self.summary().get("commanded") == TURBINES, 15, 0.1))
 
     def test_a_plant_that_only_fails_to_receive_is_noticed(self) -> None:
         rules = "table ip deaf { chain in { type filter hook input priority 0; iif eth1 drop; }; }"

@@ -74,6 +74,9 @@ class GatewayServer : public EventLoop {
             },
             {}, args.certificate) {
     port_.links().relink(self_, args.peers);
+    // Only a burst of orders fills an envelope, so a path that drops long ones would not show until
+    // then. Every IPv4 host takes a packet of 576 bytes.
+    port_.links().limit_envelopes(576 - 28);
     server_.tell_of_too_large(
         [this](const HttpRequest& request) { api_.handle(request, [](const HttpResponse&) {}); });
     serve_modbus(args.schedule.config.gateways.at(args.index).modbus);

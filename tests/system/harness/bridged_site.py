@@ -38,7 +38,7 @@ def port_of(machine: Machine, network: int) -> str:
 def apply_shipped_settings() -> None:
     """Only those that belong to a namespace. The others would change the whole machine."""
     for line in (ROOT / "deploy/sysctl.conf").read_text().splitlines():
-        if line.startswith(("net.ipv4.conf.", "net.ipv4.neigh.*.")):
+        if line.startswith(("net.ipv4.conf.", "net.ipv4.neigh.*.", "net.ipv4.ipfrag_")):
             key, _, value = line.split()
             for file in Path("/proc/sys").glob(key.replace(".", "/")):
                 file.write_text(value)
