@@ -7,10 +7,12 @@
 
 namespace tidal::os {
 
-Lane::Lane(const PortAddress& address, const Timing& timing, LaneStatus& status,
+Lane::Lane(const PortAddress& address, const Timing& timing, LaneStatus& status, WaitingLanes& host,
            const LabMemory* lab)
     : timing_(timing),
       status_(status),
+      host_(host),
+      port_number_(address.first.port),
       port_(address, replicas_per_lane, lab),
       schedule_(timing, machine_time(true_now())) {}
 
@@ -26,14 +28,14 @@ TrueTime Lane::take_turn() {
   if (has_new_members_) adopt_members(true_now());
   collect();
   port_.read_fresh(inboxes_, std::bind_front(&Lane::deliver, this));
-  port_.flush();
+  flush();
   // An ordinary thread that yields loses its turn to any busy program, for milliseconds. So a lane
   // without real-time priority sleeps instead, and finds the answers in a later turn.
   if (wake_batch(true_now()) && priority_of(0) > 0) {
     ::sched_yield();
     prefetch();
     collect();
-    port_.flush();
+    flush();
   }
 
   const LocalTime now = machine_time(true_now());
@@ -43,6 +45,7 @@ TrueTime Lane::take_turn() {
   const auto awaits_save = [](const auto& each) { return each && each->awaits_save; };
   if (std::ranges::any_of(replicas_, awaits_save)) due = std::min(due, now + 2 * timing_.slot);
   const LocalTime until = schedule_.plan_sleep(now, due);
+  if (until > now) host_.post(port_number_, 0, LaneSchedule::Rank::none, {});
   // A backlog of a few slots comes from a crowded phase, and is no fault of the core.
   const LocalTime deadline = std::min(until, due + timing_.cycle / 2);
   status_.deadline.due.store(true_time(deadline), std::memory_order_relaxed);
@@ -84,8 +87,16 @@ void Lane::deliver(const UnpackedFrame& frame, TrueTime at) {
   if (frame.from.is_turbine()) schedule_.note_sample(place, machine_time(at));
 }
 
+// Returns whether others are to run now: the batch, or a lane whose replicas go first.
 bool Lane::wake_batch(TrueTime now) {
-  const LaneSchedule::WakeBatch batch = schedule_.next_batch(machine_time(now));
+  const Core core = ::sched_getcpu();
+  const LaneSchedule::WakeBatch batch =
+      schedule_.next_batch(machine_time(now), host_.best_beside(port_number_, core, now));
+  // No lane may wait for an ordinary thread, which has no core of its own.
+  const bool holds_back = schedule_.first_waiting() != LaneSchedule::Rank::none;
+  const auto rank =
+      holds_back && priority_of(0) > 0 ? schedule_.first_waiting() : LaneSchedule::Rank::none;
+  host_.post(port_number_, core, rank, now + timing_.cycle / 2);
   // The guardian must not take the time that a batch needs for a stall of its core.
   constexpr Duration usual_wake = 50us;
   if (!batch.empty()) {
@@ -96,10 +107,10 @@ bool Lane::wake_batch(TrueTime now) {
     auto& replica = replicas_.at(place);
     if (!replica) continue;
     replica->rung_at = now;
-    replica->mailbox.ring(
-        {true_time(since), now, port_.links().take_counts(replica->id), schedule_.load()});
+    replica->mailbox.ring({true_time(since), now, replica->sent_at.value_or(now),
+                           port_.links().take_counts(replica->id), schedule_.load()});
   }
-  return !batch.empty();
+  return !batch.empty() || holds_back;
 }
 
 void Lane::prefetch() const {
@@ -125,6 +136,7 @@ void Lane::collect() {
     const std::optional<NextWake> next = replica->mailbox.take_answer();
     const TrueTime now = true_now();
     if (next) {
+      replica->sent_at.reset();
       send_frames_of(place, *replica, now);
       send_released();
       schedule_.note_asleep(place, machine_time(next->at), machine_time(next->latest),
@@ -133,6 +145,14 @@ void Lane::collect() {
       replica->rung_at = now;
       replica->mailbox.ring_again();
     }
+  }
+}
+
+void Lane::flush() {
+  port_.flush();
+  const TrueTime now = true_now();
+  for (auto& replica : replicas_) {
+    if (replica && !replica->sent_at) replica->sent_at = now;
   }
 }
 

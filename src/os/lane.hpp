@@ -11,6 +11,7 @@
 #include "os/mailbox.hpp"
 #include "os/port.hpp"
 #include "os/realtime.hpp"
+#include "os/waiting_lanes.hpp"
 
 namespace tidal::os {
 
@@ -35,7 +36,8 @@ struct LaneMember {
 class Lane {
  public:
   // Throws InputError if its port is taken.
-  Lane(const PortAddress& address, const Timing& timing, LaneStatus& status, const LabMemory* lab);
+  Lane(const PortAddress& address, const Timing& timing, LaneStatus& status, WaitingLanes& host,
+       const LabMemory* lab);
 
   // Any thread may call this. The lane takes the new members at one of its next turns.
   void set_members(std::vector<LaneMember> members);
@@ -52,6 +54,7 @@ class Lane {
     LaneEnd mailbox;
     TrueTime rung_at;
     bool awaits_save = false;
+    std::optional<TrueTime> sent_at{};  // nothing until its last answer has been flushed
   };
 
   [[nodiscard]] Place place_of(NodeId replica) const;
@@ -60,10 +63,13 @@ class Lane {
   bool wake_batch(TrueTime now);
   void prefetch() const;
   void collect();
+  void flush();
   void send_frames_of(Place place, CarriedReplica& replica, TrueTime now);
 
   Timing timing_;
   LaneStatus& status_;
+  WaitingLanes& host_;
+  std::uint16_t port_number_;
   Port port_;
   LaneSchedule schedule_;
   std::array<std::optional<CarriedReplica>, replicas_per_lane> replicas_;

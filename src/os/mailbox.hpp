@@ -35,6 +35,7 @@ struct NextWake {
 struct WakeCall {
   TrueTime due;
   TrueTime rung_at;
+  TrueTime sent_at;   // when the frames of the last wake left
   LinkCounts counts;  // since the last call
   LaneLoad load;
 

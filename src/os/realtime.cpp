@@ -106,6 +106,12 @@ void become_cycle_thread(Core core, int priority) {
   }
 }
 
+void limit_real_time_runs(Duration longest) {
+  const auto us = static_cast<rlim_t>(longest / 1us);
+  const rlimit limit{us, us};
+  ::setrlimit(RLIMIT_RTTIME, &limit);
+}
+
 void load_in_huge_pages(const std::filesystem::path& program) {
   constexpr int collapse = 25;  // MADV_COLLAPSE, which the C library may not know yet
   const Descriptor file{::open(program.c_str(), O_RDONLY | O_CLOEXEC)};

@@ -50,6 +50,10 @@ Duration cpu_time_of(pid_t process);
 // an ordinary thread and is not pinned.
 void become_cycle_thread(Core core, int priority);
 
+// Has the kernel kill this process if one of its real-time threads runs for this long without
+// sleeping. That frees its core even while no supervisor does.
+void limit_real_time_runs(Duration longest);
+
 // Asks the kernel to cache a program's file in huge pages. A process started from that file then
 // needs one page table entry for all its code, which saves a controller a twelfth of its CPU
 // (journal/cpu.md). Does nothing if the kernel or the file system cannot do it.

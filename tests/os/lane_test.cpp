@@ -25,8 +25,9 @@ TEST(ALaneWithoutRealTimePriority, DoesNotHandItsCoreToABusyProgramAfterEachWake
       }
     }};
     LaneStatus status;
+    WaitingLanes host;
     const auto mailbox = std::make_unique<Mailbox>();
-    Lane lane{{{INADDR_LOOPBACK}}, Timing{}, status, nullptr};
+    Lane lane{{{INADDR_LOOPBACK}}, Timing{}, status, host, nullptr};
     lane.set_members({{NodeId::replica(0, 0), mailbox.get()}});
 
     constexpr std::uint32_t wakes = 100;
@@ -39,6 +40,40 @@ TEST(ALaneWithoutRealTimePriority, DoesNotHandItsCoreToABusyProgramAfterEachWake
       sleep_until(until);
     }
     EXPECT_LT(switches, wakes / 2);
+  }}.join();
+}
+
+TEST(ALane, TellsAReplicaWhenItSentTheFramesOfItsLastWake) {
+  LaneStatus status;
+  WaitingLanes host;
+  const auto mailbox = std::make_unique<Mailbox>();
+  Lane lane{{{INADDR_LOOPBACK}}, Timing{}, status, host, nullptr};
+  lane.set_members({{NodeId::replica(0, 0), mailbox.get()}});
+  while (mailbox->bell < 1) sleep_until(lane.take_turn());
+  mailbox->answered = 1;
+  const TrueTime stalled_until = true_now() + 5ms;
+  sleep_until(stalled_until);
+  while (mailbox->bell < 2) sleep_until(lane.take_turn());
+  EXPECT_GE(mailbox->call.sent_at, stalled_until);
+  EXPECT_LE(mailbox->call.sent_at, mailbox->call.rung_at);
+}
+
+TEST(ALane, WakesNoReplicaWhileALowerTurbineWaitsOnItsCoreButNotForEver) {
+  std::jthread{[] {
+    const Core core = ::sched_getcpu();
+    pin_to(core);
+    LaneStatus status;
+    WaitingLanes host;
+    const auto mailbox = std::make_unique<Mailbox>();
+    Lane lane{{{INADDR_LOOPBACK}}, Timing{}, status, host, nullptr};
+    lane.set_members({{NodeId::replica(7, 0), mailbox.get()}});
+    const TrueTime lapses = true_now() + 50ms;
+    host.post(1, core, LaneSchedule::Rank{6}, lapses);
+    host.post(2, core, LaneSchedule::Rank{8}, TrueTime::max());
+    host.post(3, core + 1, LaneSchedule::Rank{5}, TrueTime::max());
+    while (mailbox->bell < 1 && true_now() < lapses + 10s) sleep_until(lane.take_turn());
+    EXPECT_EQ(mailbox->bell, 1);
+    EXPECT_GE(mailbox->call.rung_at, lapses);
   }}.join();
 }
 

@@ -5,10 +5,24 @@
 #include <array>
 #include <csignal>
 
+#include "os/realtime.hpp"
 #include "os/system.hpp"
 
 namespace tidal::os {
 namespace {
+
+[[noreturn]] void spin_in_real_time() {
+  limit_real_time_runs(20ms);
+  raise_to_real_time(overrunning_priority);
+  while (cpu_time_of(::getpid()) < 2s) {
+  }
+  ::_exit(0);
+}
+
+TEST(ARealTimeThread, ThatNeverSleepsIsKilledWithNoSupervisor) {
+  if (!may_run_in_real_time()) GTEST_SKIP() << "this needs real-time priority";
+  EXPECT_EXIT(spin_in_real_time(), testing::KilledBySignal(SIGKILL), "");
+}
 
 [[noreturn]] void log_to_a_closed_pipe() {
   (void)std::signal(SIGPIPE, SIG_DFL);  // whatever started the test may have ignored it

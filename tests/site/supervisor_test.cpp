@@ -351,6 +351,44 @@ TEST(LaneGuardian, LeavesAReplicaItsFullPriorityIfItWasDemotedBothBeforeAndAfter
   os::leave_real_time();
 }
 
+// A child process stands for the replica, and another for one that does sleep.
+TEST(LaneGuardian, DemotesAReplicaThatSpinsWhileItsMailboxSaysThatItSleeps) {
+  if (!os::may_run_in_real_time()) GTEST_SKIP() << "this needs real-time priority";
+  const auto start = [](bool spins) {
+    const pid_t child = ::fork();
+    if (child != 0) return child;
+    ::alarm(30);
+    for (volatile bool is_spinning = spins; is_spinning;) {
+    }
+    ::pause();
+    ::_exit(0);
+  };
+  const SharedPid self = ::gettid();
+  const SharedPid sleeper = start(false);
+  const SharedPid spinner = start(true);
+  const auto mailbox = std::make_unique<os::Mailbox>();
+  mailbox->working_on = os::Mailbox::asleep;
+  os::LaneStatus lane;
+  lane.deadline.thread = INT_MAX;
+  lane.deadline.due = os::true_now();
+  LaneGuardian guardian{os::allowed_cores(), Timing{}, false};
+  guardian.watch_lane({}, lane, self, 0, std::nullopt);
+  for (const SharedPid* each : {&sleeper, &spinner}) {
+    guardian.watch_replica({}, {}, *mailbox, *each);
+    os::raise_to_real_time(os::controller_priority, *each);
+  }
+  const TrueTime limit = os::true_now() + 10s;
+  while (os::priority_of(spinner) == os::controller_priority && os::true_now() < limit)
+    std::this_thread::sleep_for(1ms);
+  guardian.finish();
+  EXPECT_LE(os::priority_of(spinner), os::overrunning_priority);
+  EXPECT_EQ(os::priority_of(sleeper), os::controller_priority);
+  for (const pid_t each : {sleeper.load(), spinner.load()}) {
+    ::kill(each, SIGKILL);
+    ::waitpid(each, nullptr, 0);
+  }
+}
+
 TEST(LaneGuardian, BringsAReplicaThatStartsWhileItsLaneIsAwayToThatLane) {
   const std::vector<os::Core> cores = os::allowed_cores();
   if (!os::may_run_in_real_time() || cores.size() < 2)

@@ -208,6 +208,21 @@ TEST(Replica, ALateLeaderOfTheLastTwoThatFallsBehindAgainCostsNoCycle) {
   EXPECT_EQ(cycles_missed(rig, 10, falls_behind_again), 0);
 }
 
+// Its last slot is already its turbine's next cycle, so a wake then reads that cycle's sample.
+TEST(Replica, OneOfTheLastTwoWhoseClockIsBehindMissesOnlyTheCycleOfALostSample) {
+  Rig rig = running_unit();
+  rig.stall(2, 1h);
+  rig.run(1s);
+  rig.step_clock(1, -3ms);
+  std::optional<Cycle> lost;
+  const auto loses_a_sample = [&](Rig::Frame& frame) {
+    const auto sampled = frame.as<SampleFrame>();
+    if (sampled && !lost) lost = sampled->sample.cycle;
+    return !sampled || frame.to.index != 1 || sampled->sample.cycle != lost;
+  };
+  EXPECT_EQ(cycles_missed(rig, 10, loses_a_sample), 1);
+}
+
 TEST(Replica, ALeaderThatVotesLateInItsCycleIsNotDeposed) {
   Rig rig = running_unit();
   const Epoch epoch = rig.last_obeyed().epoch;

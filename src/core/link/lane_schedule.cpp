@@ -53,44 +53,54 @@ bool LaneSchedule::may_send(Place place, std::size_t frame_bytes, LocalTime now)
   return true;
 }
 
-// Takes the lowest turbines that are due, for as long as their work fits. The first always does.
-void LaneSchedule::fill(WakeBatch& batch, std::size_t room, LocalTime now,
-                        const auto& is_eligible) {
-  std::size_t work = 0;
+const LaneSchedule::ScheduledReplica* LaneSchedule::behind_that_keeps_its_turn(
+    LocalTime now) const {
+  if (now < next_turn_for_behind_) return nullptr;
   for (const Place place : by_unit_) {
     const ScheduledReplica& replica = replicas_.at(place);
-    if (!replica.is_due(now) || !is_eligible(replica)) continue;
-    work += replica.work();
-    if (work > room && !batch.empty()) return;
-    batch.push_back({place, replica.due()});
+    if (!replica.is_awake && replica.is_behind()) return &replica;
   }
+  return nullptr;
 }
 
-LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now) {
+void LaneSchedule::ring(ScheduledReplica& replica, LocalTime now) {
+  replica.is_awake = true;
+  replica.woken_at = now;
+  replica.sample_at = LocalTime::max();
+  replica.unread = 0;
+  replica.wakes.spend(timing_.cycle / wakes_per_cycle, now, timing_.cycle);
+}
+
+LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now, Rank elsewhere) {
   WakeBatch batch;
+  first_waiting_ = Rank::none;
   std::size_t room = wakes_before_rest(now);
   if (room == 0) return batch;
   // On a slow core, a lower turbine that falls due meanwhile must not wait for a whole batch.
   room = std::min(room, static_cast<std::size_t>(2 * timing_.slot / per_wake_));
 
-  const ScheduledReplica* keeps_turn = nullptr;
+  constexpr std::uint32_t spare_time = 1U << 16U;  // added to the number of a turbine
+  const ScheduledReplica* keeps_turn = behind_that_keeps_its_turn(now);
+  Bounded<std::pair<std::uint32_t, Place>, replicas_per_lane> queue;
   for (const Place place : by_unit_) {
     const ScheduledReplica& replica = replicas_.at(place);
-    if (keeps_turn != nullptr || now < next_turn_for_behind_) break;
-    if (!replica.is_awake && replica.is_behind()) keeps_turn = &replica;
+    const bool gives_way = replica.is_behind() && &replica != keeps_turn;
+    if (replica.is_due(now)) queue.push_back({replica.unit + (gives_way ? spare_time : 0), place});
   }
-  fill(batch, room, now,
-       [&](const auto& each) { return !each.is_behind() || &each == keeps_turn; });
-  if (batch.empty()) fill(batch, room, now, [](const auto&) { return true; });
+  std::ranges::sort(queue);
 
-  for (const DueReplica& due : batch) {
-    ScheduledReplica& replica = replicas_.at(due.place);
+  // Only a batch's first must be the best on the core, or lanes would take turns at every replica.
+  for (std::size_t work = 0; const auto& [rank, place] : queue) {
+    ScheduledReplica& replica = replicas_.at(place);
+    work += replica.work();
+    const bool fits = work <= room && rank / spare_time == queue.front().first / spare_time;
+    if (batch.empty() ? Rank{rank} > elsewhere : !fits) {
+      first_waiting_ = Rank{rank};
+      break;
+    }
     if (&replica == keeps_turn) next_turn_for_behind_ = now + timing_.cycle - timing_.slot;
-    replica.is_awake = true;
-    replica.woken_at = now;
-    replica.sample_at = LocalTime::max();
-    replica.unread = 0;
-    replica.wakes.spend(timing_.cycle / wakes_per_cycle, now, timing_.cycle);
+    batch.push_back({place, replica.due()});
+    ring(replica, now);
   }
   batch_began_ = now;
   untimed_wakes_ = std::ssize(batch);

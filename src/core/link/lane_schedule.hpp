@@ -10,7 +10,11 @@
 // A replica that has been paused or shed is *behind*: many of its turbine's frames wait for it, and
 // its next wakes take many times as long. It catches up in the time that the others leave. Only the
 // lowest such turbine keeps its turn, once a cycle, so that a full lane still comes to shed its
-// highest. See journal/stalls-and-shedding.md.
+// highest.
+//
+// The lanes of one host that share a core keep to one order. Each tells the others the rank of its
+// first replica that waits, and wakes none while another's is better. See
+// journal/stalls-and-shedding.md.
 #pragma once
 
 #include <array>
@@ -61,6 +65,8 @@ class LaneSchedule {
     Place place = 0;
     LocalTime since;
   };
+  // The lower goes first.
+  enum class Rank : std::uint32_t { none = UINT32_MAX };
   using WakeBatch = Bounded<DueReplica, batch_size>;
 
   LaneSchedule(const Timing& timing, LocalTime now)
@@ -82,8 +88,11 @@ class LaneSchedule {
   // Charges a frame to the replica's quota, unless that is used up.
   bool may_send(Place place, std::size_t frame_bytes, LocalTime now);
 
-  // The replicas to wake now. Let them run before asking again.
-  WakeBatch next_batch(LocalTime now);
+  // The replicas to wake now. Let them run before asking again. `elsewhere` is the best rank that
+  // waits in the core's other lanes.
+  WakeBatch next_batch(LocalTime now, Rank elsewhere = Rank::none);
+  // The best of those that it has left waiting.
+  [[nodiscard]] Rank first_waiting() const { return first_waiting_; }
 
   // When the lane next has something to do. That is in the past while it is behind.
   [[nodiscard]] LocalTime next_due(LocalTime now) const;
@@ -109,11 +118,11 @@ class LaneSchedule {
     // A late sample and the next one make two.
     [[nodiscard]] bool is_behind() const { return unread > 2; }
     // What its next wake will take, in usual wakes.
-    [[nodiscard]] std::size_t work() const { return std::max<std::size_t>(unread, 1); }
+    [[nodiscard]] std::size_t work() const { return is_behind() ? unread : 1; }
   };
 
-  void fill(WakeBatch& batch, std::size_t room, LocalTime now, const auto& is_eligible);
-
+  [[nodiscard]] const ScheduledReplica* behind_that_keeps_its_turn(LocalTime now) const;
+  void ring(ScheduledReplica& replica, LocalTime now);
   [[nodiscard]] LocalTime next_look_at(const ScheduledReplica& replica, LocalTime now) const;
   [[nodiscard]] std::size_t wakes_before_rest(LocalTime now) const;
 
@@ -122,6 +131,7 @@ class LaneSchedule {
   Bounded<Place, replicas_per_lane> by_unit_;
   LocalTime idle_until_;  // when the lane last had nothing to do
   LocalTime next_turn_for_behind_;
+  Rank first_waiting_ = Rank::none;
   LocalTime batch_began_;
   std::int64_t untimed_wakes_ = 0;  // of that batch
   Duration per_wake_ = 1us;         // a moving average

@@ -368,7 +368,8 @@ Wake Replica::next_wake() const {
   const Timetable& timetable = topology_.timetable;
   const Cycle cycle = has_served_ ? cycle_ + 1 : cycle_;
   Wake wake{clock_.when(timetable.start_of(cycle, Slot::vote))};
-  if (clock_state_ != ClockState::cold)
+  // A late wake may already have read that cycle's sample, and no other will come to wake it.
+  if (clock_state_ != ClockState::cold && sample_.cycle != cycle)
     wake.latest = clock_.when(timetable.start_of(cycle, Slot::close));
   return wake;
 }

@@ -155,7 +155,7 @@ class Controller {
         is_joining = false;
       }
       if (FaultControls* controls = shell_.controls()) follow_controls(*controls);
-      record_lateness(call->due, queued);
+      record_lateness(*call, queued);
       answer(next);
     }
     shell_.record_totals(replica_.traffic(), true_now());
@@ -214,9 +214,11 @@ class Controller {
     babble(*controls, memory_, mailbox_);
   }
 
-  void record_lateness(TrueTime due, Duration queued) {
+  void record_lateness(const WakeCall& call, Duration queued) {
     const TrueTime now = true_now();
-    const auto late = lateness_.finish_wake(now, due, ::sched_getcpu(), queued);
+    if (const auto held = lateness_.note_sending(call.sent_at, now))
+      shell_.record(call.sent_at, *held);
+    const auto late = lateness_.finish_wake(now, call.due, ::sched_getcpu(), queued);
     if (late) shell_.record(now, *late);
   }
 
@@ -273,6 +275,9 @@ void run_controller(const ChildContext& context) {
   const auto first = context.args<ControllerArgs>();
   RecordRing& ring = context.ring(first.node.records);
   const std::vector<Core> cores = allowed_cores();
+  // Longer than the guardian takes to demote it, and than any call of a library, which inherits it.
+  limit_real_time_runs(
+      std::max<Duration>(25 * first.node.node_config.timetable.timing.cycle, 250ms));
   installed_laws();  // fingerprints them now, under a guard of its own
   const LawGuard guard{law_budget(first.node.node_config.timetable.timing.slot)};
   law::LibraryKeeper libraries = libraries_for(first);

@@ -17,9 +17,10 @@ constexpr Duration poll_period = 25ms;
 
 class LaneThread {
  public:
-  LaneThread(const LaneArgs& args, const Timing& timing, const ChildContext& context)
+  LaneThread(const LaneArgs& args, const Timing& timing, WaitingLanes& host,
+             const ChildContext& context)
       : status_(LaneStatus::in(context.lane_memory(args.status))),
-        lane_(args.address, timing, status_, context.lab()) {}
+        lane_(args.address, timing, status_, host, context.lab()) {}
 
   void follow(const LaneArgs& args, const ChildContext& context) {
     std::vector<LaneMember> members;
@@ -55,7 +56,8 @@ class LaneThread {
 
 using LaneThreads = std::map<Address, LaneThread>;
 
-void follow(const LanesArgs& args, LaneThreads& lanes, const ChildContext& context) {
+void follow(const LanesArgs& args, LaneThreads& lanes, WaitingLanes& host,
+            const ChildContext& context) {
   std::erase_if(lanes, [&](const auto& lane) {
     return std::ranges::none_of(
         args.lanes, [&](const LaneArgs& listed) { return listed.address.first == lane.first; });
@@ -65,7 +67,8 @@ void follow(const LanesArgs& args, LaneThreads& lanes, const ChildContext& conte
     if (lanes.contains(lane.address.first)) lanes.at(lane.address.first).follow(lane, context);
   }
   for (const LaneArgs& lane : args.lanes) {
-    const auto [added, is_new] = lanes.try_emplace(lane.address.first, lane, args.timing, context);
+    const auto [added, is_new] =
+        lanes.try_emplace(lane.address.first, lane, args.timing, host, context);
     if (is_new) added->second.follow(lane, context);
   }
 }
@@ -75,12 +78,13 @@ void follow(const LanesArgs& args, LaneThreads& lanes, const ChildContext& conte
 void run_lanes(const ChildContext& context) {
   catch_termination();
   (void)std::signal(wake_signal, [](int) {});
+  WaitingLanes host;
   LaneThreads lanes;
-  follow(context.args<LanesArgs>(), lanes, context);
+  follow(context.args<LanesArgs>(), lanes, host, context);
   for (bool is_failing = false; !termination_requested(); sleep_until(true_now() + poll_period)) {
     if (!context.has_new_args() && !is_failing) continue;
     try {
-      follow(context.args<LanesArgs>(), lanes, context);
+      follow(context.args<LanesArgs>(), lanes, host, context);
       is_failing = false;
     } catch (const InputError& error) {
       if (!std::exchange(is_failing, true)) warn(error.what());

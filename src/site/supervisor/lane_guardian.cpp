@@ -114,6 +114,7 @@ void LaneGuardian::look_at_late_lanes(TrueTime now) {
       cores_.at(lane.core).last_late = now;
     }
     for (GuardedReplica& replica : lane.replicas) demote_if_stuck(replica, now);
+    demote_spinners(lane, now);
   }
 }
 
@@ -128,7 +129,28 @@ void LaneGuardian::demote_if_stuck(GuardedReplica& replica, TrueTime now) {
   if (priority < os::joiner_priority) return;
   cores_.at(replica.core).last_suspect = now;
   const bool is_overwritten = working_on != replica.mailbox->bell;
-  if (!is_same && !is_overwritten) return;
+  if (is_same || is_overwritten) demote(replica, pid, priority, now);
+}
+
+// Finds a replica that has taken most of the time in which its lane got no turn, whatever its
+// mailbox says. That costs a system call for each replica, and a paused lane gets no turn either.
+// So the searches grow further apart.
+void LaneGuardian::demote_spinners(GuardedLane& lane, TrueTime now) {
+  const Duration waited = std::min(lateness_of(lane, now), now - lane.turned_at);
+  const Duration span = now - lane.searched_at;
+  if (waited < 3 * timing_.slot || span < std::min(waited / 2, review_period)) return;
+  lane.searched_at = now;
+  for (GuardedReplica& replica : lane.replicas) {
+    const pid_t pid = *replica.process;
+    if (pid == 0) continue;
+    const Duration before = std::exchange(replica.cpu_time, os::cpu_time_of(pid));
+    if (span > waited || replica.cpu_time - before < span / 2) continue;
+    if (const int priority = os::priority_of(pid); priority >= os::joiner_priority)
+      demote(replica, pid, priority, now);
+  }
+}
+
+void LaneGuardian::demote(const GuardedReplica& replica, pid_t pid, int priority, TrueTime now) {
   os::raise_to_real_time(os::overrunning_priority, pid);
   demotions_.push_back({replica, false, pid, priority, now, os::cpu_time_of(pid)});
 }

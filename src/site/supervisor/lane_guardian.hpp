@@ -2,7 +2,8 @@
 // least a slot late. While there are none, it only reads shared memory. There are three causes:
 //
 //   - One replica does not finish its wake. It is demoted, so that it runs only when its neighbours
-//     do not, until it has been moderate for a while.
+//     do not, until it has been moderate for a while. Its mailbox shows which it is or, if that
+//     lies, its CPU time does.
 //   - The core is slow, or the hypervisor has taken it. The lane and its replicas are moved to
 //     another core for a second. A signal wakes the lane there, as its timer stays behind.
 //   - The core is busy with its own lanes, which a CorePace tells from the last case. If that
@@ -56,6 +57,7 @@ class LaneGuardian {
     std::uint64_t seen_working_on = os::Mailbox::asleep;
     pid_t started = 0;  // the process that is known to have done its own pinning
     std::uint32_t seen_answered = 0;
+    Duration cpu_time{};  // when its lane was last searched
   };
 
   struct GuardedLane {
@@ -67,7 +69,8 @@ class LaneGuardian {
     pid_t thread = 0;  // as last read
     bool is_moving = false;
     std::uint64_t turns = 0;
-    TrueTime turned_at{};  // when that count was seen to change
+    TrueTime turned_at{};    // when that count was seen to change
+    TrueTime searched_at{};  // for a replica that spins
     TrueTime moved_at{};
     std::optional<std::uint64_t> turns_at_move{};
     CycleQuota moves{};
@@ -96,6 +99,8 @@ class LaneGuardian {
   int count_wakes_on(os::Core core);
   void look_at_late_lanes(TrueTime now);
   void demote_if_stuck(GuardedReplica& replica, TrueTime now);
+  void demote_spinners(GuardedLane& lane, TrueTime now);
+  void demote(const GuardedReplica& replica, pid_t pid, int priority, TrueTime now);
   bool restore_if_moderate(Demotion& demotion, TrueTime now) const;
   [[nodiscard]] os::Core best_core_for(const GuardedLane& lane, TrueTime now) const;
   [[nodiscard]] bool is_empty(os::Core core) const;
