@@ -8,8 +8,8 @@
 
 **Cause:** `LostLatches::ask` in src/gateway/locks/lost_latches.cpp sends a question that 3bddfc9d does not know. `Witness::awaits_a_cause` takes that gateway for one that is away, until it is upgraded.
 
-**Fix:** A gateway awaits no answer from one that is in touch and speaks only format 12. The fix of [LISTED-2](listed-2.md) caused this bug.
+**Fix:** The refusal names the gateway, and `restart --unproven --without-gateway N` does without it. That still skips every turbine whose trip another gateway saw. We first awaited no gateway of format 12, which reopened [LISTED-2](listed-2.md). The fix of LISTED-2 caused this bug.
 
-**Test:** `ALatch.ThatIsUnprovenIsRestartedBesideAGatewayOfTheLastRelease`.
+**Test:** `ALatch.ThatIsUnprovenIsRestartedBesideAGatewayOfTheLastReleaseOnceThatIsNamed`.
 
-**Cost:** Until that gateway is upgraded, `restart --unproven` at another can lift a trip that only it saw, as in 3bddfc9d.
+**Cost:** One more flag after a power cut in the middle of an upgrade.

@@ -1,6 +1,6 @@
 # LATCH-5: With a dead gateway and a dead host, `restart --unproven` is refused
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the witness's fixes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The fix of [LISTED-2](listed-2.md) caused it. The silent replica may have shown the silent gateway a trip, and a gateway can be left out only during a hold.
 
-**Fix:** The refusal is now a whole sentence, and a restart by name works. The refusal stays, since two dead machines look like two that are cut off together. What is open is a way to leave a gateway out of a restart.
+**Fix:** A restart by cause takes `without_gateways`, or `--without-gateway N`, and the refusal names the gateway and that flag. The trail records who was left out. An operator may do this, as a restart by name lifts the same stops. Without the flag the refusal stays, since two dead machines look like two that are cut off together.
 
-**Test:** `tests/open_bugs/cluster/a_dead_gateway_cannot_be_left_out_of_a_restart.py`.
+**Test:** `ALatch.ThatIsUnprovenIsRestartedWithoutADeadGatewayOnlyIfThatOneIsNamed` and `ALatch.WhoseCauseIsKnownIsSkippedThoughItsWitnessIsLeftOut`. Its first case passes once its restart names the gateway.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # LISTED-10: A power cut loses the trail's entries of stops and locks
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a review of the project's own record ([durable-before-ordered](../durable-before-ordered.md), [NEW-268](new-268.md), [NOISE-5](noise-5.md)). It has been reproduced, as far as its test goes.
 
@@ -8,10 +8,10 @@
 
 **Cause:** A stop was answered before its entry was synced (src/gateway/store/audit_trail.cpp).
 
-**Fix:** In part. The stop still leaves at once. The router holds the answer to any stop or lock, over Modbus too, until some gateway's disk has its entry and outcome.
+**Fix:** The stop still leaves at once. The router holds the answer to any stop or lock, over Modbus too, until some gateway's disk has its entry and outcome.
 
-What remains: it gives up a second after the call, or if every disk has failed, and the answer does not say so. A lower limit passes failed disks too. To try: say in the answer that the entry is on no disk.
+It cannot hold it for good, since a stop must work with no disk at all, and its sender must learn that it did. So after a second, or if every disk has failed, the answer leaves with the header `Unsynced: audit`. So does that to a lower limit, a login or a revocation that has passed failed disks. The command line prints a warning. Modbus has no room for that, and answers that the outcome is unknown.
 
-**Test:** `AStalledTrail.DISABLED_LetsNoStopBeCalledSavedWithoutItsEntry` shows the remainder. The fixed part has `APowerCut.LosesNoEntryOfAStopThatWasAnswered`.
+**Test:** `APowerCut.LosesNoEntryOfAStopThatWasAnswered`, `AStalledTrail.HasTheAnswerToAStopOrALockSayThatItsEntryIsOnNoDisk` and `AStalledTrail.HasTheAnswerToALowerLimitSayThatItsEntryIsOnNoDisk`.
 
-**Cost:** A stop's answer takes one more sync.
+**Cost:** A stop's answer takes one more sync. While no disk takes the trail, a stop over Modbus gets exception 11.

@@ -1,6 +1,6 @@
 # LISTED-2: `restart --unproven` lifted a trip that only another gateway had seen
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a review of the known limits, and then an independent test on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Each gateway went only by what it had seen itself.
 
-**Fix:** A gateway that sees an `unproven` stop asks the others what that took the place of, and saves the answer. Unless it has heard every replica since the turbine last had no latch, it takes no restart by cause until each has answered or been left out by name. What remains: a gateway of 3bddfc9d cannot be asked, and since the fix of [CUTS-3](cuts-3.md) is not awaited. Until it is upgraded, `restart --unproven` at another can lift a trip that only it saw.
+**Fix:** A gateway that sees an `unproven` stop asks the others what that took the place of, and saves the answer. Unless it has heard every replica since the turbine last had no latch, it takes no restart by cause until each has answered or been left out by name. That is one rule for a gateway that is away and for one of 3bddfc9d, which knows no such question. The first fix of [CUTS-3](cuts-3.md) had excepted the latter, and so reopened this bug.
 
-**Test:** None yet. What remains was found by reading. For the rest: `ALatch.ThatOnlyTheOtherGatewaySawIsNotRestartedAsUnproven`.
+**Test:** `ALatch.ThatOnlyTheOtherGatewaySawIsNotRestartedAsUnproven` and `ALatch.ThatIsUnprovenIsRestartedBesideAGatewayOfTheLastReleaseOnceThatIsNamed`.
 
-**Cost:** While such a gateway is away, turbines must be restarted by name. Outside a hold it cannot be left out: [LATCH-5](latch-5.md).
+**Cost:** While such a gateway is away or not yet upgraded, `restart --unproven` needs `--without-gateway N`. A restart that is sent to a gateway of 3bddfc9d is served by that release's rule, and it rejects the new field.

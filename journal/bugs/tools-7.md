@@ -1,6 +1,6 @@
 # TOOLS-7: A repeated `tidal grow` starts a turbine whose saved stop was restored or confirmed
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the operator's tools.
 
@@ -10,8 +10,8 @@
 
 **Fix:** As a stage finishes, it notes in `stage.lock` each turbine to which it owes a first order, and removes the note once that is given. Only a noted turbine gets one. A restore also gives a stop that the unit shows already, so that it counts as an order.
 
-What remains, by reading: a growth fails at its last step, an operator stops a new turbine, and its unit is then forced to start on empty disks. The growth's repeat starts that turbine. To try: have the witness retake a stop that is also the default.
+So does the witness. A unit that is stopped, but has never reported a saved stop, lacks the witnessed one. The gateway objects, and a confirmation or a forced cold start gives that stop again, so a first order meets a conflict.
 
-**Test:** None yet. The remainder needs those three faults in a row. The trial `a_repeated_growth_starts_no_turbine_whose_unit_has_lost_its_stop` guards the rest.
+**Test:** The trial `a_repeated_growth_starts_no_turbine_whose_unit_has_lost_its_stop`, `AWitness.RetakesAStopThatTheEmptyDisksOfAnAddedTurbineHaveByDefault` and `AWitness.ObjectsToAnotherHistoryThatHasItsStopOnlyByDefault`.
 
-**Cost:** If a growth's last step is repeated from another copy of the site's folder, its turbines stay switched off.
+**Cost:** If a growth's last step is repeated from another copy of the site's folder, its turbines stay switched off. So does one whose unit loses its disks before its first order.

@@ -10,8 +10,10 @@
 
 **Fix:** A gateway among three or more must have shown within the last 3 s that it holds all that was saved, or be keeping up with all gateways but one, none of which has come back empty since that one was heard. Otherwise sessions and tokens get 503 for all but stops, locks, lower limits, revocations, and the logins and viewers' reads that those need. The router refuses by default, so a new route is covered. Carrying entries in replies would have mended only a cut in one direction.
 
-Three things remain. A stop with an id is taken with its limits, even higher ones, until the new format can send them apart. If one of the two gateways that saved a revocation is dead and the other comes back with an old copy of its disk, a third that was cut off meanwhile honours the token. To doubt every restarted gateway caused [MENDED-5](mended-5.md). Nothing tells a copy that was made during the cut from a plain restart. And a revoked token's ramp, if it came with a lower export limit, is kept for later orders that give none.
+From format 13 such a gateway has the unit leave the limits out of a stop with an id, wherever one would rise. A ramp that it takes with a lower export limit is for that order alone, and later orders keep the rate before it.
 
-**Test:** `AThirdGateway.DISABLED_StartsNothingForATokenWhoseRevocationAnOldDiskHasUndone` shows the old disk. The fixed part has `AThirdGateway.StartsNothingForATokenWhoseRevocationHasLostBothCopies`, `AThirdGateway.StartsNothingForARevokedTokenWhileOnlyItsOwnCallsGetThrough` and the rest of that suite, and the trial `a_gateway_that_may_lack_a_revocation_only_stops_turbines`.
+What remains: if one of the two gateways that saved a revocation is dead and the other comes back with an old copy of its disk, a third that was cut off meanwhile honours the token. No fix is possible while two of three gateways are to serve. No running machine has a trace of the revocation, so the two are in the very state of a site where none was made, and the second gateway only restarted. To doubt every restarted gateway caused [MENDED-5](mended-5.md).
+
+**Test:** `AThirdGateway.DISABLED_StartsNothingForATokenWhoseRevocationAnOldDiskHasUndone` shows the old disk. The fixed part has `AThirdGateway.StartsNothingForATokenWhoseRevocationHasLostBothCopies`, `AThirdGateway.StartsNothingForARevokedTokenWhileOnlyItsOwnCallsGetThrough`, `AThirdGateway.HasTheUnitLeaveAHigherLimitOutOfAStopThatHasAnId`, `AThirdGateway.KeepsNoRampThatItTookWhileItWasCutOffForLaterOrders` and the rest of that suite, and the trial `a_gateway_that_may_lack_a_revocation_only_stops_turbines`.
 
 **Cost:** A revoked token can still read, stop, lock, curtail and, as far as its role allows, shut others out at such a gateway. The last of three needs `tidal account trust` or the site token to start a turbine. So do three of five.

@@ -205,12 +205,53 @@ TEST_F(ACallsDeadline, ThatItsClientChoseIsNotPutOffButTheAnswerBlamesTheDisk) {
 
 using AStalledTrail = ACallsDeadline;
 
-TEST_F(AStalledTrail, DISABLED_LetsNoStopBeCalledSavedWithoutItsEntry) {
+TEST_F(AStalledTrail, HasTheAnswerToAStopOrALockSayThatItsEntryIsOnNoDisk) {
+  const Json stop{{"turbines", {1}}, {"run", false}};
+  EXPECT_EQ(header_in(post(olga, "setpoints", stop).response.headers, "Unsynced"), "");
   stall_the_trail([&] {
-    const auto answer = begin(olga, "setpoints", {{"turbines", {1}}, {"run", false}});
-    serve(3s);
-    EXPECT_NE(answer->status, 200);
+    for (const auto& answer : {begin(olga, "setpoints", stop),
+                               begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}})}) {
+      serve(3s);
+      EXPECT_EQ(header_in(answer->response.headers, "Unsynced"), "audit");
+    }
   });
+}
+
+TEST_F(AStalledTrail, HasTheAnswerToALowerLimitSayThatItsEntryIsOnNoDisk) {
+  stall_the_trail([&] {
+    post(olga, "setpoints", {{"turbines", {1}}, {"run", false}});
+    pass(6s);
+    const Answered answer = post(olga, "setpoints", {{"turbines", {1}}, {"power_limit_w", 1}});
+    EXPECT_EQ(answer.status, 200);
+    EXPECT_EQ(header_in(answer.response.headers, "Unsynced"), "audit");
+  });
+}
+
+TEST_F(ACallsDeadline, EndsADrainOrAnUndrainWhoseSenderHasLeft) {
+  for (const char* route : {"hosts/{host}/drain", "hosts/{host}/undrain"}) {
+    *has_left = false;
+    const auto answer = ask(0, request_for({"POST", route}));
+    pass(200ms);
+    *has_left = true;
+    pass(5ms);
+    machines[0].array.for_unit(1, [](ScriptedArray::Replica& it) {
+      EXPECT_FALSE(std::exchange(it.drain_orders, {}).empty());
+    });
+    pass(4s);
+    expect_nothing_sent();
+    EXPECT_EQ(answer->status, 504);
+  }
+}
+
+// The open bug WITNESS-2. The network has held this request up, and its sender's close is lost.
+TEST_F(ACallsDeadline, DISABLED_CountsFromWhenAPlainOrderWasSent) {
+  HttpRequest request = request_for(limit);
+  post(olga, "setpoints", {{"turbines", {1}}, {"power_limit_w", 50'000}});
+  pass(10s);
+  request.arrived = machines[0].array.now;
+  ask(0, request);
+  serve(1s);
+  EXPECT_EQ(unit().newest.setpoints.power_limit_w, 50'000);
 }
 
 TEST_F(ACallsDeadline, CountsAHangDuringTheWaitForTheAuditTrail) {

@@ -46,8 +46,10 @@ class AColdStart : public MaintenanceLocks {
     });
   }
 
-  Json restart_unproven() {
-    return post(olga, "restart", {{"turbines", {1}}, {"cause", "unproven"}}).body["results"][0];
+  Json restart_unproven(const std::vector<int>& left_out = {}) {
+    Json order{{"turbines", {1}}, {"cause", "unproven"}};
+    if (!left_out.empty()) order["without_gateways"] = left_out;
+    return post(olga, "restart", order).body["results"][0];
   }
 
   Answered confirm(const Json& body, int gateway = 0, const std::string& token = site_token) {
@@ -523,10 +525,37 @@ TEST_F(ALatch, ThatARestartSkipsForItsCauseIsNotSaidToNeedNoRestart) {
   EXPECT_THAT(audited, testing::Not(testing::HasSubstr("no restart")));
 }
 
-TEST_F(ALatch, ThatIsUnprovenIsRestartedBesideAGatewayOfTheLastRelease) {
+TEST_F(ALatch, ThatIsUnprovenIsRestartedBesideAGatewayOfTheLastReleaseOnceThatIsNamed) {
   machines[1].names_its_format = false;
   restart_both([&] { show(unproven, 2); });
-  EXPECT_EQ(restart_unproven()["outcome"], "saved");
+  const Json refusal = restart_unproven();
+  EXPECT_EQ(refusal["reason"], "unheard");
+  EXPECT_THAT(refusal.value("detail", ""), HasSubstr("--without-gateway 1"));
+  EXPECT_EQ(restart_unproven({1})["outcome"], "saved");
+  EXPECT_EQ(audited("restart")["after"]["without_gateways"], Json({1}));
+}
+
+TEST_F(ALatch, ThatIsUnprovenIsRestartedWithoutADeadGatewayOnlyIfThatOneIsNamed) {
+  restart_both([] {});
+  kill(1);
+  kill(0);
+  show(unproven, 2);
+  start(0, /*waits=*/false);
+  serve(1s);
+  const auto restart_without = [&](int gateway) {
+    const Json order{{"turbines", {1}}, {"cause", "unproven"}, {"without_gateways", {gateway}}};
+    return post(site_token, "restart", order).body["results"][0];
+  };
+  EXPECT_EQ(restart_without(0)["reason"], "unheard");
+  EXPECT_EQ(restart_without(1)["outcome"], "saved");
+}
+
+TEST_F(ALatch, WhoseCauseIsKnownIsSkippedThoughItsWitnessIsLeftOut) {
+  hide_from_gateway_0([&] { show(leak, 1); });
+  show(unproven, 2);
+  start(0, /*waits=*/false);
+  wait_until_caught_up();
+  EXPECT_EQ(restart_unproven({1})["reason"], "other_cause");
 }
 
 // CONSOLE-2. The console's dialog has only the frame to go by.

@@ -67,6 +67,21 @@ class EventExtraction : public testing::Test {
   bool takes_commands = true;
 };
 
+// LEAK-1. A recorded value that is still known is not passed on again.
+TEST_F(EventExtraction, RemembersNoRecordedSignalsForMuchOverAMinute) {
+  SignalReport report;
+  report.recorded.push_back({.cycle = Cycle{7}});
+  const auto is_passed_on = [&] {
+    extractor.observe_signals(Rig::unit, report);
+    return !extractor.take(take_snapshot(gateway.view(), Rig::schedule(), now(), utc()))
+                .signals.empty();
+  };
+  EXPECT_TRUE(is_passed_on());
+  EXPECT_FALSE(is_passed_on());
+  run(61s);
+  EXPECT_TRUE(is_passed_on());
+}
+
 TEST_F(EventExtraction, CountsASingleMissedCycleBetweenTwoReports) {
   for (int times = 0; times < 7; ++times) {
     takes_commands = false;

@@ -25,6 +25,7 @@ enum class Byte : std::uint8_t { durable, waiting, lost };
 struct Kernel {
   std::atomic<bool> follows_logs = false;
   std::atomic<bool> fails_syncs = false;
+  std::atomic<bool> fails_count_syncs = false;
   std::atomic<Duration> suspended{};
   std::atomic<Duration> tick_lag{};
   std::mutex mutex;
@@ -69,6 +70,10 @@ void note_if_count(int file) {
 }
 
 int sync_data(int file) {
+  if (kernel().fails_count_syncs && path_of(file).filename() == "audit.db.count") {
+    errno = EIO;
+    return -1;
+  }
   note_if_count(file);
   const bool fails = kernel().fails_syncs;
   const bool is_log = change_log(file, [&](std::vector<Byte>& log) {
@@ -110,6 +115,8 @@ ForgetfulDisk::~ForgetfulDisk() {
   kernel().follows_logs = false;
   kernel().fails_syncs = false;
 }
+
+void ForgetfulDisk::fail_count_syncs(bool fails) { kernel().fails_count_syncs = fails; }
 
 void ForgetfulDisk::fail_syncs(bool fails) { kernel().fails_syncs = fails; }
 

@@ -20,6 +20,7 @@ class ForgetfulDisk {
   ~ForgetfulDisk();
 
   static void fail_syncs(bool fails);
+  static void fail_count_syncs(bool fails);  // of the audit trail's count alone
 
   // Copies the folder as a reboot would find it.
   static void copy_durable(const std::filesystem::path& folder, const std::filesystem::path& to);

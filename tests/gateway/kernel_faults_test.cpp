@@ -150,6 +150,17 @@ TEST_F(APowerCut, HidesNoDamageToTheLastAuditEntryOfAnOnlyGateway) {
   EXPECT_TRUE(fs::exists(folder(0) / "audit.db.damaged"));
 }
 
+TEST_F(AFailedSync, OfTheTrailsCountIsNamedInTheAnswerOfAnOnlyGateway) {
+  const auto unsynced = [&](const char* name) {
+    const Answered answer = call(0, "POST", "tokens", {{"name", name}});
+    return std::string{header_in(answer.response.headers, "Unsynced")};
+  };
+  EXPECT_EQ(unsynced("scada"), "");
+  ForgetfulDisk::fail_count_syncs(true);
+  EXPECT_EQ(unsynced("historian"), "audit");
+  ForgetfulDisk::fail_count_syncs(false);
+}
+
 TEST_F(AFailedSync, IsNotMadeGoodByAnotherSync) {
   ASSERT_EQ(add("ada"), "saved");
   ForgetfulDisk::fail_syncs(true);

@@ -50,7 +50,7 @@ TEST_F(ATrip, CountsAgainstItsLawAfterAPowerCutHasHiddenItsCause) {
   });
   ASSERT_THAT(tripped(), testing::IsEmpty());
   ArrayView view = gateway.view();
-  view.set_witnessed_cause(0, StopCause::overspeed, false);
+  view.set_witnessed_cause(0, StopCause::overspeed, {});
   EXPECT_THAT(laws_in_service(view, schedule.config, now).most_used().tripped,
               testing::ElementsAre(0));
 }

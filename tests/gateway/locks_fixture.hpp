@@ -59,6 +59,7 @@ class MaintenanceLocks : public Site {
     report(turbine, [&](Report& it) {
       it.newest = newest;
       it.seal = seal;
+      if (!is_barred && is_stop(request.change)) it.saved_stop = {stop_id_of(array.cycle())};
       if (turbine_obeys) it.sample.feedback.locks = newest.locks;
       const StopId lost = request.lost_latch.value.value_or(it.relatched.value);
       if (it.configuration.format >= 13 && std::exchange(it.relatched.value, lost) != lost)

@@ -360,6 +360,19 @@ TEST_F(MonitoringOfASpare, ShowsItsTakeoverEverywhereUntilTheReplicasAreMovedBac
   EXPECT_THAT(history, HasSubstr("moved from host 3 to host 1"));
 }
 
+TEST_F(MonitoringOfASpare, TakesNoHostForReplacedWhoseReplicasAreReturningFromAnEarlierDrain) {
+  pass_recorded(10s);
+  for (const NodeId place : schedule.replicas_on(1)) {
+    for_unit(place.unit, [&](Replica& each) {
+      each.report.membership.drain = {
+          .since = cycle(), .evacuated_earlier = {static_cast<std::uint8_t>(1U << place.index)}};
+    });
+  }
+  replace_host_1();
+  pass_recorded(10s);
+  EXPECT_THAT(active_host_alarms(), testing::Not(testing::Contains(HasSubstr("replaced"))));
+}
+
 TEST_F(MonitoringOfASpare, KeepsAReplacedHostLostUntilItSendsAgain) {
   replace_host_1();
   const auto evaluation_if_reporting = [&](bool is_reporting) {

@@ -207,6 +207,38 @@ TEST_F(AThirdGateway, SendsAStopThatHasAnIdAsAnyOtherWould) {
   EXPECT_EQ(trail(2, "action=setpoints").at(0)["after"], change);
 }
 
+TEST_F(AThirdGateway, HasTheUnitLeaveAHigherLimitOutOfAStopThatHasAnId) {
+  for (const int other : {0, 1}) cut(other, 2);
+  ScriptedArray& array = machines[2].array;
+  for (const TurbineId id : every_turbine(2)) {
+    array.for_unit(id, [id](ScriptedArray::Replica& it) {
+      it.report.configuration.format = newest_format;
+      it.report.newest.version.revision = it.report.newest.version.revision + 1;
+      it.report.newest.setpoints.power_limit_w = 50'000 + id * 150'000;
+    });
+  }
+  revoke_without_it();
+  const Json order{{"turbines", {0, 1}},
+                   {"run", false},
+                   {"power_limit_w", 100'000},
+                   {"id", "00000000000000a1"},
+                   {"expires_cycle", array.cycle().value + 40}};
+  const Headers headers{{"Authorization", "Bearer " + token["token"].get<std::string>()}};
+  const auto answer = ask(2, {"POST", "/api/v1/setpoints", headers, order.dump()});
+  pass(100ms);
+  for (const TurbineId id : every_turbine(2)) {
+    array.for_unit(id, [&](ScriptedArray::Replica& it) {
+      const Request request = it.requests.at(0);
+      EXPECT_EQ(request.only_stop.value, id == 0);
+      array.say(it, Answer{.request = request.id,
+                           .outcome = Outcome::on_disk,
+                           .omission = {id == 0 ? Omission::overdue : Omission::none}});
+    });
+  }
+  ASSERT_TRUE(until([&] { return answer->status != 0; }));
+  EXPECT_THAT(answer->body["results"][0].dump(), testing::HasSubstr("revocation"));
+}
+
 TEST_F(AThirdGateway, StartsTurbinesWithOneOtherThatHasRestarted) {
   kill(0);
   kill(1);
@@ -251,6 +283,24 @@ TEST_F(AThirdGateway, TakesNoSlowerRampForTheSameExportLimitWhileItIsCutOff) {
   pass(2s);
   EXPECT_EQ(order(1), 503);
   EXPECT_EQ(order(1'000), taken);
+}
+
+TEST_F(AThirdGateway, KeepsNoRampThatItTookWhileItWasCutOffForLaterOrders) {
+  const auto ramp_at = [&](int gateway) {
+    return call(gateway, "GET", "export-limit").body["ramp_w_s"];
+  };
+  call(0, "POST", "export-limit", {{"limit_w", 900'000}, {"ramp_w_s", 500'000}});
+  for (const int other : {0, 1}) cut(other, 2);
+  revoke_without_it();
+  ASSERT_EQ(first_status(2, "export-limit", {{"limit_w", 800'000}, {"ramp_w_s", 1}}), taken);
+  pass(2s);
+  ASSERT_EQ(ramp_at(2), 1);
+  heal();
+  pass(3s);
+  const Answered later = call(0, "POST", "export-limit", {{"limit_w", 100'000}});
+  ASSERT_EQ(call(0, "GET", "export-limit").body["limit_w"], 100'000) << later.body;
+  pass(1s);
+  for (const int gateway : {0, 2}) EXPECT_EQ(ramp_at(gateway), 500'000);
 }
 
 TEST_F(AThirdGateway, TakesEveryOrderWithOneOtherOrOnceItIsTrusted) {

@@ -160,6 +160,7 @@ class RandomHistory {
         .sample = {.cycle = cycle_, .feedback = {.latch = unit_.latch, .run = run_}},
         .decided = cycle_,
         .newest = sealed.values,
+        .saved_stop = {state().last_stop},
         .restarts = state().restarts,
         .seal = sealed.seal,
         .is_seal_saved = true};

@@ -39,6 +39,7 @@ class AWitness : public testing::Test {
     return {.sample = {.cycle = unit.cycle, .feedback = {.latch = latch, .run = run}},
             .decided = unit.cycle,
             .newest = state().newest_setpoints(),
+            .saved_stop = {state().last_stop},
             .restarts = state().restarts,
             .seal = state().seal,
             .is_seal_saved = true};
@@ -196,6 +197,27 @@ TEST_F(AWitness, ObjectsToNoOrderThatAHeldUnitStillHas) {
   away = {};
   cold_start_from(state());
   EXPECT_FALSE(unit.is_held());
+}
+
+// TOOLS-7. An added turbine begins stopped, and its first order starts it unless it was told to
+// stop.
+TEST_F(AWitness, RetakesAStopThatTheEmptyDisksOfAnAddedTurbineHaveByDefault) {
+  order({.run = false});
+  SetpointState empty_disks;
+  empty_disks.in_force.setpoints.run = false;
+  cold_start_from(empty_disks);
+  confirm_at(0);
+  ASSERT_FALSE(unit.is_held());
+  EXPECT_TRUE(conflict_of(state(), {.change = {.run = true}, .seen = Revision{}}));
+}
+
+TEST_F(AWitness, ObjectsToAnotherHistoryThatHasItsStopOnlyByDefault) {
+  order({.run = false});
+  SetpointState other{.seal = {.top = state().seal.top + 100}};
+  other.configuration = state().configuration;
+  other.in_force.setpoints.run = false;
+  cold_start_from(other);
+  EXPECT_TRUE(unit.is_held());
 }
 
 TEST_F(AWitness, TakesOnlyWhatTwoDisksHave) {

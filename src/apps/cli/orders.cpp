@@ -97,12 +97,13 @@ struct SeenFlags {
 
 // Exits with 1 unless the change is saved.
 void submit_order(const OrderFlags& flags, const Change& change, const SeenFlags& seen = {},
-                  std::optional<StopCause> cause = {}) {
+                  std::optional<StopCause> cause = {}, GatewaySet left_out = {}) {
   // A submission finds the best gateway itself, and a stop must not wait for one that hangs.
   gateway::Client client{flags.access()};
   const auto submit_to = [&](const std::vector<TurbineId>& turbines) {
     gateway::Submission submission{turbines, change};
     submission.cause = cause;
+    submission.left_out = left_out;
     if (seen.revision) submission.seen.assign(turbines.size(), Revision{*seen.revision});
     if (const auto generation = gateway::generation_from(seen.generation)) {
       submission.seen_in.assign(turbines.size(), *generation);
@@ -201,6 +202,7 @@ void add_restart_command(CLI::App& app) {
     OrderFlags order;
     Cycle stop = gateway::the_latched_stop;
     bool unproven = false;
+    std::vector<unsigned> without_gateways;
   };
   const auto flags = std::make_shared<RestartFlags>();
   CLI::App* command = app.add_subcommand(
@@ -212,13 +214,23 @@ void add_restart_command(CLI::App& app) {
   command->footer("Example: tidal restart --turbine A07");
   flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
   CLI::App* turbines = command->get_option_group("Turbines");
-  turbines->add_flag("--unproven", flags->unproven,
-                     "Only those that restarted with no proof that they had no safe stop");
+  CLI::Option* unproven =
+      turbines->add_flag("--unproven", flags->unproven,
+                         "Only those that restarted with no proof that they had no safe stop");
+  command
+      ->add_option("--without-gateway", flags->without_gateways,
+                   "Do without this gateway, which may know of an earlier stop but cannot say")
+      ->check(CLI::Range(0U, unsigned{limits::gateways - 1}))
+      ->type_name("N")
+      ->needs(unproven);
   turbines->require_option(1, 2);
   turbines->get_option("--all")->excludes("--turbine");
   command->callback([flags] {
     const auto cause = flags->unproven ? std::optional{StopCause::unproven} : std::nullopt;
-    submit_order(flags->order, {.release_stop = flags->stop}, {}, cause);
+    GatewaySet left_out;
+    for (const unsigned each : flags->without_gateways)
+      left_out.insert(static_cast<GatewayIndex>(each));
+    submit_order(flags->order, {.release_stop = flags->stop}, {}, cause, left_out);
   });
 }
 

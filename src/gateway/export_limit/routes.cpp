@@ -35,7 +35,7 @@ void require_ready(const ArrayView& array, LocalTime now) {
 }
 
 // Whether the ramp of an order that raises no limit is sure to keep the target from being higher,
-// at any time, than it would have been. A new one must also serve to lower it, as it is kept.
+// at any time, than it would have been. A new one must also serve to lower it.
 bool ramp_only_restrains(const ExportStatus& before, std::int64_t limit_w, std::int64_t ramp_w_s) {
   if (before.state == ExportState::unknown) return false;
   if (ramp_w_s == before.ramp_w_s) return true;
@@ -112,7 +112,7 @@ LimitOrder with_kept_ramp(LimitOrder order, const ExportController& controller,
     const ExportOrder granted = array.turbine(id, now).allowance.value_or(Allowance{}).order;
     if (granted > controller.followed() && !history.stands(granted)) return order;
   }
-  order.ramp_w_s = history.ramp_w_s(controller.followed());
+  order.ramp_w_s = history.ramp_after_w_s(controller.followed());
   return order;
 }
 
@@ -126,6 +126,8 @@ LimitOrder order_of(const LedgerEntry& entry) {
                    .numbered = body.at("numbered"),
                    .given_in = body.value("given_in", Generations{})};
   if (body.contains("is_ramp_guessed")) order.ramp_w_s = 0;
+  if (body.contains("kept_ramp_w_s"))
+    order.kept_ramp_w_s = body["kept_ramp_w_s"].get<std::int64_t>();
   if (!body.at("limit_w").is_null()) order.limit_w = body["limit_w"].get<std::int64_t>();
   for (const Json& each : body.value("replaces", Json::array())) {
     order.replaces.push_back({each.get<std::uint64_t>()});
@@ -166,6 +168,8 @@ void KnownExportOrders::drop_replaced(LogSegment& segment) const {
     if (!is_export_order(row)) continue;
     LedgerEntry entry{.body = Json::parse(row.body)};
     entry.body["ramp_w_s"] = history_.ramp_w_s(ordinal_of(entry));
+    if (entry.body.contains("kept_ramp_w_s"))
+      entry.body["kept_ramp_w_s"] = history_.ramp_after_w_s(ordinal_of(entry));
     entry.body.erase("is_ramp_guessed");
     row.body = entry.body.dump();
   }
@@ -210,7 +214,7 @@ void ExportRoutes::post_order(const Call& call) {
   const ExportStatus before = controller_.status(array_, call.now);
   Fields fields{call.request.body};
   const std::optional<std::int64_t> limit_w = take_limit(fields, before.rated_w);
-  const auto ramp_w_s = fields.integer<std::int64_t>("ramp_w_s", 1, fastest_ramp_w_s);
+  auto ramp_w_s = fields.integer<std::int64_t>("ramp_w_s", 1, fastest_ramp_w_s);
   const std::optional<Json> seen = fields.take("if_order");
   fields.expect_no_more();
   if (seen && !seen->is_string()) reject("if_order", "must be the `order` that the status showed");
@@ -239,13 +243,19 @@ void ExportRoutes::post_order(const Call& call) {
                     "nothing was changed, as this gateway lacks an earlier order, and so does not "
                     "know how fast the limit may rise; give a ramp too, or try another gateway");
   }
-  const std::optional<LimitOrder> order =
+  // Or two orders could do what one may not: replace a fast ramp that is under way by a slower one.
+  if (call.may_be_revoked && !ramp_w_s && is_known &&
+      controller_.history().has_ramp_for_itself(controller_.followed())) {
+    ramp_w_s = before.ramp_w_s;
+  }
+  std::optional<LimitOrder> order =
       controller_.order_for(array_, limit_w, ramp_w_s, arrived, call.now);
   if (!order) {
     throw HttpError(HttpStatus::conflict,
                     "nothing was changed, as a newer order came while this one waited; see what "
                     "is in force");
   }
+  if (call.may_be_revoked && ramp_w_s) order->kept_ramp_w_s = 0;
 
   const auto values = [](std::optional<std::int64_t> limit, std::int64_t ramp) {
     return Json{{"export_limit_w", or_null(limit)}, {"ramp_w_s", ramp}};
@@ -255,7 +265,7 @@ void ExportRoutes::post_order(const Call& call) {
       {.action = "export_limit",
        .subject = "array",
        .before = is_known ? values(before.limit_w, before.ramp_w_s) : Json{},
-       .after = values(limit_w, ramp_w_s.value_or(before.ramp_w_s)),
+       .after = values(limit_w, ramp_w_s.value_or(controller_.kept_ramp_w_s(array_))),
        .is_curtailment = limit_w && !is_raise,
        .on_unlogged = [this] { --auditing_; }},
       [=, this, by = call.caller.name, respond = call.respond](const auto& conclude) {
@@ -268,8 +278,9 @@ void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, con
                              const AuditLog::Conclude& conclude) {
   --auditing_;
   Json entry = entry_of(with_kept_ramp(order, controller_, array_, loop_.now()), by);
+  if (order.kept_ramp_w_s) entry["kept_ramp_w_s"] = *order.kept_ramp_w_s;
   // An earlier release would read no rate as the default, so it is given the last one known here.
-  const std::int64_t known_w_s = controller_.history().ramp_w_s(controller_.followed());
+  const std::int64_t known_w_s = controller_.history().ramp_after_w_s(controller_.followed());
   if (entry["ramp_w_s"] == 0 && known_w_s > 0) {
     entry.update({{"ramp_w_s", known_w_s}, {"is_ramp_guessed", true}});
   }

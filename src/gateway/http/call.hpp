@@ -40,6 +40,7 @@ struct AuditEvent {
   // but is done without an entry on disk if the disk has failed.
   bool is_curtailment = false;
   std::function<void()> on_unlogged;  // called in place of the act, if that is refused
+  std::function<void()> on_unsynced;  // called before the answer, if no disk has the entry by then
   std::string who;                    // Call::audit fills in these two
   std::string from;                   // a network address
 };

@@ -123,6 +123,10 @@ struct HttpResponse {
   std::string caller;                    // set by the router; empty if anonymous
 };
 
+// The header of an answer that could wait no longer for what these ledgers record of its call.
+inline constexpr const char* unsynced_header = "Unsynced";
+void note_unsynced(Headers& headers, std::string_view ledger);
+
 // Called exactly once, at once or later.
 using Respond = std::function<void(HttpResponse)>;
 

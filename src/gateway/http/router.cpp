@@ -113,7 +113,8 @@ Headers Origins::headers_for(const HttpRequest& request) const {
   const std::string_view origin = header_in(request.headers, "Origin");
   if (!origins_.contains(origin)) return headers;
   headers.emplace_back("Access-Control-Allow-Origin", origin);
-  headers.emplace_back("Access-Control-Expose-Headers", "Retry-After, Idempotent-Replayed");
+  headers.emplace_back("Access-Control-Expose-Headers",
+                       "Retry-After, Idempotent-Replayed, Unsynced");
   if (request.method == "OPTIONS") {
     headers.insert(headers.end(), {{"Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE"},
                                    {"Access-Control-Allow-Headers",
@@ -224,6 +225,7 @@ void Router::attempt(const HttpRequest& request, const CallDeadline& deadline,
       answer(*exchange,
              HttpError{HttpStatus::service_unavailable, no_disk_for_the_trail, 1s}.response());
     };
+    event.on_unsynced = [exchange] { note_unsynced(exchange->headers, "audit"); };
     exchange->awaits_trail = event.is_stop;
     trail_.perform(event, [=, this, begun = loop_.now()](const auto& conclude) {
       if (!has_hung_since(advanced_)) *uncounted = loop_.now() - std::max(begun, woken_);

@@ -349,7 +349,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
       unit.witnessed_cause != StopCause::none && unit.witnessed_cause != StopCause::unproven) {
     view.earlier_cause = unit.witnessed_cause;
   }
-  view.awaits_earlier_cause = unit.awaits_earlier_cause;
+  view.awaited_for_cause = unit.awaited_for_cause;
   // The law knows nothing of a safe stop, and keeps trying to start a braked rotor.
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);

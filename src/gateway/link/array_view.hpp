@@ -157,7 +157,7 @@ struct TurbineView {
   bool stops_often = false;          // as far as this gateway has observed
   // Of a stop that a gateway last saw latched, and that has come back as `unproven`.
   std::optional<StopCause> earlier_cause;
-  bool awaits_earlier_cause = false;  // a gateway that may know of one has yet to answer
+  GatewaySet awaited_for_cause;  // these may know of one, and have yet to answer
   ColdStartBlock blocked_by = ColdStartBlock::none;
   // If it is blocked, the newest setpoints among the replicas that a forced cold start would use.
   VersionedSetpoints best_available;
@@ -278,9 +278,9 @@ class ArrayView {
   void observe_path(HostId host, SilentNetworks silent, LocalTime arrived);
   [[nodiscard]] std::optional<SilentNetworks> silent_networks_to(HostId host, LocalTime now) const;
 
-  void set_witnessed_cause(TurbineId turbine, StopCause cause, bool awaits_earlier) {
+  void set_witnessed_cause(TurbineId turbine, StopCause cause, GatewaySet awaited) {
     units_[turbine].witnessed_cause = cause;
-    units_[turbine].awaits_earlier_cause = awaits_earlier;
+    units_[turbine].awaited_for_cause = awaited;
   }
   // This gateway has passed on another's answer, so it must show no earlier revision from now on.
   void note_acknowledged(TurbineId turbine, GenerationId generation, Revision revision);
@@ -375,7 +375,7 @@ class ArrayView {
     bool awaits_export_limit = false;
     bool is_flow_bad = false;
     StopCause witnessed_cause = StopCause::none;
-    bool awaits_earlier_cause = false;
+    GatewaySet awaited_for_cause;
     Sample sample;
     LocalTime sample_taken;                       // at the earliest
     std::optional<std::uint32_t> released_stops;  // in the last sample that was current

@@ -51,7 +51,7 @@ bool is_on_spare(NodeId replica, const TurbineView& view) {
 }
 
 // A disk may have broken since the drain that a job found, and only a decision tests the disks.
-bool awaits_repeat(std::optional<Cycle> found, const TurbineView& view, DrainCaller caller) {
+bool awaits_repeat(std::optional<Cycle> found, const TurbineView& view, const DrainCaller& caller) {
   return found == view.drain.since && caller.owner != DrainOwner{};
 }
 
@@ -257,6 +257,14 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
   return finish_undrain(job, std::move(waiting), std::move(kept), overdue);
 }
 
+bool carry_on(DrainJob& job, const ArrayView& array, LocalTime now, Orders& orders) {
+  note_decisions(job, array, now);
+  if (job.draining) return poll_drain(job, array, now, orders);
+  job.has_undrained = job.has_undrained || poll_undrain(job, array, now, orders);
+  return job.has_undrained &&
+         (job.result.outcome != DrainOutcome::done || !waits_for_moves(job, array, now));
+}
+
 bool may_use(TurbineId turbine, HostId host, const Schedule& schedule) {
   const auto is_planned = [&](const ReplicaPlan& replica) { return replica.host == host; };
   return schedule.is_spare(host) ||
@@ -266,16 +274,19 @@ bool may_use(TurbineId turbine, HostId host, const Schedule& schedule) {
 }  // namespace
 
 bool DrainJob::poll(const ArrayView& array, LocalTime now, Orders& orders) {
-  note_decisions(*this, array, now);
-  if (draining) return poll_drain(*this, array, now, orders);
-  has_undrained = has_undrained || poll_undrain(*this, array, now, orders);
-  return has_undrained &&
-         (result.outcome != DrainOutcome::done || !waits_for_moves(*this, array, now));
+  if (result.outcome == DrainOutcome::refused || !caller.deadline.is_abandoned())
+    return carry_on(*this, array, now, orders);
+  Orders unsent;
+  const bool is_finished = carry_on(*this, array, now, unsent);
+  if (unsent.empty()) return is_finished;
+  result = {result.ticket, DrainOutcome::unknown};
+  for (const auto& each : unsent) result.obstacles.push_back({each.first, ObstacleKind::no_answer});
+  return true;
 }
 
 Ticket Drainer::begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now,
                       DrainCaller caller, std::optional<HostId> host) {
-  DrainJob job{.host = host, .caller = caller, .draining = draining, .since = now};
+  DrainJob job{.host = host, .caller = std::move(caller), .draining = draining, .since = now};
   for (const NodeId replica : replicas) job.tasks.push_back({replica});
   return add(std::move(job), now);
 }

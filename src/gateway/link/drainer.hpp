@@ -3,7 +3,8 @@
 // Each unit decides for itself whether it can spare a replica, so no race between gateways can
 // drain two of its three. A gateway only asks, and reads the decisions from the reports. If any
 // unit refuses, the drain is rolled back in the others. No job ends a drain that may be later than
-// itself, since that one's host may be switched off.
+// itself, since that one's host may be switched off. A caller who has left may order the opposite
+// elsewhere, so that job then sends nothing but a rollback that it has begun.
 //
 // A unit keeps one drained host, and moves no replica to it. From format 13 on that may be a host
 // that it could use but does not: an idle spare, or a host from which a spare has taken over.
@@ -20,6 +21,7 @@
 
 #include <vector>
 
+#include "gateway/link/call_deadline.hpp"
 #include "gateway/link/job_list.hpp"
 
 namespace tidal::gateway {
@@ -68,6 +70,7 @@ struct DrainCaller {
   bool in_place = false;         // a drain then uses no spare
   bool awaits_moves = false;     // there is a host for the replicas to move to
   std::uint32_t owner_rest = 0;  // as in a Drain
+  CallDeadline deadline;         // only its sender counts, as a job has its own timeouts
 };
 
 struct DrainJob {

@@ -113,6 +113,10 @@ std::optional<std::int64_t> target_by_caps(std::span<const TurbineView> turbines
   return std::llround(sum_w / export_aim);
 }
 
+std::int64_t or_default_ramp(std::int64_t named_w_s, std::int64_t rated_w) {
+  return named_w_s > 0 ? named_w_s : std::max<std::int64_t>(rated_w / full_ramp_s, 1);
+}
+
 // The law is told its cap, and sheds down to that at the default ramp.
 double shedding_w_s() { return power_ramp_w_s({}); }
 
@@ -592,8 +596,11 @@ std::int64_t ExportController::rated_w(const ArrayView& array) {
 }
 
 std::int64_t ExportController::ramp_w_s(const ArrayView& array) const {
-  return order_.ramp_w_s > 0 ? order_.ramp_w_s
-                             : std::max<std::int64_t>(rated_w(array) / full_ramp_s, 1);
+  return or_default_ramp(order_.ramp_w_s, rated_w(array));
+}
+
+std::int64_t ExportController::kept_ramp_w_s(const ArrayView& array) const {
+  return or_default_ramp(history_.ramp_after_w_s(followed_), rated_w(array));
 }
 
 // The gateway that acts keeps the ramp, and the others read it from the freshest allowance. A

@@ -76,6 +76,8 @@ class ExportController {
                                    std::optional<std::int64_t> limit_w) const;
   // False if this gateway lacks an order that may have named another ramp rate.
   [[nodiscard]] bool knows_ramp(const ArrayView& array) const;
+  // That of a new order which names none.
+  [[nodiscard]] std::int64_t kept_ramp_w_s(const ArrayView& array) const;
 
   // An order that ramps from where the farm is now. Without a ramp rate it keeps the last order's.
   // None if another order was given after this one arrived.

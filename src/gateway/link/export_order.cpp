@@ -61,7 +61,9 @@ std::optional<std::int32_t> share_of(const LimitOrder& order, TurbineId numbered
 void OrderHistory::add(const LimitOrder& order) {
   standing_[order.ordinal] = order;
   added_.insert(order.ordinal);
-  if (order.ramp_w_s > 0) named_ramps_w_s_[order.ordinal] = order.ramp_w_s;
+  const std::int64_t kept_w_s = order.kept_ramp_w_s.value_or(order.ramp_w_s);
+  if (kept_w_s > 0) named_ramps_w_s_[order.ordinal] = kept_w_s;
+  if (order.kept_ramp_w_s) own_ramps_w_s_[order.ordinal] = order.ramp_w_s;
   if (!is_replaced(order.ordinal)) unnamed_.insert(order.ordinal);
   for (const ExportOrder named : order.replaces) {
     replaced_.insert(named);
@@ -97,6 +99,10 @@ LimitOrder OrderHistory::in_force() const {
 }
 
 std::int64_t OrderHistory::ramp_w_s(ExportOrder order) const {
+  return has_ramp_for_itself(order) ? own_ramps_w_s_.at(order) : ramp_after_w_s(order);
+}
+
+std::int64_t OrderHistory::ramp_after_w_s(ExportOrder order) const {
   return std::prev(named_ramps_w_s_.upper_bound(order))->second;
 }
 

@@ -33,6 +33,8 @@ struct LimitOrder {
   std::size_t in_service = 0;
   TurbineId numbered = 0;  // TurbineNumbers::count
   Generations given_in;    // those of a few units, which is enough to tell histories apart
+  // If set, its own ramp is for it alone. Later orders keep this rate, or with zero the one before.
+  std::optional<std::int64_t> kept_ramp_w_s;
 };
 
 // An ordinal begins with a tick, which is above that of any order that its gateway has seen. It
@@ -67,8 +69,13 @@ class OrderHistory {
   // The lowest under the last ordinal, or units with a conflicting share would refuse it.
   [[nodiscard]] LimitOrder in_force() const;
 
-  // The rate that this order names, or else the last one named before it. Zero if there is none.
+  // The rate that this order names, or else the one that it keeps. Zero if there is none.
   [[nodiscard]] std::int64_t ramp_w_s(ExportOrder order) const;
+  // The rate of the next order, if that names none.
+  [[nodiscard]] std::int64_t ramp_after_w_s(ExportOrder order) const;
+  [[nodiscard]] bool has_ramp_for_itself(ExportOrder order) const {
+    return own_ramps_w_s_.contains(order);
+  }
   // Some order names one that is missing here, and that may have named a later rate.
   [[nodiscard]] bool has_gap_after_last_ramp() const;
 
@@ -92,6 +99,7 @@ class OrderHistory {
 
   std::map<ExportOrder, LimitOrder> standing_;
   std::map<ExportOrder, std::int64_t> named_ramps_w_s_{{ExportOrder{}, 0}};
+  std::map<ExportOrder, std::int64_t> own_ramps_w_s_;  // that no later order keeps
   std::set<ExportOrder> added_;
   std::set<ExportOrder> replaced_;
   std::set<ExportOrder> unnamed_;

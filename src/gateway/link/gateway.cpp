@@ -80,17 +80,29 @@ bool is_remembered(const TurbineResult& result) {
   return result.outcome == RequestOutcome::saved || result.reason == Reason::one_disk;
 }
 
+GatewaySet awaited_by(const Submission& restart, const TurbineView& view) {
+  return restart.cause ? view.awaited_for_cause.without(restart.left_out) : GatewaySet{};
+}
+
 // For a refusal that a fuller request might not have met.
 std::string advice_on(const TurbineResult& result, const Submission& submission,
-                      std::size_t position) {
+                      std::size_t position, const TurbineView& view) {
   if (result.reason == Reason::stopped_since && !is_first_attempt(submission) &&
       submission.known_stops.empty()) {
     return "what may be a repeat lifts only the stops that it names; look at the turbine, and send "
            "a new order with its known_stops from /api/v1/cycles";
   }
-  if (result.reason == Reason::unheard && submission.cause) {
-    return "the turbine, or a gateway that may know of an earlier cause, has not answered; bring "
-           "it back, or look at the turbine and restart it by name";
+  if (const GatewaySet awaited = awaited_by(submission, view);
+      result.reason == Reason::unheard && !awaited.empty()) {
+    const std::string first = std::to_string(std::countr_zero(awaited.bits));
+    return "gateway " + first +
+           " may know of an earlier cause, and has not answered; bring it back or upgrade it, or "
+           "check the turbine and add --without-gateway " +
+           first;
+  }
+  if (submission.only_restrains && result.outcome == RequestOutcome::saved &&
+      result.reason == Reason::expired) {
+    return "this gateway raises no limit, as it may have missed a revocation";
   }
   if (!result.current || submission.seen.empty()) return {};
   const GenerationId named =
@@ -315,7 +327,7 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   if (is_deciding(report) || report.sample.cycle >= view_.turbine(turbine, now).sample.cycle) {
     witness_.on_sample(turbine, report, is_deciding(report));
     view_.set_witnessed_cause(turbine, witness_.latch(turbine).cause(),
-                              witness_.awaits_a_cause(turbine));
+                              witness_.awaited_for_a_cause(turbine));
   }
   if (!is_deciding(report)) return;
   if (report.is_seal_saved) witness_.on_saved(replica, state);
@@ -660,6 +672,8 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
                              const TurbineView& view) const {
   Request request{pending.result.id, subrequest.expiry, pending.submission.change};
   request.lost_latch = {pending.submission.lost_latch};
+  request.only_stop = {pending.submission.only_restrains &&
+                       raises_a_limit(view.newest.setpoints, request.change)};
   if (subrequest.reissued_as != RequestId{}) request.id = subrequest.reissued_as;
   if (!pending.submission.seen.empty()) request.seen = pending.submission.seen[subrequest.position];
   if (!pending.submission.seen_in.empty()) {
@@ -701,7 +715,7 @@ void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
   const bool is_abandoned = submissions_.at(entry->first.second).submission.deadline.is_abandoned();
   // A stop outlasts its sender and its first expiry, but the limits beside it do not.
   if (is_stop(subrequest.request->change) && !is_bare_stop(subrequest.request->change))
-    subrequest.request->only_stop = {is_abandoned || subrequest.reissues > 0};
+    subrequest.request->only_stop.value |= is_abandoned || subrequest.reissues > 0;
   // Once its sender has left, a change is sent only when it can no longer apply, for its outcome.
   const bool may_send = is_stop(subrequest.request->change) || !is_abandoned ||
                         has_decided_past(subrequest.request->expiry, entry->first.first, view_);
@@ -740,11 +754,11 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
   if (subrequest.request && is_first_attempt(pending.submission)) {
     result.released_stop = subrequest.request->change.release_stop.value_or(Cycle{});
   }
-  if (result.has_expired() && is_for_other_law(pending.submission.change,
-                                               view_.turbine(turbine, subrequest.due).law, laws_)) {
+  const TurbineView view = view_.turbine(turbine, subrequest.due);
+  if (result.has_expired() && is_for_other_law(pending.submission.change, view.law, laws_)) {
     result.reason = Reason::other_law;
   }
-  const std::string advice = advice_on(result, pending.submission, subrequest.position);
+  const std::string advice = advice_on(result, pending.submission, subrequest.position, view);
   if (!advice.empty()) {
     result.detail += (result.detail.empty() ? "" : "; ") + advice;
   }
@@ -788,7 +802,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   if (subrequest.has_hung && !outlasts_hang) return Reason::expired;
   const TurbineView view = view_.turbine(turbine, now);
   if (has_other_cause(submission, view)) return Reason::other_cause;
-  if (submission.cause && view.awaits_earlier_cause) return Reason::unheard;
+  if (!awaited_by(submission, view).empty()) return Reason::unheard;
   // A retry is sent even without a majority, since the remaining replicas may know its outcome. So
   // is a stop, while the turbine may still resume by itself.
   if (is_first_attempt(submission) && view_.is_known_to_lack_majority(turbine, now) &&

@@ -76,7 +76,10 @@ struct Submission {
   CallDeadline deadline;
   // Of a restart: it skips each turbine whose stop has another cause.
   std::optional<StopCause> cause;
+  GatewaySet left_out;               // whose knowledge of an earlier cause it does without
   std::optional<StopId> lost_latch;  // see Request
+  // Of a stop whose sender may have been shut out. The unit leaves out limits that would rise.
+  bool only_restrains = false;
 };
 
 enum class Reason : std::uint8_t {

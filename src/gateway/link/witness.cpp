@@ -28,10 +28,6 @@ bool lacks_a_lock(const SealedState& state, const WitnessEntry& entry) {
   return !std::ranges::all_of(entry.locks(), [&](LockId id) { return locks.holds(id); });
 }
 
-bool lacks_the_stop(const SealedState& state, const WitnessEntry& entry) {
-  return state.values.setpoints.run && !entry.values.setpoints.run;
-}
-
 bool lacks_a_limit(const SealedState& state, const WitnessEntry& entry) {
   const Setpoints& present = state.values.setpoints;
   const Setpoints& witnessed = entry.values.setpoints;
@@ -73,10 +69,10 @@ bool has_other_law(const SealedState& state, const WitnessEntry& entry) {
   return (is_of_a_state || entry.law != Hash{}) && entry.law != state.law;
 }
 
-bool lacks_an_order(const SealedState& state, const WitnessEntry& entry) {
-  return lacks_a_lock(state, entry) || lacks_the_stop(state, entry) ||
-         lacks_a_limit(state, entry) || has_higher_share(state.values, entry.values) ||
-         has_other_law(state, entry) || missing_tuning(state, entry) != Tuning{};
+bool lacks_a_value(const SealedState& state, const WitnessEntry& entry) {
+  return lacks_a_lock(state, entry) || lacks_a_limit(state, entry) ||
+         has_higher_share(state.values, entry.values) || has_other_law(state, entry) ||
+         missing_tuning(state, entry) != Tuning{};
 }
 
 bool has_passed(const SealedState& state, HistoryPoint point) {
@@ -182,6 +178,13 @@ Locks WitnessEntry::locks() const {
 
 // ---- The rule ----
 
+// An added turbine is stopped by default. That is no order, so its first order would start it.
+bool Witness::lacks_the_stop(const SealedState& state, const Unit& unit) {
+  const GenerationId present = state.values.generation_id;
+  const bool has_had_none = unit.reported_in == present && unit.stopped_in != present;
+  return (state.values.setpoints.run || has_had_none) && !unit.entry.values.setpoints.run;
+}
+
 bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
   const WitnessEntry& entry = unit.entry;
   const Mark mark = state.seal.mark_for(self_);
@@ -190,7 +193,8 @@ bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
   if (entry.is_inherited) return entry.seal.top >= mark && lacks_a_lock(state, entry);
   const bool is_of_other_branch = state.seal.owes(self_) && !(has_passed(state, entry.taken_in) &&
                                                               has_passed(state, entry.added_in));
-  if (is_of_other_branch) return entry.seal.top > mark || lacks_an_order(state, entry);
+  if (is_of_other_branch)
+    return entry.seal.top > mark || lacks_the_stop(state, unit) || lacks_a_value(state, entry);
   if (entry.taken_in.generation == GenerationId{}) return entry.seal.top > mark;
   // Within the entry's own generation, only a disk that lags can be.
   return state.values.generation_id == entry.taken_in.generation &&
@@ -372,6 +376,9 @@ void Witness::update_latch(Unit& unit, const auto& update) {
 
 void Witness::on_sample(TurbineId turbine, const Report& report, bool is_deciding) {
   Unit& unit = at(turbine);
+  if (is_deciding) unit.reported_in = report.newest.generation_id;
+  if (is_deciding && report.saved_stop.stop != StopId{})
+    unit.stopped_in = report.newest.generation_id;
   const ReportStanding standing{is_deciding, is_behind(unit.decided, unit),
                                 is_on_history_of_latch(unit)};
   update_latch(unit, [&](WatchedLatch& latch) { latch.observe(report, standing); });
@@ -391,7 +398,7 @@ void Witness::on_cause(TurbineId turbine, GatewayIndex gateway, Cycle since, Sto
 }
 
 // An engineer who leaves a gateway out gives up what that one knows.
-bool Witness::awaits_a_cause(TurbineId turbine) const {
+GatewaySet Witness::awaited_for_a_cause(TurbineId turbine) const {
   const Unit& unit = of(turbine);
   const Seal& seal = unit.decided.seal;
   GatewaySet needed;
@@ -399,7 +406,8 @@ bool Witness::awaits_a_cause(TurbineId turbine) const {
     if (!seal.owes(each) || !seal.vouched.contains(each)) needed.insert(each);
   }
   if (is_loaded_) needed.erase(self_);
-  return !(is_loaded_ && unit.latch.has_missed_nothing()) && !unit.latch.unheard_of(needed).empty();
+  return is_loaded_ && unit.latch.has_missed_nothing() ? GatewaySet{}
+                                                       : unit.latch.unheard_of(needed);
 }
 
 bool Witness::runs_without_its_latch(TurbineId turbine) const {
@@ -430,7 +438,7 @@ std::optional<Change> Witness::retaking(TurbineId turbine) const {
       unit.latch.shown().cause == StopCause::unproven && unit.latch.cause() != StopCause::unproven;
   if ((unit.latch.is_absent() || hides_a_cause) && present.run) change.run = false;
   if (has_lost_orders && !unit.entry.is_inherited) {
-    if (lacks_the_stop(unit.decided, unit.entry)) change.run = false;
+    if (lacks_the_stop(unit.decided, unit)) change.run = false;
     if (witnessed.power_limit_w < present.power_limit_w) {
       change.power_limit_w = witnessed.power_limit_w;
     }

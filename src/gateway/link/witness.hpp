@@ -143,8 +143,8 @@ class Witness {
   [[nodiscard]] const WatchedLatch& latch(TurbineId turbine) const { return of(turbine).latch; }
   // As WatchedLatch::hear.
   void on_cause(TurbineId turbine, GatewayIndex gateway, Cycle since, StopCause cause);
-  // Whether a gateway that may know of an earlier cause of an `unproven` stop has yet to say so.
-  [[nodiscard]] bool awaits_a_cause(TurbineId turbine) const;
+  // Those that may know of an earlier cause of an `unproven` stop, and have yet to say so.
+  [[nodiscard]] GatewaySet awaited_for_a_cause(TurbineId turbine) const;
 
   // The turbine has lost a latch, and its unit takes no objection. A request must restore it.
   [[nodiscard]] bool runs_without_its_latch(TurbineId turbine) const;
@@ -202,12 +202,15 @@ class Witness {
     Lineage of_entry, of_present;
     Format format = 0;
     bool has_objected = false;    // since this gateway started
+    GenerationId reported_in{};   // the last of which a deciding replica has reported
+    GenerationId stopped_in{};    // the last that has shown a stop which was an order
     VersionedSetpoints recorded;  // the last that two disks had
     // Of the last saved state that owed this gateway and was not behind.
     std::optional<GenerationId> checked_generation;
     Mark checked_top;
   };
 
+  [[nodiscard]] static bool lacks_the_stop(const SealedState& state, const Unit& unit);
   [[nodiscard]] bool is_on_history_of_latch(const Unit& unit) const;
   [[nodiscard]] bool has_lost_latch(const Unit& unit) const;
   [[nodiscard]] bool has_only_gone_back(const Unit& unit) const;

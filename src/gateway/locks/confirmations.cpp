@@ -52,14 +52,6 @@ Json parameters_in(const Setpoints& setpoints, const Change& named) {
 
 }  // namespace
 
-std::vector<int> numbers_in(GatewaySet gateways) {
-  std::vector<int> numbers;
-  for (GatewayIndex gateway = 0; gateway < limits::gateways; ++gateway) {
-    if (gateways.contains(gateway)) numbers.push_back(gateway);
-  }
-  return numbers;
-}
-
 Confirmations::Confirmations(Router& router, Gateway& gateway, const EventLoop& loop,
                              AuditLog& trail, OrderRoutes& orders, const LockTable& table)
     : gateway_(gateway),

@@ -73,7 +73,4 @@ class Confirmations {
   std::list<ConfirmOrder> orders_;
 };
 
-// Their numbers, in order.
-std::vector<int> numbers_in(GatewaySet gateways);
-
 }  // namespace tidal::gateway

@@ -16,12 +16,11 @@ constexpr Duration stop_pause = 500ms;
 }  // namespace
 
 LostLatches::LostLatches(Gateway& gateway, const EventLoop& loop, AuditLog& trail,
-                         Dispatcher& dispatcher, const Ledger& ledger, PeerTransport transport)
+                         Dispatcher& dispatcher, PeerTransport transport)
     : gateway_(gateway),
       loop_(loop),
       trail_(trail),
       dispatcher_(dispatcher),
-      ledger_(ledger),
       transport_(std::move(transport)) {}
 
 void LostLatches::advance() {
@@ -46,12 +45,6 @@ void LostLatches::ask(GatewayIndex other) {
     return !witness_.latch(turbine).unheard_of(GatewaySet::first(limits::gateways)).contains(other);
   });
   if (turbines.empty()) return;
-  // A build of format 12 knows no such question, so to wait would not bring its answer.
-  if (ledger_.is_in_touch(other) && ledger_.format_of(other) < 13) {
-    for (const TurbineId turbine : turbines)
-      witness_.on_cause(turbine, other, witness_.latch(turbine).note().since, StopCause::unproven);
-    return;
-  }
   next_question_[other] = LocalTime::max();
   transport_(other, std::string{prefix} + Json(turbines).dump(),
              std::bind_front(&LostLatches::take_reply, this, other));

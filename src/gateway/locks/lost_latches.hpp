@@ -2,8 +2,11 @@
 // held (gateway/link/watched_latch.hpp).
 //
 // If an `unproven` stop has taken its place, only another gateway may have seen the cause. So each
-// gateway asks the others. If nothing has, the turbine would run, so it is switched off, and its
-// unit makes it latch again.
+// gateway asks the others. One that gives no answer, being away or of a release that knows no such
+// question, is awaited unless a restart leaves it out by name.
+//
+// If nothing has taken its place, the turbine would run, so it is switched off, and its unit makes
+// it latch again.
 #pragma once
 
 #include <map>
@@ -17,7 +20,7 @@ class LostLatches {
   static constexpr std::string_view prefix = "latches ";  // of its messages
 
   LostLatches(Gateway& gateway, const EventLoop& loop, AuditLog& trail, Dispatcher& dispatcher,
-              const Ledger& ledger, PeerTransport transport);
+              PeerTransport transport);
 
   void advance();
 
@@ -34,7 +37,6 @@ class LostLatches {
   const EventLoop& loop_;
   AuditLog& trail_;
   Dispatcher& dispatcher_;
-  const Ledger& ledger_;
   PeerTransport transport_;
   LocalTime next_turn_ = LocalTime::min();
   // When each may be tried again. That is never, while an attempt is under way.

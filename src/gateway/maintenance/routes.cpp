@@ -206,6 +206,7 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
   const std::string place = call.text("place").value_or("");
   DrainCaller caller = owner_for(call);
   caller.forces = !draining && call.number("force", 0, 1) == 1;
+  caller.deadline = call.deadline;
   caller.in_place = draining && call.number("in_place", 0, 1) == 1;
   const HostSnapshot before = monitoring_.snapshot().hosts[host];
   nlohmann::json after{{"drained_replicas", draining ? before.own_replicas() : 0}};
@@ -236,7 +237,8 @@ void MaintenanceRoutes::run_drain(HostId host, bool draining, DrainCaller caller
                                   std::function<void(const DrainResult&)> done) {
   const LocalTime now = loop_.now();
   const std::vector<NodeId> replicas = replicas_of_host(host, array_, monitoring_.schedule(), now);
-  drains_[gateway_.drainer().begin(replicas, draining, now, caller, host)] = std::move(done);
+  drains_[gateway_.drainer().begin(replicas, draining, now, std::move(caller), host)] =
+      std::move(done);
 }
 
 void MaintenanceRoutes::answer_drain(HostId host, bool draining, const Respond& respond,

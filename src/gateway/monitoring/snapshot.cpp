@@ -85,7 +85,7 @@ void count_drain(Snapshot& snapshot, const Drain& drain, const UnitHosts& replic
 bool is_away_for_drain(ReplicaIndex index, const TurbineView& turbine, Duration cycle_length) {
   constexpr Duration longest_return = 30s;
   const Drain& drain = turbine.drain;
-  return drain.evacuated == index &&
+  return drain.is_evacuated(index) &&
          (drain.subject() == index ||
           (turbine.cycle - drain.since) * cycle_length < longest_return);
 }

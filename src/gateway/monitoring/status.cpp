@@ -9,7 +9,8 @@
 
 #include "gateway/http/fields.hpp"
 #include "gateway/link/shown_readings.hpp"
-#include "gateway/locks/confirmations.hpp"
+#include "gateway/locks/lock_table.hpp"
+#include "gateway/orders/json.hpp"
 #include "gateway/orders/setpoints.hpp"
 #include "os/this_build.hpp"
 

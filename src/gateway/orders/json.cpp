@@ -218,8 +218,11 @@ Submission parse_restart(std::string_view body, const TurbineNumbers& turbines) 
     cause = named(given->is_string() ? given->get<std::string>() : "", StopCause::none);
     if (cause == StopCause::none) reject("cause", "must be the cause of a stop, such as unproven");
   }
+  const GatewaySet left_out = take_gateways(fields, limits::gateways);
+  if (!cause && !left_out.empty()) reject("without_gateways", "must come with a cause");
   Submission submission = complete(fields, {.release_stop = stop}, turbines);
   submission.cause = cause;
+  submission.left_out = left_out;
   return submission;
 }
 
@@ -241,6 +244,14 @@ GatewaySet take_gateways(Fields& fields, GatewayIndex gateways) {
   GatewaySet named;
   for (const GatewayIndex gateway : given) named.insert(gateway);
   return named;
+}
+
+std::vector<int> numbers_in(GatewaySet gateways) {
+  std::vector<int> numbers;
+  for (GatewayIndex gateway = 0; gateway < limits::gateways; ++gateway) {
+    if (gateways.contains(gateway)) numbers.push_back(gateway);
+  }
+  return numbers;
 }
 
 ForcedColdStart parse_forced_cold_start(std::string_view body, GatewayIndex gateways) {
@@ -276,6 +287,7 @@ std::string to_json(const Submission& submission) {
     body["stop"] = change.release_stop->value;
   }
   if (submission.cause) body["cause"] = name_of(*submission.cause);
+  if (!submission.left_out.empty()) body["without_gateways"] = numbers_in(submission.left_out);
   if (const std::optional<RequestLabel>& label = submission.label) {
     body["id"] = to_text(label->id);
     for (const Cycle expiry : label->expiries) body["expires_cycle"].push_back(expiry.value);

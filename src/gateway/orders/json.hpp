@@ -18,6 +18,7 @@ std::vector<TurbineId> take_turbines(Fields& fields, const TurbineNumbers& turbi
 std::vector<KnownStops> take_known_stops(Fields& fields, std::size_t count);
 std::vector<GenerationId> take_generations(Fields& fields, std::size_t count);  // if_generation
 GatewaySet take_gateways(Fields& fields, GatewayIndex gateways);                // without_gateways
+std::vector<int> numbers_in(GatewaySet gateways);                               // in order
 Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,
                            const Ratings& ratings);
 Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines,

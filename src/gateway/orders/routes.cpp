@@ -89,10 +89,12 @@ AuditEvent audit_event_of(const std::string& action, const Submission& submissio
     before.push_back(view.has_setpoints ? values_json(view.newest.setpoints, submission.change)
                                         : Json{});
   }
+  Json after = values_json(submission.change);
+  if (!submission.left_out.empty()) after["without_gateways"] = numbers_in(submission.left_out);
   return {.action = action,
           .turbines = submission.turbines,
           .before = shortened(before),
-          .after = values_json(submission.change),
+          .after = after,
           .is_stop = is_stop(submission.change),
           .is_curtailment = is_curtailment};
 }
@@ -177,9 +179,8 @@ std::optional<Submission> OrderRoutes::part_to_take(const Submission& order, con
       if (!idempotency_.is_misused(keyed_call_of(call, part).value_or(*whole))) return part;
     }
   }
-  // Every gateway must send one body under one id, and a stop is never refused.
-  const bool stays_whole = order.label && is_stop(order.change);
-  if (!call.may_be_revoked || stays_whole || only_restrains(order, gateway_.view(), call.now))
+  if (!call.may_be_revoked || order.only_restrains ||
+      only_restrains(order, gateway_.view(), call.now))
     return std::nullopt;
   Submission part = restraining_part(order, gateway_.view(), call.now);
   // A key that stands for the whole order cannot stand for a part of it too.
@@ -192,6 +193,8 @@ std::optional<Submission> OrderRoutes::part_to_take(const Submission& order, con
 
 void OrderRoutes::post_order(const std::string& action, Submission submission, const Call& call) {
   Respond respond = call.respond;
+  // Every gateway must send one body under one id, so only the unit can take such a stop apart.
+  submission.only_restrains = call.may_be_revoked && submission.label && is_stop(submission.change);
   if (std::optional<Submission> part = part_to_take(submission, call)) {
     respond = [respond, submission, has_key = key_of(call).has_value()](HttpResponse to_part) {
       respond(answer_to_whole(submission, has_key, std::move(to_part)));

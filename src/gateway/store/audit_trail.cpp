@@ -204,16 +204,19 @@ void AuditTrail::move(EarlyEntry& entry, std::int64_t tick) {
 
 void AuditTrail::perform(const AuditEvent& event, const Act& act) {
   const Ledger::EntryRef ref = append(body_of(event, {AuditOutcome::begun}));
-  const Conclude conclude = conclusion_of(ref, event.is_stop);
+  const Conclude conclude = conclusion_of(ref, event);
   if (event.is_stop) {
     ledger_.advance();  // so that the entry is sent to the other gateways before the stop is sent
     return act(conclude);
   }
   const auto logged = [this, act, conclude, needs_no_disk = event.needs_no_disk,
-                       is_curtailment = event.is_curtailment,
-                       on_unlogged = event.on_unlogged](LedgerReceipt receipt) {
-    if (receipt.copies > 0 || needs_no_disk) return act(conclude);
-    if (is_curtailment && ledger_.persister().is_failing()) return act(conclude);
+                       is_curtailment = event.is_curtailment, on_unlogged = event.on_unlogged,
+                       on_unsynced = event.on_unsynced](LedgerReceipt receipt) {
+    if (receipt.copies > 0) return act(conclude);
+    if (needs_no_disk || (is_curtailment && ledger_.persister().is_failing())) {
+      if (on_unsynced) on_unsynced();
+      return act(conclude);
+    }
     conclude({AuditOutcome::refused, no_disk_for_the_trail});
     if (on_unlogged) on_unlogged();
   };
@@ -241,8 +244,9 @@ void AuditTrail::advance() {
   }
 }
 
-AuditLog::Conclude AuditTrail::conclusion_of(Ledger::EntryRef ref, bool is_stop) {
-  return [this, ref, is_stop, begun = loop_.now()](const AuditResult& result) {
+AuditLog::Conclude AuditTrail::conclusion_of(Ledger::EntryRef ref, const AuditEvent& event) {
+  return [this, ref, is_stop = event.is_stop, on_unsynced = event.on_unsynced,
+          begun = loop_.now()](const AuditResult& result) {
     Json body = body_of(result);
     if (ledger_.own_log() != ref.stamp.log) body[events_log] = ref.stamp.log;
     const Ledger::EntryRef end =
@@ -250,9 +254,11 @@ AuditLog::Conclude AuditTrail::conclusion_of(Ledger::EntryRef ref, bool is_stop)
     if (!result.on_logged) return;
     if (!is_stop && !ledger_.persister().is_slow()) return result.on_logged();
     const Duration left = longest_wait_for_a_disk - (is_stop ? loop_.now() - begun : 0s);
-    ledger_.await_one_disk(
-        end, [on_logged = result.on_logged](LedgerReceipt) { on_logged(); },
-        std::max(left, least_wait_for_a_disk));
+    const auto settled = [on_unsynced, on_logged = result.on_logged](LedgerReceipt receipt) {
+      if (receipt.copies == 0 && on_unsynced) on_unsynced();
+      on_logged();
+    };
+    ledger_.await_one_disk(end, settled, std::max(left, least_wait_for_a_disk));
   };
 }
 

@@ -44,7 +44,7 @@ class AuditTrail final : public AuditLog {
   void move_early_entries_after(std::int64_t last_tick);
   void move_early_entries_by(const LedgerProgress& peer);
   void move(EarlyEntry& entry, std::int64_t tick);
-  [[nodiscard]] Conclude conclusion_of(Ledger::EntryRef ref, bool is_stop);
+  [[nodiscard]] Conclude conclusion_of(Ledger::EntryRef ref, const AuditEvent& event);
 
   EventLoop& loop_;
   Ledger& ledger_;

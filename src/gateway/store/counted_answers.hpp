@@ -1,5 +1,6 @@
 // At a site's only gateway, the answer to a change waits until the ledgers' counts cover the
-// entries that it rests on. A later loss of those is then noticed; see CountSync.
+// entries that it rests on. A later loss of those is then noticed; see CountSync. An answer that
+// can wait no longer says so.
 #pragma once
 
 #include "gateway/store/routes.hpp"
@@ -12,10 +13,10 @@ class CountedAnswers {
 
   Respond holding(const Respond& respond) {
     return [this, respond, deadline = loop_.now() + longest_wait](HttpResponse response) {
-      HeldAnswer held{respond, std::move(response), deadline};
+      HeldAnswer held{respond, std::move(response), std::max(deadline, loop_.now() + least_wait)};
       for (const Ledgers::Named& each : ledgers_.all()) {
         const LedgerPersister& file = each.ledger.persister();
-        held.writes.emplace_back(&file, file.writes_to_count());
+        held.uncounted.push_back({each.name, &file, file.writes_to_count()});
       }
       send_or_keep(std::move(held));
     };
@@ -28,23 +29,30 @@ class CountedAnswers {
  private:
   // From the call's arrival. The command line waits for half a second more.
   static constexpr Duration longest_wait = 2s;
+  static constexpr Duration least_wait = 200ms;  // for a call that has used that time up
+
+  struct AwaitedCount {
+    std::string_view ledger;
+    const LedgerPersister* file = nullptr;
+    std::uint64_t writes = 0;
+  };
 
   struct HeldAnswer {
     Respond respond;
     HttpResponse response;
     LocalTime deadline;
-    std::vector<std::pair<const LedgerPersister*, std::uint64_t>> writes;
+    std::vector<AwaitedCount> uncounted;
   };
 
   void send_or_keep(HeldAnswer held) {
-    const auto is_awaited = [](const auto& each) {
-      return each.first->writes_counted() < each.second && !each.first->is_failing();
-    };
-    if (loop_.now() < held.deadline && std::ranges::any_of(held.writes, is_awaited)) {
-      held_.push_back(std::move(held));
-    } else {
-      held.respond(std::move(held.response));
-    }
+    std::erase_if(held.uncounted,
+                  [](const AwaitedCount& it) { return it.file->writes_counted() >= it.writes; });
+    const auto may_come = [](const AwaitedCount& it) { return !it.file->is_failing(); };
+    if (loop_.now() < held.deadline && std::ranges::any_of(held.uncounted, may_come))
+      return held_.push_back(std::move(held));
+    for (const AwaitedCount& each : held.uncounted)
+      note_unsynced(held.response.headers, each.ledger);
+    held.respond(std::move(held.response));
   }
 
   const EventLoop& loop_;
