@@ -17,6 +17,9 @@ that, since they keep pace at connected gateways. Gateways tell each other their
 that knows the age waits until they agree, and then issues the credential again for the time that is left. That is an ordinary entry, so
 the last release follows it too, and a revocation wins over it. A credential that was made under agreeing clocks is never touched.
 
+A gateway records the difference that it saw as a *dispute*. If after a restart some clock still differs from its own by as much, neither has been set, so
+it knows the age again. We first meant to let each gateway believe its own date, but that gives a new lifetime at one whose own clock was ahead.
+
 **What dates cannot settle.** Suppose that the clocks were six hours apart at the issue, and agree after both gateways have restarted. One was ahead
 or the other behind, and the ledger and the clocks read the same in both cases. To keep both dates and take the later mends DURABLE-4 and
 causes DURABLE-1, and the earlier does the opposite.

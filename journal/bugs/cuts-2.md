@@ -8,8 +8,10 @@
 
 **Cause:** `note_sighting` in src/gateway/link/watched_latch.cpp notes such a latch with `is_run_unsaved` and without `is_counted`, since it has heard no deciding replica. `has_counted_a_restart` can then never hold, so `may_be_lost` holds in any later run of the turbine. That code came with the fixes of [UNIT-1](unit-1.md) and [LATCH-1](latch-1.md), whose cost names only a needless `earlier_cause`.
 
-**Fix:** A turbine obeys only in a run that its unit has saved. So a lone replica that confirmed the last obeyed command shows that the run was saved, and the latch then ends like any other. For a run without a command, a report names the last stop that an operator has lifted. Neither needs a raise of the format. What remains: a gateway that has neither proof cannot tell the stop from a lost one, and still restores it.
+**Fix:** A turbine obeys only in a run that its unit has saved. So a lone replica that confirmed the last obeyed command shows that the run was saved, and the latch then ends like any other. For a run without a command, a report names the last stop that an operator has lifted. Neither needs a raise of the format.
 
-**Test:** None yet. What remains was found by reading. For the rest: `AWitnessOfASecondTrip.ThatItSawOnlyInAnOutageTakesItForLiftedInALaterRun` and `AWitnessOfASecondTrip.FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitNamesIt`.
+What remains: a gateway that has neither proof still restores the stop. That takes a stop from before the run's first command, seen only through a lone replica, and lifted unseen along with a later one. The same reports come if the turbine's disk lost the first stop before the unit had saved that run, and an operator lifted only the second. The turbine must then stay stopped. Only a list of every stop that was ever lifted could tell the two apart, and a unit's state is bounded, so no fix is possible.
+
+**Test:** `AWitnessOfASecondTrip.DISABLED_FromBeforeAnyCommandTakesItForLiftedAfterALaterOneToo` shows the remainder. For the rest: `AWitnessOfASecondTrip.ThatItSawOnlyInAnOutageTakesItForLiftedInALaterRun` and `AWitnessOfASecondTrip.FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitNamesIt`.
 
 **Cost:** none

@@ -10,8 +10,10 @@
 
 **Fix:** In part. A credential that was made while the gateways' clocks differed is [issued again once the clocks agree](../credentials-and-clocks.md), for what is left of its lifetime by the steady clock. One that a gateway has held for its whole lifetime is revoked. And a gateway that finds one dated over a minute ahead records a *sighting*, from which the lifetime counts while the date is still ahead.
 
-What remains: if no other gateway saw the clock differ, or all who did have restarted before it is set, a later restart believes the date once it has come. To revoke by sightings let slow clocks end good tokens ([MENDED-3](mended-3.md), [MENDED-4](mended-4.md)).
+A gateway that saw the clocks differ records that, and so goes on after a restart if they still do.
 
-**Test:** `AWrongWallClock.DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime` shows the remainder. The fixed part has `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeAtEachRestart`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.ThatWasHoursAheadLengthensNoSession`.
+What remains: if no other gateway saw the clock differ, or it is set while all who did are down, a later restart believes the date once it has come. No fix is possible there: [the ledgers and the clocks read the same](../credentials-and-clocks.md) whichever of the two clocks was wrong, and to believe the earlier date is [DURABLE-4](durable-4.md). To revoke by sightings let slow clocks end good tokens ([MENDED-3](mended-3.md), [MENDED-4](mended-4.md)).
+
+**Test:** `AWrongWallClock.DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime` shows the remainder. The fixed part has `AWrongWallClock.ThatIsStillWrongAfterBothHaveRestartedChangesNoLifetime`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeAtEachRestart`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.ThatWasHoursAheadLengthensNoSession`.
 
 **Cost:** One more entry for each session that expires. An older build keeps sightings and ignores them. A gateway whose clock is behind, after one was further behind, may refuse recent credentials until it is set.

@@ -10,8 +10,10 @@
 
 **Fix:** In part. An entry that a running gateway has just written has no age, whatever its date. The credential is [issued again once the clocks agree](../credentials-and-clocks.md), so it outlives later restarts too. That mends the case that showed it.
 
-What remains: a sound gateway that restarts while the other's clock is still behind refuses the credential until that clock is set, and for good if the other has restarted by then too. The holder must then log in, or make the token, again.
+A gateway also records how far the issuer's clock differed. If it still differs so after a restart, it gives the age, and the dispute goes on.
 
-**Test:** `AWrongWallClock.DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime` shows the remainder. The fixed part has `AWrongWallClock.ThatIsBehindIssuesCredentialsThatLastTheirLifetimeEverywhere` and `AWrongWallClock.ThatIsAheadAtTheOtherGatewayChangesNoLifetime`.
+What remains: the clock is set, or its gateway is down, while the sound gateway restarts, or the sound one was down at the issue. The holder must then log in, or make the token, again. No fix is possible there: [the ledgers and the clocks read the same](../credentials-and-clocks.md) whichever of the two clocks was wrong, and to believe the later date is [DURABLE-1](durable-1.md).
+
+**Test:** `AWrongWallClock.DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime` shows the remainder. The fixed part has `AWrongWallClock.ThatIsStillWrongAfterBothHaveRestartedChangesNoLifetime`, `AWrongWallClock.ThatIsBehindIssuesCredentialsThatLastTheirLifetimeEverywhere` and `AWrongWallClock.ThatIsAheadAtTheOtherGatewayChangesNoLifetime`.
 
 **Cost:** A token that was issued again is listed with that date.

@@ -1,6 +1,6 @@
 # HISTORY-1: A gateway that fills a gap in its energy records erases the downtime that only it had observed
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,10 +8,10 @@
 
 **Cause:** `EnergyLog::merge` in src/gateway/energy/energy_log.cpp replaces a period's whole row of times and losses if `is_better` finds that the other gateway observed longer. It does not add what each saw alone.
 
-**Fix:** In part. A period keeps the higher of the two gateways' figures for each kind of time and loss, as far as the better row has missed any time. That mends the case that showed it.
+**Fix:** Until a period's row is whole, a gateway also keeps its *stretches*: times and losses by cycles, cut at each stop and at least every minute. Where each of two gateways has seen what the other missed, each adds the part of the other's stretches that lies in its own gaps. [The design](../energy-stretches.md) has the options.
 
-What remains: if each gateway alone saw another downtime of the same kind, at one turbine in one period, only the longer counts, and the other shows as a gap. To try: keep times and losses with each span, and not only with the period.
+A gateway of 3bddfc9d sends no stretches. Beside one, a period keeps the higher of the two figures for each kind of time. That was the first fix, and it caused [LOGBOOK-2](logbook-2.md).
 
-**Test:** `TwoGapsInOnePeriod.DISABLED_AddUpTheDowntimesThatEachSawAlone` shows the remainder. The fixed part has `TwoGapsInOnePeriod.KeepADowntimeThatOnlyOneGatewaySaw`.
+**Test:** `TwoGapsInOnePeriod.KeepADowntimeThatOnlyOneGatewaySaw` and `TwoGapsInOnePeriod.AddUpTheDowntimesThatEachSawAlone`.
 
-**Cost:** none
+**Cost:** One more row is written for each turbine every second, and about 1.5 kB is kept for each turbine and period that has a gap.

@@ -8,8 +8,10 @@
 
 **Cause:** The fix of [HOLD-1](hold-1.md). A unit remembers eight ancestors, so an older entry looks like one from another branch.
 
-**Fix:** None. To trust the marks of such an entry would bring HOLD-1 back, for a clock that is far behind. More ancestors would make it rarer, but no more fit a report. A disk that has only the note of a latch does the same, in 9 of a million random histories, which the search does not excuse. To avoid it, restore a gateway while the turbines run.
+**Fix:** Gateways keep [links of descent](../links-of-descent.md) in their ledger, and follow them past the unit's ancestry. A gateway with a very old disk gets the links from the others, and then vouches. It may object for the moment before that.
 
-**Test:** `AWitness.DISABLED_WithAVeryOldDiskHoldsNoTurbineForALockThatWasRemoved`.
+What remains: no ledger has the links, since every gateway's disk is that old, or the site has only one. The turbine is then held. No fix is possible within a report's size: the unit's state is bounded and its history is not, so some old entry of its own past must look like one from another branch. To trust such an entry brings HOLD-1 back. A lost latch is followed only along links from format 13, as format 12 does not say which ancestors a confirmation has joined.
 
-**Cost:** none
+**Test:** `AWitness.DISABLED_WithAVeryOldDiskHoldsNoTurbineForALockThatWasRemoved` shows the remainder. The fixed part has `AColdStart.IsNotHeldByAVeryOldDiskOfAGatewayIfAnotherHasSeenWhatCameSince` and `RandomHistories.WithLinksOfDescentHoldNoSoundUnitHoweverOldAGatewaysDiskIs`.
+
+**Cost:** Each cold start of a unit adds about 70 bytes for each gateway to the accounts ledger, for good.

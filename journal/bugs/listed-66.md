@@ -8,8 +8,10 @@
 
 **Cause:** src/gateway/link/witness.cpp takes in only saved states, and has room for six holders.
 
-**Fix:** A witness now also takes in a lock that the turbine has had for half a second, and so has on its own disk. If a cold start lacks it, the turbine is held, and a confirmation retakes it. That mends the case. We first took in every decided lock, but then a plain power cut could hold the turbine, against P16. What is open is a lock that is lost within that half second, or while the turbine's disk is known to fail, and the seventh holder: the turbine stays locked, but under `unknown:displaced`.
+**Fix:** A witness now also takes in a lock that the turbine has had for half a second, and so has on its own disk. If a cold start lacks it, the turbine is held, and a confirmation retakes it. That mends the case. We first took in every decided lock, but then a plain power cut could hold the turbine, against P16.
 
-**Test:** None yet. What is open has no case. `AColdStart.ThatLacksALockWhichWasListedButNeverSavedGetsItBack` guards the rest.
+What remains breaks no promise. A lock that is lost within that half second, or while the turbine's disk fails too, was on no disk of the unit and was never answered `saved`, and L1 and P8 begin with that answer. To hold the turbine for it breaks P16, as no disk went back, and to retake it unasked breaks L2. A seventh holder leaves the turbine locked under `unknown:displaced`, which only an engineer removes. L5 says so, and any bound on the holders has that case.
+
+**Test:** `AColdStart.DISABLED_ThatLacksALockWhichWasListedForAMomentGetsItBack` shows the remainder. `AColdStart.ThatLacksALockWhichWasListedButNeverSavedGetsItBack` guards the rest.
 
 **Cost:** A turbine's disk that has just begun to fail counts as one that went back, if no host has saved the lock either.

@@ -1,6 +1,6 @@
 # LOGBOOK-2: After a gateway's restart, every gateway counts a turbine's lost energy twice
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,6 +8,8 @@
 
 **Cause:** A gateway that starts does not know what stopped the turbine (`EnergyReader::read` in src/gateway/energy/accounting.cpp), so the two disagree. `united` in src/gateway/energy/energy_log.cpp, which is the fix of [HISTORY-1](history-1.md), then keeps the higher of the two figures for each cause. It bounds what it adds by time alone, and a loss that only has another cause brings no time with it.
 
-**Fix:** None yet.
+**Fix:** A loss is taken from the poorer row only with at least a second of its own kind of time. A row that has seen all that the other has replaces it whole, so both gateways show the causes of the one that ran throughout. The fix of HISTORY-1 caused this bug.
 
-**Test:** `tests/open_bugs/record/a_restarted_gateway_doubles_lost_energy.py`
+**Test:** `EnergyOnDisk.ALossThatTwoGatewaysChargeToDifferentCausesCountsOnce`.
+
+**Cost:** none

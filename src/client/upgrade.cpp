@@ -90,8 +90,8 @@ LedgerFacts ledger_facts_of(const Access& gateway) {
   const auto body = nlohmann::json::parse(Client{gateway}.get("/api/v1/gateways").body, nullptr,
                                           /*allow_exceptions=*/false);
   if (!body.contains("ledger")) return {};
-  // A restart keeps every disk, so it need not wait for energy records.
-  return {true, body.at("ledger") == "current" || body.value("lacks_only_energy", false),
+  // A restart keeps every disk, so it need not wait for energy records, or a trail's scrub.
+  return {true, body.at("ledger") == "current" || body.value("others_may_restart", false),
           std::ranges::all_of(body.at("gateways"),
                               [](const auto& each) { return each.value("in_touch", false); })};
 }

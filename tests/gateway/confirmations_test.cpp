@@ -119,6 +119,45 @@ TEST_F(AColdStart, ThatLacksALockWhichWasListedButNeverSavedGetsItBack) {
   EXPECT_TRUE(holds("olga"));
 }
 
+// The open bug LISTED-66. The power fails before any disk has the lock.
+TEST_F(AColdStart, DISABLED_ThatLacksALockWhichWasListedForAMomentGetsItBack) {
+  report(1, [&](Report& it) {
+    it.newest.version.revision = it.newest.version.revision + 1;
+    it.newest.locks.held.push_back(lock_id_of("olga"));
+    it.newest.locks.changed = machines[0].array.cycle();
+    it.sample.feedback.locks = it.newest.locks;
+    count_change(it.seal);
+    it.is_seal_saved = false;
+  });
+  restart_both([&] {
+    report(1, [](Report& it) { it.is_seal_saved = true; });
+    cold_start_from(first_disks);
+  });
+  EXPECT_TRUE(is_held() || holds("olga"));
+}
+
+// HOLD-4.
+TEST_F(AColdStart, IsNotHeldByAVeryOldDiskOfAGatewayIfAnotherHasSeenWhatCameSince) {
+  lock(olga, "divers");
+  pass(300ms);
+  kill(0);
+  copy(folder(0), folders / "copy");
+  start(0);
+  post(olga, "unlock", one);
+  for (std::size_t count = 0; count < limits::ancestors + 3; ++count) {
+    cut_power();
+    serve(700ms);
+    ASSERT_FALSE(is_held());
+  }
+  restart_both([&] {
+    remove_all(folder(0));
+    rename(folders / "copy", folder(0));
+    cut_power();
+  });
+  EXPECT_FALSE(is_held());
+  EXPECT_FALSE(holds("olga"));
+}
+
 TEST_F(AColdStart, BringsNoRemovedLockBackWhateverTheGatewaysMissedOrLost) {
   lock(olga, "divers");
   pass(300ms);

@@ -704,13 +704,34 @@ class TwoGapsInOnePeriod : public EnergyOnDisk {
     for (EnergyLog* log : {&own, &other}) {
       EXPECT_EQ(report(*log, midnight + 2h)["time_s"]["scheduled_maintenance"],
                 60 * minutes.size());
+      EXPECT_EQ(report(*log, midnight + 2h)["time_s"]["full_performance"],
+                60 * (10 - minutes.size()));
     }
   }
 };
 
 TEST_F(TwoGapsInOnePeriod, KeepADowntimeThatOnlyOneGatewaySaw) { expect_locked_in({2}); }
 
-TEST_F(TwoGapsInOnePeriod, DISABLED_AddUpTheDowntimesThatEachSawAlone) { expect_locked_in({2, 5}); }
+TEST_F(TwoGapsInOnePeriod, AddUpTheDowntimesThatEachSawAlone) { expect_locked_in({2, 5}); }
+
+// LOGBOOK-2. The other gateway starts late, and so does not know what had stopped the turbine.
+TEST_F(EnergyOnDisk, ALossThatTwoGatewaysChargeToDifferentCausesCountsOnce) {
+  for (Duration time = 1min; time <= 10min; time += 30s) {
+    for (const auto& [log, cause] :
+         {std::pair{&own, LossCause::stop}, {&other, LossCause::derate}}) {
+      EnergyReading reading = reading_at(1h + time, 1);
+      reading.point = OperatingPoint{TimeCategory::partial_performance};
+      reading.point->lost_w.at(static_cast<std::size_t>(cause)) = 60'000;
+      if (log == &own || time >= 2min) log->record({{0, {reading}}}, reading.at);
+    }
+  }
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other}) {
+    const Json lost = report(*log, midnight + 2h)["lost_kwh"];
+    EXPECT_EQ(lost["stop"], 9);
+    EXPECT_EQ(lost["limit"], 0);
+  }
+}
 
 TEST_F(EnergyOnDisk, ARetiredTurbineKeepsItsGapsUntilItsRetirement) {
   observe(own, 1h, 2h);
@@ -1007,6 +1028,29 @@ TEST_F(EnergyReport, AWallClockThatIsWrongForAMomentMovesNoEnergy) {
   machines[0].loop.step_wall_clock(-40 * 24h);
   produce_for(2s);
   EXPECT_EQ(report(0)["turbines"], report(1)["turbines"]);
+}
+
+TEST_F(EnergyReport, AWallClockThatIsSteppedAwayFromTheOtherGatewaysMovesNoEnergy) {
+  produce_for(2s);
+  machines[0].loop.step_wall_clock(-48h);
+  produce_for(65s);
+  machines[0].loop.step_wall_clock(48h);
+  produce_for(2s);
+  EXPECT_NEAR(report(0)["time_s"]["full_performance"], report(1)["time_s"]["full_performance"], 1);
+}
+
+// The open bug LISTED-16.
+TEST_F(EnergyReport, DISABLED_AWallClockThatIsWrongAtTheOnlyRunningGatewayMovesNoTime) {
+  kill(1);
+  produce_for(2s);
+  machines[0].loop.step_wall_clock(-48h);
+  produce_for(80s);
+  machines[0].loop.step_wall_clock(48h);
+  produce_for(62s);
+  double observed_s = 0;
+  const Json times = report(0)["time_s"];
+  for (const double each : times) observed_s += each;
+  EXPECT_GE(observed_s, 2 * 144);
 }
 
 TEST_F(EnergyReport, BadQuestionsGetOneMessage) {

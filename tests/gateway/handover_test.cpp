@@ -103,7 +103,7 @@ TEST_F(ALeavingGateway, FailsIfOneOfTheLastReleaseHasJustLostItsEnergyRecords) {
   }
 }
 
-TEST_F(ALeavingGateway, DISABLED_RemembersThroughARestartThatTheOtherHasLostItsEnergyRecords) {
+TEST_F(ALeavingGateway, RemembersThroughARestartThatTheOtherHasLostItsEnergyRecords) {
   machines[1].answers_sweeps = false;
   kill(1);
   remove_all(folder(1));
@@ -111,6 +111,34 @@ TEST_F(ALeavingGateway, DISABLED_RemembersThroughARestartThatTheOtherHasLostItsE
   kill(0);
   start(0);
   EXPECT_EQ(leave(0), Departure::failed);
+}
+
+TEST_F(ALeavingGateway, NoticesThatTheOtherLostItsEnergyRecordsWhileThisOneWasDown) {
+  machines[1].answers_sweeps = false;
+  pass(100ms);
+  for (const int gateway : {0, 1}) kill(gateway);
+  remove_all(folder(1));
+  start(1, /*waits=*/false);
+  start(0);
+  EXPECT_EQ(leave(0), Departure::failed);
+}
+
+class AnOnlyGateway : public Site {
+ protected:
+  AnOnlyGateway() : Site(1) {}
+};
+
+// LISTED-34. A scrub takes a few turns here, and minutes for a long trail.
+TEST_F(AnOnlyGateway, LetsAnUpgradeGoOnBeforeItsTrailHasBeenScrubbed) {
+  kill(0);
+  start(0, /*waits=*/false);
+  bool was_early = false;
+  ASSERT_TRUE(until([&] {
+    const Json body = ask(0, {"GET", "/api/v1/gateways"})->body;
+    was_early |= body["others_may_restart"] == true && body["ledger"] != "current";
+    return body["ledger"] == "current";
+  }));
+  EXPECT_TRUE(was_early);
 }
 
 class TwoOfThreeGateways : public ALeavingGateway {

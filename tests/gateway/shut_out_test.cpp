@@ -289,6 +289,9 @@ TEST_F(AThirdGateway, KeepsNoRampThatItTookWhileItWasCutOffForLaterOrders) {
   const auto ramp_at = [&](int gateway) {
     return call(gateway, "GET", "export-limit").body["ramp_w_s"];
   };
+  for (const TurbineId id : every_turbine(2))
+    machines[0].array.configure(id, {.format = newest_format});
+  pass(200ms);
   call(0, "POST", "export-limit", {{"limit_w", 900'000}, {"ramp_w_s", 500'000}});
   for (const int other : {0, 1}) cut(other, 2);
   revoke_without_it();
@@ -301,6 +304,18 @@ TEST_F(AThirdGateway, KeepsNoRampThatItTookWhileItWasCutOffForLaterOrders) {
   ASSERT_EQ(call(0, "GET", "export-limit").body["limit_w"], 100'000) << later.body;
   pass(1s);
   for (const int gateway : {0, 2}) EXPECT_EQ(ramp_at(gateway), 500'000);
+}
+
+TEST_F(AThirdGateway, WhoseClockIsBehindRevivesNoSessionThatEndedDuringAnOutage) {
+  const std::string session = log_in(0, "eve");
+  pass(500ms);
+  for (const int gateway : {0, 1, 2}) kill(gateway);
+  machines[2].loop.step_wall_clock(-2h);
+  leap(13h);
+  for (const int gateway : {0, 1}) start(gateway, /*waits=*/false);
+  start(2);
+  pass(500ms);
+  EXPECT_EQ(status_with(2, session), 401);
 }
 
 TEST_F(AThirdGateway, TakesEveryOrderWithOneOtherOrOnceItIsTrusted) {
@@ -371,6 +386,22 @@ TEST_F(AWrongWallClock, ThatIsBehindIssuesCredentialsThatLastTheirLifetimeEveryw
   restart_both_after(2h);
   expect_at_both(session, 401);
   expect_at_both(for_a_year, 200);
+}
+
+TEST_F(AWrongWallClock, ThatIsStillWrongAfterBothHaveRestartedChangesNoLifetime) {
+  for (const auto error : {-20h, 6h}) {
+    machines[0].loop.step_wall_clock(error);
+    pass(500ms);
+    const std::string session = log_in(0, "eve");
+    restart_both_after(5h);
+    pass(500ms);
+    expect_at_both(session, 200);
+    machines[0].loop.step_wall_clock(-error);
+    restart_both_after(6h);
+    expect_at_both(session, 200);
+    restart_both_after(2h);
+    expect_at_both(session, 401);
+  }
 }
 
 TEST_F(AWrongWallClock, ThatIsAheadAtTheOtherGatewayChangesNoLifetime) {

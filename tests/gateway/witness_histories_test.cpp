@@ -27,8 +27,12 @@ enum Subject : std::uint8_t { lock_a, lock_b, stop, limit, tune_a, tune_b, law, 
 
 class RandomHistory {
  public:
-  explicit RandomHistory(std::uint64_t seed)
-      : random_(seed), count_(static_cast<GatewayIndex>(1 + seed % 3)), goes_back_(seed % 4 != 0) {
+  // With `keeps_links`, the gateways share a ledger that loses no link of descent.
+  explicit RandomHistory(std::uint64_t seed, bool keeps_links = false)
+      : random_(seed),
+        count_(static_cast<GatewayIndex>(1 + seed % 3)),
+        goes_back_(seed % 4 != 0),
+        keeps_links_(keeps_links) {
     for (GatewayIndex index = 0; index < count_; ++index) {
       gateways_.push_back({Witness{index, count_}});
       reboot(gateways_.back(), {});
@@ -119,6 +123,7 @@ class RandomHistory {
   void reboot(Machine& at, const GatewayDisk& disk) {
     at.witness = {at.witness.self(), count_};
     at.witness.load(disk.entries, disk.notes);
+    for (const DescentLink& link : links_) at.witness.add_link(0, link);
     at.taken_in = disk.taken_in;
     if (pick(4) > 0) at.witness.set_utc(UtcTime{1000h + pick(3) * 1h}, LocalTime{});
   }
@@ -161,20 +166,29 @@ class RandomHistory {
         .decided = cycle_,
         .newest = sealed.values,
         .saved_stop = {state().last_stop},
+        .configuration = {.format = keeps_links_ ? newest_format : Format{}},
         .restarts = state().restarts,
         .seal = sealed.seal,
         .is_seal_saved = true};
     at.witness.on_decided(0, sealed);
     at.witness.on_sample(0, report, /*is_deciding=*/true);
     for (ReplicaIndex disk = 0; disk < 2; ++disk) at.witness.on_saved({0, disk}, sealed);
+    if (keeps_links_) share_links(at);
     // HOLD-4: the ancestry keeps the last generation that each gateway has checked, and besides
     // those only the latest. So it may not reach an entry that is older than that check.
     const GenerationId taken_in = at.witness.entry(0).taken_in.generation;
     const std::size_t age = cold_starts_ - static_cast<std::size_t>(taken_in);
-    may_object_ |= taken_in != GenerationId{} && taken_in != at.checked &&
+    may_object_ |= !keeps_links_ && taken_in != GenerationId{} && taken_in != at.checked &&
                    age > limits::ancestors - (count_ - 1U);
     expect(may_object_ || !at.witness.objects(0), "an objection, though no disk went back");
     if (!sealed.seal.owes(at.witness.self())) at.taken_in |= unit_.taken_in;
+  }
+
+  void share_links(Machine& at) {
+    for (const auto& [turbine, link] : at.witness.take_new_links()) {
+      links_.push_back(link);
+      for (Machine& each : gateways_) each.witness.add_link(turbine, link);
+    }
   }
 
   void talk(Machine& at) {
@@ -341,6 +355,8 @@ class RandomHistory {
   std::mt19937_64 random_;
   GatewayIndex count_;
   bool goes_back_;
+  bool keeps_links_;
+  std::vector<DescentLink> links_;
   bool may_object_ = false;
   std::vector<Machine> gateways_;
   UnitDisks unit_;
@@ -377,7 +393,7 @@ TEST(RandomHistories, HoldNoSoundUnitWhileTheAncestryReachesTheEntry) {
     EXPECT_EQ(RandomHistory{seed}.play(), "");
 }
 
-TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) {
+void play_histories(bool keeps_links) {
   std::uint64_t first = 0;
   std::uint64_t count = 20'000;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread
@@ -387,7 +403,7 @@ TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) {
   }
   std::map<std::string, std::vector<std::string>> by_kind;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
-    const std::string failure = RandomHistory{seed}.play();
+    const std::string failure = RandomHistory{seed, keeps_links}.play();
     if (failure.empty()) continue;
     by_kind[failure.substr(0, failure.find(':'))].push_back(fmt::format("{}, {}", seed, failure));
   }
@@ -395,6 +411,12 @@ TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) {
     ADD_FAILURE() << failures.size() << " like seed "
                   << std::ranges::min(failures, {}, &std::string::size);
   }
+}
+
+TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) { play_histories(false); }
+
+TEST(RandomHistories, WithLinksOfDescentHoldNoSoundUnitHoweverOldAGatewaysDiskIs) {
+  play_histories(true);
 }
 
 }  // namespace

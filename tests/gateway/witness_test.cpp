@@ -918,6 +918,19 @@ TEST_F(AWitnessOfASecondTrip, FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitN
   }
 }
 
+// The open bug CUTS-2. The stop was lifted unseen, and so was a later one, which the unit now
+// names.
+TEST_F(AWitnessOfASecondTrip, DISABLED_FromBeforeAnyCommandTakesItForLiftedAfterALaterOneToo) {
+  reboot_with({});
+  hear_a_lagging_replica();
+  Report later = report();
+  later.sample.feedback = {.run = static_cast<RunId>(++ids)};
+  later.released = {stop_id_of(latch.since + 1'000)};
+  witness.on_decided(0, state().sealed());
+  witness.on_sample(0, later, /*is_deciding=*/true);
+  EXPECT_FALSE(witness.runs_without_its_latch(0));
+}
+
 // LATCH-1.
 TEST_F(AWitnessOfASecondTrip, KeepsTheCauseThatALaggingReplicaShowed) {
   reboot_with({});
@@ -1150,7 +1163,7 @@ TEST_F(AWitness, TrustsAnOldDiskOfItsOwnOnlyAsFarAsTheUnitsAncestryReaches) {
   }
 }
 
-// The open bug HOLD-4. tests/open_bugs/run runs this, and expects it to fail.
+// The open bug HOLD-4: no gateway has kept a link of descent from after that disk.
 TEST_F(AWitness, DISABLED_WithAVeryOldDiskHoldsNoTurbineForALockThatWasRemoved) {
   order(lock(olga));
   const WitnessEntry old_disk = witnesses[0].entry(0);

@@ -3,6 +3,7 @@
 #include "core/base/errors.hpp"
 #include "gateway/http/fields.hpp"
 #include "gateway/link/lock_holder.hpp"
+#include "gateway/store/believed_time.hpp"
 #include "site/secrets.hpp"
 
 namespace tidal::gateway {
@@ -62,6 +63,10 @@ Credentials::Credentials(EventLoop& loop, Ledger& ledger, std::string_view site_
   ledger.subscribe("credential", std::bind_front(&Credentials::apply_credential, this));
   ledger.subscribe("revocation", std::bind_front(&Credentials::apply_revocation, this));
   ledger.subscribe("sighting", std::bind_front(&Credentials::apply_sighting, this));
+  ledger.subscribe("dispute", [this](const LedgerEntry& entry) {
+    if (!is_current() && entry.body.at("gateway") == ledger_.own_gateway())
+      earlier_disputes_.push_back(entry.body);
+  });
 }
 
 Caller Credentials::identify(std::string_view secret) const {
@@ -87,6 +92,9 @@ bool Credentials::may_lack_revocation() const { return ledger_.may_lack_saved(re
 
 void Credentials::advance() {
   if (!is_current()) return;
+  for (const auto& [dispute, keep] : std::exchange(new_disputes_, {}))
+    ledger_.append("dispute", dispute, keep);
+  std::erase_if(earlier_disputes_, std::bind_front(&Credentials::resume_dispute, this));
   redate_once_clocks_agree();
   if (loop_.now() < next_review_) return;
   next_review_ = loop_.now() + review_period;
@@ -107,6 +115,26 @@ std::optional<bool> Credentials::do_clocks_agree() const {
     if (const auto theirs = peer.utc()) agree = agree != false && are_close(*theirs, loop_.utc());
   }
   return agree;
+}
+
+// If a clock still differs from this one as the issuer's did, neither has been set, and so it gives
+// the age. Returns whether the dispute needs no more looking at.
+bool Credentials::resume_dispute(const Json& dispute) {
+  const auto found = credentials_.find(dispute.at("id"));
+  if (found == credentials_.end() || milliseconds_of(found->second.made) != dispute.at("made_ms"))
+    return true;
+  const UtcTime by_issuer = loop_.utc() + 1ms * dispute.at("lead_ms").get<std::int64_t>();
+  const bool still_differs = std::ranges::any_of(ledger_.peers(), [&](const LedgerPeer& peer) {
+    const std::optional<UtcTime> theirs = peer.utc();
+    return theirs && are_close(*theirs, by_issuer);
+  });
+  if (!still_differs) return false;
+  Credential& one = found->second;
+  one.deadline =
+      loop_.now() + std::clamp<UtcTime::duration>(one.expires - by_issuer, 0s, one.lifetime());
+  one.was_received_late = false;
+  disputed_[one.id] = dispute.at("entry");
+  return true;
 }
 
 // The new entry is kept until after the first, which would otherwise count again.
@@ -140,7 +168,10 @@ bool Credentials::has_run_out(const Credential& credential) const {
 // that was behind, so it counts only while this one finds the date ahead too.
 bool Credentials::has_expired(const Credential& credential) const {
   if (loop_.now() >= credential.deadline) return true;
-  if (credential.was_received_late && loop_.utc() >= credential.expires) return true;
+  if (credential.was_received_late &&
+      std::max(loop_.utc(), believed_time(ledger_, loop_.utc())) >= credential.expires) {
+    return true;
+  }
   const auto seen = sightings_.find(credential.id);
   return seen != sightings_.end() && is_dated_ahead(credential) &&
          loop_.utc() - credential.lifetime() >= seen->second.earliest;
@@ -372,6 +403,14 @@ void Credentials::apply_credential(const LedgerEntry& entry) {
   if (credential.stamp > known.stamp) known = credential;
   if (is_new && (!are_close(entry.at, loop_.utc()) || do_clocks_agree() == false)) {
     disputed_[credential.id] = body;
+  }
+  if (is_new && !are_close(entry.at, loop_.utc())) {
+    new_disputes_.emplace_back(Json{{"id", credential.id},
+                                    {"gateway", ledger_.own_gateway()},
+                                    {"made_ms", milliseconds_of(entry.at)},
+                                    {"lead_ms", (entry.at - loop_.utc()) / 1ms},
+                                    {"entry", body}},
+                               lifetime);
   }
 }
 

@@ -10,7 +10,8 @@
 // been wrong. So gateways record what they learn while they run: that a credential has run out, as
 // a revocation, and that its date had yet to come, as a *sighting*. If the gateways' clocks
 // differed when it was issued, those who saw that issue it again once the clocks agree, for the
-// rest of its lifetime.
+// rest of its lifetime. They record that *dispute* too, so that they can go on with it after a
+// restart.
 #pragma once
 
 #include <fmt/format.h>
@@ -162,6 +163,7 @@ class Credentials : public Authenticator {
     std::set<std::uint16_t> gateways;
   };
 
+  bool resume_dispute(const nlohmann::json& dispute);
   void redate_once_clocks_agree();
   [[nodiscard]] std::optional<bool> do_clocks_agree() const;  // none without another gateway
   void issue(nlohmann::json body, Duration lifetime, const std::string& secret, Issued issued);
@@ -187,6 +189,9 @@ class Credentials : public Authenticator {
   std::map<std::string, LocalTime> revoked_;  // with how long each must be remembered
   std::map<std::string, Sightings> sightings_;
   std::map<std::string, nlohmann::json> disputed_;  // entries whose date is in doubt
+
+  std::vector<std::pair<nlohmann::json, Duration>> new_disputes_;  // to be recorded for so long
+  std::vector<nlohmann::json> earlier_disputes_;                   // of this gateway's earlier runs
 
   std::uint64_t version_ = 0;
   LocalTime next_sweep_ = LocalTime::min();

@@ -16,10 +16,12 @@ constexpr Duration retry_period = 5s;
 constexpr int quick_retries = 3;
 
 // A question is [gateway, length_s, from_utc_ms, to_utc_ms], and a sweep's has `true` after those.
-// Its answer is null, or a SentPeriod.
+// Its answer is null, or a SentPeriod. A list of stretches follows the parts of that, but not from
+// 3bddfc9d.
 using SentReading = std::tuple<std::int64_t, std::uint64_t, std::uint64_t>;
 using SentSpan = std::tuple<TurbineId, SentReading, SentReading, std::int64_t, bool, bool>;
 using SentRow = std::tuple<TurbineId, EnergyTotals::Columns>;
+using SentStretch = std::tuple<TurbineId, std::uint64_t, std::uint64_t, EnergyTotals::Columns>;
 using SentPeriod = std::tuple<std::int64_t, std::vector<SentRow>, std::vector<SentSpan>,
                               std::map<TurbineId, std::int64_t>>;
 
@@ -37,7 +39,12 @@ std::string to_message(const std::optional<EnergyPeriod>& period) {
   }
   std::map<TurbineId, std::int64_t> retirements;
   for (const auto& [turbine, at] : period->retirements) retirements[turbine] = milliseconds_of(at);
-  return Json(SentPeriod{milliseconds_of(period->start), rows, spans, retirements}).dump();
+  std::vector<SentStretch> stretches;
+  for (const EnergyStretch& each : period->stretches)
+    stretches.emplace_back(each.turbine, each.from.value, each.to.value, each.totals.columns());
+  Json json = SentPeriod{milliseconds_of(period->start), rows, spans, retirements};
+  json.push_back(stretches);
+  return json.dump();
 }
 
 std::optional<EnergyPeriod> period_in(const std::string& message) {
@@ -57,6 +64,11 @@ std::optional<EnergyPeriod> period_in(const std::string& message) {
   }
   for (const auto& [turbine, utc_ms] : retirements)
     period.retirements[turbine] = UtcTime{1ms * utc_ms};
+  if (json.size() == std::tuple_size_v<SentPeriod>) return period;
+  for (const auto& [turbine, from, to, columns] :
+       json.at(std::tuple_size_v<SentPeriod>).get<std::vector<SentStretch>>()) {
+    period.stretches.push_back({turbine, Cycle{from}, Cycle{to}, EnergyTotals::of(columns)});
+  }
   return period;
 }
 
@@ -179,18 +191,57 @@ void EnergyBackfill::note_losses() {
   for (const LedgerPeer& peer : trail_.peers()) {
     const LedgerProgress& progress = peer.progress();
     if (!peer.has_replied() || progress.is_unread) continue;
-    const LogId last = std::exchange(runs_[peer.gateway()], progress.own_log);
+    PeerRecords& records = peers_[peer.gateway()];
+    const LogId last = std::exchange(records.run, progress.own_log);
     const bool sweeps = progress.utc_ms != 0;  // as does every build that tells its time
     if (sweeps) {
-      lost_until_.erase(peer.gateway());
+      records.lost_until = {};
     } else if (last != 0 && last != progress.own_log && progress.opening_tick == 0) {
-      lost_until_[peer.gateway()] = recorder_.utc();
+      records.lost_until = recorder_.utc();
     }
   }
 }
 
+// A restart must neither forget a loss, nor hide one that came while this gateway was down.
+void EnergyBackfill::keep_losses() {
+  if (loop_.now() < keeping_due_ || trail_.peers().empty() || saved_peers_ == peers_) return;
+  keeping_due_ = LocalTime::max();
+  const auto kept = [this](RecordsByPeer peers) {
+    saved_peers_ = std::move(peers);
+    keeping_due_ = loop_.now();
+  };
+  const auto read = [=, this](const RecordsByPeer& found) {
+    for (const auto& [gateway, stored] : found) {
+      const auto [heard, is_unheard] = peers_.try_emplace(gateway, stored);
+      if (is_unheard || heard->second.lost_until != UtcTime{}) continue;
+      heard->second = stored;  // which the next turn compares with the present run
+    }
+    kept(found);
+  };
+  const auto saved = [=, this, peers = peers_](bool has_loss) {
+    if (!has_loss) return kept(peers);
+    recorder_.after_sync([=] { kept(peers); }, retry_later(keeping_due_));
+  };
+  if (!saved_peers_)
+    return recorder_.with_log(std::mem_fn(&EnergyLog::peers), read, retry_later(keeping_due_));
+  recorder_.with_log(
+      [peers = peers_, has_loss = has_only_copy()](EnergyLog& log) {
+        log.save_peers(peers);
+        return has_loss;
+      },
+      saved, retry_later(keeping_due_));
+}
+
+bool EnergyBackfill::has_only_copy() const {
+  return std::ranges::any_of(trail_.peers(), [&](const LedgerPeer& peer) {
+    const auto found = peers_.find(peer.gateway());
+    return found != peers_.end() && found->second.lost_until != UtcTime{};
+  });
+}
+
 void EnergyBackfill::advance() {
   note_losses();
+  keep_losses();
   for (Sweep& sweep : sweeps_) advance(sweep);
   for (BackfillSource& source : sources_) {
     // The other gateway keeps only one answer for each length, so a sweep goes first.
@@ -255,10 +306,10 @@ std::string EnergyBackfill::answer(std::string_view message) try {
       asked.get<std::tuple<std::uint16_t, std::int64_t, std::int64_t, std::int64_t>>();
   auto& last = answers_[{gateway, length_s}];
   const UtcTime settled = end_of_copying(ten_minutes, recorder_.utc(), least_settling_time);
-  if (const auto lost = lost_until_.find(gateway); lost != lost_until_.end()) {
+  if (const auto peer = peers_.find(gateway); peer != peers_.end()) {
     const bool has_all = last.first == message && last.second == to_message(std::nullopt) &&
-                         std::min(UtcTime{1ms * to_ms}, settled) >= lost->second;
-    if (has_all) lost_until_.erase(lost);
+                         std::min(UtcTime{1ms * to_ms}, settled) >= peer->second.lost_until;
+    if (has_all) peer->second.lost_until = {};
   }
   if (last.first == message) return last.second.empty() ? "" : std::exchange(last, {}).second;
   // But for sweeps, a period is asked for only once, so its rows must not be about to grow.

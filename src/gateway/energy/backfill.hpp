@@ -33,7 +33,7 @@ class EnergyBackfill {
   [[nodiscard]] bool is_complete() const;
   // Whether a gateway has come back empty, and neither sweeps nor has asked for all that it lost.
   // It would not keep this one from leaving.
-  [[nodiscard]] bool has_only_copy() const { return !lost_until_.empty(); }
+  [[nodiscard]] bool has_only_copy() const;
 
  private:
   // The copying of one length of period from one gateway.
@@ -64,6 +64,7 @@ class EnergyBackfill {
 
   [[nodiscard]] bool is_done(const Sweep& sweep) const;
   void note_losses();
+  void keep_losses();
   void advance(Sweep& sweep);
   void ask(Sweep& sweep, UtcTime merged);
   void take(Sweep& sweep, std::optional<EnergyPeriod> period);
@@ -80,8 +81,9 @@ class EnergyBackfill {
   const Ledger& trail_;
   std::vector<Sweep> sweeps_;
   std::vector<BackfillSource> sources_;
-  std::map<std::uint16_t, LogId> runs_;  // these two by gateway
-  std::map<std::uint16_t, UtcTime> lost_until_;
+  RecordsByPeer peers_;
+  std::optional<RecordsByPeer> saved_peers_;  // none until they have been read
+  LocalTime keeping_due_ = LocalTime::min();  // never, while they are being read or saved
   // By gateway and length: the last question, and its answer once that has been looked up.
   std::map<std::pair<std::uint16_t, std::int64_t>, std::pair<std::string, std::string>> answers_;
 };

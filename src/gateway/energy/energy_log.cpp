@@ -11,7 +11,7 @@ namespace tidal::gateway {
 namespace {
 
 // SQLite stores a small integer in few bytes and a zero in none, so a row takes about 50.
-constexpr std::array<std::string_view, 1> migrations{R"(
+constexpr std::array<std::string_view, 2> migrations{R"(
   CREATE TABLE totals (length_s INT, start_ms INT, turbine INT,
                        energy_j INT, gap_energy_j INT, metered_ms INT,
                        full_ms INT, partial_ms INT, standby_ms INT, environment_ms INT,
@@ -27,7 +27,11 @@ constexpr std::array<std::string_view, 1> migrations{R"(
                      to_ms INT, to_cycle INT, to_j INT, energy_j INT, is_metered INT);
   CREATE INDEX gaps_by_turbine ON gaps (turbine, to_ms);
   CREATE TABLE first_readings (turbine INTEGER PRIMARY KEY, utc_ms INT, cycle INT, energy_j INT);
-  CREATE TABLE retirements (turbine INTEGER PRIMARY KEY, utc_ms INT))"};
+  CREATE TABLE retirements (turbine INTEGER PRIMARY KEY, utc_ms INT))",
+                                                     R"(
+  CREATE TABLE stretches (start_ms INT, turbine INT, from_cycle INT, to_cycle INT, totals BLOB,
+                          PRIMARY KEY (start_ms, turbine, from_cycle)) WITHOUT ROWID;
+  CREATE TABLE peers (gateway INTEGER PRIMARY KEY, run INT, lost_until_ms INT))"};
 
 // As EnergyTotals::Columns.
 constexpr auto column_names = std::to_array<std::string_view>(
@@ -38,6 +42,9 @@ static_assert(column_names.size() == EnergyTotals::Columns{}.size());
 
 // Ten-minute periods are kept for so many days that have any, whatever the wall clock says.
 constexpr int least_detailed_days = 33;
+
+// A row that has missed less of its period counts as whole.
+constexpr std::int64_t least_missed_ms = 1'000;
 
 // Two readings that are further apart are taken for a wrong clock, and nothing is made of them.
 constexpr PeriodLength longest_gap = 366 * one_day;
@@ -167,16 +174,35 @@ EnergyTotals at_most(const EnergyTotals& totals, UtcTime::duration so_far) {
   return totals.scaled(static_cast<double>(most_ms) / static_cast<double>(totals.observed_ms()));
 }
 
-// Each of two gateways may have observed what the other missed. A row does not say when, but the
+// Each of two gateways may have observed what the other missed. Where no stretches say when, the
 // period had at least as much of each kind of time and loss as either saw. Clocks that differ also
 // make rows differ, so no more is added than the better row has missed.
 EnergyTotals united(EnergyTotals better, const EnergyTotals& other, UtcTime::duration so_far) {
-  constexpr std::int64_t least_missed_ms = 1'000;
   const std::int64_t missed_ms = so_far / 1ms - better.observed_ms();
   if (missed_ms < least_missed_ms) return better;
   EnergyTotals::Columns beyond = (other - better).columns();
   for (std::int64_t& each : beyond) each = std::max<std::int64_t>(each, 0);
-  return better += at_most(EnergyTotals::of(beyond), 1ms * missed_ms);
+  EnergyTotals more = EnergyTotals::of(beyond);
+  // A loss that brings no time with it is one that both saw, and charged to different causes.
+  using enum TimeCategory;
+  constexpr std::array<TimeCategory, loss_causes> category_of_cause{
+      partial_performance, partial_performance, requested_shutdown, scheduled_maintenance,
+      forced_outage};
+  for (std::size_t cause = 0; cause < loss_causes; ++cause) {
+    const auto category = static_cast<std::size_t>(category_of_cause.at(cause));
+    if (more.time_ms.at(category) < least_missed_ms) more.lost_j.at(cause) = 0;
+  }
+  return better += at_most(more, 1ms * missed_ms);
+}
+
+// What the other gateway observed in our gaps. If it saw all the rest too, its row replaces ours.
+EnergyTotals to_fill(const EnergyTotals& mine, const EnergyTotals& theirs,
+                     const EnergyTotals& in_gaps, UtcTime::duration so_far) {
+  so_far = std::min<UtcTime::duration>(so_far, ten_minutes);
+  const EnergyTotals filled = at_most(in_gaps, so_far - 1ms * mine.observed_ms());
+  const std::int64_t only_ours_ms =
+      mine.observed_ms() + filled.observed_ms() - theirs.observed_ms();
+  return only_ours_ms < least_missed_ms ? EnergyTotals{} : filled;
 }
 
 // What another gateway's row adds to ours. The energy of ten minutes comes with their spans.
@@ -256,7 +282,9 @@ void EnergyLog::record(TurbineId turbine, std::span<const EnergyReading> reading
     last.at(turbine).outage = gap_between(turbine, readings.front(), readings.front(), rules_);
     readings = readings.subspan(1);
   }
-  auto& [before, span, outage, stepped] = last.at(turbine);
+  record_stretches(turbine, readings, last.at(turbine));
+  auto& [before, span, outage, stepped, stretch] = last.at(turbine);
+  const UtcTime first_period = period_of(before);
   std::map<UtcTime, EnergyTotals> by_period;
   for (const EnergyReading& after : readings) {
     const bool is_seen = is_observed(before, after, rules_);
@@ -276,7 +304,36 @@ void EnergyLog::record(TurbineId turbine, std::span<const EnergyReading> reading
   }
   if (span) save(*span);
   for (const auto& [start, totals] : by_period) add(ten_minutes, {start, turbine, totals});
+  if (period_of(before) != first_period) forget_stretches_if_whole(turbine, first_period);
   save_reading("meters", turbine, before);
+}
+
+void EnergyLog::record_stretches(TurbineId turbine, std::span<const EnergyReading> readings,
+                                 LastReading& last) {
+  std::optional<EnergyStretch>& stretch = last.stretch;
+  const EnergyReading* before = &last.reading;
+  for (const EnergyReading& after : readings) {
+    const bool is_seen = is_observed(*before, after, rules_) && after.point;
+    if (stretch && (!is_seen || period_of(*before) != period_of(after) ||
+                    stretch->ends_before(after.point->category))) {
+      save_stretch(open(), period_of(*before), *stretch);
+      stretch.reset();
+    }
+    if (is_seen) {
+      if (!stretch) stretch = EnergyStretch{turbine, before->cycle};
+      stretch->extend(after.cycle, totals_between(*before, after, rules_));
+    }
+    before = &after;
+  }
+  if (stretch) save_stretch(open(), period_of(*before), *stretch);
+}
+
+void EnergyLog::forget_stretches_if_whole(TurbineId turbine, UtcTime period) {
+  for (const EnergyRow& row : rows(ten_minutes, period, period + ten_minutes, turbine)) {
+    if (ten_minutes / 1ms - row.totals.observed_ms() >= least_missed_ms) continue;
+    open().execute("DELETE FROM stretches WHERE start_ms = ? AND turbine = ?",
+                   milliseconds_of(period), turbine);
+  }
 }
 
 // A gateway may start with a wrong clock, which then misdates the end of its outage and so all the
@@ -424,6 +481,7 @@ void EnergyLog::prune(UtcTime now) {
   }
   open().execute("DELETE FROM gaps WHERE start_ms < ?", until_ms);
   open().execute("DELETE FROM spans WHERE start_ms < ?", until_ms);
+  open().execute("DELETE FROM stretches WHERE start_ms < ?", until_ms);
   open().execute("DELETE FROM totals WHERE length_s = ? AND start_ms < ?", ten_minutes.count(),
                  until_ms);
 }
@@ -524,6 +582,7 @@ std::optional<EnergyPeriod> EnergyLog::first_period(PeriodLength length, UtcTime
     period.retirements[turbine] = UtcTime{1ms * utc_ms};
   }
   if (length == one_day) return period;
+  period.stretches = stretches_of(open(), start);
   for (const SpanTable table : {SpanTable::gaps, SpanTable::spans}) {
     std::ranges::copy(
         select_spans(open(), table, "start_ms BETWEEN ? AND ?", from_ms, milliseconds_of(start)),
@@ -543,17 +602,21 @@ void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
   change([&](LastReadings& last) {
     std::map<TurbineId, EnergyTotals> own;
     for (const EnergyRow& row : rows(length, start, start + length)) own[row.turbine] = row.totals;
-    for (const EnergyRow& row : theirs.rows) {
-      const UtcTime::duration so_far = gateway ? length : counted_until(row.turbine, now) - start;
-      const EnergyTotals more = to_add(
-          own[row.turbine], gateway ? row.totals : at_most(row.totals, so_far), length, so_far);
-      if (more.columns() != EnergyTotals::Columns{}) add(length, {start, row.turbine, more});
-    }
     for (const auto& [turbine, at] : theirs.retirements) note_retired(turbine, at);
+    std::map<TurbineId, EnergyTotals> in_gaps;
     for (const EnergySpan& span : theirs.spans) {
       extend_to(span, last, now);
       if (const auto gap = gap_in_converted_period(open(), span, rules_)) save(*gap);
-      fill_gaps(span);
+      for (const EnergySpan& part : fill_gaps(span))
+        in_gaps[span.turbine] += times_within(part, theirs.stretches);
+    }
+    for (const EnergyRow& row : theirs.rows) {
+      const UtcTime::duration so_far = gateway ? length : counted_until(row.turbine, now) - start;
+      EnergyTotals mine = own[row.turbine];
+      EnergyTotals more = to_fill(mine, row.totals, in_gaps[row.turbine], so_far);
+      more +=
+          to_add(mine += more, gateway ? row.totals : at_most(row.totals, so_far), length, so_far);
+      if (more.columns() != EnergyTotals::Columns{}) add(length, {start, row.turbine, more});
     }
     if (!gateway) return;
     open().execute("INSERT OR REPLACE INTO merged VALUES (?, ?, ?)", *gateway, length.count(),
@@ -600,7 +663,8 @@ bool EnergyLog::may_precede_repeated_cycles(const EnergySpan& theirs) {
               .empty();
 }
 
-void EnergyLog::fill_gaps(const EnergySpan& theirs) {
+std::vector<EnergySpan> EnergyLog::fill_gaps(const EnergySpan& theirs) {
+  std::vector<EnergySpan> observed;
   const std::int64_t skew_ms = tolerated_skew / 1ms;
   for (const EnergySpan& gap : select_spans(
            open(), SpanTable::gaps, "turbine = ? AND to_ms > ? AND from_ms < ?", theirs.turbine,
@@ -609,6 +673,24 @@ void EnergyLog::fill_gaps(const EnergySpan& theirs) {
     if (pieces.empty()) continue;
     remove(gap);
     for (const EnergySpan& piece : pieces) book(piece);
+    if (!pieces.front().is_gap) observed.push_back(pieces.front());
+  }
+  return observed;
+}
+
+RecordsByPeer EnergyLog::peers() {
+  RecordsByPeer peers;
+  for (const auto& [gateway, run, lost_until_ms] :
+       open().query<std::uint16_t, std::int64_t, std::int64_t>("SELECT * FROM peers")) {
+    peers[gateway] = {run, UtcTime{1ms * lost_until_ms}};
+  }
+  return peers;
+}
+
+void EnergyLog::save_peers(const RecordsByPeer& peers) {
+  for (const auto& [gateway, records] : peers) {
+    open().execute("INSERT OR REPLACE INTO peers VALUES (?, ?, ?)", gateway, records.run,
+                   milliseconds_of(records.lost_until));
   }
 }
 

@@ -15,6 +15,7 @@
 #include <span>
 
 #include "gateway/energy/spans.hpp"
+#include "gateway/energy/stretches.hpp"
 #include "gateway/energy/wrong_clock.hpp"
 #include "gateway/store/database.hpp"
 
@@ -45,7 +46,17 @@ struct EnergyPeriod {
   std::vector<EnergyRow> rows;
   std::vector<EnergySpan> spans;             // that end in it; none for a day
   std::map<TurbineId, UtcTime> retirements;  // since the period that was told of before
+  std::vector<EnergyStretch> stretches;
 };
+
+// What is known of another gateway's energy records.
+struct PeerRecords {
+  std::int64_t run = 0;  // the log of its trail, as last heard
+  UtcTime lost_until;  // zero unless it has come back empty, and has yet to ask for all before this
+
+  friend bool operator==(const PeerRecords&, const PeerRecords&) = default;
+};
+using RecordsByPeer = std::map<std::uint16_t, PeerRecords>;
 
 using ReadingsByTurbine = std::map<TurbineId, std::vector<EnergyReading>>;  // oldest first
 
@@ -95,6 +106,9 @@ class EnergyLog {
   // The end of the last period that was merged from that gateway.
   UtcTime merged_until(std::uint16_t gateway, PeriodLength length);
 
+  RecordsByPeer peers();
+  void save_peers(const RecordsByPeer& peers);
+
  private:
   // Where a turbine's spans have got to.
   struct LastReading {
@@ -102,6 +116,7 @@ class EnergyLog {
     std::optional<EnergySpan> open;    // that the next reading may extend
     std::optional<EnergySpan> outage;  // the last gap since the start that was no step of the clock
     UtcTime::duration stepped{};       // the steps since, that its end has not followed
+    std::optional<EnergyStretch> stretch;  // like `open`
   };
   using LastReadings = std::map<TurbineId, LastReading>;
 
@@ -121,7 +136,11 @@ class EnergyLog {
   void save_reading(std::string_view table, TurbineId turbine, const EnergyReading& reading);
   void extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime now);
   bool may_precede_repeated_cycles(const EnergySpan& theirs);
-  void fill_gaps(const EnergySpan& theirs);
+  // Returns the parts that the other gateway had observed.
+  std::vector<EnergySpan> fill_gaps(const EnergySpan& theirs);
+  void record_stretches(TurbineId turbine, std::span<const EnergyReading> readings,
+                        LastReading& last);
+  void forget_stretches_if_whole(TurbineId turbine, UtcTime period);
   void prune(UtcTime now);
 
   std::filesystem::path file_;

@@ -1,5 +1,7 @@
 #include "gateway/energy/recorder.hpp"
 
+#include "gateway/store/believed_time.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -14,9 +16,10 @@ constexpr Duration step_followed_after = 1min;
 }  // namespace
 
 EnergyRecorder::EnergyRecorder(const ArrayView& array, EventLoop& loop,
-                               const std::filesystem::path& folder)
+                               const std::filesystem::path& folder, const Ledger& ledger)
     : array_(array),
       loop_(loop),
+      ledger_(ledger),
       longest_observed_(2 * array.stale_after() + reading_period),
       log_(folder.empty() ? folder : folder / "energy.db",
            {array.ratings(), array.cycle_length(), longest_observed_}),
@@ -48,7 +51,10 @@ void EnergyRecorder::advance() {
 Duration EnergyRecorder::longest_lag() const { return array_.stale_after() + reading_period; }
 
 void EnergyRecorder::follow_wall_clock(LocalTime now) {
-  const UtcTime wall = loop_.utc();
+  const UtcTime own = loop_.utc();
+  const UtcTime wall = believed_time(ledger_, own, utc_of(now));
+  // The step's minute runs on meanwhile, as the other clock may be about to take the same step.
+  if (wall != own && wall == utc_of(now)) return;
   const bool has_stepped = std::chrono::abs(wall - utc_of(now)) / 1ms > least_step / 1ms;
   if (has_stepped && now < agreed_at_ + step_followed_after) return;
   agreed_at_ = now;

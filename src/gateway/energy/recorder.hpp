@@ -5,13 +5,15 @@
 
 #include "gateway/energy/energy_log.hpp"
 #include "gateway/http/event_loop.hpp"
+#include "gateway/store/ledger.hpp"
 
 namespace tidal::gateway {
 
 class EnergyRecorder {
  public:
-  // With no folder, the log is kept in memory.
-  EnergyRecorder(const ArrayView& array, EventLoop& loop, const std::filesystem::path& folder);
+  // With no folder, the log is kept in memory. The ledger tells the other gateways' clocks.
+  EnergyRecorder(const ArrayView& array, EventLoop& loop, const std::filesystem::path& folder,
+                 const Ledger& ledger);
 
   // Does nothing until a reading is due.
   void advance();
@@ -28,7 +30,8 @@ class EnergyRecorder {
   // No reading of a turbine that is heard is older than this.
   [[nodiscard]] Duration longest_lag() const;
 
-  // The wall clock, except that a step counts only once it has lasted for a minute.
+  // The wall clock, unless the other gateways outvote it. A step counts only once it has lasted for
+  // a minute.
   [[nodiscard]] UtcTime utc() const { return utc_of(loop_.now()); }
 
   // Readers may fill only half of the queue, so that they cannot cause a gap.
@@ -69,6 +72,7 @@ class EnergyRecorder {
 
   const ArrayView& array_;
   EventLoop& loop_;
+  const Ledger& ledger_;
   Duration longest_observed_;
   LocalTime agreed_at_ = loop_.now();  // when the wall clock was last followed
   UtcTime agreed_utc_ = loop_.utc();

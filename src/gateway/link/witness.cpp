@@ -75,10 +75,6 @@ bool lacks_a_value(const SealedState& state, const WitnessEntry& entry) {
          missing_tuning(state, entry) != Tuning{};
 }
 
-bool has_passed(const SealedState& state, HistoryPoint point) {
-  return descends_from(point, state.values.generation_id, state.ancestry);
-}
-
 // A state has its ancestry only while it owes a gateway.
 void follow_lineage(Lineage& lineage, const SealedState& state) {
   if (state.seal.owes_any() && lineage.of.generation != state.values.generation_id) {
@@ -97,9 +93,9 @@ bool reaches(const Lineage& lineage, HistoryPoint point) {
 }
 
 // No unit descends from all that an entry has gathered from two branches.
-void note_addition(WitnessEntry& entry, const SealedState& state) {
+void note_addition(WitnessEntry& entry, const SealedState& state, const DescentLinks& links) {
   constexpr HistoryPoint on_no_branch{GenerationId{UINT32_MAX}, Mark{UINT64_MAX}};
-  entry.added_in = has_passed(state, entry.added_in) ? state.point() : on_no_branch;
+  entry.added_in = links.has_passed(state, entry.added_in) ? state.point() : on_no_branch;
 }
 
 // Whether the unit has taken no order, and changed no configuration, in the hold of its cold start.
@@ -115,7 +111,7 @@ bool may_have_new_orders(const SealedState& state, const WitnessEntry& entry) {
   return state.seal.top > entry.seal.top + objections || has_taken_an_order;
 }
 
-void add_to(WitnessEntry& entry, const SealedState& state) {
+void add_to(WitnessEntry& entry, const SealedState& state, const DescentLinks& links) {
   Locks others = state.values.locks.held;
   others.erase_if([&](LockId id) { return entry.values.locks.holds(id); });
   const bool has_overflowed =
@@ -130,18 +126,18 @@ void add_to(WitnessEntry& entry, const SealedState& state) {
     Change retuned{.tuning = shown.tuning, .tuned_for = shown.tuned_for};
     clear(retuned.tuning, ~unsigned{state.seal.newly_retuned});
     kept = with({kept}, retuned).setpoints;
-    note_addition(entry, state);
+    note_addition(entry, state, links);
   }
 }
 
 // Only a share that the unit gets while it is behind is new. The one on its old disks is not.
-void add_new_share(WitnessEntry& entry, const VersionedSetpoints& before,
-                   const SealedState& state) {
+void add_new_share(WitnessEntry& entry, const VersionedSetpoints& before, const SealedState& state,
+                   const DescentLinks& links) {
   const VersionedSetpoints& after = state.values;
   const bool is_new =
       before.generation_id == after.generation_id && before.export_order < after.export_order;
   if (!is_new || !has_higher_share(entry.values, after)) return;
-  note_addition(entry, state);
+  note_addition(entry, state, links);
   entry.values.export_order = after.export_order;
   entry.values.setpoints.export_share_w = after.setpoints.export_share_w;
 }
@@ -191,8 +187,9 @@ bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
   // A higher mark shows that this gateway has vouched since the upgrade. An inherited entry is then
   // from an old disk, and its holders may have unlocked.
   if (entry.is_inherited) return entry.seal.top >= mark && lacks_a_lock(state, entry);
-  const bool is_of_other_branch = state.seal.owes(self_) && !(has_passed(state, entry.taken_in) &&
-                                                              has_passed(state, entry.added_in));
+  const bool is_of_other_branch =
+      state.seal.owes(self_) && !(unit.links.has_passed(state, entry.taken_in) &&
+                                  unit.links.has_passed(state, entry.added_in));
   if (is_of_other_branch)
     return entry.seal.top > mark || lacks_the_stop(state, unit) || lacks_a_value(state, entry);
   if (entry.taken_in.generation == GenerationId{}) return entry.seal.top > mark;
@@ -208,7 +205,7 @@ bool Witness::is_on_history_of_latch(const Unit& unit) const {
   if (seen_at == HistoryPoint{}) seen_at = unit.entry.taken_in;
   const GenerationId present = unit.decided.values.generation_id;
   if (!seal.owes(self_)) return !seal.is_held || seen_at.generation == present;
-  return descends_directly_from(seen_at, present, unit.decided.ancestry) &&
+  return unit.links.has_passed(unit.decided, seen_at, Descent::direct) &&
          !seal.spoken_for.contains(self_);
 }
 
@@ -242,7 +239,7 @@ bool Witness::add_unsaved_locks(Unit& unit) const {
   if (!is_ahead || unsaved.empty() || known.held.size() + unsaved.size() > limits::locks)
     return false;
   add_holders(entry.added, unsaved);
-  note_addition(entry, state);
+  note_addition(entry, state, unit.links);
   return true;
 }
 
@@ -256,8 +253,8 @@ void Witness::record(Unit& unit, const SealedState& state) {
   CopiedState copied{state.values.generation_id, state.values.version.revision, state.configured};
   if (is_behind(state, unit)) {
     drop_unlocked(entry, unit.recorded, state.values);
-    add_new_share(entry, unit.recorded, state);
-    add_to(entry, state);
+    add_new_share(entry, unit.recorded, state, unit.links);
+    add_to(entry, state, unit.links);
     copied.configured = {};  // no law is added
     if (!may_have_new_orders(state, entry)) copied = unit.in_memory;
   } else if (!state.seal.owes(self_)) {
@@ -284,7 +281,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
                .latched = entry.latched,
                .taken_in = entry.taken_in,
                .added_in = entry.added_in};
-      note_addition(entry, state);
+      note_addition(entry, state, unit.links);
     } else {
       copied = unit.in_memory;
     }
@@ -364,6 +361,30 @@ void Witness::on_saved(NodeId replica, const SealedState& state) {
   record(unit, *newest_first[1]);
 }
 
+// The newest ancestor comes first, as the link to it usually implies the rest. Before format 13 an
+// ancestry does not say which of its points a confirmation has joined.
+void Witness::note_descent(Unit& unit, Format format) {
+  const SealedState& state = unit.decided;
+  const GenerationId present = state.values.generation_id;
+  if (!state.seal.owes_any() || std::exchange(unit.linked, present) == present) return;
+  unit.noted.clear();
+  for (const HistoryPoint point : state.ancestry.points) {
+    const bool is_direct = format >= 13 && descends_directly_from(point, present, state.ancestry);
+    unit.noted.insert(unit.noted.begin(), {state.point(), point, is_direct});
+  }
+}
+
+std::vector<std::pair<TurbineId, DescentLink>> Witness::take_new_links() {
+  std::vector<std::pair<TurbineId, DescentLink>> added;
+  for (TurbineId turbine = 0; Unit & unit : units_) {
+    for (const DescentLink& link : std::exchange(unit.noted, {})) {
+      if (unit.links.add(link)) added.emplace_back(turbine, link);
+    }
+    ++turbine;
+  }
+  return added;
+}
+
 // ---- Latched stops ----
 
 void Witness::update_latch(Unit& unit, const auto& update) {
@@ -385,6 +406,7 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
   unit.has_objected |= objects(turbine);
   if (is_deciding && has_turbine_saved_locks(report) && add_unsaved_locks(unit)) ++changes_;
   const Format format = report.configuration.format;
+  if (is_deciding) note_descent(unit, format);
   // A unit on empty disks begins in the newest format, which is no raise.
   const bool is_accepted = is_deciding && !report.seal.is_held && !report.seal.owes(self_);
   if (is_accepted && report.configuration_saved && format > std::max(unit.format, first_format)) {

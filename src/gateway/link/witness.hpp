@@ -13,7 +13,8 @@
 // It also objects if the turbine has lost a latched stop (watched_latch.hpp).
 //
 // If no disk of a unit has gone back, the unit is behind no entry, so after a power cut the site
-// starts by itself. The gateways' disks may be empty, or as old as the unit's ancestry reaches.
+// starts by itself. The gateways' disks may be empty, or as old as the unit's ancestry and the
+// links of descent (descent_links.hpp) reach.
 //
 // This class touches no file and no clock. Its shell loads the entries once, and then saves them:
 //
@@ -26,6 +27,7 @@
 
 #include "core/base/time.hpp"
 #include "core/wire/frames.hpp"
+#include "gateway/link/descent_links.hpp"
 #include "gateway/link/watched_latch.hpp"
 
 namespace tidal::gateway {
@@ -111,6 +113,10 @@ class Witness {
   [[nodiscard]] CopiedState on_disk(TurbineId turbine) const { return of(turbine).on_disk; }
 
   void set_utc(UtcTime utc, LocalTime now);
+
+  // What the units' last cold starts have added to the links. Every gateway should be given them.
+  std::vector<std::pair<TurbineId, DescentLink>> take_new_links();
+  void add_link(TurbineId turbine, const DescentLink& link) { at(turbine).links.add(link); }
 
   // ---- For the link ----
 
@@ -200,6 +206,9 @@ class Witness {
     std::optional<Order> order;
     WatchedLatch latch;
     Lineage of_entry, of_present;
+    DescentLinks links;
+    GenerationId linked{};           // the last whose ancestry was noted
+    std::vector<DescentLink> noted;  // from that, and not yet among the links
     Format format = 0;
     bool has_objected = false;    // since this gateway started
     GenerationId reported_in{};   // the last of which a deciding replica has reported
@@ -219,6 +228,7 @@ class Witness {
   [[nodiscard]] bool is_behind(const SealedState& state, const Unit& unit) const;
   [[nodiscard]] bool has_forgotten_its_objection(const Unit& unit) const;
   bool add_unsaved_locks(Unit& unit) const;
+  static void note_descent(Unit& unit, Format format);
   void record(Unit& unit, const SealedState& state);
   Unit& at(TurbineId turbine);
   [[nodiscard]] const Unit& of(TurbineId turbine) const;

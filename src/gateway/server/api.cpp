@@ -49,6 +49,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
       witness_keeper_(gateway.witness(), loop, setup_.folder),
+      descent_(gateway.witness(), loop, ledgers_.accounts()),
       copies_(gateway.witness(), loop, setup_.transport),
       plans_(ledgers_.accounts(), setup_.schedule.config),
       locks_(ledgers_.accounts(), credentials_, gateway.witness()),
@@ -56,7 +57,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
           gateway, loop, ledgers_.accounts(),
           {setup_.index, setup_.schedule, setup_.folder, setup_.names, &locks_, setup_.is_running}),
       calls_(loop),
-      energy_(gateway.view(), loop, setup_.folder),
+      energy_(gateway.view(), loop, setup_.folder, ledgers_.accounts()),
       backfill_(energy_, loop, setup_.transport, ledgers_.accounts(), ledgers_.audit()),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
       account_routes_(router_, credentials_, passwords_),
@@ -132,6 +133,7 @@ void Api::advance() {
   order_routes_.advance();
   witness_keeper_.advance(ledgers_.accounts().status().has_read_file(), copies_.is_any_awaited());
   copies_.advance();
+  descent_.advance();
   lock_routes_.advance();
   confirmations_.advance();
   lost_latches_.advance();

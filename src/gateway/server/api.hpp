@@ -11,6 +11,7 @@
 #include "gateway/locks/confirmations.hpp"
 #include "gateway/locks/lost_latches.hpp"
 #include "gateway/locks/routes.hpp"
+#include "gateway/locks/shared_descent.hpp"
 #include "gateway/locks/witness_file.hpp"
 #include "gateway/maintenance/routes.hpp"
 #include "gateway/monitoring/metrics.hpp"
@@ -88,6 +89,7 @@ class Api {
   Credentials credentials_;
   PasswordHasher passwords_;
   WitnessKeeper witness_keeper_;
+  SharedDescent descent_;
   AwaitedCopies copies_;
   KnownPlans plans_;
   LockTable locks_;

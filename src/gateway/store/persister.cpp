@@ -83,7 +83,7 @@ std::optional<LogSegment> LedgerPersister::unwritten_after(const VersionVector& 
 }
 
 bool LedgerPersister::holds(const VersionVector& versions) const {
-  return health_ == FileHealth::intact && !needs_opening_ && synced_.dominates(versions);
+  return !needs_opening_ && synced_.dominates(versions);
 }
 
 bool LedgerPersister::is_failing() const {

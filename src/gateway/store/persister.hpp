@@ -77,8 +77,8 @@ class LedgerPersister {
   // A segment that is not yet on the disk, and that follows on from these versions.
   [[nodiscard]] std::optional<LogSegment> unwritten_after(const VersionVector& versions) const;
   [[nodiscard]] bool needs_opening() const { return needs_opening_; }
-  // Whether all these entries are synced, to a file that has been scrubbed and found intact.
-  [[nodiscard]] bool holds(const VersionVector& versions) const;
+  [[nodiscard]] bool holds(const VersionVector& versions) const;  // all these entries are synced
+  [[nodiscard]] bool is_intact() const { return health_ == FileHealth::intact; }  // by a scrub
   [[nodiscard]] bool is_failing() const;
   [[nodiscard]] bool is_slow() const;    // it works, but its last write or this one has been long
   [[nodiscard]] bool is_behind() const;  // so peers should send it only new entries

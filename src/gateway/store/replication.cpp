@@ -233,6 +233,10 @@ void ReplicationStatus::assume_current() {
 }
 
 bool ReplicationStatus::is_complete() const {
+  return is_complete_if_intact() && persister_.is_intact();
+}
+
+bool ReplicationStatus::is_complete_if_intact() const {
   return is_current() && !is_receiving_backlog() && persister_.holds(held_on_catching_up_);
 }
 

@@ -187,6 +187,7 @@ class ReplicationStatus {
 
   [[nodiscard]] bool is_current() const { return state_ == Freshness::current && !was_paused(); }
   [[nodiscard]] bool is_complete() const;
+  [[nodiscard]] bool is_complete_if_intact() const;  // its file may have yet to be scrubbed
 
   // The copy is not current, and has yet to ask the others or to receive what they have. A gateway
   // that has asked and had no answer is neither current nor catching up.
