@@ -28,10 +28,12 @@ enum Subject : std::uint8_t { lock_a, lock_b, stop, limit, tune_a, tune_b, law, 
 class RandomHistory {
  public:
   // With `keeps_links`, the gateways share a ledger that loses no link of descent.
-  explicit RandomHistory(std::uint64_t seed, bool keeps_links = false)
+  explicit RandomHistory(std::uint64_t seed, Format format = newest_format,
+                         bool keeps_links = false)
       : random_(seed),
         count_(static_cast<GatewayIndex>(1 + seed % 3)),
         goes_back_(seed % 4 != 0),
+        format_(format),
         keeps_links_(keeps_links) {
     for (GatewayIndex index = 0; index < count_; ++index) {
       gateways_.push_back({Witness{index, count_}});
@@ -61,7 +63,7 @@ class RandomHistory {
 
  private:
   struct UnitDisks {
-    SetpointState state{.configuration = {.format = newest_format}};
+    SetpointState state;
     Latch latch;  // on the turbine's
     OrderNumbers taken_in;
   };
@@ -143,6 +145,7 @@ class RandomHistory {
   }
 
   void cold_start(UnitDisks disks) {
+    disks.state.configuration.format = format_;
     const HistoryPoint parent = disks.state.sealed().point();
     disks.state.generation_id = static_cast<GenerationId>(++cold_starts_);
     add_ancestor(disks.state, parent);
@@ -166,7 +169,7 @@ class RandomHistory {
         .decided = cycle_,
         .newest = sealed.values,
         .saved_stop = {state().last_stop},
-        .configuration = {.format = keeps_links_ ? newest_format : Format{}},
+        .configuration = {.format = format_},
         .restarts = state().restarts,
         .seal = sealed.seal,
         .is_seal_saved = true};
@@ -178,7 +181,8 @@ class RandomHistory {
     // those only the latest. So it may not reach an entry that is older than that check.
     const GenerationId taken_in = at.witness.entry(0).taken_in.generation;
     const std::size_t age = cold_starts_ - static_cast<std::size_t>(taken_in);
-    may_object_ |= !keeps_links_ && taken_in != GenerationId{} && taken_in != at.checked &&
+    const bool follows_every_link = keeps_links_ && format_ >= 13;
+    may_object_ |= !follows_every_link && taken_in != GenerationId{} && taken_in != at.checked &&
                    age > limits::ancestors - (count_ - 1U);
     expect(may_object_ || !at.witness.objects(0), "an objection, though no disk went back");
     if (!sealed.seal.owes(at.witness.self())) at.taken_in |= unit_.taken_in;
@@ -225,7 +229,7 @@ class RandomHistory {
 
   void switch_law(Hash wanted) {
     state().seal.has_switched_law = true;
-    state().configuration = {.since = cycle_ = cycle_ + 1, .law = wanted, .format = newest_format};
+    state().configuration = {.since = cycle_ = cycle_ + 1, .law = wanted, .format = format_};
     count_change(state().seal);
   }
 
@@ -355,6 +359,7 @@ class RandomHistory {
   std::mt19937_64 random_;
   GatewayIndex count_;
   bool goes_back_;
+  Format format_;
   bool keeps_links_;
   std::vector<DescentLink> links_;
   bool may_object_ = false;
@@ -393,7 +398,7 @@ TEST(RandomHistories, HoldNoSoundUnitWhileTheAncestryReachesTheEntry) {
     EXPECT_EQ(RandomHistory{seed}.play(), "");
 }
 
-void play_histories(bool keeps_links) {
+void search_histories(Format format, bool keeps_links = false) {
   std::uint64_t first = 0;
   std::uint64_t count = 20'000;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread
@@ -403,7 +408,7 @@ void play_histories(bool keeps_links) {
   }
   std::map<std::string, std::vector<std::string>> by_kind;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
-    const std::string failure = RandomHistory{seed, keeps_links}.play();
+    const std::string failure = RandomHistory{seed, format, keeps_links}.play();
     if (failure.empty()) continue;
     by_kind[failure.substr(0, failure.find(':'))].push_back(fmt::format("{}, {}", seed, failure));
   }
@@ -413,10 +418,19 @@ void play_histories(bool keeps_links) {
   }
 }
 
-TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) { play_histories(false); }
+TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) { search_histories(newest_format); }
+
+// Its ancestry does not mark what a confirmation has joined.
+TEST(RandomHistories, InTheFirstFormatLoseNoWitnessedOrderAndHoldNoSoundUnit) {
+  search_histories(first_format);
+}
 
 TEST(RandomHistories, WithLinksOfDescentHoldNoSoundUnitHoweverOldAGatewaysDiskIs) {
-  play_histories(true);
+  search_histories(newest_format, /*keeps_links=*/true);
+}
+
+TEST(RandomHistories, InTheFirstFormatLoseNoWitnessedOrderThroughALinkOfDescent) {
+  search_histories(first_format, /*keeps_links=*/true);
 }
 
 }  // namespace

@@ -84,7 +84,7 @@ class AWitness : public testing::Test {
     run = static_cast<RunId>(ids);
     add_ancestor(disks, parent);
     disks.version.generation = unit.cycle;
-    disks.configuration.format = newest_format;
+    disks.configuration.format = format;
     state() = disks;
     begin_hold(state().seal);
     talk();
@@ -114,6 +114,7 @@ class AWitness : public testing::Test {
 
   SetpointState& state() { return unit.setpoint_state; }
 
+  Format format = newest_format;  // of the next cold start
   GroundState unit{.cycle = Cycle{1000}};
   SetpointState first_disks;
   std::array<Witness, 2> witnesses{Witness{0, 2}, Witness{1, 2}};
@@ -373,6 +374,42 @@ TEST_F(AWitness, PassesOnWhatItsUnitOwedToAnotherGateway) {
   EXPECT_TRUE(witnesses[1].objects(0));
 }
 
+TEST_F(AWitness, RaisesTheMarkThatAnotherGatewayIsOwedToTheOneThatItWitnessed) {
+  order({.power_limit_w = 9});
+  const Mark witnessed = state().seal.top;
+  away = gateway_1;
+  cold_start_from(first_disks);
+  ASSERT_LT(state().seal.mark_for(1), witnessed);
+  confirm_at(0);
+  EXPECT_EQ(state().seal.mark_for(1), witnessed);
+}
+
+// The values are the same on both branches, so only the mark tells them apart.
+TEST_F(AWitness, ThatWasLeftOutObjectsToALowerMarkThoughTheUnitHasRunOn) {
+  away = GatewaySet::first(1);
+  order({.run = false});
+  order({.run = true});
+  away = gateway_1;
+  cold_start_from(first_disks);
+  confirm_at(0, gateway_1);
+  for (int count = 0; count < 5; ++count) order({.run = true});
+  ASSERT_FALSE(unit.is_held());
+  away = {};
+  talk();
+  EXPECT_TRUE(unit.is_held());
+}
+
+TEST_F(AWitness, RetakesNoLawUnaskedOnceAConfirmationHasSpokenForAGateway) {
+  state().configuration = {.since = unit.cycle, .law = Hash{7}, .format = format};
+  count_change(state().seal);
+  talk();
+  cold_start_from(first_disks);
+  ASSERT_EQ(witnesses[0].lost_law(0), Hash{7});
+  state().seal.spoken_for.insert(1);
+  talk();
+  EXPECT_FALSE(witnesses[0].lost_law(0));
+}
+
 TEST_F(AWitness, IsNotHeededWithATestimonyFromBeforeAConfirmation) {
   away = gateway_1;
   cold_start_from(state());
@@ -447,7 +484,11 @@ TEST_F(AWitness, ObjectsToALostLatchThoughAGatewayThatNeverSawItIsConfirmed) {
 }
 
 TEST_F(AWitness, ObjectsToALostLatchThoughItFirstHearsTheUnitAfterTheConfirmation) {
-  for (const GatewaySet left_out : {GatewaySet{}, gateway_1}) {
+  for (const auto& [in_format, left_out] : {std::pair{first_format, GatewaySet{}},
+                                            {first_format, gateway_1},
+                                            {newest_format, GatewaySet{}},
+                                            {newest_format, gateway_1}}) {
+    format = in_format;
     latch = {};
     order({.run = true});
     away = GatewaySet::first(1);
@@ -575,6 +616,15 @@ TEST_F(AWitnessOfAHold, ObjectsToAnotherHistoryThatLacksItsLaw) {
   EXPECT_EQ(witnesses[0].lost_law(0, Keep::witnessed), Hash{7});
   EXPECT_FALSE(witnesses[0].lost_law(0)) << "the gateway that vouched may know of a later order";
   EXPECT_FALSE(witnesses[0].confirm(0, state().generation_id, {}, now + 2s));
+  EXPECT_TRUE(unit.is_held());
+}
+
+TEST_F(AWitnessOfAHold, ObjectsToAnotherHistoryIfTheUnitWasReconfiguredInTheHold) {
+  cold_start_from(first_disks);
+  state().configuration.since = unit.cycle;
+  count_change(state().seal);
+  talk();
+  put_back_the_other_history();
   EXPECT_TRUE(unit.is_held());
 }
 
