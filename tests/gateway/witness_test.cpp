@@ -39,6 +39,7 @@ class AWitness : public testing::Test {
     return {.sample = {.cycle = unit.cycle, .feedback = {.latch = latch, .run = run}},
             .decided = unit.cycle,
             .newest = state().newest_setpoints(),
+            .saved_stop = {state().last_stop},
             .restarts = state().restarts,
             .seal = state().seal,
             .is_seal_saved = true};
@@ -197,6 +198,27 @@ TEST_F(AWitness, ObjectsToNoOrderThatAHeldUnitStillHas) {
   away = {};
   cold_start_from(state());
   EXPECT_FALSE(unit.is_held());
+}
+
+// TOOLS-7. An added turbine begins stopped, and its first order starts it unless it was told to
+// stop.
+TEST_F(AWitness, RetakesAStopThatTheEmptyDisksOfAnAddedTurbineHaveByDefault) {
+  order({.run = false});
+  SetpointState empty_disks;
+  empty_disks.in_force.setpoints.run = false;
+  cold_start_from(empty_disks);
+  confirm_at(0);
+  ASSERT_FALSE(unit.is_held());
+  EXPECT_TRUE(conflict_of(state(), {.change = {.run = true}, .seen = Revision{}}));
+}
+
+TEST_F(AWitness, ObjectsToAnotherHistoryThatHasItsStopOnlyByDefault) {
+  order({.run = false});
+  SetpointState other{.seal = {.top = state().seal.top + 100}};
+  other.configuration = state().configuration;
+  other.in_force.setpoints.run = false;
+  cold_start_from(other);
+  EXPECT_TRUE(unit.is_held());
 }
 
 TEST_F(AWitness, TakesOnlyWhatTwoDisksHave) {
@@ -946,6 +968,19 @@ TEST_F(AWitnessOfASecondTrip, FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitN
   }
 }
 
+// The open bug CUTS-2. The stop was lifted unseen, and so was a later one, which the unit now
+// names.
+TEST_F(AWitnessOfASecondTrip, DISABLED_FromBeforeAnyCommandTakesItForLiftedAfterALaterOneToo) {
+  reboot_with({});
+  hear_a_lagging_replica();
+  Report later = report();
+  later.sample.feedback = {.run = static_cast<RunId>(++ids)};
+  later.released = {stop_id_of(latch.since + 1'000)};
+  witness.on_decided(0, state().sealed());
+  witness.on_sample(0, later, /*is_deciding=*/true);
+  EXPECT_FALSE(witness.runs_without_its_latch(0));
+}
+
 // LATCH-1.
 TEST_F(AWitnessOfASecondTrip, KeepsTheCauseThatALaggingReplicaShowed) {
   reboot_with({});
@@ -1178,7 +1213,7 @@ TEST_F(AWitness, TrustsAnOldDiskOfItsOwnOnlyAsFarAsTheUnitsAncestryReaches) {
   }
 }
 
-// The open bug HOLD-4. tests/open_bugs/run runs this, and expects it to fail.
+// The open bug HOLD-4: no gateway has kept a link of descent from after that disk.
 TEST_F(AWitness, DISABLED_WithAVeryOldDiskHoldsNoTurbineForALockThatWasRemoved) {
   order(lock(olga));
   const WitnessEntry old_disk = witnesses[0].entry(0);
