@@ -1,0 +1,13 @@
+# OFFICE-5: `tidal logout` ends the session only at a gateway that is cut off
+
+**State:** open, not reached
+
+**Found by:** an independent test of the clients and the operator's tools.
+
+**Showed:** An operator's session was saved at both gateways. Gateway 0 then lost the control network, while the command line still reached both. `tidal logout`, whose help says "at every gateway", exited with 0: "In force, but on only one gateway's disk." The session then started a stopped turbine at the sound gateway. It ends there only once gateway 0 is back. docs/security.md says to revoke at the other gateway too, but a logout takes no `--gateway`, and its file is deleted. By T4 exit 0 is success, and C3 excepts only the gateway that is cut off. It showed in 3 runs of 3, and not with gateway 1 cut off. No fix caused it: 3bddfc9d does the same, and that of [ANSWERS-1](answers-1.md) goes on only after a 401.
+
+**Cause:** `close_session` in src/client/login.cpp returns the first gateway's answer, even `one_copy`, and does not prefer a gateway that hears the turbines.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/stored/a_logout_ends_the_session_only_at_a_gateway_that_is_cut_off.py`
