@@ -46,8 +46,10 @@ class AColdStart : public MaintenanceLocks {
     });
   }
 
-  Json restart_unproven() {
-    return post(olga, "restart", {{"turbines", {1}}, {"cause", "unproven"}}).body["results"][0];
+  Json restart_unproven(const std::vector<int>& left_out = {}) {
+    Json order{{"turbines", {1}}, {"cause", "unproven"}};
+    if (!left_out.empty()) order["without_gateways"] = left_out;
+    return post(olga, "restart", order).body["results"][0];
   }
 
   Answered confirm(const Json& body, int gateway = 0, const std::string& token = site_token) {
@@ -115,6 +117,45 @@ TEST_F(AColdStart, ThatLacksALockWhichWasListedButNeverSavedGetsItBack) {
   ASSERT_TRUE(is_held());
   EXPECT_EQ(confirm(order()).body["confirmed"], Json({1}));
   EXPECT_TRUE(holds("olga"));
+}
+
+// The open bug LISTED-66. The power fails before any disk has the lock.
+TEST_F(AColdStart, DISABLED_ThatLacksALockWhichWasListedForAMomentGetsItBack) {
+  report(1, [&](Report& it) {
+    it.newest.version.revision = it.newest.version.revision + 1;
+    it.newest.locks.held.push_back(lock_id_of("olga"));
+    it.newest.locks.changed = machines[0].array.cycle();
+    it.sample.feedback.locks = it.newest.locks;
+    count_change(it.seal);
+    it.is_seal_saved = false;
+  });
+  restart_both([&] {
+    report(1, [](Report& it) { it.is_seal_saved = true; });
+    cold_start_from(first_disks);
+  });
+  EXPECT_TRUE(is_held() || holds("olga"));
+}
+
+// HOLD-4.
+TEST_F(AColdStart, IsNotHeldByAVeryOldDiskOfAGatewayIfAnotherHasSeenWhatCameSince) {
+  lock(olga, "divers");
+  pass(300ms);
+  kill(0);
+  copy(folder(0), folders / "copy");
+  start(0);
+  post(olga, "unlock", one);
+  for (std::size_t count = 0; count < limits::ancestors + 3; ++count) {
+    cut_power();
+    serve(700ms);
+    ASSERT_FALSE(is_held());
+  }
+  restart_both([&] {
+    remove_all(folder(0));
+    rename(folders / "copy", folder(0));
+    cut_power();
+  });
+  EXPECT_FALSE(is_held());
+  EXPECT_FALSE(holds("olga"));
 }
 
 TEST_F(AColdStart, BringsNoRemovedLockBackWhateverTheGatewaysMissedOrLost) {
@@ -523,10 +564,37 @@ TEST_F(ALatch, ThatARestartSkipsForItsCauseIsNotSaidToNeedNoRestart) {
   EXPECT_THAT(audited, testing::Not(testing::HasSubstr("no restart")));
 }
 
-TEST_F(ALatch, ThatIsUnprovenIsRestartedBesideAGatewayOfTheLastRelease) {
+TEST_F(ALatch, ThatIsUnprovenIsRestartedBesideAGatewayOfTheLastReleaseOnceThatIsNamed) {
   machines[1].names_its_format = false;
   restart_both([&] { show(unproven, 2); });
-  EXPECT_EQ(restart_unproven()["outcome"], "saved");
+  const Json refusal = restart_unproven();
+  EXPECT_EQ(refusal["reason"], "unheard");
+  EXPECT_THAT(refusal.value("detail", ""), HasSubstr("--without-gateway 1"));
+  EXPECT_EQ(restart_unproven({1})["outcome"], "saved");
+  EXPECT_EQ(audited("restart")["after"]["without_gateways"], Json({1}));
+}
+
+TEST_F(ALatch, ThatIsUnprovenIsRestartedWithoutADeadGatewayOnlyIfThatOneIsNamed) {
+  restart_both([] {});
+  kill(1);
+  kill(0);
+  show(unproven, 2);
+  start(0, /*waits=*/false);
+  serve(1s);
+  const auto restart_without = [&](int gateway) {
+    const Json order{{"turbines", {1}}, {"cause", "unproven"}, {"without_gateways", {gateway}}};
+    return post(site_token, "restart", order).body["results"][0];
+  };
+  EXPECT_EQ(restart_without(0)["reason"], "unheard");
+  EXPECT_EQ(restart_without(1)["outcome"], "saved");
+}
+
+TEST_F(ALatch, WhoseCauseIsKnownIsSkippedThoughItsWitnessIsLeftOut) {
+  hide_from_gateway_0([&] { show(leak, 1); });
+  show(unproven, 2);
+  start(0, /*waits=*/false);
+  wait_until_caught_up();
+  EXPECT_EQ(restart_unproven({1})["reason"], "other_cause");
 }
 
 // CONSOLE-2. The console's dialog has only the frame to go by.

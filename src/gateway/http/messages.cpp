@@ -39,8 +39,11 @@ bool has_left(const std::weak_ptr<Subscription>& reader) { return reader.expired
 }  // namespace
 
 Json problem(HttpStatus status, std::string_view detail) {
-  return {
-      {"type", "about:blank"}, {"title", title_of(status)}, {"status", status}, {"detail", detail}};
+  return {{"type", "about:blank"},
+          {"title", title_of(status)},
+          {"status", status},
+          {"detail", detail},
+          {"from", "gateway"}};
 }
 
 std::string problem_json(HttpStatus status, std::string_view detail) {
@@ -76,6 +79,15 @@ void Broadcast::publish(const EventFrame& frame) {
 
 std::size_t Broadcast::readers() const {
   return subscriptions_.size() - std::ranges::count_if(subscriptions_, has_left);
+}
+
+void note_unsynced(Headers& headers, std::string_view ledger) {
+  const auto found = std::ranges::find(headers, unsynced_header, &Headers::value_type::first);
+  if (found == headers.end()) {
+    headers.emplace_back(unsynced_header, ledger);
+  } else if (found->second.find(ledger) == std::string::npos) {
+    found->second.append(", ").append(ledger);
+  }
 }
 
 std::string_view header_in(const Headers& headers, std::string_view name) {
