@@ -281,8 +281,7 @@ BaseSearch::Detour BaseSearch::propose(const Outlook& replica, const Follower& f
   const GroundState* latest = latest_of(generation);
   const auto tally = generation == GenerationId{} ? tally_disks(replica) : std::nullopt;
   if (latest == nullptr && !tally) return {};
-  if (tally && holds_for_locks_ && tally->is_new_unit() && !recollections_.wait(replica))
-    return {};
+  if (tally && holds_for_locks_ && tally->is_new_unit() && !recollections_.wait(replica)) return {};
 
   const Assignment& decided =
       tally ? tally->best_configuration().assignment : assignment_for(*latest);
