@@ -1,6 +1,6 @@
 # KEEL-4: A spare that restarts in the middle of a move can leave the other replicas behind for good
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of power cuts during moves.
 
@@ -8,6 +8,8 @@
 
 **Cause:** After a start, `SpareMonitor::advance` in src/core/unit/spare_monitor.cpp takes `replacing_` from the planned host of the first replica on its disk. That is the wrong host if the folder is a leftover, or the replica came from another spare. It is reset only once the spare runs nothing, and `choose` offers candidates to no other host. Leftovers return because `set_aside` in src/site/supervisor/supervisor.cpp does not sync its rename.
 
-**Fix:** None yet.
+**Fix:** A spare no longer guesses which host it stands in for. It has room for any replica that has the planned host of one that is assigned to it. Folders that were left over count only while none is. The supervisor syncs its renames.
 
-**Test:** `tests/open_bugs/cluster/a_restarted_spare_never_finishes_its_move.py`
+**Test:** `ASpareWithOneReplica.TakesTheRestOfThatHostsFromADeadSpareAfterARestart`, `ASpareWithOneReplica.TakesTheRestOfThatHostsThoughAnotherHostsFolderWasLeftOver` and `ASpareWithOneReplica.TakesNoneOfAnotherHost`.
+
+**Cost:** One sync of a folder when a spare gives replicas up.

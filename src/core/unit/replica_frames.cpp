@@ -78,7 +78,8 @@ void Replica::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
 
 void Replica::on_turbine_frame(const Delivery& frame, LocalTime arrived) {
   has_heard_turbine_ = true;
-  has_lost_frames_ |= frame.follows_gap;
+  // Until a turbine samples, its clock may step, and its frames then overtake each other.
+  has_lost_frames_ |= frame.follows_gap && !is_turbine_waiting_;
   if (const auto* values = std::get_if<SignalValues>(&frame.message)) {
     return reporter_.on_recorded(*values);
   }

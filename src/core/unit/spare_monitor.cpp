@@ -53,10 +53,12 @@ void SpareMonitor::relink(const MonitorNodeConfig& config) {
   config_ = config;
   endpoint_.relink(config.peers);
   initial_instances_.clear();
+  planned_hosts_.clear();
   gateways_.clear();
   heartbeats_.clear();
   for (const Peer& peer : config.peers) {
     if (peer.id.is_gateway()) gateways_.push_back(peer.instance());
+    if (peer.id.is_replica()) planned_hosts_.try_emplace(peer.id, peer.host);  // it is listed first
     if (peer.id.is_replica() && peer.initially_assigned)
       initial_instances_.push_back(peer.instance());
   }
@@ -87,15 +89,14 @@ LocalTime SpareMonitor::advance(LocalTime now) {
   time_silences(hosts, now);
   time_drains(hosts, now);
   if (const std::optional<HostId> chosen = choose(hosts, now)) {
-    if (!replacing_) chosen_at_[*chosen] = now;
+    if (replacing_ != chosen) chosen_at_[*chosen] = now;
     replacing_ = chosen;
-    const HostEvidence& host = hosts.at(*chosen);
-    for (const NodeId replica : host.drained ? host.to_evacuate : host.overdue)
-      candidates_[replica] = now + candidacy;
+    for (const NodeId replica : hosts.at(*chosen).to_take()) candidates_[replica] = now + candidacy;
   }
 
   replicas_.clear();
-  for (const auto& [replica, first] : initial_instances_) {
+  for (const Instance& each : initial_instances_) {
+    const NodeId replica = each.node;
     if (host_of(replica) != config_.host && !candidates_.contains(replica)) continue;
     // A unit has only one port here, so only one of its replicas can run. One that is assigned
     // wins.
@@ -105,7 +106,6 @@ LocalTime SpareMonitor::advance(LocalTime now) {
     const bool runs_another = !replicas_.empty() && replicas_.rbegin()->unit == replica.unit;
     if (is_assigned_another || runs_another) continue;
     replicas_.insert(replica);
-    replacing_ = replacing_.value_or(first);
   }
   if (replicas_.empty()) replacing_.reset();
   heartbeats_ = gateways_;
@@ -260,9 +260,25 @@ bool SpareMonitor::has_offered_in_vain(LocalTime now) const {
          (chosen == chosen_at_.end() || abs(now - chosen->second) >= longest_fruitless_candidacy);
 }
 
-// A spare has room for one host's replicas. But a unit may be unable to move its own, and must not
-// keep the spare from another host. Those candidates are then left to lapse, and the host that has
-// waited longest for a turn is next. While any host looks dead, the spare is kept for that one.
+// A spare has room for one host's replicas. It may have got some before a restart, and the rest may
+// be on another spare, so it goes by their planned host. Folders that were left over count only
+// while no replica is assigned here.
+bool SpareMonitor::has_room_for(HostId host, const HostEvidence& state) const {
+  if (replicas_.empty() || replacing_ == host) return true;
+  const auto is_assigned = [&](NodeId replica) { return host_of(replica) == config_.host; };
+  const bool has_assigned = std::ranges::any_of(replicas_, is_assigned);
+  std::set<HostId> homes;
+  for (const NodeId replica : replicas_) {
+    const bool counts = planned_hosts_.contains(replica) && (is_assigned(replica) || !has_assigned);
+    if (counts) homes.insert(planned_hosts_.at(replica));
+  }
+  return std::ranges::any_of(
+      state.to_take(), [&](NodeId replica) { return homes.contains(planned_hosts_.at(replica)); });
+}
+
+// A unit may be unable to move its replica, and must not keep the spare from another host. Those
+// candidates are then left to lapse, and the host that has waited longest for a turn is next. While
+// any host looks dead, the spare is kept for that one.
 std::optional<HostId> SpareMonitor::choose(const std::map<HostId, HostEvidence>& hosts,
                                            LocalTime now) const {
   const bool may_evacuate =
@@ -273,14 +289,13 @@ std::optional<HostId> SpareMonitor::choose(const std::map<HostId, HostEvidence>&
         (may_evacuate && is_to_be_evacuated(host, state, now)))
       needy.push_back(host);
   }
+  if (!replicas_.empty() && needy.size() > 1 && has_offered_in_vain(now)) return std::nullopt;
+  std::erase_if(needy, [&](HostId host) { return !has_room_for(host, hosts.at(host)); });
   if (needy.empty()) return std::nullopt;
-  if (!replacing_) {
-    return std::ranges::min(needy, {}, [&](HostId host) {
-      return chosen_at_.contains(host) ? chosen_at_.at(host) : LocalTime::min();
-    });
-  }
-  const bool gives_way = needy.size() > 1 && has_offered_in_vain(now);
-  return !gives_way && std::ranges::count(needy, *replacing_) > 0 ? replacing_ : std::nullopt;
+  return std::ranges::min(needy, {}, [&](HostId host) {
+    return std::pair{host != replacing_,
+                     chosen_at_.contains(host) ? chosen_at_.at(host) : LocalTime::min()};
+  });
 }
 
 }  // namespace tidal

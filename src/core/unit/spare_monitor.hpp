@@ -67,6 +67,9 @@ class SpareMonitor {
 
     // A drain that only a few units show is about to be refused, or has ended.
     [[nodiscard]] bool wants_spare() const { return 2 * std::ssize(to_evacuate) >= replicas; }
+    [[nodiscard]] const std::vector<NodeId>& to_take() const {
+      return drained ? to_evacuate : overdue;
+    }
     [[nodiscard]] bool looks_dead() const { return 2 * silent_replicas >= replicas && !drained; }
   };
 
@@ -84,12 +87,14 @@ class SpareMonitor {
   [[nodiscard]] bool is_to_be_evacuated(HostId host, const HostEvidence& state,
                                         LocalTime now) const;
   [[nodiscard]] bool has_offered_in_vain(LocalTime now) const;
+  [[nodiscard]] bool has_room_for(HostId host, const HostEvidence& state) const;
   [[nodiscard]] std::optional<HostId> choose(const std::map<HostId, HostEvidence>& hosts,
                                              LocalTime now) const;
 
   MonitorNodeConfig config_;
   Endpoint endpoint_;
   std::vector<Instance> initial_instances_;  // each replica on the host that first had it
+  std::map<NodeId, HostId> planned_hosts_;
   std::optional<SpareReport> report_;
   std::vector<Instance> gateways_;
   std::vector<Instance> heartbeats_;        // the gateways that are due one
@@ -100,7 +105,7 @@ class SpareMonitor {
   std::map<HostId, LocalTime> silent_since_;   // as far as reports have shown without a break
   std::map<HostId, LocalTime> drained_since_;  // likewise
   std::map<HostId, LocalTime> chosen_at_;      // when it last began to offer itself for each
-  std::optional<HostId> replacing_;
+  std::optional<HostId> replacing_;  // the last that it has chosen, while it runs any replica
   std::set<NodeId> replicas_;
 };
 

@@ -10,6 +10,7 @@
 #include "law/library_server.hpp"
 #include "os/clocks.hpp"
 #include "os/hardware_clock.hpp"
+#include "os/store.hpp"
 #include "site/supervisor/lane_keeper.hpp"
 #include "site/supervisor/process_table.hpp"
 #include "site/supervisor/recorder.hpp"
@@ -284,6 +285,7 @@ struct Supervisor::SupervisorState {
       run(spec);
     }
     for (const auto& folder : folders) set_aside(folder);
+    if (!folders.empty()) os::sync_folder_and_path(where_kept(folders.front()).parent_path());
   }
 
   void require_ready(const std::vector<ProcessSpec>& specs, const LaunchPlan& next) const {
