@@ -1,0 +1,13 @@
+# LOGBOOK-3: Energy is counted twice if cycles go back and then leap ahead within a minute
+
+**State:** open, not reached
+
+**Found by:** an independent test of clients' records under faults.
+
+**Showed:** The plant and the hosts came back on empty disks, so cycles began again and the meter read zero. A few seconds later they were restarted in order, and then one gateway was. The gateways kept their disks. Both then reported twice the energy, 2.52 kWh for 1.26, though the turbine had stood still, and it stayed so. That breaks E1. It showed in five runs of five. A run of random faults, with old disks in place of empty ones, tripled the energy of most of its 24 turbines. 3bddfc9d, which exchanges no running period, did not show it in one run.
+
+**Cause:** `precedes` in src/gateway/energy/spans.cpp orders readings by their cycles if they are under a minute apart. So `split` finds that a span from before the cycles went back lies within the gap of the second restart, whose cycles now enclose it. It books that span again, with a metered gap that leads up to it. `lies_beside` guards only the gap in which the cycles went back, and `EnergyLog::fill_gaps` does not ask `may_precede_repeated_cycles`, which is the fix of [NEW-320](new-320.md).
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/record/energy_doubles_after_cycles_have_gone_back.py`
