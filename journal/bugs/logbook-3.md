@@ -1,6 +1,6 @@
 # LOGBOOK-3: Energy is counted twice if cycles go back and then leap ahead within a minute
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `precedes` in src/gateway/energy/spans.cpp orders readings by their cycles if they are under a minute apart. So `split` finds that a span from before the cycles went back lies within the gap of the second restart, whose cycles now enclose it. It books that span again, with a metered gap that leads up to it. `lies_beside` guards only the gap in which the cycles went back, and `EnergyLog::fill_gaps` does not ask `may_precede_repeated_cycles`, which is the fix of [NEW-320](new-320.md).
 
-**Fix:** None yet.
+**Fix:** If the cycles went back within a minute of a span, they alone no longer put it into a gap. The two must also overlap by the wall clocks, and the split must add no energy.
 
-**Test:** `tests/open_bugs/record/energy_doubles_after_cycles_have_gone_back.py`
+**Test:** `EnergyOnDisk.EnergyFromBeforeTheCyclesWentBackFillsNoLaterGapThatHasItsCycles`.
+
+**Cost:** Around such a restart, a gap may stay unfilled if the gateways' clocks differ by more than its length, or the meter was reset in it.

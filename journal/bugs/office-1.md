@@ -1,6 +1,6 @@
 # OFFICE-1: With a dead flow meter, the report books lost energy by the last good flow
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and the operator's tools, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `EnergyReader::read` in src/gateway/energy/accounting.cpp computes the potential from `sample.sensors.flow_mm_s`, which keeps the last good flow, and not from `turbine.reading(standard_input::flow)`.
 
-**Fix:** None yet.
+**Fix:** While the flow's reading is bad, no loss is booked. That time is kept in a new column, and reports give it as `unknown_loss_s`. If it is all of the observed time, the losses are null.
 
-**Test:** `tests/open_bugs/device/lost_energy_follows_a_dead_flow_meter.py`
+**Test:** `OneReading.BooksNoLossByAFlowThatIsNotMeasured` and `EnergyOnDisk.LossesWithoutAMeasuredFlowAreUnknownAtEveryGateway`.
+
+**Cost:** The CSV has one more column, at its end. A gateway of 3bddfc9d goes on booking by the last good flow, and its rows can fill the others' gaps.

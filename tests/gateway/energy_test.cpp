@@ -58,6 +58,15 @@ TEST_F(OneReading, NothingIsLostWithoutACause) {
   EXPECT_THAT(with_power(0), is(TimeCategory::out_of_environmental_specification));
 }
 
+// OFFICE-1.
+TEST_F(OneReading, BooksNoLossByAFlowThatIsNotMeasured) {
+  view.newest.setpoints.run = false;
+  EXPECT_FALSE(with_power(0).is_loss_unknown);
+  view.sample.sensors.suspect = 1U << standard_input::flow;
+  EXPECT_THAT(with_power(0), is(TimeCategory::requested_shutdown));
+  EXPECT_TRUE(with_power(0).is_loss_unknown);
+}
+
 TEST_F(OneReading, TheExportLimitIsChargedOnlyWithWhatADerateLetsThrough) {
   view.newest.setpoints.power_limit_w = 300'000;
   EXPECT_THAT(with_power(300'000),
@@ -713,6 +722,40 @@ class TwoGapsInOnePeriod : public EnergyOnDisk {
 TEST_F(TwoGapsInOnePeriod, KeepADowntimeThatOnlyOneGatewaySaw) { expect_locked_in({2}); }
 
 TEST_F(TwoGapsInOnePeriod, AddUpTheDowntimesThatEachSawAlone) { expect_locked_in({2, 5}); }
+
+TEST_F(EnergyOnDisk, LossesWithoutAMeasuredFlowAreUnknownAtEveryGateway) {
+  for (const Duration time : {1h + 0s, 1h + 30s}) {
+    EnergyReading reading = reading_at(time, 1);
+    reading.point = OperatingPoint{.is_loss_unknown = true};
+    own.record({{0, {reading}}}, reading.at);
+  }
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other}) {
+    EXPECT_EQ(report(*log, midnight + 2h)["unknown_loss_s"], 30);
+    EXPECT_TRUE(report(*log, midnight + 2h)["lost_kwh"]["fault"].is_null());
+  }
+}
+
+// LOGBOOK-3. The cycles and the meter begin again, and the cycles then leap past the first ones.
+TEST_F(EnergyOnDisk, EnergyFromBeforeTheCyclesWentBackFillsNoLaterGapThatHasItsCycles) {
+  const auto read = [&](Duration time, std::uint64_t cycle, std::uint64_t meter_j, bool restarts) {
+    EnergyReading reading = reading_at(1h + time, meter_j);
+    reading.cycle = Cycle{cycle};
+    reading.follows_restart = restarts;
+    for (EnergyLog* log : {&own, &other}) log->record({{0, {reading}}}, reading.at);
+  };
+  read(1s, 500, 1, false);
+  read(16s, 2'000, 1 + 3'600'000, false);
+  read(20s, 100, 1, true);
+  read(23s, 400, 1, false);
+  read(26s, 360'400, 1, true);
+  read(28s, 360'600, 1, false);
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other}) {
+    EXPECT_NEAR(kwh(*log), 1, 0.001);
+    EXPECT_EQ(report(*log, midnight + 2h)["time_s"]["full_performance"], 20);
+  }
+}
 
 // LOGBOOK-2. The other gateway starts late, and so does not know what had stopped the turbine.
 TEST_F(EnergyOnDisk, ALossThatTwoGatewaysChargeToDifferentCausesCountsOnce) {

@@ -58,6 +58,13 @@ std::string report_steps(const nlohmann::json& report) {
   return text;
 }
 
+std::string report_unknown_losses(const nlohmann::json& report) {
+  const double unknown_s = report.value("unknown_loss_s", 0.0);
+  if (unknown_s == 0) return "";
+  return fmt::format("\nThe losses leave out {} of turbine time without a measured flow.\n",
+                     gap_text(unknown_s));
+}
+
 std::string report_gaps(const nlohmann::json& report) {
   if (report.at("gap_s") == 0) return "";
   std::string text =
@@ -95,7 +102,7 @@ std::string energy_page(std::string_view json, const SiteNames& names, bool by_t
     text += fmt::format("\nOf what was lost to limits, {} kWh was lost to the export limit.\n",
                         report_cell(report.at("lost_to_export_limit_kwh"), 1, 1));
   }
-  return text + report_gaps(report);
+  return text + report_gaps(report) + report_unknown_losses(report);
 }
 
 std::string energy_by_time_page(std::string_view json, const SiteNames& names) {

@@ -202,6 +202,9 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
         is_exporting_less ? std::clamp(potential_w - derate_w, 0.0, shortfall_w) : shortfall_w;
     lost_w(LossCause::export_limit) = shortfall_w - lost_w(LossCause::derate);
   }
+  // The sample then has the last good flow, which may be days old.
+  point.is_loss_unknown = !turbine.reading(standard_input::flow);
+  if (point.is_loss_unknown) point.lost_w = {};
   const bool follows_restart = has_restarted(turbine);
   last_feedback_ = sample.feedback;
   last_state_ = turbine.state;
@@ -230,6 +233,7 @@ EnergyTotals totals_between(const EnergyReading& before, const EnergyReading& af
   totals.energy_j = std::llround(metered && !has_restarted ? *metered : integrated_j);
   totals.metered_ms = span_ms;
   totals.time_ms.at(static_cast<std::size_t>(after.point->category)) = span_ms;
+  if (after.point->is_loss_unknown) totals.unknown_loss_ms = span_ms;
   std::ranges::transform(after.point->lost_w, totals.lost_j.begin(),
                          [&](double lost_w) { return std::llround(lost_w * span_s); });
   return totals;

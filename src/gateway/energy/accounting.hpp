@@ -40,9 +40,10 @@ struct EnergyTotals {
   std::int64_t metered_ms = 0;    // the time whose energy is known, observed or not
   std::array<std::int64_t, time_category_names.size()> time_ms{};
   std::array<std::int64_t, loss_causes> lost_j{};
+  std::int64_t unknown_loss_ms = 0;  // the observed time without a measured flow, and so any loss
 
   // The same fields in the same order, as they are stored and sent.
-  using Columns = std::array<std::int64_t, 3 + time_category_names.size() + loss_causes>;
+  using Columns = std::array<std::int64_t, 4 + time_category_names.size() + loss_causes>;
   [[nodiscard]] Columns columns() const;
   static EnergyTotals of(const Columns& columns);
 
@@ -67,6 +68,7 @@ struct OperatingPoint {
   TimeCategory category{};
   double power_w = 0;
   std::array<double, loss_causes> lost_w{};
+  bool is_loss_unknown = false;
 };
 
 struct EnergyReading {

@@ -29,15 +29,17 @@ constexpr std::array<std::string_view, 2> migrations{R"(
   CREATE TABLE first_readings (turbine INTEGER PRIMARY KEY, utc_ms INT, cycle INT, energy_j INT);
   CREATE TABLE retirements (turbine INTEGER PRIMARY KEY, utc_ms INT))",
                                                      R"(
-  CREATE TABLE stretches (start_ms INT, turbine INT, from_cycle INT, to_cycle INT, totals BLOB,
-                          PRIMARY KEY (start_ms, turbine, from_cycle)) WITHOUT ROWID;
+  ALTER TABLE totals ADD COLUMN unknown_loss_ms INT NOT NULL DEFAULT 0;
+  CREATE TABLE stretches (start_ms INT, turbine INT, from_ms INT, from_cycle INT, to_cycle INT,
+                          totals BLOB,
+                          PRIMARY KEY (start_ms, turbine, from_ms, from_cycle)) WITHOUT ROWID;
   CREATE TABLE peers (gateway INTEGER PRIMARY KEY, run INT, lost_until_ms INT))"};
 
 // As EnergyTotals::Columns.
 constexpr auto column_names = std::to_array<std::string_view>(
     {"energy_j", "gap_energy_j", "metered_ms", "full_ms", "partial_ms", "standby_ms",
      "environment_ms", "shutdown_ms", "maintenance_ms", "outage_ms", "export_j", "derate_j",
-     "stop_j", "lock_j", "fault_j"});
+     "stop_j", "lock_j", "fault_j", "unknown_loss_ms"});
 static_assert(column_names.size() == EnergyTotals::Columns{}.size());
 
 // Ten-minute periods are kept for so many days that have any, whatever the wall clock says.
@@ -320,7 +322,7 @@ void EnergyLog::record_stretches(TurbineId turbine, std::span<const EnergyReadin
       stretch.reset();
     }
     if (is_seen) {
-      if (!stretch) stretch = EnergyStretch{turbine, before->cycle};
+      if (!stretch) stretch = EnergyStretch{turbine, before->at, before->cycle};
       stretch->extend(after.cycle, totals_between(*before, after, rules_));
     }
     before = &after;
@@ -608,7 +610,7 @@ void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
       extend_to(span, last, now);
       if (const auto gap = gap_in_converted_period(open(), span, rules_)) save(*gap);
       for (const EnergySpan& part : fill_gaps(span))
-        in_gaps[span.turbine] += times_within(part, theirs.stretches);
+        in_gaps[span.turbine] += times_within(part, span, theirs.stretches);
     }
     for (const EnergyRow& row : theirs.rows) {
       const UtcTime::duration so_far = gateway ? length : counted_until(row.turbine, now) - start;
@@ -625,14 +627,16 @@ void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
 }
 
 // The time before a turbine's first reading and after its last becomes a gap like any other, as far
-// as the other gateway's span reaches.
+// as the other gateway's span reaches. To leave out one whose place is in doubt loses no energy, as
+// the next reading of the meter covers it.
 void EnergyLog::extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime now) {
   const TurbineId turbine = theirs.turbine;
   const bool is_new = last.try_emplace(turbine, LastReading{theirs.from}).second;
   if (is_new) save_reading("first_readings", turbine, theirs.from);
   LastReading& newest = last.at(turbine);
-  if (is_new || (precedes(newest.reading, theirs.to, rules_) &&
-                 newest.reading.cycle <= theirs.to.cycle && !may_precede_repeated_cycles(theirs))) {
+  if (is_new ||
+      (precedes(newest.reading, theirs.to, rules_) && newest.reading.cycle <= theirs.to.cycle &&
+       !have_cycles_gone_back(turbine, theirs.to.at, theirs.to.at))) {
     save(gap_between(turbine, newest.reading, theirs.to, rules_));
     save_reading("meters", turbine, theirs.to);
     newest = {theirs.to};
@@ -652,14 +656,12 @@ void EnergyLog::extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime 
   }
 }
 
-// Cycles went back at about its end, so a higher cycle does not make it the later. To
-// leave it out loses no energy, as the next reading of the meter covers it.
-bool EnergyLog::may_precede_repeated_cycles(const EnergySpan& theirs) {
-  const std::int64_t end_ms = milliseconds_of(theirs.to.at);
+// At about that time by another gateway's clock. A higher cycle is then not always the later.
+bool EnergyLog::have_cycles_gone_back(TurbineId turbine, UtcTime from, UtcTime to) {
   const std::int64_t skew_ms = tolerated_skew / 1ms;
   return !select_spans(open(), SpanTable::gaps,
-                       "turbine = ? AND to_ms BETWEEN ? AND ? AND to_cycle < from_cycle",
-                       theirs.turbine, end_ms - skew_ms, end_ms + skew_ms)
+                       "turbine = ? AND to_ms BETWEEN ? AND ? AND to_cycle < from_cycle", turbine,
+                       milliseconds_of(from) - skew_ms, milliseconds_of(to) + skew_ms)
               .empty();
 }
 
@@ -671,6 +673,10 @@ std::vector<EnergySpan> EnergyLog::fill_gaps(const EnergySpan& theirs) {
            milliseconds_of(theirs.from.at) - skew_ms, milliseconds_of(theirs.to.at) + skew_ms)) {
     const std::vector<EnergySpan> pieces = split(gap, theirs, rules_);
     if (pieces.empty()) continue;
+    const bool may_be_mistaken =
+        gap.from.cycle <= gap.to.cycle &&
+        have_cycles_gone_back(theirs.turbine, theirs.from.at, theirs.to.at);
+    if (may_be_mistaken && !is_borne_out(gap, theirs, pieces, rules_.ratings)) continue;
     remove(gap);
     for (const EnergySpan& piece : pieces) book(piece);
     if (!pieces.front().is_gap) observed.push_back(pieces.front());

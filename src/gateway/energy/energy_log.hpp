@@ -135,7 +135,7 @@ class EnergyLog {
   void save(const EnergySpan& span);
   void save_reading(std::string_view table, TurbineId turbine, const EnergyReading& reading);
   void extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime now);
-  bool may_precede_repeated_cycles(const EnergySpan& theirs);
+  bool have_cycles_gone_back(TurbineId turbine, UtcTime from, UtcTime to);
   // Returns the parts that the other gateway had observed.
   std::vector<EnergySpan> fill_gaps(const EnergySpan& theirs);
   void record_stretches(TurbineId turbine, std::span<const EnergyReading> readings,

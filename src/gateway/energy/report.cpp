@@ -51,7 +51,8 @@ Json with_figures(Json json, const ReportLine& line) {
   const EnergyTotals& totals = line.totals;
   const std::int64_t observed_ms = totals.observed_ms();
   const auto lost = [&](auto... causes) {
-    return observed_ms > 0 ? Json(in_kwh((totals.lost_to(causes) + ...))) : Json{};
+    return observed_ms > totals.unknown_loss_ms ? Json(in_kwh((totals.lost_to(causes) + ...)))
+                                                : Json{};
   };
   const bool is_metered = totals.metered_ms > 0 || totals.energy_j > 0;
   json["energy_kwh"] = is_metered ? Json(in_kwh(totals.energy_j)) : Json{};
@@ -69,6 +70,7 @@ Json with_figures(Json json, const ReportLine& line) {
     json["time_s"][std::string{time_category_names.at(index)}] =
         in_seconds(totals.time_ms.at(index));
   }
+  json["unknown_loss_s"] = in_seconds(totals.unknown_loss_ms);
   return json;
 }
 

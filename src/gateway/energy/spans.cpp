@@ -32,6 +32,12 @@ bool lies_beside(const EnergySpan& gap, const EnergySpan& other) {
          (gap.to.at <= other.from.at && gap.to.cycle <= other.from.cycle);
 }
 
+std::int64_t added_j(const EnergySpan& gap, std::span<const EnergySpan> pieces) {
+  std::int64_t more_j = -gap.energy_j;
+  for (const EnergySpan& piece : pieces) more_j += piece.energy_j;
+  return more_j;
+}
+
 // A gateway with a wrong clock may have put a span into the gap that is really from another time.
 bool lies_within(const EnergySpan& gap, const EnergySpan& part, std::span<const EnergySpan> pieces,
                  const Ratings& ratings) {
@@ -40,9 +46,7 @@ bool lies_within(const EnergySpan& gap, const EnergySpan& part, std::span<const 
     return true;
   }
   if (!gap.is_metered) return gap.to.cycle < gap.from.cycle;
-  std::int64_t more_j = -gap.energy_j;
-  for (const EnergySpan& piece : pieces) more_j += piece.energy_j;
-  return std::abs(more_j) <= unsaved_s * ratings.power_w &&
+  return std::abs(added_j(gap, pieces)) <= unsaved_s * ratings.power_w &&
          std::ranges::all_of(pieces, &EnergySpan::is_metered);
 }
 
@@ -98,6 +102,12 @@ std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
   if (ends_earlier) pieces.push_back(gap_between(gap.turbine, to, gap.to, rules));
   if (!lies_within(gap, part, pieces, rules.ratings)) return {};
   return pieces;
+}
+
+bool is_borne_out(const EnergySpan& gap, const EnergySpan& other,
+                  std::span<const EnergySpan> pieces, const Ratings& ratings) {
+  return other.from.at < gap.to.at && gap.from.at < other.to.at &&
+         added_j(gap, pieces) <= unsaved_s * ratings.power_w;
 }
 
 }  // namespace tidal::gateway

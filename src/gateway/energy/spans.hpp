@@ -5,6 +5,7 @@
 // energy was made, and leaves the sum as it was.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "gateway/energy/accounting.hpp"
@@ -33,5 +34,10 @@ bool precedes(const EnergyReading& one, const EnergyReading& other, const Accoun
 // What is to replace the gap. Empty if `other` tells nothing of it.
 std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
                               const AccountingRules& rules);
+
+// Where cycles repeat, they may put a span into a gap that is from another time. This says whether
+// the clocks and the meter put it there too, given the `pieces` that `split` has made.
+bool is_borne_out(const EnergySpan& gap, const EnergySpan& other,
+                  std::span<const EnergySpan> pieces, const Ratings& ratings);
 
 }  // namespace tidal::gateway

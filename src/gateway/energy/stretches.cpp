@@ -28,12 +28,15 @@ void EnergyStretch::extend(Cycle end, EnergyTotals more) {
   to = end;
 }
 
-EnergyTotals times_within(const EnergySpan& span, std::span<const EnergyStretch> stretches) {
+EnergyTotals times_within(const EnergySpan& part, const EnergySpan& span,
+                          std::span<const EnergyStretch> stretches) {
   EnergyTotals sum;
   for (const EnergyStretch& each : stretches) {
     const std::int64_t shared =
-        std::min(span.to.cycle, each.to) - std::max(span.from.cycle, each.from);
-    if (each.turbine != span.turbine || shared <= 0) continue;
+        std::min(part.to.cycle, each.to) - std::max(part.from.cycle, each.from);
+    const bool is_of_span =
+        each.turbine == span.turbine && span.from.at <= each.began && each.began <= span.to.at;
+    if (!is_of_span || shared <= 0) continue;
     sum +=
         each.totals.scaled(static_cast<double>(shared) / static_cast<double>(each.to - each.from));
   }
@@ -43,21 +46,23 @@ EnergyTotals times_within(const EnergySpan& span, std::span<const EnergyStretch>
 void save_stretch(Database& database, UtcTime period, const EnergyStretch& stretch) {
   const EnergyTotals::Columns columns = stretch.totals.columns();
   const auto bytes = std::as_bytes(std::span{columns});
-  database.execute("INSERT OR REPLACE INTO stretches VALUES (?, ?, ?, ?, ?)",
-                   milliseconds_of(period), stretch.turbine, stretch.from.value, stretch.to.value,
-                   Blob{bytes.begin(), bytes.end()});
+  database.execute("INSERT OR REPLACE INTO stretches VALUES (?, ?, ?, ?, ?, ?)",
+                   milliseconds_of(period), stretch.turbine, milliseconds_of(stretch.began),
+                   stretch.from.value, stretch.to.value, Blob{bytes.begin(), bytes.end()});
 }
 
 std::vector<EnergyStretch> stretches_of(Database& database, UtcTime period) {
   std::vector<EnergyStretch> stretches;
-  for (const auto& [turbine, from, to, bytes] :
-       database.query<TurbineId, std::uint64_t, std::uint64_t, Blob>(
-           "SELECT turbine, from_cycle, to_cycle, totals FROM stretches WHERE start_ms = ?",
+  for (const auto& [turbine, began_ms, from, to, bytes] :
+       database.query<TurbineId, std::int64_t, std::uint64_t, std::uint64_t, Blob>(
+           "SELECT turbine, from_ms, from_cycle, to_cycle, totals FROM stretches WHERE start_ms = "
+           "?",
            milliseconds_of(period))) {
     EnergyTotals::Columns columns{};
     if (bytes.size() != sizeof columns) continue;
     std::memcpy(columns.data(), bytes.data(), sizeof columns);
-    stretches.push_back({turbine, Cycle{from}, Cycle{to}, EnergyTotals::of(columns)});
+    stretches.push_back(
+        {turbine, UtcTime{1ms * began_ms}, Cycle{from}, Cycle{to}, EnergyTotals::of(columns)});
   }
   return stretches;
 }

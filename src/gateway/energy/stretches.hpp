@@ -15,6 +15,7 @@ namespace tidal::gateway {
 // Observed time in which a turbine did much the same. It lies within one period.
 struct EnergyStretch {
   TurbineId turbine = 0;
+  UtcTime began;
   Cycle from;
   Cycle to;
   EnergyTotals totals;  // only times and losses
@@ -24,8 +25,10 @@ struct EnergyStretch {
   void extend(Cycle end, EnergyTotals more);
 };
 
-// Their times and losses during that span.
-EnergyTotals times_within(const EnergySpan& span, std::span<const EnergyStretch> stretches);
+// Their times and losses during a part of a span. They and the span are one gateway's, whose clock
+// tells apart cycles that repeat.
+EnergyTotals times_within(const EnergySpan& part, const EnergySpan& span,
+                          std::span<const EnergyStretch> stretches);
 
 void save_stretch(Database& database, UtcTime period, const EnergyStretch& stretch);
 std::vector<EnergyStretch> stretches_of(Database& database, UtcTime period);

@@ -184,10 +184,8 @@ void LedgerRoutes::get_gateways(const Call& call) {
   const bool has_ledgers = holds_for_all([](Ledger& it) { return it.status().is_complete(); });
   const bool is_complete = has_ledgers && disk_.has_all_energy();
   // A restart keeps every disk, so it need not wait the minutes that a long trail's scrub takes.
-  const bool others_may_restart = holds_for_all([this](Ledger& it) {
-    return &it == &ledgers_.audit() ? it.status().is_complete_if_intact()
-                                    : it.status().is_complete();
-  });
+  const bool others_may_restart =
+      holds_for_all([](Ledger& it) { return it.status().is_complete_if_intact(); });
   call.respond(json_response(Json{{"gateways", list},
                                   {"ledger", is_complete ? "current" : "catching_up"},
                                   {"others_may_restart", others_may_restart},
