@@ -1,0 +1,13 @@
+# LOGBOOK-4: A meter that goes back to under half of its reading is counted again from zero
+
+**State:** open, not reached
+
+**Found by:** an independent test of clients' records under faults.
+
+**Showed:** The plant was stopped in order, and came back 5 s later on an older copy of its disk. Its meter went back from 2.0 to 0.7 kWh. The report rose from 2.01 to 2.71 kWh, though the turbine had stood still, and it stayed so. That breaks E1. It showed in three runs of three, and in two runs of random faults. The copy must be from the first half of the turbine's life, and the old reading at most twice what the rated power gives in the outage. So it takes a young site, or a long outage and an image from commissioning.
+
+**Cause:** `metered_j` in src/gateway/energy/accounting.cpp takes any reading under half of the last for a reset to zero, and counts all of it as new. It does so even if the turbine was not running. `gap_between` in src/gateway/energy/spans.cpp then marks the gap as not metered, but keeps that energy.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/record/an_old_meter_is_counted_again.py`
