@@ -8,8 +8,10 @@
 
 **Cause:** One loop does all the work (src/gateway/http/event_loop.cpp), and clients that time out connect again.
 
-**Fix:** In part. A client that has given up while its connection queued no longer costs a TLS handshake. That has not been measured under overload. To try: have an upgrade wait while a gateway checks its trail.
+**Fix:** In part. A client that has given up while its connection queued no longer costs a TLS handshake. That has not been measured under overload. An upgrade no longer waits while a gateway checks its trail: /api/v1/gateways says `others_may_restart` before that has ended.
 
-**Test:** None yet. It needs a large machine, or a trail of several GiB. The fixed part has `Tls.AClientThatGaveUpWhileItQueuedCostsNoHandshake`.
+What remains: a read whose client has given up is still served, and one loop has only so much time. We did not drop such reads, since a client that has only closed its sending half looks the same, and gets its answer today.
+
+**Test:** `ACallsDeadline.DISABLED_SparesTheWorkOfAReadWhoseClientHasLeft` shows that work, but not the collapse, which needs a large machine. The fixed part has `Tls.AClientThatGaveUpWhileItQueuedCostsNoHandshake` and `AnOnlyGateway.LetsAnUpgradeGoOnBeforeItsTrailHasBeenScrubbed`.
 
 **Cost:** none

@@ -8,7 +8,7 @@
 
 **Cause:** `precedes` in src/gateway/energy/spans.cpp orders readings by their cycles if they are under a minute apart. So `split` finds that a span from before the cycles went back lies within the gap of the second restart, whose cycles now enclose it. It books that span again, with a metered gap that leads up to it. `lies_beside` guards only the gap in which the cycles went back, and `EnergyLog::fill_gaps` does not ask `may_precede_repeated_cycles`, which is the fix of [NEW-320](new-320.md).
 
-**Fix:** If the cycles went back within a minute of a span, they alone no longer put it into a gap. The two must also overlap by the wall clocks, and the split must add no energy.
+**Fix:** If the cycles went back within a minute of a span, they alone no longer put it into a gap. The two must also overlap by the wall clocks, and the split must add no energy. Nor do they alone put it before a turbine's first reading, which the test showed to count time twice.
 
 **Test:** `EnergyOnDisk.EnergyFromBeforeTheCyclesWentBackFillsNoLaterGapThatHasItsCycles`.
 

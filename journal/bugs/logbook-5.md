@@ -1,6 +1,6 @@
 # LOGBOOK-5: After a gateway's pause, `export_exceeded` clears while the farm is far over its limit
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `ExportController::note_output` in src/gateway/link/export_controller.cpp drops samples that are over 15 s old. With none left it takes the farm to have been free, and notes the present output as the target. `add_mean` then finds nothing exceeded for 15 s, which `AlarmRules::on_array` reads as normal, and not as unknown.
 
-**Fix:** None yet.
+**Fix:** While the mean is above the present target, and only the time to shed keeps it from counting as exceeded, the alarm's rule answers unknown. That neither raises nor clears it.
 
-**Test:** `tests/open_bugs/record/a_paused_gateway_clears_the_export_alarm.py`
+**Test:** `ExportRoutesTest.ClearsThatAlarmAfterAPauseOnlyOnceTheOutputIsUnderTheLimit`.
+
+**Cost:** An alarm that stands when the limit is lowered again clears only once the farm has reached the new target.

@@ -243,6 +243,14 @@ TEST_F(ACallsDeadline, EndsADrainOrAnUndrainWhoseSenderHasLeft) {
   }
 }
 
+// The open bug LISTED-34. A client that has timed out asks again, so this work feeds an overload.
+TEST_F(ACallsDeadline, DISABLED_SparesTheWorkOfAReadWhoseClientHasLeft) {
+  *has_left = true;
+  const auto answer = ask(0, request_for({"GET", "status"}));
+  pass(1s);
+  EXPECT_NE(answer->status, 200);
+}
+
 // The open bug WITNESS-2. The network has held this request up, and its sender's close is lost.
 TEST_F(ACallsDeadline, DISABLED_CountsFromWhenAPlainOrderWasSent) {
   HttpRequest request = request_for(limit);

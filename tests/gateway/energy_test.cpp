@@ -250,6 +250,29 @@ TEST(Meter, AfterAResetInAGapOnlyWhatItHasCountedSinceIsKnown) {
   EXPECT_EQ(totals.metered_ms, 0);
 }
 
+// LOGBOOK-4.
+TEST_F(OneReading, AMeterFromAnOldDiskIsNotTakenForOneThatWasReset) {
+  const auto read_at = [&](Duration time, std::uint64_t meter_j) {
+    view.sample.cycle = Cycle{1} + time / 10ms;
+    view.sample.feedback.energy_j = meter_j;
+    const UtcTime utc = midnight + std::chrono::floor<UtcTime::duration>(time);
+    return reader.read(view, reference_model, {now + time, utc, {}, 10ms});
+  };
+  const EnergyReading before = read_at(0s, 9'000'000).value();
+  view.condition = Condition::silent;
+  read_at(1h, 0);
+  view.condition = Condition::commanded;
+  EXPECT_EQ(gap_between(0, before, read_at(1h + 1s, 2'000'000).value(), rules).energy_j, 0);
+  EXPECT_EQ(gap_between(0, before, read_at(1h + 9s, 2'000'000).value(), rules).energy_j, 2'000'000);
+  view.newest.version.generation = Cycle{} + 2h / 10ms;
+  EXPECT_EQ(gap_between(0, before, read_at(2h + 1s, 2'000'000).value(), rules).energy_j, 0);
+}
+
+// The open bug LOGBOOK-4. The turbine came back on an old disk an hour ago, and has stood since.
+TEST(Meter, DISABLED_FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack) {
+  EXPECT_EQ(energy_between(9'000'000, 1h, 2'000'000), 0);
+}
+
 TEST(Meter, GoingBackToItsSavedValueIsNotTakenForAReset) {
   EXPECT_EQ(energy_between(1'000'000'000, 1h, 999'600'000), 0);
 }
@@ -755,6 +778,18 @@ TEST_F(EnergyOnDisk, EnergyFromBeforeTheCyclesWentBackFillsNoLaterGapThatHasItsC
     EXPECT_NEAR(kwh(*log), 1, 0.001);
     EXPECT_EQ(report(*log, midnight + 2h)["time_s"]["full_performance"], 20);
   }
+}
+
+TEST_F(EnergyOnDisk, AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther) {
+  std::vector readings{reading_at(1h, 9'000'000), reading_at(1h + 10s, 9'000'000),
+                       reading_at(1h + 5min, 2'000'000), reading_at(1h + 5min + 10s, 2'000'000)};
+  other.record({{0, {readings.front(), readings.back()}}}, readings.back().at);
+  readings[2].idle_at = readings[2].at - 100ms;
+  own.record({{0, readings}}, readings.back().at);
+  EnergyLog empty{{}, rules};
+  backfill(empty, own, ten_minutes, midnight + 2h);
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other, &empty}) EXPECT_EQ(kwh(*log), 0);
 }
 
 // LOGBOOK-2. The other gateway starts late, and so does not know what had stopped the turbine.

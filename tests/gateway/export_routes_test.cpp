@@ -248,6 +248,27 @@ TEST_F(ExportRoutesTest, RaisesAnAlarmOnlyWhileTheOutputIsOverTheLimit) {
   EXPECT_THAT(*metrics->response.body, HasSubstr("\ntidal_export_exceeded 1\n"));
 }
 
+// LOGBOOK-5.
+TEST_F(ExportRoutesTest, ClearsThatAlarmAfterAPauseOnlyOnceTheOutputIsUnderTheLimit) {
+  const auto stands = [&] {
+    const Json all = call(0, "GET", "alarms?show=all&search=export_exceeded").body["alarms"];
+    return all.size() == 1 && all[0]["active"] == true;
+  };
+  produce(400'000);
+  limit_to_half();
+  pass(25s);
+  ASSERT_TRUE(stands());
+  kill(1);
+  machines[0].is_paused = true;
+  pass(16s);
+  machines[0].is_paused = false;
+  pass(13s);
+  EXPECT_TRUE(stands());
+  produce(100'000);
+  pass(20s);
+  EXPECT_FALSE(stands());
+}
+
 TEST_F(ExportRoutesTest, NeitherRaisesNorHidesThatAlarmForABadPowerReading) {
   const auto read_badly = [&](std::int32_t power_w) {
     machines[0].array.for_unit(1, [=](auto& it) {

@@ -90,6 +90,12 @@ std::optional<double> metered_j(const EnergyReading& before, const EnergyReading
   if (after.meter_j < before.meter_j && !was_reset) return std::nullopt;
   const auto growth_j = static_cast<double>(after.meter_j - (was_reset ? 0 : before.meter_j));
   if (growth_j > 2 * rules.ratings.power_w * (longest_s + 1)) return std::nullopt;
+  // An old disk's meter looks reset too, but shows more than the turbine can have made since.
+  if (was_reset && after.idle_at &&
+      growth_j > rules.ratings.power_w *
+                     std::chrono::duration<double>(after.at - *after.idle_at).count()) {
+    return std::nullopt;
+  }
   return growth_j;
 }
 
@@ -149,6 +155,17 @@ bool EnergyReader::was_interrupted(const TurbineView& turbine, const ClockReadin
          turbine.sample.feedback.released_stops != last_feedback_.released_stops;
 }
 
+std::optional<UtcTime> EnergyReader::idle_at(const TurbineView& turbine,
+                                             const ClockReadings& now) const {
+  using Span = UtcTime::duration;
+  std::optional<UtcTime> latest;
+  if (silent_at_) latest = now.utc - std::chrono::ceil<Span>(now.local - *silent_at_);
+  const Cycle began = turbine.newest.version.generation;
+  if (began == Cycle{} || began > turbine.sample.cycle) return latest;
+  const double age_s = in_s(now.cycle_length) * static_cast<double>(turbine.sample.cycle - began);
+  return std::max(latest, std::optional{now.utc - 1ms * std::llround(1e3 * age_s)});
+}
+
 // A turbine that has never produced was stopped by nothing, so its cold start is no fault, unless
 // that ends in a safe stop or takes too long. A real turbine begins life stopped as `unproven`,
 // and its start begins when a person lifts that.
@@ -169,6 +186,7 @@ bool EnergyReader::is_first_start(const TurbineView& turbine, LocalTime now) {
 std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, const Ratings& ratings,
                                                 const ClockReadings& now) {
   const Sample& sample = turbine.sample;
+  if (turbine.condition == Condition::silent) silent_at_ = now.local;
   if (!turbine.is_measured() || std::exchange(last_read_, sample.cycle) == sample.cycle) return {};
 
   const double potential_w = potential_power_w(ratings, sample.sensors.flow_mm_s / 1e3);
@@ -211,7 +229,8 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
   last_generation_ = turbine.newest.version.generation;
   read_at_ = now.local;
   const UtcTime at = now.utc - std::chrono::round<UtcTime::duration>(turbine.age.value_or(0ns));
-  return EnergyReading{at, sample.cycle, sample.feedback.energy_j, point, follows_restart};
+  return EnergyReading{at,    sample.cycle,    sample.feedback.energy_j,
+                       point, follows_restart, idle_at(turbine, now)};
 }
 
 bool is_observed(const EnergyReading& before, const EnergyReading& after,

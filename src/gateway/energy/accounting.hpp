@@ -77,6 +77,7 @@ struct EnergyReading {
   std::uint64_t meter_j = 0;            // zero if the turbine has no meter
   std::optional<OperatingPoint> point;  // none in a reading from before the gateway's start
   bool follows_restart = false;         // of the turbine, since the reading before
+  std::optional<UtcTime> idle_at;       // when it last had no control, as far as is known
 };
 
 // Takes the readings of one turbine.
@@ -89,6 +90,8 @@ class EnergyReader {
  private:
   [[nodiscard]] bool has_restarted(const TurbineView& turbine) const;
   [[nodiscard]] bool was_interrupted(const TurbineView& turbine, const ClockReadings& now) const;
+  [[nodiscard]] std::optional<UtcTime> idle_at(const TurbineView& turbine,
+                                               const ClockReadings& now) const;
   bool is_first_start(const TurbineView& turbine, LocalTime now);
 
   std::optional<LocalTime> first_start_ends_;
@@ -98,6 +101,7 @@ class EnergyReader {
   TurbineState last_state_{};
   Cycle last_generation_;
   LocalTime read_at_ = LocalTime::min();
+  std::optional<LocalTime> silent_at_;  // when its replicas last said that they do not hear it
   // A rotor takes a while to get back to power, and that loss belongs to whatever stopped it.
   LossCause stopped_by_{};
   LocalTime stopped_at_ = LocalTime::min();  // when it last was, until it has recovered

@@ -637,7 +637,7 @@ void EnergyLog::extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime 
   if (is_new ||
       (precedes(newest.reading, theirs.to, rules_) && newest.reading.cycle <= theirs.to.cycle &&
        !have_cycles_gone_back(turbine, theirs.to.at, theirs.to.at))) {
-    save(gap_between(turbine, newest.reading, theirs.to, rules_));
+    save(heeding(theirs, gap_between(turbine, newest.reading, theirs.to, rules_)));
     save_reading("meters", turbine, theirs.to);
     newest = {theirs.to};
   }
@@ -650,6 +650,7 @@ void EnergyLog::extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime 
     const bool was_read = first.cycle < from.cycle && from.cycle <= newest.reading.cycle &&
                           first.meter_j <= from.meter_j && from.meter_j <= newest.reading.meter_j;
     if (was_read || is_clock_step(theirs, rules_)) continue;
+    if (from.at >= first.at && have_cycles_gone_back(turbine, from.at, from.at)) continue;
     if (first.at < first_detailed_day(now) || !precedes(from, first, rules_)) continue;
     save(gap_between(turbine, from, first, rules_));
     save_reading("first_readings", turbine, from);

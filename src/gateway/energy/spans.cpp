@@ -71,6 +71,14 @@ EnergySpan gap_between(TurbineId turbine, EnergyReading from, EnergyReading to,
           .is_metered = metered && to.meter_j >= from.meter_j};
 }
 
+EnergySpan heeding(const EnergySpan& made, EnergySpan piece) {
+  const auto goes_back = [](const EnergySpan& it) {
+    return it.is_gap && it.to.meter_j < it.from.meter_j;
+  };
+  if (goes_back(made) && made.energy_j == 0 && goes_back(piece)) piece.energy_j = 0;
+  return piece;
+}
+
 bool precedes(const EnergyReading& one, const EnergyReading& other, const AccountingRules& rules) {
   const bool is_close = std::chrono::abs(other.at - one.at) < tolerated_skew &&
                         std::abs(other.cycle - one.cycle) < tolerated_skew / rules.cycle_length;
@@ -100,6 +108,7 @@ std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
   std::vector<EnergySpan> pieces{part};
   if (starts_later) pieces.push_back(gap_between(gap.turbine, gap.from, from, rules));
   if (ends_earlier) pieces.push_back(gap_between(gap.turbine, to, gap.to, rules));
+  for (EnergySpan& piece : pieces) piece = heeding(gap, heeding(other, piece));
   if (!lies_within(gap, part, pieces, rules.ratings)) return {};
   return pieces;
 }

@@ -27,6 +27,10 @@ struct EnergySpan {
 EnergySpan gap_between(TurbineId turbine, EnergyReading from, EnergyReading to,
                        const AccountingRules& rules);
 
+// Only the gateway that made a gap knew whether a meter that went back in it was an old disk's. If
+// that one counted nothing, then nor does `piece`, where it has the meter go back too.
+EnergySpan heeding(const EnergySpan& made, EnergySpan piece);
+
 // Gateways' wall clocks differ, and cycles can repeat. So cycles order readings that are close by
 // both, and wall clocks order the rest.
 bool precedes(const EnergyReading& one, const EnergyReading& other, const AccountingRules& rules);

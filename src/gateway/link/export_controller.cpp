@@ -539,9 +539,12 @@ void ExportController::add_mean(ExportStatus& status) const {
   for (auto each = recent; each != outputs_.end(); ++each) sum_w += each->output_w;
   const std::int64_t mean_w = sum_w / (outputs_.end() - recent);
   const std::int64_t highest_w = std::ranges::max(outputs_, {}, &OutputSample::target_w).target_w;
-  status.is_exceeded =
-      static_cast<double>(mean_w) > static_cast<double>(highest_w) * (1 + tolerated_excess) +
-                                        static_cast<double>(status.rated_w) * meter_noise;
+  const auto is_above = [&](std::int64_t target_w) {
+    return static_cast<double>(mean_w) > static_cast<double>(target_w) * (1 + tolerated_excess) +
+                                             static_cast<double>(status.rated_w) * meter_noise;
+  };
+  status.is_exceeded = is_above(highest_w);
+  status.is_above_target = is_above(outputs_.back().target_w);
   if (status.is_exceeded ||
       std::ranges::none_of(recent, outputs_.end(), &OutputSample::is_partial)) {
     status.mean_w = mean_w;

@@ -52,6 +52,7 @@ struct ExportStatus {
   std::vector<TurbineId> lacking;        // not known to have the order's share
   std::optional<std::uint16_t> gateway;  // that grants the allowances
   bool is_exceeded = false;
+  bool is_above_target = false;  // by the mean, even if it may still have time to shed
 
   [[nodiscard]] bool is_in_force() const { return lacking.empty(); }
 };

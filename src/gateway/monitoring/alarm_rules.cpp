@@ -235,6 +235,8 @@ Evaluation AlarmRules::on_array(AlarmKind kind) const {
       limit.lacking.size() > limit.unheard || !limit.conflicting_limits_w.empty();
   if (kind == AlarmKind::export_exceeded ? limit.is_exceeded : may_not_hold)
     return Evaluation::abnormal;
+  // A gateway that has only just begun to watch cannot tell whether the time to shed is over.
+  if (kind == AlarmKind::export_exceeded && limit.is_above_target) return Evaluation::unknown;
   return limit.unheard > 0 ? Evaluation::unknown : Evaluation::normal;
 }
 
