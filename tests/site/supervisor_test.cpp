@@ -177,6 +177,24 @@ TEST(CorePlan, HostsThatShareAllOfAMachineLoadItsCoresAlikeWithoutCoordination) 
   for (const auto& [core, lanes] : lanes_on) EXPECT_LE(lanes, 2) << core;
 }
 
+// No guardian sees another supervisor's lanes, so each takes its fallback core for empty.
+TEST(CorePlan, HostsThatShareAllOfAMachineDoNotAllFallBackToOneCore) {
+  for (const auto& [hosts, core_count] : {std::pair{40, 32}, {6, 4}, {12, 8}}) {
+    const Schedule schedule = plan(loopback_config(static_cast<TurbineId>(10 * hosts), hosts));
+    std::vector<os::Core> cores(core_count);
+    std::iota(cores.begin(), cores.end(), 0);
+    std::set<std::pair<os::Core, os::Core>> moves;
+    std::map<os::Core, int> falling_back_to;
+    for (HostId host = 0; host < hosts; ++host) {
+      const CorePlan own = plan_cores(schedule, Share{{host}}.instances(schedule), cores);
+      for (const auto& [lane, core] : own.fallback_of) {
+        EXPECT_TRUE(moves.emplace(own.core_of.at(lane), core).second) << "two lanes move alike";
+        EXPECT_LE(++falling_back_to[core], 2) << "core " << core << " of " << core_count;
+      }
+    }
+  }
+}
+
 TEST(CorePlan, ReplicasTurbinesAndTheRestKeepApartWithinTheMask) {
   const std::uint32_t plant_ip = schedule_on(6).units.front().turbine_address.ip;
   for (int core_count = 5; core_count <= 64; ++core_count) {
@@ -331,6 +349,44 @@ TEST(LaneGuardian, LeavesAReplicaItsFullPriorityIfItWasDemotedBothBeforeAndAfter
   EXPECT_TRUE(comes_to(os::controller_priority));
   guardian.finish();
   os::leave_real_time();
+}
+
+// A child process stands for the replica, and another for one that does sleep.
+TEST(LaneGuardian, DemotesAReplicaThatSpinsWhileItsMailboxSaysThatItSleeps) {
+  if (!os::may_run_in_real_time()) GTEST_SKIP() << "this needs real-time priority";
+  const auto start = [](bool spins) {
+    const pid_t child = ::fork();
+    if (child != 0) return child;
+    ::alarm(30);
+    for (volatile bool is_spinning = spins; is_spinning;) {
+    }
+    ::pause();
+    ::_exit(0);
+  };
+  const SharedPid self = ::gettid();
+  const SharedPid sleeper = start(false);
+  const SharedPid spinner = start(true);
+  const auto mailbox = std::make_unique<os::Mailbox>();
+  mailbox->working_on = os::Mailbox::asleep;
+  os::LaneStatus lane;
+  lane.deadline.thread = INT_MAX;
+  lane.deadline.due = os::true_now();
+  LaneGuardian guardian{os::allowed_cores(), Timing{}, false};
+  guardian.watch_lane({}, lane, self, 0, std::nullopt);
+  for (const SharedPid* each : {&sleeper, &spinner}) {
+    guardian.watch_replica({}, {}, *mailbox, *each);
+    os::raise_to_real_time(os::controller_priority, *each);
+  }
+  const TrueTime limit = os::true_now() + 10s;
+  while (os::priority_of(spinner) == os::controller_priority && os::true_now() < limit)
+    std::this_thread::sleep_for(1ms);
+  guardian.finish();
+  EXPECT_LE(os::priority_of(spinner), os::overrunning_priority);
+  EXPECT_EQ(os::priority_of(sleeper), os::controller_priority);
+  for (const pid_t each : {sleeper.load(), spinner.load()}) {
+    ::kill(each, SIGKILL);
+    ::waitpid(each, nullptr, 0);
+  }
 }
 
 TEST(LaneGuardian, BringsAReplicaThatStartsWhileItsLaneIsAwayToThatLane) {

@@ -68,7 +68,8 @@ struct Lineage {
 struct WitnessNote {
   Lineage lineage;  // of `taken_in`
   LatchNote latch;
-  Since<13, Format> format{};  // as Witness::highest_format
+  Since<13, Format> format{};     // as Witness::highest_format
+  Since<13, Cycle> resumption{};  // see Recollection
 
   friend bool operator==(const WitnessNote&, const WitnessNote&) = default;
 };
@@ -143,6 +144,10 @@ class Witness {
 
   // The highest that the unit has been seen to have saved, or zero if that is only the first.
   [[nodiscard]] Format highest_format(TurbineId turbine) const { return of(turbine).format; }
+  // Keeps a cycle that the unit has not reached, as its replicas do
+  // (core/clock/reserved_cycles.hpp).
+  void reserve_cycles(TurbineId turbine, Cycle reached, Duration cycle_length);
+  [[nodiscard]] Recollection recollection(TurbineId turbine) const;
 
   // ---- Latched stops ----
 
@@ -210,6 +215,7 @@ class Witness {
     GenerationId linked{};           // the last whose ancestry was noted
     std::vector<DescentLink> noted;  // from that, and not yet among the links
     Format format = 0;
+    Cycle resumption;
     bool has_objected = false;    // since this gateway started
     GenerationId reported_in{};   // the last of which a deciding replica has reported
     GenerationId stopped_in{};    // the last that has shown a stop which was an order
