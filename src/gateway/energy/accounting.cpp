@@ -163,7 +163,8 @@ std::optional<UtcTime> EnergyReader::idle_at(const TurbineView& turbine,
   const Cycle began = turbine.newest.version.generation;
   if (began == Cycle{} || began > turbine.sample.cycle) return latest;
   const double age_s = in_s(now.cycle_length) * static_cast<double>(turbine.sample.cycle - began);
-  return std::max(latest, std::optional{now.utc - 1ms * std::llround(1e3 * age_s)});
+  return std::max<UtcTime>(latest.value_or(UtcTime::min()),
+                           now.utc - 1ms * std::llround(1e3 * age_s));
 }
 
 // A turbine that has never produced was stopped by nothing, so its cold start is no fault, unless
