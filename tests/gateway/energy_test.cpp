@@ -58,6 +58,15 @@ TEST_F(OneReading, NothingIsLostWithoutACause) {
   EXPECT_THAT(with_power(0), is(TimeCategory::out_of_environmental_specification));
 }
 
+// OFFICE-1.
+TEST_F(OneReading, BooksNoLossByAFlowThatIsNotMeasured) {
+  view.newest.setpoints.run = false;
+  EXPECT_FALSE(with_power(0).is_loss_unknown);
+  view.sample.sensors.suspect = 1U << standard_input::flow;
+  EXPECT_THAT(with_power(0), is(TimeCategory::requested_shutdown));
+  EXPECT_TRUE(with_power(0).is_loss_unknown);
+}
+
 TEST_F(OneReading, TheExportLimitIsChargedOnlyWithWhatADerateLetsThrough) {
   view.newest.setpoints.power_limit_w = 300'000;
   EXPECT_THAT(with_power(300'000),
@@ -239,6 +248,29 @@ TEST(Meter, AfterAResetInAGapOnlyWhatItHasCountedSinceIsKnown) {
       gap_between(0, reading_at(0s, 5'000'000'000), reading_at(1h, 9'000'000), rules).totals();
   EXPECT_EQ(totals.energy_j, 9'000'000);
   EXPECT_EQ(totals.metered_ms, 0);
+}
+
+// LOGBOOK-4.
+TEST_F(OneReading, AMeterFromAnOldDiskIsNotTakenForOneThatWasReset) {
+  const auto read_at = [&](Duration time, std::uint64_t meter_j) {
+    view.sample.cycle = Cycle{1} + time / 10ms;
+    view.sample.feedback.energy_j = meter_j;
+    const UtcTime utc = midnight + std::chrono::floor<UtcTime::duration>(time);
+    return reader.read(view, reference_model, {now + time, utc, {}, 10ms});
+  };
+  const EnergyReading before = read_at(0s, 9'000'000).value();
+  view.condition = Condition::silent;
+  read_at(1h, 0);
+  view.condition = Condition::commanded;
+  EXPECT_EQ(gap_between(0, before, read_at(1h + 1s, 2'000'000).value(), rules).energy_j, 0);
+  EXPECT_EQ(gap_between(0, before, read_at(1h + 9s, 2'000'000).value(), rules).energy_j, 2'000'000);
+  view.newest.version.generation = Cycle{} + 2h / 10ms;
+  EXPECT_EQ(gap_between(0, before, read_at(2h + 1s, 2'000'000).value(), rules).energy_j, 0);
+}
+
+// The open bug LOGBOOK-4. The turbine came back on an old disk an hour ago, and has stood since.
+TEST(Meter, DISABLED_FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack) {
+  EXPECT_EQ(energy_between(9'000'000, 1h, 2'000'000), 0);
 }
 
 TEST(Meter, GoingBackToItsSavedValueIsNotTakenForAReset) {
@@ -713,6 +745,52 @@ class TwoGapsInOnePeriod : public EnergyOnDisk {
 TEST_F(TwoGapsInOnePeriod, KeepADowntimeThatOnlyOneGatewaySaw) { expect_locked_in({2}); }
 
 TEST_F(TwoGapsInOnePeriod, AddUpTheDowntimesThatEachSawAlone) { expect_locked_in({2, 5}); }
+
+TEST_F(EnergyOnDisk, LossesWithoutAMeasuredFlowAreUnknownAtEveryGateway) {
+  for (const Duration time : {1h + 0s, 1h + 30s}) {
+    EnergyReading reading = reading_at(time, 1);
+    reading.point = OperatingPoint{.is_loss_unknown = true};
+    own.record({{0, {reading}}}, reading.at);
+  }
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other}) {
+    EXPECT_EQ(report(*log, midnight + 2h)["unknown_loss_s"], 30);
+    EXPECT_TRUE(report(*log, midnight + 2h)["lost_kwh"]["fault"].is_null());
+  }
+}
+
+// LOGBOOK-3. The cycles and the meter begin again, and the cycles then leap past the first ones.
+TEST_F(EnergyOnDisk, EnergyFromBeforeTheCyclesWentBackFillsNoLaterGapThatHasItsCycles) {
+  const auto read = [&](Duration time, std::uint64_t cycle, std::uint64_t meter_j, bool restarts) {
+    EnergyReading reading = reading_at(1h + time, meter_j);
+    reading.cycle = Cycle{cycle};
+    reading.follows_restart = restarts;
+    for (EnergyLog* log : {&own, &other}) log->record({{0, {reading}}}, reading.at);
+  };
+  read(1s, 500, 1, false);
+  read(16s, 2'000, 1 + 3'600'000, false);
+  read(20s, 100, 1, true);
+  read(23s, 400, 1, false);
+  read(26s, 360'400, 1, true);
+  read(28s, 360'600, 1, false);
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other}) {
+    EXPECT_NEAR(kwh(*log), 1, 0.001);
+    EXPECT_EQ(report(*log, midnight + 2h)["time_s"]["full_performance"], 20);
+  }
+}
+
+TEST_F(EnergyOnDisk, AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther) {
+  std::vector readings{reading_at(1h, 9'000'000), reading_at(1h + 10s, 9'000'000),
+                       reading_at(1h + 5min, 2'000'000), reading_at(1h + 5min + 10s, 2'000'000)};
+  other.record({{0, {readings.front(), readings.back()}}}, readings.back().at);
+  readings[2].idle_at = readings[2].at - 100ms;
+  own.record({{0, readings}}, readings.back().at);
+  EnergyLog empty{{}, rules};
+  backfill(empty, own, ten_minutes, midnight + 2h);
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other, &empty}) EXPECT_EQ(kwh(*log), 0);
+}
 
 // LOGBOOK-2. The other gateway starts late, and so does not know what had stopped the turbine.
 TEST_F(EnergyOnDisk, ALossThatTwoGatewaysChargeToDifferentCausesCountsOnce) {

@@ -32,6 +32,12 @@ bool lies_beside(const EnergySpan& gap, const EnergySpan& other) {
          (gap.to.at <= other.from.at && gap.to.cycle <= other.from.cycle);
 }
 
+std::int64_t added_j(const EnergySpan& gap, std::span<const EnergySpan> pieces) {
+  std::int64_t more_j = -gap.energy_j;
+  for (const EnergySpan& piece : pieces) more_j += piece.energy_j;
+  return more_j;
+}
+
 // A gateway with a wrong clock may have put a span into the gap that is really from another time.
 bool lies_within(const EnergySpan& gap, const EnergySpan& part, std::span<const EnergySpan> pieces,
                  const Ratings& ratings) {
@@ -40,9 +46,7 @@ bool lies_within(const EnergySpan& gap, const EnergySpan& part, std::span<const 
     return true;
   }
   if (!gap.is_metered) return gap.to.cycle < gap.from.cycle;
-  std::int64_t more_j = -gap.energy_j;
-  for (const EnergySpan& piece : pieces) more_j += piece.energy_j;
-  return std::abs(more_j) <= unsaved_s * ratings.power_w &&
+  return std::abs(added_j(gap, pieces)) <= unsaved_s * ratings.power_w &&
          std::ranges::all_of(pieces, &EnergySpan::is_metered);
 }
 
@@ -65,6 +69,14 @@ EnergySpan gap_between(TurbineId turbine, EnergyReading from, EnergyReading to,
           .energy_j = std::llround(metered.value_or(0)),
           .is_gap = true,
           .is_metered = metered && to.meter_j >= from.meter_j};
+}
+
+EnergySpan heeding(const EnergySpan& made, EnergySpan piece) {
+  const auto goes_back = [](const EnergySpan& it) {
+    return it.is_gap && it.to.meter_j < it.from.meter_j;
+  };
+  if (goes_back(made) && made.energy_j == 0 && goes_back(piece)) piece.energy_j = 0;
+  return piece;
 }
 
 bool precedes(const EnergyReading& one, const EnergyReading& other, const AccountingRules& rules) {
@@ -96,8 +108,15 @@ std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
   std::vector<EnergySpan> pieces{part};
   if (starts_later) pieces.push_back(gap_between(gap.turbine, gap.from, from, rules));
   if (ends_earlier) pieces.push_back(gap_between(gap.turbine, to, gap.to, rules));
+  for (EnergySpan& piece : pieces) piece = heeding(gap, heeding(other, piece));
   if (!lies_within(gap, part, pieces, rules.ratings)) return {};
   return pieces;
+}
+
+bool is_borne_out(const EnergySpan& gap, const EnergySpan& other,
+                  std::span<const EnergySpan> pieces, const Ratings& ratings) {
+  return other.from.at < gap.to.at && gap.from.at < other.to.at &&
+         added_j(gap, pieces) <= unsaved_s * ratings.power_w;
 }
 
 }  // namespace tidal::gateway
