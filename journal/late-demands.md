@@ -17,4 +17,4 @@ success for a demand that it has only queued, or makes sockets without the C lib
 |---|---|
 | pass them to `tidal_driver_write`, and then call the safe state | not tried: that feeds the watchdog, and must invent a brake and a torque for a device that may have braked by itself |
 | a version 2, beside version 1 | tried first. Old drivers kept the bug, and 3bddfc9d refused new ones |
-| one more function, under the same version | chosen. An old driver is refused, and a new one loads in both releases |
+| one more function, under the same version | chosen. An old driver is refused if its map gives such values, and a new one loads in both releases |

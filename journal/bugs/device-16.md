@@ -8,8 +8,8 @@
 
 **Cause:** src/turbine/drivers/library_driver.cpp passes no values, and `TidalSignal` has none.
 
-**Fix:** A driver has a sixth function, `tidal_driver_write_safe_values`. One that lacks it is refused by name, and its turbine stays stopped. The last release ignores the function, so one library serves both ([late-demands](../late-demands.md)).
+**Fix:** A driver has a sixth function, `tidal_driver_write_safe_values`. One that lacks it is refused by name if its map gives a `safe` value, and its turbine stays stopped. With any other map it serves as before: the device feathers by itself, and the default of 90° is not written. The last release ignores the function, so one library serves both ([late-demands](../late-demands.md)).
 
-**Test:** `FilesDriver.FeathersInTheSafeStateButLeavesTheTorque` and `FilesDriver.ThatCannotWriteSafeValuesIsNeverGivenADemand`.
+**Test:** `FilesDriver.FeathersInTheSafeStateButLeavesTheTorque` and `FilesDriver.ThatCannotWriteSafeValuesServesOnlyAMapThatGivesNone`.
 
-**Cost:** An owner must add the function before upgrading a plant.
+**Cost:** An owner whose map gives a `safe` value must add the function before upgrading a plant.

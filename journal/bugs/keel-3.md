@@ -1,6 +1,6 @@
 # KEEL-3: An unanswered request for a slow signal keeps later inputs from being read, and latches the turbine
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `ModbusDriver::read_points` in src/turbine/drivers/modbus_driver.cpp reads in the order of tables and addresses. After one unanswered request it sets `silence`, and fails the rest of the poll unasked. The one repeat goes to the next urgent request, and its answer does not end the `silence`. So any further urgent request after the slow one is never sent.
 
-**Fix:** None yet.
+**Fix:** Each poll asks first for what goes stale soonest, so a request that gets no reply holds up only those that can wait at least as long.
 
-**Test:** `tests/open_bugs/device/a_slow_signal_keeps_later_inputs_from_being_read.py`
+**Test:** `ModbusDriver.AsksLastForWhatCanWaitLongest`.
+
+**Cost:** none

@@ -244,11 +244,17 @@ TEST_F(FilesDriver, LeavesNoPartOfAFailedDemandInItsSocket) {
   }
 }
 
-TEST_F(FilesDriver, ThatCannotWriteSafeValuesIsNeverGivenADemand) {
-  const auto driver = in_process(parsed(map("libof_the_last_release.so")));
-  EXPECT_THAT(driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max()),
+TEST_F(FilesDriver, ThatCannotWriteSafeValuesServesOnlyAMapThatGivesNone) {
+  const std::string plain = map("libof_the_last_release.so");
+  const std::vector outputs{9.25, 8300.0, 0.0};
+  EXPECT_THAT(in_process(parsed(plain + "[[output]]\nname = 'pitch_demand'\nsafe = 90"))
+                  ->write(outputs, WriteDeadline::max()),
               testing::Optional(HasSubstr("lacks tidal_driver_write_safe_values")));
   EXPECT_FALSE(exists(folder / "heartbeat"));
+  const auto driver = in_process(parsed(plain));
+  EXPECT_EQ(driver->write(outputs, WriteDeadline::max()), std::nullopt);
+  EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
+  EXPECT_EQ(get("heartbeat"), "0\n");
 }
 
 TEST_F(FilesDriver, WorksTheSameInAProcessOfItsOwn) {
@@ -315,6 +321,20 @@ TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {
   restore_pinned_libraries(pinned.files, maps);
   EXPECT_EQ(open_driver(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
   EXPECT_EQ(in_process(in_service.sound.at(0))->read().at(standard_input::power).value, -2'000);
+}
+
+TEST_F(FilesDriver, IsLoadedAsItWasPinnedThoughNoTemporaryFileCanBeMade) {
+  create_directory(folder / "maps");
+  put("maps/0.toml", map());
+  const SignalCatalog signals = catalog_of(parsed(map()).declared.signals);
+  const std::array<TurbineId, 1> turbines{0};
+  const PinnedMaps pinned = pin_maps(folder.path(), turbines, reference_model, signals);
+  auto maps = read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
+  const std::string usual = std::filesystem::temp_directory_path();
+  ::setenv("TMPDIR", "/proc", 1);
+  EXPECT_NO_THROW(restore_pinned_libraries(pinned.files, maps));
+  ::setenv("TMPDIR", usual.c_str(), 1);
+  EXPECT_EQ(in_process(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
 }
 
 TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {

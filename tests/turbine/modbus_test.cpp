@@ -308,6 +308,16 @@ TEST(ModbusDriver, InServiceAsksOnceMoreForALostReply) {
       << "the oil can wait for the next poll";
 }
 
+TEST(ModbusDriver, AsksLastForWhatCanWaitLongest) {
+  Plc plc;
+  plc.ask("set discrete 0 0 0 0 0 0 0");
+  const std::string fault = "\n[[fault]]\ntable = 'discrete'\n";
+  open_driver(parsed(plc.map() + fault + "name = 'a'\naddress = 0\nstale_after_ms = 500" + fault +
+                     "name = 'b'\naddress = 5"))
+      ->read();
+  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0200050001 ff0200000001 ff0400140001");
+}
+
 TEST(ModbusDriver, FeathersInTheSafeStateButLeavesTorqueAndBrakeToThePlc) {
   Plc plc;
   const auto driver = open_driver(parsed(plc.map()));

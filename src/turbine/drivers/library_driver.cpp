@@ -70,6 +70,7 @@ class LibraryDriver final : public Driver {
   DeviceProblem enter_safe_state() override {
     if (DeviceProblem problem = open()) return problem;
     const DeviceProblem stopping = call(safe_state_);
+    if (write_safe_values_ == nullptr) return stopping;
     const DeviceProblem writing = call(write_safe_values_, safe_.data());
     return stopping ? stopping : writing;
   }
@@ -104,7 +105,10 @@ class LibraryDriver final : public Driver {
     find(read_, "tidal_driver_read");
     find(write_, "tidal_driver_write");
     find(safe_state_, "tidal_driver_safe_state");
-    find(write_safe_values_, "tidal_driver_write_safe_values");
+    if (library_.must_write_safe_values ||
+        ::dlsym(code, "tidal_driver_write_safe_values") != nullptr) {
+      find(write_safe_values_, "tidal_driver_write_safe_values");
+    }
     find(close_, "tidal_driver_close");
   }
 

@@ -12,6 +12,7 @@ namespace tidal {
 struct DriverLibrary {
   std::string path;  // absolute, so that no search path decides which code runs
   std::string settings;
+  bool must_write_safe_values = false;  // because the map gives some
 };
 
 // Throws InputError if the file is not a driver. The device is not opened yet.

@@ -39,6 +39,15 @@ ModbusDriver::ModbusDriver(ModbusDevice device, const SignalSet& signals)
   for (std::size_t index = 0; index < device_.channels.size(); ++index) {
     is_urgent_.push_back(index == signals.channels() || signals.stale_after(index) == soonest);
   }
+  // One that gets no reply ends its poll, so it must not come before any that is more urgent.
+  const auto stale_after = [&](const ModbusBlock& block) {
+    Duration least = Duration::max();
+    for (const std::size_t index : block.points) {
+      least = std::min(least, is_urgent_[index] ? soonest : signals.stale_after(index));
+    }
+    return least;
+  };
+  std::ranges::stable_sort(read_blocks_, {}, stale_after);
   written_.push_back(device_.heartbeat);
   write_blocks_ = plan_blocks(written_, ModbusConnection::longest_write, 0);
   std::stable_partition(write_blocks_.begin(), write_blocks_.end(), [&](const ModbusBlock& block) {

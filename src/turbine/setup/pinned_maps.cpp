@@ -1,7 +1,10 @@
 #include "turbine/setup/pinned_maps.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -52,6 +55,9 @@ class MirroredFiles {
       throw std::system_error{errno, std::generic_category(), "cannot create " + name};
     }
     top_ = name;
+    // systemd's cleaner of old temporary files spares a folder that is locked.
+    lock_ = ::open(name.c_str(), O_RDONLY | O_CLOEXEC);
+    ::flock(lock_, LOCK_SH);
     fs::create_symlink("/", top_ / "root");
   }
   MirroredFiles(const MirroredFiles&) = delete;
@@ -59,10 +65,11 @@ class MirroredFiles {
   ~MirroredFiles() {
     std::error_code ignored;
     fs::remove_all(top_, ignored);
+    ::close(lock_);
   }
 
   // Returns the path of `file` in the mirror.
-  fs::path replace(const fs::path& file, const std::string& content) {
+  fs::path replace(const fs::path& file, const fs::path& copy) {
     fs::path at = top_ / "root";
     for (const fs::path& name :
          (weakly_canonical(file.parent_path()) / file.filename()).relative_path()) {
@@ -70,7 +77,7 @@ class MirroredFiles {
       at /= name;
     }
     fs::remove(at);
-    fs::create_symlink(copy_into_memory(content), at);
+    fs::create_symlink(copy, at);
     return at;
   }
 
@@ -87,7 +94,16 @@ class MirroredFiles {
   }
 
   fs::path top_;
+  int lock_ = -1;
 };
+
+// Takes and gives the path of each file's copy.
+std::map<std::string, std::string> mirrored(std::map<std::string, std::string> copies) {
+  static std::list<MirroredFiles> mirrors;  // a driver may load a library at any time
+  MirroredFiles& mirror = mirrors.emplace_back();
+  for (auto& [file, copy] : copies) copy = mirror.replace(file, copy);
+  return copies;
+}
 
 // Keeps a turbine's first reason.
 void refuse_on_error(PlantMaps& maps, TurbineId turbine, const std::function<void()>& check) {
@@ -165,11 +181,15 @@ PlantMaps read_pinned_maps(const PinnedFiles& files, const fs::path& folder,
 void restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps) {
   const auto is_map = [](const fs::path& file) { return file.extension() == ".toml"; };
   if (std::ranges::all_of(files, [&](const auto& file) { return is_map(file.first); })) return;
-  static std::list<MirroredFiles> mirrors;  // a driver may load a library at any time
-  MirroredFiles& mirror = mirrors.emplace_back();
   std::map<std::string, std::string> copies;
   for (const auto& [file, content] : files) {
-    if (!is_map(file)) copies.emplace(file, mirror.replace(file, content));
+    if (!is_map(file)) copies.emplace(file, copy_into_memory(content));
+  }
+  try {
+    copies = mirrored(copies);
+  } catch (const std::system_error& error) {
+    os::warn(
+        fmt::format("a driver that needs files beside it will not find them: {}", error.what()));
   }
   for (auto& [turbine, map] : maps.sound) {
     auto* library = std::get_if<DriverLibrary>(&map.device);

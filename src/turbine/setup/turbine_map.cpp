@@ -83,8 +83,12 @@ TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path&
   if (is_modbus) {
     map.device = read_modbus_device(section, map.declared, rounded);
   } else {
+    const auto gives_safe = [](std::optional<TomlTable>& output) {
+      return output && output->has("safe");
+    };
     map.device = DriverLibrary{absolute(file).parent_path() / section.text("path"),
-                               section.text("settings", "")};
+                               section.text("settings", ""),
+                               std::ranges::any_of(map.declared.output_sections, gives_safe)};
   }
 
   section.refuse_other_keys();
