@@ -8,7 +8,7 @@ readings in that time ([READINGS-6](bugs/readings-6.md)). [Rule upon rule](readi
 | stop when a model disagrees with the reading | not tried: real blades and flow meters differ from the model by more than the margin to the trip speed |
 | believe the generator, whose power over torque is a speed | it finds a fall at once, but says nothing without load |
 | and add load when the model says that the rotor is too fast | 126 of 960 failures of a 500 ms sensor still oversped: in a strong flow, peak torque does not hold a rotor at fine pitch |
-| and add pitch as well | chosen. An error of the model costs a pulse of power, and no stop |
+| and add pitch as well | chosen at first. An error of the model costs a pulse of power, and no stop |
 
 ## Trials
 
@@ -45,3 +45,35 @@ wrong model, and none tests blades that stall.
 - That a rotor which outruns the model can be allowed for by an offset. It also runs away sooner, so the flow is scaled instead.
 - That power over torque is always a speed. Real meters smooth it ([ROTOR-1](bugs/rotor-1.md)), or compute it from the speed itself ([ROTOR-2](bugs/rotor-2.md)).
   The table is from before those fixes, which changed one zero: one healthy run with a 500 ms sensor trips on overspeed.
+
+## Pitch for the model, load for the reading
+
+The zeros above did not hold on rotors that they were not tuned on, and load for a mere doubt broke power limits ([RESTRAINT-1](bugs/restraint-1.md)). So the rig got
+unlike blades, stall, a lagging or distant flow meter, a smoothed power and a computed one. A throwaway loop draws each device at random, with an inertia of 0.7 to 2 times the
+rated one and a power that reads 7% low to 5% high. Each failure is followed by a restart. The limits were tuned on seeds 1 and 2, and this is seeds 11 and 12.
+
+| Flow meter and blades | Oversped of 1,200, before | After | Top speed, before | After | Sound runs of 200 stopped, before | After | kJ above the limit, before | After |
+|---|---|---|---|---|---|---|---|---|
+| exact | 25 | 1 | 2.94 | 1.63 | 1 | 0 | 0 | 0 |
+| 10 to 25% low | 81 | 10 | 3.18 | 1.59 | 5 | 1 | 1,683 | 0 |
+| 25 to 40% low | 108 | 19 | 3.18 | 2.04 | 1 | 0 | 209 | 0 |
+| 10 to 30% high | 55 | 1 | 2.60 | 1.51 | 9 | 1 | 8,757 | 0 |
+| unlike blades that stall | 71 | 10 | 3.06 | 1.59 | 6 | 4 | 3,801 | 6 |
+| lagging, in other eddies | 69 | 17 | 3.28 | 1.63 | 4 | 2 | 6,643 | 0 |
+| power computed from the speed | 455 | 168 | 3.62 | 2.79 | 0 | 0 | 2,066 | 0 |
+
+All eight sound turbines that stopped had a speed in whole rpm.
+
+| Option, on seed 1 with 3,600 failures | Outcome |
+|---|---|
+| as before: offsets to the model, and load for any doubt | 124 oversped, and 21,000 kJ above the limit |
+| learn a scale for the flow, and give the model only pitch | 31 oversped, but a third of the failed sensors were never blamed, so a reading in doubt is now tested |
+| and keep the law's recent load while in doubt | 16 oversped, and 495 kJ |
+| the same without that load | 15 oversped, and 2 kJ. Chosen |
+| a ceiling of 109% and not 111% | 11 oversped, for 0.3% of the energy. It is 110% |
+
+More wrong guesses:
+
+- That a verdict may come and go. The load that it adds hides the generator's speed, which ended the verdict before the turbine had stopped.
+- That a smoothed power lags only the torque. In a start it lags the speed, and taught a flow that was too low.
+- That a test can be judged by the model. A stalled rotor kept its speed while the model's fell by a quarter, so it is judged by 30° of pitch.

@@ -1,6 +1,6 @@
 # KEEL-1: With a smoothed power meter, a failed speed sensor runs a curtailed rotor at twice its rated speed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** By the code and the PLC's trace: `weigh_generator` in src/core/sensors/speed_evidence.cpp allows for smoothing only while the torque falls. A restraint raises the torque, which counts as steady after `generator_lag`, some 50 ms. The smoothed power has hardly risen by then, so power over torque is far too low, and bears the false reading out. Each restraint ends within 0.1 s. It also raises `fading_work_`, which hides the true speed for the next seconds.
 
-**Fix:** None yet.
+**Fix:** The generator lowers the reckoning only by what a power smoothed over 3 s can prove, also while the load rises, and its verdict against a reading lasts until the rotor is stopped ([reckoned-speed](../reckoned-speed.md)).
 
-**Test:** `tests/open_bugs/device/a_smoothed_power_hides_a_runaway_under_a_limit.py`
+**Test:** `ASmoothedPower.HidesNoRunawayUnderALimit`.
+
+**Cost:** A flow meter that reads high is learnt some seconds later in a start.

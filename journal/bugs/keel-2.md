@@ -1,6 +1,6 @@
 # KEEL-2: After a stop for a halved speed reading, a restart runs the rotor at twice its rated speed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `weigh_generator` in src/core/sensors/speed_evidence.cpp lets power over torque talk the model down by any amount, unless `has_dropped_`. `weigh_reading` sets that only for a fall of 12.5% of rated in one sample, and `start_from_the_reading` clears it under the brake. Nothing remembers that the power fell with the reading.
 
-**Fix:** None yet.
+**Fix:** The generator is not believed if it asks for far less flow than the meter shows, or than it showed before the reading fell. That is kept through a stop. A reading that stays far below the reckoning stops the turbine ([reckoned-speed](../reckoned-speed.md)). [READINGS-6](readings-6.md) has the smaller and slower errors.
 
-**Test:** `tests/open_bugs/device/a_restart_with_a_halved_speed_doubles_the_rotors.py`
+**Test:** `APowerThatIsComputedFromTheSpeed.LetsNoRestartRunAwayWithHalfOfThePulses`.
+
+**Cost:** A flow meter that reads over 65% high can stop a sound turbine.

@@ -1,6 +1,6 @@
 # LISTED-4: A turbine runs on a frozen speed sensor
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a reading of the journal, and then a trace on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** A healthy sensor may keep one value for minutes, so only other signals can show that it is frozen. In calm water none moved far enough.
 
-**Fix:** A rotor that is reckoned to be too fast gets load, and a reading that ignores that is stuck ([reckoned-speed](../reckoned-speed.md)). So no gust overspeeds it any more, except as in [READINGS-6](readings-6.md). In calm water a frozen reading still goes unnoticed for as long as it is nearly right.
+**Fix:** A rotor that is reckoned to be too fast is restrained, and a reading that keeps one value for 30 s is tested: the blades turn slowly until it moves, or is found stuck ([reckoned-speed](../reckoned-speed.md)).
 
-**Test:** None yet. A frozen reading that stays right cannot be told from a sound one without a test signal, which has not been tried. The rest is guarded by `AFrozenSpeedIsFoundBeforeAGustOverspeedsAnUnloadedRotor` in `tests/actuator/bad_readings_test.cpp`, and `StartsNoRunawayIfItsSpeedFreezes` in `tests/actuator/reckoned_speed_test.cpp`.
+**Test:** `AFrozenSpeed.IsFoundInAMinuteThoughItStaysRight` and `StartsNoRunawayIfItsSpeedFreezes` in `tests/actuator/reckoned_speed_test.cpp`, and `AFrozenSpeedIsFoundBeforeAGustOverspeedsAnUnloadedRotor` in `tests/actuator/bad_readings_test.cpp`.
 
-**Cost:** As for [READINGS-6](readings-6.md).
+**Cost:** In calm water a sound rotor is slowed by one step of its sensor now and then. A sensor in whole rpm waits over four minutes for its test, since that costs it more power.

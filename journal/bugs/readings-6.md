@@ -8,8 +8,10 @@
 
 **Cause:** No fix of this round caused it. Every rule judged the reading, and a slow sensor's fall takes three updates to disprove. Meanwhile the law dropped the load.
 
-**Fix:** The turbine's side reckons the speed from the generator and the water, and restrains the rotor while the reading is far below that. With 13 kinds of slow, coarse or noisy device, none of 12,480 failures now reaches the trip speed. But the reckoning needs the flow. If that is 20% off, or the blades are so unlike the reference, up to 3% of failures still do, and reach 1.7 rad/s. With 40% and a slow power meter they reach 1.9. And if the device computes the power from the speed, nothing disproves a reading that drifts down slowly. See [reckoned-speed](../reckoned-speed.md).
+**Fix:** The turbine's side reckons the speed from the generator and the water, learns the flow meter's error, and holds the reckoned speed down with pitch ([reckoned-speed](../reckoned-speed.md)). On fresh seeds and unlike rotors, 58 of 7,200 failures reach the trip speed, where 409 did before the error was learnt. On the seed that was studied, most such sensors failed in the first start, or beside a meter in other eddies. If the device computes the power from the speed, 168 of 1,200 do.
 
-**Test:** `ASlowSpeedSensorThatFailsALittleLowStartsNoRunaway` in `tests/actuator/bad_readings_test.cpp`, and `tests/actuator/reckoned_speed_test.cpp`. `AFlowMeterThatReadsAFifthLow.DISABLED_LetsNoFailedSpeedStartARunaway` shows the rest.
+No rule can end that last kind. A sensor that drifts slowly to three quarters, with a power computed from it, gives the very inputs of a sound turbine whose flow meter drifts high or whose blades foul, which by R4 must run on. Likewise if speed and flow are both low from the first start without load. Only a second sensor tells them apart, which is the overspeed switch that docs/turbine-interface.md demands.
 
-**Cost:** A sound turbine may be restrained, and so exceed its power limit: for about 0.5 s an hour with a flow meter far from the rotor. A map whose speed is 12.5% of rated below power over torque now latches a stop.
+**Test:** `ASlowSpeedSensorThatFailsALittleLowStartsNoRunaway` in `tests/actuator/bad_readings_test.cpp`, and `tests/actuator/reckoned_speed_test.cpp`. `APowerThatIsComputedFromTheSpeed.DISABLED_LetsNoSlowDriftStartARunaway` shows the rest.
+
+**Cost:** In those trials a sound turbine gave 0.6% less energy, and nothing less with an exact flow meter. A map whose speed is 12.5% of rated below power over torque latches a stop.

@@ -8,8 +8,8 @@
 
 **Cause:** The fix of [READINGS-6](readings-6.md). Only a loaded generator can bear out a doubted speed, so `SpeedEvidence::restrain` adds load whatever the limit.
 
-**Fix:** The fixes of [ROTOR-1](rotor-1.md) and [ROTOR-6](rotor-6.md) made it rarer. The restraint stays, since without it 2,589 of 13,440 failures overspeeded the rotor.
+**Fix:** The model alone now earns only pitch. Load is added only for what the rotor must have gained since the reading last changed ([reckoned-speed](../reckoned-speed.md)). In 1,400 sound runs on fresh seeds, the energy above the limit fell from 23,000 kJ in 134 runs to 6 kJ in one. What remains needs a speed sensor so slow that a wrong flow meter can claim an overspeed between two of its updates. Without that load, such a turbine trips on real overspeeds.
 
-**Test:** `EachDevice.DISABLED_IsHardlyRestrainedEvenWhileItsSoundReadingLags`: with a sensor that measures twice a second it is restrained for 3.09 s, and may be for 2.
+**Test:** `AFlowMeterThatIsWrong.AddsNoLoadToASoundRotor` and `EachDevice.IsHardlyRestrainedEvenWhileItsSoundReadingLags`. `AFlowMeterThatIsWrong.DISABLED_AddsNoLoadEvenBetweenTheUpdatesOfASlowSpeedSensor` shows the rest.
 
-**Cost:** none
+**Cost:** Under a limit below 5% of rated, a sound rotor whose flow meter reads high is held below its rated speed.

@@ -24,6 +24,10 @@ struct PlcTraits {
   // With these, the rotor is not the one that the turbine's side reckons with.
   std::array<double, 5> gain{1, 1, 1, 1, 1};
   double inertia_factor = 1;
+  double pitch_skew = 0;    // the share by which it gets more of the flow at 30 degrees than at 10
+  double stall = 0;         // the share of the flow that it loses at fine pitch while it is slow
+  Duration flow_lag{};      // the meter's time constant
+  double other_eddies = 0;  // the share of the meter's turbulence that the rotor does not get
 
   [[nodiscard]] Ratings true_ratings() const {
     return {.inertia_kg_m2 = reference_model.inertia_kg_m2 * inertia_factor};
@@ -35,7 +39,7 @@ class DeviceRig {
   static constexpr Duration cycle = 10ms;
 
   explicit DeviceRig(const PlcTraits& traits = {}, const SeaState& sea = {.turbulence = 0.02})
-      : traits_(traits), sea_(sea, 0), noise_(sea.seed) {}
+      : traits_(traits), sea_(sea, 0), sea_at_meter_(sea, 1), noise_(sea.seed) {}
 
   void run_for(Duration span) {
     for (; span > 0ns; span -= cycle) step();
@@ -71,6 +75,7 @@ class DeviceRig {
     for (int down = 0; down < 50; ++down) advance_plc();
   }
 
+  [[nodiscard]] double measured(std::size_t input) const { return measured_.at(input); }
   [[nodiscard]] Latch latch() const { return actuator_.feedback().latch; }
   [[nodiscard]] std::string reason() const { return describe(latch().reason, {}); }
   [[nodiscard]] bool is_parked() const {
@@ -93,6 +98,7 @@ class DeviceRig {
   double top_braked_rad_s = 0;  // at which the PLC was told to brake
   Duration overruled_for{};     // with more torque than was demanded, and for no need
   Duration restrained_for{};    // whatever the reading
+  double needless_j = 0;        // generated beyond the demand, at a speed that no law would fear
 
  private:
   [[nodiscard]] SignalSet signals() const {
@@ -115,6 +121,10 @@ class DeviceRig {
       const bool reads_true = rotor.speed_rad_s() < control.speed_rad_s() + 0.06;
       if (written->torque_nm > demand.torque_nm + 1) restrained_for += cycle;
       if (reads_true && written->torque_nm > demand.torque_nm + 1) overruled_for += cycle;
+      if (rotor.speed_rad_s() < 1.04 * reference_model.speed_rad_s() && !latch().is_set()) {
+        needless_j += (written->torque_nm - demand.torque_nm) * rotor.speed_rad_s() * in_s(cycle) *
+                      reference_model.watts_per_torque_and_speed();
+      }
       if (written->brake) top_braked_rad_s = std::max(top_braked_rad_s, rotor.speed_rad_s());
     }
     cycle_ = cycle_ + 1;
@@ -137,6 +147,21 @@ class DeviceRig {
     log_.clear();
   }
 
+  [[nodiscard]] double share_of_flow(double flow_m_s) const {
+    const double slowness = 1 - reference_model.matching_flow_m_s(rotor.speed_rad_s()) / flow_m_s;
+    const double stalled = std::max(slowness, 0.0) * std::max(1 - rotor.pitch_deg() / 30, 0.0);
+    return (1 + traits_.pitch_skew * (std::min(rotor.pitch_deg(), 40.0) - 10) / 20) *
+           (1 - traits_.stall * stalled);
+  }
+
+  void meter_flow() {
+    sea_at_meter_.advance(in_s(cycle));
+    const double now_m_s =
+        flow_factor * std::lerp(sea_.flow_m_s(), sea_at_meter_.flow_m_s(), traits_.other_eddies);
+    metered_m_s_ = std::lerp(metered_m_s_.value_or(now_m_s), now_m_s,
+                             in_s(cycle) / in_s(cycle + traits_.flow_lag));
+  }
+
   void advance_plc() {
     const bool is_slow = rotor.speed_rad_s() < Ratings::braking_speed_rad_s;
     if (is_link_down) {
@@ -146,12 +171,14 @@ class DeviceRig {
     rotor.obey(written.value_or(is_slow ? Demand{} : Demand{90, rotor.torque_nm(), false}));
     sea_.advance(in_s(cycle));
     const double flow_m_s = sea_.flow_m_s() * flow_factor;
-    rotor.advance(in_s(cycle), flow_m_s);
+    rotor.advance(in_s(cycle), flow_m_s * share_of_flow(flow_m_s));
+    meter_flow();
     top_speed_rad_s = std::max(top_speed_rad_s, rotor.speed_rad_s());
 
-    const std::array truth{
-        traits_.flow_sign * flow_m_s + traits_.flow_noise_m_s * noise_.between(-1.0, 1.0),
-        rotor.speed_rad_s(), rotor.pitch_deg(), rotor.torque_nm(), rotor.power_w() - 2'000};
+    const std::array truth{traits_.flow_sign * metered_m_s_.value_or(0) +
+                               traits_.flow_noise_m_s * noise_.between(-1.0, 1.0),
+                           rotor.speed_rad_s(), rotor.pitch_deg(), rotor.torque_nm(),
+                           rotor.power_w() - 2'000};
     for (std::size_t input = 0; input < truth.size(); ++input) {
       if (now_ % traits_.update[input] == 0ns) {
         const double value =
@@ -167,6 +194,8 @@ class DeviceRig {
   }
 
   Sea sea_;
+  Sea sea_at_meter_;
+  std::optional<double> metered_m_s_;
   Random noise_;
   Duration now_{};
   std::array<double, 5> measured_{};

@@ -91,7 +91,7 @@ TEST_P(EachDevice, IsNotStoppedAndHardlyRestrainedWhileItIsHealthy) {
   expect_no_stop_and_little(&DeviceRig::overruled_for, GetParam());
 }
 
-TEST_P(EachDevice, DISABLED_IsHardlyRestrainedEvenWhileItsSoundReadingLags) {
+TEST_P(EachDevice, IsHardlyRestrainedEvenWhileItsSoundReadingLags) {
   expect_no_stop_and_little(&DeviceRig::restrained_for, GetParam());
 }
 
@@ -138,7 +138,7 @@ TEST(APowerThatIsComputedFromTheSpeed, ExcusesNoFallOfIt) {
   }
 }
 
-TEST(AFlowMeterThatReadsAFifthLow, DISABLED_LetsNoFailedSpeedStartARunaway) {
+TEST(AFlowMeterThatReadsAFifthLow, LetsNoFailedSpeedStartARunaway) {
   for (const double flow_factor : {0.6, 0.8, 1.0, 1.15}) {
     for (const double share : {0.35, 0.6, 0.8}) {
       DeviceRig rig{{.gain = {0.8, 1, 1, 1, 0.93}, .inertia_factor = 0.7}};
@@ -151,6 +151,108 @@ TEST(AFlowMeterThatReadsAFifthLow, DISABLED_LetsNoFailedSpeedStartARunaway) {
       };
       rig.run_for(1min);
       EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s());
+    }
+  }
+}
+
+// A filter in the PLC hides the suddenness of the fall.
+void lose_pulses(DeviceRig& rig, double share, double per_update) {
+  rig.faults[rotor_speed] = [=, &rig, gain = 1.0](double) mutable {
+    gain = std::max(share, gain - per_update);
+    return gain * rig.rotor.speed_rad_s();
+  };
+}
+
+void compute_power_from_speed(DeviceRig& rig) {
+  rig.faults[power] = [&rig](double) {
+    return reference_model.watts_per_torque_and_speed() * rig.rotor.torque_nm() *
+           rig.measured(rotor_speed);
+  };
+}
+
+TEST(ASmoothedPower, HidesNoRunawayUnderALimit) {
+  for (const double smoothing_s : {0.3, 1.0, 3.0}) {
+    for (const int limit_w : {0, 20'000, 50'000}) {
+      SCOPED_TRACE(fmt::format("{} s at {} W", smoothing_s, limit_w));
+      DeviceRig rig;
+      rig.faults[power] = [&](double last) {
+        return last + (rig.rotor.power_w() - last) * 0.02 / smoothing_s;
+      };
+      rig.setpoints.power_limit_w = limit_w;
+      rig.run_for(40s);
+      lose_pulses(rig, 0.5, 0.02);
+      EXPECT_TRUE(rig.stops_within(15s));
+      rig.run_for(15s);
+      EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s());
+    }
+  }
+}
+
+TEST(APowerThatIsComputedFromTheSpeed, LetsNoRestartRunAwayWithHalfOfThePulses) {
+  for (const bool plant_restarts : {false, true}) {
+    for (const double per_update : {1.0, 0.1}) {
+      SCOPED_TRACE(fmt::format("{}, {}", plant_restarts, per_update));
+      DeviceRig rig;
+      rig.flow_factor = 1.15;
+      compute_power_from_speed(rig);
+      rig.run_for(60s);
+      lose_pulses(rig, 0.5, per_update);
+      EXPECT_TRUE(rig.stops_within(20s));
+      rig.run_for(20s);
+      if (plant_restarts) rig.restart_plant();
+      rig.run_for(5s);
+      rig.restart();
+      rig.run_for(1min);
+      EXPECT_TRUE(rig.latch().is_set());
+      EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s());
+    }
+  }
+}
+
+TEST(APowerThatIsComputedFromTheSpeed, DISABLED_LetsNoSlowDriftStartARunaway) {
+  DeviceRig rig;
+  compute_power_from_speed(rig);
+  rig.run_for(60s);
+  lose_pulses(rig, 0.75, 0.00001);
+  rig.run_for(10min);
+  EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s());
+}
+
+TEST(AFlowMeterThatIsWrong, AddsNoLoadToASoundRotor) {
+  for (const PlcTraits& traits :
+       {PlcTraits{.name = "lagging", .flow_lag = 3s}, PlcTraits{.name = "far", .other_eddies = 1},
+        PlcTraits{.name = "high", .gain = {1.3, 1, 1, 1, 1}},
+        PlcTraits{.name = "at other blades", .pitch_skew = -0.2, .stall = 0.3}}) {
+    for (const int limit_w : {0, 20'000, 100'000}) {
+      SCOPED_TRACE(fmt::format("{} at {} W", traits.name, limit_w));
+      DeviceRig rig{traits, {SeaProfile::storm, 0.05}};
+      rig.flow_factor = 0.7;
+      rig.setpoints.power_limit_w = limit_w;
+      EXPECT_FALSE(rig.stops_within(10min)) << rig.reason();
+      EXPECT_EQ(in_s(rig.restrained_for), 0);
+      EXPECT_GT(rig.rotor.power_w(), 0.9 * limit_w - 1);
+    }
+  }
+}
+
+TEST(AFlowMeterThatIsWrong, DISABLED_AddsNoLoadEvenBetweenTheUpdatesOfASlowSpeedSensor) {
+  DeviceRig rig{{.update = {20ms, 500ms, 20ms, 20ms, 20ms}, .other_eddies = 1},
+                {.turbulence = 0.1}};
+  rig.setpoints.power_limit_w = 20'000;
+  rig.run_for(1h);
+  EXPECT_LT(rig.needless_j, 1'000);
+}
+
+TEST(AFrozenSpeed, IsFoundInAMinuteThoughItStaysRight) {
+  for (const double flow_factor : {0.5, 1.0}) {
+    for (const int limit_w : {0, 100'000, 500'000}) {
+      DeviceRig rig{{}, {.turbulence = 0}};
+      rig.flow_factor = flow_factor;
+      rig.setpoints.power_limit_w = limit_w;
+      ASSERT_FALSE(rig.stops_within(5min)) << rig.reason();
+      rig.freeze(rotor_speed);
+      EXPECT_TRUE(rig.stops_within(1min)) << flow_factor << " at " << limit_w;
+      EXPECT_EQ(rig.reason(), "rotor_speed is stuck");
     }
   }
 }

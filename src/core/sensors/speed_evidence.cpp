@@ -1,9 +1,5 @@
 #include "core/sensors/speed_evidence.hpp"
 
-#include <algorithm>
-#include <cmath>
-#include <utility>
-
 #include "core/sensors/rotor_physics.hpp"
 
 namespace tidal {
@@ -12,19 +8,14 @@ namespace {
 using namespace standard_input;
 
 constexpr std::int32_t idle_pitch_mdeg = 75'000;
-constexpr double one_rpm_rad_s = std::numbers::pi / 30;
 
 // A device that has been out of reach for so long may have stopped the rotor by itself.
 constexpr Duration outage = 1s;
-constexpr Duration longest_smoothing = 3s;  // the time constant of a power meter
-constexpr Duration calibration_time = 2s;
-constexpr Duration forgetting_time = 60s;  // so long that a failing sensor cannot undo it
-constexpr double largest_flow_scale = 1.5;
-constexpr Duration longest_restraint = 5s;  // beyond the generator's lag
 
-// Shares of the rated speed.
-constexpr double noise_share = 0.02;
-constexpr double tolerance_share = 0.125;  // for the generator's efficiency, and errors of scale
+constexpr Duration longest_drop = 5s;  // beyond the generator's lag
+// No sound reading stays below this share of the reckoning for so long, at a working speed.
+constexpr double far_below_share = 0.6;
+constexpr Duration longest_far_below = 10s;
 
 // The share of rated by which speed or power must change before a steady reading is blamed.
 constexpr double telling_share = 0.05;
@@ -32,10 +23,22 @@ constexpr double telling_share = 0.05;
 constexpr double unsure_flow_m_s = 0.05;
 constexpr double unsure_pitch_deg = 1;
 
-// Shares of the rated torque. Under less load, a meter's offset hides the speed.
-constexpr double torque_offset_share = 0.005;
-constexpr double measuring_share = 0.2;
+// Pitch holds the speed that is soon to be feared at this share of rated. It acts at its full rate
+// from a band above that, and leaves the law alone from a band below.
+constexpr double ceiling_share = 1.10;
+constexpr double ceiling_band_share = 0.05;
+constexpr Duration foresight = 300ms;
+
+// Shares of the rated torque: the least that is added, and a step that no speed can ignore.
 constexpr double probing_share = 0.25;
+constexpr double jolting_share = 0.2;
+
+// A test costs a coarse sensor more power, so its reading may stand still for longer in proportion.
+constexpr Duration longest_unchanged = 30s;
+constexpr double fine_resolution_share = 0.01;
+constexpr Duration longest_doubt_untested = 3s;
+constexpr double testing_pace = 0.2;  // of the pitch rate
+constexpr double longest_test_deg = 30;
 
 bool is_good(const Measurement& one) { return one.quality == MeasurementQuality::good; }
 
@@ -49,177 +52,83 @@ bool shows_idle_blades(const InputMeasurements& all) {
   return is_good(all[pitch]) && all[pitch].counts >= idle_pitch_mdeg;
 }
 
-SpeedEvidence::SpeedEvidence(const SignalSet& signals) : rated_(signals.ratings) {
-  for (std::size_t input = 0; input < count; ++input) {
-    inputs_.at(input).update = signals.inputs.at(input).update;
-  }
-}
-
-// A device may average over one update, and then show the result for another.
-void SpeedEvidence::WatchedInput::take(const Measurement& measurement, double in_unit) {
-  change = 0;
-  is_good = measurement.quality == MeasurementQuality::good;
-  if (!is_good) return;
-  lag = 2 * update + measurement.age_ms * 1ms;
-  if (std::exchange(has_been_good, true)) change = in_unit - value;
-  value = in_unit;
-  if (change == 0) return;
-  const double size = std::fabs(change);
-  mean_change = step == 0 ? size : mean_change + (size - mean_change) / 16;
-  step = step == 0 ? size : std::min(step, size);
-}
-
 void SpeedEvidence::observe(const InputMeasurements& all, const OutputCounts& demands,
                             Duration elapsed) {
   // One value says nothing about a whole pause.
   const Duration step = std::clamp(elapsed, Duration{}, least_patience);
-  inputs_[flow].take(all[flow], std::fabs(all[flow].counts / 1e3));
-  inputs_[rotor_speed].take(all[rotor_speed], all[rotor_speed].counts / 1e6);
-  inputs_[pitch].take(all[pitch], std::clamp(all[pitch].counts / 1e3, 0.0, Ratings::feathered_deg));
-  inputs_[torque].take(all[torque], all[torque].counts);
-  inputs_[power].take(all[power], all[power].counts);
-  load_nm_ = demands[standard_output::torque_demand];
-
+  now_.take(all, demands);
   const bool is_out_of_reach = all[rotor_speed].age_ms * 1ms > outage;
   if (std::exchange(was_out_of_reach_, is_out_of_reach) || demands[standard_output::brake] != 0) {
-    return start_from_the_reading();
+    reckoned_.start_from_the_reading(now_);
+    run_ = {};
+    return;
   }
-  run_model(step);
-  calibrate_flow(step);
-  torques_nm_.add(load_nm_, step, generator_lag());
-  torques_nm_.add(inputs_[torque].value, 0ns, generator_lag());
-  readings_rad_s_.add(reading_rad_s(), step, inputs_[power].lag);
-  model_speeds_rad_s_.add(model_rad_s_, step, inputs_[power].lag);
-  weigh_reading();
-  weigh_generator(step);
-  proven_speeds_rad_s_.add(std::min(witnessed_rad_s_, reckoned_rad_s()), step,
-                           inputs_[rotor_speed].lag);
-  const bool generator_objects = witnessed_rad_s_ > readings_rad_s_.most();
-  restrained_for_ = restraint_ && generator_objects ? restrained_for_ + step : 0ns;
-  is_too_low_ = proven_speeds_rad_s_.least() > readings_rad_s_.most() + tolerance_rad_s() ||
-                restrained_for_ > longest_restraint + generator_lag();
+  reckoned_.observe(now_, step);
+  watch_level(step);
   watch_steadiness(step);
-  watch_start(demands, step);
-  restrain(demands, step);
+  watch_start(step);
+  restrain(step);
 }
 
-// Nothing is known of a rotor that is braked, or that is left to its device.
-void SpeedEvidence::start_from_the_reading() {
-  model_rad_s_ = moved_to_rad_s_ = reading_rad_s();
-  model_error_rad_s_ = measured_error_rad_s_ = 0;
-  restraint_.reset();
-  is_driven_ = has_dropped_ = is_too_low_ = should_have_moved_ = has_ignored_restraint_ = false;
-  steady_for_ = dawdled_for_ = 0ns;
-  proven_speeds_rad_s_ = {};
-}
-
-// The step is implicit, or the model of a light rotor would swing.
-void SpeedEvidence::run_model(Duration step) {
-  const auto gain_at = [&](double speed_rad_s) {
-    return (water_nm_at(speed_rad_s) - load_nm_ * rated_.load_factor()) / rated_.inertia_kg_m2 *
-           in_s(step);
-  };
-  const double nudge_rad_s = noise_share * rated_.speed_rad_s();
-  const double gain_rad_s = gain_at(model_rad_s_);
-  const double damping = (gain_rad_s - gain_at(model_rad_s_ + nudge_rad_s)) / nudge_rad_s;
-  model_rad_s_ = std::max(model_rad_s_ + gain_rad_s / (1 + damping), 0.0);
-}
-
-// A free rotor's speed is proportional to the flow. So one that outruns the model gets more water
-// than the meter shows, and would also run away sooner. This leaves the reckoned speed as it is.
-void SpeedEvidence::calibrate_flow(Duration step) {
-  if (torques_nm_.most() >= measuring_share * rated_.torque_nm) return;
-  const double share =
-      (model_error_rad_s_ - resolution_rad_s()) / std::max(model_rad_s_, turning_rad_s);
-  const Duration time = share > 0 ? calibration_time : forgetting_time;
-  const double scale =
-      std::clamp(flow_scale_ * (1 + share * in_s(step) / in_s(time)), 1.0, largest_flow_scale);
-  const double gain_rad_s = model_rad_s_ * (scale / std::exchange(flow_scale_, scale) - 1);
-  model_rad_s_ += gain_rad_s;
-  model_error_rad_s_ -= gain_rad_s;
-  measured_error_rad_s_ -= std::min(gain_rad_s, 0.0);
-}
-
-void SpeedEvidence::weigh_reading() {
-  const bool agrees = reading_rad_s() + tolerance_rad_s() >= reckoned_rad_s();
-  const bool drops = -inputs_[rotor_speed].change > tolerance_rad_s() &&
-                     reading_rad_s() + tolerance_rad_s() < model_rad_s_ + earlier_error_rad_s_;
-  has_dropped_ = !agrees && (has_dropped_ || drops);
-  if (!is_more_than_noise(moved_to_rad_s_ * 1e6, reading_rad_s() * 1e6)) return;
-  moved_to_rad_s_ = reading_rad_s();
-  earlier_error_rad_s_ = model_error_rad_s_;
-  if (agrees) model_error_rad_s_ = reading_rad_s() - model_rad_s_;
-  // What the generator measured no longer holds, perhaps because the rotor was only slow to follow.
-  if (model_error_rad_s_ > measured_error_rad_s_ + tolerance_rad_s()) measured_error_rad_s_ = 0;
-}
-
-// A smoothed power may still show an earlier load or speed, and one that stands still may be
-// frozen. A slow meter has yet to show what the rotor has gained.
-void SpeedEvidence::weigh_generator(Duration step) {
-  const double believed_rad_s = readings_rad_s_.most() + tolerance_rad_s();
-  const double work = torques_nm_.most() * believed_rad_s;
-  fading_work_ =
-      std::max(work, fading_work_ + (work - fading_work_) * in_s(step) / in_s(longest_smoothing));
-  const double least_rad_s = generator_rad_s(fading_work_ / believed_rad_s);
-  witnessed_rad_s_ = std::min(witnessed_rad_s_, least_rad_s);
-  if (inputs_[power].change == 0) return;
-  witnessed_rad_s_ = least_rad_s;
-  model_error_rad_s_ = std::max(model_error_rad_s_, least_rad_s - model_speeds_rad_s_.most());
-
-  const bool is_steady = torques_nm_.least() >= (1 - telling_share) * torques_nm_.most();
-  // A power that drops with the reading may only be computed from it.
-  const bool is_unexplained =
-      has_dropped_ &&
-      reading_rad_s() + tolerance_rad_s() < model_rad_s_ + std::min(measured_error_rad_s_, 0.0);
-  if (!is_generator_loaded() || is_unexplained) return;
-  // Under a load that changes, the generator gives only a limit.
-  const double most_rad_s = generator_rad_s(is_steady ? torques_nm_.most() : torques_nm_.least());
-  double error_rad_s = most_rad_s - model_speeds_rad_s_.least();
-  if (!is_steady)
-    error_rad_s = std::min(error_rad_s, std::max(measured_error_rad_s_, model_error_rad_s_));
-  measured_error_rad_s_ = std::max(error_rad_s, reading_rad_s() - model_rad_s_);
-  model_error_rad_s_ =
-      std::clamp(model_error_rad_s_, reading_rad_s() - model_rad_s_, measured_error_rad_s_);
+// The load that follows a verdict hides the generator's speed again, so the verdict must last.
+// And so one wild value of the power must not be enough for it.
+void SpeedEvidence::watch_level(Duration step) {
+  run_.witnessed_rad_s.add(reckoned_.witnessed_rad_s(), step,
+                           now_.speed.lag + now_.power.update + least_patience);
+  const double feared_rad_s = reckoned_.feared_rad_s();
+  const bool is_far_below =
+      feared_rad_s > now_.rated.speed_rad_s() &&
+      now_.reading_rad_s() + now_.resolution_rad_s() < far_below_share * feared_rad_s;
+  run_.far_below_for = is_far_below ? run_.far_below_for + step : 0ns;
+  run_.dropped_for = has_dropped() ? run_.dropped_for + step : 0ns;
+  run_.is_too_low =
+      run_.is_too_low ||
+      run_.witnessed_rad_s.least() > reckoned_.most_reading_rad_s() + now_.tolerance_rad_s() ||
+      run_.dropped_for > longest_drop + now_.generator_lag() ||
+      run_.far_below_for > longest_far_below;
 }
 
 // While a law ramps the torque, it can move power and pitch a long way at exactly one speed.
 void SpeedEvidence::watch_steadiness(Duration step) {
-  const double torque_nm = inputs_[torque].value;
-  steady_for_ += step;
-  if (!std::ranges::all_of(inputs_, &WatchedInput::is_good) || inputs_[rotor_speed].change != 0 ||
-      std::fabs(torque_nm - steady_at_.torque_nm) >= rated_.torque_nm / 50) {
-    steady_for_ = 0ns;
-    steady_at_.torque_nm = torque_nm;
+  const Ratings& rated = now_.rated;
+  run_.steady_for += step;
+  if (!now_.are_good() || now_.speed.change != 0 ||
+      std::fabs(now_.torque.value - steady_at_.torque_nm) >= rated.torque_nm / 50) {
+    run_.steady_for = 0ns;
+    steady_at_.torque_nm = now_.torque.value;
   }
-  if (steady_for_ <= generator_lag()) {
-    steady_at_ = {steady_at_.torque_nm, inputs_[power].value, inputs_[flow].value,
-                  inputs_[pitch].value};
+  if (run_.steady_for <= now_.generator_lag()) {
+    steady_at_ = {steady_at_.torque_nm, now_.power.value, now_.flow.value, now_.pitch.value};
   }
+  if (reckoned_.is_power_settling()) steady_at_.power_w = now_.power.value;
   const double unresolved_w =
-      rated_.watts_per_torque_and_speed() * load_nm_ * 2 * resolution_rad_s();
-  const bool is_jolted = restraint_ && load_nm_ <= restraint_->least_torque_nm + 1 &&
-                         load_nm_ >= torques_nm_.least() + measuring_share * rated_.torque_nm &&
-                         reckoned_rad_s() > reading_rad_s() + telling_rad_s();
-  has_ignored_restraint_ =
-      inputs_[rotor_speed].change == 0 && (has_ignored_restraint_ || is_jolted);
-  should_have_moved_ = has_ignored_restraint_ ||
-                       std::fabs(inputs_[power].value - steady_at_.power_w) >
-                           telling_share * rated_.power_w + unresolved_w ||
-                       (reading_rad_s() >= turning_rad_s && has_water_changed());
+      rated.watts_per_torque_and_speed() * now_.load_nm * 2 * now_.resolution_rad_s();
+  const bool is_jolted =
+      run_.restraint && now_.load_nm <= run_.restraint->least_torque_nm + 1 &&
+      now_.load_nm >= reckoned_.least_load_nm() + jolting_share * rated.torque_nm &&
+      reckoned_.carried_rad_s() > now_.reading_rad_s() + telling_rad_s();
+  run_.has_ignored_load = now_.speed.change == 0 && (run_.has_ignored_load || is_jolted);
+  const bool has_ignored_test =
+      run_.tested_from_deg && now_.pitch.value > *run_.tested_from_deg + longest_test_deg;
+  run_.should_have_moved = run_.has_ignored_load || has_ignored_test ||
+                           std::fabs(now_.power.value - steady_at_.power_w) >
+                               telling_share * rated.power_w + unresolved_w ||
+                           (now_.reading_rad_s() >= turning_rad_s && has_water_changed());
 }
 
 // Whether flow and pitch would now hold the rotor at a speed that the sensor could tell apart.
 // Where they pull against each other, the model may be wrong about either by a factor of two.
 bool SpeedEvidence::has_water_changed() const {
   const auto gain_nm = [&](double flow_m_s, double more_rad_s, double pitch_deg) {
-    return water_torque_nm(rated_, flow_m_s, reading_rad_s() + more_rad_s, pitch_deg) -
-           water_torque_nm(rated_, steady_at_.flow_m_s, reading_rad_s(), steady_at_.pitch_deg);
+    return water_torque_nm(now_.rated, flow_m_s, now_.reading_rad_s() + more_rad_s, pitch_deg) -
+           water_torque_nm(now_.rated, steady_at_.flow_m_s, now_.reading_rad_s(),
+                           steady_at_.pitch_deg);
   };
   const double telling_nm = -gain_nm(steady_at_.flow_m_s, telling_rad_s(), steady_at_.pitch_deg);
-  const double unsure_m_s = unsure_flow_m_s + 2 * inputs_[flow].mean_change;
+  const double unsure_m_s = unsure_flow_m_s + 2 * now_.flow.mean_change;
   return std::ranges::any_of(std::array{1.0, -1.0}, [&](double sign) {
-    const double flow_m_s = std::max(inputs_[flow].value - sign * unsure_m_s, 0.0);
-    const double pitch_deg = inputs_[pitch].value;
+    const double flow_m_s = std::max(now_.flow.value - sign * unsure_m_s, 0.0);
+    const double pitch_deg = now_.pitch.value;
     const double by_flow_nm = sign * gain_nm(flow_m_s, 0, steady_at_.pitch_deg);
     const double by_pitch_nm =
         sign * gain_nm(steady_at_.flow_m_s, 0,
@@ -231,101 +140,104 @@ bool SpeedEvidence::has_water_changed() const {
 }
 
 // A law may hold a rotor in stall, which the model lacks, but then the generator shows that.
-void SpeedEvidence::watch_start(const OutputCounts& demands, Duration step) {
-  const double pitch_deg =
-      std::max(inputs_[pitch].value, demands[standard_output::pitch_demand] / 1e3);
-  is_driven_ = pitch_deg < working_pitch_deg && inputs_[flow].value >= strong_flow_m_s();
-  const bool is_borne_out =
-      torques_nm_.most() > rated_.torque_nm / 50 &&
-      generator_rad_s(torques_nm_.most()) < reading_rad_s() + tolerance_rad_s();
+void SpeedEvidence::watch_start(Duration step) {
+  const double reading_rad_s = now_.reading_rad_s();
+  run_.is_driven = std::max(now_.pitch.value, now_.pitch_demand_deg) < working_pitch_deg &&
+                   now_.flow.value >= now_.strong_flow_m_s();
   const bool is_far_behind =
-      reading_rad_s() < Ratings::braking_speed_rad_s ||
-      (!is_borne_out && reading_rad_s() + tolerance_rad_s() < reckoned_rad_s() / 2);
-  dawdled_for_ += step;
-  if (!is_driven_ || !is_far_behind || !inputs_[rotor_speed].is_good ||
-      reading_rad_s() > dawdles_at_rad_s_ + noise_share * rated_.speed_rad_s()) {
-    dawdled_for_ = 0ns;
-    dawdles_at_rad_s_ = reading_rad_s();
+      reading_rad_s < Ratings::braking_speed_rad_s ||
+      (!reckoned_.is_borne_out(now_) &&
+       reading_rad_s + now_.tolerance_rad_s() < reckoned_.feared_rad_s() / 2);
+  run_.dawdled_for += step;
+  if (!run_.is_driven || !is_far_behind || !now_.speed.is_good ||
+      reading_rad_s > dawdles_at_rad_s_ + now_.noise_rad_s()) {
+    run_.dawdled_for = 0ns;
+    dawdles_at_rad_s_ = reading_rad_s;
   }
 }
 
-// The load only rises while the doubt lasts, because the generator measures best at a steady one.
-void SpeedEvidence::restrain(const OutputCounts& demands, Duration step) {
-  // A sensor that drifts takes the reckoning along, so only the generator may talk the model down.
-  const double feared_rad_s =
-      std::max(reckoned_rad_s(), model_rad_s_ + std::min(measured_error_rad_s_, 0.0));
-  const double unseen_rad_s = feared_rad_s - reading_rad_s();
-  if (unseen_rad_s <= tolerance_rad_s() / 2) return restraint_.reset();
+// A reading in doubt must move by more than noise, since a broken wire has that too.
+void SpeedEvidence::test_reading(bool is_restrained, Duration step) {
+  const double reading_rad_s = now_.reading_rad_s();
+  const bool has_moved = std::fabs(reading_rad_s - moved_to_rad_s_) > now_.noise_rad_s();
+  if (has_moved) moved_to_rad_s_ = reading_rad_s;
+  run_.doubted_for = has_moved ? 0ns : run_.doubted_for + (is_restrained ? step : 0ns);
+  const bool is_unchanged = now_.speed.change == 0 && reading_rad_s >= turning_rad_s;
+  run_.unchanged_for = is_unchanged ? run_.unchanged_for + step : 0ns;
 
-  const double braking_nm = overspeed_torque_nm(rated_, feared_rad_s);
-  const bool is_urgent = (braking_nm > 0 && unseen_rad_s > tolerance_rad_s()) ||
-                         feared_rad_s > rated_.overspeed_rad_s();
-  if (!is_urgent && !is_too_low_) return;
-  const double holding_nm = water_nm_at(rated_.speed_rad_s()) / rated_.load_factor();
-  restraint_ = {std::max({restraint_.value_or(Restraint{}).least_torque_nm, braking_nm,
-                          probing_share * rated_.torque_nm, is_too_low_ ? holding_nm : 0}),
-                demands[standard_output::pitch_demand] / 1e3 +
-                    (braking_nm > 0 ? rated_.pitch_rate_deg_s * in_s(step) : 0)};
+  const double coarseness =
+      now_.resolution_rad_s() / (fine_resolution_share * now_.rated.speed_rad_s());
+  if (run_.doubted_for <= longest_doubt_untested &&
+      run_.unchanged_for <= longest_unchanged * std::max(coarseness, 1.0)) {
+    run_.tested_from_deg.reset();
+  } else if (!run_.tested_from_deg) {
+    run_.tested_from_deg = now_.pitch.value;
+  }
+}
+
+void SpeedEvidence::restrain(Duration step) {
+  const double load_nm = needed_load_nm();
+  double pace = needed_pitch_pace();
+  test_reading(pace > -0.5, step);
+  if (load_nm > 0) pace = std::max(pace, 0.0);
+  if (run_.tested_from_deg) pace = std::max(pace, testing_pace);
+  if (pace <= -1) return run_.restraint.reset();
+  run_.restraint = {load_nm,
+                    now_.pitch_demand_deg + pace * now_.rated.pitch_rate_deg_s * in_s(step)};
+}
+
+// It only rises while the doubt lasts, because the generator measures best at a steady load.
+double SpeedEvidence::needed_load_nm() const {
+  const Ratings& rated = now_.rated;
+  const double carried_rad_s = reckoned_.carried_rad_s();
+  const double unseen_rad_s = carried_rad_s - now_.reading_rad_s();
+  const double braking_nm = overspeed_torque_nm(rated, carried_rad_s);
+  double load_nm = 0;
+  if (unseen_rad_s > now_.tolerance_rad_s() / 2) {
+    load_nm = run_.restraint.value_or(Restraint{}).least_torque_nm;
+    const bool is_urgent = (braking_nm > 0 && unseen_rad_s > now_.tolerance_rad_s()) ||
+                           carried_rad_s > rated.overspeed_rad_s();
+    if (is_urgent) load_nm = std::max({load_nm, braking_nm, probing_share * rated.torque_nm});
+  }
+  if (!run_.is_too_low) return load_nm;
+  // The device will keep this load while it stops the rotor.
+  const double water_nm = water_torque_nm(rated, reckoned_.model().flow_scale * now_.flow.value,
+                                          rated.speed_rad_s(), reckoned_.pitch_deg());
+  return std::max(load_nm, water_nm / rated.load_factor());
+}
+
+// As a share of the pitch rate, towards feather. At -1 the law may do as it likes.
+double SpeedEvidence::needed_pitch_pace() const {
+  const double feared_rad_s = reckoned_.feared_rad_s();
+  if (feared_rad_s <= now_.reading_rad_s() + now_.tolerance_rad_s() / 2) return -1;
+  RotorModel soon = reckoned_.model();
+  soon.advance(now_, now_.flow.value, reckoned_.pitch_deg(), foresight);
+  const double soon_rad_s = feared_rad_s + soon.speed_rad_s - reckoned_.model().speed_rad_s;
+  return std::clamp((soon_rad_s / now_.rated.speed_rad_s() - ceiling_share) / ceiling_band_share,
+                    -1.0, 1.0);
 }
 
 // The share of the rated speed allows for a lull, noise and a coarse sensor.
 double SpeedEvidence::deepest_fall_rad_s(Duration within) const {
-  return rated_.speed_rad_s() / 4 +
-         rated_.peak_torque_nm() * rated_.load_factor() / rated_.inertia_kg_m2 * in_s(within);
+  return now_.rated.speed_rad_s() / 4 + now_.rated.peak_torque_nm() * now_.rated.load_factor() /
+                                            now_.rated.inertia_kg_m2 * in_s(within);
 }
 
 // A heavy rotor gets twice the time that it should need in the weakest of the strong flows.
 bool SpeedEvidence::fails_to_start(Duration patience) const {
-  if (dawdled_for_ < patience) return false;
-  const double water_nm = rated_.best_torque_per_flow_squared() * squared(strong_flow_m_s());
-  return water_nm / rated_.inertia_kg_m2 * in_s(dawdled_for_) >= 2 * Ratings::braking_speed_rad_s;
+  if (run_.dawdled_for < patience) return false;
+  const double water_nm =
+      now_.rated.best_torque_per_flow_squared() * squared(now_.strong_flow_m_s());
+  return water_nm / now_.rated.inertia_kg_m2 * in_s(run_.dawdled_for) >=
+         2 * Ratings::braking_speed_rad_s;
 }
 
 bool SpeedEvidence::is_more_than_noise(double from_urad_s, double to_urad_s) const {
-  return std::fabs(to_urad_s - from_urad_s) > noise_share * rated_.speed_urad_s;
-}
-
-double SpeedEvidence::water_nm_at(double speed_rad_s) const {
-  return water_torque_nm(rated_, flow_scale_ * inputs_[flow].value, speed_rad_s,
-                         inputs_[pitch].value);
-}
-
-double SpeedEvidence::reading_rad_s() const { return std::max(inputs_[rotor_speed].value, 0.0); }
-
-// It errs low, and by much under a light load or one that changes.
-double SpeedEvidence::generator_rad_s(double torque_nm) const {
-  if (!inputs_[power].is_good || torque_nm < rated_.torque_nm / 20) return 0;
-  torque_nm += torque_offset_share * rated_.torque_nm;
-  const double power_w =
-      inputs_[power].value - std::min(inputs_[power].step, rated_.power_w / 20.0);
-  return power_w / (rated_.watts_per_torque_and_speed() * torque_nm);
-}
-
-bool SpeedEvidence::is_generator_loaded() const {
-  return torques_nm_.least() >= measuring_share * rated_.torque_nm;
-}
-
-Duration SpeedEvidence::generator_lag() const {
-  return std::max(inputs_[torque].lag, inputs_[power].lag);
-}
-
-// A sensor whose only change so far was its failure is not as coarse as that.
-double SpeedEvidence::resolution_rad_s() const {
-  return std::min(inputs_[rotor_speed].step, std::max(one_rpm_rad_s, rated_.speed_rad_s() / 10));
+  return std::fabs(to_urad_s - from_urad_s) / 1e6 > now_.noise_rad_s();
 }
 
 double SpeedEvidence::telling_rad_s() const {
-  return telling_share * rated_.speed_rad_s() + 2 * resolution_rad_s();
-}
-
-double SpeedEvidence::tolerance_rad_s() const {
-  return tolerance_share * rated_.speed_rad_s() + resolution_rad_s() / 2;
-}
-
-// In a weaker flow even an unloaded rotor stays below its rated speed, and a real one may not
-// start.
-double SpeedEvidence::strong_flow_m_s() const {
-  return rated_.matching_flow_m_s(rated_.speed_rad_s()) / 2;
+  return telling_share * now_.rated.speed_rad_s() + 2 * now_.resolution_rad_s();
 }
 
 }  // namespace tidal

@@ -1,0 +1,172 @@
+#include "core/sensors/reckoned_speed.hpp"
+
+#include "core/sensors/rotor_physics.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr Duration longest_smoothing = 3s;  // the time constant of a power meter
+
+// Shares of the rated torque. Under less load, a meter's offset hides the speed.
+constexpr double torque_offset_share = 0.005;
+constexpr double measuring_share = 0.05;
+constexpr double settled_share = 0.03;  // of the rated power
+// Of the rated speed, for a power meter that reads low.
+constexpr double power_error_share = 0.04;
+
+// The flow's scale changes in this time by the model's error, as a share of rated up to a limit.
+constexpr Duration calibration_time = 1s;
+constexpr double largest_error_share = 0.2;
+constexpr double calibrating_pitch_deg = 60;
+constexpr double least_flow_scale = 0.5;
+constexpr double largest_flow_scale = 2;
+
+// A power that is computed from the speed bears out any reading. So the generator is not believed
+// if it asks for a flow below these shares: of the meter's, of what it was in the last half minute,
+// and of what it was when the reading fell suddenly.
+constexpr double plausible_of_meter = 0.6;
+constexpr double plausible_of_late = 0.78;
+constexpr double plausible_after_a_fall = 0.95;
+constexpr Duration settling_time = 20s;
+
+double watts_per_rad_s(const RotorInputs& now, double torque_nm) {
+  return now.rated.watts_per_torque_and_speed() * torque_nm;
+}
+
+double power_step_w(const RotorInputs& now) {
+  return std::min(now.power.step, now.rated.power_w / 20.0);
+}
+
+// It errs low, and by much under a light load or one that changes.
+double generator_rad_s(const RotorInputs& now, double torque_nm) {
+  if (!now.power.is_good || torque_nm < measuring_share * now.rated.torque_nm) return 0;
+  return (now.power.value - power_step_w(now)) /
+         watts_per_rad_s(now, torque_nm + torque_offset_share * now.rated.torque_nm);
+}
+
+}  // namespace
+
+// The step is implicit, or the model of a light rotor would swing.
+void RotorModel::advance(const RotorInputs& now, double flow_m_s, double pitch_deg, Duration step) {
+  const auto gain_at = [&](double at_rad_s) {
+    const double water_nm = water_torque_nm(now.rated, flow_scale * flow_m_s, at_rad_s, pitch_deg);
+    return (water_nm - now.load_nm * now.rated.load_factor()) / now.rated.inertia_kg_m2 *
+           in_s(step);
+  };
+  const double gain_rad_s = gain_at(speed_rad_s);
+  const double damping =
+      (gain_rad_s - gain_at(speed_rad_s + now.noise_rad_s())) / now.noise_rad_s();
+  speed_rad_s = std::max(speed_rad_s + gain_rad_s / (1 + damping), 0.0);
+}
+
+void ReckonedSpeed::observe(const RotorInputs& now, Duration step) {
+  run_models(now, step);
+  torques_nm_.add(now.load_nm, step, now.generator_lag());
+  torques_nm_.add(now.torque.value, 0ns, now.generator_lag());
+  readings_rad_s_.add(now.reading_rad_s(), step, now.power.lag);
+  model_speeds_rad_s_.add(model_.speed_rad_s, step, now.speed.lag);
+  weigh_reading(now);
+  weigh_generator(now, step);
+  guard_calibration(now, step);
+  calibrate_flow(now, step);
+}
+
+// The scale is kept, but the meter may err otherwise once the tide has turned.
+void ReckonedSpeed::start_from_the_reading(const RotorInputs& now) {
+  pitch_deg_ = now.pitch.value;
+  model_.speed_rad_s = now.reading_rad_s();
+  carried_ = earlier_ = {model_};
+  has_dropped_ = false;
+  witnessed_rad_s_ = rising_work_ = 0;
+  if (now.flow.value < now.strong_flow_m_s() / 2) least_plausible_scale_ = 0;
+}
+
+// Blades follow their demand, as far as they can have done so since they were last measured.
+void ReckonedSpeed::run_models(const RotorInputs& now, Duration step) {
+  const double rate_deg_s = now.rated.pitch_rate_deg_s;
+  pitch_deg_ = approach(pitch_deg_, now.pitch_demand_deg, rate_deg_s * in_s(step));
+  pitch_deg_ = approach(now.pitch.value, pitch_deg_, rate_deg_s * in_s(now.pitch.lag));
+  for (RotorModel* model : {&model_, &carried_.model, &earlier_.model}) {
+    model->advance(now, now.flow.value, pitch_deg_, step);
+  }
+}
+
+void ReckonedSpeed::weigh_reading(const RotorInputs& now) {
+  const auto is_far_below = [&](const CarriedReading& from) {
+    return now.reading_rad_s() + now.tolerance_rad_s() < from.speed_rad_s();
+  };
+  const bool drops = -now.speed.change > now.tolerance_rad_s() && is_far_below(earlier_);
+  has_dropped_ = is_far_below(carried_) && (has_dropped_ || drops);
+  if (has_dropped_ || now.speed.change == 0) return;
+  earlier_ = std::exchange(carried_, {model_, now.reading_rad_s() - model_.speed_rad_s});
+}
+
+// A smoothed power may still show an earlier load or speed, and one that stands still may be
+// frozen.
+void ReckonedSpeed::weigh_generator(const RotorInputs& now, Duration step) {
+  const double smoothing = in_s(step) / in_s(longest_smoothing);
+  const double believed_rad_s = readings_rad_s_.most() + now.tolerance_rad_s();
+  const double work = torques_nm_.most() * believed_rad_s;
+  fading_work_ = std::max(work, std::lerp(fading_work_, work, smoothing));
+  const double least_work = least_load_nm() * now.reading_rad_s();
+  rising_work_ = std::min(least_work, std::lerp(rising_work_, least_work, smoothing));
+  const double shown_w = watts_per_rad_s(now, now.torque.value) * now.reading_rad_s();
+  smoothed_w_ = std::lerp(smoothed_w_, shown_w, smoothing);
+  is_power_settling_ = std::fabs(smoothed_w_ - shown_w) > settled_share * now.rated.power_w;
+  const double least_rad_s = generator_rad_s(now, fading_work_ / believed_rad_s);
+  witnessed_rad_s_ = now.power.change != 0 ? least_rad_s : std::min(witnessed_rad_s_, least_rad_s);
+}
+
+void ReckonedSpeed::guard_calibration(const RotorInputs& now, Duration step) {
+  if (has_dropped_ || now.has_speed_jumped) {
+    least_plausible_scale_ = plausible_after_a_fall * model_.flow_scale;
+  } else if (model_.speed_rad_s < now.reading_rad_s() + now.tolerance_rad_s() &&
+             pitch_deg_ < working_pitch_deg && now.reading_rad_s() > turning_rad_s) {
+    least_plausible_scale_ =
+        std::lerp(least_plausible_scale_, plausible_of_late * model_.flow_scale,
+                  in_s(step) / in_s(settling_time));
+  }
+}
+
+// Any evidence may raise the scale. But a reading that drifts low would take it down too, so only
+// the generator may lower it.
+void ReckonedSpeed::calibrate_flow(const RotorInputs& now, Duration step) {
+  if (pitch_deg_ > calibrating_pitch_deg || now.flow.value < now.strong_flow_m_s() / 2) return;
+  const double least_rad_s =
+      std::max(now.reading_rad_s() - now.resolution_rad_s() / 2, witnessed_rad_s_);
+  double error_rad_s = std::max(least_rad_s - model_speeds_rad_s_.most(), 0.0);
+  if (const std::optional<double> most_rad_s = highest_possible_rad_s(now)) {
+    error_rad_s += std::min(std::max(*most_rad_s, least_rad_s) - model_.speed_rad_s, 0.0);
+  }
+  const double share =
+      std::clamp(error_rad_s / now.rated.speed_rad_s(), -largest_error_share, largest_error_share);
+  model_.flow_scale =
+      std::clamp(model_.flow_scale * (1 + share * in_s(step) / in_s(calibration_time)),
+                 least_flow_scale, largest_flow_scale);
+}
+
+// By the generator, if that is to be believed. It errs high, and by much after the power has risen.
+std::optional<double> ReckonedSpeed::highest_possible_rad_s(const RotorInputs& now) const {
+  const Ratings& rated = now.rated;
+  const double torque_nm = rising_work_ / std::max(now.reading_rad_s(), turning_rad_s);
+  if (has_dropped_ || !now.power.is_good || torque_nm < measuring_share * rated.torque_nm) {
+    return std::nullopt;
+  }
+  const double least_flow_m_s =
+      std::max(least_plausible_scale_, plausible_of_meter) * now.flow.value;
+  const double reading_rad_s = now.reading_rad_s() + now.resolution_rad_s() / 2;
+  if (water_torque_nm(rated, least_flow_m_s, reading_rad_s, pitch_deg_) >
+      now.load_nm * rated.load_factor()) {
+    return std::nullopt;
+  }
+  return (now.power.value + power_step_w(now)) /
+             watts_per_rad_s(now, torque_nm - torque_offset_share * rated.torque_nm) +
+         power_error_share * rated.speed_rad_s();
+}
+
+bool ReckonedSpeed::is_borne_out(const RotorInputs& now) const {
+  return torques_nm_.most() > now.rated.torque_nm / 50 &&
+         generator_rad_s(now, torques_nm_.most()) < now.reading_rad_s() + now.tolerance_rad_s();
+}
+
+}  // namespace tidal
