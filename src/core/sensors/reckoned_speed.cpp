@@ -78,6 +78,7 @@ void ReckonedSpeed::start_from_the_reading(const RotorInputs& now) {
   carried_ = earlier_ = {model_};
   has_dropped_ = false;
   witnessed_rad_s_ = rising_work_ = 0;
+  smoothed_w_ = now.power.value;
   if (now.flow.value < now.strong_flow_m_s() / 2) least_plausible_scale_ = 0;
 }
 

@@ -97,7 +97,7 @@ PlantMaps read_maps(const os::PlantArgs& args) {
         "turbine {} stays stopped until its map is mended and the service is restarted: {}",
         turbine, reason));
   }
-  restore_pinned_libraries(args.map_files, maps);
+  if (const auto warning = restore_pinned_libraries(args.map_files, maps)) os::warn(*warning);
   for (const auto& [turbine, map] : maps.sound) {
     for (const std::string& warning : map.declared.warnings) os::warn(warning);
   }

@@ -178,23 +178,25 @@ PlantMaps read_pinned_maps(const PinnedFiles& files, const fs::path& folder,
   return maps;
 }
 
-void restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps) {
+std::optional<std::string> restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps) {
   const auto is_map = [](const fs::path& file) { return file.extension() == ".toml"; };
-  if (std::ranges::all_of(files, [&](const auto& file) { return is_map(file.first); })) return;
+  if (std::ranges::all_of(files, [&](const auto& file) { return is_map(file.first); })) return {};
   std::map<std::string, std::string> copies;
   for (const auto& [file, content] : files) {
     if (!is_map(file)) copies.emplace(file, copy_into_memory(content));
   }
+  std::optional<std::string> warning;
   try {
     copies = mirrored(copies);
   } catch (const std::system_error& error) {
-    os::warn(
-        fmt::format("a driver that needs files beside it will not find them: {}", error.what()));
+    warning =
+        fmt::format("a driver that needs files beside it will not find them: {}", error.what());
   }
   for (auto& [turbine, map] : maps.sound) {
     auto* library = std::get_if<DriverLibrary>(&map.device);
     if (library != nullptr) library->path = copies.at(library->path);
   }
+  return warning;
 }
 
 }  // namespace tidal

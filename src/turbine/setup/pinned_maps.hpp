@@ -33,7 +33,8 @@ PlantMaps read_pinned_maps(const PinnedFiles& files, const std::filesystem::path
 
 // A driver may be started again at any time. So this points the maps to copies of the pinned
 // libraries, which find each other and all else by the same relative paths. The copies last as long
-// as the process. With no room for temporary files they are still loaded, but from no folder.
-void restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps);
+// as the process. With no room for temporary files they are still loaded, but from no folder,
+// and this returns a warning.
+std::optional<std::string> restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps);
 
 }  // namespace tidal
