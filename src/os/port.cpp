@@ -88,8 +88,8 @@ std::optional<TrueTime> Port::unread_since() const {
 }
 
 // Reading a million datagrams a second takes a whole core. Of two networks, the one that brings a
-// flood is read only so fast, and the other brings the frames that are then lost. That takes about
-// two fifths of a core while it has to serve alone, and otherwise a twelfth.
+// flood is read only so fast, and the other brings the frames that are then lost. While the other
+// does not, it is read five times as fast.
 void Port::ration_flooded_network() {
   if (networks_.size() == 1) return;
   NetworkSocket& flooded = *std::ranges::max_element(networks_, {}, &NetworkSocket::received);

@@ -86,7 +86,7 @@ TEST_F(LateNodes, ExplainAStopThatTheyLedTo) {
 TEST_F(LateNodes, AreNotPutDownToStealThatMissedTheirCoresOrTheirCycles) {
   info.steal_percent = 13;
   add(1, 0ms, CpuWithheld{now() + 7ms, 4ms, 5});
-  serve(30);
+  serve(60);
   idle(3);
   serve(10);
   miss(3, 1, 0ms);
@@ -96,23 +96,24 @@ TEST_F(LateNodes, AreNotPutDownToStealThatMissedTheirCoresOrTheirCycles) {
 
 TEST_F(LateNodes, NeedOnlyOverlapWithheldTimeUnderHeavySteal) {
   miss(3, 1, 1ms);
-  serve(50);
+  serve(120);
   info.steal_percent = 13;
   EXPECT_TRUE(report().failed_by_starvation());
   EXPECT_FALSE(report().is_too_starved_to_judge());
 }
 
-TEST_F(LateNodes, LeaveARunUnjudgedIfItMissedCyclesAndMostWereWithheld) {
+TEST_F(LateNodes, LeaveARunUnjudgedIfServiceFellShortAndMostWereWithheld) {
   info.steal_percent = 13;
   add(1, 0ms, CpuWithheld{now() + 1s, 200ms, 5, true});
+  idle(2);
   serve(50);
   EXPECT_TRUE(report().passed());
-  idle();
+  idle(3);
   serve(10);
   EXPECT_FALSE(report().passed());
   EXPECT_TRUE(report().is_too_starved_to_judge());
   EXPECT_THAT(summarize(report()), HasSubstr("NOT JUDGED"));
-  EXPECT_THAT(summarize(report()), HasSubstr("P4 not judged"));
+  EXPECT_THAT(summarize(report()), HasSubstr("P4 BROKEN x1, P5 held, P6 held, P7 not judged"));
   disagree();
   EXPECT_THAT(summarize(report()), HasSubstr("FAILED, P2"));
 }

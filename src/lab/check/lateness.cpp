@@ -44,7 +44,7 @@ class WithheldTime {
 constexpr double heavy_steal_percent = 5;
 
 // Steal is counted in ticks and read every 100 ms, so the records show only a part of a spell.
-constexpr Duration unseen_spell = 200ms;
+constexpr Duration unseen_spell = 500ms;
 
 CycleSet withheld_cycles(const UnitRun& run) {
   CycleSet cycles;

@@ -232,7 +232,8 @@ bool RunReport::passed() const {
 }
 
 bool RunReport::is_too_starved_to_judge() const {
-  return figures.missed > 0 && 2 * delays.unjudged_cycles > delays.cycles;
+  const bool needs_excuse = delays.broken > 0 || figures.machine_stall_gaps > 0;
+  return needs_excuse && 2 * delays.unjudged_cycles > delays.cycles;
 }
 
 bool RunReport::failed_by_starvation() const {

@@ -148,7 +148,7 @@ struct RunReport {
   }
   [[nodiscard]] bool passed() const;
 
-  // Cycles were missed, and the machine left under half of all cycles to judge. That is no pass.
+  // Service fell short, and the machine left under half of all cycles to judge. That is no pass.
   [[nodiscard]] bool is_too_starved_to_judge() const;
 
   // It has not passed, but the records put all that is amiss down to the machine. That is the open
