@@ -39,6 +39,7 @@ class AWitness : public testing::Test {
     return {.sample = {.cycle = unit.cycle, .feedback = {.latch = latch, .run = run}},
             .decided = unit.cycle,
             .newest = state().newest_setpoints(),
+            .saved_stop = {state().last_stop},
             .restarts = state().restarts,
             .seal = state().seal,
             .is_seal_saved = true};
@@ -83,7 +84,7 @@ class AWitness : public testing::Test {
     run = static_cast<RunId>(ids);
     add_ancestor(disks, parent);
     disks.version.generation = unit.cycle;
-    disks.configuration.format = newest_format;
+    disks.configuration.format = format;
     state() = disks;
     begin_hold(state().seal);
     talk();
@@ -113,6 +114,7 @@ class AWitness : public testing::Test {
 
   SetpointState& state() { return unit.setpoint_state; }
 
+  Format format = newest_format;  // of the next cold start
   GroundState unit{.cycle = Cycle{1000}};
   SetpointState first_disks;
   std::array<Witness, 2> witnesses{Witness{0, 2}, Witness{1, 2}};
@@ -196,6 +198,27 @@ TEST_F(AWitness, ObjectsToNoOrderThatAHeldUnitStillHas) {
   away = {};
   cold_start_from(state());
   EXPECT_FALSE(unit.is_held());
+}
+
+// TOOLS-7. An added turbine begins stopped, and its first order starts it unless it was told to
+// stop.
+TEST_F(AWitness, RetakesAStopThatTheEmptyDisksOfAnAddedTurbineHaveByDefault) {
+  order({.run = false});
+  SetpointState empty_disks;
+  empty_disks.in_force.setpoints.run = false;
+  cold_start_from(empty_disks);
+  confirm_at(0);
+  ASSERT_FALSE(unit.is_held());
+  EXPECT_TRUE(conflict_of(state(), {.change = {.run = true}, .seen = Revision{}}));
+}
+
+TEST_F(AWitness, ObjectsToAnotherHistoryThatHasItsStopOnlyByDefault) {
+  order({.run = false});
+  SetpointState other{.seal = {.top = state().seal.top + 100}};
+  other.configuration = state().configuration;
+  other.in_force.setpoints.run = false;
+  cold_start_from(other);
+  EXPECT_TRUE(unit.is_held());
 }
 
 TEST_F(AWitness, TakesOnlyWhatTwoDisksHave) {
@@ -351,6 +374,42 @@ TEST_F(AWitness, PassesOnWhatItsUnitOwedToAnotherGateway) {
   EXPECT_TRUE(witnesses[1].objects(0));
 }
 
+TEST_F(AWitness, RaisesTheMarkThatAnotherGatewayIsOwedToTheOneThatItWitnessed) {
+  order({.power_limit_w = 9});
+  const Mark witnessed = state().seal.top;
+  away = gateway_1;
+  cold_start_from(first_disks);
+  ASSERT_LT(state().seal.mark_for(1), witnessed);
+  confirm_at(0);
+  EXPECT_EQ(state().seal.mark_for(1), witnessed);
+}
+
+// The values are the same on both branches, so only the mark tells them apart.
+TEST_F(AWitness, ThatWasLeftOutObjectsToALowerMarkThoughTheUnitHasRunOn) {
+  away = GatewaySet::first(1);
+  order({.run = false});
+  order({.run = true});
+  away = gateway_1;
+  cold_start_from(first_disks);
+  confirm_at(0, gateway_1);
+  for (int count = 0; count < 5; ++count) order({.run = true});
+  ASSERT_FALSE(unit.is_held());
+  away = {};
+  talk();
+  EXPECT_TRUE(unit.is_held());
+}
+
+TEST_F(AWitness, RetakesNoLawUnaskedOnceAConfirmationHasSpokenForAGateway) {
+  state().configuration = {.since = unit.cycle, .law = Hash{7}, .format = format};
+  count_change(state().seal);
+  talk();
+  cold_start_from(first_disks);
+  ASSERT_EQ(witnesses[0].lost_law(0), Hash{7});
+  state().seal.spoken_for.insert(1);
+  talk();
+  EXPECT_FALSE(witnesses[0].lost_law(0));
+}
+
 TEST_F(AWitness, IsNotHeededWithATestimonyFromBeforeAConfirmation) {
   away = gateway_1;
   cold_start_from(state());
@@ -425,7 +484,11 @@ TEST_F(AWitness, ObjectsToALostLatchThoughAGatewayThatNeverSawItIsConfirmed) {
 }
 
 TEST_F(AWitness, ObjectsToALostLatchThoughItFirstHearsTheUnitAfterTheConfirmation) {
-  for (const GatewaySet left_out : {GatewaySet{}, gateway_1}) {
+  for (const auto& [in_format, left_out] : {std::pair{first_format, GatewaySet{}},
+                                            {first_format, gateway_1},
+                                            {newest_format, GatewaySet{}},
+                                            {newest_format, gateway_1}}) {
+    format = in_format;
     latch = {};
     order({.run = true});
     away = GatewaySet::first(1);
@@ -553,6 +616,15 @@ TEST_F(AWitnessOfAHold, ObjectsToAnotherHistoryThatLacksItsLaw) {
   EXPECT_EQ(witnesses[0].lost_law(0, Keep::witnessed), Hash{7});
   EXPECT_FALSE(witnesses[0].lost_law(0)) << "the gateway that vouched may know of a later order";
   EXPECT_FALSE(witnesses[0].confirm(0, state().generation_id, {}, now + 2s));
+  EXPECT_TRUE(unit.is_held());
+}
+
+TEST_F(AWitnessOfAHold, ObjectsToAnotherHistoryIfTheUnitWasReconfiguredInTheHold) {
+  cold_start_from(first_disks);
+  state().configuration.since = unit.cycle;
+  count_change(state().seal);
+  talk();
+  put_back_the_other_history();
   EXPECT_TRUE(unit.is_held());
 }
 
@@ -896,6 +968,19 @@ TEST_F(AWitnessOfASecondTrip, FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitN
   }
 }
 
+// The open bug CUTS-2. The stop was lifted unseen, and so was a later one, which the unit now
+// names.
+TEST_F(AWitnessOfASecondTrip, DISABLED_FromBeforeAnyCommandTakesItForLiftedAfterALaterOneToo) {
+  reboot_with({});
+  hear_a_lagging_replica();
+  Report later = report();
+  later.sample.feedback = {.run = static_cast<RunId>(++ids)};
+  later.released = {stop_id_of(latch.since + 1'000)};
+  witness.on_decided(0, state().sealed());
+  witness.on_sample(0, later, /*is_deciding=*/true);
+  EXPECT_FALSE(witness.runs_without_its_latch(0));
+}
+
 // LATCH-1.
 TEST_F(AWitnessOfASecondTrip, KeepsTheCauseThatALaggingReplicaShowed) {
   reboot_with({});
@@ -1128,7 +1213,7 @@ TEST_F(AWitness, TrustsAnOldDiskOfItsOwnOnlyAsFarAsTheUnitsAncestryReaches) {
   }
 }
 
-// The open bug HOLD-4. tests/open_bugs/run runs this, and expects it to fail.
+// The open bug HOLD-4: no gateway has kept a link of descent from after that disk.
 TEST_F(AWitness, DISABLED_WithAVeryOldDiskHoldsNoTurbineForALockThatWasRemoved) {
   order(lock(olga));
   const WitnessEntry old_disk = witnesses[0].entry(0);

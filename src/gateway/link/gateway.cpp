@@ -80,17 +80,29 @@ bool is_remembered(const TurbineResult& result) {
   return result.outcome == RequestOutcome::saved || result.reason == Reason::one_disk;
 }
 
+GatewaySet awaited_by(const Submission& restart, const TurbineView& view) {
+  return restart.cause ? view.awaited_for_cause.without(restart.left_out) : GatewaySet{};
+}
+
 // For a refusal that a fuller request might not have met.
 std::string advice_on(const TurbineResult& result, const Submission& submission,
-                      std::size_t position) {
+                      std::size_t position, const TurbineView& view) {
   if (result.reason == Reason::stopped_since && !is_first_attempt(submission) &&
       submission.known_stops.empty()) {
     return "what may be a repeat lifts only the stops that it names; look at the turbine, and send "
            "a new order with its known_stops from /api/v1/cycles";
   }
-  if (result.reason == Reason::unheard && submission.cause) {
-    return "the turbine, or a gateway that may know of an earlier cause, has not answered; bring "
-           "it back, or look at the turbine and restart it by name";
+  if (const GatewaySet awaited = awaited_by(submission, view);
+      result.reason == Reason::unheard && !awaited.empty()) {
+    const std::string first = std::to_string(std::countr_zero(awaited.bits));
+    return "gateway " + first +
+           " may know of an earlier cause, and has not answered; bring it back or upgrade it, or "
+           "check the turbine and add --without-gateway " +
+           first;
+  }
+  if (submission.only_restrains && result.outcome == RequestOutcome::saved &&
+      result.reason == Reason::expired) {
+    return "this gateway raises no limit, as it may have missed a revocation";
   }
   if (!result.current || submission.seen.empty()) return {};
   const GenerationId named =
@@ -147,7 +159,8 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
           .retired_turbines = schedule.config.retired_turbines,
           .ratings = schedule.config.ratings,
           .laws = laws,
-          .first_stage = stages.empty() ? schedule.config.turbines : stages.front().turbines};
+          .first_stage = stages.empty() ? schedule.config.turbines : stages.front().turbines,
+          .horizon_cycles = schedule.config.timing.horizon_cycles};
 }
 
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
@@ -159,7 +172,8 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
 Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats)
     : endpoint_(node_config.self, incarnation, node_config.schedule, node_config.peers, {},
                 formats),
-      view_(node_config.turbines, node_config.cycle_length, node_config.ratings),
+      view_(node_config.turbines, node_config.cycle_length, node_config.ratings,
+            node_config.horizon_cycles),
       witness_(static_cast<GatewayIndex>(node_config.self.unit),
                static_cast<GatewayIndex>(std::max<std::size_t>(node_config.gateways, 1))),
       export_controller_(node_config.self.unit),
@@ -289,17 +303,15 @@ void Gateway::send_time_to(TurbineId turbine) { send_to_unit(turbine, TimeOnly{}
 
 bool Gateway::force_cold_start(TurbineId turbine, Version seen, LocalTime now) {
   if (!is_blocked_at(turbine, seen, now)) return false;
-  order_unit(turbine, ForceColdStart{seen, format_of_array(now)}, now);
+  order_unit(turbine, ForceColdStart{seen, recollection_of(turbine).format}, now);
   return true;
 }
 
-// The highest that any unit has reached. A site where none has ever run is new.
-Format Gateway::format_of_array(LocalTime now) const {
-  Format highest = 0;
-  for (TurbineId turbine = 0; turbine < view_.turbines(); ++turbine) {
-    highest = std::max(highest, view_.turbine(turbine, now).configuration.format);
-  }
-  return highest != 0 ? highest : newest_format;
+// A unit that this gateway has never witnessed is in the format of the others.
+Recollection Gateway::recollection_of(TurbineId turbine) const {
+  Recollection recollection = witness_.recollection(turbine);
+  if (recollection.format == 0) recollection.format = format_of_array_;
+  return recollection;
 }
 
 // A testimony goes only to the replica that has just reported, which passes it on to its leader.
@@ -315,9 +327,15 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
   if (is_deciding(report) || report.sample.cycle >= view_.turbine(turbine, now).sample.cycle) {
     witness_.on_sample(turbine, report, is_deciding(report));
     view_.set_witnessed_cause(turbine, witness_.latch(turbine).cause(),
-                              witness_.awaits_a_cause(turbine));
+                              witness_.awaited_for_a_cause(turbine));
   }
+  format_of_array_ = std::max(format_of_array_, report.configuration.format);
+  if (report.decided == Cycle{} &&
+      endpoint_.speaks({replica, endpoint_.assignment(turbine).hosts[replica.index]},
+                       Recollection::new_in))
+    outbox_.push_back({replica, recollection_of(turbine)});
   if (!is_deciding(report)) return;
+  witness_.reserve_cycles(turbine, report.decided, view_.cycle_length());
   if (report.is_seal_saved) witness_.on_saved(replica, state);
   const std::optional<Reconfiguration> raise = lost_raise(turbine, report, now);
   if (raise) outbox_.push_back({replica, *raise});
@@ -540,7 +558,7 @@ void Gateway::choose_start(PendingSubmission& pending, LocalTime now) const {
   pending.has_start = true;
   if (submission.turbines.size() == 1 && submission.start == Cycle{}) return;
   const std::vector<Cycle> cycles = view_.cycles(now);
-  pending.result.start = start_for(submission, cycles);
+  pending.result.start = start_for(submission, cycles, view_.horizon_cycles());
   const Cycle common = common_cycle(submission, cycles);
   // A client's guess of the cycle may be a little ahead of this gateway's.
   pending.starts_too_far = pending.result.start > common + (furthest_start_cycles + 2);
@@ -660,6 +678,8 @@ Request Gateway::request_for(const PendingSubmission& pending, const Subrequest&
                              const TurbineView& view) const {
   Request request{pending.result.id, subrequest.expiry, pending.submission.change};
   request.lost_latch = {pending.submission.lost_latch};
+  request.only_stop = {pending.submission.only_restrains &&
+                       raises_a_limit(view.newest.setpoints, request.change)};
   if (subrequest.reissued_as != RequestId{}) request.id = subrequest.reissued_as;
   if (!pending.submission.seen.empty()) request.seen = pending.submission.seen[subrequest.position];
   if (!pending.submission.seen_in.empty()) {
@@ -701,7 +721,7 @@ void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
   const bool is_abandoned = submissions_.at(entry->first.second).submission.deadline.is_abandoned();
   // A stop outlasts its sender and its first expiry, but the limits beside it do not.
   if (is_stop(subrequest.request->change) && !is_bare_stop(subrequest.request->change))
-    subrequest.request->only_stop = {is_abandoned || subrequest.reissues > 0};
+    subrequest.request->only_stop.value |= is_abandoned || subrequest.reissues > 0;
   // Once its sender has left, a change is sent only when it can no longer apply, for its outcome.
   const bool may_send = is_stop(subrequest.request->change) || !is_abandoned ||
                         has_decided_past(subrequest.request->expiry, entry->first.first, view_);
@@ -740,11 +760,11 @@ void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
   if (subrequest.request && is_first_attempt(pending.submission)) {
     result.released_stop = subrequest.request->change.release_stop.value_or(Cycle{});
   }
-  if (result.has_expired() && is_for_other_law(pending.submission.change,
-                                               view_.turbine(turbine, subrequest.due).law, laws_)) {
+  const TurbineView view = view_.turbine(turbine, subrequest.due);
+  if (result.has_expired() && is_for_other_law(pending.submission.change, view.law, laws_)) {
     result.reason = Reason::other_law;
   }
-  const std::string advice = advice_on(result, pending.submission, subrequest.position);
+  const std::string advice = advice_on(result, pending.submission, subrequest.position, view);
   if (!advice.empty()) {
     result.detail += (result.detail.empty() ? "" : "; ") + advice;
   }
@@ -788,7 +808,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
   if (subrequest.has_hung && !outlasts_hang) return Reason::expired;
   const TurbineView view = view_.turbine(turbine, now);
   if (has_other_cause(submission, view)) return Reason::other_cause;
-  if (submission.cause && view.awaits_earlier_cause) return Reason::unheard;
+  if (!awaited_by(submission, view).empty()) return Reason::unheard;
   // A retry is sent even without a majority, since the remaining replicas may know its outcome. So
   // is a stop, while the turbine may still resume by itself.
   if (is_first_attempt(submission) && view_.is_known_to_lack_majority(turbine, now) &&
