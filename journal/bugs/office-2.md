@@ -1,0 +1,13 @@
+# OFFICE-2: Turbines that give 8% less than the law assumes stay that far under the export limit
+
+**State:** open, not reached
+
+**Found by:** an independent test of the clients and the operator's tools, against a mock PLC.
+
+**Showed:** Two real turbines gave 8% less power for their torque and speed than the shipped law assumes, as with a generator, converter and cable of 87% together. Their maps' `scale` stood for that, and passed `tidal-turbine check`. Free, they gave over a tenth more than a limit of 810 kW. Under it the 10 s mean stayed at 740 kW, or 8.6% under, with no fault. X2 allows 2%, and the changelog says that the limit holds at turbines that give more or less than their law assumes. It showed in 3 runs of 3, and at 3% less the mean was 0.5% under. At 10% less, limits of 800 and 700 kW were both missed by 10.6%. No fix caused it: 3bddfc9d does the same, and that of [SHIFT-2](shift-2.md) ends at 25 kW a turbine.
+
+**Cause:** `unreckoned_loss_w` in src/gateway/link/export_allocator.cpp clamps the loss to `most_lost_of_rated`, which is 5%. Once the true loss is over that and the margin, `plan_for` takes a held turbine for `free`. `allocate` then counts none of its loss towards the trim, and the allowances add up to the target.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/device/a_lossy_turbine_stays_far_under_the_export_limit.py`
