@@ -1,6 +1,6 @@
 # OFFICE-6: With no gateway, turbines that give 3% more than the law assumes exceed the export limit
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and the operator's tools, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The shipped law turns its ceiling into torque by the fixed `Ratings::generator_efficiency` of 0.944 (`watts_per_torque_and_speed`, in src/core/control/pitch_and_brake_law.cpp), and does not correct that by the measured power. src/core/law/library_law.cpp does the same. `share_of` in src/gateway/link/export_order.cpp leaves only 0.5% for the difference, and the efficiency cannot be configured. By reading, a turbine's own power limit is exceeded likewise.
 
-**Fix:** None yet.
+**Fix:** From format 13 the shipped laws and a library's limiter learn from the meter how much more the turbine gives than its commanded torque should, and lower the torque by that (src/core/control/power_surplus.hpp). That holds for a turbine's own power limit too. [The design entry](../power-surplus.md) has the options.
 
-**Test:** `tests/open_bugs/device/an_efficient_turbine_exceeds_its_share_with_no_gateway.py`
+**Test:** `ExportControl.StaysUnderItsLimitWithNoGatewayThoughTurbinesGiveMoreThanTheLawAssumes` and `LibraryLaw.HoldsAnEfficientTurbineToItsLimitAsTheShippedLawDoes`.
+
+**Cost:** It acts only after `raise-format`. A new law learns anew, by 2% a second. A meter that reads high costs that much power at a ceiling.

@@ -55,17 +55,19 @@ struct Turbine {
       loop.step([&](LawMemory&, LawInput input) {
         input.handover = std::exchange(handover, std::nullopt);
         input.export_cap_w = export_cap_w;
+        input.sensors.power_w = static_cast<std::int32_t>(gain * input.sensors.power_w);
         const LawStep step = law.step(input);
         EXPECT_EQ(step.fault, LawFault::none) << step.cause;
         return step.actuation;
       });
-      top_power_w = std::max(top_power_w, loop.rotor().power_w());
+      top_power_w = std::max(top_power_w, gain * loop.rotor().power_w());
     }
   }
 
   ClosedLoop loop{{SeaProfile::flood, 0.05, 1}};
   std::optional<Actuation> handover;
   std::optional<std::int32_t> export_cap_w;
+  double gain = 1;  // of its power over what the law assumes
   double top_power_w = 0;
 };
 
@@ -135,6 +137,21 @@ TEST(LibraryLaw, KeepsTheLoadWhileALibraryThatBeginsAtFullLoadSettles) {
   for (int step = 0; step < 1'000; ++step) {
     turbine.run_for(law, 10ms);
     ASSERT_GT(turbine.loop.rotor().power_w(), 440'000) << "at step " << step;
+  }
+}
+
+TEST(LibraryLaw, HoldsAnEfficientTurbineToItsLimitAsTheShippedLawDoes) {
+  FakeDiscon library{[] { return DisconDemand{0, 8'300}; }};
+  LibraryLaw hosted{library, 10ms};
+  const InstalledLaw installed = install(pitch_and_brake);
+  BuiltInLaw shipped{installed};
+  for (RunningLaw* law : std::to_array<RunningLaw*>({&hosted, &shipped})) {
+    Turbine turbine;
+    turbine.gain = 1.05;
+    turbine.loop.setpoints.power_limit_w = 250'000;
+    turbine.run_for(*law, 40s);
+    turbine.run_for(*law, 20s);
+    EXPECT_NEAR(turbine.top_power_w, 250'000, 2'500);
   }
 }
 

@@ -11,6 +11,7 @@
 //
 // New limits from operators are ramped no faster than pitch can follow, so the last region is rare.
 #include "core/control/arithmetic.hpp"
+#include "core/control/power_surplus.hpp"
 #include "core/control/protection.hpp"
 #include "core/control/shipped_laws.hpp"
 
@@ -68,8 +69,9 @@ struct PitchLawState {
   // These flags are bytes because memory may hold any bits, and most are not valid in a bool.
   std::uint8_t initialized;  // zero in blank memory
   std::uint8_t flow_is_workable;
-  std::uint8_t inherited_speed;        // above rated, in thousandths; see bear_inherited_speed
-  std::array<std::uint8_t, 4> unused;  // so that there is no padding
+  std::uint8_t inherited_speed;  // above rated, in thousandths; see bear_inherited_speed
+  PowerSurplus surplus;
+  std::array<std::uint8_t, 2> unused;  // so that there is no padding
 };
 static_assert(sizeof(PitchLawState) == pitch_and_brake_bytes);
 
@@ -199,8 +201,7 @@ double next_torque_nm(const PitchLawState& state, const StepInput& now) {
   const double holding_nm =
       now.rated.torque_nm +
       (speed_rad_s - state.target_speed_rad_s * (1 - speed_band)) * steep_nm_per_rad_s;
-  const double allowed_nm =
-      state.power_ceiling_w / (now.rated.watts_per_torque_and_speed() * speed_rad_s);
+  const double allowed_nm = state.surplus.torque_nm(state.power_ceiling_w, speed_rad_s, now.rated);
   const double working_nm =
       std::min({std::max(best_nm, holding_nm), allowed_nm, now.rated.torque_nm});
   const double guarded_rad_s =
@@ -238,6 +239,8 @@ void control(PitchLawState& state, const LawInput& input) {
   }
   if (input.handover && !input.stop_latched) continue_from(*input.handover, state, now);
   bear_inherited_speed(state, input, now);
+  if (state.mode == Mode::generating && !input.stop_latched)
+    state.surplus.observe(input, state.torque_nm, state.power_ceiling_w, now.step_s);
   average_flow(state, now);
   state.mode = next_mode(state, now, input.setpoints.run);
   ramp_limits(state, now);

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "core/control/arithmetic.hpp"
+#include "core/control/power_surplus.hpp"
 #include "core/control/protection.hpp"
 #include "core/control/shipped_laws.hpp"
 
@@ -36,7 +37,7 @@ struct OverrideState {
   std::uint32_t calls;  // of the library, since its start-up
   Mode mode;
   std::uint8_t initialized;
-  std::array<std::uint8_t, 2> unused;  // so that there is no padding
+  PowerSurplus surplus;
 };
 
 // From format 13, the last offsets of the blades follow that.
@@ -87,13 +88,14 @@ double most_torque_nm(double speed_rad_s, const Actuation& limiter, const Rating
                           limiter.torque_nm);
 }
 
-DisconDemand limited(const DisconDemand& wanted, const Actuation& limiter, double ceiling_w,
-                     const LawInput& input) {
+DisconDemand limited(const DisconDemand& wanted, const Actuation& limiter,
+                     const OverrideState& state, const LawInput& input) {
   const Ratings& rated = input.ratings;
   const double speed_rad_s =
       std::max(input.sensors.rotor_speed_urad_s / 1e6, Ratings::braking_speed_rad_s);
-  const double allowed_nm = std::min(ceiling_w / (rated.watts_per_torque_and_speed() * speed_rad_s),
-                                     most_torque_nm(speed_rad_s, limiter, rated));
+  const double allowed_nm =
+      std::min(state.surplus.torque_nm(state.power_ceiling_w, speed_rad_s, rated),
+               most_torque_nm(speed_rad_s, limiter, rated));
   // Pitch is slow, so a rotor that is too fast is held by the generator, whatever the ceiling.
   const double excess = speed_rad_s / (rated.speed_rad_s() * guarded_speed) - 1;
   const double guarding_nm = std::max(excess - 0.02, 0.0) * 25 * rated.torque_nm;
@@ -179,9 +181,10 @@ LawStep LibraryLaw::step(const LawInput& input) {
         reset();
         return {{}, outcome.fault, outcome.cause, lost_};
       }
+      state.surplus.observe(input, state.torque_nm, state.power_ceiling_w, step_s);
       ramp_ceiling(state, input, step_s);
       wanted.torque_nm = std::max(wanted.torque_nm, least_torque_nm(state, input.ratings, cycle_));
-      demand = limited(wanted, command, state.power_ceiling_w, input);
+      demand = limited(wanted, command, state, input);
       library_had_pitch_ = wanted.pitch_deg + 1e-3 >= demand.pitch_deg;
     } else {
       state.power_ceiling_w = std::max(input.sensors.power_w, 0);
