@@ -193,6 +193,22 @@ TEST_F(Alarms, AGatewayThatIsCutOffBlamesOnlyItself) {
   EXPECT_THAT(shown(), ElementsAre("Gateway 1: cut off from the array, unacknowledged"));
 }
 
+TEST_F(Alarms, AGatewayThatIsCutOffWithOneHostDoesNotBlameThePlant) {
+  posts[0].is_up = false;
+  for (HostId host = 1; host < 40; ++host) posts[1].deaf_to.insert(host);
+  plant_died = cycle();  // as that host sees it
+  run(10s);
+  EXPECT_THAT(shown("samples"), IsEmpty());
+  EXPECT_THAT(shown("cut off"), ElementsAre("Gateway 1: cut off from the array, unacknowledged"));
+}
+
+TEST_F(Alarms, APlantIsLostThoughSomeUnitsHaveOnlyOneReplicaToSaySo) {
+  dead_replicas = {{5, 0}, {5, 1}};
+  plant_died = cycle();
+  run(10s);
+  EXPECT_THAT(shown("turbine"), ElementsAre("Plant 0: no samples from any turbine, unacknowledged"));
+}
+
 TEST_F(Alarms, WhatALostGatewayRaisedIsClearedByAnother) {
   dead_hosts = {7};
   run(2s);

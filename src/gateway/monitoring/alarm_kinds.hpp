@@ -76,7 +76,7 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
     {AlarmKind::turbine_silent, "turbine_silent", Subject::turbine, Priority::high, 1s,
      "no samples", "Check the turbine's interface and its link."},
     {AlarmKind::turbine_unheard, "turbine_unheard", Subject::turbine, Priority::high, 1s,
-     "no replica reports", "Check the unit's hosts. Another gateway may still reach them."},
+     "too few replicas report", "Check the unit's hosts. Another gateway may still reach them."},
     {AlarmKind::replica_down, "replica_down", Subject::turbine, Priority::low, 3s,
      "a replica is down", "See its host's log. One more failure stops the turbine."},
     {AlarmKind::plant_lost, "plant_lost", Subject::plant, Priority::high, 1s,

@@ -51,6 +51,15 @@ std::vector<Evaluation> unheard_plants(const Schedule& schedule, const Snapshot&
   return plants;
 }
 
+// A lone replica that gets no samples may have been cut off together with this gateway, while its
+// turbine runs on the other two.
+bool is_unheard(const Snapshot& snapshot, std::size_t turbine) {
+  const Condition condition = snapshot.turbines[turbine].condition;
+  return condition == Condition::stale ||
+         (condition == Condition::silent &&
+          std::ranges::count(snapshot.health[turbine], ReplicaHealth::down) > 1);
+}
+
 bool is_gone(const HostSnapshot& host) {
   return host.replicas.empty() && host.role == HostRole::retired;
 }
@@ -119,7 +128,7 @@ AlarmRules::AlarmRules(const Schedule& schedule, const Snapshot& snapshot,
       plant_disks_(silent_plants_) {
   for (std::size_t id = 0; id < snapshot.turbines.size(); ++id) {
     const TurbineView& turbine = snapshot.turbines[id];
-    if (turbine.condition == Condition::stale) continue;
+    if (is_unheard(snapshot, id)) continue;
     is_cut_off_ = false;
     const std::uint16_t plant = schedule.units[id].plant;
     if (turbine.is_measured()) {
@@ -160,13 +169,15 @@ Evaluation AlarmRules::on_turbine(AlarmKind kind, TurbineId id) const {
   const TurbineView& turbine = snapshot_.turbines[id];
   if (turbine.state == TurbineState::retired) return Evaluation::normal;
   const bool is_stale = turbine.condition == Condition::stale;
-  if (kind == AlarmKind::turbine_unheard) return unless(is_cut_off_, abnormal_if(is_stale));
-  if (is_stale) return Evaluation::unknown;
-  if (kind == AlarmKind::replica_down) return on_replicas_of(id);
-  if (kind == AlarmKind::turbine_silent) {
-    return unless(silent_plants_[schedule_.units[id].plant] == Evaluation::abnormal,
-                  abnormal_if(!turbine.is_measured()));
+  const bool is_plant_lost = silent_plants_[schedule_.units[id].plant] == Evaluation::abnormal;
+  if (kind == AlarmKind::turbine_unheard) {
+    return unless(is_cut_off_ || (is_plant_lost && !is_stale),
+                  abnormal_if(is_unheard(snapshot_, id)));
   }
+  if (is_unheard(snapshot_, id)) return Evaluation::unknown;
+  if (kind == AlarmKind::replica_down) return on_replicas_of(id);
+  if (kind == AlarmKind::turbine_silent)
+    return unless(is_plant_lost, abnormal_if(!turbine.is_measured()));
   if (!turbine.is_measured()) return Evaluation::unknown;
   const bool is_held = turbine.blocked_by != ColdStartBlock::none;
   if (kind == AlarmKind::unit_held) return abnormal_if(is_held);
