@@ -1,6 +1,6 @@
 # OFFICE-2: Turbines that give 8% less than the law assumes stay that far under the export limit
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and the operator's tools, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `unreckoned_loss_w` in src/gateway/link/export_allocator.cpp clamps the loss to `most_lost_of_rated`, which is 5%. Once the true loss is over that and the margin, `plan_for` takes a held turbine for `free`. `allocate` then counts none of its loss towards the trim, and the allowances add up to the target.
 
-**Fix:** None yet.
+**Fix:** The allocator plans each turbine in the law's watts, which include its loss, so it no longer matters to the trim whether a turbine is held. It believes a loss of up to 5% of rated power plus 15% of the shaft's, and the part above the first grows by only 10 kW/s, since a slow meter shows one too. A larger loss is taken for a faulty meter, such as one that has lost a phase, and is not made up. Only widening the bound left a cycle in which the turbines took turns at seeming free, 10% under the limit.
 
-**Test:** `tests/open_bugs/device/a_lossy_turbine_stays_far_under_the_export_limit.py`
+**Test:** `ExportControl.ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes`. `ExportControl.MakesUpForNoLossThatOnlyAFaultyMeterCouldShow` and `DrawnFarm.StaysUnderItsLimitWhenLossyTurbinesAreLetGo` guard against an excess.
+
+**Cost:** A meter that reads up to a fifth low is believed, where it was a twentieth at rated power.

@@ -1,6 +1,6 @@
 # OFFICE-4: One gateway's restart while the plant is off ends a rising export ramp
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `ExportController::present_ramp` in src/gateway/link/export_controller.cpp takes the ramp as over at a gateway that has no `ramp_` and sees no allowance. `take_turn` lets gateway 0 act first, and its allowances make the other drop the ramp that it had kept under `awaits_plant_`.
 
-**Fix:** None yet.
+**Fix:** The lack of an allowance no longer ends a rise. Any gateway works out from the order's cycle and rate how far it has come, and goes on from there, or from the output if the turbines have gone further on their shares.
 
-**Test:** `tests/open_bugs/stored/a_gateways_restart_ends_a_ramp_while_the_plant_is_off.py`
+**Test:** `ExportControl.RampsOnAfterItsGatewayHasRestartedWhileThePlantWasOff`.
+
+**Cost:** After every gateway was lost, a farm that the flow kept below its shares rises at the ramp's rate, and not at once.

@@ -28,6 +28,8 @@ class LimitedFarm {
     bool samples = true;
     double gain = 1;  // of its power over what the law assumes
     double house_load_w = 0;
+    Duration meter_lag{};  // of the power that the law and the gateway are shown
+    double metered_w = 0;
 
     Setpoints& setpoints() { return state.setpoint_state.in_force.setpoints; }
   };
@@ -52,13 +54,19 @@ class LimitedFarm {
   Duration order(std::optional<double> part_of_rated, std::optional<std::int64_t> ramp_w_s) {
     std::optional<std::int64_t> limit_w;
     if (part_of_rated) limit_w = std::llround(*part_of_rated * rated_w());
-    controller_.add_order(
-        view_, controller_.order_for(view_, limit_w, ramp_w_s, now(), now()).value(), now());
+    orders_.push_back(controller_.order_for(view_, limit_w, ramp_w_s, now(), now()).value());
+    run(time_to_audit);
+    controller_.add_order(view_, orders_.back(), now());
     run(time_to_save);
     controller_.insist(now());
     const Duration ramp = controller_.status(view_, now()).ramp_left;
     periods_.push_back({true_now(), true_now() + ramp, limit_w});
     return ramp;
+  }
+
+  void restart_gateway() {
+    controller_ = gateway::ExportController{0};
+    for (const gateway::LimitOrder& order : orders_) controller_.add_order(view_, order, now());
   }
 
   // The others are derated until the limit has settled, and have just been let go.
@@ -88,6 +96,8 @@ class LimitedFarm {
 
   std::deque<Turbine> turbines;
   bool has_gateway = true;
+  Format format = newest_format;
+  Duration time_to_audit{};
   Duration time_to_save{};  // an order in the ledger
 
  private:
@@ -103,18 +113,22 @@ class LimitedFarm {
     drop_spent_allowance(turbine.state);
     turbine.loop.setpoints = effective_setpoints(turbine.state);
     Sensors sensors;
+    std::int32_t power_w = 0;
     turbine.loop.step([&](LawMemory& memory, LawInput input) {
+      power_w =
+          static_cast<std::int32_t>(input.sensors.power_w * turbine.gain - turbine.house_load_w);
+      turbine.metered_w +=
+          (power_w - turbine.metered_w) * in_s(cycle) / in_s(turbine.meter_lag + cycle);
+      input.sensors.power_w = rounded(turbine.metered_w);
       sensors = input.sensors;
       input.export_cap_w = export_cap_for_law(turbine.state);
+      input.format = format;
       return turbine.loop.law(memory, input);
     });
-    sensors.power_w =
-        static_cast<std::int32_t>(sensors.power_w * turbine.gain - turbine.house_load_w);
     const bool is_generating = turbine.loop.actuation.mode == Mode::generating;
     const double offered_w =
         offered_power_w(reference_model, turbine.setpoints(), sensors.flow_mm_s / 1e3);
-    turbine.output.add(true_now(), sensors.power_w, is_generating ? offered_w : 0,
-                       turbine.setpoints());
+    turbine.output.add(true_now(), power_w, is_generating ? offered_w : 0, turbine.setpoints());
     if (!turbine.reports || (cycle_.value + id) % limits::report_period_cycles != 0) return;
     Report report{
         .cycle = cycle_,
@@ -152,6 +166,7 @@ class LimitedFarm {
   Cycle cycle_{1'000};
   gateway::ArrayView view_;
   gateway::ExportController controller_{0};
+  std::vector<gateway::LimitOrder> orders_;
   std::vector<ExportPeriod> periods_;
 };
 
@@ -472,14 +487,73 @@ TEST(ExportControl, KeepsToEachLimitThoughTurbinesGiveMoreOrLessThanTheLawAssume
   for (const auto& [first, second] :
        {std::pair{1.03, 1.03}, {1.05, 1.0}, {0.97, 0.97}, {1.2, 1.2}}) {
     SCOPED_TRACE(first);
+    for (const Format format : {Format{12}, newest_format}) {
+      LimitedFarm farm{2, SeaProfile::flood};
+      farm.format = format;
+      farm.turbines[0].gain = first;
+      farm.turbines[1].gain = second;
+      for (const double part_of_rated : {0.85, 0.2, 0.6}) {
+        farm.limit(part_of_rated);
+        farm.run(60s);
+      }
+      expect_within_band(farm);
+    }
+  }
+}
+
+TEST(ExportControl, StaysUnderItsLimitWithNoGatewayThoughTurbinesGiveMoreThanTheLawAssumes) {
+  for (const double gain : {1.01, 1.03, 1.2}) {
+    for (const double part_of_rated : {0.02, 0.3, 0.8}) {
+      for (const Duration lag : {0s, 1s}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", gain, part_of_rated, in_s(lag)));
+        LimitedFarm farm{2, SeaProfile::flood};
+        for (auto& turbine : farm.turbines) {
+          turbine.gain = gain;
+          turbine.meter_lag = lag;
+        }
+        farm.limit(part_of_rated);
+        farm.run(25s);
+        farm.has_gateway = false;
+        farm.run(60s);
+        expect_within_band(farm);
+      }
+    }
+  }
+}
+
+TEST(ExportControl, ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes) {
+  for (const auto& [first, second] : {std::pair{0.92, 0.92}, {0.9, 1.0}, {0.82, 0.85}}) {
+    SCOPED_TRACE(first);
     LimitedFarm farm{2, SeaProfile::flood};
     farm.turbines[0].gain = first;
     farm.turbines[1].gain = second;
-    for (const double part_of_rated : {0.85, 0.2, 0.6}) {
+    for (const double part_of_rated : {0.8 * first, 0.2, 0.6}) {
       farm.limit(part_of_rated);
       farm.run(60s);
     }
     expect_within_band(farm);
+  }
+}
+
+TEST_P(DrawnFarm, StaysUnderItsLimitWhenLossyTurbinesAreLetGo) {
+  LimitedFarm farm{count, SeaProfile::flood, 0s, GetParam()};
+  for (auto& turbine : farm.turbines) turbine.gain = random.between(0.8, 1.05);
+  lift_most(farm, random.between(0.05, 0.7));
+  farm.run(10ms * random.below(1'500));
+  farm.has_gateway = random.chance(0.5);
+  farm.run(35s);
+  EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5);
+}
+
+// As when a meter has lost one phase of three.
+TEST(ExportControl, MakesUpForNoLossThatOnlyAFaultyMeterCouldShow) {
+  LimitedFarm farm{2, SeaProfile::flood};
+  farm.limit(0.6);
+  farm.run(20s);
+  for (auto& turbine : farm.turbines) turbine.gain = 0.67;
+  for (int second = 0; second < 40; ++second) {
+    farm.run(1s);
+    ASSERT_LE(static_cast<double>(farm.status().output_w.value()) / 0.67, 0.66 * farm.rated_w());
   }
 }
 
@@ -509,6 +583,37 @@ TEST(ExportControl, KeepsTheRateOfAFallingRampThroughManyOrders) {
               20 * 3'333, 10'000);
 }
 
+TEST(ExportControl, KeepsTheRateOfAFallingRampThroughOrdersWhileATurbineIsSilent) {
+  LimitedFarm farm{6, SeaProfile::flood};
+  farm.limit(0.8);
+  farm.run(20s);
+  farm.turbines[5].samples = false;
+  farm.run(5s);
+  farm.time_to_save = 100ms;
+  for (int second = 0; second < 20; ++second) {
+    farm.order(0.2, 5'000);
+    farm.run(900ms);
+  }
+  EXPECT_NEAR(0.8 * farm.rated_w() - static_cast<double>(farm.status().target_w.value()),
+              20 * 5'000, 10'000);
+}
+
+TEST(ExportControl, KeepsTheRateOfARampThroughThreeOrdersASecond) {
+  for (const auto& [from, to] : {std::pair{0.8, 0.2}, {0.2, 0.8}}) {
+    LimitedFarm farm{4, SeaProfile::flood};
+    farm.limit(from);
+    farm.run(20s);
+    farm.time_to_audit = 20ms;
+    for (int order = 0; order < 100; ++order) {
+      farm.order(to, 5'000);
+      farm.run(310ms);
+    }
+    EXPECT_NEAR(
+        std::abs(from * farm.rated_w() - static_cast<double>(farm.status().target_w.value())),
+        33 * 5'000, 2'000);
+  }
+}
+
 TEST(ExportControl, DoesNotCallALimitExceededWhileTheFarmShedsAfterAStep) {
   LimitedFarm farm{4, SeaProfile::flood};
   for (const double part_of_rated : {0.6, 0.05}) {
@@ -531,6 +636,30 @@ TEST(ExportControl, RampsOnAfterThePlantHasBeenOff) {
   }
   EXPECT_NEAR(static_cast<double>(farm.status().target_w.value()), 400'000 + 60 * 5'000, 5'000);
   EXPECT_LE(farm.status().output_w, farm.status().target_w);
+}
+
+TEST(ExportControl, RampsOnAfterItsGatewayHasRestartedWhileThePlantWasOff) {
+  for (const Duration still_off : {0s, 2s}) {
+    LimitedFarm farm{4, SeaProfile::flood};
+    farm.limit(0.2);
+    farm.run(10s);
+    farm.order(0.9, 5'000);
+    farm.run(20s);
+    for (auto& turbine : farm.turbines) {
+      turbine.samples = false;
+      turbine.setpoints().run = false;
+    }
+    farm.run(20s - still_off);
+    farm.restart_gateway();
+    farm.run(still_off);
+    for (auto& turbine : farm.turbines) {
+      turbine.samples = true;
+      turbine.setpoints().run = true;
+    }
+    farm.run(20s);
+    EXPECT_NEAR(static_cast<double>(farm.status().target_w.value()), 400'000 + 60 * 5'000, 5'000);
+    EXPECT_LE(farm.status().output_w, farm.status().target_w);
+  }
 }
 
 }  // namespace

@@ -30,6 +30,11 @@ constexpr double ignored_allowance_gain = 0.1;
 // House load and a poor generator may take this part of rated power from what the law asks for.
 constexpr double most_lost_of_rated = 0.05;
 
+// A converter and a cable may take this part of that as well. A slow meter shows such a loss too
+// while the power rises, so it is believed only little by little, in parts of rated power a round.
+constexpr double most_lost_of_power = 0.15;
+constexpr double loss_growth_of_rated = 0.002;
+
 // The trim's bounds are parts of the target. With the upper, the aim is still below the target.
 // It is higher by what is known to be lost on the way from the shafts.
 constexpr double trim_gain = 0.05;
@@ -71,21 +76,26 @@ double margin_for(const TurbineView& turbine, double rated_w) {
 }
 
 // The law holds the shaft to the cap, by the ratings' efficiency. This is how much less the turbine
-// exports than the law reckons.
-double unreckoned_loss_w(const TurbineView& turbine, const Ratings& ratings) {
+// exports than the law reckons. More than any turbine loses is the fault of its meter, and to make
+// up for that would take the farm over its limit.
+double unreckoned_loss_w(const TurbineView& turbine, double last_w, const Ratings& ratings) {
   const auto torque_nm = turbine.reading(standard_input::torque);
   const auto speed_urad_s = turbine.reading(standard_input::rotor_speed);
   const double reckoned_w =
       ratings.watts_per_torque_and_speed() * torque_nm.value_or(0) * speed_urad_s.value_or(0) / 1e6;
-  return std::clamp(reckoned_w - turbine.power_w().value_or(0), 0.0,
-                    most_lost_of_rated * ratings.power_w);
+  const double lost_w = reckoned_w - turbine.power_w().value_or(0);
+  const double usual_w = most_lost_of_rated * ratings.power_w;
+  const bool is_plausible = lost_w <= usual_w + most_lost_of_power * reckoned_w;
+  const double grown_w = last_w + loss_growth_of_rated * ratings.power_w;
+  return std::clamp(lost_w, 0.0, std::max(usual_w, is_plausible ? grown_w : 0));
 }
 
-// A turbine keeps as much of its last allowance as it is expected to use.
-TurbinePlan plan_for(const TurbineView& turbine, double trend_w, double last_w, bool ignores_cap,
-                     const Ratings& ratings) {
+// A turbine keeps as much of its last allowance as it is expected to use. A plan is in the law's
+// watts, as the allowance is, and so includes the loss.
+TurbinePlan plan_for(const TurbineView& turbine, double trend_w, double last_w, double loss_w,
+                     bool ignores_cap, const Ratings& ratings) {
   const double rated_w = ratings.power_w;
-  const double power_w = power_of(turbine);
+  const double power_w = std::max(turbine.power_w().value_or(0) + loss_w, 0.0);
   const double step_w = step_of_rated * rated_w;
   const double drifting_w = std::max(power_w + trend_w * (trend_w > 0 ? rounds_of_delay : 1), 0.0);
   const double cap_w = export_cap_of(turbine).value_or(no_export_share);
@@ -101,9 +111,7 @@ TurbinePlan plan_for(const TurbineView& turbine, double trend_w, double last_w, 
   } else if (turbine.state == TurbineState::stopping) {
     plan.planned_w = plan.lingering_w = std::max(std::min(drifting_w, power_w - step_w), 0.0);
   } else if (turbine.state == TurbineState::generating) {
-    const double reckoned_w = turbine.power_w().value_or(0) + unreckoned_loss_w(turbine, ratings);
-    const bool is_held =
-        std::max(power_w, reckoned_w) >= std::min(cap_w, last_w) - margin_for(turbine, rated_w);
+    const bool is_held = power_w >= std::min(cap_w, last_w) - margin_for(turbine, rated_w);
     plan.uptake = is_held ? Uptake::held : Uptake::free;
     if (is_held) plan.planned_w = std::min(last_w, std::max(plan.own_limit_w, plan.lingering_w));
   }
@@ -232,11 +240,12 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
     const bool is_over =
         turbine.allowance && power_w > cap_w + margin_w && trend_w > -margin_w / 10;
     const int rounds_over = is_over ? std::min(before.rounds_over + 1, most_rounds_over) : 0;
-    plans[id] =
-        plan_for(turbine, trend_w, before.allowance_w, rounds_over == most_rounds_over, ratings);
-    last_rounds_[id] = {power_w, cap_w, rounds_over};
+    const double loss_w = unreckoned_loss_w(turbine, before.loss_w, ratings);
+    plans[id] = plan_for(turbine, trend_w, before.allowance_w, loss_w,
+                         rounds_over == most_rounds_over, ratings);
+    last_rounds_[id] = {power_w, cap_w, rounds_over, loss_w};
     output_w += std::max<double>(turbine.power_w().value_or(0), -most_lost_of_rated * rated_w);
-    if (plans[id].uptake != Uptake::free) lost_w += unreckoned_loss_w(turbine, ratings);
+    lost_w += loss_w;
     reserved_w += unchecked_rise_w(turbine);
   }
 

@@ -36,6 +36,7 @@ class ExportAllocator {
     double power_w = 0;
     double allowance_w = 0;
     int rounds_over = 0;  // in a row, in which it stayed above its allowance
+    double loss_w = 0;
   };
 
   std::vector<std::optional<LastRound>> last_rounds_;  // by turbine

@@ -218,8 +218,7 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
   const bool is_known = has_order_ && !shares_.may_be_replaced();
   const std::int64_t old_w = is_known ? target_w(array, turbines, now).value_or(rated_w(array))
                                       : allowed_by_units_w(turbines, array.ratings());
-  const std::int64_t output_w =
-      output_of(with_bounds(turbines, unseen_)) + silent_w(array, turbines, now);
+  const std::int64_t output_w = most_output_w(array, turbines, now);
   const double part_of_rated =
       static_cast<double>(new_w) / static_cast<double>(std::max<std::int64_t>(rated_w(array), 1));
   note_ordinal(ordinal_for(std::max(tick_of(highest_) + 1, arrived_in), part_of_rated, gateway_),
@@ -253,6 +252,9 @@ void ExportController::add_order(const ArrayView& array, const LimitOrder& order
     unseen_[id].share_w = std::max(unseen_[id].share_w, share_w);
   }
 
+  // Before the order changes what the ramp is read from.
+  const std::optional<std::int64_t> reached_w =
+      has_target_ ? target_w(array, turbines_at(array, now), now) : std::nullopt;
   history_.add(order);
   const LimitOrder& lowest = history_.lowest();
   const bool is_as_before =
@@ -271,6 +273,7 @@ void ExportController::add_order(const ArrayView& array, const LimitOrder& order
   followed_ = lowest.ordinal;
   order_ = history_.in_force();
   followed_since_ = now;
+  reached_w_ = reached_w;
   shares_.follow(history_, array, now);
   has_order_ = true;
   ramp_.reset();
@@ -316,6 +319,7 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
   const bool is_known = has_order_ && !shares_.may_be_replaced();
   const std::optional<std::int64_t> target =
       is_known ? target_w(array, turbines, now) : std::nullopt;
+  has_target_ = target.has_value();
   note_output(array, turbines, is_known ? target : target_by_caps(turbines, shares_.newest()), now);
   note_unseen_caps(array, turbines, now);
   note_shedding(array, turbines, now);
@@ -580,6 +584,11 @@ std::int64_t ExportController::silent_w(const ArrayView& array, Turbines turbine
   return sum_w;
 }
 
+std::int64_t ExportController::most_output_w(const ArrayView& array, Turbines turbines,
+                                             LocalTime now) const {
+  return output_of(with_bounds(turbines, unseen_)) + silent_w(array, turbines, now);
+}
+
 // Any allowance that has not lapsed may be in force, or else the share.
 std::int32_t ExportController::highest_cap_w(const ArrayView& array, Turbines turbines,
                                              TurbineId id, LocalTime now) const {
@@ -604,8 +613,9 @@ std::int64_t ExportController::kept_ramp_w_s(const ArrayView& array) const {
 }
 
 // The gateway that acts keeps the ramp, and the others read it from the freshest allowance. A
-// turbine that has only the order's share is free to go to the limit, so with no allowance left the
-// ramp is over. So it is after a cold start, which may have taken the order from the units.
+// turbine that has only the order's share is free to go to the limit, so with no allowance left a
+// falling ramp is over. So is any after a cold start, which may have taken the order from the
+// units.
 ExportController::Ramp ExportController::present_ramp(const ArrayView& array, Turbines turbines,
                                                       LocalTime now) const {
   if (followed_ != order_.ordinal) return {0, now};  // the allowances tell of another limit's ramp
@@ -624,12 +634,35 @@ ExportController::Ramp ExportController::present_ramp(const ArrayView& array, Tu
     if (!granted || ramp.at > granted->at) granted = ramp;
   }
   if (granted) return *granted;
-  if (is_over) return {0, now};
-  if (is_new) return {end_w(array) - order_.from_w, now};
+  if (is_over) return {rise_left_w(array, turbines, now), now};
+  const std::int64_t to_w = end_w(array);
   // The order may be an old one by now, so a falling ramp begins no higher than the output.
+  const std::int64_t from_w =
+      is_new
+          ? order_.from_w
+          : ramp_start_w(order_.from_w, to_w, most_output_w(array, turbines, now), rated_w(array));
+  const Duration lease = period(array) * periods_per_lease;
+  if (!reached_w_ || now - followed_since_ > lease) return {to_w - from_w, now};
+  // The last order's ramp went on while this one was on its way, which takes less than a lease.
+  const std::int64_t most_w = std::llround(static_cast<double>(ramp_w_s(array)) * in_s(lease));
+  const std::int64_t furthest_w = std::clamp(to_w, from_w - most_w, from_w + most_w);
   return {
-      end_w(array) - ramp_start_w(order_.from_w, end_w(array), output_of(turbines), rated_w(array)),
-      now};
+      to_w - std::clamp(*reached_w_, std::min(from_w, furthest_w), std::max(from_w, furthest_w)),
+      followed_since_};
+}
+
+// With no allowance to show it, a rise has come as far as the order's age allows, or as far as the
+// turbines have gone on their shares. A cold start may have changed the cycles that tell its age.
+std::int64_t ExportController::rise_left_w(const ArrayView& array, Turbines turbines,
+                                           LocalTime now) const {
+  const std::int64_t age_cycles = array.clocks(now, {}).cycle - tick_of(order_.ordinal);
+  if (age_cycles < 0 || !is_of_present_history(order_, turbines)) return 0;
+  const double risen_w = static_cast<double>(ramp_w_s(array)) * in_s(array.cycle_length()) *
+                         static_cast<double>(age_cycles);
+  const double left_w = std::min(
+      static_cast<double>(end_w(array) - order_.from_w) - risen_w,
+      static_cast<double>(end_w(array)) - static_cast<double>(output_of(turbines)) / export_aim);
+  return std::llround(std::max(left_w, 0.0));
 }
 
 // The target never rises at a rate that is only a guess.

@@ -156,6 +156,8 @@ class ExportController {
   [[nodiscard]] static std::vector<TurbineView> turbines_at(const ArrayView& array, LocalTime now);
   [[nodiscard]] std::int64_t silent_w(const ArrayView& array, Turbines turbines,
                                       LocalTime now) const;
+  [[nodiscard]] std::int64_t most_output_w(const ArrayView& array, Turbines turbines,
+                                           LocalTime now) const;
   [[nodiscard]] std::int32_t highest_cap_w(const ArrayView& array, Turbines turbines, TurbineId id,
                                            LocalTime now) const;
   [[nodiscard]] static std::int64_t rated_w(const ArrayView& array);
@@ -164,6 +166,8 @@ class ExportController {
     return order_.limit_w.value_or(rated_w(array));
   }
   [[nodiscard]] Ramp present_ramp(const ArrayView& array, Turbines turbines, LocalTime now) const;
+  [[nodiscard]] std::int64_t rise_left_w(const ArrayView& array, Turbines turbines,
+                                         LocalTime now) const;
   [[nodiscard]] std::int64_t ramp_left_w(const ArrayView& array, Turbines turbines,
                                          LocalTime now) const;
   [[nodiscard]] std::optional<std::int64_t> target_w(const ArrayView& array, Turbines turbines,
@@ -180,6 +184,8 @@ class ExportController {
   ExportOrder followed_;
   LimitOrder order_;  // that one, under the ledger's highest ordinal
   LocalTime followed_since_ = LocalTime::min();
+  std::optional<std::int64_t> reached_w_;  // by the target at that time
+  bool has_target_ = false;                // in the last round
   LocalTime caught_up_at_ = LocalTime::min();
   OrderHistory history_;
   bool has_read_orders_ = true;
