@@ -1,0 +1,13 @@
+# SURVIVOR-1: An added turbine on empty disks still starts in format 13, which ends the way back
+
+**State:** open, not reached
+
+**Found by:** an independent test of the fix of [FORMAT-1](format-1.md).
+
+**Showed:** A site of 3bddfc9d grew by one turbine, and was upgraded but not raised. Its hosts and its plant then lost their disks, and its gateways kept theirs. The first turbine came back in format 12, and the added one in 13, with no `raise-format`. A host that was then rolled back did not start at all, since one of its stores "was saved in format 13". That breaks G6. It showed in three runs of three, and not if the site had both turbines from the start. No fix caused it: before that of FORMAT-1, both units came back in 13.
+
+**Cause:** `BaseSearch::choose_format` in src/core/unit/base_search.cpp ignores what the gateways remember if the turbine was added by `tidal grow`. It takes `format_of_gateways` instead, which is the newest format that their build speaks. `tidal grow` makes sure that this is the array's, but only at the time of the growth.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/moves/an_added_unit_on_empty_disks_raises_its_format.py`
