@@ -8,8 +8,10 @@
 
 **Cause:** The time in record 2 is a float, which loses its resolution, so src/core/law/library_law.hpp starts it again.
 
-**Fix:** None. We tried never to blank a library that generates. But record 2 then resolves less than a cycle after 36 hours, as in a river, and a library that takes its step from it would divide by zero. That is worse, so we undid it. Still to try: blank it only at low load.
+**Fix:** From format 13 a library that generates is blanked only when record 2 can no longer tell one cycle from the next, which takes 36 hours at 10 ms. No tide runs so long. One whose state has grown past 56 KiB is still blanked after nine hours, as far as its test has vouched for it.
 
-**Test:** `ALongRun.DISABLED_CostsALibraryNoneOfItsStateWhileTheTurbineGenerates`. Hidden state has no case.
+No fix is possible for a river. DISCON fixes record 2 as a 32-bit float of seconds, so after that it must repeat, jump back, or run faster than time. A library that takes its step from it would then divide by zero or integrate wrongly, and Tidal cannot rebase the copies of the time inside a library. A lone copy fails in the same way, so D1 has nothing to compare with. Hidden state that shows only at a rejoin is found there, and needs a new capability to find sooner.
 
-**Cost:** none
+**Test:** `ALongRun.CostsALibraryNoneOfItsStateWhileTheTurbineGenerates`, `ALongRun.NeverShowsALibraryOneTimeTwice` and `ALongRun.BlanksALibraryThatWouldRunOutOfRoom`. `ALongRun.DISABLED_CostsALibraryNoStateEvenInARiver` shows the rest.
+
+**Cost:** Between 9 and 36 hours, record 2 has steps of 4 to 8 ms.

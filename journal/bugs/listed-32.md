@@ -1,6 +1,6 @@
 # LISTED-32: A flipped bit in a library's template keeps that host's restarted replicas `joining`
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([libraries-in-service](../libraries-in-service.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** src/law/library_server.cpp starts a library once for each host, and copies that template for good.
 
-**Fix:** None yet. To try: renew the template when a copy disagrees.
+**Fix:** A template checks its code, globals and heap before it makes a copy. If they have changed it ends, and a new one is started from the installed files.
 
-**Test:** `tests/open_bugs/library/a_damaged_template_keeps_restarted_replicas_out.py`.
+**Test:** `Served.ADamagedTemplateIsReplaced`.
 
-**Cost:** none
+**Cost:** Each start of a replica reads the whole library's memory once.

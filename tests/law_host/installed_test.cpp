@@ -1,6 +1,7 @@
 // A site's folder of libraries, a host's server of them, and a replica's keeper.
 #include <csignal>
 
+#include "law/host/layout.hpp"
 #include "law/library_keeper.hpp"
 #include "law/library_server.hpp"
 #include "law_host/rig.hpp"
@@ -177,6 +178,30 @@ TEST_F(Installed, ATemplateThatStaysPausedIsReplaced) {
   CopiedLaw first{server, library};
   kill(first.its_template, SIGSTOP);
   ASSERT_TRUE(comes_true([&] { return status_of(first.its_template, "State:") == "T"; }));
+  CopiedLaw second{server, library};
+  EXPECT_NE(second.its_template, first.its_template);
+  expect_same_steps(first.law, second.law, 0, 200);
+}
+
+// In a record that nothing writes, beside those that every call does.
+void flip_a_bit_in(pid_t process) {
+  const auto address = static_cast<std::streamoff>(heap_address + offsetof(HeapHeader, records) +
+                                                   100 * sizeof(float));
+  std::fstream memory{"/proc/" + std::to_string(process) + "/mem"};
+  ASSERT_TRUE(memory.seekp(address).put(1).flush());
+}
+
+TEST_F(Served, ACopyWhoseStateIsDamagedBetweenCallsGivesNoResult) {
+  CopiedLaw copy{server, install("mine", "none")};
+  ASSERT_FALSE(run(copy.law, 0, 50).lost);
+  flip_a_bit_in(copy.library.process());
+  EXPECT_TRUE(run(copy.law, 50, 51).lost);
+}
+
+TEST_F(Served, ADamagedTemplateIsReplaced) {
+  const InstalledLibrary library = install("mine", "none");
+  CopiedLaw first{server, library};
+  flip_a_bit_in(first.its_template);
   CopiedLaw second{server, library};
   EXPECT_NE(second.its_template, first.its_template);
   expect_same_steps(first.law, second.law, 0, 200);

@@ -1,4 +1,4 @@
-// The open bug LISTED-17. tests/open_bugs/run runs this, and expects it to fail.
+// What a library keeps of its state while its turbine generates for longer than a tide.
 #include "law_host/rig.hpp"
 #include "plant/closed_loop.hpp"
 
@@ -9,14 +9,17 @@ namespace {
 class CountingDiscon final : public Discon {
  public:
   [[nodiscard]] Hash identity() const override { return {}; }
-  DisconOutcome call(std::span<const DisconRecord> /*inputs*/,
+  DisconOutcome call(std::span<const DisconRecord> inputs,
                      std::span<DisconRecord> outputs) override {
-    ++calls;
+    const float time_s = inputs[1].value;
+    has_seen_time_stand |= ++calls > 1 && time_s <= last_time_s;
+    last_time_s = time_s;
     for (DisconRecord& output : outputs) output.value = 0;
     return {};
   }
   [[nodiscard]] Bytes state() const override {
-    return as_bytes(std::span{&calls, calls == 0 ? 0U : 1U});
+    return calls > 0 && !leaked.empty() ? leaked
+                                        : as_bytes(std::span{&calls, calls == 0 ? 0U : 1U});
   }
   bool restore(Bytes state) override {
     calls = 0;
@@ -24,10 +27,14 @@ class CountingDiscon final : public Discon {
   }
 
   int calls = 0;
+  std::vector<std::byte> leaked;
+  float last_time_s = 0;
+  bool has_seen_time_stand = false;
 };
 
-int calls_remembered(Duration longest_run) {
+int calls_remembered(Duration longest_run, std::size_t leaked_bytes = 0) {
   CountingDiscon library;
+  library.leaked.resize(leaked_bytes);
   LibraryLaw law{library, 10ms, longest_run};
   ClosedLoop loop{{SeaProfile::flood, 0.05, 1}};
   for (Duration left = 90s; left > 0ns; left -= 10ms) {
@@ -37,8 +44,45 @@ int calls_remembered(Duration longest_run) {
 }
 
 // Seven seconds stand for the nine hours.
-TEST(ALongRun, DISABLED_CostsALibraryNoneOfItsStateWhileTheTurbineGenerates) {
+TEST(ALongRun, CostsALibraryNoneOfItsStateWhileTheTurbineGenerates) {
   EXPECT_EQ(calls_remembered(7s), calls_remembered(longest_library_run));
+}
+
+TEST(ALongRun, BlanksALibraryThatWouldRunOutOfRoom) {
+  EXPECT_LE(calls_remembered(7s, largest_library_state_bytes - 1'000), 700);
+}
+
+// A float tells one cycle of 10 ms from the next for 36.4 hours.
+constexpr int resolved_calls = 13'107'200;
+
+// Sets the law's count of calls to just short of that, and goes on past it.
+CountingDiscon past_the_floats_reach() {
+  CountingDiscon library;
+  LibraryLaw law{library, 10ms};
+  const auto run_for = [&](int steps) {
+    for (int step = 0; step < steps; ++step) {
+      LawInput input = reading(step);
+      input.format = 13;
+      law.step(input);
+    }
+  };
+  run_for(1'234);
+  const auto count = std::ranges::search(law.memory(), as_bytes(std::span{&library.calls, 1}));
+  EXPECT_FALSE(count.empty());
+  library.calls = resolved_calls - 1'000;
+  std::memcpy(count.data(), &library.calls, count.size());
+  run_for(2'000);
+  return library;
+}
+
+TEST(ALongRun, NeverShowsALibraryOneTimeTwice) {
+  const CountingDiscon library = past_the_floats_reach();
+  EXPECT_NEAR(library.calls, 1'000, 2);
+  EXPECT_FALSE(library.has_seen_time_stand);
+}
+
+TEST(ALongRun, DISABLED_CostsALibraryNoStateEvenInARiver) {
+  EXPECT_GT(past_the_floats_reach().calls, resolved_calls);
 }
 
 }  // namespace

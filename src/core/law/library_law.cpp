@@ -167,7 +167,7 @@ LawStep LibraryLaw::step(const LawInput& input) {
     const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ns, 100ms));
     if (state.initialized == 0 || input.stop_latched) take_over(state, input);
     const bool generating = command.mode == Mode::generating && !input.stop_latched;
-    if (!generating || cycle_ * state.calls >= longest_run_) {
+    if (!generating || has_run_out(state.calls, input.format)) {
       blank_library();
       state.calls = 0;
     }
@@ -197,6 +197,15 @@ LawStep LibraryLaw::step(const LawInput& input) {
   }
   if (has_individual_pitch(input.signals)) pitch_each_blade(command, wanted, input.signals);
   return {.actuation = command, .lost = lost_};
+}
+
+bool LibraryLaw::has_run_out(std::uint32_t calls, Format format) const {
+  const bool is_long = cycle_ * calls >= longest_run_;
+  if (format < 13) return is_long;
+  const auto next_s = static_cast<float>(in_s(cycle_ * (calls + 1)));
+  const bool is_time_too_coarse = std::nextafter(next_s, INFINITY) - next_s > in_s(cycle_);
+  return is_time_too_coarse ||
+         (is_long && library_->state().size() > largest_library_state_bytes * 7 / 8);
 }
 
 DisconOutcome LibraryLaw::ask_library(const LawInput& input, std::uint32_t& calls,

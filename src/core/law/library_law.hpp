@@ -15,8 +15,9 @@
 namespace tidal {
 
 // DISCON's time is a 32-bit float. Up to here it resolves 2 ms, and after 36 hours it cannot tell
-// one cycle from the next. So a library's time counts from when the turbine began to generate, and
-// the library begins afresh after this long. A tide turns sooner.
+// one cycle from the next. So a library's time counts from when the turbine began to generate. A
+// tide turns sooner than this, and a library's test shows that its state has room for so long.
+// After that it begins afresh, but from format 13 only once its time or its room runs out.
 inline constexpr Duration longest_library_run = 9h;
 
 class LibraryLaw final : public RunningLaw {
@@ -36,6 +37,7 @@ class LibraryLaw final : public RunningLaw {
   [[nodiscard]] bool library_had_pitch() const { return library_had_pitch_; }
 
  private:
+  [[nodiscard]] bool has_run_out(std::uint32_t calls, Format format) const;
   void blank_library();
   DisconOutcome ask_library(const LawInput& input, std::uint32_t& calls, DisconDemand& demand);
 

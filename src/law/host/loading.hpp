@@ -20,4 +20,7 @@ DisconFunction load_library();
 // Tracks the globals of all that was loaded. Returns false if they are too many.
 [[nodiscard]] bool track_globals(WrittenPages& pages);
 
+// Of its code, globals and heap, and those of the libraries that it uses.
+std::uint64_t checksum_of_library();
+
 }  // namespace tidal::law

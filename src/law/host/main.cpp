@@ -23,6 +23,21 @@ HostMailbox* mailbox = nullptr;
 WrittenPages pages;
 DisconFunction discon = nullptr;
 
+// The library's state as the last request left it, and room to find it again.
+decltype(HostMailbox::state) left_state;
+decltype(HostMailbox::state) found_state;
+std::size_t left_words = 0;
+
+// A bit that has flipped meanwhile may have flipped in another replica too, and the two would then
+// outvote the sound one. A replica that loses its library votes for nothing, and joins again.
+void end_if_state_is_damaged() {
+  if (pages.write_difference(found_state) != left_words ||
+      !std::ranges::equal(std::span{found_state}.first(left_words),
+                          std::span{left_state}.first(left_words))) {
+    end_process();
+  }
+}
+
 // The kernel sends SIGIO, which ends this process, when the caller's end of the lifeline closes.
 bool tie_life_to_caller(pid_t self) {
   pollfd lifeline{lifeline_descriptor, POLLIN};
@@ -138,10 +153,12 @@ bool fork_for(const CopyRequest& request) {
   return true;
 }
 
-// The life of a template. It returns only in a copy.
+// The life of a template. It returns only in a copy. One with a flipped bit ends, and is replaced:
+// its copies could never agree with the other hosts'.
 void make_copies() {
   constexpr int reaping_period_ms = 100;
   fcntl(lifeline_descriptor, F_SETFL, 0);  // or a request would raise SIGIO
+  const std::uint64_t checksum = checksum_of_library();
   give_turn(2);
   for (bool has_copied = false;;) {
     pollfd asked{lifeline_descriptor, POLLIN};
@@ -149,6 +166,7 @@ void make_copies() {
     pid_t reaped = 1;
     while (reaped > 0) reaped = waitpid(-1, nullptr, WNOHANG);
     if (const std::optional<CopyRequest> request = receive_request(asked.fd)) {
+      if (checksum_of_library() != checksum) end_process();
       if (fork_for(*request)) return;
       has_copied = true;
     } else if ((asked.revents & POLLHUP) != 0 || (has_copied && reaped < 0)) {
@@ -165,6 +183,7 @@ HostAnswer step() {
   };
   const Clock::time_point began = now();
   pages.prefetch();
+  end_if_state_is_damaged();
   put_inputs();
   HostAnswer answer = guarded_call(call_discon);
   pages.wipe_stack();
@@ -181,14 +200,19 @@ HostAnswer step() {
                       HostAnswer::out_of_memory);
   }
   if (!words) pages.forget();
-  mailbox->state_words = static_cast<std::uint32_t>(words.value_or(0));
+  left_words = words.value_or(0);
+  std::copy_n(mailbox->state.begin(), left_words, left_state.begin());
+  mailbox->state_words = static_cast<std::uint32_t>(left_words);
   mailbox->call_ns = (called - began).count();
   mailbox->scan_ns = (now() - called).count();
   return answer;
 }
 
 HostAnswer restore() {
-  if (pages.restore(std::span{mailbox->state}.first(mailbox->state_words))) return HostAnswer::done;
+  if (pages.restore(std::span{mailbox->state}.first(mailbox->state_words))) {
+    left_words = pages.write_difference(left_state).value_or(0);
+    return HostAnswer::done;
+  }
   pages.write_difference(mailbox->state);  // the request has overwritten it
   return HostAnswer::refused;
 }

@@ -16,6 +16,7 @@ volatile struct {
   int calls;
   char pages[8192];
   float fixed_floor_deg;
+  char more_pages[8192];
 } own = {"the pitch floor", 0x1p-122, .fixed_floor_deg = 0x1p-122};
 static void extra(float* swap) {
   const float floor_rad = (own.floor_deg + own.fixed_floor_deg) / 57.29578f;

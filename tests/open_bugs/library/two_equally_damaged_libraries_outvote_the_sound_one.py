@@ -1,9 +1,9 @@
-"""The same bit flips in the state of two of a turbine's three libraries. The turbine must not obey
+"""The same bit flips in a constant of two of a turbine's three libraries. The turbine must not obey
 what they then compute (P13, D1). In the control it flips in only one."""
 
 import time
 
-from _damage import damage, floors_on, roll_out
+from _damage import TO_FIXED_FLOOR, damage, floors_on, roll_out
 from _site import CONTROL, farm, launcher, main, need
 
 
@@ -16,8 +16,8 @@ def case():
         need(len(serving) == len(hosts), f"found {len(serving)} libraries in service")
         with launcher.paused(site.processes_of(launcher.PLANT)[1:]):  # so both flip in one cycle
             time.sleep(0.02)
-            for each in serving:
-                damage(*each)
+            for pid, at in serving:
+                damage(pid, at + TO_FIXED_FLOOR)
         time.sleep(6)
         [row] = site.turbines_now()
         is_obeyed = "stop" not in row and row["pitch_mdeg"] > 45_000
