@@ -1,6 +1,6 @@
 # LISTED-67: History and a stop's recording can be lost, and HTTP switches a law untested
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a review of the project's own record ([docs/watching.md](../../docs/watching.md), [NEW-96](new-96.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,8 @@
 
 **Cause:** History was synced rarely, src/core/actuator/black_box.hpp is kept in memory, and only the command line tests a law.
 
-**Fix:** In part. A stop and its recording are synced as they are written, and the rest of the history every 10 s. To try: store recordings at the plant, and have the gateway refuse a law that has failed.
+**Fix:** A stop and its recording are synced as a gateway writes them, and the rest of the history every 10 s. A plant stores each recording for as long as its turbine repeats it, and the turbine's next run sends it again ([stored-recordings](../stored-recordings.md)). The gateway refuses to give a law to a further turbine while it is faulty at any, as `tidal law rollout` does. G10 promises the test and the batches only of that command.
 
-**Test:** `tests/open_bugs/cluster/a_stops_recording_dies_with_the_plants_process.py`, for the recording. The fixed part has `APowerCut.LosesNoStopThatTheHistoryHasShown`.
+**Test:** `APowerCut.LosesNoStopThatTheHistoryHasShown`, `BlackBoxTest.SendsWhatItsLastRunHandedOverAndThenHasItDropped`, `RecordingStore.GivesEachRunWhatTheLastOneKeptUnlessThatIsDamaged` and `AFaultyLaw.IsGivenToNoFurtherTurbine`.
 
-**Cost:** One more sync every 10 s.
+**Cost:** One more sync every 10 s at a gateway, and a few at the plant for each latched stop. A crash loses the last quarter of a second of a recording, and the cycles in which the plant is down were never measured.

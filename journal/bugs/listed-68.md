@@ -8,9 +8,8 @@
 
 **Cause:** Each was changed in one place only.
 
-**Fix:** In part. The shift's page has the API's meaning of `saved`. Records outlast a hung disk for some 40 s. The changelog says that no gateway brings a lock back by itself, and the README that a stop may ride through. What remains:
+**Fix:** In part. The shift's page has the API's meaning of `saved`. Records outlast a hung disk for some 40 s. The changelog says that no gateway brings a lock back by itself, and the README that a stop may ride through. spec/turbine-wire.md says that the overspeed trip with a sensor of its own is, under `tidal-turbine`, the device's switch. What remains:
 
-- spec/turbine-wire.md wants an overspeed trip with a sensor of its own, and that of `tidal-turbine` has none.
 - P3 applies a request at most once, but a keyed stop or a deputy's order may apply twice ([LISTED-8](listed-8.md), [LISTED-12](listed-12.md)).
 - The changelog says without P1's conditions that cycles no longer go back.
 - The brief wants one agreed leader's command, two missed cycles at most, clocks fit for 1 ms slots, and silence from any unsure node. Tidal obeys any two replicas, allows two in a row, bounds clocks at 4 ms, and lets an unsynchronized turbine sample.

@@ -44,6 +44,32 @@ TEST_F(BlackBoxTest, RepeatsTheCyclesAroundAStopUntilSoonAfterTheRestart) {
   EXPECT_TRUE(run(500).empty());
 }
 
+TEST_F(BlackBoxTest, SendsWhatItsLastRunHandedOverAndThenHasItDropped) {
+  run(500);
+  stop();
+  run(300);
+  Recording stored;
+  for (int batches = 0; batches < 5; ++batches) {
+    stored.entries.reserve(stored.entries.size() + 50);
+    EXPECT_FALSE(box.hand_over(stored));
+  }
+  box = BlackBox{{}};
+  box.resume(stored, 0);
+  cycle = cycle + 10'000;
+  EXPECT_EQ(run(202), span(1400, 1600));
+  EXPECT_FALSE(box.hand_over(stored));
+  EXPECT_EQ(stored.entries.size(), 201U);
+  latch = {};
+  run(2'000);
+  EXPECT_TRUE(box.hand_over(stored));
+  EXPECT_TRUE(stored.entries.empty());
+}
+
+TEST_F(BlackBoxTest, ResumesNoRecordingOfOtherSignals) {
+  box.resume({{{.cycle = Cycle{900}}}, {{.cycle = Cycle{900}}}}, 0);
+  EXPECT_TRUE(run(10).empty());
+}
+
 TEST_F(BlackBoxTest, KeepsNothingOfAStopThatIsRiddenThrough) {
   run(500);
   latch = {cycle, StopCause::watchdog, true};

@@ -43,6 +43,8 @@ TEST_F(TheShownPower, IsUnknownLikeAnyBadReadingWhileTheTurbineRuns) {
   }
   EXPECT_EQ(snapshot.flow_mm_s, 1000);
   EXPECT_THAT(metrics(), Not(HasSubstr("} 262000")));
+  EXPECT_EQ(snapshot.summary.power_w, snapshot.turbines[0].sample.sensors.power_w);
+  EXPECT_THAT(metrics(), Not(HasSubstr("\ntidal_power_watts 262000")));
 }
 
 TEST_F(TheShownPower, IsLeftOutOfTheMetricsWhileNoTurbineIsHeard) {

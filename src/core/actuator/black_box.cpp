@@ -6,12 +6,7 @@
 namespace tidal {
 namespace {
 
-constexpr std::int64_t entries_per_stop = 2 * limits::recorded_cycles + 1;
-// A restart is taken while no more than eight recordings are unheard. The rest of the room is for
-// the end of the last one, the next stop, and a trip during that stop.
-constexpr std::int64_t max_unheard = 8 * entries_per_stop;
-constexpr std::int64_t max_kept = max_unheard + 3 * entries_per_stop;
-constexpr std::int64_t shortest_round = 2 * entries_per_stop;
+constexpr std::int64_t shortest_round = 2 * BlackBox::entries_per_stop;
 constexpr std::int64_t rounds_after_restart = 3;
 constexpr std::int64_t signals_per_report = decltype(SignalReport::recorded)::capacity;
 
@@ -38,14 +33,46 @@ void BlackBox::record(const BlackBoxEntry& entry, bool had_majority, const Signa
   recent_[cycle.value % recent_.size()] = entry;
   if (signals != nullptr) recent_signals_[cycle.value % recent_.size()] = *signals;
 
-  const std::int64_t round =
-      samples_per_entry_ * std::max<std::int64_t>(std::ssize(kept_), shortest_round);
-  if (latch.needs_restart()) repeat_until_ = cycle + rounds_after_restart * round;
+  if (latch.needs_restart()) repeat_until_ = cycle + repeated_cycles();
   if (cycle > repeat_until_ && heard_ == kept_.size()) {
     kept_.clear();
     kept_signals_.clear();
     heard_ = 0;
+    has_dropped_handed_over_ |= std::exchange(handed_over_, 0) > 0;
   }
+}
+
+std::int64_t BlackBox::repeated_cycles() const {
+  return rounds_after_restart * samples_per_entry_ *
+         std::max<std::int64_t>(std::ssize(kept_), shortest_round);
+}
+
+bool BlackBox::hand_over(Recording& batch) {
+  if (has_dropped_handed_over_) {
+    batch.entries.clear();
+    batch.signals.clear();
+  }
+  for (; handed_over_ < kept_.size() && batch.entries.size() < batch.entries.capacity();
+       ++handed_over_) {
+    batch.entries.push_back(kept_[handed_over_]);
+    if (handed_over_ < kept_signals_.size()) batch.signals.push_back(kept_signals_[handed_over_]);
+  }
+  return std::exchange(has_dropped_handed_over_, false);
+}
+
+void BlackBox::resume(const Recording& stored, std::size_t measurements) {
+  const auto fits = [&](const SignalValues& one) { return one.inputs.count() == measurements; };
+  if (stored.entries.empty() || std::ssize(stored.entries) > max_kept ||
+      stored.signals.size() != (measurements > 0 ? stored.entries.size() : 0) ||
+      !std::ranges::all_of(stored.signals, fits)) {
+    has_dropped_handed_over_ = !stored.entries.empty();
+    return;
+  }
+  kept_.assign(stored.entries.begin(), stored.entries.end());
+  kept_signals_.assign(stored.signals.begin(), stored.signals.end());
+  handed_over_ = kept_.size();
+  keep_until_ = kept_.back().cycle;
+  repeat_until_ = keep_until_ + repeated_cycles();
 }
 
 bool BlackBox::has_room() const { return std::cmp_less_equal(kept_.size() - heard_, max_unheard); }
@@ -77,6 +104,7 @@ void BlackBox::keep(const BlackBoxEntry& entry, const SignalValues* signals) {
     if (signals != nullptr) kept_signals_.erase(kept_signals_.begin());
     if (next_ > 0) --next_;
     if (heard_ > 0) --heard_;
+    if (handed_over_ > 0) --handed_over_;
   }
   kept_.push_back(entry);
   if (signals != nullptr) kept_signals_.push_back(*signals);

@@ -18,6 +18,9 @@
 // A turbine that sends measurements records those too. A replica forwards only two cycles of them
 // with a report, so that stops cannot flood the gateways, and such a recording goes that much
 // slower.
+//
+// The shell stores what is kept, a few entries at a time, and the turbine's next run sends it
+// again.
 #pragma once
 
 #include <optional>
@@ -28,8 +31,19 @@
 
 namespace tidal {
 
+struct Recording {
+  std::vector<BlackBoxEntry> entries;
+  std::vector<SignalValues> signals;  // one for each entry, or none
+};
+
 class BlackBox {
  public:
+  static constexpr std::int64_t entries_per_stop = 2 * limits::recorded_cycles + 1;
+  // A restart is taken while no more than eight recordings are unheard. The rest of the room is for
+  // the end of the last one, the next stop, and a trip during that stop.
+  static constexpr std::int64_t max_unheard = 8 * entries_per_stop;
+  static constexpr std::int64_t max_kept = max_unheard + 3 * entries_per_stop;
+
   explicit BlackBox(const Timing& timing, bool has_signals = false);
 
   // Call this for each cycle that was opened, once it has closed. `signals` are given if, and only
@@ -48,7 +62,14 @@ class BlackBox {
   // The sample had no room for it.
   void on_left_out() { has_sent_first_unheard_ = false; }
 
+  // Appends the entries that it has not handed over yet, as far as the capacity of `batch` allows.
+  // Returns true if all earlier ones have been dropped since, and then empties `batch` first.
+  [[nodiscard]] bool hand_over(Recording& batch);
+  // Before the first cycle. It takes nothing that this turbine could not have recorded.
+  void resume(const Recording& stored, std::size_t measurements);
+
  private:
+  [[nodiscard]] std::int64_t repeated_cycles() const;
   void begin_recording(Cycle since);
   void keep(const BlackBoxEntry& entry, const SignalValues* signals);
 
@@ -58,9 +79,11 @@ class BlackBox {
   std::vector<SignalValues> kept_signals_;
   std::int64_t samples_per_entry_;
   std::int64_t samples_ = 0;
-  std::size_t sent_ = 0;   // the last
-  std::size_t next_ = 0;   // in the round of all that are kept
-  std::size_t heard_ = 0;  // how many of the oldest
+  std::size_t sent_ = 0;         // the last
+  std::size_t next_ = 0;         // in the round of all that are kept
+  std::size_t heard_ = 0;        // how many of the oldest
+  std::size_t handed_over_ = 0;  // likewise
+  bool has_dropped_handed_over_ = false;
   bool has_sent_first_unheard_ = false;
   bool had_majority_ = false;
   Cycle keep_until_;

@@ -112,6 +112,7 @@ class TurbineNode {
   }
 
   Object& object() { return object_; }
+  BlackBox& black_box() { return black_box_; }  // for its shell to store
 
  private:
   // A turbine whose clock steps back must wait until it reaches unused cycles again. So it follows

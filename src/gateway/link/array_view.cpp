@@ -108,7 +108,7 @@ void Summary::add(const TurbineView& turbine, std::int64_t weight) {
   missed_cycles += weight * feedback.missed_cycles;
   released_stops += weight * feedback.released_stops;
   deputy_commands += weight * feedback.deputy_commands;
-  power_w += weight * shown_power_w(turbine.sample);
+  power_w += weight * turbine.power_w().value_or(0);
   const Setpoints& setpoints = turbine.newest.setpoints;
   if (!turbine.has_setpoints || !setpoints.run) return;
   // A limit that was saved under higher ratings allows no more than the present ones do.

@@ -92,6 +92,25 @@ Format lowest_format(const ArrayView& array, LocalTime now) {
   return lowest;
 }
 
+// The goals all have one law. A turbine that runs it already may still be asked to save it.
+std::optional<std::string> reason_to_refuse_law(const std::vector<Goal>& goals,
+                                                const ArrayView& array, LocalTime now) {
+  const auto is_new = [&](const Goal& goal) {
+    return goal.law && array.turbine(goal.turbine, now).law != *goal.law;
+  };
+  if (std::ranges::none_of(goals, is_new)) return std::nullopt;
+  for (const TurbineId turbine : array.numbers().in_service()) {
+    const TurbineView view = array.turbine(turbine, now);
+    if (view.condition != Condition::stale && view.law == goals.front().law &&
+        view.law_fault != LawFault::none && view.law_fault != LawFault::missing) {
+      return fmt::format(
+          "{} is faulty, and has stopped turbine {}; switch that back or restart it first",
+          law_name(view.law), turbine);
+    }
+  }
+  return std::nullopt;
+}
+
 // A witness cannot tell a switch on old disks from the law that they brought. So it would not
 // notice its loss, and a confirmation could undo it.
 std::optional<std::string> reason_to_keep_laws(const std::vector<Goal>& goals,
@@ -413,6 +432,9 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
       std::move(event), [=, this, owner = owner_for_hand_back(undrained, call),
                          respond = call.respond](const AuditLog::Conclude& conclude) {
         if (const auto reason = reason_to_keep_laws(goals, gateway_, loop_.now())) {
+          return begin(conclude, reason);
+        }
+        if (const auto reason = reason_to_refuse_law(goals, array_, loop_.now())) {
           return begin(conclude, reason);
         }
         if (!undrained) return check_gateways(format, std::bind_front(begin, conclude));

@@ -72,9 +72,15 @@ std::string cell_of(const Json& value) {
 
 Readings readings_of(auto... values) { return {static_cast<float>(values)...}; }
 
-// An unheard turbine may be at full power. One whose samples do not reach its unit has stopped.
+// An unheard turbine may be at full power, and so may one that runs with a bad reading of it. One
+// whose samples do not reach its unit has stopped.
 Readings readings_of(const Snapshot& snapshot) {
-  if (!snapshot.flow_mm_s || snapshot.summary.count(TurbineState::unheard) > 0) return no_readings;
+  const auto has_bad_power = [](const TurbineView& turbine) {
+    return turbine.is_measured() && !ShownReadings{turbine}.power_w;
+  };
+  if (!snapshot.flow_mm_s || snapshot.summary.count(TurbineState::unheard) > 0 ||
+      std::ranges::any_of(snapshot.turbines, has_bad_power))
+    return no_readings;
   const std::int64_t limit_w =
       std::min(snapshot.summary.power_limit_w, snapshot.export_limit.target_w.value_or(INT64_MAX));
   return readings_of(*snapshot.flow_mm_s, 0, 0, snapshot.summary.power_w, limit_w,

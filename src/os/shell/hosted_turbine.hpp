@@ -43,6 +43,11 @@ class HostedTurbine {
   [[nodiscard]] virtual std::uint64_t energy_j() const = 0;
   virtual void shut_down() = 0;  // only after the turbine's last wake
 
+  // These are for the RecordingStore. The first comes before the turbine's first wake. The second
+  // brings `stored` up to date, in several calls if much is new, and returns whether it changed.
+  virtual void resume_recording(const Recording& /*stored*/) {}
+  virtual bool collect_recording(Recording& /*stored*/) { return false; }
+
  protected:
   explicit HostedTurbine(TurbineId id) : id_(id) {}
 
@@ -73,6 +78,8 @@ class HostedTurbineOf final : public HostedTurbine {
         energy_j_(setting.energy_j),
         to_save_{id(), turbine_.disk_state()} {
     turbine_.object().set_energy_j(setting.energy_j);
+    batch_.entries.reserve(batch_entries);
+    if (measurements() > 0) batch_.signals.reserve(batch_entries);
   }
 
   void prepare() override {
@@ -101,9 +108,31 @@ class HostedTurbineOf final : public HostedTurbine {
   void shut_down() override {
     shell_.record_totals(turbine_.traffic(), true_now());
     to_save_.state = turbine_.final_disk_state();
+    const std::scoped_lock lock{batch_mutex_};
+    batch_.entries.reserve(BlackBox::max_kept + batch_entries);
+    starts_anew_ |= turbine_.black_box().hand_over(batch_);
+  }
+
+  void resume_recording(const Recording& stored) override {
+    turbine_.black_box().resume(stored, measurements());
+  }
+
+  bool collect_recording(Recording& stored) override {
+    const std::scoped_lock lock{batch_mutex_};
+    const bool has_changed = starts_anew_ || !batch_.entries.empty();
+    if (std::exchange(starts_anew_, false)) stored = {};
+    const auto move_over = [](auto& from, auto& to) {
+      to.insert(to.end(), from.begin(), from.end());
+      to.erase(to.begin(), to.end() - std::min(std::ssize(to), BlackBox::max_kept));
+      from.clear();
+    };
+    move_over(batch_.entries, stored.entries);
+    move_over(batch_.signals, stored.signals);
+    return has_changed;
   }
 
  private:
+  static constexpr std::size_t batch_entries = 128;
   // Retired turbines are still visited, so that a thread with no others notices termination.
   static constexpr Duration idle_period = 100ms;
 
@@ -135,6 +164,8 @@ class HostedTurbineOf final : public HostedTurbine {
     LinkLayer& links_;
   };
 
+  std::size_t measurements() { return turbine_.object().instruments().measurements_per_sample(); }
+
   // A device may take a while to come up. Its turbine's first wake waits for that.
   bool is_ready() {
     if constexpr (requires { &Object::is_ready; }) return turbine_.object().is_ready();
@@ -153,6 +184,9 @@ class HostedTurbineOf final : public HostedTurbine {
       const TurbineDiskState before = std::exchange(to_save_.state, turbine_.disk_state());
       if (to_save_.state.differs_urgently_from(before) || turbine_.awaits_save()) saver.post();
     }
+    if (const std::unique_lock lock{batch_mutex_, std::try_to_lock}) {
+      starts_anew_ |= turbine_.black_box().hand_over(batch_);
+    }
     return next;
   }
 
@@ -164,6 +198,9 @@ class HostedTurbineOf final : public HostedTurbine {
   std::atomic<std::uint64_t> energy_j_;
   mutable std::mutex mutex_;  // guards `to_save_`
   SavedTurbine to_save_;
+  std::mutex batch_mutex_;  // guards these two
+  Recording batch_;
+  bool starts_anew_ = false;
 };
 
 using TurbineMaker = std::function<std::unique_ptr<HostedTurbine>(const TurbineSetting&)>;

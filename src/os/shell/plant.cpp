@@ -16,6 +16,7 @@
 #include "os/realtime.hpp"
 #include "os/shell/hosted_turbine.hpp"
 #include "os/shell/programs.hpp"
+#include "os/shell/recording_store.hpp"
 #include "os/store.hpp"
 #include "os/system.hpp"
 #include "os/this_build.hpp"
@@ -260,6 +261,7 @@ void run_turbines(const ChildContext& context, const TurbineMaker& make) {
   add_backups(visits_by_core);
   // This save erases the proofs that the last shutdown left, so no turbine wakes before it.
   if (!save_once_possible(turbines, store, args.data_folder)) return;
+  const RecordingStore recordings{args.data_folder, turbines};
 
   Semaphore saver;
   std::vector<std::jthread> threads;
