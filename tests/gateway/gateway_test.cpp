@@ -485,7 +485,7 @@ TEST(AChangeForSeveralTurbines, KeepsNoUnitWaitingLongForItsStartCycle) {
     const Request behind = array.replica(1, 0).requests.at(0);
     EXPECT_LE(behind.start - (behind.expiry - lifetime_cycles), 19) << lag;
     const Cycle named = array.replica(0, 0).requests.at(0).start;
-    EXPECT_EQ(behind.start, named <= behind.expiry ? named : Cycle{}) << lag;
+    EXPECT_EQ(behind.start, named <= behind.expiry ? named : named - lag + 2) << lag;
   }
 }
 
@@ -512,6 +512,28 @@ TEST(AChangeForSeveralTurbines, StartsJustAfterTheMomentNamedAtUnitsThatAreAnHou
     const Result read = result_from(to_json(sent)).value();
     EXPECT_FALSE(read.is_late(read.turbines[0]));
     EXPECT_TRUE(read.is_late(read.turbines[2])) << offset;
+  }
+}
+
+TEST(AChangeForSeveralTurbines, StartsNoEarlierThanNamedAtAUnitThatIsALittleBehind) {
+  for (const std::int64_t behind : {10, 20, 60}) {
+    ScriptedArray array{3};
+    for (const TurbineId turbine : every_turbine(3)) {
+      const std::int64_t own = 400'000 - (turbine == 2 ? behind : 0);
+      array.for_unit(turbine, [own](auto& one) { one.offset_cycles = own; });
+    }
+    array.run(ScriptedArray::warm_up);
+    const Cycle named = array.view(0).cycle + 30;
+    array.gateway.submit({.turbines = {0, 1, 2}, .change = less_power, .start = named}, array.now);
+    array.run(1ms);
+    const Cycle start = array.replica(2, 0).requests.at(0).start;
+    EXPECT_GE(start, named - behind) << behind;
+    for (ReplicaIndex index = 0; index < 2; ++index) {
+      for (const TurbineId turbine : every_turbine(3))
+        array.answer({turbine, index}, Outcome::on_disk, Revision{5}, turbine == 2 ? start : named);
+    }
+    const Result result = array.gateway.take_finished().at(0).result;
+    EXPECT_EQ(result.is_late(result.turbines[2]), start != named) << behind;
   }
 }
 

@@ -568,15 +568,16 @@ void Gateway::choose_start(PendingSubmission& pending, LocalTime now) const {
 
 // To a unit that is far from the others the common cycle means nothing, so it is given the one of
 // its own that follows that moment. Two cycles cover its phase and the error in a guess of its
-// cycle. One that is a little behind may let the request expire before the start cycle.
+// cycle. So is one that is only a little behind, if it would let the request expire first.
 Cycle Gateway::start_at(const PendingSubmission& pending, const TurbineView& view, Cycle expiry,
                         LocalTime now) const {
   const Cycle own = view.cycle + view.cycle_lag;  // at most, so that no start is early
   const Cycle common = pending.result.start;
-  if (pending.start_due > now && std::abs(common - own) > far_apart_cycles) {
+  const bool is_in_reach = common <= std::max(own + lifetime_cycles, expiry);
+  if (pending.start_due > now && (!is_in_reach || std::abs(common - own) > far_apart_cycles)) {
     return own + ((pending.start_due - now) / cycles(1) + 2);
   }
-  return common <= std::max(own + lifetime_cycles, expiry) ? common : Cycle{};
+  return is_in_reach ? common : Cycle{};
 }
 
 // A stop is issued again after its deadline, with an expiry that would not count the hang.
@@ -647,7 +648,7 @@ void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
   subrequest.request = request_for(pending, subrequest, view);
   subrequest.request->start = start_at(pending, view, subrequest.expiry, now);
   subrequest.request->clock = witness_.clock(now);
-  subrequest.is_far_behind = pending.result.start > view.cycle + far_apart_cycles;
+  subrequest.is_far_behind = subrequest.request->start < pending.result.start;
   subrequest.request->known_stop = undoable_stops(pending, subrequest.position).saved;
   // A replica with a slow disk can still answer for as long as it keeps the receipt.
   const Cycle last_answer = subrequest.expiry + limits::receipt_kept_cycles;
