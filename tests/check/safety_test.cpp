@@ -337,6 +337,22 @@ TEST_F(P5, GivesAReplicaThatHasMissedALeapTwoCyclesToFallSilent) {
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 1);
 }
 
+TEST_F(P5, BlamesNoReplicaForALeapThatTheOnlyOtherSynchronizedOneHasJustMissed) {
+  const auto probe_after = [&](Duration delay) {
+    for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) {
+      const ArrayTime time{now().time_since_epoch() + (index == 1 ? 0h : 1h)};
+      add(index, delay, ClockProbe{time, ClockState::synchronized});
+    }
+  };
+  turbine_ahead = 1h;
+  sleep(360'000);
+  event(2, EventKind::synchronized);
+  probe_after(15ms);
+  probe_after(25ms);
+  idle();
+  EXPECT_EQ(report().tally(PromiseId::p5).broken, 2) << "both are blamed once that time is up";
+}
+
 // The turbine's clock jumps 180 ms ahead, and the next probes come 10 ms and 60 ms later.
 TEST_F(P5, CountsThatMomentInTrueTimeWhenATurbineSkipsCycles) {
   serve();

@@ -87,6 +87,13 @@ void check_clocks(const AnalyzedRun& run, Findings& findings) {
     const auto excuses = [&, at = instant](const Outage& one) { return is_too_soon(run, one, at); };
     if (clocks.size() < 2 || holds(blind, cycle) || std::ranges::any_of(run.outages, excuses))
       continue;
+    // Of only two, neither has a majority, so one that is left behind explains their distance.
+    const auto is_left_behind = [&, at = instant](const ProbedClock& one) {
+      return one.index != turbine_node_index && has_just_missed_a_leap(run, one, at);
+    };
+    if (clocks.size() == 2 && abs(clocks.front().time - clocks.back().time) > furthest &&
+        std::ranges::count_if(clocks, is_left_behind) == 1)
+      continue;
     for (const ProbedClock& own : clocks) {
       if (own.index == turbine_node_index) continue;
       const auto distant = std::ranges::count_if(
