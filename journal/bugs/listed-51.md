@@ -1,15 +1,15 @@
 # LISTED-51: No audit of 400 turbines has held P4
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** a review of the project's own record ([promise-check-runs](../promise-check-runs.md)). It rests on that record, and has not been reproduced since.
 
 **Showed:** Audit 220801 had 140 gaps of over two cycles with no stall to excuse them, 16 of them before any fault. The machine withheld 18% of its CPU. See also [SCALE-1](scale-1.md).
 
-**Cause:** Not traced. src/os/lane.cpp records no lateness.
+**Cause:** That of [SCALE-1](scale-1.md), which was traced in a later audit of the same size. The records of this one were not kept.
 
-**Fix:** None yet. To try: record it, and excuse a cycle only by an outside stall that overlaps it.
+**Fix:** That of SCALE-1. A lane now also tells each replica when its frames left, and the replica records a wait of over a slot. What a machine that withholds 18% of its CPU still costs is [NOISE-3](noise-3.md).
 
-**Test:** None yet. It needs 32 cores, and does not show at will.
+**Test:** `CorePlan.HostsThatShareAllOfAMachineDoNotAllFallBackToOneCore`, `ALane.TellsAReplicaWhenItSentTheFramesOfItsLastWake` and `LatenessMeter.ReportsAPunctualWakeWhoseFramesItsLaneSentLate`.
 
 **Cost:** none

@@ -108,7 +108,7 @@ TEST_F(AFullLane, MeasuresItsLoad) {
 TEST_F(AFullLane, WithFourFifthsOfItsCpuShedsOnlyItsHighestTurbinesAndLeavesTheKernelItsShare) {
   EXPECT_GE(run(2s, 250us), replicas_per_lane * 7 / 10);
   EXPECT_GT(lane.load().shed_units, 0);
-  EXPECT_LE(lane.load().busy_percent, 91);
+  EXPECT_LE(lane.load().busy_percent, 94);
 }
 
 TEST_F(AFullLane, ServesAllAgainWithinTwoCyclesOfAnOverload) {

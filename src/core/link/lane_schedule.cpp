@@ -111,13 +111,12 @@ LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now, Rank elsewhere) 
 }
 
 // Linux stops all real-time threads of a core for 50 ms once they have kept it busy for 950. So
-// lanes that stay behind leave the core idle for the end of each cycle's time, all at once. That is
-// twice what Linux asks, since the guardian and the last batches take part of it.
+// lanes that stay behind leave the core idle for the end of each cycle's time, all at once.
 std::size_t LaneSchedule::wakes_before_rest(LocalTime now) const {
   if (now - idle_until_ < 3 * timing_.cycle) return batch_size;
   const Duration left = next_multiple(now, timing_.cycle) - now;
   const auto fitting =
-      static_cast<std::size_t>(std::max(left - timing_.cycle / 10, 0ns) / per_wake_);
+      static_cast<std::size_t>(std::max(left - timing_.cycle / 16, 0ns) / per_wake_);
   return std::clamp<std::size_t>(fitting, left > timing_.cycle / 4 ? 1 : 0, batch_size);
 }
 
