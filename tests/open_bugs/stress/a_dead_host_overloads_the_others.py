@@ -10,7 +10,7 @@ from pathlib import Path
 from _site import CORES, NotSetUp, OwnCoresSite, new_site, run_case, wait_until
 from harness.bridged_site import CLONE_NEWNET, LIBC, checked
 
-SIZES = range(130, 260, 20)
+SIZES = range(140, 260, 10)
 
 
 def datagrams_sent(site: OwnCoresSite) -> int:
@@ -40,7 +40,7 @@ def case(control: bool) -> tuple[bool, str]:
             if not control:
                 site.kill(("host", 2))
             missed, sent = watch(site, 3)
-            print(f"{turbines} turbines missed {missed}, at {sent} datagrams a second for {calm[1]}")
+            print(f"{turbines} turbines missed {missed}; datagrams a second: {calm[1]}, {sent}")
             if missed > 5 * turbines:
                 return True, f"{turbines} turbines missed no cycle, and {missed} with a host dead"
     return False, "every site that fitted its hosts also fitted two of them"

@@ -1,4 +1,4 @@
-"""400 turbines in stations of 50, on hosts of one core, which cannot carry them. Linux by default
+"""290 turbines in stations of 50, on hosts of one core, which cannot carry them. Linux by default
 demands 5% of each core for threads that are not real-time. The control has 100 turbines.
 
 Needs: four cores to fill at real-time priority.
@@ -18,7 +18,7 @@ def real_time_cpu_s(processes: list[int]) -> float:
 
 
 def case(control: bool) -> tuple[bool, str]:
-    with new_site(100 if control else 400, station=50) as site:
+    with new_site(100 if control else 290, station=50) as site:
         site.start()
         os.sched_setaffinity(0, CORES[3:])
         time.sleep(20)
