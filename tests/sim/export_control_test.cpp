@@ -26,6 +26,7 @@ class LimitedFarm {
     bool reports = true;
     bool listens = true;
     bool samples = true;
+    bool decides = true;
     double gain = 1;  // of its power over what the law assumes
     double house_load_w = 0;
     Duration meter_lag{};  // of the power that the law and the gateway are shown
@@ -143,6 +144,7 @@ class LimitedFarm {
         .allowance = turbine.state.allowance};
     report.newest.export_order = turbine.state.setpoint_state.export_order;
     if (!turbine.samples) report.sample = {};
+    report.reintegrated = turbine.decides;
     view_.observe(NodeId::replica(id, 0), report, now());
   }
 
@@ -646,14 +648,14 @@ TEST(ExportControl, RampsOnAfterItsGatewayHasRestartedWhileThePlantWasOff) {
     farm.order(0.9, 5'000);
     farm.run(20s);
     for (auto& turbine : farm.turbines) {
-      turbine.samples = false;
+      turbine.samples = turbine.decides = false;
       turbine.setpoints().run = false;
     }
     farm.run(20s - still_off);
     farm.restart_gateway();
     farm.run(still_off);
     for (auto& turbine : farm.turbines) {
-      turbine.samples = true;
+      turbine.samples = turbine.decides = true;
       turbine.setpoints().run = true;
     }
     farm.run(20s);

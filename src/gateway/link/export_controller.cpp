@@ -656,7 +656,11 @@ ExportController::Ramp ExportController::present_ramp(const ArrayView& array, Tu
 std::int64_t ExportController::rise_left_w(const ArrayView& array, Turbines turbines,
                                            LocalTime now) const {
   const std::int64_t age_cycles = array.clocks(now, {}).cycle - tick_of(order_.ordinal);
-  if (age_cycles < 0 || !is_of_present_history(order_, turbines)) return 0;
+  // While the plant is off no unit decides, so what they last had must do.
+  const auto has_gone_on = [&](const TurbineView& turbine) {
+    return order_.given_in.contains(turbine.newest.generation_id);
+  };
+  if (age_cycles < 0 || std::ranges::none_of(turbines, has_gone_on)) return 0;
   const double risen_w = static_cast<double>(ramp_w_s(array)) * in_s(array.cycle_length()) *
                          static_cast<double>(age_cycles);
   const double left_w = std::min(
