@@ -8,8 +8,8 @@
 
 **Cause:** `ExportController::present_ramp` in src/gateway/link/export_controller.cpp takes the ramp as over at a gateway that has no `ramp_` and sees no allowance. `take_turn` lets gateway 0 act first, and its allowances make the other drop the ramp that it had kept under `awaits_plant_`.
 
-**Fix:** The lack of an allowance no longer ends a rise. Any gateway works out from the order's cycle and rate how far it has come, and goes on from there, or from the output if the turbines have gone further on their shares.
+**Fix:** The lack of an allowance ends a rise only once some turbine generates on its share. Until then any gateway works out from the order's cycle and rate how far it has come. A first attempt went on from the output even then, and so brought [NEW-352](new-352.md) back. A cold start of the whole farm still ends a ramp, which is the cost of [FARM-7](farm-7.md).
 
 **Test:** `ExportControl.RampsOnAfterItsGatewayHasRestartedWhileThePlantWasOff`.
 
-**Cost:** After every gateway was lost, a farm that the flow kept below its shares rises at the ramp's rate, and not at once.
+**Cost:** none

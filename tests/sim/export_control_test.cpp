@@ -144,7 +144,7 @@ class LimitedFarm {
         .allowance = turbine.state.allowance};
     report.newest.export_order = turbine.state.setpoint_state.export_order;
     if (!turbine.samples) report.sample = {};
-    report.reintegrated = turbine.decides;
+    if (!turbine.decides) report.decided = {};
     view_.observe(NodeId::replica(id, 0), report, now());
   }
 

@@ -613,9 +613,9 @@ std::int64_t ExportController::kept_ramp_w_s(const ArrayView& array) const {
 }
 
 // The gateway that acts keeps the ramp, and the others read it from the freshest allowance. A
-// turbine that has only the order's share is free to go to the limit, so with no allowance left a
-// falling ramp is over. So is any after a cold start, which may have taken the order from the
-// units.
+// turbine that has only the order's share is free to go to the limit, so with no allowance left the
+// ramp is over, but for a rise that no turbine has yet outrun. So it is after a cold start, which
+// may have taken the order from the units.
 ExportController::Ramp ExportController::present_ramp(const ArrayView& array, Turbines turbines,
                                                       LocalTime now) const {
   if (followed_ != order_.ordinal) return {0, now};  // the allowances tell of another limit's ramp
@@ -651,22 +651,22 @@ ExportController::Ramp ExportController::present_ramp(const ArrayView& array, Tu
       followed_since_};
 }
 
-// With no allowance to show it, a rise has come as far as the order's age allows, or as far as the
-// turbines have gone on their shares. A cold start may have changed the cycles that tell its age.
+// Until some turbine generates on its share, a rise has come only as far as the order's age allows.
+// A cold start may have changed the cycles that tell that age.
 std::int64_t ExportController::rise_left_w(const ArrayView& array, Turbines turbines,
                                            LocalTime now) const {
-  const std::int64_t age_cycles = array.clocks(now, {}).cycle - tick_of(order_.ordinal);
   // While the plant is off no unit decides, so what they last had must do.
   const auto has_gone_on = [&](const TurbineView& turbine) {
     return order_.given_in.contains(turbine.newest.generation_id);
   };
-  if (age_cycles < 0 || std::ranges::none_of(turbines, has_gone_on)) return 0;
+  const std::int64_t age_cycles = array.clocks(now, {}).cycle - tick_of(order_.ordinal);
+  if (age_cycles < 0 || std::ranges::none_of(turbines, has_gone_on) ||
+      std::ranges::count(turbines, TurbineState::generating, &TurbineView::state) > 0) {
+    return 0;
+  }
   const double risen_w = static_cast<double>(ramp_w_s(array)) * in_s(array.cycle_length()) *
                          static_cast<double>(age_cycles);
-  const double left_w = std::min(
-      static_cast<double>(end_w(array) - order_.from_w) - risen_w,
-      static_cast<double>(end_w(array)) - static_cast<double>(output_of(turbines)) / export_aim);
-  return std::llround(std::max(left_w, 0.0));
+  return std::llround(std::max(static_cast<double>(end_w(array) - order_.from_w) - risen_w, 0.0));
 }
 
 // The target never rises at a rate that is only a guess.
