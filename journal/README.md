@@ -101,6 +101,9 @@ injected fault, usually of `scenarios/calm.toml`.
 - [witness](witness.md): why gateways no longer restore locks
 - [format-13](format-13.md): what the fixes needed from a new format
 - [answers-from-later-reports](answers-from-later-reports.md): why a gateway waits before it says that there is nothing to do
+- [one-survivor](one-survivor.md): what a new run may rest on
+- [stalls-and-shedding](stalls-and-shedding.md): why short stalls grew, and what did not help
+- [power-surplus](power-surplus.md): a ceiling that holds as the meter reads it
 - [one-drained-host](one-drained-host.md): drains that units keep, in place of the gateways' notes
 - [credentials-and-clocks](credentials-and-clocks.md): the lifetime of a session under a wrong clock
 - [reaching-a-sound-gateway](reaching-a-sound-gateway.md): how each client goes on to another gateway

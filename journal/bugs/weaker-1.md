@@ -1,6 +1,6 @@
-# WEAKER-1: Seven promises are weaker than in 793f886a, and are neither restored nor accepted
+# WEAKER-1: Five promises are weaker than in 793f886a, and are neither restored nor accepted
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent comparison of the two releases' promises.
 
@@ -8,7 +8,7 @@
 
 **Cause:** Most came with the design of [the turbine's log](../sample-log.md).
 
-**Fix:** None yet. Restore each, or show a second reader that it was designed for safety or for the brief's promises.
+**Fix:** A second reader accepted two of the first seven rows, and half of a third, as designed for safety or for the brief. The rest are side effects of designs for load or availability, or need a new capability, and none is restored.
 
 **Test:** None yet. Each needs its own, once it is judged to be a bug.
 
