@@ -1,6 +1,6 @@
 # SURVIVOR-1: An added turbine on empty disks still starts in format 13, which ends the way back
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fix of [FORMAT-1](format-1.md).
 
@@ -8,6 +8,8 @@
 
 **Cause:** `BaseSearch::choose_format` in src/core/unit/base_search.cpp ignores what the gateways remember if the turbine was added by `tidal grow`. It takes `format_of_gateways` instead, which is the newest format that their build speaks. `tidal grow` makes sure that this is the array's, but only at the time of the growth.
 
-**Fix:** None yet.
+**Fix:** What the gateways remember comes first, for an added unit too.
 
-**Test:** `tests/open_bugs/moves/an_added_unit_on_empty_disks_raises_its_format.py`
+**Test:** `AUnitInTheOlderFormat.StaysInItOnEmptyDisksThoughAStageHasAddedIt`.
+
+**Cost:** none

@@ -1,6 +1,6 @@
 # SURVIVOR-2: The unit of a latched turbine leaps an hour ahead of the others when its hosts reboot
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fix of [UNIT-2](unit-2.md).
 
@@ -8,6 +8,8 @@
 
 **Cause:** `first_unused_cycle` in src/core/unit/base_search.cpp takes a turbine with no `accepted_cycle` for one that has just restarted. But a latched turbine accepts no command, however long it has run. Its `Preface::saved_by` names the run before this one, and the unit has saved this one, so its disk seems old. Neither `Preface::last_pair` nor the run that the sample shows is consulted.
 
-**Fix:** None yet.
+**Fix:** A turbine has kept the time if it shows its run, which it does from its first pair on, latched or not.
 
-**Test:** `tests/open_bugs/cluster/a_latched_turbines_unit_leaps_an_hour_ahead.py`
+**Test:** `AUnit.KeepsItsTimeIfItsReplicasRestartUnderATurbineThatIsLatchedSinceItsStart`.
+
+**Cost:** none

@@ -1,6 +1,6 @@
 # SURVIVOR-3: Cycles repeat on disks from an orderly stop, though the gateways remember them
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fix of [LISTED-13](listed-13.md).
 
@@ -8,6 +8,8 @@
 
 **Cause:** `first_unused_cycle` in src/core/unit/base_search.cpp returns early if the turbine's disk was written at the end of the unit's last run. But it takes that run from the replicas' disks, which are just as old, and so never looks at the gateways' `resumption`. `ColdStartTally::needs_gateways` does not wait for them either, since the turbine's disk is not empty.
 
-**Fix:** None yet.
+**Fix:** A gateway also names the last point of the unit's history that it has witnessed. Disks that lack it do not pass for current. A gateway that is away is part of [LISTED-13](listed-13.md).
 
-**Test:** `tests/open_bugs/cluster/cycles_repeat_on_copies_from_an_orderly_stop.py`
+**Test:** `AUnit.CommandsNoCycleAgainOnCopiesFromAnOrderlyStopThatAGatewayKnowsToBeOld`.
+
+**Cost:** none

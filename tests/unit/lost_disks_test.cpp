@@ -162,6 +162,7 @@ TEST_F(AUnit, CommandsNoCycleAgainThoughItsTurbineHasAnOldDiskOfItsGeneration) {
 }
 
 TEST_F(AUnit, KeepsTheTimeOfOtherUnitsIfAllOfItRestartsInGoodOrder) {
+  unit.rig().hold_for_locks();
   run(2s);
   const Cycle last = sample.cycle;
   restart_among_running_clocks(unit.rig().turbine_disk(true), last);
@@ -183,6 +184,35 @@ TEST_F(AUnit, CommandsNoCycleAgainIfOnlyAGatewayKeepsItsDisk) {
   run(8s);
   ASSERT_TRUE(is_commanded());
   EXPECT_GT(sample.cycle, last);
+}
+
+TEST_F(AUnit, CommandsNoCycleAgainOnCopiesFromAnOrderlyStopThatAGatewayKnowsToBeOld) {
+  unit.rig().hold_for_locks();
+  const std::array copies{unit.rig().disk(0), unit.rig().disk(1), unit.rig().disk(2)};
+  const TurbineDiskState turbine = unit.rig().turbine_disk(true);
+  Cycle last;
+  for (const Duration span : {20s, 8s}) {
+    last = sample.cycle;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+      unit.rig().disk(index) = copies.at(index);
+    restart_replicas(true);
+    unit.rig().restart_turbine(turbine);
+    run(span);
+  }
+  ASSERT_TRUE(is_commanded());
+  EXPECT_GT(sample.cycle, last);
+}
+
+TEST_F(AUnit, KeepsItsTimeIfItsReplicasRestartUnderATurbineThatIsLatchedSinceItsStart) {
+  unit.rig().hold_for_locks();
+  latch_a_stop();
+  unit.rig().restart_turbine(unit.rig().turbine_disk(true));
+  run(5s);
+  const Cycle last = sample.cycle;
+  restart_replicas(true);
+  run(5s);
+  EXPECT_GT(report.decided, last);
+  EXPECT_LT(sample.cycle, last + 1'000);
 }
 
 TEST_F(AUnit, DISABLED_CommandsNoCycleAgainThoughEveryDiskIsLost) {
@@ -215,6 +245,15 @@ TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksSinceAGatewayRemembersIt) {
   run(8s);
   unit.perform(Mute{gateway_node_index});
   run(3s);
+  ASSERT_TRUE(is_commanded());
+  EXPECT_EQ(report.configuration.format, oldest_format);
+}
+
+TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksThoughAStageHasAddedIt) {
+  unit.rig().count_as_added();
+  restart_replicas(false);
+  unit.perform(Restart{turbine_node_index, false});
+  run(8s);
   ASSERT_TRUE(is_commanded());
   EXPECT_EQ(report.configuration.format, oldest_format);
 }

@@ -179,7 +179,9 @@ std::optional<Backlog> SampleLog::next_backlog(Seat seat) {
 // ---- Receiving ----
 
 void SampleLog::hear(Seat seat, const Delivery& frame, const Vote& vote) {
-  if (frame.follows_gap || vote.has_lost_frames) lossy_cycles_ = cycles_to_remember_loss;
+  // Before the first sample clocks step, and frames then overtake each other.
+  const bool follows_loss = frame.follows_gap && frame_.sample.cycle != Cycle{};
+  if (follows_loss || vote.has_lost_frames) lossy_cycles_ = cycles_to_remember_loss;
   LogReader& reader = readers_[seat];
   if (vote.ballot && vote.cycle < frame_.sample.cycle)
     reader.tardy_cycles = cycles_to_remember_loss;

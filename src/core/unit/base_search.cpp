@@ -100,23 +100,26 @@ bool has_old_host_left(const Newcomer& newcomer, const Outlook& replica) {
   return replica.endpoint.saved_assignment_of(old) >= replica.assignment().since;
 }
 
-// Time has gone on unbroken if a replica has run on. And a turbine opens no cycle again if its disk
-// was written at the end of the unit's last run. Otherwise all four clocks may have taken their
-// time from a host that has long been away. Each resumption is renewed half its span before it is
+// Time has gone on unbroken if a replica has run on, or the turbine has had a pair since it
+// started. And a turbine opens no cycle again if its disk was written at the end of the unit's last
+// run, as far as any gateway knows. Otherwise all four clocks may have taken their time from an old
+// disk, or a host that has long been away. Each resumption is renewed half its span before it is
 // reached, so a time in that last half is safe.
 //
 // The leap is by whole spans, so that units which leap at different moments stay in step.
 Cycle first_unused_cycle(const ColdStartTally& tally, const Outlook& replica,
-                         const Follower& follower, Cycle remembered) {
+                         const Follower& follower, const Recollections& gateways) {
+  const ActuatorFeedback& turbine = replica.sample.feedback;
   const std::optional<Preface>& preface = follower.preface();
-  const bool is_disk_current =
-      preface ? tally.is_last_run(preface->saved_by) : replica.sample.feedback.durable != Version{};
-  if (tally.has_run_on() || is_disk_current || replica.sample.feedback.accepted_cycle != Cycle{})
+  const bool has_had_pair = turbine.run != RunId{};
+  const bool seems_current =
+      preface ? tally.is_last_run(preface->saved_by) : turbine.durable != Version{};
+  if (tally.has_run_on() || has_had_pair || (seems_current && !gateways.are_ahead_of(tally)))
     return {};
   const Timetable& timetable = replica.topology.timetable;
   const std::int64_t span = reserved_span / timetable.timing.cycle;
-  const std::int64_t ahead =
-      timetable.sanitized(std::max(tally.resumption(), remembered)) - replica.cycle;
+  const Cycle resumption = std::max(tally.resumption(), gateways.merged(replica).resumption);
+  const std::int64_t ahead = timetable.sanitized(resumption) - replica.cycle;
   return ahead > span / 2 ? replica.cycle + (ahead + span - 1) / span * span : Cycle{};
 }
 
@@ -288,10 +291,10 @@ BaseSearch::Detour BaseSearch::propose(const Outlook& replica, const Follower& f
   const Assignment& present = replica.assignment();
   if (moves_on(decided, replica) && replica.is_scheduled(decided.hosts))
     return {.assignment = decided};
-  const Cycle remembered = holds_for_locks_ ? recollections_.merged(replica).resumption : Cycle{};
   const Cycle cycle =
-      tally ? std::max(tally->latest(), first_unused_cycle(*tally, replica, follower, remembered))
-            : std::max(latest->cycle, present.since);
+      tally
+          ? std::max(tally->latest(), first_unused_cycle(*tally, replica, follower, recollections_))
+          : std::max(latest->cycle, present.since);
   if (cycle > replica.cycle + longest_wait_cycles) {
     return {.leap = Leap{replica.cycle, replica.topology.timetable.sanitized(cycle)}};
   }
@@ -411,15 +414,16 @@ std::optional<ColdStartTally> BaseSearch::tally_disks(const Outlook& replica) {
 }
 
 // The hosts of an added unit may have a newer build than the array, whose rollback that unit must
-// not end. So it waits for a gateway, and `tidal grow` sees to it that those have the array's
-// format.
+// not end. If no gateway knows the array's format, it goes by their build, which `tidal grow` has
+// checked.
 std::optional<Format> BaseSearch::choose_format(const Outlook& replica,
                                                 const ColdStartTally& tally) const {
-  const Format remembered = holds_for_locks_ ? recollections_.merged(replica).format : Format{0};
+  const Format remembered = recollections_.merged(replica).format;
   if (forced_ && (forced_->format != 0 || !tally.is_new_unit()))
     return tally.format(forced_->format);
   if (forced_) return tally.format(remembered != 0 ? remembered : newest_format);
-  if (!replica.topology.was_added || !tally.is_new_unit()) return tally.format(remembered);
+  if (remembered != 0 || !replica.topology.was_added || !tally.is_new_unit())
+    return tally.format(remembered);
   const Format of_array = format_of_gateways(replica);
   if (of_array == 0 && !replica.topology.gateways.empty()) return std::nullopt;
   return tally.format(of_array);

@@ -70,7 +70,7 @@ class BaseSearch {
   void on_leap(const Leap& leap);
   void on_sample(const SampleFrame& frame, RunId known) { latch_.on_sample(frame, known); }
   void on_recollection(GatewayIndex gateway, const Recollection& recollection) {
-    recollections_.add(gateway, recollection);
+    if (holds_for_locks_) recollections_.add(gateway, recollection);
   }
   void on_confirmation();
 

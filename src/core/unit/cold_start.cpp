@@ -37,6 +37,11 @@ bool ColdStartTally::has_run_on() const {
       disks_, [&](const Disk& disk) { return disk.has_decided && disk.id == best_.generation_id; });
 }
 
+bool ColdStartTally::lacks(HistoryPoint point) const {
+  if (point.generation == best_.generation_id) return point.top > best_.seal.top;
+  return has_forked_from(point, best_.generation_id, best_.ancestry);
+}
+
 ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
   if (disks() < replicas_per_unit) return ColdStartBlock::replica_missing;
   if (best_.version < durable) return ColdStartBlock::setpoints_lost;

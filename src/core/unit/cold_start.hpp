@@ -58,6 +58,7 @@ class ColdStartTally {
   [[nodiscard]] bool is_last_run(RunId run) const {
     return run != RunId{} && run == best_.turbine_run.id;
   }
+  [[nodiscard]] bool lacks(HistoryPoint point) const;
   [[nodiscard]] Cycle resumption() const { return resumption_; }  // the latest on any disk
 
   // Why the disks so far are not enough, if they are not.

@@ -10,6 +10,7 @@
 #include <array>
 #include <optional>
 
+#include "core/unit/cold_start.hpp"
 #include "core/unit/outlook.hpp"
 
 namespace tidal {
@@ -33,7 +34,14 @@ class Recollections {
     return sure == replica.topology.gateways.size() || waited_wakes_ == patience_wakes;
   }
 
-  // The highest of each value.
+  // Whether any gateway has witnessed something that these disks lack.
+  [[nodiscard]] bool are_ahead_of(const ColdStartTally& tally) const {
+    return std::ranges::any_of(heard_, [&](const std::optional<Recollection>& each) {
+      return each && tally.lacks(each->witnessed);
+    });
+  }
+
+  // The highest format and resumption.
   [[nodiscard]] Recollection merged(const Outlook& replica) const {
     Recollection all;
     for (const NodeId gateway : replica.topology.gateways) {

@@ -333,6 +333,7 @@ struct Recollection {
   bool is_loaded = false;  // from the gateway's disk; if not, it may yet know more
   Format format = 0;       // of the unit or else of the array, or zero if it has seen none
   Cycle resumption;        // a cycle that it has not seen the unit reach
+  HistoryPoint witnessed;  // the last that it saw on two disks
 };
 
 // `wanted.since` names the configuration that its sender saw. So like a DrainOrder it does nothing

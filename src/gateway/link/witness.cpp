@@ -428,7 +428,7 @@ void Witness::reserve_cycles(TurbineId turbine, Cycle reached, Duration cycle_le
 Recollection Witness::recollection(TurbineId turbine) const {
   const Unit& unit = of(turbine);
   const Format least = unit.entry.values.version != Version{} ? first_format : Format{0};
-  return {is_loaded_, std::max(unit.format, least), unit.resumption};
+  return {is_loaded_, std::max(unit.format, least), unit.resumption, unit.entry.taken_in};
 }
 
 void Witness::on_cause(TurbineId turbine, GatewayIndex gateway, Cycle since, StopCause cause) {
