@@ -105,12 +105,15 @@ class Fence:
             self._obey_pair(ballot._replace(epoch=epoch))
 
     def _obey_pair(self, command):
+        ends_outage = command.cycle - self.last_pair > LATE_WATCHDOG_CYCLES
         self.pair, self.last_pair, self.epoch = command, command.cycle, command.epoch
         if command.locks.changed >= self.locks.changed or not self.locks.holders:
             self.locks = command.locks
         self.is_told_to_stop = command.stop
         if self.run.finds_unproven(command.last_run, command.is_run_saved):
             self.stop.latch_unproven(command)
+        if ends_outage:
+            self.stop.outlast_restart(command)
         if self.run.is_admitted and self.stop.permits(command):
             self._accept(command, from_deputy=False)
 

@@ -57,6 +57,12 @@ class Stop:
         if not self.is_latched() or self.latch.recoverable or self.latch.since == command.released_stop:
             self._latch(Latch(command.cycle, UNPROVEN, False))
 
+    def outlast_restart(self, command):
+        """A restart from before an outage must not act after it, so the stop gets a new name."""
+        needs_restart = self.is_latched() and not self.latch.recoverable
+        if needs_restart and command.released_stop == self.latch.since:
+            self._latch(self.latch._replace(since=command.cycle))
+
     def permits(self, command):
         """Takes the first majority command of a cycle, which may release the stop."""
         if self.is_latched() and command.released_stop != self.latch.since:

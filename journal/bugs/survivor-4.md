@@ -1,6 +1,6 @@
 # SURVIVOR-4: A restart from before an outage starts the turbine after it, though a stop was given meanwhile
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fix of [UNIT-4](unit-4.md).
 
@@ -8,6 +8,8 @@
 
 **Cause:** The survivor has stepped the entry that holds the restart, which no pair has confirmed. `BaseSearch::start_warm` in src/core/unit/base_search.cpp makes that state the base, however old it is, and the first pair releases the latch. With deputies a restart also waits three cycles for its start, even once it is saved. Meanwhile the gateway (src/gateway/link/gateway.cpp) refuses a stop for a latched turbine without a majority, as if no restart could be pending.
 
-**Fix:** None yet.
+**Fix:** The turbine does not honour a restart that comes with its first pair after an outage of over 16 cycles, or after its own start. It gives the stop a new name, with the same cause. The plant must have been restarted with this build, as for [UNIT-4](unit-4.md).
 
-**Test:** `tests/open_bugs/cluster/a_survivor_brings_back_a_restart_after_a_refused_stop.py`
+**Test:** `AUnit.LeavesItsTurbineStoppedIfAnOutageHasHeldUpTheRestart`.
+
+**Cost:** Such a restart must be given again, and the stop is shown and recorded as a new one.

@@ -164,7 +164,19 @@ TEST_P(AtHorizon, KilledLeadersAndHostsCostNoCycleAndAreSoonBack) {
     EXPECT_EQ(figures.unserved, 0) << name;
     EXPECT_GT(figures.rejoins, 0) << name;
     EXPECT_LE(figures.rejoin_ms_p99, 100) << name;
-    EXPECT_LE(figures.setpoint_effect_ms_p99, 30) << name;
+    // An order is taken within 30 ms, and is in force exactly the horizon later.
+    EXPECT_LE(figures.setpoint_effect_ms_p99 - 10 * GetParam(), 30) << name;
+  }
+}
+
+TEST_P(AtHorizon, EveryOrderStartsExactlyTheHorizonAfterItsEntry) {
+  const auto run = play(R"({at_s = 1, do = "kill", target = "leader:all", for_ms = 200})",
+                        {.horizon_cycles = GetParam()});
+  const UnitEvidence& unit = run.evidence.units.at(0);
+  ASSERT_FALSE(unit.revisions.empty());
+  for (const RevisionAssigned& each : unit.revisions) {
+    EXPECT_EQ(each.start,
+              std::ranges::find(unit.steps, each.step, &Stepped::hash)->cycle + GetParam());
   }
 }
 

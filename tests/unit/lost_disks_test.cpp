@@ -273,6 +273,24 @@ TEST_F(AUnit, TakesARestartOnceOneOfTwoDeadReplicasIsBackHoweverLongThatTakes) {
   EXPECT_EQ(report.newest.setpoints.power_limit_w, 400'000);
 }
 
+// No stop or lock can be taken during the outage, so the operator has no way to take it back.
+TEST_F(AUnit, LeavesItsTurbineStoppedIfAnOutageHasHeldUpTheRestart) {
+  const Latch latch = latch_a_stop();
+  bool is_logged = false;
+  const auto until_logged = [&](Rig::Frame& frame) {
+    is_logged |= !frame.as<SampleFrame>().value_or(SampleFrame{}).poll.note.empty();
+    return !is_logged || frame.from.is_turbine() || frame.from.index == 2;
+  };
+  unit.perform(Change{.release_stop = latch.since});
+  run(10s, until_logged);
+  ASSERT_EQ(sample.feedback.latch, latch);
+  unit.perform(Restart{1});
+  run(3s);
+  EXPECT_EQ(sample.feedback.latch.cause, latch.cause);
+  order({.release_stop = sample.feedback.latch.since});
+  EXPECT_TRUE(is_commanded());
+}
+
 TEST_F(AUnit, DoesNotGoOnFromOneSurvivorThatHasMissedAPair) {
   const auto spares_two = [](Rig::Frame& frame) { return frame.to.index != 2; };
   unit.perform(Change{.power_limit_w = 111'000});

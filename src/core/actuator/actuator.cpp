@@ -1,5 +1,7 @@
 #include "core/actuator/actuator.hpp"
 
+#include <utility>
+
 #include "core/control/arithmetic.hpp"
 #include "core/sensors/rotor_physics.hpp"
 
@@ -85,7 +87,10 @@ void Actuator::obey_pair(OpenCycle& cycle, const CastBallot& last, Epoch epoch,
   const Command& command = last.ballot.command;
   cycle.count.pair = Pair{last.ballot.digest, epoch};
   cycle.count.command = command;
-  majority_cycle_ = cycle.cycle;
+  const Cycle last_pair = std::exchange(majority_cycle_, cycle.cycle);
+  const bool ends_outage = last_pair == Cycle{}
+                               ? !run_.is_admitted()
+                               : cycle.cycle - last_pair > limits::late_watchdog_cycles;
 
   // These are tracked even during a stop, because operators keep giving orders.
   raise_fence(epoch);
@@ -94,6 +99,8 @@ void Actuator::obey_pair(OpenCycle& cycle, const CastBallot& last, Epoch epoch,
   feedback_.unit_format = std::max(feedback_.unit_format, command.unit_format);
   is_told_to_stop_ = command.stop;
 
+  if (run_.finds_unproven(command)) stop_.latch_unproven(command, log);
+  if (ends_outage) stop_.outlast_restart(command, log);
   CommandRecord record = record_of(last, latch_verdict(command, log));
   record.epoch = epoch;
   record.replica = owner_of(epoch);
@@ -208,7 +215,6 @@ Verdict Actuator::fence_verdict(const Ballot& ballot, const CommandArrival& arri
 
 // For the cycle's first majority command. If that is accepted, any stop has been released.
 Verdict Actuator::latch_verdict(const Command& command, TurbineLogEntries& log) {
-  if (run_.finds_unproven(command)) stop_.latch_unproven(command, log);
   if (!run_.is_admitted()) return Verdict::unsaved_run;
   const Latch& latch = stop_.latch();
   if (awaits_recording_ && latch.needs_restart() && latch.since == command.released_stop) {

@@ -73,6 +73,11 @@ void SafeStopLatch::latch_unproven(const Command& command, TurbineLogEntries& lo
   set(command.cycle, {command.cycle, StopCause::unproven}, log);
 }
 
+void SafeStopLatch::outlast_restart(const Command& command, TurbineLogEntries& log) {
+  if (!latch_.needs_restart() || latch_.since != command.released_stop) return;
+  set(command.cycle, {command.cycle, latch_.cause, false, latch_.reason}, log);
+}
+
 Duration SafeStopLatch::cost_by(Cycle cycle) const {
   return reversal_cost + std::max(timing_.cycle * (cycle - latch_.since), lasted_);
 }

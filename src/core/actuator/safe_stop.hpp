@@ -52,6 +52,11 @@ class SafeStopLatch {
   // that is an old one which `command` would release, or it could be ridden through.
   void latch_unproven(const Command& command, TurbineLogEntries& log);
 
+  // For the first pair after an outage. A restart that it brings was ordered before that outage, in
+  // which the unit could take no stop or lock. So the stop gets a new name, and needs a new
+  // restart.
+  void outlast_restart(const Command& command, TurbineLogEntries& log);
+
   // Call one of these two in each cycle. `permits` returns whether the majority's command may be
   // obeyed, and if so releases any stop.
   bool permits(const Command& command, TurbineLogEntries& log);

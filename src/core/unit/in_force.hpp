@@ -45,8 +45,7 @@ inline bool is_hold_in_force(const GroundState& state) {
 }
 
 inline bool is_configuration_in_force(const GroundState& state) {
-  const std::uint8_t delay = state.setpoint_state.delay_cycles.value;
-  return delay == 0 || state.cycle >= state.configuration().since + delay;
+  return state.setpoint_state.delay_cycles.value == 0 || state.cycle >= state.configuration().since;
 }
 
 }  // namespace tidal

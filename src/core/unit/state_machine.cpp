@@ -227,8 +227,12 @@ void StateMachine::advance_move(const Note& note) {
 void StateMachine::configure(const Configuration& wanted) {
   Configuration& configuration = state_.setpoint_state.configuration;
   state_.setpoint_state.seal.has_switched_law |= wanted.law != configuration.law;
+  // A new law is dated by the cycle in which it starts, and any later change must come after that.
+  const std::uint8_t delay = state_.setpoint_state.delay_cycles.value;
+  Cycle since = state_.cycle + (wanted.law != configuration.law ? delay : 0);
+  if (delay > 0) since = std::max(since, configuration.since + 1);
   configuration = wanted;
-  configuration.since = state_.cycle;
+  configuration.since = since;
   count_change(state_.setpoint_state.seal);
   state_.is_rehearsed = {configuration.format == rehearsal_format};
 }

@@ -147,10 +147,16 @@ class CyclesWithout {
 };
 
 // Only a trip takes the place of a stop that is in force. But a restarted turbine may have found an
-// old stop on its disk, which has been released since, and then latches as unproven.
-bool is_still_stopped(const SampleRecord& last, const SampleRecord& next, bool is_new_plant) {
+// old stop on its disk, which has been released since, and then latches as unproven. And the first
+// pair after an outage may give the same stop a new name.
+bool is_still_stopped(const SampleRecord& last, const SampleRecord& next, bool is_new_plant,
+                      const CycleSet& paired) {
   if (next.latched_stop == last.latched_stop) return next.stop_cause == last.stop_cause;
   if (next.latched_stop < last.cycle) return false;
+  const bool ends_outage =
+      holds(paired, last.cycle) &&
+      !intersects(paired, through(last.cycle - limits::late_watchdog_cycles, last.cycle - 1));
+  if (ends_outage && next.stop_cause == last.stop_cause) return true;
   if (next.stop_cause == StopCause::unproven) return is_new_plant;
   return is_trip(next.stop_cause) && !is_trip(last.stop_cause);
 }
@@ -164,6 +170,7 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
   const CycleSet commanded = cycles_where(commands, is_accepted_control);
   const CycleSet relayed = cycles_where(
       commands, [&](const CommandRecord& command) { return run.votes.confirm(command); });
+  const CycleSet paired = cycles_where(commands, is_timely_majority);
   const CycleSet tripped = cycles_where(commands, [](const CommandRecord& command) {
     return is_accepted_control(command) && command.actuation.trip != Trip::none;
   });
@@ -189,7 +196,7 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
       of_commands.end();
       if (!holds(relayed, last.cycle)) of_majority.extend(last, findings);
     } else if (last.latched_stop != Cycle{}) {
-      findings.expect(is_still_stopped(last, next, is_new_plant), p6, next.cycle,
+      findings.expect(is_still_stopped(last, next, is_new_plant, paired), p6, next.cycle,
                       "the stop of cycle {} came loose", last.latched_stop.value);
     } else if (running) {
       of_commands.extend(last, findings);

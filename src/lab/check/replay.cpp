@@ -112,7 +112,7 @@ class LawReplay {
     const bool is_stopped =
         is_trip(sample.stop_cause) || (!input.setpoints.run && last_.torque_nm == 0);
     const bool waits = input.format >= 13 && !failed_ && sample.sensors.suspect != 0 && !is_stopped;
-    const bool is_early = delay_cycles_ > 0 && cycle_ < configuration_.since + delay_cycles_;
+    const bool is_early = delay_cycles_ > 0 && cycle_ < configuration_.since;
     if (configuration_.law == law_ || waits || is_early) return;
     if (!failed_) input.handover = last_;
     law_ = configuration_.law;

@@ -98,6 +98,11 @@ class StopTracker {
     if (!latch.is_set()) return release(cycle);
     const bool is_new = !in_force_ || latch.since != current().latch.since;
     if (!is_new && (!is_recoverable() || latch.recoverable)) return;
+    // A stop that only gets a new name had latched already; see `is_still_stopped`.
+    if (is_new && in_force_ && !is_recoverable() && !latch.recoverable &&
+        latch.cause == current().latch.cause) {
+      return begin(cycle, latch, end(cycle));
+    }
     if (is_new) {
       if (is_recoverable()) current().ended_by = RideThroughObstacle::trip;
       begin(cycle, latch, end(cycle));
