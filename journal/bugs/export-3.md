@@ -10,6 +10,6 @@
 
 **Fix:** It shows `unknown` until it has caught up, unless every unit has been vouched for.
 
-**Test:** `WholeGateways.DoNotShowALostExportLimitAsOffWhileTheyReadTheirLedgers`.
+**Test:** `WholeGateways.DoNotShowALostExportLimitAsOffWhileTheyReadTheirLedgers`. Also `ExportControl.DoesNotShowTheLimitAsOffWhileAUnitIsHeldAndItsOwnOrdersAreUnread`.
 
 **Cost:** none

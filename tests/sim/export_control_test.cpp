@@ -627,6 +627,24 @@ TEST(ExportControl, DoesNotCallALimitExceededWhileTheFarmShedsAfterAStep) {
   }
 }
 
+TEST(ExportControl, DoesNotShowTheLimitAsOffWhileAUnitIsHeldAndItsOwnOrdersAreUnread) {
+  const LocalTime now{10s};
+  Report report{.cycle = Cycle{1'000},
+                .role = Role::leading,
+                .synchronized = true,
+                .reintegrated = true,
+                .decided = Cycle{1'000},
+                .newest = {{Cycle{1}, Revision{1}}}};
+  report.configuration.format = newest_format;
+  report.seal.is_held = true;
+  gateway::ArrayView view{1, 10ms};
+  view.observe(NodeId::replica(0, 0), report, now);
+  gateway::ExportController controller{0};
+  EXPECT_EQ(controller.status(view, now).state, gateway::ExportState::off);
+  controller.set_has_read_orders(false);
+  EXPECT_EQ(controller.status(view, now).state, gateway::ExportState::unknown);
+}
+
 TEST(ExportControl, RampsOnAfterThePlantHasBeenOff) {
   LimitedFarm farm{4, SeaProfile::flood};
   farm.limit(0.2);

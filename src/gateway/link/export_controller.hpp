@@ -181,11 +181,11 @@ class ExportController {
   ExportOrder highest_;  // of any order that this gateway has seen or made
   LocalTime highest_since_ = LocalTime::min();
   bool has_order_ = false;
+  bool has_target_ = false;  // in the last round
   ExportOrder followed_;
   LimitOrder order_;  // that one, under the ledger's highest ordinal
   LocalTime followed_since_ = LocalTime::min();
   std::optional<std::int64_t> reached_w_;  // by the target at that time
-  bool has_target_ = false;                // in the last round
   LocalTime caught_up_at_ = LocalTime::min();
   OrderHistory history_;
   bool has_read_orders_ = true;
