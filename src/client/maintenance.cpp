@@ -9,6 +9,7 @@
 #include <set>
 
 #include "client/terminal.hpp"
+#include "gateway/http/messages.hpp"
 #include "os/clocks.hpp"
 
 namespace tidal::gateway {
@@ -25,6 +26,11 @@ Fleet fetch_fleet(Client& client) {
   auto fleet = fleet_from(body_of(client.get(hosts_path)));
   if (!fleet) throw InputError(not_a_gateway);
   return std::move(*fleet);
+}
+
+bool has_setbacks(const Reply& reply) {
+  const HttpStatus status{reply.status};
+  return status == HttpStatus::conflict || status == HttpStatus::gateway_timeout;
 }
 
 bool await_steady(Client& client, Duration timeout,

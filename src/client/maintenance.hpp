@@ -15,6 +15,10 @@ inline constexpr const char* not_a_gateway = "that is no Tidal gateway; check it
 // Throws as `body_of` does.
 Fleet fetch_fleet(Client& client);
 
+// Whether the reply to a reconfiguration says that not every unit is known to have reached its
+// goal.
+bool has_setbacks(const Reply& reply);
+
 // Waits until `condition` has held for so long that it cannot rest on stale reports. Returns false
 // after `timeout`. Gateways may fail to answer in the meantime.
 bool await_steady(Client& client, Duration timeout,

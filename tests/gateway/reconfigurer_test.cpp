@@ -1,6 +1,8 @@
 // Changing units that answer as a test tells them to. tests/sim has real ones.
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "gateway/link/array_view.hpp"
 #include "gateway/maintenance/answers.hpp"
 #include "gateway/scripted_array.hpp"
@@ -233,9 +235,52 @@ TEST_F(AReconfiguration, ReportsEachFailureInTheWordsOfItsGoal) {
   begin({{.turbine = 0, .law = Hash{7}}, {.turbine = 1, .law = Hash{7}}});
   const MaintenanceAnswer answer =
       answer_for(result_after(timeout + 100ms).value(), {"run the law", "a replica lacks it"});
-  EXPECT_EQ(answer.status, HttpStatus::conflict);
+  EXPECT_EQ(answer.status, HttpStatus::gateway_timeout) << "turbine 1 may have got its order";
   EXPECT_EQ(answer.detail, "0 of 2 turbines run the law; not turbine 0, as a replica lacks it");
   EXPECT_THAT(reconfiguration_page(answer.json), HasSubstr("turbine 1: its unit is not deciding"));
+}
+
+TEST_F(AReconfiguration, BlamesNoBuildForALawThatEveryReplicaHas) {
+  for_unit(0, [](Replica& each) { each.report.build.laws.push_back(Hash{7}); });
+  run(warm_up);
+  begin({{.law = Hash{7}}});
+  const MaintenanceAnswer answer =
+      answer_for(result_after(timeout + 100ms).value(), {"run the law", "a replica lacks it"});
+  EXPECT_EQ(answer.status, HttpStatus::conflict);
+  EXPECT_THAT(answer.detail, HasSubstr("did not take the order in time"));
+}
+
+TEST_F(AReconfiguration, BlamesNoNewHostForAMoveThatAPausedReplicaHeldUp) {
+  replica(0, 2).reports = false;
+  begin({move_of_seat_0});
+  run(2500ms);
+  replica(0, 2).reports = true;
+  EXPECT_NE(failure().kind, FailureKind::unreachable);
+}
+
+TEST_F(AReconfiguration, OfALawIsUnknownIfItsUnitHasDecidedOnItOrFallenSilent) {
+  begin({{.turbine = 0, .law = Hash{7}}, {.turbine = 1, .law = Hash{7}}});
+  run(100ms);
+  ScriptedArray::configure(0, asked(0));
+  for_unit(1, [](Replica& each) { each.reports = false; });
+  const MaintenanceAnswer answer = answer_for(result_after(2 * timeout).value(), {"run the law"});
+  EXPECT_EQ(answer.status, HttpStatus::gateway_timeout);
+  const nlohmann::json setbacks = nlohmann::json::parse(answer.json).at("setbacks");
+  for (const int each : {0, 1}) EXPECT_EQ(setbacks.at(each).value("outcome", ""), "unknown");
+}
+
+TEST_F(AReconfiguration, OfALawIsReachedThoughNoTwoReportsOfThatAreFreshAtOnce) {
+  begin({{.law = Hash{7}}});
+  run(100ms);
+  for_unit(0, [](Replica& each) { each.reports = false; });
+  configure(0, asked(0));
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) {
+    ASSERT_FALSE(result_after(500ms));
+    replica(0, index).reports = true;
+    run(200ms);
+    replica(0, index).reports = false;
+  }
+  EXPECT_THAT(result_after(timeout).value().reached, ElementsAre(0));
 }
 
 TEST_F(AReconfiguration, ToThePlanNamesOnlyReplicasThatAHostRunsOrShouldRun) {

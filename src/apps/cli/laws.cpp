@@ -64,8 +64,7 @@ std::set<TurbineId> turbines_to_watch(const std::vector<TurbineId>& chosen,
 std::optional<std::string> order_switch(gateway::Client& client, const gateway::LawSwitch& batch) {
   gateway::Reply reply = client.reconfigure(gateway::law_switch_path, to_json(batch));
   clear_progress();
-  if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::conflict)
-    return gateway::detail_of(reply.body);
+  if (has_setbacks(reply)) return gateway::detail_of(reply.body);
   fmt::print(stderr, "{}\n", gateway::detail_of(body_of(std::move(reply))));
   return std::nullopt;
 }

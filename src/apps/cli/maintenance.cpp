@@ -168,7 +168,7 @@ void add_drain_commands(CLI::App& app) {
 // Exits with 1 unless every unit reached its goal.
 void print_reconfiguration(const GatewayFlags& flags, gateway::Reply reply) {
   clear_progress();
-  const bool failed = gateway::HttpStatus{reply.status} == gateway::HttpStatus::conflict;
+  const bool failed = has_setbacks(reply);
   const std::string body = failed ? reply.body : body_of(std::move(reply));
   fmt::print("{}", flags.render(body, gateway::reconfiguration_page));
   fail_unless(!failed);

@@ -64,21 +64,75 @@ bool is_reached(const Goal& goal, const TurbineView& view) {
   return next_towards(goal, view) == now && std::ranges::count(view.configured, true) >= 2;
 }
 
-GoalFailure failure_of(const Goal& goal, const TurbineView& view) {
+// Over a slow path no report may ever be fresh. For a switch of law it will do that one was sent
+// after the task began. This counts those that are from deciding replicas, and that `fit`.
+int reports_for_switch(const ReconfigurationJob::UnitTask& task, const ArrayView& array, auto fit) {
+  if (!task.goal.law || task.goal.format || task.goal.hosts != Goal{}.hosts) return 0;
+  int count = 0;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& it = array.replica(task.goal.turbine, index);
+    count += it && it->sent >= task.began && it->report.reintegrated && is_deciding(it->report) &&
+             fit(*it);
+  }
+  return count;
+}
+
+bool has_taken_law(const ReconfigurationJob::UnitTask& task, const TurbineView& view,
+                   const ArrayView& array) {
+  const auto has_saved = [&](const ReceivedReport& it) {
+    return it.report.configuration_saved && it.report.configuration == view.configuration;
+  };
+  return task.goal.law == view.law && view.configuration.law == view.law &&
+         !awaits_witness(task.goal, view.seal) && reports_for_switch(task, array, has_saved) >= 2;
+}
+
+bool is_heard(const ReconfigurationJob::UnitTask& task, const TurbineView& view,
+              const ArrayView& array, LocalTime now) {
+  const auto came_lately = [&](const ReceivedReport& it) {
+    return now - it.arrived < array.cycle_length() * stale_cycles;
+  };
+  return view.reintegrated_replicas > 0 || reports_for_switch(task, array, came_lately) > 0;
+}
+
+bool is_lacked(const Configuration& next, const Configuration& current, TurbineId turbine,
+               const ArrayView& array) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& received = array.replica(turbine, index);
+    if (!received) continue;
+    const Build& build = received->report.build;
+    if (next.law != current.law ? std::ranges::count(build.laws, next.law) == 0
+                                : !build.formats.speaks(next.format))
+      return true;
+  }
+  return false;
+}
+
+// It names only a cause that the reports show.
+GoalFailure failure_of(const ReconfigurationJob::UnitTask& task, const TurbineView& view,
+                       const ArrayView& array) {
   using enum FailureKind;
+  const Goal& goal = task.goal;
+  if (task.has_ordered && (view.reintegrated_replicas == 0 || view.is_behind))
+    return {goal.turbine, unseen};
   if (view.reintegrated_replicas == 0) return {goal.turbine, no_answer};
   if (awaits_witness(goal, view.seal)) return {goal.turbine, held};
   const UnitHosts& hosts = view.configuration.assignment.hosts;
   const Configuration next = next_towards(goal, view);
   const std::optional<ReplicaIndex> moving = moved_replica(view.configuration, next);
+  if (next == view.configuration && (goal.law || goal.format)) return {goal.turbine, unconfirmed};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (index == moving) continue;
     if (moving && index == view.drain.replica) return {goal.turbine, drained, hosts[index]};
     if (!view.healthy[index]) return {goal.turbine, unhealthy, hosts[index]};
   }
-  if (!moving) return {goal.turbine, not_ready};
+  if (!moving) {
+    return {goal.turbine,
+            is_lacked(next, view.configuration, goal.turbine, array) ? not_ready : lapsed};
+  }
   const HostId target = next.assignment.hosts[*moving];
-  return {goal.turbine, view.drain.host == target ? drained : unreachable, target};
+  if (view.drain.host == target) return {goal.turbine, drained, target};
+  return task.was_hindered ? GoalFailure{goal.turbine, lapsed}
+                           : GoalFailure{goal.turbine, unreachable, target};
 }
 
 // The unit may have taken the law and another engineer have replaced it, with no report between.
@@ -98,14 +152,14 @@ bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result
   const TurbineId turbine = task.goal.turbine;
   const TurbineView view = array.turbine(turbine, now);
   const Configuration& current = view.configuration;
-  if (is_reached(task.goal, view)) {
+  if (is_reached(task.goal, view) || has_taken_law(task, view, array)) {
     result.reached.push_back(turbine);
     return true;
   }
   // Asking again would let two engineers' jobs switch the law back and forth forever.
   const bool has_law = task.goal.law == current.law;
-  const bool is_unseen = current.since > task.goal.seen_at.value_or(current.since);
-  if ((std::exchange(task.had_law, has_law) || is_unseen) && !has_law) {
+  const bool was_replaced = std::exchange(task.had_law, has_law) && !has_law;
+  if (was_replaced || (!has_law && current.since > task.goal.seen_at.value_or(current.since))) {
     result.failures.push_back({turbine, FailureKind::superseded});
     return true;
   }
@@ -117,12 +171,14 @@ bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result
   if (std::exchange(task.seen, current.since) < current.since) task.progress = now;
   const Duration waited = now - task.progress - task.goal.start_up;
   if (waited >= array.cycle_length() * timeout_cycles) {
-    result.failures.push_back(failure_of(task.goal, view));
+    result.failures.push_back(failure_of(task, view, array));
     return true;
   }
   if (waited >= array.cycle_length() * (timeout_cycles - lapse_cycles)) return false;
+  task.was_hindered = waited >= array.cycle_length() * lapse_cycles &&
+                      failure_of(task, view, array).kind != FailureKind::unreachable;
   const Configuration next = next_towards(task.goal, view);
-  if (view.reintegrated_replicas == 0 || next == current) return false;
+  if (!is_heard(task, view, array, now) || next == current) return false;
   if (awaits_witness(task.goal, view.seal)) return false;
   const std::optional<ReplicaIndex> moving = moved_replica(current, next);
   if (moving && view.drain.host == next.assignment.hosts[*moving]) return false;
@@ -132,6 +188,7 @@ bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result
     order.only_in_round = {view.seal.round};
   }
   if (next.law != current.law) task.law_ordered_against = current;
+  task.has_ordered = true;
   orders.emplace_back(turbine, order);
   return false;
 }
@@ -215,7 +272,7 @@ bool ReconfigurationJob::poll(const ArrayView& array, LocalTime now, Orders& ord
   };
   std::erase_if(tasks, is_finished);
   for (; !waiting.empty() && tasks.size() < units_at_once; waiting.pop_back()) {
-    UnitTask task{.goal = waiting.back(), .progress = now};
+    UnitTask task{.goal = waiting.back(), .began = now, .progress = now};
     if (result.failures.size() >= units_at_once) {
       result.untried.push_back(task.goal.turbine);
     } else if (!is_finished(task)) {

@@ -50,8 +50,13 @@ enum class FailureKind : std::uint8_t {
   unreachable,  // the replicas receive nothing from a candidate on `host`
   not_ready,    // a replica lacks the law or the format
   superseded,   // the unit had the law, and another engineer's order has replaced it
-  interrupted,  // its sender has left, or this gateway has hung or lost sight of the unit
+  lapsed,       // the unit took no order in time, though nothing shows why any more
   held,         // no gateway has vouched for the unit's disks, or one objects
+
+  // With these the goal may have been reached.
+  interrupted,  // its sender has left, or this gateway has hung or lost sight of the unit
+  unseen,       // an order was sent, and no current report shows what became of it
+  unconfirmed,  // the unit has decided on it, and was not seen to save and run it
   unwitnessed,  // the unit has the law, but no gateway has that on its disk
   last = unwitnessed,
 };
@@ -61,6 +66,8 @@ struct GoalFailure {
   TurbineId turbine = 0;
   FailureKind kind = FailureKind::no_answer;
   std::optional<HostId> host;
+
+  [[nodiscard]] bool is_unknown() const { return kind >= FailureKind::interrupted; }
 };
 
 struct ReconfigurationResult {
@@ -75,8 +82,11 @@ struct ReconfigurationJob {
 
   struct UnitTask {
     Goal goal;
+    LocalTime began;
     Cycle seen;          // the unit's Configuration::since at the last poll
     LocalTime progress;  // when that last changed
+    bool has_ordered = false;
+    bool was_hindered = false;  // by the unit's own replicas, late in the time for orders
     bool had_law = false;
     std::optional<Configuration> law_ordered_against;
     bool has_lost_sight = false;  // of the unit, since that order

@@ -76,7 +76,8 @@ std::string state_after_undrain(const DrainResult& result, bool holds_replicas) 
 
 constexpr std::string_view name_of(FailureKind kind) {
   return name_among(kind, "no_answer", "not_whole", "drained", "not_heard", "not_ready",
-                    "overtaken", "no_answer", "not_ready", "no_answer");
+                    "overtaken", "not_ready", "not_ready", "no_answer", "no_answer", "no_answer",
+                    "no_answer");
 }
 
 std::string explain(const GoalFailure& failure, const GoalWording& words, const SiteNames& names) {
@@ -94,6 +95,13 @@ std::string explain(const GoalFailure& failure, const GoalWording& words, const 
     case interrupted:
       return "this gateway hung, or lost its link or caller, before it knew the outcome; look "
              "again";
+    case lapsed:
+      return "its unit did not take the order in time; try again, or see its hosts' logs";
+    case unseen:
+      return "its unit is not deciding or not heard, and may have taken the order; look again";
+    case unconfirmed:
+      return "its unit has decided on that, but was not seen to save and run it; a bad reading "
+             "puts off a law, so look again";
     case held: return "it may have lost saved orders; give `tidal confirm-locks` first";
     case unwitnessed: return std::string{explain(Reason::unwitnessed)};
     case not_ready: break;
@@ -151,17 +159,21 @@ MaintenanceAnswer answer_for(const ReconfigurationResult& result, const GoalWord
   Json json{{"detail", answer.detail}};
   if (!result.failures.empty()) {
     const GoalFailure& first = result.failures.front();
-    answer.status = HttpStatus::conflict;
+    const bool is_unknown = std::ranges::any_of(result.failures, &GoalFailure::is_unknown);
+    answer.status = is_unknown ? HttpStatus::gateway_timeout : HttpStatus::conflict;
     answer.detail +=
-        fmt::format("; not turbine {}, as {}", first.turbine, explain(first, words, names));
+        fmt::format("; {} turbine {}, as {}", first.is_unknown() ? "unknown at" : "not",
+                    first.turbine, explain(first, words, names));
     json = problem(answer.status, answer.detail);
   }
   json.update(
       {{"reached", result.reached}, {"setbacks", Json::array()}, {"untried", result.untried}});
   for (const GoalFailure& failure : result.failures) {
-    Json& entry = json["setbacks"].emplace_back(Json{{"turbine", failure.turbine},
-                                                     {"reason", name_of(failure.kind)},
-                                                     {"detail", explain(failure, words, names)}});
+    Json& entry = json["setbacks"].emplace_back(
+        Json{{"turbine", failure.turbine},
+             {"outcome", failure.is_unknown() ? "unknown" : "refused"},
+             {"reason", name_of(failure.kind)},
+             {"detail", explain(failure, words, names)}});
     if (failure.host) entry["host"] = *failure.host;
   }
   answer.json = json.dump();
