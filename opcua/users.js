@@ -139,7 +139,12 @@ export class Users {
         this.#gateways.callAt(url, "/session", { method: "DELETE", token: await token });
       await Promise.all([...user.unsavedLogins].map(end));
     } else if (user) {
-      await this.#gateways.call("/session", { method: "DELETE", token: user.token });
+      const request = { method: "DELETE", token: user.token };
+      const { url, body } = await this.#gateways.call("/session", request);
+      // A gateway that is cut off cannot tell the others.
+      const others =
+        body.outcome === "saved" ? [] : this.#gateways.urls.filter((one) => one !== url);
+      await Promise.all(others.map((other) => this.#gateways.callAt(other, "/session", request)));
     }
   }
 }

@@ -331,6 +331,27 @@ it("logs in at a gateway that lacks an unsaved login, and only then, to get a st
   assert.equal(await stopAs({}), "BadUserAccessDenied");
 });
 
+it("tells the gateways whose login it passes on, and whether that client is known", async () => {
+  const { Users } = await import("../users.js");
+  const sent = [];
+  const call = async (_, { client, token }) => {
+    sent.push([client, token]);
+    return { status: 201, body: { outcome: "saved", known_client: "known" } };
+  };
+  const users = new Users({ call });
+  for (const remoteAddress of ["10.0.0.1", "10.0.0.2", "10.0.0.1"]) {
+    await users.logIn({ channel: { remoteAddress } }, "olga", "secret");
+  }
+  assert.deepEqual(sent.flat(), [
+    "10.0.0.1",
+    undefined,
+    "10.0.0.2",
+    undefined,
+    "10.0.0.1",
+    "known",
+  ]);
+});
+
 it("takes a login that one gateway refuses only from another that hears turbines", async () => {
   const { Users } = await import("../users.js");
   const logIn = async (unheard) => {

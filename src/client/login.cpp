@@ -37,12 +37,16 @@ Reply open_session(const Access& access, const std::string& name, const std::str
 }
 
 Reply close_session(const Access& session) {
+  const auto worth = [](const Reply& reply) {
+    const HttpStatus status{reply.status};
+    if (status != HttpStatus::ok) return status == HttpStatus::unauthorized ? 0 : 1;
+    return Json::parse(reply.body).value("outcome", "") == "saved" ? 3 : 2;
+  };
   Reply known = Client{session}.send("DELETE", "/api/v1/session");
-  if (HttpStatus{known.status} != HttpStatus::unauthorized) return known;
   for (const std::string& url : session.gateways) {
+    if (worth(known) == 3) break;
     Reply reply = Client{session.only(url)}.send("DELETE", "/api/v1/session");
-    if (HttpStatus{reply.status} == HttpStatus::ok) return reply;
-    if (HttpStatus{reply.status} != HttpStatus::unauthorized) known = std::move(reply);
+    if (worth(reply) > worth(known)) known = std::move(reply);
   }
   return known;
 }

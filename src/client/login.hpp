@@ -11,7 +11,8 @@ namespace tidal::gateway {
 // The token of `access` is the `known_client` of an earlier login, or empty.
 Reply open_session(const Access& access, const std::string& name, const std::string& password);
 
-// Ends it at a gateway that knows it. The reply is a 401 only if every gateway gives that.
+// A gateway that is cut off cannot tell the others, so each is asked until one has saved the end.
+// The reply is a 401 only if every gateway gives that.
 Reply close_session(const Access& session);
 
 }  // namespace tidal::gateway

@@ -1,6 +1,16 @@
 // Who is logged in, and with which role.
 import { batch, signal } from "@preact/signals";
-import { callAny, gateways, get, heardAt, moveTo, Problem, token, type Schema } from "./gateways";
+import {
+  callAny,
+  callAt,
+  gateways,
+  get,
+  heardAt,
+  moveTo,
+  Problem,
+  token,
+  type Schema,
+} from "./gateways";
 import { openSession } from "./login";
 
 export type Role = Schema<"AccountRole">;
@@ -40,8 +50,16 @@ export async function checkSession() {
   }
 }
 
+/** A gateway that is cut off cannot tell the others, so then each is told. */
+async function endSession() {
+  const call = { method: "DELETE", token: token.value ?? undefined } as const;
+  const { outcome } = await (await callAny("/session", call)).json();
+  if (outcome === "saved") return;
+  await Promise.allSettled(gateways.value.map((gateway) => callAt(gateway, "/session", call)));
+}
+
 export async function logOut() {
-  const why = await callAny("/session", { method: "DELETE" }).then(
+  const why = await endSession().then(
     () => "",
     () => "No gateway could be reached. This page has forgotten the session, which will expire.",
   );
