@@ -121,6 +121,7 @@ struct GatewayArgs {
   std::string certificate;  // a path; empty on loopback, where there is no TLS
   SiteNames names;
   std::string laws_folder;
+  Keyring keys;  // of its links to hosts, for site/idle_hosts.hpp
 };
 
 // The child's side: all that it inherited. Throws InputError if no supervisor started this process.

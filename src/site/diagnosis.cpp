@@ -63,7 +63,14 @@ Finding judge_ports(const Measurements& measured, const Schedule& schedule, cons
   return {"ports", "free, or in use by Tidal"};
 }
 
-Finding judge_peers(const std::vector<ProbeResult>& probe_results) {
+Finding judge_peers(const Measurements& measured) {
+  std::vector<ProbeResult> probe_results;
+  std::vector<ProbeResult> of_own_plants;
+  for (const ProbeResult& result : measured.probe_results) {
+    const bool is_own =
+        result.peer.kind == "plant" && measured.own_plants.contains(result.peer.number);
+    (is_own ? of_own_plants : probe_results).push_back(result);
+  }
   const std::string seen =
       fmt::format("{} of {} answer, with the same keys, schedule and kind of build",
                   std::ranges::count(probe_results, PeerStatus::agrees, &ProbeResult::status),
@@ -71,10 +78,17 @@ Finding judge_peers(const std::vector<ProbeResult>& probe_results) {
   const std::string mismatch = describe_mismatch(probe_results);
   if (!mismatch.empty()) return {"peers", seen, mismatch};
   const std::string silent = peers_with(PeerStatus::silent, probe_results);
-  return finding("peers", seen, silent.empty(),
-                 fmt::format("no answer from {}; run Tidal or its doctor there at the same time, "
-                             "and let UDP through",
-                             silent));
+  Finding found =
+      finding("peers", seen, silent.empty(),
+              fmt::format("no answer from {}; run Tidal or its doctor there at the same time, "
+                          "and let UDP through",
+                          silent));
+  if (of_own_plants.empty()) return found;
+  found.advice = fmt::format(
+      "the delay to {} is not measured, as turbines with a side of your own take no probes; a "
+      "doctor there would",
+      peers_with(PeerStatus::silent, of_own_plants));
+  return found;
 }
 
 // With a margin: on real networks, clocks often lost synchronization under the smallest bound that
@@ -271,7 +285,7 @@ Diagnosis diagnose(const Measurements& measured, const Schedule& schedule, const
 
   Diagnosis diagnosis{{{"files", "the config is sound, and the keyring has every link"},
                        judge_ports(measured, schedule, share),
-                       judge_peers(measured.probe_results)}};
+                       judge_peers(measured)}};
   const auto add = [&](Finding next) { diagnosis.findings.push_back(std::move(next)); };
   if (schedule.config.networks() > 1) add(judge_networks(measured.probe_results));
   add(judge_kernel(measured.unfit_settings));

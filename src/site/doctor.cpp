@@ -16,6 +16,7 @@
 #include "os/clocks.hpp"
 #include "os/realtime.hpp"
 #include "os/sockets.hpp"
+#include "record/record_reader.hpp"
 #include "site/idle_hosts.hpp"
 #include "site/kernel_settings.hpp"
 #include "site/keys.hpp"
@@ -138,6 +139,43 @@ Share share_opened_by(const std::filesystem::path& file, const Schedule& schedul
                    " opens no link of this config; copy this machine's from the site's folder");
 }
 
+// A replica steps only on its turbine's samples.
+std::set<TurbineId> turbines_heard_since(TrueTime start, const fs::path& data) {
+  std::set<TurbineId> heard;
+  const auto take = [&, end = os::true_now()](const Entry& entry) {
+    if (std::holds_alternative<Stepped>(entry.record) && start <= entry.at && entry.at <= end) {
+      heard.insert(entry.node.unit);
+    }
+  };
+  read_latest_records(data, take, nullptr);
+  return heard;
+}
+
+// A turbine's side of one's own need not answer probes, and only a real plant is sure to have
+// Tidal's. So another plant's silence is a fault only if a replica here lacks its turbine there.
+std::set<std::uint16_t> own_plants_among(const std::vector<ProbeResult>& results,
+                                         const SiteConfig& site, const Schedule& schedule,
+                                         const Share& share, TrueTime start) {
+  std::vector<ArrayPart> silent;
+  for (const ProbeResult& result : results) {
+    if (result.status == PeerStatus::silent && result.peer.kind == "plant" &&
+        !site.is_real.at(result.peer.number)) {
+      silent.push_back(result.peer);
+    }
+  }
+  if (silent.empty()) return {};
+  const std::set<TurbineId> heard = turbines_heard_since(start, site.files.data);
+  for (const NodeId node : share.nodes(schedule)) {
+    if (!node.is_replica() || heard.contains(node.unit)) continue;
+    std::erase_if(silent, [&](const ArrayPart& plant) {
+      return std::ranges::count(plant.nodes, NodeId::turbine(node.unit), &Instance::node) > 0;
+    });
+  }
+  std::set<std::uint16_t> plants;
+  for (const ArrayPart& plant : silent) plants.insert(plant.number);
+  return plants;
+}
+
 }  // namespace
 
 Percentiles Percentiles::of(Samples samples) {
@@ -193,7 +231,9 @@ Diagnosis examine(const std::filesystem::path& config, Duration span,
   };
   // In the background, because the doctors on all machines must probe each other at the same time.
   auto before = std::async(std::launch::async, counters);
+  const TrueTime start = os::true_now();
   Measurements measured = measure_machine(schedule, share, keyring, site.files.data, span);
+  measured.own_plants = own_plants_among(measured.probe_results, site, schedule, share, start);
   measured.certificate_left = certificate_left;
   measured.array_before = before.get();
   if (measured.array_before) measured.array_after = counters();

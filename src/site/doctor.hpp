@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,7 @@ struct Measurements {
   Percentiles lateness;    // of a sleeping thread on each core
   Percentiles disk_sync;
   std::vector<ProbeResult> probe_results;
+  std::set<std::uint16_t> own_plants;  // silent, and taken to run turbines' sides of the site's own
   std::optional<std::chrono::days> certificate_left;  // of a gateway that has one
   std::vector<Address> taken_ports;                   // by something other than Tidal
   // From a gateway on this machine, at the start and at the end of the measurement.

@@ -15,7 +15,7 @@ Share idle_hosts_of(const Schedule& schedule) {
   return idle;
 }
 
-void IdleHostProber::follow(const Schedule& schedule, TrueTime now) {
+void IdleHostProber::follow(const Schedule& schedule, const Keyring& keys, TrueTime now) {
   const std::map<HostId, ProbedHost> before = std::exchange(hosts_, {});
   for (const ArrayPart& part : parts_of(schedule, idle_hosts_of(schedule))) {
     if (lacks_probe_port(part, schedule)) continue;
@@ -25,6 +25,8 @@ void IdleHostProber::follow(const Schedule& schedule, TrueTime now) {
         known != before.end() && std::ranges::equal(known->second.addresses, addresses)
             ? known->second
             : ProbedHost{addresses, os::random_bits(), now};
+    const auto link = std::ranges::find(keys.links, probed_end_of(part.number), &LinkKeys::peer);
+    hosts_[part.number].link = link == keys.links.end() ? std::nullopt : std::optional{*link};
   }
   if (hosts_.empty()) sockets_.clear();
 }
@@ -43,10 +45,13 @@ void IdleHostProber::poll(os::Inbox& inbox, TrueTime now) {
   for (const auto& [number, host] : hosts_) {
     for (std::size_t network = 0; network < std::min(own_.size(), host.addresses.size());
          ++network) {
+      const LinkKeys link = host.link.value_or(LinkKeys{});
       const ProbeRequest request{.nonce = Nonce{host.nonce},
+                                 .from = link.self,
+                                 .to = link.peer,
                                  .reply_to = sockets_[network].address()};
       sockets_[network].send(host.addresses[network],
-                             Encoded{Signed<ProbeRequest>{request}}.bytes());
+                             Encoded{Signed<ProbeRequest>::with(link, request)}.bytes());
     }
   }
 }
@@ -55,7 +60,10 @@ void IdleHostProber::receive(const os::ReceivedDatagram& arrival) {
   const auto reply = decode<Signed<ProbeReply>>(arrival.bytes);
   if (!reply || reply->body.kind == ProbeKind::request) return;
   for (auto& [number, host] : hosts_) {
-    if (reply->body.nonce == Nonce{host.nonce}) host.answered = arrival.at;
+    if (reply->body.nonce != Nonce{host.nonce}) continue;
+    if (host.link && !reply->is_signed_with(*host.link)) continue;
+    host.answered = arrival.at;
+    host.nonce = os::random_bits();
   }
 }
 

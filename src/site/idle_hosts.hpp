@@ -1,13 +1,15 @@
-// An active host to which the plan gives no replica has no link, and so no key with which to send a
-// heartbeat. But it answers a peer probe from any machine of the site, if only to say that it lacks
-// the link. So a gateway probes such hosts, to know whether they run.
+// An active host to which the plan gives no replica runs no node, and so sends no heartbeat. But it
+// answers a peer probe, so a gateway probes such hosts to know whether they run.
 //
-// That answer is not signed. It must echo a random nonce, and decides nothing for any turbine.
+// For that, every active host shares a key with each gateway, whatever the plan gives it. A keyring
+// that the last release wrote lacks it, and a gateway with one of those takes an unsigned answer.
+// Either must echo a nonce that is new with each answer.
 #pragma once
 
 #include <map>
 #include <optional>
 
+#include "core/wire/keys.hpp"
 #include "os/sockets.hpp"
 #include "site/machines.hpp"
 
@@ -16,12 +18,16 @@ namespace tidal {
 // The active hosts to which the plan gives no replica.
 Share idle_hosts_of(const Schedule& schedule);
 
+// The host's end of that key's link.
+constexpr Instance probed_end_of(HostId host) { return {NodeId::monitor(host)}; }
+
 class IdleHostProber {
  public:
   // `own` are the gateway's addresses. A host counts as running for `lifetime` after each answer.
   IdleHostProber(const NetworkAddresses& own, Duration lifetime) : own_(own), lifetime_(lifetime) {}
 
-  void follow(const Schedule& schedule, TrueTime now);
+  // `keys` are the gateway's own.
+  void follow(const Schedule& schedule, const Keyring& keys, TrueTime now);
 
   // Never blocks. Call it many times in a `lifetime`.
   void poll(os::Inbox& inbox, TrueTime now);
@@ -35,6 +41,7 @@ class IdleHostProber {
     std::uint64_t nonce = 0;
     TrueTime since;
     std::optional<TrueTime> answered;
+    std::optional<LinkKeys> link;
   };
 
   void receive(const os::ReceivedDatagram& arrival);

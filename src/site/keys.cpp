@@ -19,6 +19,7 @@
 #include "core/schedule/array_config.hpp"
 #include "os/pack.hpp"
 #include "os/system.hpp"
+#include "site/idle_hosts.hpp"
 #include "site/secrets.hpp"
 
 namespace tidal {
@@ -67,6 +68,14 @@ T read_file(const fs::path& file, const KeyFileKind& kind) {
 
 bool accepts(const LinkKeys& receiver, const LinkKeys& sender) {
   return sender.key == receiver.key || sender.key == receiver.alternate_key;
+}
+
+// See idle_hosts.hpp.
+LinkKey probe_key(HostId host, std::uint16_t gateway, const SiteKey& site_key) {
+  LinkKey key;
+  crypto_kdf_derive_from_key(key.data(), key.size(), std::uint64_t{host} << 16U | gateway,
+                             "tidaprob", site_key.data());
+  return key;
 }
 
 constexpr int authority_days = 20 * 365;
@@ -185,7 +194,20 @@ Keyring SiteKeys::keyring_for(std::span<const Instance> instances, const Schedul
 }
 
 Keyring SiteKeys::keyring_for(const Share& share, const Schedule& schedule) const {
-  return keyring_for(share.instances(schedule), schedule);
+  Keyring keyring = keyring_for(share.instances(schedule), schedule);
+  for (const HostId host : schedule.config.hosts_that_are(HostRole::active)) {
+    for (std::uint16_t gateway = 0; gateway < schedule.config.gateways.size(); ++gateway) {
+      LinkKeys link{{NodeId::gateway(gateway)}, probed_end_of(host), probe_key(host, gateway, key)};
+      if (rotation != Rotation::none) link.alternate_key = probe_key(host, gateway, alternate_key);
+      if (std::ranges::count(share.gateways, gateway) > 0) keyring.links.push_back(link);
+      std::swap(link.self, link.peer);
+      if (std::ranges::count(share.hosts, host) > 0) keyring.links.push_back(link);
+    }
+  }
+  std::ranges::sort(keyring.links, {}, [](const LinkKeys& it) {
+    return std::pair{it.self, it.peer};
+  });
+  return keyring;
 }
 
 void write_keyring(const fs::path& file, const Keyring& keyring) {

@@ -5,7 +5,7 @@
 // Every host, plant and gateway answers probes on the UDP port just below its first. A request is
 // signed with the key of some link between the two machines, so the probe needs no keys of its own.
 // The set of links depends on the plan, so a prober tries its links in turn until it finds one that
-// the peer has too. A host with no link at all is probed as in idle_hosts.hpp.
+// the peer has too. A host with no replica is probed as in idle_hosts.hpp.
 #pragma once
 
 #include <cstdlib>

@@ -154,6 +154,7 @@ TEST_F(Init, AHostGetsOnlyTheConfigAndTheKeysOfItsOwnLinks) {
   const Schedule schedule = plan(read_config(site_ / "array.toml").array);
   for (const LinkKeys& link :
        read_keyring(machine("10.1.0.2") / "keyring", {.hosts = {1}}, schedule).links) {
+    if (link.self == probed_end_of(1) && link.peer.node.is_gateway()) continue;
     ASSERT_TRUE(link.self.node.is_replica());
     EXPECT_EQ(schedule.units[link.self.node.unit].replicas[link.self.node.index].host, 1);
   }

@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from harness.launcher import GATEWAYS, LONG_WAIT_S, ROOT, Site, send_signal, wait_until
+from harness.launcher import GATEWAYS, LONG_WAIT_S, ROOT, Site, paused, send_signal, wait_until
 
 EXAMPLE = ROOT / "examples/turbine"
 ALTERED = f"""
@@ -127,6 +127,17 @@ def it_is_commanded(site):
     site.start_turbine()
     site.wait_for_commands(0, count=20)
     site.wait_for_status(condition="commanded", whole_replicas=3, flow_mm_s=2500)
+
+
+def the_doctor_misses_it_only_if_its_unit_does(site):
+    def peers():
+        config = site.home(site.hosts[0]) / "array.toml"
+        words = [site.tidal, "doctor", "--config", config, "--for", "2s", "--json"]
+        return json.loads(subprocess.run(words, capture_output=True).stdout)["findings"]["peers"]
+
+    site.wait_for("a doctor that misses no peer", lambda: "remedy" not in peers())
+    with paused([site.turbine.pid]):
+        site.wait_for("a doctor that misses it", lambda: "plant 0" in peers().get("remedy", ""))
 
 
 def a_setpoint_reaches_it(site):
@@ -325,6 +336,7 @@ STEPS = {
         it_remembers_the_move_across_a_restart,
         it_follows_the_replica_back,
     ],
+    "doctor": [the_doctor_misses_it_only_if_its_unit_does],
 }
 
 

@@ -338,7 +338,9 @@ class LiveConfig {
 
   // Or the gateways would take them for lost.
   void answer_for_idle_hosts() {
-    responder_.emplace(schedule_, idle_hosts_of(schedule_), Keyring{});
+    const Share idle = idle_hosts_of(schedule_);
+    const auto keys = SiteKeys::read_or_generate(folder_ / site_key_file_name);
+    responder_.emplace(schedule_, idle, keys.keyring_for(idle, schedule_));
   }
 
   fs::path folder_;

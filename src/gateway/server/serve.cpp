@@ -77,7 +77,7 @@ class GatewayServer : public EventLoop {
     server_.tell_of_too_large(
         [this](const HttpRequest& request) { api_.handle(request, [](const HttpResponse&) {}); });
     serve_modbus(args.schedule.config.gateways.at(args.index).modbus);
-    probe_idle_hosts(args.schedule);
+    probe_idle_hosts(args);
   }
 
   // An exception that gets here comes from a library's handler for one connection, which ends with
@@ -141,12 +141,12 @@ class GatewayServer : public EventLoop {
   }
 
   // A drill's hosts answer no probes.
-  void probe_idle_hosts(const Schedule& schedule) {
-    if (context_.lab() == nullptr) prober_.follow(schedule, os::true_now());
+  void probe_idle_hosts(const os::GatewayArgs& args) {
+    if (context_.lab() == nullptr) prober_.follow(args.schedule, args.keys, os::true_now());
   }
 
   void follow(os::GatewayArgs args) {
-    probe_idle_hosts(args.schedule);
+    probe_idle_hosts(args);
     port_.links().relink(self_, args.peers);
     gateway_.relink(gateway_node_config_of(args.index, args.schedule, std::move(args.peers),
                                            os::installed_laws()));

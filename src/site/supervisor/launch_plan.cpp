@@ -317,11 +317,16 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
   } else if (is_lanes(self)) {
     os::pack(lanes_args(spec, launch, resources_of), bytes);
   } else if (self.node.is_gateway()) {
-    os::pack(os::GatewayArgs{self.node.unit, launch.schedule,
-                             peers_of(self, launch.schedule, launch.keyring), launch.token,
-                             resources_of(self).records, spec.data_folder,
-                             certificate_of(self.node.unit, launch), launch.names, launch.laws},
-             bytes);
+    Keyring keys;
+    std::ranges::copy_if(
+        launch.keyring.links, std::back_inserter(keys.links),
+        [&](const LinkKeys& link) { return link.self == self && link.peer.node.is_monitor(); });
+    os::pack(
+        os::GatewayArgs{self.node.unit, launch.schedule,
+                        peers_of(self, launch.schedule, launch.keyring), launch.token,
+                        resources_of(self).records, spec.data_folder,
+                        certificate_of(self.node.unit, launch), launch.names, launch.laws, keys},
+        bytes);
   } else {
     os::PlantArgs args{{},
                        spec.data_folder,

@@ -382,27 +382,40 @@ TEST(PeerProbe, TellsOtherKeysFromAnotherPlanAndTakesOneThatIsAStepAway) {
 class SiteWithAnIdleHost : public Site {
  protected:
   SiteWithAnIdleHost() : Site(loopback_config(1, 4, 0, 1)) {}
+
+  void start_the_rest() {
+    for (HostId index = 0; index < 4; ++index) {
+      if (index != idle_) machines_.emplace_back(host(index));
+    }
+    machines_.emplace_back(run(folder_of(config_.gateways[0].ports), "--gateway", 0));
+    machines_.emplace_back(run(folder_of(config_.plants[0].ports), "--plant", 0));
+  }
+
+  bool becomes(const char* state) {
+    return eventually([&] {
+      const std::string cluster = gateway::Client{access()}.get("/api/v1/cluster").body;
+      return nlohmann::json::parse(cluster).at("hosts").at(idle_).at("state") == state;
+    });
+  }
+
+  const HostId idle_ = idle_hosts_of(plan(config_)).hosts.at(0);
 };
 
 TEST_F(SiteWithAnIdleHost, TheGatewaySeesItStopAndComeBack) {
-  const HostId idle = idle_hosts_of(plan(config_)).hosts.at(0);
-  for (HostId index = 0; index < 4; ++index) {
-    if (index != idle) machines_.emplace_back(host(index));
-  }
-  machines_.emplace_back(run(folder_of(config_.gateways[0].ports), "--gateway", 0));
-  machines_.emplace_back(run(folder_of(config_.plants[0].ports), "--plant", 0));
+  start_the_rest();
   ASSERT_TRUE(becomes_healthy(access()));
-  const auto becomes = [&](const char* state) {
-    return eventually([&] {
-      const std::string cluster = gateway::Client{access()}.get("/api/v1/cluster").body;
-      return nlohmann::json::parse(cluster).at("hosts").at(idle).at("state") == state;
-    });
-  };
   for (int start = 0; start < 2; ++start) {
     ASSERT_TRUE(becomes("lost"));
-    const RunningTidal running{host(idle)};
+    const RunningTidal running{host(idle_)};
     ASSERT_TRUE(becomes("up"));
   }
+}
+
+TEST_F(SiteWithAnIdleHost, AnAnswerWithoutItsKeyDoesNotShowThatItRuns) {
+  const ProbeResponder impostor{plan(config_), {.hosts = {idle_}}, Keyring{}};
+  start_the_rest();
+  ASSERT_TRUE(becomes_healthy(access()));
+  EXPECT_TRUE(becomes("lost"));
 }
 
 class SiteWithASpare : public Site {
