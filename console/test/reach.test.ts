@@ -35,6 +35,18 @@ describe("an operator who must stop a turbine", () => {
     await liveFrom(page, array.gateways[1]!);
   });
 
+  it("logs in again though strangers behind its proxy have used up the tries", async () => {
+    const page = await loggedInPage("erin", "array");
+    await button(page, "Log out").click();
+    for (const gateway of array.gateways) {
+      const body = JSON.stringify({ name: "erin", password: "a guess" });
+      const guess = () => fetch(`${gateway}/api/v1/session`, { method: "POST", body });
+      await eventually("the limit", async () => (await guess()).status === 429);
+    }
+    await logIn(page, "erin");
+    await page.getByText("Live from").waitFor();
+  });
+
   it("limits the export though the gateway in use hangs, and sees that it is pending", async () => {
     const page = await loggedInPage("olga", "array", withoutLongTimeouts);
     await page.route(`${array.gateways[1]}/api/v1/export-limit?*`, async (route) => {

@@ -223,7 +223,8 @@ describe("an operator at a named array", () => {
     const page = await loggedInPage("erin", "turbine/5");
     const dialog = page.getByRole("dialog");
     const refusal = { status: 400, json: { detail: "turbine 5 needs another reason" } };
-    await page.route("**/lock?*", (route) => route.fulfill(refusal), { times: 1 });
+    const atEveryGateway = { times: array.gateways.length };
+    await page.route("**/lock?*", (route) => route.fulfill(refusal), atEveryGateway);
     await button(page, "Lock").click();
     await dialog.getByLabel("Reason").fill("Ölwechsel");
     await page.keyboard.press("Enter");
@@ -239,6 +240,21 @@ describe("an operator at a named array", () => {
     await button(dialog, "Make").click();
     await dialog.getByRole("alert").waitFor();
     assert.equal(await dialog.getByLabel("Name").inputValue(), "olga");
+  });
+
+  it("reads that a turbine in a safe stop is off too, as well as its name", async () => {
+    await array.call("/setpoints", { turbines: [4], run: false });
+    const fault = { fault: "lose_two_replicas", turbine: 4, for_ms: 900 };
+    await eventually("the fault", async () => (await array.call("/demo/faults", fault)).fault);
+    const page = await loggedInPage("erin", "array");
+    const stopped = page.getByRole("gridcell").filter({ hasText: "Safe stop" });
+    const colourOf = (text: string) =>
+      stopped.getByText(text, { exact: true }).evaluate((one) => getComputedStyle(one).color);
+    assert.equal(await colourOf("off"), await colourOf("A05"));
+    await eventually("the restart", async () => {
+      const { results } = await array.call("/restart", { turbines: [4] });
+      return results?.[0].outcome === "saved";
+    });
   });
 
   it("can read every tab and text, from a phone to a desktop", async () => {
