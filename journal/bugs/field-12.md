@@ -10,8 +10,13 @@
 
 **Fix:** A store is never written over one on a disk that was mounted after the process began. `tidal host` sees such a disk within 250 ms, stops its processes, says why, and exits with 2. It does not restart by itself, since its replicas would join any that still run on empty folders.
 
-What remains: an engineer who starts such a host again while the other two of a unit still run without their disks, against that message, has its limits replaced. To a unit that is a disk which returns after a total loss. To refuse an empty data folder would end this, but a host with a new disk must catch up by itself, and /etc/tidal is read-only to the service.
+What remains: an engineer who starts such a host again while the other two of a unit still run without their disks, against that message, has its limits replaced. The gateways hold the turbine meanwhile, and `tidal confirm-locks` gives it the witnessed limits again.
 
-**Test:** None yet. The remainder needs hosts that are mounted and restarted one at a time. The trial `disks_that_are_mounted_late_keep_what_they_have` guards the rest.
+No fix seems possible. There are two places to stop it, and neither can tell this case from one that must go on:
+
+- At the first start, a folder whose disk is not mounted is byte for byte a new disk, on which G2 has a host start by itself. A note elsewhere that the folder was a mount would not tell a late disk from a dead one. A mount that systemd knows of is waited for already, by the units' `StateDirectory`.
+- At the restart, the replica finds a running unit of a later generation, and has an older one's disk. That is any host that returns after the other two were replaced, and B11 has it catch up. To prefer its disk would undo what was saved since.
+
+**Test:** `tests/open_bugs/cluster/late_disks_that_are_mounted_one_at_a_time_are_replaced.py` shows what remains. The trial `disks_that_are_mounted_late_keep_what_they_have` guards the rest.
 
 **Cost:** A service over whose data folder a disk with saved data is mounted ends, and needs a person to start it.

@@ -1,15 +1,15 @@
 # SCALE-5: The doctor fails beside a turbine's side of one's own, and a long trail outlasts an upgrade's wait
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** independent drills and audits at full size, on a 32-core VM.
 
 **Showed:** `tidal doctor` exits with 1 beside a healthy examples/turbine, and asks for Tidal to be run there, which breaks T6. With a trail of 7.5 GiB on busy cores, a restarted gateway was `current` after 84 s, and an upgrade waits 60 ([LISTED-34](listed-34.md)).
 
-**Cause:** Not traced. The doctor expects an answer to its probe from every machine of the plan.
+**Cause:** The doctor expected an answer to its probe from every machine of the plan, though the wire's page frees a turbine's side of that. The upgrade gave a gateway one timeout, however long its trail.
 
-**Fix:** None yet. To try: have the doctor accept a turbine that its unit hears. Have an upgrade wait while a gateway makes progress.
+**Fix:** The silence of a plant that is not `real` is a fault only if a replica on the doctor's machine has not heard its turbine there meanwhile, by the machine's records. Otherwise the doctor says that it has not measured that delay. A gateway says that it `checks_disk`, and an upgrade's timeout counts from the end of that, for up to half an hour.
 
-**Test:** `tests/open_bugs/unit/doctor_fails_beside_a_turbines_side_of_ones_own.py`, for the doctor.
+**Test:** `system.TheDoctorAcceptsTheExampleTurbine`, and `AnUpgradeOfGateways.WaitsWhileOneChecksALongTrail`. No trail of 7.5 GiB was tried again.
 
-**Cost:** none
+**Cost:** Beside such a plant the doctor reads up to 128 MiB of records. A doctor on an idle spare no longer fails for a simulated plant that is down.

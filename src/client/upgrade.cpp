@@ -21,6 +21,7 @@ namespace {
 constexpr Duration leaders_timeout = 5s;
 constexpr Duration transient_timeout = 2s;  // for a late replica, or a stop that is ridden through
 constexpr Duration retry_period = 200ms;
+constexpr Duration longest_disk_check = 30min;  // a full trail has taken 84 s on busy cores
 
 BuildFacts build_of(const std::filesystem::path& program) {
   const auto build = build_from(output_of(shell_quoted(program) + " --version").value_or(""));
@@ -84,6 +85,7 @@ struct LedgerFacts {
   bool answers = false;
   bool is_current = false;
   bool is_in_touch = false;  // with every other gateway
+  bool checks_disk = false;
 };
 
 LedgerFacts ledger_facts_of(const Access& gateway) {
@@ -93,7 +95,8 @@ LedgerFacts ledger_facts_of(const Access& gateway) {
   // A restart keeps every disk, so it need not wait for energy records.
   return {true, body.at("ledger") == "current" || body.value("lacks_only_energy", false),
           std::ranges::all_of(body.at("gateways"),
-                              [](const auto& each) { return each.value("in_touch", false); })};
+                              [](const auto& each) { return each.value("in_touch", false); }),
+          body.value("checks_disk", false)};
 }
 
 struct UpgradeFailure : std::runtime_error {
@@ -359,11 +362,17 @@ class RollingUpgrade {
         host));
   }
 
+  // The check of a disk takes as long as the trail is, so the timeout counts from its end.
   bool await_ledger(const std::string& url, bool needs_contact) const {
-    const TrueTime deadline = os::true_now() + options_.timeout;
-    for (;; os::sleep_until(os::true_now() + retry_period)) {
+    const TrueTime began = os::true_now();
+    for (TrueTime deadline = began + options_.timeout;;
+         os::sleep_until(os::true_now() + retry_period)) {
       const LedgerFacts facts = ledger_facts_of(access_.only(url));
       if (facts.is_current && (facts.is_in_touch || !needs_contact)) return true;
+      if (facts.checks_disk && os::true_now() - began < longest_disk_check) {
+        show_step(url + " checks its disk");
+        deadline = os::true_now() + options_.timeout;
+      }
       if (os::true_now() >= deadline) return false;
     }
   }

@@ -505,6 +505,18 @@ TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyThoughTheGatewayRestartsBeforeItsCloc
   }
 }
 
+// LISTED-16
+TEST_F(EnergyOnDisk, DISABLED_AnOutageKeepsItsEnergyThoughTheClockStartsOverAYearAhead) {
+  const auto file = folder / "far.db";
+  EnergyLog first{file, rules};
+  observe(first, 3h, 4h);
+  EnergyLog second{file, rules};
+  observe(second, 7h, 7h, 400 * 24h);
+  EnergyLog third{file, rules};
+  observe(third, 9h, 10h);
+  EXPECT_NEAR(kwh(third), 400 * 7, 0.001);
+}
+
 TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyThoughTheClockIsWrongInSeveralWaysInTurn) {
   const std::vector<std::vector<std::chrono::hours>> errors{
       {48h, 120h}, {120h, 48h}, {-48h, 72h}, {48h, -72h}, {2h, 5h}, {48h, 120h, -24h}};

@@ -212,7 +212,8 @@ class AnUpgrade : public testing::Test {
 };
 
 // Two scripted gateways. Each is on the old build until there is a file "up-N", and answers nobody
-// before that if there is one "down-N". While there is one "behind-N" it has not caught up.
+// before that if there is one "down-N". While there is one "behind-N" it has not caught up. With
+// one "long-N" it checks its disk for twice the timeout.
 class AnUpgradeOfGateways : public testing::Test {
  protected:
   AnUpgradeOfGateways() { target_.schedule.config.gateways.resize(2); }
@@ -238,6 +239,10 @@ class AnUpgradeOfGateways : public testing::Test {
   void answer(std::uint16_t number, const HttpRequest& request, const Respond& respond) const {
     if (!has("up", number) && has("down", number))
       return respond(json_response("{}", HttpStatus::service_unavailable));
+    if (request.target.ends_with("/gateways") && has("long", number) && ++polls_of_check_ < 12) {
+      return respond(
+          json_response(R"({"gateways": [], "ledger": "catching_up", "checks_disk": true})"));
+    }
     if (request.target.ends_with("/gateways"))
       return respond(json_response(ledger_json(!has("behind", number), !exists(folder_ / "cut"))));
     Fleet fleet{.gateway_build = {has("up", number) ? "new" : "old", newest_format},
@@ -248,6 +253,7 @@ class AnUpgradeOfGateways : public testing::Test {
     respond(json_response(to_json(fleet)));
   }
 
+  mutable std::atomic<int> polls_of_check_ = 0;
   TargetBuild target_{{"new", newest_format}, {"new", newest_format}, plan(loopback_config(1, 3))};
   boost::asio::io_context io_;
   HttpServer first_{io_, test_address, 0, std::bind_front(&AnUpgradeOfGateways::answer, this, 0)};
@@ -262,6 +268,10 @@ TEST_F(AnUpgradeOfGateways, GoesOnWithOneThatAnEarlierRunLeftDown) {
   touch("up-1");
   EXPECT_FALSE(upgrade("touch down-0 && false"));
   EXPECT_TRUE(upgrade("test $TIDAL_ROLE$TIDAL_INDEX = gateway0 && touch up-0"));
+}
+
+TEST_F(AnUpgradeOfGateways, WaitsWhileOneChecksALongTrail) {
+  EXPECT_TRUE(upgrade("touch up-$TIDAL_INDEX long-$TIDAL_INDEX"));
 }
 
 TEST_F(AnUpgradeOfGateways, RestartsNoneWhileTheyAreOutOfTouch) {

@@ -56,12 +56,15 @@ script_test(system.PromisesHoldThroughReconfiguration SIDE_BY_SIDE
 script_test(system.CommandsExitWith0OnlyAtTheirEndState SIDE_BY_SIDE python3 trials_test.py
             a_backup_and_a_restore_own_up_to_what_an_absent_gateway_prevents
             a_restore_does_not_take_an_older_backups_export_limit_for_a_later_one
+            a_logout_ends_the_session_at_gateways_that_are_apart
             a_growth_waits_for_an_undrain_but_not_for_a_restart)
 script_test(system.BackupsAndLateDisksLoseNothing SIDE_BY_SIDE python3 trials_test.py
             a_backup_has_what_either_of_two_parted_gateways_has_saved
             a_restore_gives_an_account_that_was_made_again_its_tokens
             a_restore_that_cannot_switch_the_law_runs_no_turbine_on_reset_parameters
             a_restore_undoes_no_order_that_is_given_while_it_runs
+            a_backup_brings_back_energy_and_the_webhooks_secret_without_showing_it
+            a_stop_during_a_restore_asks_for_no_repeat_that_would_undo_it
             a_restore_undoes_no_law_or_parameter_that_is_set_while_it_runs
             a_restore_undoes_its_own_stop_whatever_limits_are_set_meanwhile
             no_library_counts_as_unused_while_a_turbine_is_held
@@ -130,6 +133,8 @@ foreach(horizon 0 3)
 endforeach()
 script_test(system.TheExampleTurbineFollowsAReplicaToASpareAndBack SIDE_BY_SIDE
             python3 example_turbine_test.py spare ${tidal})
+script_test(system.TheDoctorAcceptsTheExampleTurbine SIDE_BY_SIDE
+            python3 example_turbine_test.py doctor ${tidal})
 set_tests_properties(system.TheExampleTurbineIsControlledByARealUnit/horizon_0
                      system.TheExampleTurbineIsControlledByARealUnit/horizon_3
                      system.TheExampleTurbineFollowsAReplicaToASpareAndBack PROPERTIES TIMEOUT 120)

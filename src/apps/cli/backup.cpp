@@ -1,6 +1,6 @@
 // `tidal backup` and `tidal restore` copy what cannot be made again out of a running array, and
-// back into one: each turbine's locks, law, setpoints and parameters, the accounts, and the audit
-// trail.
+// back into one: each turbine's locks, law, setpoints and parameters, the accounts, the audit
+// trail and the energy log.
 //
 // A backup is lines of JSON, of which the last has the format and a hash of the others. The first
 // has the turbines' values (value_restore.hpp). A ledger's entries are restored as if they came
@@ -16,11 +16,14 @@
 #include <thread>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/energy_copy.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/ledger_copy.hpp"
 #include "apps/cli/value_restore.hpp"
 #include "client/backup_history.hpp"
+#include "client/maintenance.hpp"
 #include "client/rereadable_file.hpp"
+#include "client/sealed_secrets.hpp"
 #include "client/terminal.hpp"
 #include "config/config.hpp"
 #include "core/base/hash.hpp"
@@ -194,12 +197,20 @@ void require_own_backup(const BackupFlags& flags, const Json& line) {
                   flags.file, theirs, own));
 }
 
+// The tidal of format 12 cannot open a sealed secret, and restores the site after a rollback.
+bool may_be_rolled_back(gateway::Client& client) {
+  const std::vector<gateway::FormatFacts> formats = fetch_fleet(client).formats;
+  return !formats.empty() && formats.front().format < 13;
+}
+
 // Both return false if a turbine was left out.
 bool back_up(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   std::filesystem::path file = flags.file;
   BackupCounts counts;
   const auto sources = ledger_sources(client, flags.gateway.access(), counts);
+  const std::optional<gateway::Access> of_energy = energy_source(sources, counts);
+  const bool seals_secrets = !may_be_rolled_back(client);
   wait_out_older_reports(client);
   Json laws;
   Json values = values_in_force(client, laws);
@@ -241,12 +252,14 @@ bool back_up(const BackupFlags& flags) {
       gateway::VersionVector copied;
       for (const gateway::Access& source : sources) {
         gateway::Client one{source};
-        copy_ledger(one, ledger, copied, [&](const gateway::LogSegment& segment) {
+        copy_ledger(one, ledger, copied, [&](gateway::LogSegment segment) {
+          if (seals_secrets) seal_secrets(segment, source.token);
           put({{"ledger", ledger}, {"stretch", segment}});
           counts.entries += segment.rows.size();
         });
       }
     }
+    if (of_energy) copy_energy(*of_energy, [&](const Json& batch) { put({{"energy", batch}}); });
   });
   return counts.print("Backed up", flags.gateway.json());
 }
@@ -262,7 +275,8 @@ void check_rights(gateway::Client& client, const BackupFlags& flags) {
 // The backup's other lines. The accounts ledger has the export limit, so it goes before any start.
 class LedgerRestore {
  public:
-  LedgerRestore(gateway::Client& client, BackupCounts& counts) : client_(client), counts_(counts) {}
+  LedgerRestore(gateway::Client& client, gateway::Access access, BackupCounts& counts)
+      : client_(client), access_(std::move(access)), counts_(counts) {}
 
   // Give it every line first. Changes nothing, and returns whether gateways would take the line.
   bool check(const Json& line) {
@@ -270,8 +284,9 @@ class LedgerRestore {
       history_.set_taken_at(UtcTime{1ms * line["utc_ms"].get<std::int64_t>()});
     }
     if (!line.contains("ledger")) return true;
-    const gateway::LogSegment segment = line.at("stretch");
+    gateway::LogSegment segment = line.at("stretch");
     if (!gateway::is_plausible(segment)) return false;
+    std::ranges::copy(open_secrets(segment, access_.token), std::back_inserter(unsigned_webhooks_));
     if (line["ledger"] == "accounts") accounts_.push_back(segment);
     return true;
   }
@@ -344,15 +359,28 @@ class LedgerRestore {
     return true;
   }
 
-  void restore_the_rest(RereadableFile& file, const gateway::Access& access) {
+  void restore_the_rest(RereadableFile& file) {
+    EnergyRestore energy{access_, counts_};
     read_backup(file, "restoring", [&](const Json& line) {
       if (line.value("ledger", "accounts") != "accounts") send(line["ledger"], line.at("stretch"));
+      if (line.contains("energy")) energy.send(line["energy"]);
     });
     for (const auto& [ledger, versions] : restored_) wait_until_on_disk(client_, ledger, versions);
-    wait_for_every_disk(client_, access, restored_, counts_);
+    wait_for_every_disk(client_, access_, restored_, counts_);
+    if (!unsigned_webhooks_.empty()) check_webhook();
   }
 
  private:
+  void check_webhook() {
+    const Json shown = send_with_retries(client_, "GET", "/api/v1/webhook");
+    if (shown.value("signed", false) ||
+        std::ranges::count(unsigned_webhooks_, shown.value("revision", "")) == 0)
+      return;
+    counts_.note_unfinished(
+        "The webhook is unsigned, as its secret was sealed with another site token; give it with "
+        "`tidal webhook set --secret-file FILE`, and repeat this.");
+  }
+
   Json export_status() { return send_with_retries(client_, "GET", gateway::export_limit_path); }
 
   std::pair<Cycle, Duration> cycle_and_length() {
@@ -387,7 +415,9 @@ class LedgerRestore {
   }
 
   gateway::Client& client_;
+  gateway::Access access_;
   BackupCounts& counts_;
+  std::vector<std::string> unsigned_webhooks_;  // their revisions
   gateway::BackupHistory history_;
   std::vector<gateway::LogSegment> accounts_;
   std::map<std::string, gateway::VersionVector> restored_;
@@ -399,7 +429,7 @@ bool restore(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   BackupCounts counts;
   CheckedRestore restore_values;
-  LedgerRestore ledgers{client, counts};
+  LedgerRestore ledgers{client, flags.gateway.access(), counts};
   RereadableFile file{flags.file};
   const bool is_old = read_backup(file, "checking", [&](const Json& line) {
     require_own_backup(flags, line);
@@ -423,7 +453,7 @@ bool restore(const BackupFlags& flags) {
     } else {
       restore_accounts_and_limit();
     }
-    if (flags.ledgers) ledgers.restore_the_rest(file, flags.gateway.access());
+    if (flags.ledgers) ledgers.restore_the_rest(file);
   } catch (const InputError& error) {  // which would promise that nothing has changed
     throw std::runtime_error(fmt::format("the restore is incomplete; repeat it: {}", error.what()));
   }
@@ -433,7 +463,8 @@ bool restore(const BackupFlags& flags) {
 void add_backup_command(CLI::App& app) {
   const auto flags = std::make_shared<BackupFlags>();
   CLI::App* command = app.add_subcommand(
-      "backup", "Copy setpoints, laws, locks, accounts and the audit trail out of a running array");
+      "backup",
+      "Copy setpoints, laws, locks, accounts, the audit trail and energy out of an array");
   command->add_option("file", flags->file, "To write; keep it as secret as a password")
       ->type_name("FILE")
       ->required();
@@ -456,7 +487,7 @@ void add_restore_command(CLI::App& app) {
                   "Set setpoints, laws and parameters as they were, and add the missing locks; "
                   "this may start or stop turbines, but lifts no lock");
   parts->add_flag("--ledgers", flags->ledgers,
-                  "Add the accounts, tokens and audit entries that the gateways lack");
+                  "Add the accounts, tokens, audit entries and energy that the gateways lack");
   command->add_flag("--other-site", flags->is_of_other_site, "Take a backup with another site_id");
   flags->gateway.add_to(*command);
   command->footer(

@@ -49,10 +49,10 @@ bool BackupCounts::print(std::string_view verb, bool json) const {
     }
     if (!left_out.empty()) {
       const std::string which = selection_text({left_out.begin(), left_out.end()}, {});
-      fmt::print("{}",
-                 pasteable(fmt::format(
-                     "Left out: turbines {0}. See `tidal status --turbine {0}`, and try again.\n",
-                     which)));
+      fmt::print("{}", pasteable(fmt::format(
+                           "Left out: turbines {0}. See `tidal status --turbine {0}`, and try "
+                           "again, which undoes the orders that were given since.\n",
+                           which)));
     }
   }
   return left_out.empty() && !is_unfinished;

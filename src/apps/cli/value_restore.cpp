@@ -98,11 +98,11 @@ class ValueRestore {
     restore_kept_parameters();
     restore_laws();
     restore_parameters();
-    read_back(&ValueRestore::difference_in_law);
+    read_back();
     if (!may_start()) withhold_starts();
     restore_setpoints(/*running=*/true);
     confirm_the_rest();
-    mention_other_parameters(read_back(&ValueRestore::any_difference));
+    mention_other_parameters(read_back());
     counts_.turbines = wanted_.size() - counts_.left_out.size();
   }
 
@@ -148,7 +148,7 @@ class ValueRestore {
         groups[own].push_back(turbine);
       }
     }
-    submit_setpoints(groups);
+    submit(groups);
   }
 
   // The status shows what was decided, perhaps by an earlier restore that could not save it. A unit
@@ -168,13 +168,11 @@ class ValueRestore {
         change["run"] = false;
       groups[change].push_back(turbine);
     }
-    submit_setpoints(groups);
+    submit(groups);
   }
 
-  // Each of these says how a turbine's reading differs from the backup, or gives null.
-  using Comparison = const char* (ValueRestore::*)(TurbineId, const Json& values,
-                                                   const Json& law) const;
-
+  // How a turbine's reading differs from the backup, or null. Setpoints do not count: the unit has
+  // said that it saved them, so others are from an order that was given meanwhile, and stay.
   [[nodiscard]] const char* difference_in_law(TurbineId turbine, const Json& values,
                                               const Json& law) const {
     const Json& wanted = end_state_[turbine];
@@ -196,17 +194,9 @@ class ValueRestore {
                                                                               : needs_earlier_law;
   }
 
-  [[nodiscard]] const char* any_difference(TurbineId turbine, const Json& values,
-                                           const Json& law) const {
-    if (const char* difference = difference_in_law(turbine, values, law)) return difference;
-    Json setpoints = values.at("setpoints");
-    setpoints.update(end_state_[turbine].at("setpoints"));
-    return setpoints == values["setpoints"] ? nullptr : "it has other setpoints";
-  }
-
   // Leaves out each turbine that is not seen as in the backup. A reading may lag behind a saved
   // change, so it is repeated for a while. Returns the last.
-  Json read_back(Comparison compare) {
+  Json read_back() {
     std::map<TurbineId, const char*> open;
     for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
       if (!end_state_[turbine].empty() && !counts_.left_out.contains(turbine)) open[turbine] = "";
@@ -215,7 +205,7 @@ class ValueRestore {
       Json laws;
       Json values = values_in_force(client_, laws);
       for (auto& [turbine, difference] : open) {
-        difference = (this->*compare)(turbine, values.at(turbine), laws.at(turbine));
+        difference = difference_in_law(turbine, values.at(turbine), laws.at(turbine));
       }
       std::erase_if(open, [](const auto& each) { return each.second == nullptr; });
       if (!open.empty() && retries < read_back_retries) continue;
@@ -433,18 +423,6 @@ class ValueRestore {
       }
     }
     orders_.submit(submissions);
-  }
-
-  // A unit's word that it has saved a setpoint is as good as a reading, and stays so if an operator
-  // gives another order before the restore ends.
-  void submit_setpoints(const Groups& groups) {
-    submit(groups);
-    for (const auto& [values, turbines] : groups) {
-      for (const TurbineId turbine : turbines) {
-        if (counts_.left_out.contains(turbine)) continue;
-        for (const auto& each : values.items()) end_state_[turbine]["setpoints"].erase(each.key());
-      }
-    }
   }
 
   gateway::Client& client_;

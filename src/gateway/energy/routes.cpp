@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/errors.hpp"
+#include "gateway/energy/backup_routes.hpp"
 #include "gateway/energy/report.hpp"
 #include "gateway/http/known_parameters.hpp"
 
@@ -27,6 +28,7 @@ EnergyRoutes::EnergyRoutes(Router& router, const ArrayView& array, EventLoop& lo
                            EnergyRecorder& recorder)
     : array_(array), loop_(loop), recorder_(recorder) {
   router.add("GET", "/api/v1/report", AccessRole::view, &EnergyRoutes::get_report, this);
+  add_energy_backup_routes(router, array, recorder);
 }
 
 void EnergyRoutes::get_report(const Call& call) {

@@ -14,12 +14,19 @@
 // wrong. So turning the webhook on marks as handled the alarms that are there already.
 #pragma once
 
+#include <fmt/format.h>
+
 #include "gateway/monitoring/monitoring.hpp"
 #include "gateway/shift/outgoing_post.hpp"
 
 namespace tidal::gateway {
 
 inline constexpr const char* webhook_settings_kind = "webhook";  // of their entries in the ledger
+
+// Names the settings in one such entry.
+inline std::string webhook_revision_of(LamportStamp stamp) {
+  return fmt::format("{:x}-{:x}", stamp.tick, stamp.log);
+}
 
 struct WebhookSettings {
   // Empty while it is off. Gain: alarms reach people who are not at a console; in one trial, 24
@@ -45,7 +52,7 @@ class Webhook {
   void send_test(const std::string& by, const PostEnded& ended);
 
   [[nodiscard]] const WebhookSettings& settings() const { return settings_; }
-  [[nodiscard]] LamportStamp settings_stamp() const { return settings_stamp_; }
+  [[nodiscard]] std::string revision() const { return webhook_revision_of(settings_stamp_); }
   [[nodiscard]] bool knows_settings() const { return ledger_.status().is_current(); }
 
   // How its deliveries are going.

@@ -1,7 +1,5 @@
 #include "gateway/shift/webhook_routes.hpp"
 
-#include <fmt/format.h>
-
 #include "gateway/http/fields.hpp"
 
 namespace tidal::gateway {
@@ -99,7 +97,7 @@ void WebhookRoutes::change(const Call& call, std::string action, const WebhookSe
       std::move(event),
       [this, settings, seen = call.text("if_revision"),
        respond = call.respond](const AuditLog::Conclude& conclude) {
-        if (seen && *seen != revision()) {
+        if (seen && *seen != webhook_.revision()) {
           constexpr const char* why =
               "nothing was changed, as someone else changed the webhook first; look at it again";
           conclude({AuditOutcome::refused, why});
@@ -121,15 +119,11 @@ void WebhookRoutes::require_caught_up() const {
                   1s);
 }
 
-std::string WebhookRoutes::revision() const {
-  return fmt::format("{:x}-{:x}", webhook_.settings_stamp().tick, webhook_.settings_stamp().log);
-}
-
 Json WebhookRoutes::describe(AccessRole reader) const {
   const WebhookSettings& settings = webhook_.settings();
   Json json = webhook_.status();
   json.update(public_part(settings));
-  json["revision"] = revision();
+  json["revision"] = webhook_.revision();
   if (reader == AccessRole::engineer && !settings.url.empty()) json["url"] = settings.url;
   return json;
 }

@@ -19,7 +19,6 @@ class WebhookRoutes {
 
   void change(const Call& call, std::string action, const WebhookSettings& settings);
   void require_caught_up() const;
-  [[nodiscard]] std::string revision() const;
   [[nodiscard]] nlohmann::json describe(AccessRole reader) const;
 
   Webhook& webhook_;

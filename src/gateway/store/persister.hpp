@@ -80,6 +80,10 @@ class LedgerPersister {
   // Whether all these entries are synced, to a file that has been scrubbed and found intact.
   [[nodiscard]] bool holds(const VersionVector& versions) const;
   [[nodiscard]] bool is_failing() const;
+  // It cannot say that it `holds` anything until the scrub that is under way ends.
+  [[nodiscard]] bool awaits_scrub() const {
+    return health_ == FileHealth::unknown && scrubber_.backlog() > 0;
+  }
   [[nodiscard]] bool is_slow() const;    // it works, but its last write or this one has been long
   [[nodiscard]] bool is_behind() const;  // so peers should send it only new entries
   [[nodiscard]] std::size_t backlog() const { return reads_.size() + worker_.backlog(); }

@@ -183,11 +183,14 @@ void LedgerRoutes::get_gateways(const Call& call) {
   }
   const bool has_ledgers = holds_for_all([](Ledger& it) { return it.status().is_complete(); });
   const bool is_complete = has_ledgers && disk_.has_all_energy();
-  call.respond(json_response(Json{{"gateways", list},
-                                  {"ledger", is_complete ? "current" : "catching_up"},
-                                  {"lacks_only_energy", has_ledgers && !is_complete},
-                                  {"disk", disk_.is_failing() ? "failing" : "ok"}}
-                                 .dump()));
+  call.respond(json_response(Json{
+      {"gateways", list},
+      {"ledger", is_complete ? "current" : "catching_up"},
+      {"lacks_only_energy", has_ledgers && !is_complete},
+      {"checks_disk", !holds_for_all([](Ledger& it) { return !it.persister().awaits_scrub(); })},
+      {"disk", disk_.is_failing()
+                   ? "failing"
+                   : "ok"}}.dump()));
 }
 
 void LedgerRoutes::trust_disk(const Call& call) {

@@ -12,7 +12,7 @@ from trials.trial import PASSWORD, Trial, holders, told, trial
 
 PUBLIC = {"GET /gateways", "POST /session"}  # and three outside /api/v1
 OWN_AFFAIRS = "/session", "/tokens"
-FOR_ENGINEERS = "/accounts", "/trust", "/ledgers", "/webhook", "/laws", "/parameters", "/hosts", "/places", "/format", "/turbines", "/confirm-locks"
+FOR_ENGINEERS = "/accounts", "/trust", "/ledgers", "/energy", "/webhook", "/laws", "/parameters", "/hosts", "/places", "/format", "/turbines", "/confirm-locks"
 STOP = {"turbines": [0], "run": False}
 
 
@@ -41,11 +41,23 @@ async def each_role_may_do_only_what_is_listed(t):
         body = None if method in ("GET", "DELETE") else {}
         if f"{method} {path}" not in PUBLIC and path != "/demo/faults":
             t.demand((call := await t.call(path, body, method=method, token="guess"))["status"] == 401, told(call))
-        if method != "GET" and not path.startswith((*OWN_AFFAIRS, "/demo")) or path.startswith(("/accounts", "/ledgers")):
+        if method != "GET" and not path.startswith((*OWN_AFFAIRS, "/demo")) or path.startswith(("/accounts", "/ledgers", "/energy")):
             for token in [viewer] + [operator] * path.startswith(FOR_ENGINEERS):
                 t.demand((call := await t.call(path, body, method=method, token=token))["status"] == 403, told(call))
     t.demand(await t.raw(0, request(t, 0, "GET /metrics")) == 401, "/metrics needs no token")
     t.demand((call := await t.call("/demo/faults", {"fault": "kill_leader", "turbine": 0}))["status"] == 404, told(call))
+
+
+@trial("C3 T4")
+async def a_logout_ends_the_session_at_gateways_that_are_apart(t):
+    state, file = t.site.folder / "state", t.site.folder / "password"
+    await t.user("ada", "operator")
+    file.write_text(PASSWORD)
+    await t.command("login", "ada", "--password-file", file, XDG_STATE_HOME=str(state))
+    token = json.loads((state / "tidal/session.json").read_text())["token"]
+    with t.site.cut(t.site.link(*GATEWAYS)):
+        await t.command("logout", where=[], XDG_STATE_HOME=str(state))
+        await demand_ended(t, token)
 
 
 @trial("C4 C3")

@@ -1,13 +1,14 @@
 """A command exits with 0 only if it has reached its end state, and then it does."""
 
 import asyncio
+import contextlib
 import json
 import shutil
-import signal
 import subprocess
+import time
 
 from harness.async_site import need, until
-from harness.launcher import PLANT, ROOT, paused, send_signal
+from harness.launcher import PLANT, ROOT, paused
 from trials.trial import TIDAL, trial
 
 
@@ -33,6 +34,43 @@ async def run_a_library(t):
     for machine in site.addresses:
         shutil.copytree(site.site / "laws", site.home(machine) / "laws", dirs_exist_ok=True)
     await repeat_until_done(t, "law", "rollout", "mine", "--turbine", 0, "--untested")
+
+
+@contextlib.asynccontextmanager
+async def restore_paused_at_its_lock(t, file):
+    """The lock is its first order. A relay passes that on, and keeps the answer until the end."""
+    has_locked, may_go_on = asyncio.Event(), asyncio.Event()
+
+    async def relay(reader, writer):
+        address = t.site.addresses["gateway", 0]
+        back, on = await asyncio.open_connection(address, 8080)
+        is_lock = False
+
+        async def answer():
+            while data := await back.read(65536):
+                if is_lock:
+                    has_locked.set()
+                    await may_go_on.wait()
+                writer.write(data)
+
+        with contextlib.closing(writer), contextlib.closing(on), contextlib.suppress(OSError):
+            answering = asyncio.create_task(answer())
+            while data := await reader.read(65536):
+                is_lock = data.startswith(b"POST /api/v1/lock")
+                on.write(data.replace(own.encode(), f"{address}:8080".encode()))
+        answering.cancel()
+
+    with contextlib.closing(await asyncio.start_server(relay, "127.0.0.1", 0)) as server:
+        own = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        access = "--gateway", f"http://{own}", "--token-file", t.site.site / "gateway.token"
+        words = TIDAL, "restore", file, "--setpoints", *access
+        quietly = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        restore = await asyncio.create_subprocess_exec(*words, **quietly)
+        await has_locked.wait()
+        with paused([restore.pid]):
+            yield restore
+        may_go_on.set()
+        await restore.wait()
 
 
 async def lose_every_disk(t):
@@ -135,6 +173,38 @@ async def a_restore_gives_an_account_that_was_made_again_its_tokens(t):
         t.demand(call["answer"].get("role") == "operator", f"the token gets {call['answer']}")
 
 
+@trial("A9 E4 G8")
+async def a_backup_brings_back_energy_and_the_webhooks_secret_without_showing_it(t):
+    file, secret = t.site.folder / "backup", "a secret of the pager's"
+
+    async def energy_kwh(gateway=0):
+        """Of this year and the last, whenever the trial runs."""
+        years = time.gmtime().tm_year - 1, time.gmtime().tm_year
+        reports = [await t.must(f"/report?year={year}", gateway=gateway) for year in years]
+        return sum(report["energy_kwh"] or 0 for report in reports)
+
+    async def made_since_kwh():
+        """At the most, since the farm has been running at its rating."""
+        return (await t.must("/export-limit"))["rated_w"] * (time.monotonic() - read_at) / 3.6e6
+
+    async def has_made_some():
+        return await energy_kwh() > 1
+
+    await t.must("/webhook", {"url": "http://127.0.0.1:9/", "secret": secret})
+    await need(has_made_some, "some energy")
+    least = await energy_kwh()
+    await repeat_until_done(t, "backup", file)
+    read_at, most = time.monotonic(), await energy_kwh()
+    t.demand(secret not in file.read_text(), "the backup shows the webhook's secret")
+    await lose_every_disk(t)
+    for gateway in 0, 1:
+        await repeat_until_done(t, "restore", file, "--ledgers")
+        found = await energy_kwh(gateway)
+        t.demand(found >= least, f"of {least} kWh it has {found}")
+        t.demand(found < most + await made_since_kwh(), f"of {most} kWh it has made {found}")
+    t.demand((await t.must("/webhook")).get("signed"), "the webhook is not signed")
+
+
 @trial("D8")
 async def no_library_counts_as_unused_while_a_turbine_is_held(t):
     site = t.site
@@ -215,7 +285,7 @@ async def a_restore_undoes_no_order_that_is_given_while_it_runs(t):
 
 @trial("G9")
 async def a_restore_undoes_no_law_or_parameter_that_is_set_while_it_runs(t):
-    site, file = t.site, t.site.folder / "backup"
+    file = t.site.folder / "backup"
 
     async def tune(turbine, ramp):
         values = {"power_ramp_kw_s": ramp}
@@ -230,27 +300,28 @@ async def a_restore_undoes_no_law_or_parameter_that_is_set_while_it_runs(t):
     await switch("storm_control")
     await tune(1, 90)
     await tune(2, 90)
-    words = site.command("restore", file, "--setpoints")
-    with subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as restore:
-        # Its first order, the lock, waits for this unit.
-        async with t.paused(*(("turbine", 3, seat) for seat in range(3))):
-            async def has_begun():
-                return (await t.must("/audit?action=lock"))["entries"][1:]
-
-            await need(has_begun, "the restore's first order")
-            send_signal([restore.pid], signal.SIGSTOP)
-        try:
-            await switch("pitch_and_brake")
-            await switch("storm_control")
-            await tune(1, 70)
-        finally:
-            send_signal([restore.pid], signal.SIGCONT)
-        status = await asyncio.to_thread(restore.wait)
+    async with restore_paused_at_its_lock(t, file) as restore:
+        await switch("pitch_and_brake")
+        await switch("storm_control")
+        await tune(1, 70)
+    status = restore.returncode
     await asyncio.sleep(0.6)
     rows = (await t.must("/parameters"))["turbines"]
     ramps = [row["parameters"]["power_ramp_kw_s"] for row in rows[1:3]]
     t.demand(rows[0]["law"] == "storm_control" and ramps[0] == 70, f"it has left {rows[:3]}")
     t.demand(status == 1 and ramps[1] != 90, f"it exits with {status}, and has left {rows[:3]}")
+
+
+@trial("G9 T4")
+async def a_stop_during_a_restore_asks_for_no_repeat_that_would_undo_it(t):
+    file = t.site.folder / "backup"
+    await t.lock(3, holder="ann")
+    await repeat_until_done(t, "backup", file)
+    await t.must("/unlock", {"turbines": [3], "holder": "ann", "reason": "done"})
+    async with restore_paused_at_its_lock(t, file) as restore:
+        await t.set(1, run=False)
+    t.demand(restore.returncode == 0, f"it exits with {restore.returncode}")
+    t.demand(not (await t.settled(1))["run"], "it has undone the stop")
 
 
 @trial("G9")

@@ -1,0 +1,76 @@
+#include "apps/cli/energy_copy.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "client/gateway_pool.hpp"
+#include "gateway/energy/backup_routes.hpp"
+
+namespace tidal {
+namespace {
+
+std::string path_of_energy(gateway::PeriodLength length, std::int64_t from_utc_ms = 0) {
+  return fmt::format("{}?length_s={}&from_utc_ms={}", gateway::energy_log_path, length.count(),
+                     from_utc_ms);
+}
+
+}  // namespace
+
+std::optional<gateway::Access> energy_source(const std::vector<gateway::Access>& sources,
+                                             BackupCounts& counts) {
+  std::string why = "no gateway has caught up on it";
+  for (int retries = 0; retries < backup_retries; ++retries) {
+    bool may_pass = false;
+    for (const gateway::Access& source : sources) {
+      gateway::Client one{source};
+      const gateway::Reply reply = one.send("GET", path_of_energy(gateway::one_day));
+      if (gateway::is_from_older_build(reply)) continue;
+      may_pass = true;
+      if (gateway::HttpStatus{reply.status} != gateway::HttpStatus::ok) {
+        why = gateway::detail_of(reply.body);
+      } else if (!send_with_retries(one, "GET", "/api/v1/gateways").at("lacks_only_energy")) {
+        return source;
+      }
+    }
+    if (!may_pass) {
+      fmt::print(stderr, "These gateways are of an older build, and give no energy totals.\n");
+      return std::nullopt;
+    }
+    std::this_thread::sleep_for(backup_retry_period);
+  }
+  counts.note_unfinished("The backup lacks the energy totals: " + why);
+  return std::nullopt;
+}
+
+void copy_energy(const gateway::Access& source,
+                 const std::function<void(const nlohmann::json&)>& take) {
+  gateway::Client client{source};
+  for (const gateway::PeriodLength length : {gateway::ten_minutes, gateway::one_day}) {
+    for (nlohmann::json page{{"next_utc_ms", 0}}; page.contains("next_utc_ms");) {
+      page = send_with_retries(client, "GET", path_of_energy(length, page["next_utc_ms"]));
+      for (const nlohmann::json& batch : page.at("batches")) take(batch);
+    }
+  }
+}
+
+EnergyRestore::EnergyRestore(const gateway::Access& access, BackupCounts& counts)
+    : counts_(counts) {
+  for (const std::string& url : access.gateways) gateways_.try_emplace(url, access.only(url));
+}
+
+void EnergyRestore::send(const nlohmann::json& batch) {
+  for (auto each = gateways_.begin(); each != gateways_.end();) {
+    try {
+      send_with_retries(each->second, "POST", gateway::energy_log_path, batch.dump());
+      ++each;
+    } catch (const std::runtime_error& error) {
+      counts_.note_unfinished(
+          fmt::format("{} lacks the energy totals, so keep the backup and repeat this: {}",
+                      each->first, error.what()));
+      each = gateways_.erase(each);
+    }
+  }
+}
+
+}  // namespace tidal
