@@ -8,12 +8,12 @@
 
 **Cause:** src/gateway/energy dates readings by the wall clock, and a backup holds only the ledgers.
 
-**Fix:** A backup has the energy log, as the periods that gateways send each other, and `restore --ledgers` merges them at every gateway. So a repeat, or a site that has its records, counts nothing twice.
+**Fix:** In part. The other gateways' clocks outvote a wrong one (src/gateway/store/believed_time.hpp). Of two, the one whose clock was stepped away from the other's keeps its earlier time. Of three or more, one that starts with a wrong clock follows the rest after a minute.
 
-What remains is the wrong clocks. Energy that is read under one stays where that dated it. While all gateways' clocks are wrong, nothing knows the true date, and cycles do not give it, as they leap at each restart of the site. The energy of a gateway's downtime is lost if it starts over a year ahead and restarts before that is corrected. To try: keep that gap, and spread it once the clock is right.
+A backup has the energy log, as the periods that gateways send each other, and `restore --ledgers` merges them at every gateway. So a repeat, or a site that has its records, counts nothing twice.
 
-A planned restart breaks no promise: by the table of E3, a turbine that is not commanded is in a forced outage.
+What remains: a gateway that has no such majority follows its clock once a step has lasted a minute. It must, or it could never be corrected: a step to the right time and a step away from it look the same. Cycles give no date, since they stand still in an outage. E3 books a turbine that is not commanded as a forced outage, so only a new capability would change that. The energy of a lone gateway's downtime is lost if it starts over a year ahead, and restarts before that is corrected. To try: keep that gap, and spread it once the clock is right.
 
-**Test:** `EnergyOnDisk.DISABLED_AnOutageKeepsItsEnergyThoughTheClockStartsOverAYearAhead` shows what remains. The trial `a_backup_brings_back_energy_and_the_webhooks_secret_without_showing_it` guards the backup.
+**Test:** `EnergyReport.DISABLED_AWallClockThatIsWrongAtTheOnlyRunningGatewayMovesNoTime` and `EnergyOnDisk.DISABLED_AnOutageKeepsItsEnergyThoughTheClockStartsOverAYearAhead`. The fixed parts have `EnergyReport.AWallClockThatIsSteppedAwayFromTheOtherGatewaysMovesNoEnergy`, and the trial `a_backup_brings_back_energy_and_the_webhooks_secret_without_showing_it`.
 
-**Cost:** A backup grows by the last 31 days of ten-minute periods, and every day. A gateway that the restore was not told of gets them at its next start.
+**Cost:** If both of two clocks are wrong alike, the first to be set is followed only once the second is set too. A backup grows by 31 days of ten-minute periods, and by every day.

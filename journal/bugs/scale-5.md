@@ -8,8 +8,8 @@
 
 **Cause:** The doctor expected an answer to its probe from every machine of the plan, though the wire's page frees a turbine's side of that. The upgrade gave a gateway one timeout, however long its trail.
 
-**Fix:** The silence of a plant that is not `real` is a fault only if a replica on the doctor's machine has not heard its turbine there meanwhile, by the machine's records. Otherwise the doctor says that it has not measured that delay. A gateway says that it `checks_disk`, and an upgrade's timeout counts from the end of that, for up to half an hour.
+**Fix:** The silence of a plant that is not `real` is a fault only if a replica on the doctor's machine has not heard its turbine there meanwhile, by the machine's records. Otherwise the doctor says that it has not measured that delay. An upgrade no longer waits for the check of a trail: see [LISTED-34](listed-34.md).
 
-**Test:** `system.TheDoctorAcceptsTheExampleTurbine`, and `AnUpgradeOfGateways.WaitsWhileOneChecksALongTrail`. No trail of 7.5 GiB was tried again.
+**Test:** `system.TheDoctorAcceptsTheExampleTurbine`, and `AnOnlyGateway.LetsAnUpgradeGoOnBeforeItsTrailHasBeenScrubbed`. No trail of 7.5 GiB was tried again.
 
 **Cost:** Beside such a plant the doctor reads up to 128 MiB of records. A doctor on an idle spare no longer fails for a simulated plant that is down.

@@ -38,6 +38,13 @@ bool is_local_refusal(const Reply& reply) {
          reply.status >= 500;
 }
 
+bool has_done_nothing(const Reply& reply) {
+  const HttpStatus status{reply.status};
+  if (reply.status == 0) return !reply.may_have_been_read;
+  return status == HttpStatus::bad_request || status == HttpStatus::unauthorized ||
+         status == HttpStatus::forbidden;
+}
+
 // The reply that is passed on is the one that says the most.
 int weight_of(const Reply& reply) {
   if (reply.status == 0) return 0;
@@ -61,6 +68,7 @@ struct GatewayPool::CallState {
   asio::steady_timer timer;  // cancelled whenever an attempt ends
   std::deque<asio::cancellation_signal> attempts;
   std::size_t in_flight = 0;
+  std::size_t idle_attempts = 0;  // that are known to have done nothing
   bool accepted = false;
   PooledGateway* replier = nullptr;  // of the reply that `call.accept` is given
 
@@ -256,7 +264,9 @@ void GatewayPool::start_attempt(PooledGateway& gateway, CallState& state) {
     state.timer.cancel();
     if (state.accepted) return;
     state.replier = &gateway;
-    state.accepted = state.call.accept(std::move(reply), state.attempts.size() == 1);
+    const bool is_only = state.attempts.size() == state.idle_attempts + 1;
+    if (has_done_nothing(reply)) ++state.idle_attempts;
+    state.accepted = state.call.accept(std::move(reply), is_only);
     gateway.demoted_until = {};
     if (!state.accepted) return gateway.demote();
     prefer_among_addresses(gateway);

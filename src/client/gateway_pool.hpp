@@ -35,7 +35,8 @@ struct HedgedCall {
   std::string retry_body;  // for later ones
   CallTimeouts timeouts;
 
-  // Is given each reply, until it returns true. `only_attempt` if no other attempt has been made.
+  // Is given each reply, until it returns true. `only_attempt` if no other attempt can have had any
+  // effect.
   std::function<bool(Reply reply, bool only_attempt)> accept;
 
   // A long call's silence shows nothing. So for this long its first gateway is also asked something

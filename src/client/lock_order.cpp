@@ -57,7 +57,8 @@ Reply as_far_as_known(const Reply& answer) {
 }  // namespace
 
 // A gateway that hung drops the first copy, which could otherwise follow the repeat and its unlock.
-// The repeat is the last, so it applies however late, and its outcome is unknown until then.
+// The repeat is the last, so it applies however late, and its outcome is unknown until then. But
+// not if the first has locked a turbine, which could be unlocked before that.
 Reply send_lock(const PostLock& post, std::optional<Cycle> last_cycle) {
   std::string path = "/api/v1/lock?unless_hung=1";
   if (last_cycle) path += "&last_cycle=" + std::to_string(last_cycle->value);
@@ -67,8 +68,9 @@ Reply send_lock(const PostLock& post, std::optional<Cycle> last_cycle) {
   const bool was_dropped = told.count(Reason::expired) > 0;
   const bool has_first = !told.turbines.empty();
   if ((has_first || !first.may_have_been_read) && !lacks_a_unit && !was_dropped) return first;
+  if (told.count(RequestOutcome::saved) == 0) path = last_copy_path;
   // A gateway that got no answer now lists the unit as unheard, so a new choice falls on another.
-  Reply second = as_far_as_known(post("/api/v1/lock", /*chooses_anew=*/lacks_a_unit));
+  Reply second = as_far_as_known(post(path, /*chooses_anew=*/lacks_a_unit));
   if (result_from(second.body))
     return has_first ? combined(first, second) : without_refusals(second);
   if (!has_first || !second.may_have_been_read) return first;

@@ -399,6 +399,20 @@ class ScriptedOrders(InAFolder):
         ):
             self.assertIn("older build", self.tidal(f"{line} --gateway {url}", 2).stderr)
 
+    def test_a_refusal_stands_after_a_gateway_that_has_rejected_the_order(self):
+        shown = {"cycle_us": 10_000, "cycles": [7, 7], "known_stops": ["3:0", "5:0"]}
+        skipped = {"turbine": 0, "outcome": "refused", "reason": "other_cause"}
+        answer = {"id": "00000000000000a1", "results": [skipped]}
+        older, _ = self.scripted_gateway(shown, {"detail": "that field is unknown"}, 400)
+        self.orders_of(f"restart --unproven --turbine 0 --gateway {older}", shown, answer, 200, 0)
+
+    def test_an_order_that_every_gateway_declines_is_refused_in_their_words(self):
+        self.environment["TIDAL_TOKEN"] = "secret"
+        shown = {"cycle_us": 10_000, "cycles": [7, 7], "known_stops": ["3:0", "5:0"]}
+        url, _ = self.scripted_gateway(shown, {"detail": "it is alone", "from": "gateway"}, 503)
+        done = self.tidal(f"set --run --turbine 0 --gateway {url}", 1)
+        self.assertIn("refused: it is alone", done.stdout)
+
     def test_a_list_that_is_cut_off_says_so(self):
         self.environment["TIDAL_TOKEN"] = "secret"
         stop = {"id": "0-9", "turbine": 0, "cause": "watchdog", "utc_ms": 0}

@@ -209,6 +209,18 @@ TEST_F(AccountsBehindAProxy, OneGuesserLeavesTriesForTheOthersWhateverItForges) 
   EXPECT_EQ(log_in_from("10.1.0.2", password).status, 201);
 }
 
+TEST_F(AccountsBehindAProxy, AClientMayOpenSeveralSessionsAtOnce) {
+  const Json body{{"name", "ada"}, {"password", password}};
+  std::vector<std::shared_ptr<Answered>> logins(5);
+  for (auto& login : logins) {
+    login = ask(0, {"POST", "/api/v1/session", {{"X-Forwarded-For", "10.1.0.1"}}, body.dump()});
+  }
+  for (const auto& login : logins) {
+    ASSERT_TRUE(until([&] { return login->status != 0; }));
+    EXPECT_EQ(login->status, 201);
+  }
+}
+
 TEST_F(AccountsBehindAProxy, ManyGuessersKeepOutNoClientThatHasLoggedInBefore) {
   add_account(0, "eve", "viewer");
   const std::string adas = log_in_from("10.1.0.2", password).body.value("known_client", "");

@@ -29,7 +29,7 @@ std::optional<gateway::Access> energy_source(const std::vector<gateway::Access>&
       may_pass = true;
       if (gateway::HttpStatus{reply.status} != gateway::HttpStatus::ok) {
         why = gateway::detail_of(reply.body);
-      } else if (!send_with_retries(one, "GET", "/api/v1/gateways").at("lacks_only_energy")) {
+      } else if (send_with_retries(one, "GET", "/api/v1/gateways").at("ledger") == "current") {
         return source;
       }
     }

@@ -106,9 +106,12 @@ void send_lock_order(const LockFlags& flags, bool is_locking) {
   std::vector<TurbineId> unsaved = turbines;
   const auto post_lock = [&](const std::string& path, bool chooses_anew) {
     if (chooses_anew) client.prefer_best_informed(unsaved);
-    gateway::Reply answer = client.post_in_turn(path, text_of(body), [](const auto& reply) {
-      return gateway::result_from(reply.body).has_value();
+    gateway::Reply answer = client.post_in_turn(path, text_of(body), [&](const auto& reply) {
+      const bool may_apply_late =
+          path == gateway::last_copy_path && (reply.may_have_been_read || leaves_open(reply));
+      return may_apply_late || gateway::result_from(reply.body).has_value();
     });
+    answer.may_have_been_read |= leaves_open(answer) && !gateway::result_from(answer.body);
     const gateway::Result told = gateway::result_from(answer.body).value_or(gateway::Result{});
     for (const gateway::TurbineResult& one : told.turbines) {
       if (one.outcome == RequestOutcome::saved) std::erase(unsaved, one.turbine);

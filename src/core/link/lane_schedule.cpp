@@ -29,7 +29,9 @@ void LaneSchedule::remove(Place place) {
 }
 
 void LaneSchedule::note_sample(Place place, LocalTime arrived) {
-  replicas_.at(place).sample_at = std::min(replicas_.at(place).sample_at, arrived);
+  ScheduledReplica& replica = replicas_.at(place);
+  replica.sample_at = std::min(replica.sample_at, arrived);
+  replica.unread = std::min(replica.unread + 1, batch_size);
 }
 
 void LaneSchedule::note_asleep(Place place, LocalTime at, LocalTime latest, LocalTime now) {
@@ -51,42 +53,71 @@ bool LaneSchedule::may_send(Place place, std::size_t frame_bytes, LocalTime now)
   return true;
 }
 
-LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now) {
+const LaneSchedule::ScheduledReplica* LaneSchedule::behind_that_keeps_its_turn(
+    LocalTime now) const {
+  if (now < next_turn_for_behind_) return nullptr;
+  for (const Place place : by_unit_) {
+    const ScheduledReplica& replica = replicas_.at(place);
+    if (!replica.is_awake && replica.is_behind()) return &replica;
+  }
+  return nullptr;
+}
+
+void LaneSchedule::ring(ScheduledReplica& replica, LocalTime now) {
+  replica.is_awake = true;
+  replica.woken_at = now;
+  replica.sample_at = LocalTime::max();
+  replica.unread = 0;
+  replica.wakes.spend(timing_.cycle / wakes_per_cycle, now, timing_.cycle);
+}
+
+LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now, Rank elsewhere) {
   WakeBatch batch;
+  first_waiting_ = Rank::none;
   std::size_t room = wakes_before_rest(now);
   if (room == 0) return batch;
   // On a slow core, a lower turbine that falls due meanwhile must not wait for a whole batch.
   room = std::min(room, static_cast<std::size_t>(2 * timing_.slot / per_wake_));
-  shed_ = 0;
+
+  constexpr std::uint32_t spare_time = 1U << 16U;  // added to the number of a turbine
+  const ScheduledReplica* keeps_turn = behind_that_keeps_its_turn(now);
+  Bounded<std::pair<std::uint32_t, Place>, replicas_per_lane> queue;
   for (const Place place : by_unit_) {
+    const ScheduledReplica& replica = replicas_.at(place);
+    const bool gives_way = replica.is_behind() && &replica != keeps_turn;
+    if (replica.is_due(now)) queue.push_back({replica.unit + (gives_way ? spare_time : 0), place});
+  }
+  std::ranges::sort(queue);
+
+  // Only a batch's first must be the best on the core, or lanes would take turns at every replica.
+  for (std::size_t work = 0; const auto& [rank, place] : queue) {
     ScheduledReplica& replica = replicas_.at(place);
-    if (replica.is_awake || replica.due() > now) continue;
-    // One that has missed cycles has several times the work, so no other waits for it.
-    const bool is_overdue = replica.due() < now - timing_.cycle;
-    if (is_overdue) room = std::max<std::size_t>(batch.size(), 1);
-    if (batch.size() == room) {
-      if (is_overdue) ++shed_;
-      continue;
+    work += replica.work();
+    const bool fits = work <= room && rank / spare_time == queue.front().first / spare_time;
+    if (batch.empty() ? Rank{rank} > elsewhere : !fits) {
+      first_waiting_ = Rank{rank};
+      break;
     }
+    if (&replica == keeps_turn) next_turn_for_behind_ = now + timing_.cycle - timing_.slot;
     batch.push_back({place, replica.due()});
-    replica.is_awake = true;
-    replica.woken_at = now;
-    replica.sample_at = LocalTime::max();
-    replica.wakes.spend(timing_.cycle / wakes_per_cycle, now, timing_.cycle);
+    ring(replica, now);
   }
   batch_began_ = now;
   untimed_wakes_ = std::ssize(batch);
-  most_shed_ = std::max(most_shed_, shed_);
+  const auto shed = std::ranges::count_if(
+      by_unit_, [&](Place each) { return replicas_.at(each).is_due(now - timing_.cycle); });
+  most_shed_ = std::max(most_shed_, static_cast<std::uint8_t>(shed));
   return batch;
 }
 
 // Linux stops all real-time threads of a core for 50 ms once they have kept it busy for 950. So
-// lanes that stay behind leave the core idle for the end of each cycle's time, all at once.
+// lanes that stay behind leave the core idle for the end of each cycle's time, all at once. That is
+// twice what Linux asks, since the guardian and the last batches take part of it.
 std::size_t LaneSchedule::wakes_before_rest(LocalTime now) const {
   if (now - idle_until_ < 3 * timing_.cycle) return batch_size;
   const Duration left = next_multiple(now, timing_.cycle) - now;
   const auto fitting =
-      static_cast<std::size_t>(std::max(left - timing_.cycle / 16, 0ns) / per_wake_);
+      static_cast<std::size_t>(std::max(left - timing_.cycle / 10, 0ns) / per_wake_);
   return std::clamp<std::size_t>(fitting, left > timing_.cycle / 4 ? 1 : 0, batch_size);
 }
 

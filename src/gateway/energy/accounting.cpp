@@ -90,6 +90,12 @@ std::optional<double> metered_j(const EnergyReading& before, const EnergyReading
   if (after.meter_j < before.meter_j && !was_reset) return std::nullopt;
   const auto growth_j = static_cast<double>(after.meter_j - (was_reset ? 0 : before.meter_j));
   if (growth_j > 2 * rules.ratings.power_w * (longest_s + 1)) return std::nullopt;
+  // An old disk's meter looks reset too, but shows more than the turbine can have made since.
+  if (was_reset && after.idle_at &&
+      growth_j > rules.ratings.power_w *
+                     std::chrono::duration<double>(after.at - *after.idle_at).count()) {
+    return std::nullopt;
+  }
   return growth_j;
 }
 
@@ -149,6 +155,18 @@ bool EnergyReader::was_interrupted(const TurbineView& turbine, const ClockReadin
          turbine.sample.feedback.released_stops != last_feedback_.released_stops;
 }
 
+std::optional<UtcTime> EnergyReader::idle_at(const TurbineView& turbine,
+                                             const ClockReadings& now) const {
+  using Span = UtcTime::duration;
+  std::optional<UtcTime> latest;
+  if (silent_at_) latest = now.utc - std::chrono::ceil<Span>(now.local - *silent_at_);
+  const Cycle began = turbine.newest.version.generation;
+  if (began == Cycle{} || began > turbine.sample.cycle) return latest;
+  const double age_s = in_s(now.cycle_length) * static_cast<double>(turbine.sample.cycle - began);
+  return std::max<UtcTime>(latest.value_or(UtcTime::min()),
+                           now.utc - 1ms * std::llround(1e3 * age_s));
+}
+
 // A turbine that has never produced was stopped by nothing, so its cold start is no fault, unless
 // that ends in a safe stop or takes too long. A real turbine begins life stopped as `unproven`,
 // and its start begins when a person lifts that.
@@ -169,6 +187,7 @@ bool EnergyReader::is_first_start(const TurbineView& turbine, LocalTime now) {
 std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, const Ratings& ratings,
                                                 const ClockReadings& now) {
   const Sample& sample = turbine.sample;
+  if (turbine.condition == Condition::silent) silent_at_ = now.local;
   if (!turbine.is_measured() || std::exchange(last_read_, sample.cycle) == sample.cycle) return {};
 
   const double potential_w = potential_power_w(ratings, sample.sensors.flow_mm_s / 1e3);
@@ -202,13 +221,17 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
         is_exporting_less ? std::clamp(potential_w - derate_w, 0.0, shortfall_w) : shortfall_w;
     lost_w(LossCause::export_limit) = shortfall_w - lost_w(LossCause::derate);
   }
+  // The sample then has the last good flow, which may be days old.
+  point.is_loss_unknown = !turbine.reading(standard_input::flow);
+  if (point.is_loss_unknown) point.lost_w = {};
   const bool follows_restart = has_restarted(turbine);
   last_feedback_ = sample.feedback;
   last_state_ = turbine.state;
   last_generation_ = turbine.newest.version.generation;
   read_at_ = now.local;
   const UtcTime at = now.utc - std::chrono::round<UtcTime::duration>(turbine.age.value_or(0ns));
-  return EnergyReading{at, sample.cycle, sample.feedback.energy_j, point, follows_restart};
+  return EnergyReading{at,    sample.cycle,    sample.feedback.energy_j,
+                       point, follows_restart, idle_at(turbine, now)};
 }
 
 bool is_observed(const EnergyReading& before, const EnergyReading& after,
@@ -230,6 +253,7 @@ EnergyTotals totals_between(const EnergyReading& before, const EnergyReading& af
   totals.energy_j = std::llround(metered && !has_restarted ? *metered : integrated_j);
   totals.metered_ms = span_ms;
   totals.time_ms.at(static_cast<std::size_t>(after.point->category)) = span_ms;
+  if (after.point->is_loss_unknown) totals.unknown_loss_ms = span_ms;
   std::ranges::transform(after.point->lost_w, totals.lost_j.begin(),
                          [&](double lost_w) { return std::llround(lost_w * span_s); });
   return totals;

@@ -8,20 +8,27 @@ namespace {
 
 using Json = nlohmann::json;
 
-// Of rows and spans. That many fit a request's body, and hold up no reading for long.
+// Of rows, spans and stretches. That many fit a request's body, and hold up no reading for long.
 constexpr std::size_t most_items = 500;
 constexpr std::int64_t latest_utc_ms = std::int64_t{1} << 42U;
 
-// Merging these in turn does the same as merging the whole.
+std::size_t items_in(const EnergyPeriod& period) {
+  return period.rows.size() + period.spans.size() + period.stretches.size();
+}
+
+// Each has all of some turbines, so merging these in turn does the same as merging the whole.
 std::vector<EnergyPeriod> pieces_of(const EnergyPeriod& period) {
+  std::map<TurbineId, EnergyPeriod> by_turbine;
+  for (const EnergyRow& row : period.rows) by_turbine[row.turbine].rows.push_back(row);
+  for (const EnergySpan& span : period.spans) by_turbine[span.turbine].spans.push_back(span);
+  for (const EnergyStretch& it : period.stretches) by_turbine[it.turbine].stretches.push_back(it);
   std::vector<EnergyPeriod> pieces{{.start = period.start, .retirements = period.retirements}};
-  const auto with_room = [&]() -> EnergyPeriod& {
-    const EnergyPeriod& last = pieces.back();
-    if (last.rows.size() + last.spans.size() == most_items) pieces.push_back({period.start});
-    return pieces.back();
-  };
-  for (const EnergyRow& row : period.rows) with_room().rows.push_back(row);
-  for (const EnergySpan& span : period.spans) with_room().spans.push_back(span);
+  for (const auto& [turbine, own] : by_turbine) {
+    if (items_in(pieces.back()) + items_in(own) > most_items) pieces.push_back({period.start});
+    std::ranges::copy(own.rows, std::back_inserter(pieces.back().rows));
+    std::ranges::copy(own.spans, std::back_inserter(pieces.back().spans));
+    std::ranges::copy(own.stretches, std::back_inserter(pieces.back().stretches));
+  }
   return pieces;
 }
 
@@ -30,7 +37,7 @@ Json page_from(EnergyLog& log, PeriodLength length, UtcTime from, UtcTime to) {
   Json page{{"batches", Json::array()}};
   std::size_t items = 0;
   while (const std::optional<EnergyPeriod> period = log.first_period(length, from, to)) {
-    const std::size_t more = period->rows.size() + period->spans.size() + 1;
+    const std::size_t more = items_in(*period) + 1;
     if (items > 0 && items + more > most_items) {
       page["next_utc_ms"] = milliseconds_of(from);
       break;

@@ -115,11 +115,13 @@ void Summary::add(const TurbineView& turbine, std::int64_t weight) {
   power_limit_w += weight * std::min(setpoints.power_limit_w, ratings.power_w);
 }
 
-ArrayView::ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings)
+ArrayView::ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings,
+                     std::int64_t horizon_cycles)
     : numbers_{turbines},
       units_(turbines),
       cycles_(turbines),
       cycle_length_(cycle_length),
+      horizon_cycles_(horizon_cycles),
       ratings_(ratings),
       last_updates_(turbines) {}
 
@@ -349,7 +351,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
       unit.witnessed_cause != StopCause::none && unit.witnessed_cause != StopCause::unproven) {
     view.earlier_cause = unit.witnessed_cause;
   }
-  view.awaits_earlier_cause = unit.awaits_earlier_cause;
+  view.awaited_for_cause = unit.awaited_for_cause;
   // The law knows nothing of a safe stop, and keeps trying to start a braked rotor.
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);

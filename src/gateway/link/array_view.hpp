@@ -157,7 +157,7 @@ struct TurbineView {
   bool stops_often = false;          // as far as this gateway has observed
   // Of a stop that a gateway last saw latched, and that has come back as `unproven`.
   std::optional<StopCause> earlier_cause;
-  bool awaits_earlier_cause = false;  // a gateway that may know of one has yet to answer
+  GatewaySet awaited_for_cause;  // these may know of one, and have yet to answer
   ColdStartBlock blocked_by = ColdStartBlock::none;
   // If it is blocked, the newest setpoints among the replicas that a forced cold start would use.
   VersionedSetpoints best_available;
@@ -259,7 +259,8 @@ struct Summary {
 
 class ArrayView {
  public:
-  ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings = {});
+  ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings = {},
+            std::int64_t horizon_cycles = 0);
 
   // Adopts a new plan's turbines, and forgets everything about the retired ones.
   void follow(TurbineNumbers numbers);
@@ -278,9 +279,9 @@ class ArrayView {
   void observe_path(HostId host, SilentNetworks silent, LocalTime arrived);
   [[nodiscard]] std::optional<SilentNetworks> silent_networks_to(HostId host, LocalTime now) const;
 
-  void set_witnessed_cause(TurbineId turbine, StopCause cause, bool awaits_earlier) {
+  void set_witnessed_cause(TurbineId turbine, StopCause cause, GatewaySet awaited) {
     units_[turbine].witnessed_cause = cause;
-    units_[turbine].awaits_earlier_cause = awaits_earlier;
+    units_[turbine].awaited_for_cause = awaited;
   }
   // This gateway has passed on another's answer, so it must show no earlier revision from now on.
   void note_acknowledged(TurbineId turbine, GenerationId generation, Revision revision);
@@ -343,6 +344,7 @@ class ArrayView {
   [[nodiscard]] const TurbineNumbers& numbers() const { return numbers_; }
   [[nodiscard]] const Ratings& ratings() const { return ratings_; }
   [[nodiscard]] Duration cycle_length() const { return cycle_length_; }
+  [[nodiscard]] std::int64_t horizon_cycles() const { return horizon_cycles_; }
   [[nodiscard]] Duration stale_after() const;
 
  private:
@@ -375,7 +377,7 @@ class ArrayView {
     bool awaits_export_limit = false;
     bool is_flow_bad = false;
     StopCause witnessed_cause = StopCause::none;
-    bool awaits_earlier_cause = false;
+    GatewaySet awaited_for_cause;
     Sample sample;
     LocalTime sample_taken;                       // at the earliest
     std::optional<std::uint32_t> released_stops;  // in the last sample that was current
@@ -406,6 +408,7 @@ class ArrayView {
   std::vector<ReportedCycle> cycles_;  // by turbine
   std::map<HostId, std::pair<SilentNetworks, LocalTime>> paths_;
   Duration cycle_length_;
+  std::int64_t horizon_cycles_;
   Ratings ratings_;
   std::uint64_t setpoint_updates_ = 0;
   std::vector<std::uint64_t> last_updates_;  // by turbine

@@ -5,6 +5,7 @@
 #include <functional>
 #include <utility>
 
+#include "core/clock/reserved_cycles.hpp"
 #include "core/unit/ancestry.hpp"
 #include "core/unit/interlock.hpp"
 #include "core/unit/seal.hpp"
@@ -26,10 +27,6 @@ bool lacks_a_lock(const SealedState& state, const WitnessEntry& entry) {
   const LockSet& locks = state.values.locks;
   if (locks.held.full() && locks.holds(displaced_holders)) return false;
   return !std::ranges::all_of(entry.locks(), [&](LockId id) { return locks.holds(id); });
-}
-
-bool lacks_the_stop(const SealedState& state, const WitnessEntry& entry) {
-  return state.values.setpoints.run && !entry.values.setpoints.run;
 }
 
 bool lacks_a_limit(const SealedState& state, const WitnessEntry& entry) {
@@ -73,14 +70,10 @@ bool has_other_law(const SealedState& state, const WitnessEntry& entry) {
   return (is_of_a_state || entry.law != Hash{}) && entry.law != state.law;
 }
 
-bool lacks_an_order(const SealedState& state, const WitnessEntry& entry) {
-  return lacks_a_lock(state, entry) || lacks_the_stop(state, entry) ||
-         lacks_a_limit(state, entry) || has_higher_share(state.values, entry.values) ||
-         has_other_law(state, entry) || missing_tuning(state, entry) != Tuning{};
-}
-
-bool has_passed(const SealedState& state, HistoryPoint point) {
-  return descends_from(point, state.values.generation_id, state.ancestry);
+bool lacks_a_value(const SealedState& state, const WitnessEntry& entry) {
+  return lacks_a_lock(state, entry) || lacks_a_limit(state, entry) ||
+         has_higher_share(state.values, entry.values) || has_other_law(state, entry) ||
+         missing_tuning(state, entry) != Tuning{};
 }
 
 // A state has its ancestry only while it owes a gateway.
@@ -101,9 +94,9 @@ bool reaches(const Lineage& lineage, HistoryPoint point) {
 }
 
 // No unit descends from all that an entry has gathered from two branches.
-void note_addition(WitnessEntry& entry, const SealedState& state) {
+void note_addition(WitnessEntry& entry, const SealedState& state, const DescentLinks& links) {
   constexpr HistoryPoint on_no_branch{GenerationId{UINT32_MAX}, Mark{UINT64_MAX}};
-  entry.added_in = has_passed(state, entry.added_in) ? state.point() : on_no_branch;
+  entry.added_in = links.has_passed(state, entry.added_in) ? state.point() : on_no_branch;
 }
 
 // Whether the unit has taken no order, and changed no configuration, in the hold of its cold start.
@@ -119,7 +112,7 @@ bool may_have_new_orders(const SealedState& state, const WitnessEntry& entry) {
   return state.seal.top > entry.seal.top + objections || has_taken_an_order;
 }
 
-void add_to(WitnessEntry& entry, const SealedState& state) {
+void add_to(WitnessEntry& entry, const SealedState& state, const DescentLinks& links) {
   Locks others = state.values.locks.held;
   others.erase_if([&](LockId id) { return entry.values.locks.holds(id); });
   const bool has_overflowed =
@@ -134,18 +127,18 @@ void add_to(WitnessEntry& entry, const SealedState& state) {
     Change retuned{.tuning = shown.tuning, .tuned_for = shown.tuned_for};
     clear(retuned.tuning, ~unsigned{state.seal.newly_retuned});
     kept = with({kept}, retuned).setpoints;
-    note_addition(entry, state);
+    note_addition(entry, state, links);
   }
 }
 
 // Only a share that the unit gets while it is behind is new. The one on its old disks is not.
-void add_new_share(WitnessEntry& entry, const VersionedSetpoints& before,
-                   const SealedState& state) {
+void add_new_share(WitnessEntry& entry, const VersionedSetpoints& before, const SealedState& state,
+                   const DescentLinks& links) {
   const VersionedSetpoints& after = state.values;
   const bool is_new =
       before.generation_id == after.generation_id && before.export_order < after.export_order;
   if (!is_new || !has_higher_share(entry.values, after)) return;
-  note_addition(entry, state);
+  note_addition(entry, state, links);
   entry.values.export_order = after.export_order;
   entry.values.setpoints.export_share_w = after.setpoints.export_share_w;
 }
@@ -182,15 +175,24 @@ Locks WitnessEntry::locks() const {
 
 // ---- The rule ----
 
+// An added turbine is stopped by default. That is no order, so its first order would start it.
+bool Witness::lacks_the_stop(const SealedState& state, const Unit& unit) {
+  const GenerationId present = state.values.generation_id;
+  const bool has_had_none = unit.reported_in == present && unit.stopped_in != present;
+  return (state.values.setpoints.run || has_had_none) && !unit.entry.values.setpoints.run;
+}
+
 bool Witness::is_behind(const SealedState& state, const Unit& unit) const {
   const WitnessEntry& entry = unit.entry;
   const Mark mark = state.seal.mark_for(self_);
   // A higher mark shows that this gateway has vouched since the upgrade. An inherited entry is then
   // from an old disk, and its holders may have unlocked.
   if (entry.is_inherited) return entry.seal.top >= mark && lacks_a_lock(state, entry);
-  const bool is_of_other_branch = state.seal.owes(self_) && !(has_passed(state, entry.taken_in) &&
-                                                              has_passed(state, entry.added_in));
-  if (is_of_other_branch) return entry.seal.top > mark || lacks_an_order(state, entry);
+  const bool is_of_other_branch =
+      state.seal.owes(self_) && !(unit.links.has_passed(state, entry.taken_in) &&
+                                  unit.links.has_passed(state, entry.added_in));
+  if (is_of_other_branch)
+    return entry.seal.top > mark || lacks_the_stop(state, unit) || lacks_a_value(state, entry);
   if (entry.taken_in.generation == GenerationId{}) return entry.seal.top > mark;
   // Within the entry's own generation, only a disk that lags can be.
   return state.values.generation_id == entry.taken_in.generation &&
@@ -204,7 +206,7 @@ bool Witness::is_on_history_of_latch(const Unit& unit) const {
   if (seen_at == HistoryPoint{}) seen_at = unit.entry.taken_in;
   const GenerationId present = unit.decided.values.generation_id;
   if (!seal.owes(self_)) return !seal.is_held || seen_at.generation == present;
-  return descends_directly_from(seen_at, present, unit.decided.ancestry) &&
+  return unit.links.has_passed(unit.decided, seen_at, Descent::direct) &&
          !seal.spoken_for.contains(self_);
 }
 
@@ -238,7 +240,7 @@ bool Witness::add_unsaved_locks(Unit& unit) const {
   if (!is_ahead || unsaved.empty() || known.held.size() + unsaved.size() > limits::locks)
     return false;
   add_holders(entry.added, unsaved);
-  note_addition(entry, state);
+  note_addition(entry, state, unit.links);
   return true;
 }
 
@@ -252,8 +254,8 @@ void Witness::record(Unit& unit, const SealedState& state) {
   CopiedState copied{state.values.generation_id, state.values.version.revision, state.configured};
   if (is_behind(state, unit)) {
     drop_unlocked(entry, unit.recorded, state.values);
-    add_new_share(entry, unit.recorded, state);
-    add_to(entry, state);
+    add_new_share(entry, unit.recorded, state, unit.links);
+    add_to(entry, state, unit.links);
     copied.configured = {};  // no law is added
     if (!may_have_new_orders(state, entry)) copied = unit.in_memory;
   } else if (!state.seal.owes(self_)) {
@@ -280,7 +282,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
                .latched = entry.latched,
                .taken_in = entry.taken_in,
                .added_in = entry.added_in};
-      note_addition(entry, state);
+      note_addition(entry, state, unit.links);
     } else {
       copied = unit.in_memory;
     }
@@ -360,6 +362,30 @@ void Witness::on_saved(NodeId replica, const SealedState& state) {
   record(unit, *newest_first[1]);
 }
 
+// The newest ancestor comes first, as the link to it usually implies the rest. Before format 13 an
+// ancestry does not say which of its points a confirmation has joined.
+void Witness::note_descent(Unit& unit, Format format) {
+  const SealedState& state = unit.decided;
+  const GenerationId present = state.values.generation_id;
+  if (!state.seal.owes_any() || std::exchange(unit.linked, present) == present) return;
+  unit.noted.clear();
+  for (const HistoryPoint point : state.ancestry.points) {
+    const bool is_direct = format >= 13 && descends_directly_from(point, present, state.ancestry);
+    unit.noted.insert(unit.noted.begin(), {state.point(), point, is_direct});
+  }
+}
+
+std::vector<std::pair<TurbineId, DescentLink>> Witness::take_new_links() {
+  std::vector<std::pair<TurbineId, DescentLink>> added;
+  for (TurbineId turbine = 0; Unit & unit : units_) {
+    for (const DescentLink& link : std::exchange(unit.noted, {})) {
+      if (unit.links.add(link)) added.emplace_back(turbine, link);
+    }
+    ++turbine;
+  }
+  return added;
+}
+
 // ---- Latched stops ----
 
 void Witness::update_latch(Unit& unit, const auto& update) {
@@ -372,12 +398,16 @@ void Witness::update_latch(Unit& unit, const auto& update) {
 
 void Witness::on_sample(TurbineId turbine, const Report& report, bool is_deciding) {
   Unit& unit = at(turbine);
+  if (is_deciding) unit.reported_in = report.newest.generation_id;
+  if (is_deciding && report.saved_stop.stop != StopId{})
+    unit.stopped_in = report.newest.generation_id;
   const ReportStanding standing{is_deciding, is_behind(unit.decided, unit),
                                 is_on_history_of_latch(unit)};
   update_latch(unit, [&](WatchedLatch& latch) { latch.observe(report, standing); });
   unit.has_objected |= objects(turbine);
   if (is_deciding && has_turbine_saved_locks(report) && add_unsaved_locks(unit)) ++changes_;
   const Format format = report.configuration.format;
+  if (is_deciding) note_descent(unit, format);
   // A unit on empty disks begins in the newest format, which is no raise.
   const bool is_accepted = is_deciding && !report.seal.is_held && !report.seal.owes(self_);
   if (is_accepted && report.configuration_saved && format > std::max(unit.format, first_format)) {
@@ -386,12 +416,27 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
   }
 }
 
+// All units renew theirs in the same cycle, so that takes only a few saves.
+void Witness::reserve_cycles(TurbineId turbine, Cycle reached, Duration cycle_length) {
+  const auto half = static_cast<std::uint64_t>(reserved_span / cycle_length / 2);
+  const Cycle wanted{(reached.value / half + 2) * half};
+  if (!is_loaded_ || wanted <= of(turbine).resumption) return;
+  at(turbine).resumption = wanted;
+  ++changes_;
+}
+
+Recollection Witness::recollection(TurbineId turbine) const {
+  const Unit& unit = of(turbine);
+  const Format least = unit.entry.values.version != Version{} ? first_format : Format{0};
+  return {is_loaded_, std::max(unit.format, least), unit.resumption};
+}
+
 void Witness::on_cause(TurbineId turbine, GatewayIndex gateway, Cycle since, StopCause cause) {
   update_latch(at(turbine), [&](WatchedLatch& latch) { latch.hear(gateway, since, cause); });
 }
 
 // An engineer who leaves a gateway out gives up what that one knows.
-bool Witness::awaits_a_cause(TurbineId turbine) const {
+GatewaySet Witness::awaited_for_a_cause(TurbineId turbine) const {
   const Unit& unit = of(turbine);
   const Seal& seal = unit.decided.seal;
   GatewaySet needed;
@@ -399,7 +444,8 @@ bool Witness::awaits_a_cause(TurbineId turbine) const {
     if (!seal.owes(each) || !seal.vouched.contains(each)) needed.insert(each);
   }
   if (is_loaded_) needed.erase(self_);
-  return !(is_loaded_ && unit.latch.has_missed_nothing()) && !unit.latch.unheard_of(needed).empty();
+  return is_loaded_ && unit.latch.has_missed_nothing() ? GatewaySet{}
+                                                       : unit.latch.unheard_of(needed);
 }
 
 bool Witness::runs_without_its_latch(TurbineId turbine) const {
@@ -430,7 +476,7 @@ std::optional<Change> Witness::retaking(TurbineId turbine) const {
       unit.latch.shown().cause == StopCause::unproven && unit.latch.cause() != StopCause::unproven;
   if ((unit.latch.is_absent() || hides_a_cause) && present.run) change.run = false;
   if (has_lost_orders && !unit.entry.is_inherited) {
-    if (lacks_the_stop(unit.decided, unit.entry)) change.run = false;
+    if (lacks_the_stop(unit.decided, unit)) change.run = false;
     if (witnessed.power_limit_w < present.power_limit_w) {
       change.power_limit_w = witnessed.power_limit_w;
     }
@@ -510,6 +556,7 @@ void Witness::load(const WitnessEntries& entries, const WitnessNotes& notes) {
     unit.entry = turbine < entries.size() ? entries[turbine] : WitnessEntry{};
     unit.of_entry = note.lineage;
     unit.format = note.format.value;
+    unit.resumption = std::max(unit.resumption, note.resumption.value);
     // A note that is older than its entry may be about an earlier latch.
     const bool is_stale = !reaches(note.lineage, unit.entry.taken_in);
     unit.latch.load(unit.entry.latched, is_stale ? LatchNote{} : note.latch);
@@ -547,7 +594,8 @@ WitnessNotes Witness::notes() const {
     const bool is_latched = unit.entry.latched != StopCause::none;
     notes.push_back({is_latched ? up_to(unit.entry.taken_in, unit.of_entry) : unit.of_entry,
                      unit.latch.note(),
-                     {unit.format}});
+                     {unit.format},
+                     {unit.resumption}});
   }
   return notes;
 }

@@ -13,7 +13,8 @@
 // It also objects if the turbine has lost a latched stop (watched_latch.hpp).
 //
 // If no disk of a unit has gone back, the unit is behind no entry, so after a power cut the site
-// starts by itself. The gateways' disks may be empty, or as old as the unit's ancestry reaches.
+// starts by itself. The gateways' disks may be empty, or as old as the unit's ancestry and the
+// links of descent (descent_links.hpp) reach.
 //
 // This class touches no file and no clock. Its shell loads the entries once, and then saves them:
 //
@@ -26,6 +27,7 @@
 
 #include "core/base/time.hpp"
 #include "core/wire/frames.hpp"
+#include "gateway/link/descent_links.hpp"
 #include "gateway/link/watched_latch.hpp"
 
 namespace tidal::gateway {
@@ -66,7 +68,8 @@ struct Lineage {
 struct WitnessNote {
   Lineage lineage;  // of `taken_in`
   LatchNote latch;
-  Since<13, Format> format{};  // as Witness::highest_format
+  Since<13, Format> format{};     // as Witness::highest_format
+  Since<13, Cycle> resumption{};  // see Recollection
 
   friend bool operator==(const WitnessNote&, const WitnessNote&) = default;
 };
@@ -112,6 +115,10 @@ class Witness {
 
   void set_utc(UtcTime utc, LocalTime now);
 
+  // What the units' last cold starts have added to the links. Every gateway should be given them.
+  std::vector<std::pair<TurbineId, DescentLink>> take_new_links();
+  void add_link(TurbineId turbine, const DescentLink& link) { at(turbine).links.add(link); }
+
   // ---- For the link ----
 
   // The unit's state as a replica has just decided it. That is what testimonies are about.
@@ -137,14 +144,18 @@ class Witness {
 
   // The highest that the unit has been seen to have saved, or zero if that is only the first.
   [[nodiscard]] Format highest_format(TurbineId turbine) const { return of(turbine).format; }
+  // Keeps a cycle that the unit has not reached, as its replicas do
+  // (core/clock/reserved_cycles.hpp).
+  void reserve_cycles(TurbineId turbine, Cycle reached, Duration cycle_length);
+  [[nodiscard]] Recollection recollection(TurbineId turbine) const;
 
   // ---- Latched stops ----
 
   [[nodiscard]] const WatchedLatch& latch(TurbineId turbine) const { return of(turbine).latch; }
   // As WatchedLatch::hear.
   void on_cause(TurbineId turbine, GatewayIndex gateway, Cycle since, StopCause cause);
-  // Whether a gateway that may know of an earlier cause of an `unproven` stop has yet to say so.
-  [[nodiscard]] bool awaits_a_cause(TurbineId turbine) const;
+  // Those that may know of an earlier cause of an `unproven` stop, and have yet to say so.
+  [[nodiscard]] GatewaySet awaited_for_a_cause(TurbineId turbine) const;
 
   // The turbine has lost a latch, and its unit takes no objection. A request must restore it.
   [[nodiscard]] bool runs_without_its_latch(TurbineId turbine) const;
@@ -200,14 +211,21 @@ class Witness {
     std::optional<Order> order;
     WatchedLatch latch;
     Lineage of_entry, of_present;
+    DescentLinks links;
+    GenerationId linked{};           // the last whose ancestry was noted
+    std::vector<DescentLink> noted;  // from that, and not yet among the links
     Format format = 0;
+    Cycle resumption;
     bool has_objected = false;    // since this gateway started
+    GenerationId reported_in{};   // the last of which a deciding replica has reported
+    GenerationId stopped_in{};    // the last that has shown a stop which was an order
     VersionedSetpoints recorded;  // the last that two disks had
     // Of the last saved state that owed this gateway and was not behind.
     std::optional<GenerationId> checked_generation;
     Mark checked_top;
   };
 
+  [[nodiscard]] static bool lacks_the_stop(const SealedState& state, const Unit& unit);
   [[nodiscard]] bool is_on_history_of_latch(const Unit& unit) const;
   [[nodiscard]] bool has_lost_latch(const Unit& unit) const;
   [[nodiscard]] bool has_only_gone_back(const Unit& unit) const;
@@ -216,6 +234,7 @@ class Witness {
   [[nodiscard]] bool is_behind(const SealedState& state, const Unit& unit) const;
   [[nodiscard]] bool has_forgotten_its_objection(const Unit& unit) const;
   bool add_unsaved_locks(Unit& unit) const;
+  static void note_descent(Unit& unit, Format format);
   void record(Unit& unit, const SealedState& state);
   Unit& at(TurbineId turbine);
   [[nodiscard]] const Unit& of(TurbineId turbine) const;

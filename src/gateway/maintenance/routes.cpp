@@ -206,6 +206,7 @@ void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
   const std::string place = call.text("place").value_or("");
   DrainCaller caller = owner_for(call);
   caller.forces = !draining && call.number("force", 0, 1) == 1;
+  caller.deadline = call.deadline;
   caller.in_place = draining && call.number("in_place", 0, 1) == 1;
   const HostSnapshot before = monitoring_.snapshot().hosts[host];
   nlohmann::json after{{"drained_replicas", draining ? before.own_replicas() : 0}};
@@ -236,7 +237,8 @@ void MaintenanceRoutes::run_drain(HostId host, bool draining, DrainCaller caller
                                   std::function<void(const DrainResult&)> done) {
   const LocalTime now = loop_.now();
   const std::vector<NodeId> replicas = replicas_of_host(host, array_, monitoring_.schedule(), now);
-  drains_[gateway_.drainer().begin(replicas, draining, now, caller, host)] = std::move(done);
+  drains_[gateway_.drainer().begin(replicas, draining, now, std::move(caller), host)] =
+      std::move(done);
 }
 
 void MaintenanceRoutes::answer_drain(HostId host, bool draining, const Respond& respond,
@@ -310,9 +312,13 @@ void MaintenanceRoutes::switch_law(const Call& call) {
   std::vector<Goal> goals =
       goals_for_law(order.turbines, law, is_library(law) ? longest_start_up : 0ns);
   if (const auto seen = call.number("seen_cycle"); seen && !goals.empty()) {
-    const std::int64_t age =
-        array_.turbine(goals.front().turbine, call.now).cycle - (Cycle{} + *seen);
-    for (Goal& goal : goals) goal.seen_at = array_.turbine(goal.turbine, call.now).cycle - age;
+    // As /cycles gave them. A reading that seems to be from the future is of unknown age.
+    const std::vector<Cycle> cycles = array_.cycles(call.now);
+    const std::int64_t age = cycles.at(goals.front().turbine) - (Cycle{} + *seen);
+    for (Goal& goal : goals) {
+      const Cycle now = cycles.at(goal.turbine);
+      goal.seen_at = age < 0 ? Cycle{} : now - std::min(age, now - Cycle{});
+    }
   }
   reconfigure(call, goals,
               {.action = "law", .before = shortened(before), .after = {{"law", order.law}}},

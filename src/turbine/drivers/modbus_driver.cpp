@@ -39,6 +39,15 @@ ModbusDriver::ModbusDriver(ModbusDevice device, const SignalSet& signals)
   for (std::size_t index = 0; index < device_.channels.size(); ++index) {
     is_urgent_.push_back(index == signals.channels() || signals.stale_after(index) == soonest);
   }
+  // One that gets no reply ends its poll, so it must not come before any that is more urgent.
+  const auto stale_after = [&](const ModbusBlock& block) {
+    Duration least = Duration::max();
+    for (const std::size_t index : block.points) {
+      least = std::min(least, is_urgent_[index] ? soonest : signals.stale_after(index));
+    }
+    return least;
+  };
+  std::ranges::stable_sort(read_blocks_, {}, stale_after);
   written_.push_back(device_.heartbeat);
   write_blocks_ = plan_blocks(written_, ModbusConnection::longest_write, 0);
   std::stable_partition(write_blocks_.begin(), write_blocks_.end(), [&](const ModbusBlock& block) {
@@ -78,6 +87,7 @@ DeviceProblem ModbusDriver::write(std::span<const double> outputs, WriteDeadline
 }
 
 DeviceProblem ModbusDriver::enter_safe_state() {
+  connection_.give_up_waiting_at(WriteDeadline::max());
   // Each of these helps by itself, so one that is refused does not hold back the rest.
   std::optional<ModbusFailure> first = write_point(device_.heartbeat, 0);
   for (std::size_t index = 0; index < outputs_.size(); ++index) {
@@ -149,8 +159,7 @@ std::optional<ModbusFailure> ModbusDriver::read_block(std::span<const ModbusPoin
                                                       const ModbusBlock& block,
                                                       std::span<PointRead> reads) {
   std::vector<std::uint16_t> words(block.count);
-  if (auto failure = connection_.read(block.table, block.address, words, read_deadline_))
-    return failure;
+  if (auto failure = connection_.read(block.table, block.address, words)) return failure;
   for (const std::size_t index : block.points) {
     std::copy_n(words.begin() + (points[index].address - block.address), points[index].width(),
                 reads[index].words.begin());
