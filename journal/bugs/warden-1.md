@@ -1,6 +1,6 @@
 # WARDEN-1: `restart --unproven --without-gateway 0` ends as `unknown` beside a gateway of the last release
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of recent fixes to the gateways and clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The old gateway answers the new field with 400, and the order goes on to the next as a retry. `result_in` in src/client/submit.cpp then turns that gateway's refusals into `unknown`, since it was not the only attempt, although `may_have_acted` in `issue` shows that the first did nothing.
 
-**Fix:** None yet.
+**Fix:** An attempt that was rejected with 400, 401 or 403, or never connected, does not count as another attempt. So the next gateway's refusals stand.
 
-**Test:** `tests/open_bugs/stored/a_restart_without_the_last_releases_gateway_ends_unknown.py`
+**Test:** `test_a_refusal_stands_after_a_gateway_that_has_rejected_the_order` in `tests/cli/command_line_test.py`.
+
+**Cost:** none

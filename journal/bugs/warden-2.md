@@ -1,6 +1,6 @@
 # WARDEN-2: A lock that was reported as confirmed comes back after its unlock, from a proxy
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of recent fixes to the gateways and clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `send_lock` in src/client/lock_order.cpp repeats the lock if a unit gave no answer. The repeat has neither `unless_hung` nor `last_cycle`, as it is meant to be the last copy. But `post_lock` in src/apps/cli/locks.cpp now gives it to each gateway in turn, so it can stay at one and succeed at the next.
 
-**Fix:** None yet.
+**Fix:** If the first copy has locked any turbine, the repeat has its conditions too. Otherwise the repeat applies however late, as before, and goes on to no other gateway once one may have it.
 
-**Test:** `tests/open_bugs/stored/a_locks_repeat_is_left_at_a_proxy_and_locks_again.py`
+**Test:** `ALockOrder.LeavesNoCopyThatCouldFollowTheUnlockOfATurbineThatItHasLocked`.
+
+**Cost:** A repeat for the other turbines of such a lock is dropped if it arrives over 5 s after the command began, and the command then fails.

@@ -1,6 +1,6 @@
 # WARDEN-3: Beside a turbine that is not heard, a restore undoes a switch of law that is made while it runs
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of recent fixes to the gateways and clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `seen_cycle` is that of the order's first turbine. For one that was never heard, /cycles gives the array's median. But `MaintenanceRoutes::switch_law` in src/gateway/maintenance/routes.cpp takes the age from that turbine's own cycle, which is zero. So `seen_at` lies far in the future for every turbine of the order.
 
-**Fix:** None yet.
+**Fix:** The gateway takes the age from the same cycles that /cycles gives, and switches no unit by a reading that seems to be from the future. The restore puts a turbine that it has heard first.
 
-**Test:** `tests/open_bugs/cluster/a_restore_undoes_a_law_beside_an_unheard_turbine.py`
+**Test:** The trial `a_restore_undoes_no_law_beside_a_turbine_that_was_never_heard`.
+
+**Cost:** none

@@ -65,6 +65,7 @@ script_test(system.BackupsAndLateDisksLoseNothing SIDE_BY_SIDE python3 trials_te
             a_restore_undoes_no_order_that_is_given_while_it_runs
             a_backup_brings_back_energy_and_the_webhooks_secret_without_showing_it
             a_stop_during_a_restore_asks_for_no_repeat_that_would_undo_it
+            a_restore_undoes_no_law_beside_a_turbine_that_was_never_heard
             a_restore_undoes_no_law_or_parameter_that_is_set_while_it_runs
             a_restore_undoes_its_own_stop_whatever_limits_are_set_meanwhile
             no_library_counts_as_unused_while_a_turbine_is_held

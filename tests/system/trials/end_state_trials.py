@@ -312,6 +312,28 @@ async def a_restore_undoes_no_law_or_parameter_that_is_set_while_it_runs(t):
     t.demand(status == 1 and ramps[1] != 90, f"it exits with {status}, and has left {rows[:3]}")
 
 
+@trial("G9")
+async def a_restore_undoes_no_law_beside_a_turbine_that_was_never_heard(t):
+    file = t.site.folder / "backup"
+
+    async def switch(law):
+        await repeat_until_done(t, "law", "rollout", law, "--turbine", 1, "--untested")
+
+    await t.lock(3, holder="ann")
+    await repeat_until_done(t, "backup", file)
+    await t.must("/unlock", {"turbines": [3], "holder": "ann", "reason": "done"})
+    await switch("storm_control")
+    async with t.paused(*(("turbine", 0, seat) for seat in range(3))):
+        await t.reboot(t.site.gateways)
+        await t.row(1, gateway=0)
+        async with restore_paused_at_its_lock(t, file):
+            await switch("pitch_and_brake")
+            await switch("storm_control")
+        await asyncio.sleep(0.6)
+        law = (await t.must("/parameters"))["turbines"][1]["law"]
+    t.demand(law == "storm_control", f"it has left {law}")
+
+
 @trial("G9 T4")
 async def a_stop_during_a_restore_asks_for_no_repeat_that_would_undo_it(t):
     file = t.site.folder / "backup"
