@@ -1,6 +1,6 @@
 # OFFICE-5: `tidal logout` ends the session only at a gateway that is cut off
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `close_session` in src/client/login.cpp returns the first gateway's answer, even `one_copy`, and does not prefer a gateway that hears the turbines.
 
-**Fix:** None yet.
+**Fix:** The command line, the console and the bridge ask every gateway unless the first has saved the session's end.
 
-**Test:** `tests/open_bugs/stored/a_logout_ends_the_session_only_at_a_gateway_that_is_cut_off.py`
+**Test:** The trial `a_logout_ends_the_session_at_gateways_that_are_apart`.
+
+**Cost:** While the gateways are apart, a logout leaves a refusal in the trail, and waits for one that hangs.

@@ -5,6 +5,9 @@
 
 namespace tidal::gateway {
 
+// A copy to this path applies however late, so it must not go on from a gateway that may have it.
+inline constexpr std::string_view last_copy_path = "/api/v1/lock";
+
 // Posts the lock to `path`, as Client::post_in_turn does. With `chooses_anew`, first through the
 // gateway that now hears the most units.
 using PostLock = std::function<Reply(const std::string& path, bool chooses_anew)>;

@@ -141,9 +141,12 @@ asio::awaitable<IssuedOrder> issue(GatewayPool& gateways, CycleEstimate& estimat
   Reason rejection = Reason::none;
   std::size_t idle_replies = 0;  // which show that nothing was done
   bool may_have_acted = false;
+  std::string why_declined;
   call.accept = [&](const Reply& reply, bool only_attempt) {
     std::optional<Result> result = result_in(reply, only_attempt, submission);
     may_have_acted |= result || reply.may_have_been_read || leaves_open(reply);
+    if (HttpStatus{reply.status} == HttpStatus::service_unavailable)
+      why_declined = detail_of(reply.body);
     if (rejection_in(reply) != Reason::none) rejection = rejection_in(reply);
     if (!may_have_acted && ++idle_replies >= gateways.size() && rejection != Reason::none) {
       best = unsent(submission, RequestOutcome::refused, rejection);
@@ -160,6 +163,10 @@ asio::awaitable<IssuedOrder> issue(GatewayPool& gateways, CycleEstimate& estimat
     return best->count(RequestOutcome::unknown) == 0;
   };
   co_await gateways.make(std::move(call));
+  if (!best && !may_have_acted && !why_declined.empty()) {
+    best = unsent(submission, RequestOutcome::refused, Reason::no_gateway);
+    for (TurbineResult& one : best->turbines) one.detail = why_declined;
+  }
   issued.result =
       best ? std::move(*best) : unsent(submission, RequestOutcome::unknown, Reason::no_gateway);
   co_return issued;

@@ -57,6 +57,11 @@ TEST_F(ALockOrder, NamesALastCycleInItsFirstCopyAndNoneInItsRepeat) {
   EXPECT_THAT(paths, ElementsAre("/api/v1/lock?unless_hung=1&last_cycle=700", however_late));
 }
 
+TEST_F(ALockOrder, LeavesNoCopyThatCouldFollowTheUnlockOfATurbineThatItHasLocked) {
+  send({answer({Reason::none, Reason::no_answer}), lost});
+  EXPECT_THAT(paths, ElementsAre(dropped_if_hung, dropped_if_hung));
+}
+
 TEST_F(ALockOrder, IsRepeatedIfAGatewayWokeAndDroppedIt) {
   EXPECT_TRUE(is_saved(send({answer({Reason::expired, Reason::expired}), saved})));
   EXPECT_THAT(paths, ElementsAre(dropped_if_hung, however_late));

@@ -65,7 +65,10 @@ class RestoringOrders {
     submit_alone(&Change::run, refusals);
   }
 
-  gateway::Reply switch_law(const gateway::LawSwitch& order) {
+  gateway::Reply switch_law(gateway::LawSwitch order) {
+    // The first turbine dates the reading, and one that was not heard has no cycle of its own.
+    std::ranges::stable_partition(
+        order.turbines, [&](TurbineId id) { return seen_.at(id).generation != GenerationId{}; });
     const TurbineId first = order.turbines.at(0);
     const Cycle seen = first < began_.size() ? began_[first] : Cycle{};
     return client_.reconfigure(

@@ -97,7 +97,16 @@ void PasswordHasher::verify(std::string password, std::string hash, Rank rank,
       std::move(done), std::move(failed));
 }
 
-LoginAttempt LoginChecker::as_counted(LoginAttempt attempt) const {
+LoginAttempt LoginChecker::as_counted(LoginAttempt attempt) {
+  std::erase_if(open_guesses_,
+                [](const auto& each) { return each.second.expired() || !*each.second.lock(); });
+  const std::string guess = digest_of(name_and_client(attempt) + '\n' + attempt.password);
+  if (!open_guesses_.contains(guess))
+    open_guesses_[guess] = attempt.is_open = std::make_shared<bool>(true);
+  return with_best_allowance(std::move(attempt));
+}
+
+LoginAttempt LoginChecker::with_best_allowance(LoginAttempt attempt) const {
   const Account* account = credentials_.account_named(attempt.name);
   if (account == nullptr || digest_of(attempt.known_client) != digest_of(known_client_of(*account)))
     return attempt;
@@ -108,9 +117,10 @@ LoginAttempt LoginChecker::as_counted(LoginAttempt attempt) const {
 }
 
 Duration LoginChecker::wait(const LoginAttempt& attempt) const {
-  return std::max({guesses_at_name_.wait(name_and_address(attempt), attempt.at),
+  const Duration at_name = std::max(guesses_at_name_.wait(name_and_address(attempt), attempt.at),
+                                    forwarded_at_name_.wait(name_and_client(attempt), attempt.at));
+  return std::max({attempt.is_open ? at_name : Duration{},
                    guesses_at_any_.wait(attempt.from, attempt.at),
-                   forwarded_at_name_.wait(name_and_client(attempt), attempt.at),
                    forwarded_at_any_.wait(client_of(attempt), attempt.at),
                    successes_.wait(attempt.name, attempt.at)});
 }
@@ -127,11 +137,10 @@ bool LoginChecker::has_room(const LoginAttempt& attempt) const {
 void LoginChecker::count(const LoginAttempt& attempt) {
   last_attempt_ = attempt.at;
   recent_guesses_.take(attempt.from, attempt.at);
-  guesses_at_name_.take(name_and_address(attempt), attempt.at);
   guesses_at_any_.take(attempt.from, attempt.at);
-  if (attempt.forwarded_for.empty()) return;
-  forwarded_at_name_.take(name_and_client(attempt), attempt.at);
-  forwarded_at_any_.take(client_of(attempt), attempt.at);
+  if (!attempt.is_open) return;
+  guesses_at_name_.take(name_and_address(attempt), attempt.at);
+  if (!attempt.forwarded_for.empty()) forwarded_at_name_.take(name_and_client(attempt), attempt.at);
 }
 
 void LoginChecker::check(const LoginAttempt& attempt, Checked checked, Worker::Failed failed) {
@@ -140,11 +149,16 @@ void LoginChecker::check(const LoginAttempt& attempt, Checked checked, Worker::F
   const auto conclude = [this, attempt, hash, checked = std::move(checked)](bool matches) {
     // The account may have gone, or got another password, while this one was being hashed.
     const Account* account = credentials_.account_named(attempt.name);
-    if (!matches || account == nullptr || account->password_hash != hash) return checked(nullptr);
-    guesses_at_name_.give_back(name_and_address(attempt));
+    if (attempt.is_open) *attempt.is_open = false;
+    if (!matches || account == nullptr || account->password_hash != hash) {
+      if (!attempt.forwarded_for.empty()) forwarded_at_any_.take(client_of(attempt), attempt.at);
+      return checked(nullptr);
+    }
+    if (attempt.is_open) {
+      guesses_at_name_.give_back(name_and_address(attempt));
+      forwarded_at_name_.give_back(name_and_client(attempt));
+    }
     guesses_at_any_.give_back(attempt.from);
-    forwarded_at_name_.give_back(name_and_client(attempt));
-    forwarded_at_any_.give_back(client_of(attempt));
     recent_guesses_.give_back(attempt.from);
     successes_.take(attempt.name, attempt.at);
     checked(account);

@@ -55,6 +55,10 @@ struct LoginAttempt {
   LocalTime at;
   std::string forwarded_for;  // the client that `from` names, if it says that it is a proxy
   std::string known_client;   // what an earlier login was given, if anything
+
+  // True until its password has been checked. It is empty if the same is being checked already, as
+  // when a program opens several sessions at once. That is no further guess at the name.
+  std::shared_ptr<bool> is_open;
 };
 
 // Only a login shows it, and the hash's salt keeps it from saying anything about the password.
@@ -78,7 +82,7 @@ class LoginChecker {
       : credentials_(credentials), passwords_(passwords) {}
 
   // The attempt as it is to be counted, which the following take.
-  [[nodiscard]] LoginAttempt as_counted(LoginAttempt attempt) const;
+  [[nodiscard]] LoginAttempt as_counted(LoginAttempt attempt);
 
   // Zero if the attempt may be made now. Then `count` it at once, and `check` it when ready.
   [[nodiscard]] Duration wait(const LoginAttempt& attempt) const;
@@ -87,6 +91,7 @@ class LoginChecker {
   void check(const LoginAttempt& attempt, Checked checked, Worker::Failed failed);
 
  private:
+  [[nodiscard]] LoginAttempt with_best_allowance(LoginAttempt attempt) const;
   [[nodiscard]] Duration rank_of(const std::string& address) const;
 
   const Credentials& credentials_;
@@ -94,8 +99,9 @@ class LoginChecker {
   RateLimiter guesses_at_name_{5, 30s};
   RateLimiter guesses_at_any_{30, 1s};
   RateLimiter forwarded_at_name_{3, 1min};
-  RateLimiter forwarded_at_any_{10, 3s};
-  RateLimiter recent_guesses_{2, 1min};  // limits nothing, but ranks the addresses
+  RateLimiter forwarded_at_any_{10, 3s};  // counted afterwards, as a whole shift may log in at once
+  RateLimiter recent_guesses_{2, 1min};   // limits nothing, but ranks the addresses
+  std::map<std::string, std::weak_ptr<bool>> open_guesses_;  // by digest
   LocalTime last_attempt_;
   RateLimiter successes_{200, 10s};  // limited too, as the ledger must keep each
 };

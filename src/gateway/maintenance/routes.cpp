@@ -331,9 +331,13 @@ void MaintenanceRoutes::switch_law(const Call& call) {
   std::vector<Goal> goals =
       goals_for_law(order.turbines, law, is_library(law) ? longest_start_up : 0ns);
   if (const auto seen = call.number("seen_cycle"); seen && !goals.empty()) {
-    const std::int64_t age =
-        array_.turbine(goals.front().turbine, call.now).cycle - (Cycle{} + *seen);
-    for (Goal& goal : goals) goal.seen_at = array_.turbine(goal.turbine, call.now).cycle - age;
+    // As /cycles gave them. A reading that seems to be from the future is of unknown age.
+    const std::vector<Cycle> cycles = array_.cycles(call.now);
+    const std::int64_t age = cycles.at(goals.front().turbine) - (Cycle{} + *seen);
+    for (Goal& goal : goals) {
+      const Cycle now = cycles.at(goal.turbine);
+      goal.seen_at = age < 0 ? Cycle{} : now - std::min(age, now - Cycle{});
+    }
   }
   reconfigure(call, goals,
               {.action = "law", .before = shortened(before), .after = {{"law", order.law}}},
