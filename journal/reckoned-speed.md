@@ -62,7 +62,7 @@ rated one and a power that reads 7% low to 5% high. Each failure is followed by 
 | lagging, in other eddies | 69 | 17 | 3.28 | 1.63 | 4 | 2 | 6,643 | 0 |
 | power computed from the speed | 455 | 168 | 3.62 | 2.79 | 0 | 0 | 2,066 | 0 |
 
-All eight sound turbines that stopped had a speed in whole rpm.
+All eight sound turbines that stopped had a speed in whole rpm. After the fix of [COARSE-1](bugs/coarse-1.md) none stops, and one more failure with a computed power overspeeds.
 
 | Option, on seed 1 with 3,600 failures | Outcome |
 |---|---|

@@ -243,6 +243,21 @@ TEST(AFlowMeterThatIsWrong, DISABLED_AddsNoLoadEvenBetweenTheUpdatesOfASlowSpeed
   EXPECT_LT(rig.needless_j, 1'000);
 }
 
+TEST(ASpeedInWholeRpm, StopsNoHeavyRotorThatIsSlowToCrossAStep) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    DeviceRig rig{{.step = {0.001, 0.10472, 0.01, 1, 10},
+                   .gain = {1.15, 1, 1, 1, 1},
+                   .inertia_factor = 2,
+                   .stall = 0.3},
+                  {SeaProfile::storm, 0.1, seed}};
+    rig.flow_factor = 0.5;
+    for (const std::int32_t speed_limit_urad_s : {800'000, 430'000, 1'204'000}) {
+      rig.setpoints.speed_limit_urad_s = speed_limit_urad_s;
+      EXPECT_FALSE(rig.stops_within(2min)) << rig.reason() << ", seed " << seed;
+    }
+  }
+}
+
 TEST(AFrozenSpeed, IsFoundInAMinuteThoughItStaysRight) {
   for (const double flow_factor : {0.5, 1.0}) {
     for (const int limit_w : {0, 100'000, 500'000}) {

@@ -194,7 +194,7 @@ TEST_F(FilesDriver, IsEndedIfADemandExpiresInsideIt) {
   const WriteDeadline deadline = std::chrono::steady_clock::now() + 50ms;
   std::fstream other_end;
   std::jthread opener{[&] {
-    std::this_thread::sleep_until(deadline + 500ms);
+    std::this_thread::sleep_until(deadline + 50ms);
     other_end.open(folder / ".tidal-draft");
   }};
   EXPECT_TRUE(driver->write(std::vector{9.25, 8300.0, 0.0}, deadline));
@@ -220,6 +220,19 @@ TEST_F(FilesDriver, IsReplacedIfAReadHangsThatWouldKeepADemandWaiting) {
     return driver->read().at(0).problem.ends_with("kept a demand waiting") &&
            !driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
   }));
+}
+
+TEST_F(FilesDriver, DISABLED_IsReplacedIfAReadHangsEvenJustAfterItsStart) {
+  const auto driver = in_process(parsed(map()));
+  driver->read();
+  remove(folder / "leak");
+  ::mkfifo((folder / "leak").c_str(), 0600);
+  const std::jthread opener{[&] {
+    std::this_thread::sleep_for(500ms);
+    const std::fstream other_end{folder / "leak"};
+  }};
+  driver->give_up_waiting_at(std::chrono::steady_clock::now() + 50ms);
+  EXPECT_THAT(driver->read().at(0).problem, HasSubstr("kept a demand waiting"));
 }
 
 // The server reads nothing until the write is over. Then it must find a reset, and not the rest.
@@ -335,6 +348,19 @@ TEST_F(FilesDriver, IsLoadedAsItWasPinnedThoughNoTemporaryFileCanBeMade) {
   EXPECT_NO_THROW(restore_pinned_libraries(pinned.files, maps));
   ::setenv("TMPDIR", usual.c_str(), 1);
   EXPECT_EQ(in_process(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
+}
+
+TEST_F(FilesDriver, DISABLED_FindsWhatLayBesideItThoughNoTemporaryFileCanBeMade) {
+  create_directory(folder / "maps");
+  put("maps/0.toml", replaced(map(), TIDAL_DRIVERS "/", ""));
+  for (const char* file : {"maps/libfiles.so", "maps/libvendor.so.1"}) put(file, "code");
+  const PinnedMaps pinned = pin_maps(folder.path(), std::array<TurbineId, 1>{}, reference_model,
+                                     catalog_of(parsed(map()).declared.signals));
+  PlantMaps maps{{{0, parse_turbine_map(pinned.files.begin()->second, folder / "maps/0.toml")}}};
+  ::setenv("TMPDIR", "/proc", 1);
+  restore_pinned_libraries(pinned.files, maps);
+  const std::filesystem::path loaded = std::get<DriverLibrary>(maps.sound.at(0).device).path;
+  EXPECT_TRUE(exists(loaded.parent_path() / "libvendor.so.1"));
 }
 
 TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {

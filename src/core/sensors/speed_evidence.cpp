@@ -110,10 +110,15 @@ void SpeedEvidence::watch_steadiness(Duration step) {
   run_.has_ignored_load = now_.speed.change == 0 && (run_.has_ignored_load || is_jolted);
   const bool has_ignored_test =
       run_.tested_from_deg && now_.pitch.value > *run_.tested_from_deg + longest_test_deg;
+  // A heavy rotor may take seconds to cross one step of a coarse sensor, so that is only tested.
+  const bool has_ignored_water = now_.reading_rad_s() >= turning_rad_s && has_water_changed();
+  const bool is_coarse = now_.resolution_rad_s() > now_.noise_rad_s();
+  run_.is_test_due =
+      now_.speed.change == 0 && (run_.is_test_due || (has_ignored_water && is_coarse));
   run_.should_have_moved = run_.has_ignored_load || has_ignored_test ||
+                           (has_ignored_water && !is_coarse) ||
                            std::fabs(now_.power.value - steady_at_.power_w) >
-                               telling_share * rated.power_w + unresolved_w ||
-                           (now_.reading_rad_s() >= turning_rad_s && has_water_changed());
+                               telling_share * rated.power_w + unresolved_w;
 }
 
 // Whether flow and pitch would now hold the rotor at a speed that the sensor could tell apart.
@@ -167,7 +172,7 @@ void SpeedEvidence::test_reading(bool is_restrained, Duration step) {
 
   const double coarseness =
       now_.resolution_rad_s() / (fine_resolution_share * now_.rated.speed_rad_s());
-  if (run_.doubted_for <= longest_doubt_untested &&
+  if (!run_.is_test_due && run_.doubted_for <= longest_doubt_untested &&
       run_.unchanged_for <= longest_unchanged * std::max(coarseness, 1.0)) {
     run_.tested_from_deg.reset();
   } else if (!run_.tested_from_deg) {

@@ -72,6 +72,7 @@ class SpeedEvidence {
     std::optional<Restraint> restraint;
     bool is_driven = false;
     bool is_too_low = false;
+    bool is_test_due = false;
     bool has_ignored_load = false;
     bool should_have_moved = false;
   };
