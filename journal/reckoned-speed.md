@@ -72,6 +72,9 @@ All eight sound turbines that stopped had a speed in whole rpm. After the fix of
 | the same without that load | 15 oversped, and 2 kJ. Chosen |
 | a ceiling of 109% and not 111% | 11 oversped, for 0.3% of the energy. It is 110% |
 
+On seed 13, which nothing was tuned on, 35 of 3,600 failures beside a power meter of its own oversped, and none of 700 sound runs stopped. Taking the flow for 15% higher until
+a load has taught better made that 18, for 0.5% of the energy. It is not in: every rotor that starts under a low limit would turn slower and be in doubt, which was not tried on the simulated plant.
+
 More wrong guesses:
 
 - That a verdict may come and go. The load that it adds hides the generator's speed, which ended the verdict before the turbine had stopped.

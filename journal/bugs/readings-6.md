@@ -8,9 +8,9 @@
 
 **Cause:** No fix of this round caused it. Every rule judged the reading, and a slow sensor's fall takes three updates to disprove. Meanwhile the law dropped the load.
 
-**Fix:** The turbine's side reckons the speed from the generator and the water, learns the flow meter's error, and holds the reckoned speed down with pitch ([reckoned-speed](../reckoned-speed.md)). On fresh seeds and unlike rotors, 58 of 7,200 failures reach the trip speed, where 409 did before the error was learnt. On the seed that was studied, most such sensors failed in the first start, or beside a meter in other eddies. If the device computes the power from the speed, 169 of 1,200 do.
+**Fix:** The turbine's side reckons the speed from the generator and the water, learns the flow meter's error, and holds the reckoned speed down with pitch ([reckoned-speed](../reckoned-speed.md)). On fresh seeds and unlike rotors, 58 of 7,200 failures reach the trip speed, where 409 did before the error was learnt. On the seed that was studied, most such sensors failed in the first start, or beside a meter in other eddies. If the device computes the power from the speed, 169 of 1,200 do. To try for the first start: a lower ceiling until a load has taught the error, which halved those overspeeds in one trial.
 
-No rule can end that last kind. A sensor that drifts slowly to three quarters, with a power computed from it, gives the very inputs of a sound turbine whose flow meter drifts high or whose blades foul, which by R4 must run on. Likewise if speed and flow are both low from the first start without load. Only a second sensor tells them apart, which is the overspeed switch that docs/turbine-interface.md demands.
+No rule can end that last kind. A sensor that drifts slowly to three quarters, with a power computed from it, gives the very inputs of a sound turbine whose flow meter drifts high or whose blades foul, which by R4 must run on. Only a second sensor tells them apart, which is the overspeed switch that docs/turbine-interface.md demands.
 
 **Test:** `ASlowSpeedSensorThatFailsALittleLowStartsNoRunaway` in `tests/actuator/bad_readings_test.cpp`, and `tests/actuator/reckoned_speed_test.cpp`. `APowerThatIsComputedFromTheSpeed.DISABLED_LetsNoSlowDriftStartARunaway` shows the rest.
 

@@ -1,5 +1,6 @@
 #include "core/law/library_law.hpp"
 
+#include <bit>
 #include <cmath>
 
 #include "core/control/arithmetic.hpp"
@@ -203,7 +204,8 @@ bool LibraryLaw::has_run_out(std::uint32_t calls, Format format) const {
   const bool is_long = cycle_ * calls >= longest_run_;
   if (format < 13) return is_long;
   const auto next_s = static_cast<float>(in_s(cycle_ * (calls + 1)));
-  const bool is_time_too_coarse = std::nextafter(next_s, INFINITY) - next_s > in_s(cycle_);
+  const auto next_float_s = std::bit_cast<float>(std::bit_cast<std::uint32_t>(next_s) + 1);
+  const bool is_time_too_coarse = next_float_s - next_s > in_s(cycle_);
   return is_time_too_coarse ||
          (is_long && library_->state().size() > largest_library_state_bytes * 7 / 8);
 }
