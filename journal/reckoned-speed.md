@@ -62,7 +62,7 @@ rated one and a power that reads 7% low to 5% high. Each failure is followed by 
 | lagging, in other eddies | 69 | 17 | 3.28 | 1.63 | 4 | 2 | 6,643 | 0 |
 | power computed from the speed | 455 | 168 | 3.62 | 2.79 | 0 | 0 | 2,066 | 0 |
 
-All eight sound turbines that stopped had a speed in whole rpm.
+All eight sound turbines that stopped had a speed in whole rpm. After the fix of [COARSE-1](bugs/coarse-1.md) none stops, and one more failure with a computed power overspeeds.
 
 | Option, on seed 1 with 3,600 failures | Outcome |
 |---|---|
@@ -71,6 +71,9 @@ All eight sound turbines that stopped had a speed in whole rpm.
 | and keep the law's recent load while in doubt | 16 oversped, and 495 kJ |
 | the same without that load | 15 oversped, and 2 kJ. Chosen |
 | a ceiling of 109% and not 111% | 11 oversped, for 0.3% of the energy. It is 110% |
+
+On seed 13, which nothing was tuned on, 35 of 3,600 failures beside a power meter of its own oversped, and none of 700 sound runs stopped. Taking the flow for 15% higher until
+a load has taught better made that 18, for 0.5% of the energy. It is not in: every rotor that starts under a low limit would turn slower and be in doubt, which was not tried on the simulated plant.
 
 More wrong guesses:
 
