@@ -13,3 +13,4 @@ rows gives their union ([HISTORY-1](bugs/history-1.md)).
 **Rule.** A stretch ends with each stop or its end, after 20 s if a running turbine's category changes, and after 60 s in any case. So a downtime is exact to a
 reading, and other times and losses are shared out evenly within at most a minute. A gateway adds what lies in the gaps that the other's spans have just filled. Each gap
 is filled once, so to merge again adds nothing. If the other saw all that this one did, its row is taken whole, as before, and the two then agree exactly.
+We wrongly took the longer row to have all the losses too. A gateway that has just started cannot charge the way back from a stop, so the higher total is kept ([WARDEN-4](bugs/warden-4.md)).

@@ -10,7 +10,7 @@
 
 **Fix:** A turbine obeys only in a run that its unit has saved. So a lone replica that confirmed the last obeyed command shows that the run was saved, and the latch then ends like any other. For a run without a command, a report names the last stop that an operator has lifted. Neither needs a raise of the format.
 
-What remains: a gateway that has neither proof still restores the stop. That takes a stop from before the run's first command, seen only through a lone replica, and lifted unseen along with a later one. The same reports come if the turbine's disk lost the first stop before the unit had saved that run, and an operator lifted only the second. The turbine must then stay stopped. Only a list of every stop that was ever lifted could tell the two apart, and a unit's state is bounded, so no fix is possible.
+What remains: a gateway that has neither proof still restores the stop. That takes a stop from before the run's first command, seen only through a lone replica, and lifted unseen along with a later one. The same reports come if the turbine's disk lost the first stop before the unit had saved that run, and an operator lifted only the second. The turbine must then stay stopped. To try: have the gateway that takes a restart put the lifted stop into the ledger, as with [links of descent](../links-of-descent.md).
 
 **Test:** `AWitnessOfASecondTrip.DISABLED_FromBeforeAnyCommandTakesItForLiftedAfterALaterOneToo` shows the remainder. For the rest: `AWitnessOfASecondTrip.ThatItSawOnlyInAnOutageTakesItForLiftedInALaterRun` and `AWitnessOfASecondTrip.FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitNamesIt`.
 

@@ -12,7 +12,7 @@
 
 A gateway that saw the clocks differ records that, and so goes on after a restart if they still do.
 
-What remains: if no other gateway saw the clock differ, or it is set while all who did are down, a later restart believes the date once it has come. No fix is possible there: [the ledgers and the clocks read the same](../credentials-and-clocks.md) whichever of the two clocks was wrong, and to believe the earlier date is [DURABLE-4](durable-4.md). To revoke by sightings let slow clocks end good tokens ([MENDED-3](mended-3.md), [MENDED-4](mended-4.md)).
+What remains: if no other gateway saw the clock differ, or it is set while all who did are down, a later restart believes the date once it has come. [The ledgers and the clocks read the same](../credentials-and-clocks.md) whichever of the two clocks was wrong. To try: where a dispute is recorded, believe the earlier date. That costs a login, as in [DURABLE-4](durable-4.md). To revoke by sightings let slow clocks end good tokens ([MENDED-3](mended-3.md), [MENDED-4](mended-4.md)).
 
 **Test:** `AWrongWallClock.DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime` shows the remainder. The fixed part has `AWrongWallClock.ThatIsStillWrongAfterBothHaveRestartedChangesNoLifetime`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeAtEachRestart`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.ThatWasHoursAheadLengthensNoSession`.
 

@@ -10,7 +10,7 @@
 
 **Fix:** Gateways keep [links of descent](../links-of-descent.md) in their ledger, and follow them past the unit's ancestry. A gateway with a very old disk gets the links from the others, and then vouches. It may object for the moment before that. The trial now holds with seed 971102, which showed the bug just before.
 
-What remains: no ledger has the links, since every gateway's disk is that old, or the site has only one. The turbine is then held. No fix is possible within a report's size: the unit's state is bounded and its history is not, so some old entry of its own past must look like one from another branch. To trust such an entry brings HOLD-1 back. A lost latch is followed only along links from format 13, as format 12 does not say which ancestors a confirmation has joined.
+What remains: no ledger has the links, since every gateway's disk is that old, or the site has only one. The turbine is then held. To trust such an entry brings HOLD-1 back. To try: have a unit keep the links on its own disks, and give them on request. A lost latch is followed only along links from format 13, as format 12 does not say which ancestors a confirmation has joined.
 
 **Test:** `AWitness.DISABLED_WithAVeryOldDiskHoldsNoTurbineForALockThatWasRemoved` shows the remainder. The fixed part has `AColdStart.IsNotHeldByAVeryOldDiskOfAGatewayIfAnotherHasSeenWhatCameSince` and `RandomHistories.WithLinksOfDescentHoldNoSoundUnitHoweverOldAGatewaysDiskIs`.
 

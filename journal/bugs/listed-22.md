@@ -1,6 +1,6 @@
 # LISTED-22: A power cut and damage to the log's tail undo a revocation at a lone gateway
 
-**State:** fixed
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([ORDERS-15](orders-15.md)). It has been reproduced, as far as its test goes.
 
@@ -12,8 +12,8 @@
 
 The same for the trail and the keys refused sound orders ([DEADLINE-6](deadline-6.md)). So their counts are synced on another thread, and only the answer to a change waits for that, until two seconds after its call.
 
-If the disk is slower than that, or fails, the answer names those ledgers in the header `Unsynced`, as in [LISTED-10](listed-10.md).
+If the disk is slower than that, or fails, the answer names those ledgers in the header `Unsynced`, as in [LISTED-10](listed-10.md). What remains: its outcome is still `saved`. To try: answer `unknown`.
 
-**Test:** `APowerCut.HidesNoDamageToTheLastRevocationOfAnOnlyGateway`, `APowerCut.HidesNoDamageToTheLastAuditEntryOfAnOnlyGateway` and `AFailedSync.OfTheTrailsCountIsNamedInTheAnswerOfAnOnlyGateway`.
+**Test:** `AFailedSync.DISABLED_OfTheTrailsCountLetsAnOnlyGatewayCallNothingSaved` shows the remainder. The fixed part has `APowerCut.HidesNoDamageToTheLastRevocationOfAnOnlyGateway`, `APowerCut.HidesNoDamageToTheLastAuditEntryOfAnOnlyGateway` and `AFailedSync.OfTheTrailsCountIsNamedInTheAnswerOfAnOnlyGateway`.
 
 **Cost:** At a site's only gateway, a second sync for each write to a ledger.

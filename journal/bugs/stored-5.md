@@ -10,7 +10,7 @@
 
 **Fix:** As [STORED-4](stored-4.md). The restore also leaves out the shelvings if the cycles have gone back, and ends any that has run out by the wall clock. That mends every restore.
 
-What remains: a gateway that returns with its disk from before the total loss brings the same events, with no restore to mark them. To tell those apart, each event must name its history when it is written. A ledger entry has room for that, but nothing names a history: a unit's generation changes at every cold start, and the events of 3bddfc9d have no name at all. Wall clocks would split one history in two whenever a clock is wrong. No restore takes part, so G9 holds, and a fault that stands is raised again.
+What remains: a gateway that returns with its disk from before the total loss brings the same events, with no restore to mark them. To tell those apart, each event must name its history when it is written. To try: add a field for that. Nothing names a history yet: a unit's generation changes at every cold start, and the events of 3bddfc9d have no name at all. Wall clocks would split one history in two whenever a clock is wrong. No restore takes part, so G9 holds, and a fault that stands is raised again.
 
 **Test:** `ARestoreOfAlarms.UndoesNoLaterAcknowledgementOrShelving`. `AlarmTable.DISABLED_EndsNoAlarmByAClearFromBeforeTheCyclesBeganAgain` shows what remains.
 

@@ -1,6 +1,6 @@
 # WARDEN-4: After each gateway has restarted, lost energy that was shown is erased
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of recent fixes to the gateways and clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** A gateway that starts does not know what stopped the turbine, so it books no loss for the rest of the way back. Its row has the more observed time once it has filled its gap. Since the fix of [LOGBOOK-2](logbook-2.md), `united` in src/gateway/energy/energy_log.cpp takes no loss from the poorer row without time of the same kind, and `to_fill` lets the better row replace the other whole.
 
-**Fix:** None yet.
+**Fix:** A merged row keeps as much loss in all as the higher of the two had, so none is erased and none counts twice. Loss that the other row has as energy is left out, as that comes from clocks that differ. The fix of LOGBOOK-2 caused this bug.
 
-**Test:** `tests/open_bugs/stored/a_gateways_restart_erases_lost_energy.py`
+**Test:** `EnergyOnDisk.ALossThatOnlyOneGatewayCouldChargeIsKeptAtBoth`, `EnergyOnDisk.ALossThatOnlyOneGatewayCouldChargeIsTakenFromItsShorterRunningPeriod` and `EnergyOnDisk.ALossThatTwoClocksPutIntoDifferentPeriodsHardlyGrows`.
+
+**Cost:** If the gateways' clocks differ by seconds, up to two seconds of rated power can count twice for a stop that crosses the end of a period.

@@ -1,6 +1,6 @@
 # WARDEN-5: A gateway whose clock is outvoted reports no energy for today
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of recent fixes to the gateways and clients.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `EnergyRoutes::get_report` in src/gateway/energy/routes.cpp ends the report at `loop_.utc()`, and not at the recorder's time. `EnergyRecorder::follow_wall_clock` lets the step's minute run on while it is outvoted, so any moment without the other gateway is enough.
 
-**Fix:** None yet.
+**Fix:** A report goes by the time that the recorder believes. A step's minute begins only when the other gateway stops outvoting it, and a clock votes only if it was heard in the last two seconds.
 
-**Test:** `tests/open_bugs/stored/an_outvoted_gateway_reports_no_energy.py`
+**Test:** `EnergyReport.AGatewayWhoseClockIsOutvotedReportsAllOfTodayThoughTheOtherRestarts`.
+
+**Cost:** A report follows a clock that is set only after a minute. If the other gateway is away for longer than that, the wrong clock is followed: see [LISTED-16](listed-16.md).

@@ -205,6 +205,14 @@ TEST_F(ACallsDeadline, ThatItsClientChoseIsNotPutOffButTheAnswerBlamesTheDisk) {
 
 using AStalledTrail = ACallsDeadline;
 
+TEST_F(AStalledTrail, DISABLED_LetsNoStopBeCalledSavedWithoutItsEntry) {
+  stall_the_trail([&] {
+    const auto answer = begin(olga, "setpoints", {{"turbines", {1}}, {"run", false}});
+    serve(3s);
+    EXPECT_NE(answer->status, 200);
+  });
+}
+
 TEST_F(AStalledTrail, HasTheAnswerToAStopOrALockSayThatItsEntryIsOnNoDisk) {
   const Json stop{{"turbines", {1}}, {"run", false}};
   EXPECT_EQ(header_in(post(olga, "setpoints", stop).response.headers, "Unsynced"), "");

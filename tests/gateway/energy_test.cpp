@@ -792,6 +792,50 @@ TEST_F(EnergyOnDisk, AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther) {
   for (EnergyLog* log : {&own, &other, &empty}) EXPECT_EQ(kwh(*log), 0);
 }
 
+// WARDEN-4. The other gateway has observed longer, but started during the way back from a stop.
+TEST_F(EnergyOnDisk, ALossThatOnlyOneGatewayCouldChargeIsKeptAtBoth) {
+  for (Duration time = 0min; time <= 10min; time += 30s) {
+    EnergyReading reading = reading_at(1h + time, 1);
+    other.record({{0, {reading}}}, reading.at);
+    if (time == 1min) reading.point->lost_w.at(static_cast<std::size_t>(LossCause::stop)) = 120'000;
+    reading.follows_restart = time == 5min;
+    own.record({{0, {reading}}}, reading.at);
+  }
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other})
+    EXPECT_EQ(report(*log, midnight + 2h)["lost_kwh"]["stop"], 1);
+}
+
+TEST_F(EnergyOnDisk, ALossThatOnlyOneGatewayCouldChargeIsTakenFromItsShorterRunningPeriod) {
+  for (Duration time = 0min; time <= 5min; time += 30s) {
+    EnergyReading reading = reading_at(1h + time, 1 + 400'000 * (time / 1s));
+    other.record({{0, {reading}}}, reading.at);
+    if (time == 1min) reading.point->lost_w.at(static_cast<std::size_t>(LossCause::stop)) = 120'000;
+    if (time <= 3min) own.record({{0, {reading}}}, reading.at);
+  }
+  const UtcTime start = midnight + 1h;
+  other.merge(std::nullopt, ten_minutes,
+              own.first_period(ten_minutes, start, start + 10min).value(), start + 5min);
+  EXPECT_EQ(report(other, start + 5min)["lost_kwh"]["stop"], 1);
+}
+
+TEST_F(EnergyOnDisk, ALossThatTwoClocksPutIntoDifferentPeriodsHardlyGrows) {
+  for (const auto& [log, ahead] : {std::pair{&own, 0s}, {&other, 30s}}) {
+    std::uint64_t meter_j = 1;
+    for (Duration time = -10min; time <= 20min; time += 30s) {
+      const bool is_stopped = time == 10min;
+      EnergyReading reading = reading_at(1h + time, meter_j += is_stopped ? 0 : 14'400'000);
+      reading.point->lost_w.at(static_cast<std::size_t>(LossCause::stop)) =
+          is_stopped ? 480'000 : 0;
+      reading.at += ahead;
+      log->record({{0, {reading}}}, reading.at);
+    }
+  }
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other})
+    EXPECT_NEAR(report(*log, midnight + 2h)["lost_kwh"]["stop"], 4, 0.6);
+}
+
 // LOGBOOK-2. The other gateway starts late, and so does not know what had stopped the turbine.
 TEST_F(EnergyOnDisk, ALossThatTwoGatewaysChargeToDifferentCausesCountsOnce) {
   for (Duration time = 1min; time <= 10min; time += 30s) {
@@ -1115,6 +1159,18 @@ TEST_F(EnergyReport, AWallClockThatIsSteppedAwayFromTheOtherGatewaysMovesNoEnerg
   machines[0].loop.step_wall_clock(48h);
   produce_for(2s);
   EXPECT_NEAR(report(0)["time_s"]["full_performance"], report(1)["time_s"]["full_performance"], 1);
+}
+
+// WARDEN-5.
+TEST_F(EnergyReport, AGatewayWhoseClockIsOutvotedReportsAllOfTodayThoughTheOtherRestarts) {
+  produce_for(2s);
+  machines[0].loop.step_wall_clock(-1h);
+  produce_for(65s);
+  kill(1);
+  produce_for(3s);
+  start(1);
+  produce_for(3s);
+  EXPECT_NEAR(report(0).value("energy_kwh", 0.0), meters_kwh(), 0.1);
 }
 
 // The open bug LISTED-16.

@@ -256,12 +256,12 @@ TEST_F(ExportRoutesTest, ClearsThatAlarmAfterAPauseOnlyOnceTheOutputIsUnderTheLi
   };
   produce(400'000);
   limit_to_half();
+  kill(1);
   pass(25s);
   ASSERT_TRUE(stands());
-  kill(1);
-  machines[0].is_paused = true;
-  pass(16s);
-  machines[0].is_paused = false;
+  // So that it wakes to fresh reports, as it would find them in its socket.
+  ASSERT_TRUE(until([&] { return machines[0].array.now.time_since_epoch() % 100ms == 0ms; }));
+  leap(16s);
   pass(13s);
   EXPECT_TRUE(stands());
   produce(100'000);

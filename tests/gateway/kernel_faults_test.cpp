@@ -161,6 +161,13 @@ TEST_F(AFailedSync, OfTheTrailsCountIsNamedInTheAnswerOfAnOnlyGateway) {
   ForgetfulDisk::fail_count_syncs(false);
 }
 
+// The open bug LISTED-22.
+TEST_F(AFailedSync, DISABLED_OfTheTrailsCountLetsAnOnlyGatewayCallNothingSaved) {
+  ForgetfulDisk::fail_count_syncs(true);
+  EXPECT_NE(call(0, "POST", "tokens", {{"name", "scada"}}).body["outcome"], "saved");
+  ForgetfulDisk::fail_count_syncs(false);
+}
+
 TEST_F(AFailedSync, IsNotMadeGoodByAnotherSync) {
   ASSERT_EQ(add("ada"), "saved");
   ForgetfulDisk::fail_syncs(true);

@@ -114,6 +114,10 @@ std::int64_t EnergyTotals::available_ms() const {
   return std::reduce(time_ms.begin(), time_ms.begin() + operative);
 }
 
+std::int64_t EnergyTotals::lost_in_all_j() const {
+  return std::reduce(lost_j.begin(), lost_j.end());
+}
+
 EnergyTotals EnergyTotals::scaled(double factor) const {
   Columns all = columns();
   for (std::int64_t& value : all) value = std::llround(static_cast<double>(value) * factor);

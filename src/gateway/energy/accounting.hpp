@@ -49,6 +49,7 @@ struct EnergyTotals {
 
   [[nodiscard]] std::int64_t observed_ms() const;
   [[nodiscard]] std::int64_t available_ms() const;
+  [[nodiscard]] std::int64_t lost_in_all_j() const;
   [[nodiscard]] std::int64_t lost_to(LossCause cause) const {
     return lost_j.at(static_cast<std::size_t>(cause));
   }

@@ -185,6 +185,7 @@ EnergyTotals united(EnergyTotals better, const EnergyTotals& other, UtcTime::dur
   EnergyTotals::Columns beyond = (other - better).columns();
   for (std::int64_t& each : beyond) each = std::max<std::int64_t>(each, 0);
   EnergyTotals more = EnergyTotals::of(beyond);
+  more.energy_j = more.metered_ms = 0;
   // A loss that brings no time with it is one that both saw, and charged to different causes.
   using enum TimeCategory;
   constexpr std::array<TimeCategory, loss_causes> category_of_cause{
@@ -197,26 +198,38 @@ EnergyTotals united(EnergyTotals better, const EnergyTotals& other, UtcTime::dur
   return better += at_most(more, 1ms * missed_ms);
 }
 
-// What the other gateway observed in our gaps. If it saw all the rest too, its row replaces ours.
-EnergyTotals to_fill(const EnergyTotals& mine, const EnergyTotals& theirs,
-                     const EnergyTotals& in_gaps, UtcTime::duration so_far) {
-  so_far = std::min<UtcTime::duration>(so_far, ten_minutes);
-  const EnergyTotals filled = at_most(in_gaps, so_far - 1ms * mine.observed_ms());
-  const std::int64_t only_ours_ms =
-      mine.observed_ms() + filled.observed_ms() - theirs.observed_ms();
-  return only_ours_ms < least_missed_ms ? EnergyTotals{} : filled;
+// A gateway that starts does not know what has stopped a turbine, and so charges its way back to
+// power to nothing, or to a limit. So a row gets as much loss in all as the other has. But loss
+// that the row has as energy is only in another period there, by a clock that differs, unless
+// the other row ends that much earlier.
+EnergyTotals with_losses_of(const EnergyTotals& other, EnergyTotals row, const Ratings& ratings) {
+  const std::int64_t lag_ms = 2'000 + std::max<std::int64_t>(row.metered_ms - other.metered_ms, 0);
+  EnergyTotals beyond{.lost_j = (other - row).lost_j};
+  const std::int64_t elsewhere_j = row.energy_j - other.energy_j - lag_ms * ratings.power_w / 1'000;
+  const std::int64_t lacking_j = beyond.lost_in_all_j() - std::max<std::int64_t>(elsewhere_j, 0);
+  if (lacking_j <= 0) return row;
+  for (std::int64_t& each : beyond.lost_j) each = std::max<std::int64_t>(each, 0);
+  return row += beyond.scaled(static_cast<double>(lacking_j) /
+                              static_cast<double>(beyond.lost_in_all_j()));
 }
 
-// What another gateway's row adds to ours. The energy of ten minutes comes with their spans.
-EnergyTotals to_add(const EnergyTotals& mine, const EnergyTotals& theirs, PeriodLength length,
-                    UtcTime::duration so_far) {
-  const bool takes_theirs = is_better(theirs, mine, length);
+// What another gateway's row adds to ours, given what it observed in our gaps. The energy of ten
+// minutes comes with their spans.
+EnergyTotals to_add(const EnergyTotals& mine, const EnergyTotals& theirs,
+                    const EnergyTotals& in_gaps, PeriodLength length, UtcTime::duration so_far,
+                    const Ratings& ratings) {
   if (length == one_day || theirs.observed_ms() > length / 1ms) {
-    return takes_theirs ? theirs - mine : EnergyTotals{};
+    return is_better(theirs, mine, length) ? theirs - mine : EnergyTotals{};
   }
   so_far = std::min<UtcTime::duration>(so_far, length);
-  EnergyTotals more =
-      (takes_theirs ? united(theirs, mine, so_far) : united(mine, theirs, so_far)) - mine;
+  EnergyTotals filled = mine;
+  filled += at_most(in_gaps, so_far - 1ms * mine.observed_ms());
+  // If it saw all that we did, its row replaces ours.
+  const EnergyTotals& ours =
+      filled.observed_ms() - theirs.observed_ms() < least_missed_ms ? mine : filled;
+  EnergyTotals more = is_better(theirs, ours, length)
+                          ? with_losses_of(filled, united(theirs, ours, so_far), ratings) - mine
+                          : with_losses_of(theirs, united(ours, theirs, so_far), ratings) - mine;
   more.energy_j = more.gap_energy_j = more.metered_ms = 0;
   return more;
 }
@@ -602,8 +615,6 @@ void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
                       const EnergyPeriod& theirs, UtcTime now) {
   const UtcTime start = theirs.start;
   change([&](LastReadings& last) {
-    std::map<TurbineId, EnergyTotals> own;
-    for (const EnergyRow& row : rows(length, start, start + length)) own[row.turbine] = row.totals;
     for (const auto& [turbine, at] : theirs.retirements) note_retired(turbine, at);
     std::map<TurbineId, EnergyTotals> in_gaps;
     for (const EnergySpan& span : theirs.spans) {
@@ -612,12 +623,13 @@ void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
       for (const EnergySpan& part : fill_gaps(span))
         in_gaps[span.turbine] += times_within(part, span, theirs.stretches);
     }
+    std::map<TurbineId, EnergyTotals> own;
+    for (const EnergyRow& row : rows(length, start, start + length)) own[row.turbine] = row.totals;
     for (const EnergyRow& row : theirs.rows) {
       const UtcTime::duration so_far = gateway ? length : counted_until(row.turbine, now) - start;
-      EnergyTotals mine = own[row.turbine];
-      EnergyTotals more = to_fill(mine, row.totals, in_gaps[row.turbine], so_far);
-      more +=
-          to_add(mine += more, gateway ? row.totals : at_most(row.totals, so_far), length, so_far);
+      const EnergyTotals more =
+          to_add(own[row.turbine], gateway ? row.totals : at_most(row.totals, so_far),
+                 in_gaps[row.turbine], length, so_far, rules_.ratings);
       if (more.columns() != EnergyTotals::Columns{}) add(length, {start, row.turbine, more});
     }
     if (!gateway) return;

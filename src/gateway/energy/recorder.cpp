@@ -53,8 +53,6 @@ Duration EnergyRecorder::longest_lag() const { return array_.stale_after() + rea
 void EnergyRecorder::follow_wall_clock(LocalTime now) {
   const UtcTime own = loop_.utc();
   const UtcTime wall = believed_time(ledger_, own, utc_of(now));
-  // The step's minute runs on meanwhile, as the other clock may be about to take the same step.
-  if (wall != own && wall == utc_of(now)) return;
   const bool has_stepped = std::chrono::abs(wall - utc_of(now)) / 1ms > least_step / 1ms;
   if (has_stepped && now < agreed_at_ + step_followed_after) return;
   agreed_at_ = now;

@@ -23,15 +23,14 @@ CalendarPeriod period_named_in(const Call& call, UtcTime now) {
 
 }  // namespace
 
-EnergyRoutes::EnergyRoutes(Router& router, const ArrayView& array, EventLoop& loop,
-                           EnergyRecorder& recorder)
-    : array_(array), loop_(loop), recorder_(recorder) {
+EnergyRoutes::EnergyRoutes(Router& router, const ArrayView& array, EnergyRecorder& recorder)
+    : array_(array), recorder_(recorder) {
   router.add("GET", "/api/v1/report", AccessRole::view, &EnergyRoutes::get_report, this);
 }
 
 void EnergyRoutes::get_report(const Call& call) {
   expect_only(call, {"day", "month", "year", "turbine", "by", "format"});
-  const UtcTime now = loop_.utc();
+  const UtcTime now = recorder_.utc();
   const EnergyQuery query{
       period_named_in(call, now),
       std::optional<TurbineId>{call.number("turbine", 0, array_.turbines() - 1)}, array_.numbers(),

@@ -8,13 +8,12 @@ namespace tidal::gateway {
 
 class EnergyRoutes {
  public:
-  EnergyRoutes(Router& router, const ArrayView& array, EventLoop& loop, EnergyRecorder& recorder);
+  EnergyRoutes(Router& router, const ArrayView& array, EnergyRecorder& recorder);
 
  private:
   void get_report(const Call& call);
 
   const ArrayView& array_;
-  EventLoop& loop_;
   EnergyRecorder& recorder_;
 };
 

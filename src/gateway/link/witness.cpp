@@ -624,8 +624,7 @@ Witness::Unit& Witness::at(TurbineId turbine) {
 }
 
 const Witness::Unit& Witness::of(TurbineId turbine) const {
-  static const Unit unheard;
-  return turbine < units_.size() ? units_[turbine] : unheard;
+  return turbine < units_.size() ? units_[turbine] : unheard_;
 }
 
 }  // namespace tidal::gateway

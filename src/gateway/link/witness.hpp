@@ -244,6 +244,7 @@ class Witness {
   bool is_loaded_ = false;
   bool has_save_failed_ = false;
   std::vector<Unit> units_;
+  Unit unheard_;  // stands for any beyond those
   std::uint64_t changes_ = 0;
   std::uint64_t saved_changes_ = 0;
   std::optional<std::uint64_t> saving_;

@@ -183,7 +183,7 @@ DrainCaller MaintenanceRoutes::owner_for(const Call& call) const {
 // A hand-back need not say where it comes from. Then only the account counts.
 DrainCaller MaintenanceRoutes::owner_for_hand_back(std::optional<HostId> host,
                                                    const Call& call) const {
-  const DrainCaller caller = owner_for(call);
+  DrainCaller caller = owner_for(call);
   if (!host || call.text("place")) return caller;
   for (const TurbineId turbine : array_.numbers().in_service()) {
     const Drain drain = array_.turbine(turbine, call.now).drain;

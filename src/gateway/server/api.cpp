@@ -79,7 +79,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config, setup_.names),
       webhook_(loop, ledgers_.accounts(), monitoring_, setup_.index, setup_.post),
       webhook_routes_(router_, webhook_),
-      energy_routes_(router_, gateway.view(), loop, energy_),
+      energy_routes_(router_, gateway.view(), energy_),
       demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo) {
   ledgers_.accounts().detain_while(
       [this](std::uint16_t other) { return !backfill_.has_all_of(other); });
