@@ -1,6 +1,6 @@
 # KEEL-6: A switch of law that was made is answered as not made, and a sound replica is blamed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of delayed frames, and of the fix of [RAISE-4](raise-4.md).
 
@@ -8,6 +8,8 @@
 
 **Cause:** When its time is up, `poll_unit` in src/gateway/link/reconfigurer.cpp calls `failure_of`, which explains a failure from whichever reports are fresh at that moment. It does not ask whether the order was sent and its outcome unseen, as `unseen_switch` does with `has_lost_sight`.
 
-**Fix:** None yet.
+**Fix:** For a switch of law, any report that was sent after the call began will do, fresh or not. One lets the order go out, and two that show the law saved end the call. When the time is up, a unit that was sent an order and has no current report is `unknown`. So is one that has decided on the law or the format, and was not seen to save and run it. The answer is then 504, as it now is after a hang, and each setback has an `outcome`.
 
-**Test:** `tests/open_bugs/frames/a_switch_of_law_is_reported_as_failed_though_made.py`
+**Test:** `AReconfiguration.OfALawIsReachedThoughNoTwoReportsOfThatAreFreshAtOnce` and `AReconfiguration.OfALawIsUnknownIfItsUnitHasDecidedOnItOrFallenSilent`.
+
+**Cost:** A program that expects only 409 from a switch, a move or a raise must expect 504 too.

@@ -10,8 +10,10 @@
 
 **Fix:** In part. The other gateways' clocks outvote a wrong one (src/gateway/store/believed_time.hpp). Of two, the one whose clock was stepped away from the other's keeps its earlier time. Of three or more, one that starts with a wrong clock follows the rest after a minute.
 
-What remains: a gateway that has no such majority follows its clock once a step has lasted a minute. It must, or it could never be corrected: a step to the right time and a step away from it look the same. Cycles give no date, since they stand still in an outage. No energy is erased, which is all that E1 promises. G8 leaves energy out of a backup, and E3 books a turbine that is not commanded as a forced outage, so only new capabilities would change those two.
+A backup has the energy log, as the periods that gateways send each other, and `restore --ledgers` merges them at every gateway. So a repeat, or a site that has its records, counts nothing twice.
 
-**Test:** `EnergyReport.DISABLED_AWallClockThatIsWrongAtTheOnlyRunningGatewayMovesNoTime`, and `tests/open_bugs/stored/a_backup_holds_no_energy.py` for the backup. The fixed part has `EnergyReport.AWallClockThatIsSteppedAwayFromTheOtherGatewaysMovesNoEnergy`.
+What remains: a gateway that has no such majority follows its clock once a step has lasted a minute. It must, or it could never be corrected: a step to the right time and a step away from it look the same. Cycles give no date, since they stand still in an outage. E3 books a turbine that is not commanded as a forced outage, so only a new capability would change that. The energy of a lone gateway's downtime is lost if it starts over a year ahead, and restarts before that is corrected. To try: keep that gap, and spread it once the clock is right.
 
-**Cost:** If both of two clocks are wrong alike, the first to be set is followed only once the second is set too.
+**Test:** `EnergyReport.DISABLED_AWallClockThatIsWrongAtTheOnlyRunningGatewayMovesNoTime` and `EnergyOnDisk.DISABLED_AnOutageKeepsItsEnergyThoughTheClockStartsOverAYearAhead`. The fixed parts have `EnergyReport.AWallClockThatIsSteppedAwayFromTheOtherGatewaysMovesNoEnergy`, and the trial `a_backup_brings_back_energy_and_the_webhooks_secret_without_showing_it`.
+
+**Cost:** If both of two clocks are wrong alike, the first to be set is followed only once the second is set too. A backup grows by 31 days of ten-minute periods, and by every day.

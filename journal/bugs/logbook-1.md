@@ -1,6 +1,6 @@
 # LOGBOOK-1: A switch of law that meets a short pause says that a replica lacks the law
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `poll_unit` in src/gateway/link/reconfigurer.cpp sends its order for 1.8 s, and gives up after 3 s. If the replica is healthy again between the two, `failure_of` finds no obstacle and returns `not_ready`, which `switch_law` words as a missing law. It never looks at the laws that the replicas report. [RAISE-4](raise-4.md) met the same guess, and its fix left it.
 
-**Fix:** None yet.
+**Fix:** A replica is said to lack a law or a format only if its report shows that. Likewise the new host of a move is blamed only if nothing else stood in the way while the orders were sent. Otherwise the answer is that the unit did not take the order in time.
 
-**Test:** `tests/open_bugs/record/a_late_switch_of_law_blames_the_build.py`
+**Test:** `AReconfiguration.BlamesNoBuildForALawThatEveryReplicaHas` and `AReconfiguration.BlamesNoNewHostForAMoveThatAPausedReplicaHeldUp`.
+
+**Cost:** none

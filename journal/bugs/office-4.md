@@ -1,6 +1,6 @@
 # OFFICE-4: One gateway's restart while the plant is off ends a rising export ramp
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients and the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `ExportController::present_ramp` in src/gateway/link/export_controller.cpp takes the ramp as over at a gateway that has no `ramp_` and sees no allowance. `take_turn` lets gateway 0 act first, and its allowances make the other drop the ramp that it had kept under `awaits_plant_`.
 
-**Fix:** None yet.
+**Fix:** The lack of an allowance ends a rise only once some turbine generates on its share. Until then any gateway works out from the order's cycle and rate how far it has come. A first attempt went on from the output even then, and so brought [NEW-352](new-352.md) back. A cold start of the whole farm still ends a ramp, which is the cost of [FARM-7](farm-7.md).
 
-**Test:** `tests/open_bugs/stored/a_gateways_restart_ends_a_ramp_while_the_plant_is_off.py`
+**Test:** `ExportControl.RampsOnAfterItsGatewayHasRestartedWhileThePlantWasOff`.
+
+**Cost:** none

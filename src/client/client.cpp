@@ -254,7 +254,7 @@ Reply Client::post_in_turn(const std::string& path, const std::string& json,
   Reply known;
   while (auto reply = impl_->wait_for(impl_->post_to_next(path, json, tried))) {
     if (is_result(*reply)) {
-      reply->may_have_been_read = known.may_have_been_read;
+      reply->may_have_been_read |= known.may_have_been_read;
       return *reply;
     }
     reply->may_have_been_read |= leaves_open(*reply);

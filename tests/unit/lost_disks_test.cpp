@@ -162,6 +162,7 @@ TEST_F(AUnit, CommandsNoCycleAgainThoughItsTurbineHasAnOldDiskOfItsGeneration) {
 }
 
 TEST_F(AUnit, KeepsTheTimeOfOtherUnitsIfAllOfItRestartsInGoodOrder) {
+  unit.rig().hold_for_locks();
   run(2s);
   const Cycle last = sample.cycle;
   restart_among_running_clocks(unit.rig().turbine_disk(true), last);
@@ -183,6 +184,35 @@ TEST_F(AUnit, CommandsNoCycleAgainIfOnlyAGatewayKeepsItsDisk) {
   run(8s);
   ASSERT_TRUE(is_commanded());
   EXPECT_GT(sample.cycle, last);
+}
+
+TEST_F(AUnit, CommandsNoCycleAgainOnCopiesFromAnOrderlyStopThatAGatewayKnowsToBeOld) {
+  unit.rig().hold_for_locks();
+  const std::array copies{unit.rig().disk(0), unit.rig().disk(1), unit.rig().disk(2)};
+  const TurbineDiskState turbine = unit.rig().turbine_disk(true);
+  Cycle last;
+  for (const Duration span : {20s, 8s}) {
+    last = sample.cycle;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+      unit.rig().disk(index) = copies.at(index);
+    restart_replicas(true);
+    unit.rig().restart_turbine(turbine);
+    run(span);
+  }
+  ASSERT_TRUE(is_commanded());
+  EXPECT_GT(sample.cycle, last);
+}
+
+TEST_F(AUnit, KeepsItsTimeIfItsReplicasRestartUnderATurbineThatIsLatchedSinceItsStart) {
+  unit.rig().hold_for_locks();
+  latch_a_stop();
+  unit.rig().restart_turbine(unit.rig().turbine_disk(true));
+  run(5s);
+  const Cycle last = sample.cycle;
+  restart_replicas(true);
+  run(5s);
+  EXPECT_GT(report.decided, last);
+  EXPECT_LT(sample.cycle, last + 1'000);
 }
 
 TEST_F(AUnit, DISABLED_CommandsNoCycleAgainThoughEveryDiskIsLost) {
@@ -219,6 +249,15 @@ TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksSinceAGatewayRemembersIt) {
   EXPECT_EQ(report.configuration.format, oldest_format);
 }
 
+TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksThoughAStageHasAddedIt) {
+  unit.rig().count_as_added();
+  restart_replicas(false);
+  unit.perform(Restart{turbine_node_index, false});
+  run(8s);
+  ASSERT_TRUE(is_commanded());
+  EXPECT_EQ(report.configuration.format, oldest_format);
+}
+
 TEST_F(AUnit, TakesARestartOnceOneOfTwoDeadReplicasIsBackHoweverLongThatTakes) {
   run(100ms);
   const GenerationId generation = report.newest.generation_id;
@@ -232,6 +271,24 @@ TEST_F(AUnit, TakesARestartOnceOneOfTwoDeadReplicasIsBackHoweverLongThatTakes) {
   EXPECT_TRUE(is_commanded());
   EXPECT_EQ(report.newest.generation_id, generation);
   EXPECT_EQ(report.newest.setpoints.power_limit_w, 400'000);
+}
+
+// No stop or lock can be taken during the outage, so the operator has no way to take it back.
+TEST_F(AUnit, LeavesItsTurbineStoppedIfAnOutageHasHeldUpTheRestart) {
+  const Latch latch = latch_a_stop();
+  bool is_logged = false;
+  const auto until_logged = [&](Rig::Frame& frame) {
+    is_logged |= !frame.as<SampleFrame>().value_or(SampleFrame{}).poll.note.empty();
+    return !is_logged || frame.from.is_turbine() || frame.from.index == 2;
+  };
+  unit.perform(Change{.release_stop = latch.since});
+  run(10s, until_logged);
+  ASSERT_EQ(sample.feedback.latch, latch);
+  unit.perform(Restart{1});
+  run(3s);
+  EXPECT_EQ(sample.feedback.latch.cause, latch.cause);
+  order({.release_stop = sample.feedback.latch.since});
+  EXPECT_TRUE(is_commanded());
 }
 
 TEST_F(AUnit, DoesNotGoOnFromOneSurvivorThatHasMissedAPair) {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "core/control/arithmetic.hpp"
+#include "core/control/power_surplus.hpp"
 #include "core/control/protection.hpp"
 #include "core/control/shipped_laws.hpp"
 
@@ -36,7 +37,7 @@ struct OverrideState {
   std::uint32_t calls;  // of the library, since its start-up
   Mode mode;
   std::uint8_t initialized;
-  std::array<std::uint8_t, 2> unused;  // so that there is no padding
+  PowerSurplus surplus;
 };
 
 // From format 13, the last offsets of the blades follow that.
@@ -87,13 +88,14 @@ double most_torque_nm(double speed_rad_s, const Actuation& limiter, const Rating
                           limiter.torque_nm);
 }
 
-DisconDemand limited(const DisconDemand& wanted, const Actuation& limiter, double ceiling_w,
-                     const LawInput& input) {
+DisconDemand limited(const DisconDemand& wanted, const Actuation& limiter,
+                     const OverrideState& state, const LawInput& input) {
   const Ratings& rated = input.ratings;
   const double speed_rad_s =
       std::max(input.sensors.rotor_speed_urad_s / 1e6, Ratings::braking_speed_rad_s);
-  const double allowed_nm = std::min(ceiling_w / (rated.watts_per_torque_and_speed() * speed_rad_s),
-                                     most_torque_nm(speed_rad_s, limiter, rated));
+  const double allowed_nm =
+      std::min(state.surplus.torque_nm(state.power_ceiling_w, speed_rad_s, rated),
+               most_torque_nm(speed_rad_s, limiter, rated));
   // Pitch is slow, so a rotor that is too fast is held by the generator, whatever the ceiling.
   const double excess = speed_rad_s / (rated.speed_rad_s() * guarded_speed) - 1;
   const double guarding_nm = std::max(excess - 0.02, 0.0) * 25 * rated.torque_nm;
@@ -167,7 +169,7 @@ LawStep LibraryLaw::step(const LawInput& input) {
     const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ns, 100ms));
     if (state.initialized == 0 || input.stop_latched) take_over(state, input);
     const bool generating = command.mode == Mode::generating && !input.stop_latched;
-    if (!generating || cycle_ * state.calls >= longest_run_) {
+    if (!generating || has_run_out(state.calls, input.format)) {
       blank_library();
       state.calls = 0;
     }
@@ -179,9 +181,10 @@ LawStep LibraryLaw::step(const LawInput& input) {
         reset();
         return {{}, outcome.fault, outcome.cause, lost_};
       }
+      state.surplus.observe(input, state.torque_nm, state.power_ceiling_w, step_s);
       ramp_ceiling(state, input, step_s);
       wanted.torque_nm = std::max(wanted.torque_nm, least_torque_nm(state, input.ratings, cycle_));
-      demand = limited(wanted, command, state.power_ceiling_w, input);
+      demand = limited(wanted, command, state, input);
       library_had_pitch_ = wanted.pitch_deg + 1e-3 >= demand.pitch_deg;
     } else {
       state.power_ceiling_w = std::max(input.sensors.power_w, 0);
@@ -197,6 +200,15 @@ LawStep LibraryLaw::step(const LawInput& input) {
   }
   if (has_individual_pitch(input.signals)) pitch_each_blade(command, wanted, input.signals);
   return {.actuation = command, .lost = lost_};
+}
+
+bool LibraryLaw::has_run_out(std::uint32_t calls, Format format) const {
+  const bool is_long = cycle_ * calls >= longest_run_;
+  if (format < 13) return is_long;
+  const auto next_s = static_cast<float>(in_s(cycle_ * (calls + 1)));
+  const bool is_time_too_coarse = std::nextafter(next_s, INFINITY) - next_s > in_s(cycle_);
+  return is_time_too_coarse ||
+         (is_long && library_->state().size() > largest_library_state_bytes * 7 / 8);
 }
 
 DisconOutcome LibraryLaw::ask_library(const LawInput& input, std::uint32_t& calls,

@@ -37,8 +37,9 @@ bool ColdStartTally::has_run_on() const {
       disks_, [&](const Disk& disk) { return disk.has_decided && disk.id == best_.generation_id; });
 }
 
-bool ColdStartTally::needs_gateways() const {
-  return !has_run_before_ && std::ranges::none_of(disks_, &Disk::has_decided);
+bool ColdStartTally::lacks(HistoryPoint point) const {
+  if (point.generation == best_.generation_id) return point.top > best_.seal.top;
+  return has_forked_from(point, best_.generation_id, best_.ancestry);
 }
 
 ColdStartBlock ColdStartTally::blocked_by(Version durable) const {

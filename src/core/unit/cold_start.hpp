@@ -53,13 +53,12 @@ class ColdStartTally {
     return best_.configuration.format == 0 && !has_run_before_;
   }
 
-  // See recollections.hpp.
-  [[nodiscard]] bool needs_gateways() const;
   // Whether a replica has decided in the newest generation, and has not restarted since.
   [[nodiscard]] bool has_run_on() const;
   [[nodiscard]] bool is_last_run(RunId run) const {
     return run != RunId{} && run == best_.turbine_run.id;
   }
+  [[nodiscard]] bool lacks(HistoryPoint point) const;
   [[nodiscard]] Cycle resumption() const { return resumption_; }  // the latest on any disk
 
   // Why the disks so far are not enough, if they are not.

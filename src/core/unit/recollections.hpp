@@ -1,14 +1,16 @@
-// What the gateways remember of a unit whose turbine has an empty disk. Its replicas' disks may be
-// empty or old too, and cannot then tell which format the site is in, or which cycles were used.
+// What the gateways remember of a unit. Empty disks cannot tell which format the site is in, nor
+// old ones which cycles were used.
 //
-// So such a cold start waits for the gateways. That stops nothing, since they must vouch for it
-// before the turbine runs. It waits only a second for one that is dead, or cannot read its disk.
+// A cold start from nothing but empty disks waits for the gateways. That stops nothing, since they
+// must vouch for it before the turbine runs. It waits only a second for one that is dead, or cannot
+// read its disk. Any other cold start uses what has come by then.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <optional>
 
+#include "core/unit/cold_start.hpp"
 #include "core/unit/outlook.hpp"
 
 namespace tidal {
@@ -32,7 +34,14 @@ class Recollections {
     return sure == replica.topology.gateways.size() || waited_wakes_ == patience_wakes;
   }
 
-  // The highest of each value.
+  // Whether any gateway has witnessed something that these disks lack.
+  [[nodiscard]] bool are_ahead_of(const ColdStartTally& tally) const {
+    return std::ranges::any_of(heard_, [&](const std::optional<Recollection>& each) {
+      return each && tally.lacks(each->witnessed);
+    });
+  }
+
+  // The highest format and resumption.
   [[nodiscard]] Recollection merged(const Outlook& replica) const {
     Recollection all;
     for (const NodeId gateway : replica.topology.gateways) {

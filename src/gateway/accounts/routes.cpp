@@ -313,7 +313,8 @@ void AccountRoutes::change_password(const Call& call) {
   };
   // A wrong password gets 403 here, as 401 would say that the session is over.
   verify_password(
-      call, "password.change", attempt_in(call, call.caller.name, password), HttpStatus::forbidden,
+      call, "password.change", logins_.as_counted(attempt_in(call, call.caller.name, password)),
+      HttpStatus::forbidden,
       [this, chosen, set](const Account& account, const AccountChange& change) {
         passwords_.hash(*chosen, std::bind_front(set, account, change), change.when_failed());
       });

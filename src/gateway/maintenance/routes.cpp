@@ -92,6 +92,25 @@ Format lowest_format(const ArrayView& array, LocalTime now) {
   return lowest;
 }
 
+// The goals all have one law. A turbine that runs it already may still be asked to save it.
+std::optional<std::string> reason_to_refuse_law(const std::vector<Goal>& goals,
+                                                const ArrayView& array, LocalTime now) {
+  const auto is_new = [&](const Goal& goal) {
+    return goal.law && array.turbine(goal.turbine, now).law != *goal.law;
+  };
+  if (std::ranges::none_of(goals, is_new)) return std::nullopt;
+  for (const TurbineId turbine : array.numbers().in_service()) {
+    const TurbineView view = array.turbine(turbine, now);
+    if (view.condition != Condition::stale && view.law == goals.front().law &&
+        view.law_fault != LawFault::none && view.law_fault != LawFault::missing) {
+      return fmt::format(
+          "{} is faulty, and has stopped turbine {}; switch that back or restart it first",
+          law_name(view.law), turbine);
+    }
+  }
+  return std::nullopt;
+}
+
 // A witness cannot tell a switch on old disks from the law that they brought. So it would not
 // notice its loss, and a confirmation could undo it.
 std::optional<std::string> reason_to_keep_laws(const std::vector<Goal>& goals,
@@ -312,9 +331,13 @@ void MaintenanceRoutes::switch_law(const Call& call) {
   std::vector<Goal> goals =
       goals_for_law(order.turbines, law, is_library(law) ? longest_start_up : 0ns);
   if (const auto seen = call.number("seen_cycle"); seen && !goals.empty()) {
-    const std::int64_t age =
-        array_.turbine(goals.front().turbine, call.now).cycle - (Cycle{} + *seen);
-    for (Goal& goal : goals) goal.seen_at = array_.turbine(goal.turbine, call.now).cycle - age;
+    // As /cycles gave them. A reading that seems to be from the future is of unknown age.
+    const std::vector<Cycle> cycles = array_.cycles(call.now);
+    const std::int64_t age = cycles.at(goals.front().turbine) - (Cycle{} + *seen);
+    for (Goal& goal : goals) {
+      const Cycle now = cycles.at(goal.turbine);
+      goal.seen_at = age < 0 ? Cycle{} : now - std::min(age, now - Cycle{});
+    }
   }
   reconfigure(call, goals,
               {.action = "law", .before = shortened(before), .after = {{"law", order.law}}},
@@ -422,6 +445,9 @@ void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& g
       std::move(event), [=, this, owner = owner_for_hand_back(undrained, call),
                          respond = call.respond](const AuditLog::Conclude& conclude) {
         if (const auto reason = reason_to_keep_laws(goals, gateway_, loop_.now())) {
+          return begin(conclude, reason);
+        }
+        if (const auto reason = reason_to_refuse_law(goals, array_, loop_.now())) {
           return begin(conclude, reason);
         }
         if (!undrained) return check_gateways(format, std::bind_front(begin, conclude));
