@@ -13,7 +13,7 @@
 - The client that a proxy names last in `X-Forwarded-For` gets only a part of the proxy's tries, so one guesser leaves some for everybody else. A forged name gains none. The bridge sends that header.
 - A login returns `known_client`, which the console, `tidal` and the bridge give with later ones. Those count against an allowance of the account's own, so no number of guessers keeps out a client that has logged in before.
 
-What remains: guessers at several addresses behind one proxy, or one behind a proxy that names no client, keep out a client that has never logged in with the present password. No fix seems possible. Until its password is checked, that login is byte for byte one more guess from that address, and C9 demands that those are limited. A gateway that believed the header would give any guesser endless tries. Only a new setting, which names the proxies to trust, would tell the two apart.
+What remains: guessers at several addresses behind one proxy, or one behind a proxy that names no client, keep out a client that has never logged in with the present password. No default can mend that. Until its password is checked, that login is byte for byte one more guess from that address, and C9 demands that those are limited. A gateway that believed the header would give any guesser endless tries. To try: a setting for each gateway that names the proxies to trust, whose clients would then each count as an address.
 
 **Test:** `tests/open_bugs/cluster/wrong_passwords_behind_a_proxy_lock_an_operator_out.py` shows what remains. `AccountsBehindAProxy.OneGuesserLeavesTriesForTheOthersWhateverItForges`, `AccountsBehindAProxy.ManyGuessersKeepOutNoClientThatHasLoggedInBefore` and `test_a_login_outlasts_strangers_wrong_passwords_from_its_address` guard the rest.
 
