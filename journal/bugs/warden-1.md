@@ -8,7 +8,7 @@
 
 **Cause:** The old gateway answers the new field with 400, and the order goes on to the next as a retry. `result_in` in src/client/submit.cpp then turns that gateway's refusals into `unknown`, since it was not the only attempt, although `may_have_acted` in `issue` shows that the first did nothing.
 
-**Fix:** An attempt that was rejected with 400, 401 or 403, or never connected, does not count as another attempt. So the next gateway's refusals stand.
+**Fix:** An attempt that was rejected with 400, 401 or 403, or never connected, does not count as an attempt. So the next gateway is told that its copy is the first, and its refusals stand.
 
 **Test:** `test_a_refusal_stands_after_a_gateway_that_has_rejected_the_order` in `tests/cli/command_line_test.py`.
 

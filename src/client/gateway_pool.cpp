@@ -272,7 +272,8 @@ void GatewayPool::start_attempt(PooledGateway& gateway, CallState& state) {
     prefer_among_addresses(gateway);
   };
   const HedgedCall& call = state.call;
-  const std::string& body = state.attempts.empty() ? call.body : call.retry_body;
+  const bool is_first = state.attempts.size() == state.idle_attempts;
+  const std::string& body = is_first ? call.body : call.retry_body;
   ++state.in_flight;
   asio::co_spawn(executor_,
                  gateway.route.exchange(call.method, call.path, body, call.timeouts.attempt),

@@ -404,7 +404,8 @@ class ScriptedOrders(InAFolder):
         skipped = {"turbine": 0, "outcome": "refused", "reason": "other_cause"}
         answer = {"id": "00000000000000a1", "results": [skipped]}
         older, _ = self.scripted_gateway(shown, {"detail": "that field is unknown"}, 400)
-        self.orders_of(f"restart --unproven --turbine 0 --gateway {older}", shown, answer, 200, 0)
+        line = f"restart --unproven --turbine 0 --gateway {older}"
+        self.assertTrue(self.orders_of(line, shown, answer, 200, 0)[0].get("first_attempt"))
 
     def test_an_order_that_every_gateway_declines_is_refused_in_their_words(self):
         self.environment["TIDAL_TOKEN"] = "secret"
