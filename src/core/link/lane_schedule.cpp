@@ -63,7 +63,7 @@ const LaneSchedule::ScheduledReplica* LaneSchedule::behind_that_keeps_its_turn(
   return nullptr;
 }
 
-void LaneSchedule::ring(ScheduledReplica& replica, LocalTime now) {
+void LaneSchedule::ring(ScheduledReplica& replica, LocalTime now) const {
   replica.is_awake = true;
   replica.woken_at = now;
   replica.sample_at = LocalTime::max();

@@ -122,7 +122,7 @@ class LaneSchedule {
   };
 
   [[nodiscard]] const ScheduledReplica* behind_that_keeps_its_turn(LocalTime now) const;
-  void ring(ScheduledReplica& replica, LocalTime now);
+  void ring(ScheduledReplica& replica, LocalTime now) const;
   [[nodiscard]] LocalTime next_look_at(const ScheduledReplica& replica, LocalTime now) const;
   [[nodiscard]] std::size_t wakes_before_rest(LocalTime now) const;
 
