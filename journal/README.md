@@ -104,6 +104,11 @@ injected fault, usually of `scenarios/calm.toml`.
 - [one-survivor](one-survivor.md): what a new run may rest on
 - [stalls-and-shedding](stalls-and-shedding.md): why short stalls grew, and what did not help
 - [power-surplus](power-surplus.md): a ceiling that holds as the meter reads it
+- [links-of-descent](links-of-descent.md): a unit's ancestry beyond eight cold starts
+- [energy-stretches](energy-stretches.md): adding up what two gateways each saw
+- [late-demands](late-demands.md): keeping a driver's deadline for it
+- [stored-recordings](stored-recordings.md): a stop's recording through a plant's restart
+- [logins-behind-a-proxy](logins-behind-a-proxy.md): guessers who share an address with operators
 - [one-drained-host](one-drained-host.md): drains that units keep, in place of the gateways' notes
 - [credentials-and-clocks](credentials-and-clocks.md): the lifetime of a session under a wrong clock
 - [reaching-a-sound-gateway](reaching-a-sound-gateway.md): how each client goes on to another gateway

@@ -4,110 +4,82 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-91 are open. Of those, 41 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+63 are open. Of those, 7 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (51)
+## Open: tried, and not fixed in full (57)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
 
 **Found since the audit**
-- Modbus and OPC UA give a dead device's readings as live ([CLIENTS-4](clients-4.md), no test yet)
-- A proxy's error in JSON keeps a stop from the sound gateway ([CLIENTS-8](clients-8.md), no test yet)
-- The console rewrites a lock's reason to name another turbine ([CONSOLE-5](console-5.md), no test yet)
-- A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing ([CUTS-2](cuts-2.md), no test yet)
-- After a power cut in its drain, a repeated `tidal upgrade` takes that drain for somebody else's ([CUTS-4](cuts-4.md), no test yet)
-- An old demand to run can reach a locked turbine ([DEVICE-10](device-10.md))
-- Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md), no test yet)
-- In the safe state, `safe` values never reach a device behind a driver's library ([DEVICE-16](device-16.md), no test yet)
-- Beside a gateway of 3bddfc9d, a gateway leaves without handing over its energy ([DISKS-6](disks-6.md))
+- A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing ([CUTS-2](cuts-2.md))
+- Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md))
 - Beside a gateway of 3bddfc9d, a gateway is not current while the plant is off ([DISKS-8](disks-8.md))
 - A clock that was once ahead brings expired sessions and tokens back at every restart ([DURABLE-1](durable-1.md))
 - A session or token that is `saved` at a gateway whose clock is behind is refused at the sound one ([DURABLE-4](durable-4.md))
-- Disks that are mounted after their services have started are overwritten ([FIELD-12](field-12.md), no test yet)
-- A gateway that fills a gap in its energy records erases the downtime that only it had observed ([HISTORY-1](history-1.md))
+- Disks that are mounted after their services have started are overwritten ([FIELD-12](field-12.md))
 - A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4, LISTED-41](hold-4.md))
-- A returning gateway switches a turbine off for a trip that was dealt with ([LATCH-4](latch-4.md), no test yet)
-- With a dead gateway and a dead host, `restart --unproven` is refused ([LATCH-5](latch-5.md))
+- With a full temporary folder, one library driver keeps all of a plant's turbines down after a crash ([KEEL-5](keel-5.md))
+- A returning gateway switches a turbine off for a trip that was dealt with ([LATCH-4](latch-4.md))
 - A power cut loses the trail's entries of stops and locks ([LISTED-10](listed-10.md))
+- Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md))
+- Synchronized clocks may be further apart than a slot ([LISTED-15](listed-15.md))
+- Energy is misdated or lost under wrong clocks, and is in no backup ([LISTED-16](listed-16.md))
 - A library is blanked every nine hours, even at full load ([LISTED-17](listed-17.md))
-- Four small wrong answers about spares, the webhook, unlocks and drains ([LISTED-18](listed-18.md), no test yet)
-- `restart --unproven` lifted a trip that only another gateway had seen ([LISTED-2](listed-2.md), no test yet)
+- If the turbine's, the unit's and all gateways' disks go back together, locks and stops vanish unnoticed ([LISTED-19](listed-19.md))
 - A gateway that has lost its peers honours revoked accounts and tokens without a time limit ([LISTED-21](listed-21.md))
-- A power cut and damage to the log's tail undo a revocation at a lone gateway ([LISTED-22](listed-22.md), no test yet)
-- Four safeguards are missing: random addresses, a sealed webhook secret, signed probes and Modbus logins ([LISTED-26](listed-26.md), no test yet)
-- A gateway's overload feeds itself ([LISTED-34](listed-34.md), no test yet)
-- One bad map or crashing driver stops a whole plant ([LISTED-35](listed-35.md), no test yet)
-- A turbine runs on a frozen speed sensor ([LISTED-4](listed-4.md), no test yet)
-- Libraries that hang together cost their neighbours one or two cycles ([LISTED-40](listed-40.md), no test yet)
+- A power cut and damage to the log's tail undo a revocation at a lone gateway ([LISTED-22](listed-22.md))
+- Behind a proxy or the OPC UA bridge, anyone can lock operators out ([LISTED-24](listed-24.md))
+- Four safeguards are missing: random addresses, a sealed webhook secret, signed probes and Modbus logins ([LISTED-26](listed-26.md))
+- A large array may never start ([LISTED-28](listed-28.md))
+- Two equally damaged replicas outvote the sound one ([LISTED-3](listed-3.md))
+- A unit waits for an engineer if a staying replica dies as the turbine restarts in mid-move ([LISTED-33](listed-33.md))
+- A gateway's overload feeds itself ([LISTED-34](listed-34.md))
+- One bad map or crashing driver stops a whole plant ([LISTED-35](listed-35.md))
+- On three servers with one dead, 400 turbines lose many of their cycles ([LISTED-36](listed-36.md))
+- With 1,000 turbines, a server that returned empty latched 39 ([LISTED-37](listed-37.md))
+- A step of a turbine's clock costs cycles, and can latch a stop early ([LISTED-43](listed-43.md))
 - A gateway's sync of 0.4 s expires orders ([LISTED-45](listed-45.md))
+- Turbines wait for a person after an unwarned power cut, or while a gateway is away ([LISTED-46](listed-46.md))
+- No audit of 400 turbines has held P4 ([LISTED-51](listed-51.md), no test yet)
 - The drill of bad clocks and states failed once ([LISTED-52](listed-52.md), no test yet)
 - Four sightings in real-time tests, of which a slow sync explains one ([LISTED-53](listed-53.md))
+- Three sightings under load are not traced: traffic, skew and memory ([LISTED-54](listed-54.md))
+- At 5% of steal time, real-time tests excuse every breach of service ([LISTED-58](listed-58.md))
 - The witness's oracle follows no latch, law or parameter, and CI lacks the trials ([LISTED-61](listed-61.md), no test yet)
 - The judges' excuses have grown wider than the promises ([LISTED-62](listed-62.md))
 - The limit for one percent of loss holds only on lucky draws, and the models have two gaps ([LISTED-64](listed-64.md))
-- Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md), no test yet)
-- History and a stop's recording can be lost, and HTTP switches a law untested ([LISTED-67](listed-67.md))
+- Tests skip without root, real time or ROSCO, and the trials are out of date ([LISTED-65](listed-65.md), no test yet)
+- Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
 - The documents disagree with each other ([LISTED-68](listed-68.md), no test yet)
+- Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
+- A meter that goes back to under half of its reading is counted again from zero ([LOGBOOK-4](logbook-4.md))
 - A backup that 3bddfc9d restored outranks a later backup, so the old password holds ([MENDED-13](mended-13.md))
 - A speed that fails to just above rest lets the rotor run away ([READINGS-6](readings-6.md))
-- A restore undoes a stop or a limit that is saved while it runs ([RESTORE-1](restore-1.md), no test yet)
 - A restraint of a sound rotor exceeds its power limit ([RESTRAINT-1](restraint-1.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
-- After a total loss, a restore undoes an acknowledgement and a shelving that were saved since ([STORED-5](stored-5.md))
-- Below an MTU of 1500, one lossy network of two latches the farm ([STRESS-1](stress-1.md), no test yet)
-- A repeated `tidal grow` starts a turbine whose saved stop was restored or confirmed ([TOOLS-7](tools-7.md), no test yet)
-- A gateway that knows it is behind honours a revoked token ([TRACED-4](traced-4.md))
-- An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md), no test yet)
-- Cycles are commanded twice if the plant loses its disk and a host that was away boots first ([UNIT-2](unit-2.md), no test yet)
-- After a hand-back, a spare is shown as drained, and still takes over ([UPKEEP-5](upkeep-5.md), no test yet)
-- An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md), no test yet)
-
-## Open: not reached (40)
-
-**Found since the audit**
-- A unit on three empty disks starts in format 13, though its site has not been raised ([FORMAT-1](format-1.md), no test yet)
-- A held turbine drops a lower limit beside a stop, if the other limit is higher ([FORMAT-2](format-2.md), no test yet)
-- At horizon 3 a deputy carries out an order that the unit then drops, or takes again ([LISTED-12](listed-12.md))
-- Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md))
-- Synchronized clocks may be further apart than a slot ([LISTED-15](listed-15.md), no test yet)
-- Energy is misdated or lost under wrong clocks, and is in no backup ([LISTED-16](listed-16.md))
-- If the turbine's, the unit's and all gateways' disks go back together, locks and stops vanish unnoticed ([LISTED-19](listed-19.md))
-- Replayed or junk datagrams cost cycles, with no key ([LISTED-23](listed-23.md))
-- Behind a proxy or the OPC UA bridge, anyone can lock operators out ([LISTED-24](listed-24.md))
-- Some access cannot be taken back ([LISTED-25](listed-25.md))
-- After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
-- A large array may never start ([LISTED-28](listed-28.md))
-- Two equally damaged replicas outvote the sound one ([LISTED-3](listed-3.md))
-- A replica that spins while its mailbox says asleep holds its core ([LISTED-30](listed-30.md), no test yet)
-- A flipped bit in a library's template keeps that host's restarted replicas `joining` ([LISTED-32](listed-32.md))
-- A unit waits for an engineer if a staying replica dies as the turbine restarts in mid-move ([LISTED-33](listed-33.md))
-- On three servers with one dead, 400 turbines lose many of their cycles ([LISTED-36](listed-36.md), no test yet)
-- With 1,000 turbines, a server that returned empty latched 39 ([LISTED-37](listed-37.md), no test yet)
-- Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
-- A step of a turbine's clock costs cycles, and can latch a stop early ([LISTED-43](listed-43.md))
-- Turbines wait for a person after an unwarned power cut, or while a gateway is away ([LISTED-46](listed-46.md))
-- With stations, and one replica and one network out, a turbine misses single cycles ([LISTED-50](listed-50.md), no test yet)
-- No audit of 400 turbines has held P4 ([LISTED-51](listed-51.md), no test yet)
-- Three sightings under load are not traced: traffic, skew and memory ([LISTED-54](listed-54.md), no test yet)
-- At 5% of steal time, real-time tests excuse every breach of service ([LISTED-58](listed-58.md))
-- `tidal check` has blind spots, and a partly judged run exits with 0 ([LISTED-63](listed-63.md))
-- Tests skip without root, real time or ROSCO, and the trials are out of date ([LISTED-65](listed-65.md), no test yet)
-- Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md), no test yet)
-- A keyed order can apply twice ([LISTED-8](listed-8.md))
 - The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md), no test yet)
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
 - Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md))
-- The doctor fails beside a turbine's side of one's own, and a long trail outlasts an upgrade's wait ([SCALE-5](scale-5.md))
-- After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
-- Replicas that resume from a pause hold up the healthy ones beside them ([STRESS-5](stress-5.md))
-- With one host dead, another's reboot blocks its units, which then take no restart or lock ([UNIT-4](unit-4.md))
-- A leader that is cut from the gateways takes 50 orders a second, and the rest expire ([UNIT-5](unit-5.md))
-- One slow disk, the leader's, makes a busy unit refuse orders ([UNIT-6](unit-6.md))
-- Seven promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md), no test yet)
+- Lanes that share a full core leave Linux less time than it demands ([SHED-2](shed-2.md))
+- After a total loss, a restore undoes an acknowledgement and a shelving that were saved since ([STORED-5](stored-5.md))
+- A gateway that knows it is behind honours a revoked token ([TRACED-4](traced-4.md))
+- An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md))
+- Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md), no test yet)
+- An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
 
-## Fixed (747)
+## Open: not reached (6)
+
+**Found since the audit**
+- Some access cannot be taken back ([LISTED-25](listed-25.md))
+- After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
+- Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
+- `tidal check` has blind spots, and a partly judged run exits with 0 ([LISTED-63](listed-63.md))
+- A keyed order can apply twice ([LISTED-8](listed-8.md))
+- After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
+
+## Fixed (817)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -288,10 +260,13 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The command line never shows why an alarm was shelved ([CLIENTS-12](clients-12.md))
 - With the first gateway cut off, whoever logs in cannot stop or lock a turbine ([CLIENTS-2](clients-2.md))
 - The stream and OPC UA show a dead turbine at its last power ([CLIENTS-3](clients-3.md))
+- Modbus and OPC UA give a dead device's readings as live ([CLIENTS-4](clients-4.md))
 - After a rename, OPC UA stops the wrong turbine ([CLIENTS-5](clients-5.md))
 - `tidal restart --unproven=false` releases every safe stop ([CLIENTS-6](clients-6.md))
 - An engineer's token can take its owner's account, and so make tokens ([CLIENTS-7](clients-7.md))
+- A proxy's error in JSON keeps a stop from the sound gateway ([CLIENTS-8](clients-8.md))
 - A quiet OPC UA subscription dies when its keys are renewed ([CLIENTS-9](clients-9.md))
+- A sound turbine whose speed comes in whole rpm can be stopped as stuck ([COARSE-1](coarse-1.md))
 - A change of the webhook's priority brings back a replaced URL and secret ([CONNECT-1](connect-1.md))
 - One message that the pager refuses keeps every later alarm from it ([CONNECT-10](connect-10.md))
 - With one gateway dead, each new alarm postpones the page ([CONNECT-11](connect-11.md))
@@ -319,12 +294,14 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The restart dialog hid an earlier cause, and released that stop ([CONSOLE-2](console-2.md))
 - A lock from the console does not go to the other gateway ([CONSOLE-3](console-3.md))
 - An export limit from the console is dropped, with no sign for 20 s ([CONSOLE-4](console-4.md))
+- The console rewrites a lock's reason to name another turbine ([CONSOLE-5](console-5.md))
 - The trail shows one successful restart twice, lastly as Unknown ([CONSOLE-6](console-6.md))
 - The trail puts an operator's orders under "a stranger" ([CONSOLE-7](console-7.md))
 - The console loses logbook text ([CONSOLE-8](console-8.md))
 - On a phone's Turbine page, a failed stop shows nothing in view ([CONSOLE-9](console-9.md))
 - A restore that cannot switch the law resets a turbine's parameters, and the parked turbine generates ([CUTS-1](cuts-1.md))
 - After a power cut in the upgrade, `restart --unproven` is refused beside a gateway of 3bddfc9d ([CUTS-3](cuts-3.md))
+- After a power cut in its drain, a repeated `tidal upgrade` takes that drain for somebody else's ([CUTS-4](cuts-4.md))
 - Under a library that is slow to start, a hand-back fails and blames a sound host's link ([CUTS-5](cuts-5.md))
 - After the plant's disk loses a `faulty_law` stop, a repeated rollout spreads that law ([CUTS-6](cuts-6.md))
 - Cycle numbers repeat if a turbine loses its disk while all its replicas are down ([CYCLE-1](cycle-1.md))
@@ -337,10 +314,12 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A burst of Modbus curtailments loses its newest, lowest one ([DEADLINE-7](deadline-7.md))
 - With dead PLCs at most turbines, an export order has no ramp ([DEADLINE-8](deadline-8.md))
 - A broken speed wire passed for good, and a lock braked the rotor at speed ([DEVICE-1](device-1.md))
+- An old demand to run can reach a locked turbine ([DEVICE-10](device-10.md))
 - A 32-bit word was rounded to tens ([DEVICE-11](device-11.md))
 - `tidal grow` fails for every real turbine, and blames sound replicas ([DEVICE-13, MOVES-8](device-13.md))
 - A turbine whose PLC died at speed cannot be retired ([DEVICE-14](device-14.md))
 - A torque limit in the map gets a healthy sensor blamed ([DEVICE-15](device-15.md))
+- In the safe state, `safe` values never reach a device behind a driver's library ([DEVICE-16](device-16.md))
 - The rules for stuck sensors stop healthy turbines whose speed sensor is coarse ([DEVICE-17](device-17.md))
 - A slow torque or power meter gets a healthy sensor called stuck ([DEVICE-18](device-18.md))
 - Restarted soon after a speed wire broke, a turbine never stopped again ([DEVICE-2](device-2.md))
@@ -356,6 +335,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A gateway leaves though the other has its own entries only in memory ([DISKS-3](disks-3.md))
 - Two leaving gateways hand over to each other ([DISKS-4](disks-4.md))
 - A gateway stays current after it has set its energy records aside ([DISKS-5](disks-5.md))
+- Beside a gateway of 3bddfc9d, a gateway leaves without handing over its energy ([DISKS-6](disks-6.md))
 - A witness whose disk hangs shows as sound ([DISKS-7](disks-7.md))
 - A failed energy log is reported nowhere ([DISKS-9](disks-9.md))
 - A power cut after a saved rollout empties the library on every machine, and latches every turbine ([DURABLE-2](durable-2.md))
@@ -375,12 +355,15 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A moment of full disk breaks the OPC UA trust list for good ([FIELD-6](field-6.md))
 - A ledger behind a symbolic link has the wrong file synced ([FIELD-8](field-8.md))
 - A gateway whose key is of another kind than its certificate starts, and serves nobody ([FIELD-9](field-9.md))
+- A unit on three empty disks starts in format 13, though its site has not been raised ([FORMAT-1](format-1.md))
+- A held turbine drops a lower limit beside a stop, if the other limit is higher ([FORMAT-2](format-2.md))
 - A late frame switches the law after its order has failed ([FRAMES-1](frames-1.md))
 - After any past move, one disk that cannot sync blocks the cold start ([FRAMES-2](frames-2.md))
 - One slow host blanks the signals in the status ([FRAMES-3](frames-3.md))
 - Late reports make a timed order start early at one turbine ([FRAMES-4](frames-4.md))
 - A late frame forces a cold start after its second ([FRAMES-5](frames-5.md))
 - A switch of law is answered `saved` from an old view, and is never made ([FRAMES-6](frames-6.md))
+- A gateway that fills a gap in its energy records erases the downtime that only it had observed ([HISTORY-1](history-1.md))
 - The unchanged repeat of a keyed order gets 422, once a gateway has taken half of it ([HISTORY-2](history-2.md))
 - A drained spare raises `spare_lost` when it is stopped ([HISTORY-3](history-3.md))
 - An orderly restart of the plant ends a rising export ramp ([HISTORY-4](history-4.md))
@@ -389,6 +372,11 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A gateway's slow clock can hide an order that was given to old disks ([HOLD-1](hold-1.md))
 - An order that is saved just before a power cut can be lost with old disks ([HOLD-2](hold-2.md))
 - After old disks, a turbine runs on a parameter that a later order had replaced ([HOLD-3](hold-3.md))
+- With a smoothed power meter, a failed speed sensor runs a curtailed rotor at twice its rated speed ([KEEL-1](keel-1.md))
+- After a stop for a halved speed reading, a restart runs the rotor at twice its rated speed ([KEEL-2](keel-2.md))
+- An unanswered request for a slow signal keeps later inputs from being read, and latches the turbine ([KEEL-3](keel-3.md))
+- A spare that restarts in the middle of a move can leave the other replicas behind for good ([KEEL-4](keel-4.md))
+- A switch of law that was made is answered as not made, and a sound replica is blamed ([KEEL-6](keel-6.md))
 - A large I/O station leaves votes unread ([LANES-1](lanes-1.md))
 - A flood on one of two networks stops turbines ([LANES-2](lanes-2.md))
 - A replica keeps a joiner's priority for good ([LANES-3](lanes-3.md))
@@ -397,7 +385,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A lagging replica's count made a gateway forget a trip ([LATCH-1](latch-1.md))
 - After a rollback and a second upgrade, stale notes erased a trip's cause ([LATCH-2](latch-2.md))
 - A confirmation brought back a withdrawn law without asking ([LATCH-3](latch-3.md))
+- With a dead gateway and a dead host, `restart --unproven` is refused ([LATCH-5](latch-5.md))
 - A held turbine showed its lost trip only now and then ([LATCH-6](latch-6.md))
+- A gateway remembers every recorded signal value for good ([LEAK-1](leak-1.md))
+- The checker blames a replica for a leap that another has just missed ([LEAP-1](leap-1.md))
 - A leaking library latches turbines that run the shipped law ([LIBRARY-1](library-1.md))
 - The way back from ROSCO breaks the export limit ([LIBRARY-10](library-10.md))
 - A switch of law during one bad reading drops the whole load ([LIBRARY-2](library-2.md))
@@ -410,22 +401,36 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Half of the promised heap is refused as a leak ([LIBRARY-9](library-9.md))
 - A wrong clock let a turbine run on a parameter that a saved order had replaced ([LISTED-1](listed-1.md))
 - After two histories, a confirmation could keep the earlier law or parameter ([LISTED-11](listed-11.md))
+- At horizon 3 a deputy carries out an order that the unit then drops, or takes again ([LISTED-12](listed-12.md))
 - `restore --ledgers` exits with 0 with one copy, if a gateway is down ([LISTED-14](listed-14.md))
+- Four small wrong answers about spares, the webhook, unlocks and drains ([LISTED-18](listed-18.md))
+- `restart --unproven` lifted a trip that only another gateway had seen ([LISTED-2](listed-2.md))
 - While it starts, a library may read any file that its user can ([LISTED-20](listed-20.md))
+- Replayed or junk datagrams cost cycles, with no key ([LISTED-23](listed-23.md))
 - A process that hangs before its first answer is never killed ([LISTED-29](listed-29.md))
+- A replica that spins while its mailbox says asleep holds its core ([LISTED-30](listed-30.md))
 - A port that is taken on one network keeps the whole host out ([LISTED-31](listed-31.md))
+- A flipped bit in a library's template keeps that host's restarted replicas `joining` ([LISTED-32](listed-32.md))
+- A turbine runs on a frozen speed sensor ([LISTED-4](listed-4.md))
+- Libraries that hang together cost their neighbours one or two cycles ([LISTED-40](listed-40.md))
 - A stalled plant latches real turbines as "flow is stale" ([LISTED-44](listed-44.md))
 - Two of 4,000 simulated runs with old disks lost a turbine's saved limit ([LISTED-47](listed-47.md))
 - An audit empties the second gateway's disk before the first has caught up ([LISTED-48](listed-48.md))
 - An aborted rehearsal reports saved limits as lost ([LISTED-49](listed-49.md))
 - A confirmation left out gateways that nobody had named ([LISTED-5](listed-5.md))
+- With stations, and one replica and one network out, a turbine misses single cycles ([LISTED-50](listed-50.md))
 - A drill accuses replicas that it has not yet paused ([LISTED-55](listed-55.md))
 - A drill's slow signals shorten its pause ([LISTED-56](listed-56.md))
 - The test of latched stops can pass without its own pause latching anything ([LISTED-57](listed-57.md))
 - Under overload the judge leaves up to 30% of starts and stops unjudged ([LISTED-59](listed-59.md))
 - A lock can be confirmed though the device has taken no write ([LISTED-6](listed-6.md))
 - About 20 planted bugs also switch off a newer guard ([LISTED-60](listed-60.md))
+- History and a stop's recording can be lost, and HTTP switches a law untested ([LISTED-67](listed-67.md))
 - The Modbus driver takes another unit's reply ([LISTED-9](listed-9.md))
+- A switch of law that meets a short pause says that a replica lacks the law ([LOGBOOK-1](logbook-1.md))
+- After a gateway's restart, every gateway counts a turbine's lost energy twice ([LOGBOOK-2](logbook-2.md))
+- Energy is counted twice if cycles go back and then leap ahead within a minute ([LOGBOOK-3](logbook-3.md))
+- After a gateway's pause, `export_exceeded` clears while the farm is far over its limit ([LOGBOOK-5](logbook-5.md))
 - After a restore, a safe stop's alarm can never be acknowledged ([MENDED-1](mended-1.md))
 - The last release's `tidal` cannot finish "Replace a dead host" at this build's gateways ([MENDED-10](mended-10.md))
 - A shelved flood leaves the shelf when its last turbine is restarted ([MENDED-11](mended-11.md))
@@ -792,12 +797,28 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A lock that was restored and then removed returns if every gateway's ledger goes back to before its restoration ([NEW-99](new-99.md))
 - On a machine that withholds CPU, a request is dated after it arrived ([NOISE-4](noise-4.md))
 - The repeat of a keyed order is answered before a slow disk has its outcome ([NOISE-5](noise-5.md))
+- With a dead flow meter, the report books lost energy by the last good flow ([OFFICE-1](office-1.md))
+- Turbines that give 8% less than the law assumes stay that far under the export limit ([OFFICE-2](office-2.md))
+- While a turbine is silent, an export order can make a falling ramp skip that turbine's whole share ([OFFICE-3](office-3.md))
+- One gateway's restart while the plant is off ends a rising export ramp ([OFFICE-4](office-4.md))
+- `tidal logout` ends the session only at a gateway that is cut off ([OFFICE-5](office-5.md))
+- With no gateway, turbines that give 3% more than the law assumes exceed the export limit ([OFFICE-6](office-6.md))
 - Four planted bugs are no longer caught by their tests ([PLANTED-1](planted-1.md))
 - A plant whose disk fails as it starts stays down after the disk has recovered ([PROMISES-15](promises-15.md))
+- A search of the trail misses text that has a quote or a backslash ([PROMPT-1](prompt-1.md))
+- A filter that means nothing gives an answer to another question ([PROMPT-2](prompt-2.md))
+- A password in Latin-1 gives a library's exception ([PROMPT-3](prompt-3.md))
+- The lists of stops and events are cut off without a word ([PROMPT-4](prompt-4.md))
+- A forced start that a gateway refuses is blamed on the replicas ([PROMPT-5](prompt-5.md))
+- A proxy's 401 or 429 keeps the console's lower export limit from the sound gateway ([PROMPT-6](prompt-6.md))
+- The word "off" cannot be read on a turbine in a safe stop ([PROMPT-7](prompt-7.md))
+- A stop during a restore makes it ask for a repeat, which undoes the stop ([PROMPT-8](prompt-8.md))
 - A reboot of the plant and two hosts puts units an hour apart ([RAISE-1](raise-1.md))
 - One start on empty folders makes the gateways raise the format, and ends the rollback ([RAISE-2](raise-2.md))
 - A held turbine drops the limits beside a stop, and the answer does not say so ([RAISE-3](raise-3.md))
 - Over a path of 300 ms no law is switched, and sound replicas are blamed ([RAISE-4](raise-4.md))
+- Frequent export orders slow a ramp ([RAMP-1](ramp-1.md))
+- A gateway that is cut off together with one host raises a false `plant_lost` ([RAMP-2](ramp-2.md))
 - Writes between reads made a healthy device stale ([READINGS-1](readings-1.md))
 - After a driver was deployed, a crash kept the plant down ([READINGS-2](readings-2.md))
 - A mended sensor with a small offset could never restart ([READINGS-3](readings-3.md))
@@ -808,18 +829,22 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A restart just after the service's moves a turbine with a frozen sensor ([READINGS-9](readings-9.md))
 - A gateway shows a lower revision than it has just acknowledged for a key ([RECORD-3](record-3.md))
 - `tidal set --run` undoes a stop that was saved after a gateway had the order ([RECORD-4](record-4.md))
+- A restore undoes a stop or a limit that is saved while it runs ([RESTORE-1](restore-1.md))
 - A stop with a limit applies twice under one id, and undoes a later run ([RETEST-1](retest-1.md))
 - One high reading of a slow speed sensor latches its turbine ([RETEST-11](retest-11.md))
 - A power that freezes with the speed stays good at a parked turbine ([RETEST-12](retest-12.md))
 - A demand that takes 110 ms to write starves the heartbeat, and the status shows nothing ([RETEST-13](retest-13.md))
 - A spare "may be stopped" while a drained host's replicas move to it ([RETEST-14](retest-14.md))
 - An abandoned confirmation switches the law after a later one kept it ([RETEST-2](retest-2.md))
+- A host whose replicas are returning from a drain is said to be replaced ([RETURNING-1](returning-1.md))
 - With a smoothed power reading, a turbine stays far above a lowered limit at peak torque, or latches ([ROTOR-1](rotor-1.md))
 - A speed reading that halves, with a power computed from it, runs the rotor at twice its rated speed ([ROTOR-2](rotor-2.md))
 - A driver that crashes comes back as whatever library is on the disk ([ROTOR-3](rotor-3.md))
 - A restart of the service forgets a frozen signal of one's own ([ROTOR-4](rotor-4.md))
 - Asking again for a slow signal makes the sound inputs stale, and latches the turbine ([ROTOR-5](rotor-5.md))
 - A slow power meter and a flow meter that reads high get a sound speed sensor called stuck ([ROTOR-6](rotor-6.md))
+- The doctor fails beside a turbine's side of one's own, and a long trail outlasts an upgrade's wait ([SCALE-5](scale-5.md))
+- A host that is short of CPU sheds low turbines too ([SHED-1](shed-1.md))
 - A turbine that gives 3% more than the law assumes never gets a lower export limit ([SHIFT-1](shift-1.md))
 - With house load, the farm stays well under a low export limit, and shares it unevenly ([SHIFT-2](shift-2.md))
 - Each export order makes a falling ramp skip 0.5% ([SHIFT-3](shift-3.md))
@@ -834,9 +859,15 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A site that once rolled back from format 11 loses its export limit in the upgrade, and every turbine is held ([STORED-7](stored-7.md))
 - `tidal upgrade` says that every host runs the new build while the spare runs the old one ([STORED-8, MOVES-9](stored-8.md))
 - A backup that lacks turbines is not named `.partial`, unless its name was taken ([STORED-9](stored-9.md))
+- Below an MTU of 1500, one lossy network of two latches the farm ([STRESS-1](stress-1.md))
 - One slow host silences the healthy replicas on the other hosts ([STRESS-2](stress-2.md))
 - A plant with a slow clock source rejects timely votes, and makes safe stops ([STRESS-3](stress-3.md))
 - Every step of a plant's wall clock costs all its turbines a cycle ([STRESS-4](stress-4.md))
+- Replicas that resume from a pause hold up the healthy ones beside them ([STRESS-5](stress-5.md))
+- An added turbine on empty disks still starts in format 13, which ends the way back ([SURVIVOR-1](survivor-1.md))
+- The unit of a latched turbine leaps an hour ahead of the others when its hosts reboot ([SURVIVOR-2](survivor-2.md))
+- Cycles repeat on disks from an orderly stop, though the gateways remember them ([SURVIVOR-3](survivor-3.md))
+- A restart from before an outage starts the turbine after it, though a stop was given meanwhile ([SURVIVOR-4](survivor-4.md))
 - A drain or a raise of the format in a hold made the confirmation drop the saved law ([TOOLS-1](tools-1.md))
 - A stage silently undoes a config edit that was reloaded while it ran ([TOOLS-10](tools-10.md))
 - Growth rewrites the gaps and coverage of periods that were finished ([TOOLS-11](tools-11.md))
@@ -848,17 +879,28 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - `tidal law remove` deletes the saved library of a held turbine ([TOOLS-4](tools-4.md))
 - `rotate-keys.yml` starts a plant that was stopped on purpose, and its turbines run ([TOOLS-5](tools-5.md))
 - `upgrade.yml` ends a maintenance drain, so two drained hosts stop the farm ([TOOLS-6](tools-6.md))
+- A repeated `tidal grow` starts a turbine whose saved stop was restored or confirmed ([TOOLS-7](tools-7.md))
 - `laws.yml -e remove=` deletes the last copies of a library that turbines run ([TOOLS-8](tools-8.md))
 - `tidal init` takes a hand-written stage, and the reload latches turbines ([TOOLS-9](tools-9.md))
 - The checker takes a disk for emptied that was only corrupted ([TRACED-1](traced-1.md))
 - The checker credits a former host's decisions to the spare ([TRACED-2](traced-2.md))
 - Replacing a gateway's disk by the manual's rule loses trail entries ([TRACED-3](traced-3.md))
+- Cycles are commanded twice if the plant loses its disk and a host that was away boots first ([UNIT-2](unit-2.md))
 - A confirmation that had timed out started held turbines long afterwards ([UNIT-3](unit-3.md))
+- With one host dead, another's reboot blocks its units, which then take no restart or lock ([UNIT-4](unit-4.md))
+- A leader that is cut from the gateways takes 50 orders a second, and the rest expire ([UNIT-5](unit-5.md))
+- One slow disk, the leader's, makes a busy unit refuse orders ([UNIT-6](unit-6.md))
 - A plant whose data disk is unmounted in service exits for good, and its turbines stop ([UPKEEP-1](upkeep-1.md))
 - Once this build is installed, a running service of the last release cannot start a library ([UPKEEP-2](upkeep-2.md))
 - A restore takes its own stop for an operator's, leaves the turbine stopped, and exits with 0 ([UPKEEP-3](upkeep-3.md))
 - New turbines move to a drained spare ([UPKEEP-4](upkeep-4.md))
+- After a hand-back, a spare is shown as drained, and still takes over ([UPKEEP-5](upkeep-5.md))
 - While an undrained host is off, the next drained host does not get its replicas back ([UPKEEP-6](upkeep-6.md))
+- `restart --unproven --without-gateway 0` ends as `unknown` beside a gateway of the last release ([WARDEN-1](warden-1.md))
+- A lock that was reported as confirmed comes back after its unlock, from a proxy ([WARDEN-2](warden-2.md))
+- Beside a turbine that is not heard, a restore undoes a switch of law that is made while it runs ([WARDEN-3](warden-3.md))
+- After each gateway has restarted, lost energy that was shown is erased ([WARDEN-4](warden-4.md))
+- A gateway whose clock is outvoted reports no energy for today ([WARDEN-5](warden-5.md))
 - A lower export limit is never written, and is called replaced ([WITNESS-1](witness-1.md))
 - A held unit takes a higher limit that comes beside a stop ([WITNESS-10, RECORD-1](witness-10.md))
 - After a raise of the export limit, one dead unit keeps another held ([WITNESS-11](witness-11.md))

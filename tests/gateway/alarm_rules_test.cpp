@@ -206,7 +206,8 @@ TEST_F(Alarms, APlantIsLostThoughSomeUnitsHaveOnlyOneReplicaToSaySo) {
   dead_replicas = {{5, 0}, {5, 1}};
   plant_died = cycle();
   run(10s);
-  EXPECT_THAT(shown("turbine"), ElementsAre("Plant 0: no samples from any turbine, unacknowledged"));
+  EXPECT_THAT(shown("turbine"),
+              ElementsAre("Plant 0: no samples from any turbine, unacknowledged"));
 }
 
 TEST_F(Alarms, WhatALostGatewayRaisedIsClearedByAnother) {
