@@ -1,0 +1,13 @@
+# BLADE-3: A flow meter that averages costs a sound turbine up to a quarter of its power in swell
+
+**State:** open, not reached
+
+**Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
+
+**Showed:** A reference rotor ran in 2.6 m/s with a swell of 0.4 m/s and 10 s. Its flow meter averaged with a time constant of 10 s. Under an export limit of 445 kW the 10 s mean was 388 to 400 kW in three runs of three, which breaks X2. With no limit, in 2.4 m/s and a swell of 0.5 m/s, it gave 360 to 400 kW where 8b8857f3 gives 480. In 1.5 m/s a time constant of 3 s cost 10%. turbine-map.md admits only a slower rotor under a low limit. 8b8857f3 holds 443 kW, so the fix of [READINGS-6](readings-6.md) and [RESTRAINT-1](restraint-1.md) caused it.
+
+**Cause:** By the code and a replay of the PLC's trace: each crest raises the flow scale in `ReckonedSpeed::calibrate_flow`, in src/core/sensors/reckoned_speed.cpp. In the trough the model is then at 110% of rated, and `SpeedEvidence::needed_pitch_pace` pitches the blades just when the flow is weakest. It does so even while a fully loaded generator agrees with the reading, since that only lowers the scale slowly.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/device/a_flow_meter_that_averages_costs_power_in_swell.py`
