@@ -90,7 +90,7 @@ TEST(Packing, RoutineFramesStillShareDatagramsWhenJitterScattersTheWakes) {
   scenario.network = {.delay = 600us, .jitter = 2500us};
   const auto figures = play(scenario).report.figures;
   EXPECT_EQ(figures.unserved, 0);
-  EXPECT_LT(figures.datagrams_per_turbine_cycle, 3.5);
+  EXPECT_LT(figures.datagrams_per_turbine_cycle, 2.75);
 }
 
 }  // namespace
