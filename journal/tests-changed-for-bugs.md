@@ -77,3 +77,37 @@ with a longer `stale_after_ms` was seen to pass. `check` refuses the first map. 
 
 **`PROMISES.md`.** D4, D7 and R5 are stricter, and C3's exception is smaller. P17 gains a condition. The four rows that were first listed as designed for safety were so designed, and are in the changelog.
 So are the three that this release adds. But a stop need not lose a *lower* limit to be safe, and that is a narrowing. The list of contradictions is gone from the page, and [LISTED-68](bugs/listed-68.md) stays open for it.
+
+## The fixes after 8b8857f3
+
+A second reader, who wrote none of it, read every change to an existing test since 8b8857f3, and the bugs' files. Nothing was built or run.
+
+| Changed | Was the old one shown wrong? | Is the new one as strict? |
+|---|---|---|
+| `check/lateness.cpp`, `starvation.hpp` | Yes: 5% of steal excused any breach of service | Stricter: the new excuse is a part of the old. It still covers most cycles of such a run, and the audits' is unchanged ([LISTED-58](bugs/listed-58.md)) |
+| An order's delay at horizon 3 ([LISTED-12](bugs/listed-12.md)) | No. It is the cost of that fix | **No**: 60 ms, not 30. A new test demands that exactly the horizon is added. Horizon 0 is unchanged |
+| `check/replay.cpp` | By that fix | Yes. It demands the exact cycle |
+| P5: two clocks after a leap ([LEAP-1](bugs/leap-1.md)) | Yes, by a seed | Yes. The excuse lasts the two cycles that the other clock had already |
+| P6: a stop that gets a new name ([SURVIVOR-4](bugs/survivor-4.md)) | By that fix | Yes. The stop must stay latched, with its cause |
+| `judge/` | Yes: it was too lenient | Stricter, but that a cold start now counts as a hold even if no reading shows one. An audit that judges too few races is a skip, and no pass |
+| `device_rig.hpp` | It lacked unlike rotors and meters | Yes. Its defaults and counts are unchanged. They count added load, and not the pitch that now does most of the restraining |
+| `FilesDriver.IsEndedIfADemandExpiresInsideIt` | Yes: it trusted the driver | Yes. It first allowed 500 ms, and has the 50 of the expected failure again |
+| `ReplayedFrames` ([LISTED-23](bugs/listed-23.md)) | It asked more of the filter than the bug needs | **No**: eight replays a cycle pass the filter, not five in all. It adds that no live frame is lost |
+| The mutant `cold-start-ignores-the-resumption` | A newer guard hid it | **No.** It now needs two edits, and the first is planted nowhere alone |
+| `gateway_test.cpp`, `confirmations_test.cpp`, `reconfigurer_test.cpp`, `wording.test.ts` | Yes. They had demanded LISTED-15, LISTED-2, KEEL-6 and CONSOLE-5 | Yes |
+| Other fixtures, mocks, trials and mutants, and `formats.txt` | They follow the fixes | Yes. No seed or digest of format 12 has changed, and no mutant may survive |
+
+**Closed too soon.** [LISTED-10](bugs/listed-10.md), [LISTED-22](bugs/listed-22.md), [DEVICE-12](bugs/device-12.md) and [KEEL-5](bugs/keel-5.md) had a remainder.
+[SCALE-1](bugs/scale-1.md) and [LISTED-51](bugs/listed-51.md) had no audit of their size. All six are open again. [LISTED-4](bugs/listed-4.md) and [OFFICE-2](bugs/office-2.md)
+stay closed, with their bounds as exceptions to R3 and X2. [WARDEN-4](bugs/warden-4.md) is closed, though under clocks that differ two seconds of a loss can count twice.
+
+| The bug's file argues | Accepted | Not accepted, as a fix is left to try |
+|---|---|---|
+| No fix is possible within the other promises | WITNESS-2, TRACED-4, DURABLE-4, DISKS-8, FIELD-12, MENDED-13, STORED-10, RESTRAINT-1, NOISE-3, and LISTED-7, 13, 17, 19, 21, 35, 43 and 46 | HOLD-4, CUTS-2, LATCH-4, DURABLE-1, LISTED-24, LISTED-45. In part READINGS-6, UNIT-1 and LISTED-8 |
+| It breaks no promise, and needs a new capability | SCALE-4, and LISTED-3, 15, 25, 26, 42 and 66 | STORED-5, LISTED-16 |
+| The report is wrong | LISTED-27 | |
+
+Their files name those fixes, but for two. In UNIT-1, a unit could ask the gateways before its first command. In LISTED-8, a claim could be bound to a generation.
+
+**[WEAKER-1](bugs/weaker-1.md)** stays open. These were designed for safety or for the brief: a new run from one replica's orders, the ride-through after two kills, and X2 and X10.
+The rest of its seven rows were not.
