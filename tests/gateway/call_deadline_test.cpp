@@ -118,7 +118,7 @@ TEST_F(ACallsDeadline, IsTestedForEveryRouteThatCouldUndoALaterChange) {
                                "DELETE tokens/{id}",
                                "POST trust",
                                "POST ledgers/{ledger}",
-                               "POST energy",
+                               "POST ledgers/energy/periods",
                                "POST alarms/{alarm}/acknowledge",
                                "POST alarms/{alarm}/shelve",
                                "POST logbook",

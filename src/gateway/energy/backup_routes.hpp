@@ -7,7 +7,7 @@
 
 namespace tidal::gateway {
 
-inline constexpr const char* energy_log_path = "/api/v1/energy";
+inline constexpr const char* energy_log_path = "/api/v1/ledgers/energy/periods";
 
 void add_energy_backup_routes(Router& router, const ArrayView& array, EnergyRecorder& recorder);
 

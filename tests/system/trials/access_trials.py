@@ -12,7 +12,7 @@ from trials.trial import PASSWORD, Trial, holders, told, trial
 
 PUBLIC = {"GET /gateways", "POST /session"}  # and three outside /api/v1
 OWN_AFFAIRS = "/session", "/tokens"
-FOR_ENGINEERS = "/accounts", "/trust", "/ledgers", "/energy", "/webhook", "/laws", "/parameters", "/hosts", "/places", "/format", "/turbines", "/confirm-locks"
+FOR_ENGINEERS = "/accounts", "/trust", "/ledgers", "/webhook", "/laws", "/parameters", "/hosts", "/places", "/format", "/turbines", "/confirm-locks"
 STOP = {"turbines": [0], "run": False}
 
 
@@ -41,7 +41,7 @@ async def each_role_may_do_only_what_is_listed(t):
         body = None if method in ("GET", "DELETE") else {}
         if f"{method} {path}" not in PUBLIC and path != "/demo/faults":
             t.demand((call := await t.call(path, body, method=method, token="guess"))["status"] == 401, told(call))
-        if method != "GET" and not path.startswith((*OWN_AFFAIRS, "/demo")) or path.startswith(("/accounts", "/ledgers", "/energy")):
+        if method != "GET" and not path.startswith((*OWN_AFFAIRS, "/demo")) or path.startswith(("/accounts", "/ledgers")):
             for token in [viewer] + [operator] * path.startswith(FOR_ENGINEERS):
                 t.demand((call := await t.call(path, body, method=method, token=token))["status"] == 403, told(call))
     t.demand(await t.raw(0, request(t, 0, "GET /metrics")) == 401, "/metrics needs no token")
