@@ -12,7 +12,7 @@
 
 A backup has the energy log, as the periods that gateways send each other, and `restore --ledgers` merges them at every gateway. So a repeat, or a site that has its records, counts nothing twice.
 
-What remains: a gateway that has no such majority follows its clock once a step has lasted a minute. It must, or it could never be corrected: a step to the right time and a step away from it look the same. Cycles give no date, since they stand still in an outage. E3 books a turbine that is not commanded as a forced outage, so only a new capability would change that. The energy of a lone gateway's downtime is lost if it starts over a year ahead, and restarts before that is corrected. To try: keep that gap, and spread it once the clock is right.
+What remains: a gateway that has no such majority follows its clock once a step has lasted a minute. It must, or it could never be corrected: a step to the right time and a step away from it look the same. Cycles give no date, since they stand still in an outage. E3 books a turbine that is not commanded as a forced outage, so only a new capability would change that. If two gateways' clocks differ by seconds, up to two seconds of rated power can count twice as lost, for a stop that crosses the end of a period ([WARDEN-4](warden-4.md)). The energy of a lone gateway's downtime is lost if it starts over a year ahead, and restarts before that is corrected. To try: keep that gap, and spread it once the clock is right.
 
 **Test:** `EnergyReport.DISABLED_AWallClockThatIsWrongAtTheOnlyRunningGatewayMovesNoTime` and `EnergyOnDisk.DISABLED_AnOutageKeepsItsEnergyThoughTheClockStartsOverAYearAhead`. The fixed parts have `EnergyReport.AWallClockThatIsSteppedAwayFromTheOtherGatewaysMovesNoEnergy`, and the trial `a_backup_brings_back_energy_and_the_webhooks_secret_without_showing_it`.
 
