@@ -420,7 +420,7 @@ std::optional<Datagram> Gateway::transmit(LocalTime now) {
   if (auto challenge = endpoint_.next_challenge(now)) return challenge;
   // Messages for a turbine that has just been retired are dropped, and their requests time out.
   // So is an order that has run out, as when this gateway has hung.
-  const auto is_dropped = [&](const Outgoing& it) {
+  const auto is_dropped = [&](const PendingFrame& it) {
     const auto* testimony = std::get_if<Testimony>(&it.message);
     return view_.numbers().is_retired(it.to.unit) || now > it.until ||
            (testimony != nullptr && testimony->confirmation &&
@@ -428,7 +428,7 @@ std::optional<Datagram> Gateway::transmit(LocalTime now) {
   };
   while (!outbox_.empty() && is_dropped(outbox_.front())) outbox_.pop_front();
   if (outbox_.empty()) return std::nullopt;
-  const Outgoing next = outbox_.front();
+  const PendingFrame next = outbox_.front();
   outbox_.pop_front();
   return std::visit([&](const auto& message) { return endpoint_.seal(next.to, message, now); },
                     next.message);

@@ -164,7 +164,7 @@ class Gateway {
   using SubrequestKey = std::pair<TurbineId, Ticket>;
   using Subrequests = std::map<SubrequestKey, Subrequest>;
 
-  struct Outgoing {
+  struct PendingFrame {
     NodeId to;
     std::variant<Request, TimeOnly, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
                  Testimony, Recollection>
@@ -235,7 +235,7 @@ class Gateway {
   std::map<Ticket, PendingSubmission> submissions_;
   Subrequests subrequests_;
   std::set<std::pair<LocalTime, SubrequestKey>> timers_;  // one entry for each subrequest
-  std::deque<Outgoing> outbox_;
+  std::deque<PendingFrame> outbox_;
   std::map<NodeId, LocalTime> not_answering_;  // with when each was last asked
   std::vector<Finished> finished_;
 };
