@@ -7,7 +7,7 @@ import subprocess
 
 from _site import TIDAL, NotSetUp, run_case
 
-SEED = 7302510
+SEED = 3564333747406126
 
 
 def case(control):
