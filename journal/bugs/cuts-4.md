@@ -14,4 +14,4 @@ So a note may outlive its drain, as it also does after `undrain --force`, and an
 
 **Test:** The trials `an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build` and `an_upgrade_never_ends_a_drain_that_was_made_by_hand`.
 
-**Cost:** In format 13, to end by hand a drain that an upgrade has left takes `undrain --force`.
+**Cost:** `tidal undrain` asks a second time, as the upgrade, if it is refused. Without that, the audit of maintenance found that an engineer could not end the drain of an upgrade that had failed.

@@ -262,11 +262,10 @@ class RollingUpgrade {
     }
   }
 
-  // What the upgrade adds to its place, so that no drain by hand has the same owner. The note of a
-  // drain keeps it. The tidal of format 12 adds nothing, and may have to roll this upgrade back.
+  // The note of a drain keeps it. The tidal of format 12 has none, and may have to roll this back.
   std::string mark_of_owner() {
     const std::vector<FormatFacts> formats = fetch_fleet(client_).formats;
-    return formats.empty() || formats.front().format < 13 ? "" : "%20for%20an%20upgrade";
+    return formats.empty() || formats.front().format < 13 ? "" : upgrades_mark;
   }
 
   // Whoever drained a host may stop it at any moment, and relies on the drain until then.

@@ -17,6 +17,9 @@
 
 namespace tidal::gateway {
 
+// What an upgrade adds to its place, for its drains to have an owner of their own.
+inline constexpr const char* upgrades_mark = "%20for%20an%20upgrade";
+
 // The build that is to replace the running one.
 struct TargetBuild {
   BuildFacts controller;

@@ -91,6 +91,14 @@ void add_timeout_flag(CLI::App& command, Duration& timeout, const char* help) {
 bool set_drained(const HostsFlags& flags, HostId host, bool drained) {
   using gateway::HttpStatus;
   gateway::Reply reply = flags.gateway.connect().set_drained(host, drained, flags.options);
+  // Whoever ran an upgrade may end the drain that it has left.
+  if (!drained && HttpStatus{reply.status} == HttpStatus::conflict) {
+    gateway::Access of_upgrade = flags.gateway.access();
+    of_upgrade.place += gateway::upgrades_mark;
+    gateway::Client client{of_upgrade, gateway::Client::BestInformed{}};
+    gateway::Reply second = client.set_drained(host, drained, flags.options);
+    if (HttpStatus{second.status} != HttpStatus::conflict) reply = std::move(second);
+  }
   const bool is_unfinished = !drained && replicas_yet_to_move(reply) > 0;
   const HttpStatus status{reply.status};
   const bool failed = status == HttpStatus::conflict || status == HttpStatus::gateway_timeout;

@@ -10,6 +10,7 @@ import itertools
 import json
 import os
 import resource
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -205,7 +206,7 @@ class AsyncSite(Site):
             is_new = not folder.exists()
             folder.mkdir(exist_ok=True)
             for file in folder.iterdir():
-                file.unlink()
+                shutil.rmtree(file) if file.is_dir() else file.unlink()
             for name, content in files.items():
                 (folder / name).write_bytes(content)
             if disk:
