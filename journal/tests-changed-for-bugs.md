@@ -86,11 +86,13 @@ A second reader, who wrote none of it, read every change to an existing test sin
 |---|---|---|
 | `check/lateness.cpp`, `starvation.hpp` | Yes: 5% of steal excused any breach of service | Stricter: the new excuse is a part of the old. It still covers most cycles of such a run, and the audits' is unchanged ([LISTED-58](bugs/listed-58.md)) |
 | An order's delay at horizon 3 ([LISTED-12](bugs/listed-12.md)) | No. It is the cost of that fix | **No**: 60 ms, not 30. A new test demands that exactly the horizon is added. Horizon 0 is unchanged |
-| `check/replay.cpp` | By that fix | Yes. It demands the exact cycle |
+| One percent of loss ([LISTED-64](bugs/listed-64.md)) | Yes. At 20 turbines its rate allowed no miss, which 36 of 100 seeds failed. Its own seed did once a start stopped sending copies | Yes as a rate: the same limit and seed, on all 400 turbines, as proposed above. But 15 per million is about the mean, so that too passes by its draws |
+| `Packing.RoutineFrames…` | Yes: its mutant had come to survive | Stricter: 2.75 datagrams, not 3.5 |
+| `check/replay.cpp` | By LISTED-12's fix | Yes. It demands the exact cycle |
 | P5: two clocks after a leap ([LEAP-1](bugs/leap-1.md)) | Yes, by a seed | Yes. The excuse lasts the two cycles that the other clock had already |
 | P6: a stop that gets a new name ([SURVIVOR-4](bugs/survivor-4.md)) | By that fix | Yes. The stop must stay latched, with its cause |
 | `judge/` | Yes: it was too lenient | Stricter, but that a cold start now counts as a hold even if no reading shows one. An audit that judges too few races is a skip, and no pass |
-| `device_rig.hpp` | It lacked unlike rotors and meters | Yes. Its defaults and counts are unchanged. They count added load, and not the pitch that now does most of the restraining |
+| `device_rig.hpp` | It lacked unlike rotors and meters | **Not in effect.** Its defaults and counts are unchanged, but they count only added load, and restraint has moved to pitch. So they missed [BLADE-1](bugs/blade-1.md) to 3 |
 | `FilesDriver.IsEndedIfADemandExpiresInsideIt` | Yes: it trusted the driver | Yes. It first allowed 500 ms, and has the 50 of the expected failure again |
 | `ReplayedFrames` ([LISTED-23](bugs/listed-23.md)) | It asked more of the filter than the bug needs | **No**: eight replays a cycle pass the filter, not five in all. It adds that no live frame is lost |
 | The mutant `cold-start-ignores-the-resumption` | A newer guard hid it | **No.** It now needs two edits, and the first is planted nowhere alone |
@@ -99,7 +101,7 @@ A second reader, who wrote none of it, read every change to an existing test sin
 
 **Closed too soon.** [LISTED-10](bugs/listed-10.md), [LISTED-22](bugs/listed-22.md), [DEVICE-12](bugs/device-12.md) and [KEEL-5](bugs/keel-5.md) had a remainder.
 [SCALE-1](bugs/scale-1.md) and [LISTED-51](bugs/listed-51.md) had no audit of their size. All six are open again. [LISTED-4](bugs/listed-4.md) and [OFFICE-2](bugs/office-2.md)
-stay closed, with their bounds as exceptions to R3 and X2. [WARDEN-4](bugs/warden-4.md) is closed, though under clocks that differ two seconds of a loss can count twice.
+stay closed, with their bounds as exceptions to R3 and X2. What is left of [WARDEN-4](bugs/warden-4.md) is in [LISTED-16](bugs/listed-16.md), and of LISTED-4 in [BLADE-5](bugs/blade-5.md).
 
 | The bug's file argues | Accepted | Not accepted, as a fix is left to try |
 |---|---|---|
@@ -110,4 +112,4 @@ stay closed, with their bounds as exceptions to R3 and X2. [WARDEN-4](bugs/warde
 Their files name those fixes, but for two. In UNIT-1, a unit could ask the gateways before its first command. In LISTED-8, a claim could be bound to a generation.
 
 **[WEAKER-1](bugs/weaker-1.md)** stays open. These were designed for safety or for the brief: a new run from one replica's orders, the ride-through after two kills, and X2 and X10.
-The rest of its seven rows were not.
+The rest of its seven rows were not. All are in the changelog.
