@@ -92,7 +92,7 @@ A second reader, who wrote none of it, read every change to an existing test sin
 | P5: two clocks after a leap ([LEAP-1](bugs/leap-1.md)) | Yes, by a seed | Yes. The excuse lasts the two cycles that the other clock had already |
 | P6: a stop that gets a new name ([SURVIVOR-4](bugs/survivor-4.md)) | By that fix | Yes. The stop must stay latched, with its cause |
 | `judge/` | Yes: it was too lenient | Stricter, but that a cold start now counts as a hold even if no reading shows one. An audit that judges too few races is a skip, and no pass |
-| `device_rig.hpp` | It lacked unlike rotors and meters | **Not in effect.** Its defaults and counts are unchanged, but they count only added load, and restraint has moved to pitch. So they missed [BLADE-1](bugs/blade-1.md) to 3 |
+| `device_rig.hpp` | It lacked unlike rotors and meters | **Not in effect.** Its defaults and counts are unchanged, but they count only added load, and restraint has moved to pitch. So they missed [BLADE-1](bugs/blade-1.md) to 3, whose fixes need tests of a sound turbine's power |
 | `FilesDriver.IsEndedIfADemandExpiresInsideIt` | Yes: it trusted the driver | Yes. It first allowed 500 ms, and has the 50 of the expected failure again |
 | `ReplayedFrames` ([LISTED-23](bugs/listed-23.md)) | It asked more of the filter than the bug needs | **No**: eight replays a cycle pass the filter, not five in all. It adds that no live frame is lost |
 | The mutant `cold-start-ignores-the-resumption` | A newer guard hid it | **No.** It now needs two edits, and the first is planted nowhere alone |
