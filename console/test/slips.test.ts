@@ -259,7 +259,7 @@ describe("an operator at a named array", () => {
 
   it("can read every tab and text, from a phone to a desktop", async () => {
     const fault = { fault: "lose_two_replicas", turbine: 0, for_ms: 900 };
-    await array.call("/demo/faults", fault);
+    await eventually("the fault", async () => (await array.call("/demo/faults", fault)).fault);
     await array.call("/lock", { turbines: [0], reason: "for the longest label" });
     const page = await loggedInPage("erin", "turbine/0");
     await page.getByTestId("state").getByText("Safe stop").waitFor();
