@@ -12,4 +12,4 @@
 
 **Test:** `AUnit.LeavesItsTurbineStoppedIfAnOutageHasHeldUpTheRestart`.
 
-**Cost:** Such a restart must be given again, and the stop is shown and recorded as a new one.
+**Cost:** Such a restart must be given again, and the stop is shown and recorded as a new one. The checker judges it once, under its first name. It first judged the new name too, and so accused four of CI's seeds falsely.

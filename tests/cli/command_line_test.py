@@ -516,6 +516,7 @@ class Backups(InAFolder):
             def do_GET(self):
                 status = {"turbines": [{"state": "retired"}], "locks": [], "role": "engineer", "by_life": []}
                 status["gateways"] = [{"url": "this", "in_touch": True}]
+                status |= {"ledger": "current", "batches": []}
                 self.send_response(200)
                 self.end_headers()
                 self.wfile.write(json.dumps(status).encode())

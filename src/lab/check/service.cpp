@@ -171,6 +171,11 @@ Cycle last_stopped_before(std::span<const StopEpisode> stops, Cycle since) {
 StopVerdict judge_stop(const UnitRun& run, std::span<const StopEpisode> stops,
                        const StopEpisode& stop, const Replay& replay, const Excuses& excuses) {
   const Cycle since = stop.latch.since;
+  // It was judged under its first name, and P6 judges whether it may get another.
+  if (stop.renames) {
+    const Excuse excuse = is_trip(stop.latch.cause) ? Excuse::trip : Excuse::injected_faults;
+    return {.stop = stop, .excuse = excuse, .is_of_delay = false};
+  }
   if (is_trip(stop.latch.cause)) {
     const bool is_true =
         holds(replay.tripped, since) || had_sensor_fault(run, stop.latch) ||

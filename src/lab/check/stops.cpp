@@ -101,7 +101,9 @@ class StopTracker {
     // A stop that only gets a new name had latched already; see `is_still_stopped`.
     if (is_new && in_force_ && !is_recoverable() && !latch.recoverable &&
         latch.cause == current().latch.cause) {
-      return begin(cycle, latch, end(cycle));
+      begin(cycle, latch, end(cycle));
+      current().renames = true;
+      return;
     }
     if (is_new) {
       if (is_recoverable()) current().ended_by = RideThroughObstacle::trip;
