@@ -7,6 +7,7 @@
 
 #include "core/actuator/device_control.hpp"
 #include "core/control/shipped_laws.hpp"
+#include "core/sensors/rotor_physics.hpp"
 #include "plant/rotor.hpp"
 #include "plant/sea.hpp"
 
@@ -28,6 +29,7 @@ struct PlcTraits {
   double stall = 0;         // the share of the flow that it loses at fine pitch while it is slow
   Duration flow_lag{};      // the meter's time constant
   double other_eddies = 0;  // the share of the meter's turbulence that the rotor does not get
+  double pitch_effect = 1;  // its blades brake it as the model's do at this share of their pitch
 
   [[nodiscard]] Ratings true_ratings() const {
     return {.inertia_kg_m2 = reference_model.inertia_kg_m2 * inertia_factor};
@@ -151,7 +153,17 @@ class DeviceRig {
     const double slowness = 1 - reference_model.matching_flow_m_s(rotor.speed_rad_s()) / flow_m_s;
     const double stalled = std::max(slowness, 0.0) * std::max(1 - rotor.pitch_deg() / 30, 0.0);
     return (1 + traits_.pitch_skew * (std::min(rotor.pitch_deg(), 40.0) - 10) / 20) *
-           (1 - traits_.stall * stalled);
+           (1 - traits_.stall * stalled) * share_for_less_drag(flow_m_s);
+  }
+
+  [[nodiscard]] double share_for_less_drag(double flow_m_s) const {
+    if (traits_.pitch_effect == 1) return 1;
+    const auto drag_nm = [&](double pitch_deg) {
+      return -water_torque_nm(reference_model, 0, rotor.speed_rad_s(), pitch_deg);
+    };
+    const double pitch_deg = std::min(rotor.pitch_deg(), 80.0);
+    const double spared_nm = drag_nm(pitch_deg) - drag_nm(traits_.pitch_effect * pitch_deg);
+    return std::sqrt(1 + spared_nm / water_torque_nm(reference_model, flow_m_s, 0, pitch_deg));
   }
 
   void meter_flow() {

@@ -235,12 +235,131 @@ TEST(AFlowMeterThatIsWrong, AddsNoLoadToASoundRotor) {
   }
 }
 
-TEST(AFlowMeterThatIsWrong, DISABLED_AddsNoLoadEvenBetweenTheUpdatesOfASlowSpeedSensor) {
+TEST(AFlowMeterThatIsWrong, AddsNoLoadEvenBetweenTheUpdatesOfASlowSpeedSensor) {
   DeviceRig rig{{.update = {20ms, 500ms, 20ms, 20ms, 20ms}, .other_eddies = 1},
                 {.turbulence = 0.1}};
   rig.setpoints.power_limit_w = 20'000;
   rig.run_for(1h);
   EXPECT_LT(rig.needless_j, 1'000);
+}
+
+TEST(AFlowMeterThatIsWrong, DISABLED_AddsNoLoadToASlowSpeedSensorInAnySea) {
+  for (std::uint64_t seed = 1; seed < 8; ++seed) {
+    DeviceRig rig{{.update = {20ms, 500ms, 20ms, 20ms, 20ms}, .other_eddies = 1},
+                  {.turbulence = 0.1, .seed = seed}};
+    rig.setpoints.power_limit_w = 20'000;
+    rig.run_for(1h);
+    EXPECT_LT(rig.needless_j, 1'000) << seed;
+  }
+}
+
+constexpr double flood_m_s = 2.3;
+
+// Its flow follows a swell of 10 s.
+double mean_power_w(DeviceRig& rig, Duration span, double flow_m_s, double swell_m_s = 0) {
+  double energy_j = 0;
+  for (Duration since{}; since < span; since += DeviceRig::cycle) {
+    const double phase = 2 * std::numbers::pi * in_s(since) / 10;
+    rig.flow_factor = (flow_m_s + swell_m_s * std::sin(phase)) / flood_m_s;
+    rig.run_for(DeviceRig::cycle);
+    energy_j += rig.rotor.power_w() * in_s(DeviceRig::cycle);
+  }
+  return energy_j / in_s(span);
+}
+
+TEST(BladesThatNeedMorePitch, CostASoundTurbineNoPower) {
+  for (const Duration power_update : {20ms, 1'000ms}) {
+    for (const double turbulence : {0.0, 0.02}) {
+      for (const int limit_w : {250'000, 445'000, 500'000}) {
+        DeviceRig rig{{.update = {20ms, 20ms, 20ms, 20ms, power_update}, .pitch_effect = 0.5},
+                      {.turbulence = turbulence}};
+        rig.setpoints.power_limit_w = limit_w;
+        mean_power_w(rig, 30s, 2.4);
+        EXPECT_GT(mean_power_w(rig, 60s, 2.4), 0.98 * limit_w)
+            << turbulence << ", every " << in_ms(power_update);
+      }
+    }
+  }
+}
+
+TEST(AFlowMeterThatAverages, CostsNoPowerInSwell) {
+  for (const Duration lag : {3s, 10s}) {
+    for (const int limit_w : {250'000, 445'000}) {
+      DeviceRig rig{{.flow_lag = lag}, {.turbulence = 0}};
+      rig.setpoints.power_limit_w = limit_w;
+      mean_power_w(rig, 30s, 2.6, 0.4);
+      EXPECT_GT(mean_power_w(rig, 60s, 2.6, 0.4), 0.98 * limit_w) << in_s(lag);
+    }
+  }
+}
+
+TEST(AFlowMeterThatAverages, DISABLED_CostsNoPowerInSwellBesideASlowPowerMeter) {
+  const auto power_w = [](Duration flow_lag) {
+    DeviceRig rig{{.update = {20ms, 20ms, 20ms, 20ms, 1s}, .flow_lag = flow_lag}};
+    mean_power_w(rig, 40s, 2.4, 0.5);
+    return mean_power_w(rig, 2min, 2.4, 0.5);
+  };
+  EXPECT_GT(power_w(10s), 0.98 * power_w(0s));
+}
+
+void expect_full_power_once_the_flow_meter_is_right(double share, int first_limit_w) {
+  for (const double per_update : {0.0015, 1.0}) {
+    SCOPED_TRACE(fmt::format("{} by {} at {} W", share, per_update, first_limit_w));
+    DeviceRig rig;
+    double gain = share;
+    double goal = share;
+    rig.faults[flow] = [&](double) { return 2.4 * (gain = std::min(goal, gain + per_update)); };
+    rig.setpoints.power_limit_w = first_limit_w;
+    mean_power_w(rig, 85s, 2.4);
+    goal = 1;
+    mean_power_w(rig, 10s, 2.4);
+    rig.setpoints.power_limit_w = 445'000;
+    mean_power_w(rig, 20s, 2.4);
+    EXPECT_GT(mean_power_w(rig, 10s, 2.4), 0.98 * 445'000) << rig.reason();
+  }
+}
+
+TEST(AFlowMeterThatComesRight, NeitherStarvesNorStopsTheTurbine) {
+  for (const double share : {0.7, 0.55, 0.5}) {
+    expect_full_power_once_the_flow_meter_is_right(share, 445'000);
+  }
+  expect_full_power_once_the_flow_meter_is_right(0.7, 0);
+}
+
+TEST(AFlowMeterThatComesRight, DISABLED_StopsNoUnloadedTurbineThoughItReadHalf) {
+  for (const double share : {0.55, 0.5}) expect_full_power_once_the_flow_meter_is_right(share, 0);
+}
+
+void expect_a_curtailed_turbine_to_stop(double lost_per_update) {
+  for (const int limit_w : {0, 20'000}) {
+    DeviceRig rig;
+    rig.setpoints.power_limit_w = limit_w;
+    mean_power_w(rig, 40s, 2.7);
+    lose_pulses(rig, 0.7, lost_per_update);
+    EXPECT_TRUE(rig.stops_within(30s)) << limit_w;
+  }
+}
+
+TEST(ASpeedThatFallsThroughAFilter, StopsACurtailedTurbine) {
+  expect_a_curtailed_turbine_to_stop(0.02);
+}
+
+TEST(ASpeedThatFallsThroughAFilter, DISABLED_StopsACurtailedTurbineThoughItTakesSeconds) {
+  expect_a_curtailed_turbine_to_stop(0.002);
+}
+
+TEST(BladesThatNeedMorePitch, LetNoFrozenSpeedStartARunawayUnderANewLimit) {
+  for (const double flow_m_s : {2.4, 2.7, 2.9}) {
+    for (const double turbulence : {0.0, 0.02}) {
+      DeviceRig rig{{.pitch_effect = 0.5}, {.turbulence = turbulence}};
+      mean_power_w(rig, 40s, flow_m_s);
+      rig.freeze(rotor_speed);
+      rig.setpoints.power_limit_w = 0;
+      EXPECT_TRUE(rig.stops_within(1min));
+      rig.run_for(15s);
+      EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s()) << flow_m_s;
+    }
+  }
 }
 
 TEST(ASpeedInWholeRpm, StopsNoHeavyRotorThatIsSlowToCrossAStep) {

@@ -23,11 +23,15 @@ constexpr double largest_flow_scale = 2;
 
 // A power that is computed from the speed bears out any reading. So the generator is not believed
 // if it asks for a flow below these shares: of the meter's, of what it was in the last half minute,
-// and of what it was when the reading fell suddenly.
+// and of what it was when the reading fell suddenly. A meter that read low may come right at any
+// time, so the second is never taken for more than the meter's.
 constexpr double plausible_of_meter = 0.6;
 constexpr double plausible_of_late = 0.78;
 constexpr double plausible_after_a_fall = 0.95;
 constexpr Duration settling_time = 20s;
+
+// Of the rated speed. A PLC's filter spreads a sudden fall over several readings.
+constexpr double sudden_share_per_s = 0.3;
 
 double watts_per_rad_s(const RotorInputs& now, double torque_nm) {
   return now.rated.watts_per_torque_and_speed() * torque_nm;
@@ -42,6 +46,14 @@ double generator_rad_s(const RotorInputs& now, double torque_nm) {
   if (!now.power.is_good || torque_nm < measuring_share * now.rated.torque_nm) return 0;
   return (now.power.value - power_step_w(now)) /
          watts_per_rad_s(now, torque_nm + torque_offset_share * now.rated.torque_nm);
+}
+
+// Whether the reading and the load need a flow of at least this share of the meter's.
+bool is_plausible(const RotorInputs& now, double pitch_deg, double least_scale) {
+  const double least_flow_m_s = std::max(least_scale, plausible_of_meter) * now.flow.value;
+  const double reading_rad_s = now.reading_rad_s() + now.resolution_rad_s() / 2;
+  return water_torque_nm(now.rated, least_flow_m_s, reading_rad_s, pitch_deg) <=
+         now.load_nm * now.rated.load_factor();
 }
 
 }  // namespace
@@ -92,13 +104,24 @@ void ReckonedSpeed::run_models(const RotorInputs& now, Duration step) {
   }
 }
 
+// A reading that falls suddenly is not carried on from, so that the steps of one fall add up.
 void ReckonedSpeed::weigh_reading(const RotorInputs& now) {
   const auto is_far_below = [&](const CarriedReading& from) {
     return now.reading_rad_s() + now.tolerance_rad_s() < from.speed_rad_s();
   };
-  const bool drops = -now.speed.change > now.tolerance_rad_s() && is_far_below(earlier_);
-  has_dropped_ = is_far_below(carried_) && (has_dropped_ || drops);
-  if (has_dropped_ || now.speed.change == 0) return;
+  const double sudden_rad_s =
+      std::min(now.tolerance_rad_s(),
+               sudden_share_per_s * now.rated.speed_rad_s() * in_s(now.speed.lag / 2) +
+                   now.resolution_rad_s());
+  const bool falls = -now.speed.change > sudden_rad_s;
+  has_dropped_ = is_far_below(carried_) && (has_dropped_ || (falls && is_far_below(earlier_)));
+  const bool may_be_dropping =
+      falls && -now.speed.change <= now.tolerance_rad_s() && now.reading_rad_s() < carried_rad_s();
+  // What the model has lost beside a reading that stands still is no credit against a later gain.
+  if (now.speed.change == 0 && now.resolution_rad_s() <= now.noise_rad_s()) {
+    carried_.offset_rad_s += std::max(now.reading_rad_s() - carried_rad_s(), 0.0);
+  }
+  if (has_dropped_ || may_be_dropping || now.speed.change == 0) return;
   earlier_ = std::exchange(carried_, {model_, now.reading_rad_s() - model_.speed_rad_s});
 }
 
@@ -124,7 +147,7 @@ void ReckonedSpeed::guard_calibration(const RotorInputs& now, Duration step) {
   } else if (model_.speed_rad_s < now.reading_rad_s() + now.tolerance_rad_s() &&
              pitch_deg_ < working_pitch_deg && now.reading_rad_s() > turning_rad_s) {
     least_plausible_scale_ =
-        std::lerp(least_plausible_scale_, plausible_of_late * model_.flow_scale,
+        std::lerp(least_plausible_scale_, plausible_of_late * std::min(model_.flow_scale, 1.0),
                   in_s(step) / in_s(settling_time));
   }
 }
@@ -150,14 +173,8 @@ void ReckonedSpeed::calibrate_flow(const RotorInputs& now, Duration step) {
 std::optional<double> ReckonedSpeed::highest_possible_rad_s(const RotorInputs& now) const {
   const Ratings& rated = now.rated;
   const double torque_nm = rising_work_ / std::max(now.reading_rad_s(), turning_rad_s);
-  if (has_dropped_ || !now.power.is_good || torque_nm < measuring_share * rated.torque_nm) {
-    return std::nullopt;
-  }
-  const double least_flow_m_s =
-      std::max(least_plausible_scale_, plausible_of_meter) * now.flow.value;
-  const double reading_rad_s = now.reading_rad_s() + now.resolution_rad_s() / 2;
-  if (water_torque_nm(rated, least_flow_m_s, reading_rad_s, pitch_deg_) >
-      now.load_nm * rated.load_factor()) {
+  if (has_dropped_ || !now.power.is_good || torque_nm < measuring_share * rated.torque_nm ||
+      !is_plausible(now, pitch_deg_, least_plausible_scale_)) {
     return std::nullopt;
   }
   return (now.power.value + power_step_w(now)) /
@@ -165,9 +182,17 @@ std::optional<double> ReckonedSpeed::highest_possible_rad_s(const RotorInputs& n
          power_error_share * rated.speed_rad_s();
 }
 
+// A smoothed power that is on its way up agrees with a low reading for a moment. So it must also
+// rule out an overspeed.
 bool ReckonedSpeed::is_borne_out(const RotorInputs& now) const {
-  return torques_nm_.most() > now.rated.torque_nm / 50 &&
-         generator_rad_s(now, torques_nm_.most()) < now.reading_rad_s() + now.tolerance_rad_s();
+  const std::optional<double> most_rad_s = highest_possible_rad_s(now);
+  if (!most_rad_s || *most_rad_s > now.rated.overspeed_rad_s()) return false;
+  const double margin_rad_s = now.tolerance_rad_s() / 2;
+  const auto speed_at = [&](double torque_nm) {
+    return now.power.value / watts_per_rad_s(now, torque_nm);
+  };
+  return speed_at(least_load_nm()) < readings_rad_s_.least() + margin_rad_s &&
+         speed_at(torques_nm_.most()) > now.reading_rad_s() - 2 * margin_rad_s;
 }
 
 }  // namespace tidal

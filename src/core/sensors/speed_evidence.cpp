@@ -37,10 +37,21 @@ constexpr double jolting_share = 0.2;
 constexpr Duration longest_unchanged = 30s;
 constexpr double fine_resolution_share = 0.01;
 constexpr Duration longest_doubt_untested = 3s;
+// A test sheds the load, so the generator first gets the time to bear the reading out.
+constexpr Duration longest_doubt_under_load = 9s;
 constexpr double testing_pace = 0.2;  // of the pitch rate
 constexpr double longest_test_deg = 30;
 
 bool is_good(const Measurement& one) { return one.quality == MeasurementQuality::good; }
+
+bool is_coarse(const RotorInputs& now) { return now.resolution_rad_s() > now.noise_rad_s(); }
+
+// The model alone counts for nothing against a loaded generator. A reading that has stopped moving
+// is still outrun by the carried speed.
+double doubted_rad_s(const ReckonedSpeed& reckoned, const RotorInputs& now) {
+  return reckoned.is_borne_out(now) ? std::max(reckoned.witnessed_rad_s(), reckoned.carried_rad_s())
+                                    : reckoned.feared_rad_s();
+}
 
 }  // namespace
 
@@ -75,7 +86,7 @@ void SpeedEvidence::observe(const InputMeasurements& all, const OutputCounts& de
 void SpeedEvidence::watch_level(Duration step) {
   run_.witnessed_rad_s.add(reckoned_.witnessed_rad_s(), step,
                            now_.speed.lag + now_.power.update + least_patience);
-  const double feared_rad_s = reckoned_.feared_rad_s();
+  const double feared_rad_s = doubted_rad_s(reckoned_, now_);
   const bool is_far_below =
       feared_rad_s > now_.rated.speed_rad_s() &&
       now_.reading_rad_s() + now_.resolution_rad_s() < far_below_share * feared_rad_s;
@@ -112,11 +123,13 @@ void SpeedEvidence::watch_steadiness(Duration step) {
       run_.tested_from_deg && now_.pitch.value > *run_.tested_from_deg + longest_test_deg;
   // A heavy rotor may take seconds to cross one step of a coarse sensor, so that is only tested.
   const bool has_ignored_water = now_.reading_rad_s() >= turning_rad_s && has_water_changed();
-  const bool is_coarse = now_.resolution_rad_s() > now_.noise_rad_s();
-  run_.is_test_due =
-      now_.speed.change == 0 && (run_.is_test_due || (has_ignored_water && is_coarse));
+  const bool is_outrun = run_.unchanged_for > now_.speed.lag &&
+                         reckoned_.carried_rad_s() > now_.reading_rad_s() + now_.noise_rad_s() +
+                                                         2 * now_.resolution_rad_s();
+  run_.is_test_due = now_.speed.change == 0 &&
+                     (run_.is_test_due || is_outrun || (has_ignored_water && is_coarse(now_)));
   run_.should_have_moved = run_.has_ignored_load || has_ignored_test ||
-                           (has_ignored_water && !is_coarse) ||
+                           (has_ignored_water && !is_coarse(now_)) ||
                            std::fabs(now_.power.value - steady_at_.power_w) >
                                telling_share * rated.power_w + unresolved_w;
 }
@@ -149,10 +162,12 @@ void SpeedEvidence::watch_start(Duration step) {
   const double reading_rad_s = now_.reading_rad_s();
   run_.is_driven = std::max(now_.pitch.value, now_.pitch_demand_deg) < working_pitch_deg &&
                    now_.flow.value >= now_.strong_flow_m_s();
+  const bool may_be_stalled =
+      std::max(now_.load_nm, now_.torque.value) > now_.rated.torque_nm / 50 &&
+      reckoned_.witnessed_rad_s() < reading_rad_s + now_.tolerance_rad_s();
   const bool is_far_behind =
       reading_rad_s < Ratings::braking_speed_rad_s ||
-      (!reckoned_.is_borne_out(now_) &&
-       reading_rad_s + now_.tolerance_rad_s() < reckoned_.feared_rad_s() / 2);
+      (!may_be_stalled && reading_rad_s + now_.tolerance_rad_s() < reckoned_.feared_rad_s() / 2);
   run_.dawdled_for += step;
   if (!run_.is_driven || !is_far_behind || !now_.speed.is_good ||
       reading_rad_s > dawdles_at_rad_s_ + now_.noise_rad_s()) {
@@ -172,7 +187,10 @@ void SpeedEvidence::test_reading(bool is_restrained, Duration step) {
 
   const double coarseness =
       now_.resolution_rad_s() / (fine_resolution_share * now_.rated.speed_rad_s());
-  if (!run_.is_test_due && run_.doubted_for <= longest_doubt_untested &&
+  const Duration longest_doubt = reckoned_.witnessed_rad_s() > 0
+                                     ? longest_doubt_under_load + now_.generator_lag()
+                                     : longest_doubt_untested;
+  if (!run_.is_test_due && run_.doubted_for <= longest_doubt &&
       run_.unchanged_for <= longest_unchanged * std::max(coarseness, 1.0)) {
     run_.tested_from_deg.reset();
   } else if (!run_.tested_from_deg) {
@@ -186,6 +204,8 @@ void SpeedEvidence::restrain(Duration step) {
   test_reading(pace > -0.5, step);
   if (load_nm > 0) pace = std::max(pace, 0.0);
   if (run_.tested_from_deg) pace = std::max(pace, testing_pace);
+  // A fine sensor that is sound ends this at once. Real blades may shed far less than the model's.
+  if (run_.is_test_due && !is_coarse(now_)) pace = 1;
   if (pace <= -1) return run_.restraint.reset();
   run_.restraint = {load_nm,
                     now_.pitch_demand_deg + pace * now_.rated.pitch_rate_deg_s * in_s(step)};
@@ -213,7 +233,7 @@ double SpeedEvidence::needed_load_nm() const {
 
 // As a share of the pitch rate, towards feather. At -1 the law may do as it likes.
 double SpeedEvidence::needed_pitch_pace() const {
-  const double feared_rad_s = reckoned_.feared_rad_s();
+  const double feared_rad_s = doubted_rad_s(reckoned_, now_);
   if (feared_rad_s <= now_.reading_rad_s() + now_.tolerance_rad_s() / 2) return -1;
   RotorModel soon = reckoned_.model();
   soon.advance(now_, now_.flow.value, reckoned_.pitch_deg(), foresight);
