@@ -80,3 +80,35 @@ More wrong guesses:
 - That a verdict may come and go. The load that it adds hides the generator's speed, which ended the verdict before the turbine had stopped.
 - That a smoothed power lags only the torque. In a start it lags the speed, and taught a flow that was too low.
 - That a test can be judged by the model. A stalled rotor kept its speed while the model's fell by a quarter, so it is judged by 30° of pitch.
+
+## The generator overrules the model
+
+Those trials judged sound turbines by their stops, and by a mean power that low limits kept down. So they missed that the model's pitch cost up to a third of the power
+([BLADE-2](bugs/blade-2.md), [BLADE-3](bugs/blade-3.md)). Now the model alone earns nothing while the generator bears the reading out: its speed agrees, it rules out an overspeed
+however its power is smoothed, and the flow that this needs is plausible. The loop got blades whose pitch brakes 0.5 to 1.3 times as early. It was tuned on seeds 1 and 2, and this is seed 22.
+
+| Flow meter and blades | Oversped of 800, before | After | Top speed, before | After | Sound runs of 80 stopped, before | After |
+|---|---|---|---|---|---|---|
+| exact | 0 | 0 | 1.49 | 1.49 | 0 | 0 |
+| 10 to 25% low | 3 | 3 | 1.64 | 1.63 | 0 | 0 |
+| 25 to 40% low | 18 | 17 | 1.77 | 1.96 | 0 | 0 |
+| 10 to 30% high | 1 | 0 | 1.57 | 1.50 | 0 | 0 |
+| unlike blades that stall | 8 | 7 | 1.87 | 1.90 | 1 | 2 |
+| blades that need other pitch | 3 | 2 | 1.56 | 1.56 | 1 | 0 |
+| lagging, in other eddies | 14 | 13 | 1.76 | 1.76 | 0 | 0 |
+| power computed from the speed | 108 | 114 | 2.78 | 3.03 | 0 | 0 |
+
+No sound run exceeded its limit, before or after. On seed 21, without the rule for a load that goes, 46 of 7,000 failures beside a power meter of its own became 45,
+135 of 1,000 with a computed power became 149, and 4 stops of 800 sound runs became 1.
+
+| Option, on seed 1 with 2,800 failures beside a power meter of its own | Oversped |
+|---|---|
+| as before | 17 |
+| believe a generator whose power over torque agrees | 25: a smoothed power agrees with a low reading on its way up |
+| and that rules out 135% of rated | 21 |
+| and that rules out 120%. Chosen | 17 |
+| and give it 12 s before a test. Chosen with 9 s, or a slow power meter keeps BLADE-2 | 20 |
+| believe also one that only rules out 110% | 22, for little of the power in swell |
+
+A wrong guess: that the model's error was only a cost. It had kept blades that shed little at a high pitch, and without it a stuck speed that jitters oversped in 74 of 128 curtailments, and not 22.
+So the blades now turn at their full rate while the load goes and a reading in doubt does not move, and none does ([BLADE-5](bugs/blade-5.md)).

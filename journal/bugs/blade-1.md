@@ -1,6 +1,6 @@
 # BLADE-1: A flow meter that recovers from reading low leaves a sound turbine starved or stopped
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** By the code: `ReckonedSpeed::guard_calibration` in src/core/sensors/reckoned_speed.cpp moves `least_plausible_scale_` to 78% of the learnt scale. Once the true scale is below that, `highest_possible_rad_s` disbelieves the generator, so the scale cannot fall. The model then stays far above the reading, so `least_plausible_scale_` cannot fall either. Only a stop in slack water, or a restart of the service, clears it.
 
-**Fix:** None yet.
+**Fix:** That a meter is right is always plausible, so `least_plausible_scale_` now follows the learnt scale only below 1. A reading that the generator bears out is not held against the model ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). The first case gives 443 kW. What remains needs a turbine with no load: a meter that read 45% low and comes right at once looks like a speed that has lost half of its pulses, and stops it. A restart under load brings back full power in half a minute.
 
-**Test:** `tests/open_bugs/device/a_flow_meter_that_recovers_starves_the_turbine.py`
+**Test:** `AFlowMeterThatComesRight.NeitherStarvesNorStopsTheTurbine`. `AFlowMeterThatComesRight.DISABLED_StopsNoUnloadedTurbineThoughItReadHalf` shows the rest.
+
+**Cost:** Beside a power that is computed from the speed and a flow meter that reads low, a drifting speed is believed for longer.

@@ -1,6 +1,6 @@
 # BLADE-2: Blades that need more pitch than the model's cost a sound turbine up to a third of its power
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** By the code and a replay of the PLC's trace: the start teaches a flow scale of 1.36 at high pitch, so the model is too fast at working pitch, and the rotor is restrained. There the law's torque is steep, so a sound reading moves by less than 2%. After 3 s `SpeedEvidence::test_reading` in src/core/sensors/speed_evidence.cpp therefore pitches on, which sheds a third of the power and teaches a higher scale again. When the load returns, `ReckonedSpeed::highest_possible_rad_s` allows for a smoothed meter, and needs over 3 s to bear the reading out. By then the next test has begun.
 
-**Fix:** None yet.
+**Fix:** The model alone earns no restraint while a loaded generator bears the reading out. A test sheds the load, so under load it now waits 9 s and the generator's lag, and not 3 s ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). The first case gives a steady 443 kW.
 
-**Test:** `tests/open_bugs/device/blades_unlike_the_models_are_pitched_out_of_power.py`
+**Test:** `BladesThatNeedMorePitch.CostASoundTurbineNoPower`.
+
+**Cost:** With a power that is computed from the speed, 114 of 800 failures overspeed, where 108 did. With a power that is measured once a second, such blades can still lose up to 5% near the rated flow.

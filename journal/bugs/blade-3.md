@@ -1,6 +1,6 @@
 # BLADE-3: A flow meter that averages costs a sound turbine up to a quarter of its power in swell
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** By the code and a replay of the PLC's trace: each crest raises the flow scale in `ReckonedSpeed::calibrate_flow`, in src/core/sensors/reckoned_speed.cpp. In the trough the model is then at 110% of rated, and `SpeedEvidence::needed_pitch_pace` pitches the blades just when the flow is weakest. It does so even while a fully loaded generator agrees with the reading, since that only lowers the scale slowly.
 
-**Fix:** None yet.
+**Fix:** That of [BLADE-2](blade-2.md). The first case gives 443 kW, and in virtual time an averaging meter costs at most 2.5% in five swells. What remains needs a power that is slow or smoothed too. While the load follows the swell, such a generator does not rule out an overspeed, and the loss is as before: 38% with 1 s of smoothing in 2.4 m/s. To believe it sooner let failed sensors overspeed ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)).
 
-**Test:** `tests/open_bugs/device/a_flow_meter_that_averages_costs_power_in_swell.py`
+**Test:** `AFlowMeterThatAverages.CostsNoPowerInSwell`. `AFlowMeterThatAverages.DISABLED_CostsNoPowerInSwellBesideASlowPowerMeter` shows the rest.
+
+**Cost:** That of BLADE-2.

@@ -1,6 +1,6 @@
 # BLADE-4: Under a low power limit, a speed that reads 30% low no longer stops the turbine
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** By the code: `generator_rad_s` in src/core/sensors/reckoned_speed.cpp gives nothing under 5% of the rated torque, and the model no longer earns load. The fall is too slow for `has_dropped_`, and not deep enough for `far_below_share` in `SpeedEvidence::watch_level`. A scaled reading moves, so it passes each test.
 
-**Fix:** None yet.
+**Fix:** The steps of one fall now add up in `ReckonedSpeed::weigh_reading`, while the reading falls by over 30% of rated a second and the model does not. So a filter no longer hides a sudden fall, and the first case stops. A slower fall remains. With no load it looks like a flow meter that reads high, and only load could tell them apart, which is [RESTRAINT-1](restraint-1.md).
 
-**Test:** `tests/open_bugs/device/a_low_speed_reading_stops_no_curtailed_turbine.py`
+**Test:** `ASpeedThatFallsThroughAFilter.StopsACurtailedTurbine`. `ASpeedThatFallsThroughAFilter.DISABLED_StopsACurtailedTurbineThoughItTakesSeconds` shows the rest.
+
+**Cost:** None was seen.

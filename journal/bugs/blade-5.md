@@ -1,6 +1,6 @@
 # BLADE-5: A frozen speed overspeeds a rotor with unlike blades when it is curtailed
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** By the code: `SpeedEvidence::needed_pitch_pace` in src/core/sensors/speed_evidence.cpp holds the model at 110% of rated, by a flow scale that was learnt at a lower pitch. Such blades shed less than the model's, so the true rotor is faster. The carried speed stays below the point at which `needed_load_nm` adds load, so the generator never shows that.
 
-**Fix:** None yet.
+**Fix:** The model no longer judges how much pitch is enough. The blades turn at their full rate until the reading moves, if a fine reading stands still while the carried speed leaves it, or if the load goes while a reading is in doubt ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). The first case stays below the trip speed. What remains needs a speed in whole rpm: 6 of 128 such runs overspeed, where 36 did.
 
-**Test:** `tests/open_bugs/device/a_frozen_speed_overspeeds_unlike_blades_when_curtailed.py`
+**Test:** `BladesThatNeedMorePitch.LetNoFrozenSpeedStartARunawayUnderANewLimit` and `BladesThatNeedMorePitch.LetNoSpeedThatOnlyJittersStartARunawayUnderANewLimit`. `BladesThatNeedMorePitch.DISABLED_LetNoFrozenSpeedInWholeRpmStartARunaway` shows the rest.
+
+**Cost:** A sound rotor in doubt gets a short pulse of pitch as its load falls. Pitch travels up to 7% further.

@@ -10,6 +10,6 @@
 
 **Fix:** The model alone now earns only pitch. Load is added only for what the rotor must have gained since the reading last changed ([reckoned-speed](../reckoned-speed.md)). In 1,400 sound runs on fresh seeds, the energy above the limit fell from 23,000 kJ in 134 runs to 6 kJ in one. What remains needs a speed sensor so slow that a wrong flow meter can claim an overspeed between two of its updates. Without that load, such a turbine trips on real overspeeds.
 
-**Test:** `AFlowMeterThatIsWrong.AddsNoLoadToASoundRotor` and `EachDevice.IsHardlyRestrainedEvenWhileItsSoundReadingLags`. `AFlowMeterThatIsWrong.DISABLED_AddsNoLoadEvenBetweenTheUpdatesOfASlowSpeedSensor` shows the rest.
+**Test:** `AFlowMeterThatIsWrong.AddsNoLoadToASoundRotor`, `AFlowMeterThatIsWrong.AddsNoLoadEvenBetweenTheUpdatesOfASlowSpeedSensor` and `EachDevice.IsHardlyRestrainedEvenWhileItsSoundReadingLags`. `AFlowMeterThatIsWrong.DISABLED_AddsNoLoadToASlowSpeedSensorInAnySea` shows the rest, which can also end in a needless stop. Since the fix of [BLADE-5](blade-5.md) only some seas show it.
 
 **Cost:** Under a limit below 5% of rated, a sound rotor whose flow meter reads high is held below its rated speed.

@@ -244,7 +244,7 @@ TEST(AFlowMeterThatIsWrong, AddsNoLoadEvenBetweenTheUpdatesOfASlowSpeedSensor) {
 }
 
 TEST(AFlowMeterThatIsWrong, DISABLED_AddsNoLoadToASlowSpeedSensorInAnySea) {
-  for (std::uint64_t seed = 1; seed < 8; ++seed) {
+  for (const std::uint64_t seed : {12U, 30U, 37U}) {
     DeviceRig rig{{.update = {20ms, 500ms, 20ms, 20ms, 20ms}, .other_eddies = 1},
                   {.turbulence = 0.1, .seed = seed}};
     rig.setpoints.power_limit_w = 20'000;
@@ -358,6 +358,35 @@ TEST(BladesThatNeedMorePitch, LetNoFrozenSpeedStartARunawayUnderANewLimit) {
       EXPECT_TRUE(rig.stops_within(1min));
       rig.run_for(15s);
       EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s()) << flow_m_s;
+    }
+  }
+}
+
+TEST(BladesThatNeedMorePitch, LetNoSpeedThatOnlyJittersStartARunawayUnderANewLimit) {
+  for (const double flow_m_s : {2.4, 2.7, 2.9}) {
+    DeviceRig rig{{.pitch_effect = 0.5}};
+    mean_power_w(rig, 40s, flow_m_s);
+    rig.faults[rotor_speed] = [stuck = rig.measured(rotor_speed)](double last) {
+      return last > stuck + 0.002 ? stuck : stuck + 0.004;
+    };
+    rig.setpoints.power_limit_w = 0;
+    rig.run_for(30s);
+    EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s()) << flow_m_s;
+  }
+}
+
+TEST(BladesThatNeedMorePitch, DISABLED_LetNoFrozenSpeedInWholeRpmStartARunaway) {
+  for (const double flow_m_s : {2.0, 2.4, 2.7, 2.9}) {
+    for (const double turbulence : {0.0, 0.005, 0.02, 0.05}) {
+      for (const Duration running : {15s, 25s, 40s, 70s}) {
+        DeviceRig rig{{.step = {0.001, 0.10472, 0.01, 1, 10}, .pitch_effect = 0.5},
+                      {.turbulence = turbulence}};
+        mean_power_w(rig, running, flow_m_s);
+        rig.freeze(rotor_speed);
+        rig.setpoints.power_limit_w = 0;
+        rig.run_for(30s);
+        EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s()) << flow_m_s;
+      }
     }
   }
 }

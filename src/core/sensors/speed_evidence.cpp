@@ -206,6 +206,9 @@ void SpeedEvidence::restrain(Duration step) {
   if (run_.tested_from_deg) pace = std::max(pace, testing_pace);
   // A fine sensor that is sound ends this at once. Real blades may shed far less than the model's.
   if (run_.is_test_due && !is_coarse(now_)) pace = 1;
+  // Nor may the model judge the pitch for a load that goes, until a reading in doubt has moved.
+  const bool is_unloading = reckoned_.is_power_settling() && now_.load_nm < now_.torque.value;
+  if (run_.doubted_for > 0ns && is_unloading) pace = 1;
   if (pace <= -1) return run_.restraint.reset();
   run_.restraint = {load_nm,
                     now_.pitch_demand_deg + pace * now_.rated.pitch_rate_deg_s * in_s(step)};
