@@ -8,7 +8,7 @@
 
 **Cause:** By the code: `ReckonedSpeed::guard_calibration` in src/core/sensors/reckoned_speed.cpp moves `least_plausible_scale_` to 78% of the learnt scale. Once the true scale is below that, `highest_possible_rad_s` disbelieves the generator, so the scale cannot fall. The model then stays far above the reading, so `least_plausible_scale_` cannot fall either. Only a stop in slack water, or a restart of the service, clears it.
 
-**Fix:** That a meter is right is always plausible, so `least_plausible_scale_` now follows the learnt scale only below 1. A reading that the generator bears out is not held against the model ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). The first case gives 443 kW. What remains needs a turbine with no load: a meter that read 45% low and comes right at once looks like a speed that has lost half of its pulses, and stops it. A restart under load brings back full power in half a minute.
+**Fix:** That a meter is right is always plausible, so `least_plausible_scale_` now follows the learnt scale only below 1. A reading that the generator bears out is not held against the model ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). The first case gives 443 kW. What remains needs a turbine with no load: a meter that read 45% low and comes right at once looks like a speed that has lost half of its pulses, and stops it. A restart under load brings back full power in half a minute. The fix that caused this stays, because the bugs that it ended were worse: a failed sensor took the rotor past its trip speed in 409 of 7,200 trials and not 58, up to 3.3 rad/s, and sound turbines broke their power limits. This is a safe stop.
 
 **Test:** `AFlowMeterThatComesRight.NeitherStarvesNorStopsTheTurbine`. `AFlowMeterThatComesRight.DISABLED_StopsNoUnloadedTurbineThoughItReadHalf` shows the rest.
 

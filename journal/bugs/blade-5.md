@@ -8,7 +8,7 @@
 
 **Cause:** By the code: `SpeedEvidence::needed_pitch_pace` in src/core/sensors/speed_evidence.cpp holds the model at 110% of rated, by a flow scale that was learnt at a lower pitch. Such blades shed less than the model's, so the true rotor is faster. The carried speed stays below the point at which `needed_load_nm` adds load, so the generator never shows that.
 
-**Fix:** The model no longer judges how much pitch is enough. The blades turn at their full rate until the reading moves, if a fine reading stands still while the carried speed leaves it, or if the load goes while a reading is in doubt ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). The first case stays below the trip speed. What remains needs a speed in whole rpm: 6 of 128 such runs overspeed, where 36 did.
+**Fix:** The model no longer judges how much pitch is enough. The blades turn at their full rate until the reading moves, if a fine reading stands still while the carried speed leaves it, or if the load goes while a reading is in doubt ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). The first case stays below the trip speed. What remains needs a speed in whole rpm: 6 of 128 such runs overspeed, where 36 did. The fix that caused this stays, because the bugs that it ended were worse: a failed sensor took the rotor past its trip speed in 409 of 7,200 trials and not 58, up to 3.3 rad/s, and sound turbines broke their power limits. Here the rotor reaches 1.63 rad/s.
 
 **Test:** `BladesThatNeedMorePitch.LetNoFrozenSpeedStartARunawayUnderANewLimit` and `BladesThatNeedMorePitch.LetNoSpeedThatOnlyJittersStartARunawayUnderANewLimit`. `BladesThatNeedMorePitch.DISABLED_LetNoFrozenSpeedInWholeRpmStartARunaway` shows the rest.
 

@@ -282,6 +282,29 @@ TEST(BladesThatNeedMorePitch, CostASoundTurbineNoPower) {
   }
 }
 
+TEST(BladesThatNeedMorePitch, DISABLED_CostNoPowerNearTheRatedFlowBesideASlowPowerMeter) {
+  const auto power_w = [](double pitch_effect) {
+    DeviceRig rig{{.update = {20ms, 20ms, 20ms, 20ms, 1s}, .pitch_effect = pitch_effect}};
+    mean_power_w(rig, 30s, 2.0);
+    return mean_power_w(rig, 2min, 2.0);
+  };
+  EXPECT_GT(power_w(0.5), 0.98 * power_w(1));
+}
+
+// A needless restraint by pitch adds no load, and shows only in the energy.
+TEST_P(EachDevice, GivesThePowerOfItsLimitWhileItIsHealthy) {
+  for (const double swell_m_s : {0.0, 0.3}) {
+    for (const int limit_w : {100'000, 250'000, 445'000}) {
+      DeviceRig rig{GetParam()};
+      rig.setpoints.power_limit_w = limit_w;
+      mean_power_w(rig, 40s, 2.4, swell_m_s);
+      EXPECT_GT(mean_power_w(rig, 60s, 2.4, swell_m_s) * std::max(GetParam().gain[power], 1.0),
+                0.98 * limit_w)
+          << swell_m_s;
+    }
+  }
+}
+
 TEST(AFlowMeterThatAverages, CostsNoPowerInSwell) {
   for (const Duration lag : {3s, 10s}) {
     for (const int limit_w : {250'000, 445'000}) {
