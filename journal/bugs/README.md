@@ -4,14 +4,19 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-63 are open. Of those, 7 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+70 are open. Of those, 7 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (57)
+## Open: tried, and not fixed in full (62)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
 
 **Found since the audit**
+- A flow meter that recovers from reading low leaves a sound turbine starved or stopped ([BLADE-1](blade-1.md))
+- Blades that need more pitch than the model's cost a sound turbine up to a third of its power ([BLADE-2](blade-2.md))
+- A flow meter that averages costs a sound turbine up to a quarter of its power in swell ([BLADE-3](blade-3.md))
+- Under a low power limit, a speed that reads 30% low no longer stops the turbine ([BLADE-4](blade-4.md))
+- A frozen speed overspeeds a rotor with unlike blades when it is curtailed ([BLADE-5](blade-5.md))
 - A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing ([CUTS-2](cuts-2.md))
 - Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md))
 - Beside a gateway of 3bddfc9d, a gateway is not current while the plant is off ([DISKS-8](disks-8.md))
@@ -69,9 +74,11 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md), no test yet)
 - An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
 
-## Open: not reached (6)
+## Open: not reached (8)
 
 **Found since the audit**
+- A spare is given a replica whose host has just come back ([DRAWS-1](draws-1.md))
+- A unit is blocked for lost setpoints where the checker counts one lost replica ([DRAWS-2](draws-2.md))
 - Some access cannot be taken back ([LISTED-25](listed-25.md))
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
@@ -79,7 +86,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A keyed order can apply twice ([LISTED-8](listed-8.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
-## Fixed (817)
+## Fixed (820)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -253,6 +260,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An OPC UA session that is opened as its gateway is cut off cannot stop a turbine ([ANSWERS-4](answers-4.md))
 - `tidal locks` and the console give a removed lock's reason with no caveat ([ANSWERS-5](answers-5.md))
 - `tidal restart --all` always expires on a slow link to the gateways ([ANSWERS-6](answers-6.md))
+- A device that drops only a poll's last request does not get its safe values again ([AWAY-1](away-1.md))
 - A gateway read past two arrays in the drain of an unused or unknown host ([BOUNDS-1](bounds-1.md))
 - One subscriber's full queue keeps old OPC UA values Good for every client ([CLIENTS-1](clients-1.md))
 - `tidal restart --unproven` says that a tripped turbine "needs no restart" ([CLIENTS-10](clients-10.md))
@@ -806,6 +814,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Four planted bugs are no longer caught by their tests ([PLANTED-1](planted-1.md))
 - A plant whose disk fails as it starts stays down after the disk has recovered ([PROMISES-15](promises-15.md))
 - A search of the trail misses text that has a quote or a backslash ([PROMPT-1](prompt-1.md))
+- An order that every gateway declines is reported as unanswered ([PROMPT-10](prompt-10.md))
 - A filter that means nothing gives an answer to another question ([PROMPT-2](prompt-2.md))
 - A password in Latin-1 gives a library's exception ([PROMPT-3](prompt-3.md))
 - The lists of stops and events are cut off without a word ([PROMPT-4](prompt-4.md))
@@ -813,6 +822,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A proxy's 401 or 429 keeps the console's lower export limit from the sound gateway ([PROMPT-6](prompt-6.md))
 - The word "off" cannot be read on a turbine in a safe stop ([PROMPT-7](prompt-7.md))
 - A stop during a restore makes it ask for a repeat, which undoes the stop ([PROMPT-8](prompt-8.md))
+- Behind a proxy, five right logins at once get two 429s ([PROMPT-9](prompt-9.md))
 - A reboot of the plant and two hosts puts units an hour apart ([RAISE-1](raise-1.md))
 - One start on empty folders makes the gateways raise the format, and ends the rollback ([RAISE-2](raise-2.md))
 - A held turbine drops the limits beside a stop, and the answer does not say so ([RAISE-3](raise-3.md))

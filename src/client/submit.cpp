@@ -97,6 +97,39 @@ struct IssuedOrder {
   bool met_slow_disk = false;
 };
 
+// What the replies without a result show. A rejection may be a proxy's, so it stands only once no
+// gateway has done better.
+class IdleReplies {
+ public:
+  void note(const Reply& reply, bool has_result) {
+    may_have_acted_ |= has_result || reply.may_have_been_read || leaves_open(reply);
+    if (HttpStatus{reply.status} == HttpStatus::service_unavailable)
+      why_declined_ = detail_of(reply.body);
+    if (rejection_in(reply) != Reason::none) rejection_ = rejection_in(reply);
+    ++count_;
+  }
+
+  [[nodiscard]] bool are_rejections_by_all(std::size_t gateways) const {
+    return !may_have_acted_ && count_ >= gateways && rejection_ != Reason::none;
+  }
+
+  [[nodiscard]] Result result_for(const Submission& submission, std::size_t gateways) const {
+    if (are_rejections_by_all(gateways))
+      return unsent(submission, RequestOutcome::refused, rejection_);
+    if (may_have_acted_ || why_declined_.empty())
+      return unsent(submission, RequestOutcome::unknown, Reason::no_gateway);
+    Result declined = unsent(submission, RequestOutcome::refused, Reason::no_gateway);
+    for (TurbineResult& one : declined.turbines) one.detail = why_declined_;
+    return declined;
+  }
+
+ private:
+  Reason rejection_ = Reason::none;
+  std::size_t count_ = 0;
+  bool may_have_acted_ = false;
+  std::string why_declined_;
+};
+
 // Under one new label.
 asio::awaitable<IssuedOrder> issue(GatewayPool& gateways, CycleEstimate& estimate,
                                    Submission submission) {
@@ -137,21 +170,11 @@ asio::awaitable<IssuedOrder> issue(GatewayPool& gateways, CycleEstimate& estimat
 
   std::optional<Result> best;
   IssuedOrder issued{.known_stops = submission.known_stops};
-  // A rejection may be a proxy's, so it stands only once no gateway has done better.
-  Reason rejection = Reason::none;
-  std::size_t idle_replies = 0;  // which show that nothing was done
-  bool may_have_acted = false;
-  std::string why_declined;
+  IdleReplies idle;
   call.accept = [&](const Reply& reply, bool only_attempt) {
     std::optional<Result> result = result_in(reply, only_attempt, submission);
-    may_have_acted |= result || reply.may_have_been_read || leaves_open(reply);
-    if (HttpStatus{reply.status} == HttpStatus::service_unavailable)
-      why_declined = detail_of(reply.body);
-    if (rejection_in(reply) != Reason::none) rejection = rejection_in(reply);
-    if (!may_have_acted && ++idle_replies >= gateways.size() && rejection != Reason::none) {
-      best = unsent(submission, RequestOutcome::refused, rejection);
-      return true;
-    }
+    idle.note(reply, result.has_value());
+    if (idle.are_rejections_by_all(gateways.size())) return true;
     if (best) mark_gateway_refusals_unknown(*best);
     if (!result) return false;
     issued.met_slow_disk |= result->count(Reason::expired) > 0 && blames_disk(reply);
@@ -163,12 +186,7 @@ asio::awaitable<IssuedOrder> issue(GatewayPool& gateways, CycleEstimate& estimat
     return best->count(RequestOutcome::unknown) == 0;
   };
   co_await gateways.make(std::move(call));
-  if (!best && !may_have_acted && !why_declined.empty()) {
-    best = unsent(submission, RequestOutcome::refused, Reason::no_gateway);
-    for (TurbineResult& one : best->turbines) one.detail = why_declined;
-  }
-  issued.result =
-      best ? std::move(*best) : unsent(submission, RequestOutcome::unknown, Reason::no_gateway);
+  issued.result = best ? std::move(*best) : idle.result_for(submission, gateways.size());
   co_return issued;
 }
 

@@ -195,8 +195,9 @@ Keyring SiteKeys::keyring_for(std::span<const Instance> instances, const Schedul
 
 Keyring SiteKeys::keyring_for(const Share& share, const Schedule& schedule) const {
   Keyring keyring = keyring_for(share.instances(schedule), schedule);
+  const auto gateways = static_cast<std::uint16_t>(schedule.config.gateways.size());
   for (const HostId host : schedule.config.hosts_that_are(HostRole::active)) {
-    for (std::uint16_t gateway = 0; gateway < schedule.config.gateways.size(); ++gateway) {
+    for (std::uint16_t gateway = 0; gateway < gateways; ++gateway) {
       LinkKeys link{{NodeId::gateway(gateway)}, probed_end_of(host), probe_key(host, gateway, key)};
       if (rotation != Rotation::none) link.alternate_key = probe_key(host, gateway, alternate_key);
       if (std::ranges::count(share.gateways, gateway) > 0) keyring.links.push_back(link);

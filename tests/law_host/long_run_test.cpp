@@ -67,10 +67,12 @@ CountingDiscon past_the_floats_reach() {
     }
   };
   run_for(1'234);
-  const auto count = std::ranges::search(law.memory(), as_bytes(std::span{&library.calls, 1}));
-  EXPECT_FALSE(count.empty());
+  const auto memory = law.memory();
+  const auto calls = as_bytes(std::span{&library.calls, 1});
+  const auto count = std::search(memory.begin(), memory.end(), calls.begin(), calls.end());
+  EXPECT_TRUE(count != memory.end());
   library.calls = resolved_calls - 1'000;
-  std::memcpy(count.data(), &library.calls, count.size());
+  if (count != memory.end()) std::ranges::copy(calls, count);
   run_for(2'000);
   return library;
 }

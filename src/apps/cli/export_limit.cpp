@@ -90,7 +90,7 @@ std::optional<std::int64_t> export_limit_from(const std::string& text,
 gateway::Reply send_export_order(gateway::Client& client, const std::string& order) {
   using enum gateway::HttpStatus;
   std::optional<gateway::Reply> unconfirmed;
-  const gateway::Reply last =
+  gateway::Reply last =
       client.post_in_turn(gateway::export_limit_path, order, [&](const gateway::Reply& reply) {
         const gateway::HttpStatus status{reply.status};
         if (status == gateway_timeout) unconfirmed = reply;

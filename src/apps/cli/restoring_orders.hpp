@@ -67,8 +67,8 @@ class RestoringOrders {
 
   gateway::Reply switch_law(gateway::LawSwitch order) {
     // The first turbine dates the reading, and one that was not heard has no cycle of its own.
-    std::ranges::stable_partition(
-        order.turbines, [&](TurbineId id) { return seen_.at(id).generation != GenerationId{}; });
+    std::stable_partition(order.turbines.begin(), order.turbines.end(),
+                          [&](TurbineId id) { return seen_.at(id).generation != GenerationId{}; });
     const TurbineId first = order.turbines.at(0);
     const Cycle seen = first < began_.size() ? began_[first] : Cycle{};
     return client_.reconfigure(

@@ -118,14 +118,14 @@ void post_periods(const ArrayView& array, EnergyRecorder& recorder, const Call& 
     std::erase_if(period.rows, is_lacking);
     std::erase_if(period.spans, is_lacking);
   }
-  const auto merge = [length, now, all = std::move(periods)](EnergyLog& log) {
-    for (const EnergyPeriod& period : all) log.merge(std::nullopt, length, period, now);
+  const auto merge = [length, now, periods](EnergyLog& log) {
+    for (const EnergyPeriod& period : periods) log.merge(std::nullopt, length, period, now);
   };
   const auto answer = [&recorder, respond = call.respond, refuse = refusal_of(call)] {
     recorder.after_sync([respond] { respond(json_response("{}")); }, refuse);
   };
   recorder.with_log(merge, answer, refusal_of(call));
-}
+}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of a std::function's captures
 
 }  // namespace
 

@@ -27,6 +27,13 @@ std::optional<std::int64_t> take_limit(Fields& fields, std::int64_t rated_w) {
   return limit->get<std::int64_t>();
 }
 
+void require_fresh(Duration waited) {
+  if (waited <= oldest_arrival) return;
+  throw HttpError(HttpStatus::conflict,
+                  "nothing was changed, as the order waited too long at this gateway; see what "
+                  "is in force, and send it again if it is still wanted");
+}
+
 void require_ready(const ArrayView& array, LocalTime now) {
   if (!ExportController::is_hearing(array, now)) {
     throw HttpError(HttpStatus::service_unavailable,
@@ -227,11 +234,7 @@ void ExportRoutes::post_order(const Call& call) {
                     "is in force");
   }
   const LocalTime arrived = call.request.arrived.value_or(call.now);
-  if (loop_.now() - arrived > oldest_arrival) {
-    throw HttpError(HttpStatus::conflict,
-                    "nothing was changed, as the order waited too long at this gateway; see what "
-                    "is in force, and send it again if it is still wanted");
-  }
+  require_fresh(loop_.now() - arrived);
   require_ready(array_, call.now);
   const bool is_known = before.state != ExportState::unknown;
   const bool is_raise = is_known ? limit_w.value_or(INT64_MAX) > before.limit_w.value_or(INT64_MAX)

@@ -120,7 +120,7 @@ void DriverThread::read_channels() {
   const ChannelRead& counter = reads.at(signals_.channels());
   if (!counter.value) take_scan_count(std::nullopt);
   take_new_values(reads);
-  read_problem_.reset();
+  const bool had_problem = std::exchange(read_problem_, std::nullopt).has_value();
   for (std::size_t index = 0; index < signals_.channels() && !read_problem_; ++index) {
     const ChannelRead& read = reads[index];
     if (!read.value) read_problem_ = signals_.channel_name(index) + ": " + read.problem;
@@ -132,6 +132,7 @@ void DriverThread::read_channels() {
   }
   const DeviceProblem scans_problem = problem_with_scans(counter);
   if (!read_problem_) read_problem_ = scans_problem;
+  may_have_rebooted_ |= had_problem && !read_problem_;
   if (std::exchange(may_have_rebooted_, scans_problem.has_value()) && !scans_problem) {
     is_safe_ = false;
   }

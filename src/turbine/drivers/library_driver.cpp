@@ -69,7 +69,7 @@ class LibraryDriver final : public Driver {
   // Each of these helps by itself, so a failure of the first does not hold back the second.
   DeviceProblem enter_safe_state() override {
     if (DeviceProblem problem = open()) return problem;
-    const DeviceProblem stopping = call(safe_state_);
+    DeviceProblem stopping = call(safe_state_);
     if (write_safe_values_ == nullptr) return stopping;
     const DeviceProblem writing = call(write_safe_values_, safe_.data());
     return stopping ? stopping : writing;

@@ -42,7 +42,7 @@ void discard_undelivered_bytes() {
 
 DemandGuard::DemandGuard() {
   is_guarding = true;
-  std::signal(SIGPIPE, SIG_IGN);  // or a send after a reset would end the process
+  (void)std::signal(SIGPIPE, SIG_IGN);  // or a send after a reset would end the process
   sigevent killing{};
   killing.sigev_notify = SIGEV_SIGNAL;
   killing.sigev_signo = SIGKILL;

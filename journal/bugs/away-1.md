@@ -1,0 +1,15 @@
+# AWAY-1: A device that drops only a poll's last request does not get its safe values again
+
+**State:** fixed
+
+**Found by:** `DriverThread.WritesTheSafeStateAgainOnceTheDeviceIsBack`, which failed now and then on a busy machine.
+
+**Showed:** The test waited in vain for the safe pitch after a dropped connection. A PLC that restarts so quickly would keep its default values.
+
+**Cause:** `DriverThread` took the device for away only if its scan counter failed, or a further request followed the failed one. The fix of [KEEL-3](keel-3.md) changed the order of requests, which may have made it likelier.
+
+**Fix:** The first sound poll after any failed one has the safe state written again.
+
+**Test:** That test, repeated 300 times beside compilers. It failed in 9 of 126 runs before.
+
+**Cost:** One more write of the safe state after a failed poll.
