@@ -90,17 +90,17 @@ A second reader, who wrote none of it, read every change to an existing test sin
 | `Packing.RoutineFrames…` | Yes: its mutant had come to survive | Stricter: 2.75 datagrams, not 3.5 |
 | `check/replay.cpp` | By LISTED-12's fix | Yes. It demands the exact cycle |
 | P5: two clocks after a leap ([LEAP-1](bugs/leap-1.md)) | Yes, by a seed | Yes. The excuse lasts the two cycles that the other clock had already |
-| P6: a stop that gets a new name ([SURVIVOR-4](bugs/survivor-4.md)) | By that fix | Yes. The stop must stay latched, with its cause |
+| P6: a stop that gets a new name ([SURVIVOR-4](bugs/survivor-4.md)) | By that fix, and four seeds | Nearly. The stop must stay latched, with its cause, and is judged under its first name. But nothing demands that a restart was waiting, and no forged record tests this excuse |
 | `judge/` | Yes: it was too lenient | Stricter, but that a cold start now counts as a hold even if no reading shows one. An audit that judges too few races is a skip, and no pass |
-| `device_rig.hpp` | It lacked unlike rotors and meters | **Not in effect.** Its defaults and counts are unchanged, but they count only added load, and restraint has moved to pitch. So they missed [BLADE-1](bugs/blade-1.md) to 3, whose fixes need tests of a sound turbine's power |
+| `device_rig.hpp` | It lacked unlike rotors and meters | Now. Its counts saw only added load, and restraint had moved to pitch, so they missed [BLADE-1](bugs/blade-1.md) to 3. A sound turbine's power is now demanded too |
 | `FilesDriver.IsEndedIfADemandExpiresInsideIt` | Yes: it trusted the driver | Yes. It first allowed 500 ms, and has the 50 of the expected failure again |
 | `ReplayedFrames` ([LISTED-23](bugs/listed-23.md)) | It asked more of the filter than the bug needs | **No**: eight replays a cycle pass the filter, not five in all. It adds that no live frame is lost |
 | The mutant `cold-start-ignores-the-resumption` | A newer guard hid it | **No.** It now needs two edits, and the first is planted nowhere alone |
 | `gateway_test.cpp`, `confirmations_test.cpp`, `reconfigurer_test.cpp`, `wording.test.ts` | Yes. They had demanded LISTED-15, LISTED-2, KEEL-6 and CONSOLE-5 | Yes |
 | Other fixtures, mocks, trials and mutants, and `formats.txt` | They follow the fixes | Yes. No seed or digest of format 12 has changed, and no mutant may survive |
 
-**Closed too soon.** [LISTED-10](bugs/listed-10.md), [LISTED-22](bugs/listed-22.md), [DEVICE-12](bugs/device-12.md) and [KEEL-5](bugs/keel-5.md) had a remainder.
-[SCALE-1](bugs/scale-1.md) and [LISTED-51](bugs/listed-51.md) had no audit of their size. All six are open again. [LISTED-4](bugs/listed-4.md) and [OFFICE-2](bugs/office-2.md)
+**Closed too soon.** [LISTED-10](bugs/listed-10.md), [LISTED-22](bugs/listed-22.md), [DEVICE-12](bugs/device-12.md), [KEEL-5](bugs/keel-5.md) and [BLADE-2](bugs/blade-2.md) had a remainder.
+[SCALE-1](bugs/scale-1.md) and [LISTED-51](bugs/listed-51.md) had no audit of their size. All seven are open again. [LISTED-4](bugs/listed-4.md) and [OFFICE-2](bugs/office-2.md)
 stay closed, with their bounds as exceptions to R3 and X2. What is left of [WARDEN-4](bugs/warden-4.md) is in [LISTED-16](bugs/listed-16.md), and of LISTED-4 in [BLADE-5](bugs/blade-5.md).
 
 | The bug's file argues | Accepted | Not accepted, as a fix is left to try |
