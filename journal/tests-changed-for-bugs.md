@@ -109,7 +109,10 @@ stay closed, with their bounds as exceptions to R3 and X2. What is left of [WARD
 | It breaks no promise, and needs a new capability | SCALE-4, and LISTED-3, 15, 25, 26, 42 and 66 | STORED-5, LISTED-16 |
 | The report is wrong | LISTED-27 | |
 
-Their files name those fixes, but for two. In UNIT-1, a unit could ask the gateways before its first command. In LISTED-8, a claim could be bound to a generation.
+Their files name those fixes.
 
 **[WEAKER-1](bugs/weaker-1.md)** stays open. These were designed for safety or for the brief: a new run from one replica's orders, the ride-through after two kills, and X2 and X10.
 The rest of its seven rows were not. All are in the changelog.
+
+Since that reading, `lower-limit-never-comes-into-force` survived the simulated run that it named, probably because cycles no longer go back there. It now names one of ten tests of the gateway that catch it.
+No second reader has seen that.

@@ -6,10 +6,10 @@
 
 **Showed:** The test waited in vain for the safe pitch after a dropped connection. A PLC that restarts so quickly would keep its default values.
 
-**Cause:** `DriverThread` took the device for away only if its scan counter failed, or a further request followed the failed one. The fix of [KEEL-3](keel-3.md) changed the order of requests, which may have made it likelier.
+**Cause:** `DriverThread` took the device for away only if its scan counter failed, or a further request followed the failed one.
 
 **Fix:** The first sound poll after any failed one has the safe state written again.
 
-**Test:** That test, repeated 300 times beside compilers. It failed in 9 of 126 runs before.
+**Test:** That test. Beside 100 busy loops it passes 300 runs of 300, where 8b8857f3 hung in each of ten series of 30.
 
 **Cost:** One more write of the safe state after a failed poll.

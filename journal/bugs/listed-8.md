@@ -10,7 +10,7 @@
 
 **Fix:** None. We hold that no fix is possible for the two bodies. They name different turbines, whose units share nothing, and the gateways cannot reach each other. Neither gateway can tell that from the other's death, in which it must go on serving keys. So either both apply, or one gateway's death ends keyed orders. Only a third party that orders all keys could avoid that, which is a new capability, and a new point of failure. O2 names this exception. Where the two bodies share a turbine, its unit takes only the first.
 
-A bare stop that is repeated is the same bytes as a new one, and to drop it could leave a turbine running. The retries after cycles went back, and across the upgrade, have not been reproduced.
+A bare stop that is repeated is the same bytes as a new one, and to drop it could leave a turbine running. The retries after cycles went back, and across the upgrade, have not been reproduced. To try, for a retry after the cycles went back: bind claims to a generation.
 
 **Test:** `tests/open_bugs/cluster/one_key_applies_two_bodies_at_gateways_cut_apart.py`, for the two bodies.
 

@@ -12,7 +12,7 @@
 
 From format 13, a replica that heard the samples has the next base latch the stop again, before any command, and with no gateway.
 
-What remains is a trip that no node which takes part in that search still remembers. If a gateway does, the turbine is commanded until that gateway's request applies. If none does, no fix is possible: the restored disk is all that is left of that run, and nothing can tell it from a plant that was never started. To refuse every proof would stop each turbine at each restart, against P15.
+What remains is a trip that no node which takes part in that search still remembers. If a gateway does, the turbine is commanded until that gateway's request applies. If none does, no fix is possible: the restored disk is all that is left of that run, and nothing can tell it from a plant that was never started. To refuse every proof would stop each turbine at each restart, against P15. To try, where a gateway remembers the trip: ask the gateways before the first command.
 
 **Test:** `AUnit.DISABLED_ObeysNothingAfterAnOldDiskHasLostATripThatNobodySaw`. These guard the rest: `AUnit.ObeysNothingAfterAnOldDiskHasLostATripThatOnlyOneReplicaSaw`, `ALatch.FromBeforeTheFirstPairHoldsTheUnitIfTheTurbinesDiskLosesIt`, `ALatch.ThatIsLostWithNoColdStartIsLatchedAgain`, `AUnit.MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk` and `RandomHistories.KeepATripThatAConfirmationDidNotKnowOf`.
 
