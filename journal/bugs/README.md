@@ -86,7 +86,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A keyed order can apply twice ([LISTED-8](listed-8.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
-## Fixed (820)
+## Fixed (821)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -261,6 +261,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - `tidal locks` and the console give a removed lock's reason with no caveat ([ANSWERS-5](answers-5.md))
 - `tidal restart --all` always expires on a slow link to the gateways ([ANSWERS-6](answers-6.md))
 - A device that drops only a poll's last request does not get its safe values again ([AWAY-1](away-1.md))
+- A speed reading that was too high stops its turbine for good once it has come right ([BLADE-6](blade-6.md))
 - A gateway read past two arrays in the drain of an unused or unknown host ([BOUNDS-1](bounds-1.md))
 - One subscriber's full queue keeps old OPC UA values Good for every client ([CLIENTS-1](clients-1.md))
 - `tidal restart --unproven` says that a tripped turbine "needs no restart" ([CLIENTS-10](clients-10.md))

@@ -516,7 +516,9 @@ class Backups(InAFolder):
             def do_GET(self):
                 status = {"turbines": [{"state": "retired"}], "locks": [], "role": "engineer", "by_life": []}
                 status["gateways"] = [{"url": "this", "in_touch": True}]
-                status |= {"ledger": "current", "batches": []}
+                status |= {"ledger": "current", "batches": [], "gateway": 0, "schedule": "", "cycle_us": 10_000}
+                status |= dict.fromkeys(["builds", "hosts", "laws", "formats", "turbine_formats"], [])
+                status["gateway_build"] = {"name": "", "format": 13, "laws": []}
                 self.send_response(200)
                 self.end_headers()
                 self.wfile.write(json.dumps(status).encode())

@@ -104,7 +104,8 @@ void ReckonedSpeed::run_models(const RotorInputs& now, Duration step) {
   }
 }
 
-// A reading that falls suddenly is not carried on from, so that the steps of one fall add up.
+// A reading that falls suddenly below the model is not carried on from, so that the steps of one
+// fall add up. One that was too high may only be coming right.
 void ReckonedSpeed::weigh_reading(const RotorInputs& now) {
   const auto is_far_below = [&](const CarriedReading& from) {
     return now.reading_rad_s() + now.tolerance_rad_s() < from.speed_rad_s();
@@ -115,8 +116,8 @@ void ReckonedSpeed::weigh_reading(const RotorInputs& now) {
                    now.resolution_rad_s());
   const bool falls = -now.speed.change > sudden_rad_s;
   has_dropped_ = is_far_below(carried_) && (has_dropped_ || (falls && is_far_below(earlier_)));
-  const bool may_be_dropping =
-      falls && -now.speed.change <= now.tolerance_rad_s() && now.reading_rad_s() < carried_rad_s();
+  const bool may_be_dropping = falls && -now.speed.change <= now.tolerance_rad_s() &&
+                               now.reading_rad_s() < std::min(carried_rad_s(), model_.speed_rad_s);
   // What the model has lost beside a reading that stands still is no credit against a later gain.
   if (now.speed.change == 0 && now.resolution_rad_s() <= now.noise_rad_s()) {
     carried_.offset_rad_s += std::max(now.reading_rad_s() - carried_rad_s(), 0.0);

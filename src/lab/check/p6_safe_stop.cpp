@@ -170,7 +170,7 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
   const CycleSet commanded = cycles_where(commands, is_accepted_control);
   const CycleSet relayed = cycles_where(
       commands, [&](const CommandRecord& command) { return run.votes.confirm(command); });
-  const CycleSet paired = cycles_where(commands, is_timely_majority);
+  const CycleSet paired = cycles_where(commands, has_reached_latch);
   const CycleSet tripped = cycles_where(commands, [](const CommandRecord& command) {
     return is_accepted_control(command) && command.actuation.trip != Trip::none;
   });

@@ -78,11 +78,6 @@ bool may_have_forgotten_runs(const UnitRun& run, TrueTime by) {
   return wiped.size() >= (was_forced ? 1U : 2U);
 }
 
-bool has_reached_latch(const CommandRecord& command) {
-  return is_timely_majority(command) ||
-         (command.relayer && command.verdict == Verdict::unsaved_run);
-}
-
 // Whether the turbine's run, which ended with `last`, had been saved by its unit.
 bool was_admitted(const UnitRun& run, const Recorded<SampleRecord>& last) {
   TrueTime started = TrueTime::min();

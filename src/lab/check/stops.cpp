@@ -45,9 +45,11 @@ class StopTracker {
         new_runs_(first_cycles_of_runs(generations)),
         restarts_(run, outages),
         clock_faults_(turbine_clock_faults(run)),
-        majority_(cycles_where(run.evidence.commands, [&](const CommandRecord& command) {
-          return is_timely_majority(command) && votes.confirm(command);
-        })) {}
+        majority_(cycles_where(run.evidence.commands,
+                               [&](const CommandRecord& command) {
+                                 return is_timely_majority(command) && votes.confirm(command);
+                               })),
+        paired_(cycles_where(run.evidence.commands, has_reached_latch)) {}
 
   // Call before taking the latch changes that were recorded as this cycle opened.
   void advance_to(Cycle cycle) {
@@ -102,7 +104,7 @@ class StopTracker {
     if (is_new && in_force_ && !is_recoverable() && !latch.recoverable &&
         latch.cause == current().latch.cause) {
       begin(cycle, latch, end(cycle));
-      current().renames = true;
+      current().renames = holds(paired_, cycle);
       return;
     }
     if (is_new) {
@@ -222,6 +224,7 @@ class StopTracker {
   PlantRestarts restarts_;
   CycleSet clock_faults_;
   CycleSet majority_;  // the cycles in which a majority's command arrived in time
+  CycleSet paired_;
 
   std::vector<StopEpisode> stops_;
   bool in_force_ = false;  // whether the last of `stops_` is

@@ -15,7 +15,7 @@ struct StopEpisode {
   CycleRange cycles;        // in which it was in force
   bool inherited = false;   // the plant started with it, or the records begin with it
   bool takes_over = false;  // it replaced a stop that was still in force
-  bool renames = false;     // that one had latched, for the same cause
+  bool renames = false;     // a pair gave that latched stop this name
 
   std::optional<Cycle> latched;   // from then on it needed a person
   std::optional<Cycle> released;  // by a person or not

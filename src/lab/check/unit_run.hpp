@@ -78,6 +78,12 @@ inline bool is_timely_majority(const CommandRecord& command) {
          (is_accepted(command) || command.verdict == Verdict::latched);
 }
 
+// That, or a pair in a run that the unit has yet to save.
+inline bool has_reached_latch(const CommandRecord& command) {
+  return is_timely_majority(command) ||
+         (command.relayer && command.verdict == Verdict::unsaved_run);
+}
+
 struct ProbedClock {
   ReplicaIndex index = 0;
   ArrayTime time;
