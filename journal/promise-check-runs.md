@@ -672,8 +672,19 @@ T9 to T12, and X10's alarm. B1 to B6, N3 and L6 were checked only through other 
 At 96a31958, six audits of 24 turbines ran side by side, with 43 to 48% of the CPU withheld (250902 to 250907: redundant twice, power, disks, gateways, all).
 Five held. 250903 had stations and broke only P18, which says nothing on such a machine. 400 turbines did not start within 40 s (250901). No trial was run again.
 
+## 400 turbines at 55a7e42a
+
+Each audit was `promises_test.py --turbines 400 --hosts 40 --seconds 50 --mix single`, and each drill `tests/open_bugs/drills/reboot.toml` with its own seed.
+The 32-core VM ran nothing else, but in the first row.
+
+| Commit | Runs | Withheld in each, s | Result |
+|---|---|---|---|
+| 8b8857f3, beside compilers | audit 971101; one drill | not recorded | **P4 and P18 broken**, with 586 gaps ([SCALE-1](bugs/scale-1.md)); the drill held |
+| 55a7e42a | audits 951101, 971201 and 971202 | 1 to 2.3 | held |
+| 55a7e42a | five drills | 0.2 to 8.1 | held, with no missed cycle |
+
 ## Still not checked
 
 - That T1 fails only on a real breach, beyond two runs; of T8, the turbine's page and the installation.
 - A removed name that a power cut brings back, other than that of a damaged database.
-- 400 turbines have had only four runs, of about a minute. The only one after 781bd2db broke P4, on a machine that withheld CPU.
+- 400 turbines for longer than a minute.

@@ -4,9 +4,9 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-70 are open. Of those, 7 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+68 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (62)
+## Open: tried, and not fixed in full (60)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -46,7 +46,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A step of a turbine's clock costs cycles, and can latch a stop early ([LISTED-43](listed-43.md))
 - A gateway's sync of 0.4 s expires orders ([LISTED-45](listed-45.md))
 - Turbines wait for a person after an unwarned power cut, or while a gateway is away ([LISTED-46](listed-46.md))
-- No audit of 400 turbines has held P4 ([LISTED-51](listed-51.md), no test yet)
 - The drill of bad clocks and states failed once ([LISTED-52](listed-52.md), no test yet)
 - Four sightings in real-time tests, of which a slow sync explains one ([LISTED-53](listed-53.md))
 - Three sightings under load are not traced: traffic, skew and memory ([LISTED-54](listed-54.md))
@@ -56,14 +55,13 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The limit for one percent of loss holds only on lucky draws, and the models have two gaps ([LISTED-64](listed-64.md))
 - Tests skip without root, real time or ROSCO, and the trials are out of date ([LISTED-65](listed-65.md), no test yet)
 - Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
-- The documents disagree with each other ([LISTED-68](listed-68.md), no test yet)
+- The documents disagree with each other ([LISTED-68](listed-68.md))
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
 - A meter that goes back to under half of its reading is counted again from zero ([LOGBOOK-4](logbook-4.md))
 - A backup that 3bddfc9d restored outranks a later backup, so the old password holds ([MENDED-13](mended-13.md))
 - A speed that fails to just above rest lets the rotor run away ([READINGS-6](readings-6.md))
 - A restraint of a sound rotor exceeds its power limit ([RESTRAINT-1](restraint-1.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
-- The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md), no test yet)
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
 - Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md))
@@ -86,7 +84,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A keyed order can apply twice ([LISTED-8](listed-8.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
-## Fixed (821)
+## Fixed (823)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -428,6 +426,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An aborted rehearsal reports saved limits as lost ([LISTED-49](listed-49.md))
 - A confirmation left out gateways that nobody had named ([LISTED-5](listed-5.md))
 - With stations, and one replica and one network out, a turbine misses single cycles ([LISTED-50](listed-50.md))
+- No audit of 400 turbines has held P4 ([LISTED-51](listed-51.md))
 - A drill accuses replicas that it has not yet paused ([LISTED-55](listed-55.md))
 - A drill's slow signals shorten its pause ([LISTED-56](listed-56.md))
 - The test of latched stops can pass without its own pause latching anything ([LISTED-57](listed-57.md))
@@ -854,6 +853,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A restart of the service forgets a frozen signal of one's own ([ROTOR-4](rotor-4.md))
 - Asking again for a slow signal makes the sound inputs stale, and latches the turbine ([ROTOR-5](rotor-5.md))
 - A slow power meter and a flow meter that reads high get a sound speed sensor called stuck ([ROTOR-6](rotor-6.md))
+- The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md))
 - The doctor fails beside a turbine's side of one's own, and a long trail outlasts an upgrade's wait ([SCALE-5](scale-5.md))
 - A host that is short of CPU sheds low turbines too ([SHED-1](shed-1.md))
 - A turbine that gives 3% more than the law assumes never gets a lower export limit ([SHIFT-1](shift-1.md))

@@ -1,6 +1,6 @@
 # LISTED-51: No audit of 400 turbines has held P4
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a review of the project's own record ([promise-check-runs](../promise-check-runs.md)). It rests on that record, and has not been reproduced since.
 
@@ -8,8 +8,8 @@
 
 **Cause:** That of [SCALE-1](scale-1.md), which was traced in a later audit of the same size. The records of this one were not kept.
 
-**Fix:** That of SCALE-1. A lane now also tells each replica when its frames left, and the replica records a wait of over a slot. What a machine that withholds 18% of its CPU still costs is [NOISE-3](noise-3.md). It stays open until an audit of 400, with seed 951101, has held.
+**Fix:** That of SCALE-1. A lane now also tells each replica when its frames left, and the replica records a wait of over a slot. What a machine that withholds 18% of its CPU still costs is [NOISE-3](noise-3.md). Three audits of 400 turbines have [held since](../promise-check-runs.md#400-turbines-at-55a7e42a), one of them with seed 951101.
 
-**Test:** None yet. That audit needs 32 cores, and does not show it at will. The fix is guarded by `CorePlan.HostsThatShareAllOfAMachineDoNotAllFallBackToOneCore`, `ALane.TellsAReplicaWhenItSentTheFramesOfItsLastWake` and `LatenessMeter.ReportsAPunctualWakeWhoseFramesItsLaneSentLate`.
+**Test:** `CorePlan.HostsThatShareAllOfAMachineDoNotAllFallBackToOneCore`, `ALane.TellsAReplicaWhenItSentTheFramesOfItsLastWake` and `LatenessMeter.ReportsAPunctualWakeWhoseFramesItsLaneSentLate`.
 
 **Cost:** none
