@@ -10,6 +10,6 @@
 
 **Fix:** Each Modbus request and connection has the demand's deadline as its timeout, and the connection is reset when that passes. An owner's driver is not trusted to do the same: the kernel kills its process at the deadline, and its sockets discard what they hold when they are closed or a write fails ([late-demands](../late-demands.md)). A driver must still not report success for a demand that it has only queued, which tidal_driver.h now says.
 
-**Test:** `ModbusDriver.SendsNoPartOfADemandAfterItsDeadline`, `FilesDriver.IsEndedIfADemandExpiresInsideIt` and `FilesDriver.LeavesNoPartOfAFailedDemandInItsSocket`.
+**Test:** `ModbusDriver.SendsNoPartOfADemandAfterItsDeadline`, `FilesDriver.IsEndedIfADemandExpiresInsideIt` and `FilesDriver.LeavesNoPartOfAFailedDemandInItsSocket`. The first case waits for a stop that the late reply no longer causes. A copy that waits half a second instead shows the bug at 3bddfc9d, and passes now.
 
 **Cost:** A device that always needs over 200 ms for a demand stops as `turbine_fault`. A driver whose write takes that long is opened anew. Its connections end with a reset.

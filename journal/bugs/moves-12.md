@@ -10,6 +10,6 @@
 
 **Fix:** A search that ends unbalanced is repeated with up to 32 other streams. Every stage that was accepted before keeps its plan, since its first search was balanced.
 
-**Test:** `AStage.IsPlannedAnewIfTheFirstSearchEndsUnbalanced`.
+**Test:** `AStage.IsPlannedAnewIfTheFirstSearchEndsUnbalanced`. The first case writes its stages by hand, which `tidal init` now refuses for machines that lack them. A copy that first removes the machines' folders shows the bug at 3bddfc9d, and passes now.
 
 **Cost:** An earlier build cannot plan a config with such a stage, so a rollback is then refused.

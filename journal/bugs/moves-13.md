@@ -10,6 +10,6 @@
 
 **Fix:** The doctor finds such a plant by its address too.
 
-**Test:** `TheDoctor.ExaminesAPlantWhoseTurbinesAreAllRetired`.
+**Test:** `TheDoctor.ExaminesAPlantWhoseTurbinesAreAllRetired`. The first case writes its stages by hand, which `tidal init` now refuses for machines that lack them. A copy that first removes the machines' folders shows the bug at 3bddfc9d, and passes now.
 
 **Cost:** none

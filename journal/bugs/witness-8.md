@@ -10,6 +10,6 @@
 
 **Fix:** A witness never objects to a unit that descends from its entry, whatever the mark.
 
-**Test:** `AWitness.ThatTakesTheNumberOfARemovedGatewayHoldsNoTurbine`.
+**Test:** `AWitness.ThatTakesTheNumberOfARemovedGatewayHoldsNoTurbine`. The first case confirms the locks without naming the dead gateway. A copy that adds `--without-gateway 0` shows the bug at 3bddfc9d, and passes now.
 
 **Cost:** none
