@@ -30,6 +30,8 @@ struct PlcTraits {
   Duration flow_lag{};      // the meter's time constant
   double other_eddies = 0;  // the share of the meter's turbulence that the rotor does not get
   double pitch_effect = 1;  // its blades brake it as the model's do at this share of their pitch
+  double pitch_zero_deg = 0;  // by which the reading is high
+  double end_stop_deg = Ratings::feathered_deg;
 
   [[nodiscard]] Ratings true_ratings() const {
     return {.inertia_kg_m2 = reference_model.inertia_kg_m2 * inertia_factor};
@@ -92,6 +94,7 @@ class DeviceRig {
   Rotor rotor{traits_.true_ratings()};
   DeviceControl control{signals()};
   Setpoints setpoints;
+  Format format = first_format;
   double flow_factor = 1;
   bool is_link_down = false;
   std::array<std::function<double(double)>, 5> faults;  // from the last reading to the next
@@ -133,6 +136,7 @@ class DeviceRig {
     actuator_.check_overspeed(control.speed_rad_s(), cycle_, log_);
     actuator_.open(cycle_, true, log_);
     LawInput input{control.sensors(), setpoints, latch().is_set(), cycle, reference_model};
+    input.format = format;
     if (std::exchange(is_switching_, false)) input.handover = commanded_;
     commanded_ = law_(memory_, input);
     actuator_.check_sensors(control.instruments().alarm(), cycle_, log_);
@@ -180,7 +184,9 @@ class DeviceRig {
       written.reset();
       asked_ = {};
     }
-    rotor.obey(written.value_or(is_slow ? Demand{} : Demand{90, rotor.torque_nm(), false}));
+    Demand obeyed = written.value_or(is_slow ? Demand{} : Demand{90, rotor.torque_nm(), false});
+    obeyed.pitch_deg = std::min(obeyed.pitch_deg, traits_.end_stop_deg);
+    rotor.obey(obeyed);
     sea_.advance(in_s(cycle));
     const double flow_m_s = sea_.flow_m_s() * flow_factor;
     rotor.advance(in_s(cycle), flow_m_s * share_of_flow(flow_m_s));
@@ -189,8 +195,8 @@ class DeviceRig {
 
     const std::array truth{traits_.flow_sign * metered_m_s_.value_or(0) +
                                traits_.flow_noise_m_s * noise_.between(-1.0, 1.0),
-                           rotor.speed_rad_s(), rotor.pitch_deg(), rotor.torque_nm(),
-                           rotor.power_w() - 2'000};
+                           rotor.speed_rad_s(), rotor.pitch_deg() + traits_.pitch_zero_deg,
+                           rotor.torque_nm(), rotor.power_w() - 2'000};
     for (std::size_t input = 0; input < truth.size(); ++input) {
       if (now_ % traits_.update[input] == 0ns) {
         const double value =

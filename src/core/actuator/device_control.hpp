@@ -4,6 +4,7 @@
 #pragma once
 
 #include "core/actuator/handover.hpp"
+#include "core/actuator/pitch_trim.hpp"
 #include "core/sensors/instruments.hpp"
 
 namespace tidal {
@@ -32,11 +33,16 @@ class DeviceControl {
   void set_energy_j(std::uint64_t energy_j) { energy_j_ = static_cast<double>(energy_j); }
 
  private:
+  void bring_speed_up_to_date();
+
   Instruments instruments_;
   Handover handover_;
+  PitchTrim trim_{instruments_.signals()};
   Sensors sensors_;
   bool is_running_ = false;         // the device was last told to release its brake
   std::optional<Duration> paused_;  // the time beyond one cycle since the last wake
+  Duration speed_held_for_{};       // since its reading last changed
+  std::int32_t speed_reading_urad_s_ = 0;
   double power_w_ = 0;
   double energy_j_ = 0;
 };

@@ -49,6 +49,7 @@ constexpr int most_inherited_speed = 80;
 
 // Anti-windup: the pitch demand is never further than this from the measured pitch.
 constexpr double pitch_lead_deg = 1;
+constexpr double end_stop_deg = 5;  // how far short of feather real blades may stop
 
 constexpr double connecting_speed_rad_s = 0.25;
 constexpr double flow_averaging_s = 10;
@@ -171,10 +172,11 @@ void average_flow(PitchLawState& state, const StepInput& now) {
   state.flow_is_workable = is_between(state.mean_flow_m_s, least_m_s, most_m_s) ? 1 : 0;
 }
 
-Mode next_mode(const PitchLawState& state, const StepInput& now, bool run) {
+Mode next_mode(const PitchLawState& state, const StepInput& now, const LawInput& input) {
   const bool at_rest = now.speed_rad_s < Ratings::braking_speed_rad_s;
-  if (!run || state.flow_is_workable == 0) {
-    const bool feathered = now.pitch_deg >= Ratings::feathered_deg - pitch_lead_deg;
+  if (!input.setpoints.run || state.flow_is_workable == 0) {
+    const double short_deg = input.format < 13 ? pitch_lead_deg : end_stop_deg;
+    const bool feathered = now.pitch_deg >= Ratings::feathered_deg - short_deg;
     return at_rest && feathered ? Mode::parked : Mode::stopping;
   }
   const bool connected =
@@ -242,7 +244,7 @@ void control(PitchLawState& state, const LawInput& input) {
   if (state.mode == Mode::generating && !input.stop_latched)
     state.surplus.observe(input, state.torque_nm, state.power_ceiling_w, now.step_s);
   average_flow(state, now);
-  state.mode = next_mode(state, now, input.setpoints.run);
+  state.mode = next_mode(state, now, input);
   ramp_limits(state, now);
   state.torque_nm = next_torque_nm(state, now);
   state.pitch_deg = next_pitch_deg(state, now);

@@ -38,6 +38,7 @@ class Instruments {
   [[nodiscard]] const std::optional<SensorAlarm>& alarm() const { return alarm_; }
   [[nodiscard]] const PackedMeasurements& measurements() const { return measurements_; }
 
+  [[nodiscard]] double carried_rad_s() const { return monitor_.carried_rad_s(); }
   [[nodiscard]] const SignalSet& signals() const { return monitor_.signals(); }
   [[nodiscard]] std::size_t measurements_per_sample() const {
     return detail_ == SampleDetail::measurements ? signals().inputs.size() : 0;

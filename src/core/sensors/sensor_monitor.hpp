@@ -64,6 +64,7 @@ class SensorMonitor {
   void recall(StopReason reason);
 
   [[nodiscard]] const std::optional<Restraint>& restraint() const { return speed_.restraint(); }
+  [[nodiscard]] double carried_rad_s() const { return speed_.carried_rad_s(); }
 
  private:
   class LeakyBucket {

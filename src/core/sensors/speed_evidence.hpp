@@ -50,6 +50,7 @@ class SpeedEvidence {
   [[nodiscard]] bool fails_to_start(Duration patience) const;
   [[nodiscard]] const std::optional<Restraint>& restraint() const { return run_.restraint; }
 
+  [[nodiscard]] double carried_rad_s() const { return reckoned_.carried_rad_s(); }
   [[nodiscard]] bool is_more_than_noise(double from_urad_s, double to_urad_s) const;
 
  private:
