@@ -24,9 +24,10 @@ void PitchTrim::observe(std::optional<double> reading_deg) {
   const std::optional<double> last_deg = std::exchange(last_deg_, reading_deg);
   if (!reading_deg || !last_deg) return;
   const bool is_led = led_for_ >= lag_;
-  const double least_deg = is_led && *reading_deg < *last_deg ? written_deg_.least() : 0;
-  const double most_deg =
-      is_led && *reading_deg > *last_deg ? written_deg_.most() : Ratings::feathered_deg;
+  const bool has_fallen = *reading_deg < std::max(*last_deg, 0.0);
+  const bool has_risen = *reading_deg > std::min(*last_deg, Ratings::feathered_deg);
+  const double least_deg = is_led && has_fallen ? written_deg_.least() : 0;
+  const double most_deg = is_led && has_risen ? written_deg_.most() : Ratings::feathered_deg;
   trim_deg_ = std::clamp(trim_deg_, least_deg - *reading_deg - ignored_deg,
                          most_deg - *reading_deg + ignored_deg);
   trim_deg_ = std::clamp(trim_deg_, -largest_deg, largest_deg);
