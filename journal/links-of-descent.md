@@ -17,3 +17,12 @@ A gateway does not wait for its ledger before it objects. An objection only hold
 
 **Check.** `RandomHistories.WithLinksOfDescentHoldNoSoundUnitHoweverOldAGatewaysDiskIs` plays the witness's random histories with shared links, and excuses
 no objection for the age of a disk. 200,000 fresh histories passed. Without the links, 10 of 500,000 had a needless objection beyond that excuse.
+
+## Stops that have ended
+
+A unit names only its last lifted stop, and the last that it has latched again. A gateway that was away for two took the first for lost
+([CUTS-2](bugs/cuts-2.md), [LATCH-4](bugs/latch-4.md)). So the ledger also has each stop that a gateway has seen a unit name, with a saved state that names it.
+
+- We first meant the gateway that takes a restart to write it. But a replica can latch a stop again with no gateway, and an order's outcome may be unknown. So all write what reports show.
+- It counts only if the unit descends directly from that state. Old disks may have undone a latch that was restored.
+- A stop, unlike an objection, cannot be withdrawn. So before one, a gateway that may have missed the end of a stop waits until its ledger has caught up, or for 2 s. `fetch_saved` would not do: of two gateways, one that has its own file returns from it at once.

@@ -10,8 +10,10 @@
 
 **Fix:** A turbine obeys only in a run that its unit has saved. So a lone replica that confirmed the last obeyed command shows that the run was saved, and the latch then ends like any other. For a run without a command, a report names the last stop that an operator has lifted. Neither needs a raise of the format.
 
-What remains: a gateway that has neither proof still restores the stop. That takes a stop from before the run's first command, seen only through a lone replica, and lifted unseen along with a later one. The same reports come if the turbine's disk lost the first stop before the unit had saved that run, and an operator lifted only the second. The turbine must then stay stopped. To try: have the gateway that takes a restart put the lifted stop into the ledger, as with [links of descent](../links-of-descent.md).
+Gateways also keep each stop that they see a unit name in their ledger, so one that was away for several [learns them from the others](../links-of-descent.md#stops-that-have-ended).
 
-**Test:** `AWitnessOfASecondTrip.DISABLED_FromBeforeAnyCommandTakesItForLiftedAfterALaterOneToo` shows the remainder. For the rest: `AWitnessOfASecondTrip.ThatItSawOnlyInAnOutageTakesItForLiftedInALaterRun` and `AWitnessOfASecondTrip.FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitNamesIt`.
+What remains: no gateway that saw the stop lifted is in reach when this one returns, or has been since. It also takes a stop from before the run's first command, seen only through a lone replica, and lifted along with a later one. We hold that no fix is possible. The same reports come if the turbine's disk lost the first stop before the unit had saved that run, and an operator lifted only the second. The turbine must then stay stopped. Only a list of every lifted stop tells the two apart, and a unit's state is bounded.
 
-**Cost:** none
+**Test:** `AWitnessOfASecondTrip.DISABLED_FromBeforeAnyCommandTakesItForLiftedAfterALaterOneToo` shows the remainder. For the rest: `ALatch.ThatWasLiftedBeforeAnotherIsSettledForAGatewayThatReturns`, `AWitnessOfASecondTrip.TakesItForLiftedOnlyIfAnotherSawThatInTheUnitsOwnPast`, `AWitnessOfASecondTrip.ThatItSawOnlyInAnOutageTakesItForLiftedInALaterRun` and `AWitnessOfASecondTrip.FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitNamesIt`.
+
+**Cost:** Each restart of a turbine by an operator adds about 40 bytes for each gateway to the accounts ledger, for good. A left-out gateway that returns may hold a turbine until its ledger has caught up.

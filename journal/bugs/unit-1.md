@@ -12,8 +12,10 @@
 
 From format 13, a replica that heard the samples has the next base latch the stop again, before any command, and with no gateway.
 
-What remains is a trip that no node which takes part in that search still remembers. If a gateway does, the turbine is commanded until that gateway's request applies. If none does, no fix is possible: the restored disk is all that is left of that run, and nothing can tell it from a plant that was never started. To refuse every proof would stop each turbine at each restart, against P15. To try, where a gateway remembers the trip: ask the gateways before the first command.
+Before a restarted turbine's first command, its replicas [ask the gateways](../asking-before-the-first-command.md). One that remembers the trip keeps the turbine from any command until it has latched again. That needs no raise of the format.
 
-**Test:** `AUnit.DISABLED_ObeysNothingAfterAnOldDiskHasLostATripThatNobodySaw`. These guard the rest: `AUnit.ObeysNothingAfterAnOldDiskHasLostATripThatOnlyOneReplicaSaw`, `ALatch.FromBeforeTheFirstPairHoldsTheUnitIfTheTurbinesDiskLosesIt`, `ALatch.ThatIsLostWithNoColdStartIsLatchedAgain`, `AUnit.MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk` and `RandomHistories.KeepATripThatAConfirmationDidNotKnowOf`.
+What remains is a trip that no node in reach remembers, and we hold that no fix is possible. The restored disk is then all that the unit can see of that run. It has the same bytes as after an orderly stop, and so has every frame. If no node remembers the trip, only refusing every proof would keep the turbine stopped, against P15. If only a dead or cut-off gateway does, the unit would have to wait for it at every restart of a turbine, so that one dead gateway would stop turbines. That gateway has the stop latched again on its return.
 
-**Cost:** Gateways keep the files `witness-notes-N`, with one more sync after a cold start, a latch or a restart. A gateway whose note of a latch is from a joined history objects, even if that latch was lifted. The first fix caused [LATCH-1](latch-1.md), [LATCH-2](latch-2.md), [LATCH-4](latch-4.md), [LATCH-6](latch-6.md) and [CUTS-2](cuts-2.md).
+**Test:** `AUnit.DISABLED_ObeysNothingAfterAnOldDiskHasLostATripThatNobodySaw`. These guard the rest: `AUnitWithAWitness.ObeysNothingAfterAnOldDiskHasLostATripThatOnlyAGatewayRemembers`, `AUnitWithAWitness.ObeysNothingWhileOnlyAFollowerHearsOfALostTrip`, `AUnitWithAWitness.NeedsNoGatewayAfterAnOrderlyRestartOfItsTurbine`, `AUnit.ObeysNothingAfterAnOldDiskHasLostATripThatOnlyOneReplicaSaw`, `ALatch.FromBeforeTheFirstPairHoldsTheUnitIfTheTurbinesDiskLosesIt`, `ALatch.ThatIsLostWithNoColdStartIsLatchedAgain`, `AUnit.MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk` and `RandomHistories.KeepATripThatAConfirmationDidNotKnowOf`.
+
+**Cost:** A restarted turbine's first command waits for the next report's answer, or 0.3 s while a gateway is away. Gateways keep the files `witness-notes-N`, with one more sync after a cold start, a latch or a restart. A gateway whose note of a latch is from a joined history objects, even if that latch was lifted. The first fix caused [LATCH-1](latch-1.md), [LATCH-2](latch-2.md), [LATCH-4](latch-4.md), [LATCH-6](latch-6.md) and [CUTS-2](cuts-2.md).

@@ -538,6 +538,41 @@ TEST_F(ALatch, ThatWasLatchedAgainAndLiftedIsSettledForAGatewayThatReturns) {
   EXPECT_TRUE(unit().newest.setpoints.run);
 }
 
+// LATCH-4. The unit names only the second stop, and the ledger has the first.
+TEST_F(ALatch, IsSettledForAGatewayThatWasAwayForTwoThatWereLatchedAgain) {
+  show(leak, 0);
+  serve(500ms);
+  kill(1);
+  for (const std::uint32_t run : {2U, 3U}) {
+    show({}, run);
+    serve(3s);
+    ASSERT_FALSE(unit().newest.setpoints.run);
+    report(1, [](Report& it) { it.sample.feedback.latch = {}; });
+    post(olga, "setpoints", {{"turbines", {1}}, {"run", true}});
+    if (run == 2) show({leak.since + 1'000, leak.cause}, 0);
+    serve(1s);
+  }
+  start(1, /*waits=*/false);
+  serve(5s);
+  EXPECT_TRUE(unit().newest.setpoints.run);
+}
+
+// CUTS-2. The unit had not saved the run, as far as gateway 1 saw.
+TEST_F(ALatch, ThatWasLiftedBeforeAnotherIsSettledForAGatewayThatReturns) {
+  report(1, [](Report& it) { it.restarts.reset(); });
+  report(1, [&](Report& it) { it.sample.feedback = {.latch = leak}; });
+  serve(500ms);
+  kill(1);
+  for (const Cycle lifted : {leak.since, leak.since + 1'000}) {
+    report(1, [&](Report& it) { it.released = {stop_id_of(lifted)}; });
+    show({}, 2);
+    serve(1s);
+  }
+  start(1, /*waits=*/false);
+  serve(5s);
+  EXPECT_TRUE(unit().newest.setpoints.run);
+}
+
 TEST_F(ALatch, ThatOnlyTheOtherGatewaySawIsNotRestartedAsUnproven) {
   hide_from_gateway_0([&] { show(leak, 1); });
   show(unproven, 2);

@@ -968,8 +968,22 @@ TEST_F(AWitnessOfASecondTrip, FromBeforeAnyCommandTakesItForLiftedOnlyIfTheUnitN
   }
 }
 
+TEST_F(AWitnessOfASecondTrip, TakesItForLiftedOnlyIfAnotherSawThatInTheUnitsOwnPast) {
+  reboot_with({});
+  hear_a_lagging_replica();
+  Report later = report();
+  later.sample.feedback = {.run = static_cast<RunId>(++ids)};
+  witness.on_decided(0, state().sealed());
+  const HistoryPoint own = state().sealed().point();
+  for (const HistoryPoint by : {HistoryPoint{GenerationId{999'999}, own.top}, own}) {
+    witness.add_end(0, {stop_id_of(latch.since), by});
+    witness.on_sample(0, later, /*is_deciding=*/true);
+    EXPECT_EQ(witness.runs_without_its_latch(0), by != own);
+  }
+}
+
 // The open bug CUTS-2. The stop was lifted unseen, and so was a later one, which the unit now
-// names.
+// names. No gateway that saw it is in reach.
 TEST_F(AWitnessOfASecondTrip, DISABLED_FromBeforeAnyCommandTakesItForLiftedAfterALaterOneToo) {
   reboot_with({});
   hear_a_lagging_replica();

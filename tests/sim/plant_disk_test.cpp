@@ -51,6 +51,20 @@ TEST(ARestartedPlant, MayLoseItsReplicasBeforeItHasObeyedThem) {
   EXPECT_EQ(count(run, StopCause::watchdog), 0);
 }
 
+// DRAWS-2. Here the run is saved only some cycles after its first decision.
+TEST(ARestartedPlant, MayLoseItsReplicasWhileTheyWaitToSaveItsRun) {
+  const sim::Run run = play(R"({at_s = 1.5, do = "kill", target = "gateway:all", for_ms = 2000},
+      {at_s = 2, do = "kill", target = "plant", for_ms = 100},
+      {at_s = 2.35, do = "kill", target = "host:all", disk = "empty", for_ms = 30})",
+                            {.duration_s = 9, .setpoints_per_s = 0});
+  const auto is_unsaved = [&](const Recorded<CommandRecord>& command) {
+    return command.verdict == Verdict::unsaved_run && command.at > *run.report.run.judged_from;
+  };
+  EXPECT_GT(count(run, &UnitEvidence::commands, is_unsaved), 4);
+  EXPECT_GT(run.report.figures.missed, 300);
+  EXPECT_EQ(count(run, StopCause::watchdog), 0);
+}
+
 // The replicas die again at each moment of a black start, and the turbine may go on alone.
 TEST(APlantsDisk, ThatAloneKnewOfSomeCyclesIsLostAndNoneComesAgain) {
   int opened_alone = 0;

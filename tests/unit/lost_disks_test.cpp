@@ -1,6 +1,7 @@
 // What a unit and its turbine keep for each other, when disks come back old or empty.
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <set>
 
 #include "fuzz/insider.hpp"
@@ -249,6 +250,22 @@ TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksSinceAGatewayRemembersIt) {
   EXPECT_EQ(report.configuration.format, oldest_format);
 }
 
+// Its reports do not name their resumptions, and the replica that offers the base has none.
+TEST_F(AUnitInTheOlderFormat, CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo) {
+  run(60s);
+  const Cycle last = sample.cycle;
+  const Cycle resumption = unit.rig().disk(1).value().resumption;
+  unit.perform(Mute{gateway_node_index});
+  unit.rig().disk(0).reset();
+  restart_replicas(true);
+  unit.perform(Restart{turbine_node_index, false});
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+    unit.rig().step_clock(index, -10ms * (resumption - last) - 30s);
+  run(8s);
+  ASSERT_NE(sample.feedback.run, RunId{});
+  EXPECT_GT(sample.cycle, last);
+}
+
 TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksThoughAStageHasAddedIt) {
   unit.rig().count_as_added();
   restart_replicas(false);
@@ -271,6 +288,29 @@ TEST_F(AUnit, TakesARestartOnceOneOfTwoDeadReplicasIsBackHoweverLongThatTakes) {
   EXPECT_TRUE(is_commanded());
   EXPECT_EQ(report.newest.generation_id, generation);
   EXPECT_EQ(report.newest.setpoints.power_limit_w, 400'000);
+}
+
+// SURVIVOR-5. A survivor takes no part until it has saved its hosts, unless an engineer forces it
+// to.
+TEST_F(AUnit, TakesAForcedStartThoughItsSurvivorCannotSaveTheLastMove) {
+  run(203ms);
+  Configuration moved = report.configuration;
+  moved.assignment.since = sample.cycle;
+  unit.rig().break_disk(2);
+  unit.perform(Note{.reconfiguration = moved});
+  run(500ms);
+  ASSERT_EQ(report.configuration.assignment, moved.assignment);
+  unit.perform(Mute{0});
+  unit.perform(Mute{1});
+  run(5s);
+  unit.perform(Restart{1});
+  unit.perform(Mute{1});
+  run(3s);
+  const gateway::TurbineView view = unit.gateway().view().turbine(Rig::unit, unit.now());
+  ASSERT_EQ(view.blocked_by, ColdStartBlock::replica_missing);
+  ASSERT_TRUE(unit.gateway().force_cold_start(Rig::unit, view.best_available.version, unit.now()));
+  run(2s);
+  EXPECT_GT(report.decided, view.sample.cycle);
 }
 
 // No stop or lock can be taken during the outage, so the operator has no way to take it back.
@@ -314,6 +354,78 @@ TEST_F(AUnit, ObeysNothingAfterAnOldDiskHasLostATripThatOnlyOneReplicaSaw) {
   EXPECT_TRUE(is_commanded());
 }
 
+class AUnitWithAWitness : public AUnit {
+ protected:
+  void SetUp() override {
+    unit.rig().hold_for_locks();
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      unit.perform(Restart{index});
+      run(3s);
+    }
+    ASSERT_TRUE(is_commanded());
+  }
+  // Returns how long after the run's first pair the turbine obeyed a command, or `limit`.
+  Duration restart_turbine(
+      const TurbineDiskState& disk, Duration limit,
+      const std::function<void()>& in_each_cycle = [] {}) {
+    const RunId before = sample.feedback.run;
+    unit.rig().restart_turbine(disk);
+    for (int left = 1000; left > 0; --left) {
+      run(10ms);
+      if (sample.feedback.run != RunId{} && sample.feedback.run != before) break;
+    }
+    Duration waited{};
+    for (; waited < limit && sample.feedback.accepted_cycle == Cycle{}; waited += 10ms) {
+      in_each_cycle();
+      run(10ms);
+    }
+    return waited;
+  }
+};
+
+// UNIT-1. Replica 2 reports the trip and then restarts, and the other two go on without a hold.
+TEST_F(AUnitWithAWitness, ObeysNothingAfterAnOldDiskHasLostATripThatOnlyAGatewayRemembers) {
+  const TurbineDiskState old_disk = unit.rig().turbine_disk(true);
+  const GenerationId generation = report.newest.generation_id;
+  const auto only_to_two = [](Rig::Frame& frame) {
+    return !frame.as<SampleFrame>() || frame.to.index == 2;
+  };
+  unit.rig().restart_turbine(old_disk);
+  unit.rig().set_sensor_fault(SensorFault::out_of_range);
+  run(5s, only_to_two);
+  const Latch trip = sample.feedback.latch;
+  ASSERT_EQ(unit.gateway().witness().latch(Rig::unit).cause(), StopCause::bad_sensor);
+  unit.perform(Restart{2});
+  EXPECT_EQ(restart_turbine(old_disk, 8s), 8s);
+  ASSERT_EQ(report.newest.generation_id, generation);
+
+  ASSERT_TRUE(unit.gateway().witness().runs_without_its_latch(Rig::unit));
+  unit.gateway().submit(
+      {.turbines = {Rig::unit}, .change = {.run = false}, .lost_latch = stop_id_of(trip.since)},
+      unit.now());
+  run(1s);
+  EXPECT_EQ(sample.feedback.accepted_cycle, Cycle{});
+  restart_unproven();
+  EXPECT_TRUE(is_commanded());
+}
+
+TEST_F(AUnitWithAWitness, ObeysNothingWhileOnlyAFollowerHearsOfALostTrip) {
+  unit.perform(Mute{gateway_node_index});
+  const auto dispute = [&] {
+    unit.perform(Forge{.from = Insider::gateway_id,
+                       .to = static_cast<ReplicaIndex>((report.membership.leader + 1) % 3),
+                       .message = RunCheck{sample.feedback.run, true}});
+  };
+  EXPECT_EQ(restart_turbine(unit.rig().turbine_disk(true), 500ms, dispute), 500ms);
+  run(6s);
+  EXPECT_TRUE(is_commanded());
+}
+
+TEST_F(AUnitWithAWitness, NeedsNoGatewayAfterAnOrderlyRestartOfItsTurbine) {
+  unit.perform(Mute{gateway_node_index});
+  EXPECT_LE(restart_turbine(unit.rig().turbine_disk(true), 1s), 350ms);
+}
+
 TEST_F(AUnit, DISABLED_ObeysNothingAfterAnOldDiskHasLostATripThatNobodySaw) {
   lose_a_trip(/*is_heard=*/false);
   EXPECT_EQ(sample.feedback.accepted_cycle, Cycle{});
@@ -333,7 +445,8 @@ TEST_F(AUnit, MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk) {
 }
 
 // A gateway sees a trip before the first pair, and is then away while the turbine loses that latch
-// and a later one. Each is latched again, and lifted by an operator.
+// and a later one. Each is latched again, and lifted by an operator. No gateway that saw that is in
+// reach.
 TEST(AWatchedLatch, DISABLED_IsSettledForAGatewayThatWasAwayForTwoThatWereLatchedAgain) {
   gateway::WatchedLatch latch;
   Report report{.sample = {.cycle = {100}, .feedback = {.latch = {{90}, StopCause::bad_sensor}}},

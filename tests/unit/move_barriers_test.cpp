@@ -169,6 +169,23 @@ TEST_F(AStartThatIsForcedInAMove, CountsTheNewHostOnlyOnceItIsKnownToBeSeated) {
   EXPECT_TRUE(finds_a_base(2, false));
 }
 
+// DRAWS-1. The old host votes again in the very cycle of the note. One that its peers still do not
+// hear is replaced all the same.
+TEST_F(AMovesNote, DecidesNothingUntilAHostThatHasJustReturnedCanHaveBeenHeard) {
+  state.cycle = sample.cycle;
+  state.membership.members[1].stable_since = state.cycle;
+  StateMachine machine{{}, 10ms, {}};
+  machine.start(state, {});
+  while (!machine.state().setpoint_state.newcomer && machine.state().cycle < state.cycle + 50) {
+    ReplicaLog log;
+    Poll poll{.obeyed = Pair{},
+              .note = seal_note({.move_step = MoveStep::decide}, machine.state(), {})};
+    poll.turnout.fill({.conduct = Conduct::matched});
+    ASSERT_TRUE(machine.step({.cycle = machine.state().cycle + 1, .poll = poll}, log));
+  }
+  EXPECT_EQ(machine.state().cycle - state.cycle, 10);
+}
+
 TEST_F(AMovesNote, LeavesTheNewcomerInWhatIsSavedUntilItIsSeated) {
   StateMachine machine{{}, 10ms, {}};
   machine.start(state, {});

@@ -18,8 +18,9 @@
 //
 // The unit accepts an old proof if its disks have gone back with the turbine's, or if the stop
 // latched in a run that it never saw. A replica that saw the latch then has the unit *refute* the
-// run, before any command (core/unit/unsaved_latch.hpp). So does a gateway: at once or, if the unit
-// is held, with an engineer's confirmation. See gateway/link/watched_latch.hpp.
+// run, before any command (core/unit/unsaved_latch.hpp). So does a gateway, which the unit asks
+// first (core/unit/run_checks.hpp). If the unit is held, that takes an engineer's confirmation. See
+// gateway/link/watched_latch.hpp.
 #pragma once
 
 #include <algorithm>

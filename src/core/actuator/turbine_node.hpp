@@ -163,6 +163,8 @@ class TurbineNode {
   BlackBox black_box_;
   TurbineLogEntries log_;
   bool losing_records_ = false;
+  std::optional<std::uint64_t>
+      energy_at_start_j_;  // the shell sets the meter before the first wake
 
   bool fence_lost_;  // from a restart until the first cycle is opened
   CycleLease lease_;
@@ -375,6 +377,7 @@ bool TurbineNode<Object>::may_open(Cycle cycle, LocalTime now) {
 
 template <ControlledObject Object>
 void TurbineNode<Object>::advance_object(Cycle cycle, Cycle next_to_open) {
+  if (!energy_at_start_j_) energy_at_start_j_ = object_.energy_j();
   const Duration length = timetable_.timing.cycle;
   const std::int64_t max_steps = std::max<std::int64_t>(longest_catch_up / length, 1);
   const std::int64_t passed = cycle - std::exchange(woke_in_, cycle);
@@ -403,6 +406,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
       lock_report_.shown(actuator_.locks(), cycle, samples_.has_base(), object_);
   sample.feedback.untaken_locks = {lock_report_.untaken_of(sample.feedback.locks)};
   sample.feedback.energy_j = object_.energy_j();
+  sample.feedback.energy_at_start_j = {energy_at_start_j_};
   sample.feedback.faults.value = object_.instruments().faults();
   sample.feedback.losing_records = losing_records_;
   sample.feedback.disk_failing = lease_.is_disk_failing();

@@ -212,7 +212,9 @@ void BaseSearch::on_confirmation() {
 }
 
 ColdStartBlock BaseSearch::blocked_by(const Outlook& replica, const Follower& follower) const {
-  if (follower.has_state() || follower.has_last_pair()) return ColdStartBlock::none;
+  // A survivor that cannot save its hosts reports only if it is forced.
+  if (follower.has_state() || (follower.has_last_pair() && has_saved_hosts(replica)))
+    return ColdStartBlock::none;
   if (is_searching_ && warm_generation() != GenerationId{}) return ColdStartBlock::none;
   bool is_cold = !follower.is_member();
   for (const ReplicaIndex peer : replica.topology.peers) {

@@ -86,6 +86,7 @@ class BaseSearch {
     forget_reports();
     has_chosen_ = false;
   }
+  [[nodiscard]] bool has_gateways() const { return holds_for_locks_; }
   [[nodiscard]] std::uint32_t outbid() const { return may_take_part_ ? 0 : highest_number_; }
   [[nodiscard]] ColdStartBlock blocked_by(const Outlook& replica, const Follower& follower) const;
 

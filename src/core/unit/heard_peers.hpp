@@ -14,7 +14,7 @@ namespace tidal {
 class HeardPeers {
  public:
   void on_heartbeat(Seat from, const Heartbeat& heartbeat, Cycle sent_in = {}) {
-    peers_[from] = {heartbeat, sent_in, 0, true};
+    peers_[from] = {heartbeat, sent_in, 0, true, peers_[from].audible_wakes};
   }
 
   // Call once a cycle. Time that this replica has slept through says little about its peers, so a

@@ -58,9 +58,9 @@ class Recollections {
   // A gateway of format 12 sends none, but its site cannot have been raised.
   [[nodiscard]] std::optional<Recollection> of(NodeId gateway, const Outlook& replica) const {
     if (gateway.unit >= heard_.size()) return std::nullopt;
-    const bool is_old = replica.endpoint.speaks({gateway}, first_format) &&
-                        !replica.endpoint.speaks({gateway}, Recollection::new_in);
-    return is_old ? Recollection{.is_loaded = true, .format = first_format} : heard_[gateway.unit];
+    if (replica.is_of_first_format(gateway))
+      return Recollection{.is_loaded = true, .format = first_format};
+    return heard_[gateway.unit];
   }
 
   std::array<std::optional<Recollection>, limits::gateways> heard_;

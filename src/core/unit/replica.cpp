@@ -83,7 +83,8 @@ void Replica::serve(LocalTime now) {
                            {.role = follower_.is_member() ? as_member : Role::joining,
                             .blocked_by = base_search_.blocked_by(replica, follower_),
                             .is_reintegrated = confirmed_.is_reintegrated() && is_deciding(),
-                            .clock_error = clock_.error_bound(now)},
+                            .clock_error = clock_.error_bound(now),
+                            .asks_for_check = is_deciding() && run_checks_.awaits_a_gateway()},
                            output_.outbox);
   }
   reporter_.send_time_frames(replica, output_.outbox);
@@ -220,6 +221,7 @@ void Replica::vote(LocalTime now) {
   if (has_ballot) {
     const GroundState& state = follower_.state();
     const Outlook replica = outlook(now);
+    if (base_search_.has_gateways()) run_checks_.advance(replica, state);
     if (reconfiguration_.choose(replica, state.membership, laws())) persister_.test_disk(cycle_);
     const Ballot& ballot = vote.ballot.emplace(follower_.machine().ballot(topology_.self.unit));
     if (is_leading() || owner_of(ballot.successor) == topology_.self.index) {
@@ -260,7 +262,8 @@ Note Replica::write_note(const Outlook& replica) const {
   Note note;  // braces would clear all its room
   note.stands_down = heard_.audible_peers() == 0 &&
                      std::ranges::all_of(state.membership.members, &Member::present);
-  note.is_run_saved = !state.is_run_saved && replica.count_disks(state.seated, has_run) >= 2;
+  note.is_run_saved = !state.is_run_saved && replica.count_disks(state.seated, has_run) >= 2 &&
+                      run_checks_.may_admit(replica);
   orders_.write(note, replica, state);
   if (!note.drain) reconfiguration_.write(note, replica, state);
   if (requests_.is_empty()) return note;
@@ -353,7 +356,8 @@ void Replica::send_heartbeats(const Outlook& replica) {
       .wanted = reconfiguration_.wanted(),
       .laws = follower_.has_state() && is_assigned_ ? LawFingerprints{} : build_.laws,
       .generations = persister_.recent_generations(),
-      .last_key_use = persister_.log().keys().last_use};
+      .last_key_use = persister_.log().keys().last_use,
+      .is_run_disputed = {is_deciding() && run_checks_.is_disputed()}};
   if (endpoint_.learner()) output_.outbox.post_to_learner(heartbeat);
 
   const std::optional<ReplicaIndex> giver = follower_.choose_giver(replica);

@@ -20,6 +20,7 @@
 #include "core/unit/reconfiguration.hpp"
 #include "core/unit/reporter.hpp"
 #include "core/unit/request_queue.hpp"
+#include "core/unit/run_checks.hpp"
 #include "core/unit/waiting_orders.hpp"
 
 namespace tidal {
@@ -147,6 +148,7 @@ class Replica {
   WaitingOrders orders_;
   ReconfigurationPolicy reconfiguration_;
   ConfirmedStates confirmed_;
+  RunChecks run_checks_;
   Sample sample_;  // the latest from the turbine
   Cycle cycle_;
   Cycle stop_requested_in_;

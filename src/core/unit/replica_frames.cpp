@@ -180,6 +180,9 @@ void Replica::on_gateway_frame(const Delivery& frame, Cycle now, LocalTime arriv
       [&](const Recollection& recollection) {
         base_search_.on_recollection(static_cast<GatewayIndex>(frame.from.unit), recollection);
       },
+      [&](const RunCheck& check) {
+        run_checks_.add(static_cast<GatewayIndex>(frame.from.unit), check);
+      },
       [&](const ForceColdStart& order) {
         if (base_search_.blocked_by(outlook(arrived), follower_) != ColdStartBlock::none)
           base_search_.on_force(order, sent);

@@ -61,7 +61,7 @@ bool Reporter::is_report_due(const Outlook& replica) {
 
 void post_report(const Recipients& to, const Report& report, Outbox& outbox) {
   constexpr std::size_t room_bytes = limits::frame_bytes - envelope_bytes - 1;
-  constexpr std::size_t entries_that_fit = 8;
+  constexpr std::size_t entries_that_fit = 7;
   constexpr std::size_t other_entries = decltype(report.recorded)::capacity - entries_that_fit;
   static_assert(max_encoded_bytes<Report>() - other_entries * max_encoded_bytes<BlackBoxEntry>() <=
                 room_bytes);
@@ -115,6 +115,7 @@ void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decide
       .ancestry = persister.state().ancestry_to_check(),
       .relatched = persister.state().relatched,
       .released = {stop_id_of(persister.state().in_force.released_stop)},
+      .asks_for_check = {standing.asks_for_check},
       .recorded = black_box_entries_};
   post_report(replica.topology.gateways, report, outbox);
   black_box_entries_.clear();

@@ -20,6 +20,7 @@ class Reporter {
     ColdStartBlock blocked_by = ColdStartBlock::none;
     bool is_reintegrated = false;
     Duration clock_error{};
+    bool asks_for_check = false;
   };
 
   void on_sample(const SampleFrame& frame, Format turbine_format);

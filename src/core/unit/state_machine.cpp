@@ -29,6 +29,14 @@ void follow_turbine_run(GroundState& state, RunId shown, bool has_told_refutatio
   count_change(state.setpoint_state.seal);
 }
 
+// Its votes may reach the turbine some cycles before its peers take its heartbeats for fresh. Those
+// may then no longer want it to move.
+bool has_just_returned(const GroundState& state, ReplicaIndex index) {
+  constexpr std::int64_t cycles_to_be_heard = 10;
+  const Member& member = state.membership.members[index];
+  return member.present && state.cycle - member.stable_since < cycles_to_be_heard;
+}
+
 // A law holds its last command while a reading is bad, and a new law has none. So the old one goes
 // on until the reading is good again, unless the turbine has tripped or has no load left to drop.
 bool must_keep_law(const LawInput& input, StopCause stop, const Actuation& last) {
@@ -207,6 +215,7 @@ void StateMachine::advance_move(const Note& note) {
   const Relocation move = *state_.move;
   Drain& drain = state_.membership.drain;
   if (step == MoveStep::decide) {
+    if (format() >= 13 && has_just_returned(state_, move.replica)) return;
     // The drain may end before the replica is seated, and it must return all the same.
     if (drain.replica == move.replica) set_evacuated(drain, move.replica, format());
     state_.setpoint_state.newcomer = {move.replica, state_.seated.hosts[move.replica]};

@@ -61,6 +61,7 @@ struct ActuatorFeedback {
   Since<13, std::uint8_t> untaken_locks{};
   static_assert(limits::locks <= 8);
   Since<13, std::uint32_t> faults{};  // a bit for each that the device reports now
+  Since<13, std::optional<std::uint64_t>> energy_at_start_j{};  // the meter's, when it started
 
   [[nodiscard]] bool has_taken_lock(LockId id) const {
     for (unsigned index = 0; index < locks.held.size(); ++index) {
@@ -207,8 +208,9 @@ struct Heartbeat {
   std::optional<Configuration> wanted;  // which it is ready to adopt
   LawFingerprints laws;                 // left out while it has a state
   std::optional<PartsWanted> fetch;
-  RecentGenerations generations{};  // for a peer that has missed them
-  KeyUse last_key_use;              // likewise
+  RecentGenerations generations{};    // for a peer that has missed them
+  KeyUse last_key_use;                // likewise
+  Since<13, bool> is_run_disputed{};  // by a gateway; see core/unit/run_checks.hpp
 };
 
 // For the leader: a request that seems not to have reached it.
@@ -336,6 +338,13 @@ struct Recollection {
   HistoryPoint witnessed;  // the last that it saw on two disks
 };
 
+// Answers a report that `asks_for_check`; see core/unit/run_checks.hpp.
+struct RunCheck {
+  static constexpr Format new_in = 13;
+  RunId run{};
+  bool has_lost_latch = false;  // it lacks one that the gateway has seen
+};
+
 // `wanted.since` names the configuration that its sender saw. So like a DrainOrder it does nothing
 // if it is late, repeated or overtaken by another.
 struct Reconfiguration {
@@ -383,7 +392,8 @@ struct Report {  // NOLINT(clang-analyzer-optin.performance.Padding): its order 
   KeyUse isolated_use;
   Ancestry ancestry;  // as in a SealedState
   Since<13, StopId> relatched{};
-  Since<13, StopId> released{};  // the last latched stop that an operator has lifted
+  Since<13, StopId> released{};      // the last latched stop that an operator has lifted
+  Since<13, bool> asks_for_check{};  // of the sample's run, which has yet to obey a command
   // What samples have brought since the last report. If that does not fit, a second report follows.
   Bounded<BlackBoxEntry, limits::report_period_cycles> recorded;
 };
@@ -415,6 +425,6 @@ using Message =
                  CheckpointPart, ForwardedRequest, MemberReport, DiskReport, BaseOffer, Request,
                  ForceColdStart, Answer, Report, DrainOrder, SavedStop, Reconfiguration,
                  MissingReplicas, ExportAllowance, Testimony, SavedSeal, Leap, SignalValues,
-                 SignalReport, SpareReport, Recollection>;
+                 SignalReport, SpareReport, Recollection, RunCheck>;
 
 }  // namespace tidal

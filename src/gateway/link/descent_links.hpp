@@ -29,11 +29,11 @@ class DescentLinks {
   // Like descends_from and descends_directly_from, but it also reaches past the ancestry.
   [[nodiscard]] bool has_passed(const SealedState& state, HistoryPoint point,
                                 Descent descent = Descent::any) const;
-
- private:
+  // By the links alone.
   [[nodiscard]] bool leads_to(HistoryPoint point, std::vector<HistoryPoint> from,
                               Descent descent) const;
 
+ private:
   std::multimap<GenerationId, DescentLink> by_later_;
 };
 

@@ -335,6 +335,12 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
                        Recollection::new_in))
     outbox_.push_back({replica, recollection_of(turbine)});
   if (!is_deciding(report)) return;
+  const std::optional<RunCheck> check = witness_.check_run(turbine, report);
+  for (ReplicaIndex index = 0; check && index < replicas_per_unit; ++index) {
+    const NodeId each = NodeId::replica(turbine, index);
+    if (endpoint_.speaks({each, endpoint_.assignment(turbine).hosts[index]}, RunCheck::new_in))
+      outbox_.push_back({each, *check});
+  }
   witness_.reserve_cycles(turbine, report.decided, view_.cycle_length());
   if (report.is_seal_saved) witness_.on_saved(replica, state);
   const std::optional<Reconfiguration> raise = lost_raise(turbine, report, now);

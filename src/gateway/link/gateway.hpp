@@ -167,7 +167,7 @@ class Gateway {
   struct UnsentMessage {
     NodeId to;
     std::variant<Request, TimeOnly, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
-                 Testimony, Recollection>
+                 Testimony, Recollection, RunCheck>
         message;
     LocalTime until = LocalTime::max();  // it is dropped if it has not left by then
   };

@@ -40,6 +40,7 @@ void WatchedLatch::observe(const Report& report, const ReportStanding& standing)
     restarts_ = report.restarts;
     relatched_ = report.relatched.value;
     released_ = report.released.value;
+    ended_ = standing.ended;
   }
   if (is_late) return;
 
@@ -84,6 +85,7 @@ void WatchedLatch::note_sighting(const Report& report, const ReportStanding& sta
   if (is_other_stop && cause_ != StopCause::none && is_unproven && !standing.is_deciding) return;
   if (!is_unproven || cause_ == StopCause::none) cause_ = shown_.cause;
   if (is_other_stop) heard_ = {};
+  named_in_sight_ = {report.relatched.value, report.released.value};
   note_.since = shown_.since;
   note_.run = report.sample.feedback.run;
   if (is_other_stop || (standing.is_deciding && !standing.is_same_history)) {
@@ -123,8 +125,9 @@ bool WatchedLatch::has_counted_a_restart() const {
 }
 
 bool WatchedLatch::may_be_lost(bool is_same_history) const {
-  const bool is_settled = has_counted_a_restart() || released_ == stop_id_of(note_.since) ||
-                          relatched_ == stop_id_of(note_.since);
+  const StopId stop = stop_id_of(note_.since);
+  const bool is_settled =
+      has_counted_a_restart() || released_ == stop || relatched_ == stop || ended_ == stop;
   return is_absent() && (!is_same_history || (note_.is_run_unsaved && !is_settled));
 }
 

@@ -4,7 +4,7 @@
 //
 //  - the run of the turbine that showed it shows it no more, or
 //  - the unit has counted a restart since it was first seen, or
-//  - the unit has lifted that very stop, or has had it latched again, or
+//  - the unit has lifted that very stop, or has had it latched again (ended_stops.hpp), or
 //  - the unit had saved that run, and so has refused every proof that lacks the latch.
 //
 // The last three count only while the unit is on the history in which the latch was seen. An
@@ -12,6 +12,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "core/wire/frames.hpp"
 
@@ -34,6 +35,7 @@ struct ReportStanding {
   bool is_deciding = false;
   bool is_behind = false;        // the unit has lost orders
   bool is_same_history = false;  // the unit has come from `seen_at` by itself
+  StopId ended{};                // the noted stop, if a gateway has seen the unit end it
 };
 
 class WatchedLatch {
@@ -52,6 +54,10 @@ class WatchedLatch {
 
   [[nodiscard]] bool is_absent() const { return cause_ != StopCause::none && !shown_.is_set(); }
   [[nodiscard]] bool may_be_lost(bool is_same_history) const;
+  // False if the unit still names the stops that it did while the latch was in sight.
+  [[nodiscard]] bool may_have_missed_an_end() const {
+    return named_in_sight_ != std::pair{relatched_, released_};
+  }
   // False until a restarted turbine has checked its proof, and for a sample that came late.
   [[nodiscard]] bool is_sample_conclusive() const { return is_conclusive_; }
 
@@ -74,8 +80,9 @@ class WatchedLatch {
   bool is_conclusive_ = false;
   bool has_missed_nothing_ = false;
 
-  std::optional<std::uint32_t> restarts_;  // as last decided
-  StopId relatched_{}, released_{};        // likewise
+  std::optional<std::uint32_t> restarts_;      // as last decided
+  StopId relatched_{}, released_{}, ended_{};  // likewise
+  std::optional<std::pair<StopId, StopId>> named_in_sight_;
   HistoryPoint saved_at_;
   RunId run_{};
   Cycle run_shown_in_;

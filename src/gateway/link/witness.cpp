@@ -388,6 +388,15 @@ std::vector<std::pair<TurbineId, DescentLink>> Witness::take_new_links() {
 
 // ---- Latched stops ----
 
+std::vector<std::pair<TurbineId, EndedStop>> Witness::take_new_ends() {
+  std::vector<std::pair<TurbineId, EndedStop>> added;
+  for (TurbineId turbine = 0; Unit & unit : units_) {
+    for (const EndedStop& end : unit.ended.take_new()) added.emplace_back(turbine, end);
+    ++turbine;
+  }
+  return added;
+}
+
 void Witness::update_latch(Unit& unit, const auto& update) {
   const std::pair before{unit.entry.latched, unit.latch.note()};
   update(unit.latch);
@@ -401,8 +410,11 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
   if (is_deciding) unit.reported_in = report.newest.generation_id;
   if (is_deciding && report.saved_stop.stop != StopId{})
     unit.stopped_in = report.newest.generation_id;
+  if (is_deciding) unit.ended.observe(report);
+  const StopId noted = stop_id_of(unit.latch.note().since);
+  const bool has_ended = unit.ended.contains(noted, unit.decided, unit.links);
   const ReportStanding standing{is_deciding, is_behind(unit.decided, unit),
-                                is_on_history_of_latch(unit)};
+                                is_on_history_of_latch(unit), has_ended ? noted : StopId{}};
   update_latch(unit, [&](WatchedLatch& latch) { latch.observe(report, standing); });
   unit.has_objected |= objects(turbine);
   if (is_deciding && has_turbine_saved_locks(report) && add_unsaved_locks(unit)) ++changes_;
@@ -446,6 +458,16 @@ GatewaySet Witness::awaited_for_a_cause(TurbineId turbine) const {
   if (is_loaded_) needed.erase(self_);
   return is_loaded_ && unit.latch.has_missed_nothing() ? GatewaySet{}
                                                        : unit.latch.unheard_of(needed);
+}
+
+// A hold that owes this gateway does not end without its testimony.
+std::optional<RunCheck> Witness::check_run(TurbineId turbine, const Report& report) const {
+  const Unit& unit = of(turbine);
+  if (!report.asks_for_check.value || !is_loaded_ || !unit.latch.is_sample_conclusive())
+    return std::nullopt;
+  const Seal& seal = unit.decided.seal;
+  const bool is_held_for_it = seal.is_held && seal.owes(self_) && !seal.vouched.contains(self_);
+  return RunCheck{report.sample.feedback.run, has_lost_latch(unit) && !is_held_for_it};
 }
 
 bool Witness::runs_without_its_latch(TurbineId turbine) const {

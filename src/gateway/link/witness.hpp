@@ -28,6 +28,7 @@
 #include "core/base/time.hpp"
 #include "core/wire/frames.hpp"
 #include "gateway/link/descent_links.hpp"
+#include "gateway/link/ended_stops.hpp"
 #include "gateway/link/watched_latch.hpp"
 
 namespace tidal::gateway {
@@ -118,6 +119,9 @@ class Witness {
   // What the units' last cold starts have added to the links. Every gateway should be given them.
   std::vector<std::pair<TurbineId, DescentLink>> take_new_links();
   void add_link(TurbineId turbine, const DescentLink& link) { at(turbine).links.add(link); }
+  // Likewise for the stops that have ended.
+  std::vector<std::pair<TurbineId, EndedStop>> take_new_ends();
+  void add_end(TurbineId turbine, const EndedStop& end) { at(turbine).ended.add(end); }
 
   // ---- For the link ----
 
@@ -157,6 +161,9 @@ class Witness {
   // Those that may know of an earlier cause of an `unproven` stop, and have yet to say so.
   [[nodiscard]] GatewaySet awaited_for_a_cause(TurbineId turbine) const;
 
+  // The answer to the deciding replica's report that `on_sample` has just had, if that asks for one
+  // and this gateway can tell.
+  [[nodiscard]] std::optional<RunCheck> check_run(TurbineId turbine, const Report& report) const;
   // The turbine has lost a latch, and its unit takes no objection. A request must restore it.
   [[nodiscard]] bool runs_without_its_latch(TurbineId turbine) const;
   // Before format 13 no request can, and a saved stop stands in for the latch.
@@ -210,6 +217,7 @@ class Witness {
     std::array<SealedState, replicas_per_unit> disks;
     std::optional<Order> order;
     WatchedLatch latch;
+    EndedStops ended;
     Lineage of_entry, of_present;
     DescentLinks links;
     GenerationId linked{};           // the last whose ancestry was noted

@@ -12,13 +12,15 @@ using Json = nlohmann::json;
 constexpr Duration period = 20ms;
 constexpr Duration question_pause = 100ms;
 constexpr Duration stop_pause = 500ms;
+constexpr Duration longest_wait = 2 * peer_timeout;
 
 }  // namespace
 
-LostLatches::LostLatches(Gateway& gateway, const EventLoop& loop, AuditLog& trail,
+LostLatches::LostLatches(Gateway& gateway, const EventLoop& loop, Ledger& ledger, AuditLog& trail,
                          Dispatcher& dispatcher, PeerTransport transport)
     : gateway_(gateway),
       loop_(loop),
+      ledger_(ledger),
       trail_(trail),
       dispatcher_(dispatcher),
       transport_(std::move(transport)) {}
@@ -30,13 +32,25 @@ void LostLatches::advance() {
     return !times.contains(key) || times.at(key) <= now;
   };
   for (const TurbineId turbine : gateway_.view().numbers().in_service()) {
-    if (witness_.runs_without_its_latch(turbine) && is_due(next_stop_, turbine)) {
+    if (!witness_.runs_without_its_latch(turbine)) {
+      if (!witness_.latch(turbine).is_absent()) missed_since_.erase(turbine);
+    } else if (is_due(next_stop_, turbine) && has_heard_the_others(turbine)) {
       switch_off(turbine);
     }
   }
   for (GatewayIndex other = 0; transport_ && other < witness_.gateways(); ++other) {
     if (other != witness_.self() && is_due(next_question_, other)) ask(other);
   }
+}
+
+// It does not wait long for a gateway that is away. Meanwhile a turbine that has just restarted
+// obeys nothing (core/unit/run_checks.hpp).
+bool LostLatches::has_heard_the_others(TurbineId turbine) {
+  if (!witness_.latch(turbine).may_have_missed_an_end()) return true;
+  const auto [since, is_new] = missed_since_.try_emplace(turbine, loop_.now());
+  if (is_new) ledger_.start_anti_entropy();
+  return ledger_.status().caught_up_at() >= since->second ||
+         loop_.now() >= since->second + longest_wait;
 }
 
 void LostLatches::ask(GatewayIndex other) {

@@ -6,12 +6,14 @@
 // question, is awaited unless a restart leaves it out by name.
 //
 // If nothing has taken its place, the turbine would run, so it is switched off, and its unit makes
-// it latch again.
+// it latch again. But first the gateway catches up with its ledger, in which another may have noted
+// that the stop has ended (gateway/link/ended_stops.hpp).
 #pragma once
 
 #include <map>
 
 #include "gateway/orders/routes.hpp"
+#include "gateway/store/ledger.hpp"
 
 namespace tidal::gateway {
 
@@ -19,8 +21,8 @@ class LostLatches {
  public:
   static constexpr std::string_view prefix = "latches ";  // of its messages
 
-  LostLatches(Gateway& gateway, const EventLoop& loop, AuditLog& trail, Dispatcher& dispatcher,
-              PeerTransport transport);
+  LostLatches(Gateway& gateway, const EventLoop& loop, Ledger& ledger, AuditLog& trail,
+              Dispatcher& dispatcher, PeerTransport transport);
 
   void advance();
 
@@ -30,11 +32,13 @@ class LostLatches {
  private:
   void ask(GatewayIndex other);
   void take_reply(GatewayIndex other, const std::string& reply);
+  bool has_heard_the_others(TurbineId turbine);
   void switch_off(TurbineId turbine);
 
   Gateway& gateway_;
   Witness& witness_ = gateway_.witness();
   const EventLoop& loop_;
+  Ledger& ledger_;
   AuditLog& trail_;
   Dispatcher& dispatcher_;
   PeerTransport transport_;
@@ -42,6 +46,7 @@ class LostLatches {
   // When each may be tried again. That is never, while an attempt is under way.
   std::map<GatewayIndex, LocalTime> next_question_;
   std::map<TurbineId, LocalTime> next_stop_;
+  std::map<TurbineId, LocalTime> missed_since_;  // of the latches that seem lost
 };
 
 }  // namespace tidal::gateway

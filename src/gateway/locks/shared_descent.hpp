@@ -1,5 +1,6 @@
-// Keeps the witness's links of descent (gateway/link/descent_links.hpp) in the ledger. So a gateway
-// that returns with an old disk learns them from the others.
+// Keeps the witness's links of descent (gateway/link/descent_links.hpp) in the ledger, and the
+// stops that have ended (gateway/link/ended_stops.hpp). So a gateway that was away, or returns with
+// an old disk, learns them from the others.
 #pragma once
 
 #include "gateway/link/witness.hpp"

@@ -163,14 +163,18 @@ TrueTime can_be_admitted(const UnitRun& run, const FaultsByStart& faults,
   return has_plant_restarted ? admitted : ended;
 }
 
-// Whether two replicas were killed so soon after a run's first decision that the turbine cannot yet
-// have heard that the run is saved. It has then obeyed nothing, and so latches no stop.
+// Whether two replicas were killed after a run's first decision, while the turbine still waited to
+// hear that the run is saved. It has then obeyed nothing, and so latches no stop.
 bool dies_before_saving(const UnitRun& run, const FaultsByStart& faults, TrueTime decided) {
-  constexpr std::int64_t cycles_to_tell = 3;  // for a save, a heartbeat and a note
+  TrueTime waited_until = decided + recovery_allowance;
+  for (const auto& command : run.evidence.commands) {
+    if (command.at >= decided && is_timely_majority(command))
+      waited_until = std::min(waited_until, command.at);
+  }
   std::array<bool, turbine_node_index + 1> killed{};
   for (const Recorded<Fault>& fault : faults) {
-    killed.at(fault.index) |= fault.kind == FaultKind::kill && fault.at > decided &&
-                              fault.at <= decided + cycles_to_tell * run.info.timing.cycle;
+    killed.at(fault.index) |=
+        fault.kind == FaultKind::kill && fault.at > decided && fault.at <= waited_until;
   }
   return std::count(killed.begin(), killed.begin() + replicas_per_unit, true) >= 2;
 }
