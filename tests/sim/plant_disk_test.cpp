@@ -55,7 +55,7 @@ TEST(ARestartedPlant, MayLoseItsReplicasBeforeItHasObeyedThem) {
 TEST(ARestartedPlant, MayLoseItsReplicasWhileTheyWaitToSaveItsRun) {
   const sim::Run run = play(R"({at_s = 1.5, do = "kill", target = "gateway:all", for_ms = 2000},
       {at_s = 2, do = "kill", target = "plant", for_ms = 100},
-      {at_s = 2.35, do = "kill", target = "host:all", disk = "empty", for_ms = 30})",
+      {at_s = 3.2, do = "kill", target = "host:all", disk = "empty", for_ms = 30})",
                             {.duration_s = 9, .setpoints_per_s = 0});
   const auto is_unsaved = [&](const Recorded<CommandRecord>& command) {
     return command.verdict == Verdict::unsaved_run && command.at > *run.report.run.judged_from;
