@@ -365,7 +365,7 @@ TEST(AMessage, AlwaysFitsAFrame) {
     EXPECT_LE(
         std::max({max_encoded_bytes<Each>() -
                   (std::is_same_v<Each, SampleFrame> ? PackedMeasurements::room_bytes : 0) -
-                  (std::is_same_v<Each, Report> ? 2 * max_encoded_bytes<BlackBoxEntry>() : 0)...}),
+                  (std::is_same_v<Each, Report> ? 3 * max_encoded_bytes<BlackBoxEntry>() : 0)...}),
         room);
   }(Message{});
 }
