@@ -21,6 +21,7 @@ Mark mark_after(LogScript script, bool is_held) {
 TEST(AMark, RisesWithAMoveALawOrARunOfTheTurbineButNotDuringAHold) {
   const LogScript move = [](ScriptedLog& log) {
     log.step(Note{.reconfiguration = Configuration{.assignment = {.hosts = {0, 7, 0}}}});
+    for (int left = 10; left > 0; --left) log.step();  // its replicas have only just come
     log.step(Note{.move_step = MoveStep::decide});
   };
   const LogScript switch_law = [](ScriptedLog& log) {
