@@ -552,7 +552,10 @@ TEST_F(ALatch, IsSettledForAGatewayThatWasAwayForTwoThatWereLatchedAgain) {
     if (run == 2) show({leak.since + 1'000, leak.cause}, 0);
     serve(1s);
   }
+  cut(0, 1);  // so it hears the unit first
   start(1, /*waits=*/false);
+  serve(700ms);
+  heal();
   serve(5s);
   EXPECT_TRUE(unit().newest.setpoints.run);
 }

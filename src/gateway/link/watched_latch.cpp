@@ -40,7 +40,6 @@ void WatchedLatch::observe(const Report& report, const ReportStanding& standing)
     restarts_ = report.restarts;
     relatched_ = report.relatched.value;
     released_ = report.released.value;
-    ended_ = standing.ended;
   }
   if (is_late) return;
 

@@ -35,7 +35,6 @@ struct ReportStanding {
   bool is_deciding = false;
   bool is_behind = false;        // the unit has lost orders
   bool is_same_history = false;  // the unit has come from `seen_at` by itself
-  StopId ended{};                // the noted stop, if a gateway has seen the unit end it
 };
 
 class WatchedLatch {
@@ -44,6 +43,8 @@ class WatchedLatch {
   void observe(const Report& report, const ReportStanding& standing);
   // Another gateway's `cause()`, while it saw the stop that began in this cycle.
   void hear(GatewayIndex gateway, Cycle since, StopCause cause);
+  // Whether a gateway has seen the noted stop end, in the unit's present history.
+  void set_ended(bool has_ended) { ended_ = has_ended ? stop_id_of(note_.since) : StopId{}; }
   void note_silence() { has_missed_nothing_ = false; }
   void forget();
 
@@ -80,8 +81,9 @@ class WatchedLatch {
   bool is_conclusive_ = false;
   bool has_missed_nothing_ = false;
 
-  std::optional<std::uint32_t> restarts_;      // as last decided
-  StopId relatched_{}, released_{}, ended_{};  // likewise
+  std::optional<std::uint32_t> restarts_;  // as last decided
+  StopId relatched_{}, released_{};        // likewise
+  StopId ended_{};
   std::optional<std::pair<StopId, StopId>> named_in_sight_;
   HistoryPoint saved_at_;
   RunId run_{};

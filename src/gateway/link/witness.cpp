@@ -397,6 +397,16 @@ std::vector<std::pair<TurbineId, EndedStop>> Witness::take_new_ends() {
   return added;
 }
 
+void Witness::add_end(TurbineId turbine, const EndedStop& end) {
+  at(turbine).ended.add(end);
+  look_for_an_end(at(turbine));
+}
+
+void Witness::look_for_an_end(Unit& unit) {
+  const StopId noted = stop_id_of(unit.latch.note().since);
+  unit.latch.set_ended(unit.ended.contains(noted, unit.decided, unit.links));
+}
+
 void Witness::update_latch(Unit& unit, const auto& update) {
   const std::pair before{unit.entry.latched, unit.latch.note()};
   update(unit.latch);
@@ -411,10 +421,9 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
   if (is_deciding && report.saved_stop.stop != StopId{})
     unit.stopped_in = report.newest.generation_id;
   if (is_deciding) unit.ended.observe(report);
-  const StopId noted = stop_id_of(unit.latch.note().since);
-  const bool has_ended = unit.ended.contains(noted, unit.decided, unit.links);
+  look_for_an_end(unit);
   const ReportStanding standing{is_deciding, is_behind(unit.decided, unit),
-                                is_on_history_of_latch(unit), has_ended ? noted : StopId{}};
+                                is_on_history_of_latch(unit)};
   update_latch(unit, [&](WatchedLatch& latch) { latch.observe(report, standing); });
   unit.has_objected |= objects(turbine);
   if (is_deciding && has_turbine_saved_locks(report) && add_unsaved_locks(unit)) ++changes_;

@@ -121,7 +121,7 @@ class Witness {
   void add_link(TurbineId turbine, const DescentLink& link) { at(turbine).links.add(link); }
   // Likewise for the stops that have ended.
   std::vector<std::pair<TurbineId, EndedStop>> take_new_ends();
-  void add_end(TurbineId turbine, const EndedStop& end) { at(turbine).ended.add(end); }
+  void add_end(TurbineId turbine, const EndedStop& end);
 
   // ---- For the link ----
 
@@ -238,6 +238,7 @@ class Witness {
   [[nodiscard]] bool has_lost_latch(const Unit& unit) const;
   [[nodiscard]] bool has_only_gone_back(const Unit& unit) const;
   [[nodiscard]] bool is_ready_to_confirm(TurbineId turbine, Keep keep) const;
+  static void look_for_an_end(Unit& unit);
   void update_latch(Unit& unit, const auto& update);
   [[nodiscard]] bool is_behind(const SealedState& state, const Unit& unit) const;
   [[nodiscard]] bool has_forgotten_its_objection(const Unit& unit) const;
