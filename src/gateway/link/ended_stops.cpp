@@ -10,7 +10,7 @@ void EndedStops::observe(const Report& report) {
   if (!report.is_seal_saved) return;
   for (const StopId stop : {report.released.value, report.relatched.value}) {
     if (stop == StopId{} || stop == stop_id_of(Cycle{}) || known_.contains(stop)) continue;
-    observed_.try_emplace(stop, report.newest.generation_id, report.seal.top);
+    observed_.try_emplace(stop, HistoryPoint{report.newest.generation_id, report.seal.top});
   }
 }
 
