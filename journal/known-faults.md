@@ -30,14 +30,14 @@ These states come from reading the checker.
 | Outside the simulator, a law that was wrongly called crashed, slow or diverged | Remains: it cannot be replayed. The audits fail on any such fault |
 | A law switch or move that nobody ordered, a law that a cold start forgot, a format that went back, a spare that came while many hosts looked dead | Remains: engineers' orders are not recorded. Only directed tests and `reconfiguration_test.py` hold these |
 | A reissued stop that applied under two ids | Closed for a stop with an id or key, whose later ids follow from its own. Remains for a plain stop, whose later ids are random and on no record |
-| Runs that were judged in part | They still exit 0, but no such promise is called `held`. P4 was, until [SIM-13](bugs/sim-13.md) |
+| Runs that were judged in part | Closed: they exit with 3 ([LISTED-63](bugs/listed-63.md)), and no such promise is called `held`. P4 was, until [SIM-13](bugs/sim-13.md) |
 | A stall that Tidal itself caused | Remains, in drills. The simulated twins excuse none |
 | Wrong clocks while a second node is lost; 250 µs of slack for a command | The first is narrowed (SIM-6). The slack remains |
 | A lock that the turbine and the unit's disks have all lost | Remains: simulated gateways keep no locks, and no record shows a gateway's copy. The checker demands only that the blades stay feathered until the locks are confirmed |
 | A conflict that only a later cold start or change explained | Closed: [NEW-60](bugs/new-60.md) |
 | A stop that the plant lost before its unit had a copy | Remains: only directed tests hold it, which is how [NEW-61](bugs/new-61.md) was missed |
 | A clock that is far out while one host is dead and another drifts at all | Remains: P5 is then called held, though it was judged in part |
-| A unit that never decides again, once two of its disks were destroyed at any two times | Remains, by reading |
+| A unit that never decides again, once two of its disks were destroyed at any two times | Closed: [LISTED-63](bugs/listed-63.md) |
 | A drill's own file of faults, cut short | Remains, if what was lost explained nothing |
 | A deputy's epoch; an added turbine's first command, however late | Remain |
 

@@ -279,7 +279,9 @@ def judge(rehearsal, record, window):
         stalled_stops = [
             outage
             for outage in control.outages(turbine)
-            if outage.stop and control.stalled(turbine, outage.undecided, outage.last)
+            for span in [(outage.undecided, outage.last)]
+            if outage.stop
+            and (control.stalled(turbine, *span) or control.was_withheld(turbine, *span))
         ]
         return verdict.breaches(turbine, checks), gaps, [len(window) - served], stalled_stops
 
@@ -375,8 +377,7 @@ def main():
     require(figures["missed"] == sum(gap["missed"] for gap in gaps), "samples until the end")
     require(flags.busy_machine or not figures["missed_during_own_hosts_work"], "no missed cycle")
     if stops := figures["latched_stops"]:
-        is_starved = figures["steal_percent"] >= verdict.HEAVY_STEAL_PERCENT
-        by_machine = is_starved or stops <= figures["stops_during_stalls"]
+        by_machine = stops <= figures["stops_during_stalls"]
         require(flags.busy_machine and by_machine, "no stopped turbine")
         print(f"NOT JUDGED: the machine withheld CPU, and turbines made {stops} stops.")
         sys.exit(NOT_JUDGED)

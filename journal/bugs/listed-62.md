@@ -8,8 +8,23 @@
 
 **Cause:** Each excuse was widened in src/lab/check or tests/system/judge for one false alarm.
 
-**Fix:** In part. A stop may lose its limits only in a hold of that time or after a delay, and in a hold only a higher limit. The excuses above remain. To try: narrow each to its cause, with a forged record that must fail.
+**Fix:** In part. These are narrowed to their causes:
 
-**Test:** `tests/open_bugs/record/a_step_that_was_only_computed_counts_as_a_vote.py` shows one. The fixed part has `ALimitBesideAStop` in `tests/system/judge_test.py`.
+- A stop may lose its limits only in a hold of that time or after a delay, and in a hold only a higher limit.
+- The audits' judge counts only the follower whose vote the turbine paired with the leader's. `tidal export` names it in `seconders.csv`. That does not depend on timing, so no stall can upset it.
+- `tidal check` lets a stop get a new name only if a restart of the old name was in force, in P4 and in P6.
+- While it kills leaders, `real_turbine_test.py` allows a stop only if it saw the machine stall for a cycle in all. Its other steps still restart such stops.
 
-**Cost:** none
+These remain:
+
+| Excuse | Why it is not narrowed |
+|---|---|
+| A sensor's stop within 3 s of a fault | The monitor's alarms outlast their causes, and the records have neither their levels nor the input that a fault hit |
+| An early spare after any cut | A fault's record does not name the far end |
+| P6 until a fault's last signal | A drill records no time for each process |
+| Blades two cycles late, with declared signals | A reading that is 20 ms old shows no more |
+| A vouch before a disk swap, and any answer to a question about two laws | Not tried |
+
+**Test:** `TheChecker.DISABLED_ObjectsToASensorsStopLongAfterAFaultThatStoppedNothing` shows the first. The fixed part has `ARenamedStop.*`, `ALimitBesideAStop` in `tests/system/judge_test.py`, and the forgeries `only_a_bystander_computed_it` and `nobody_seconded`, which each audit also applies to its own record.
+
+**Cost:** `tidal export` writes one more file, with a short row for each command.

@@ -116,10 +116,10 @@ bool is_possible(const RunInfo& info) {
 }
 
 constexpr std::array files_of_a_run = {
-    "records",          "report.json",   "report.html",      "commands.csv",
-    "hashes.csv",       "setpoints.csv", "events.csv",       "faults.csv",
-    "plant_faults.csv", "gaps.csv",      "late_samples.csv", "clocks.csv",
-    "moves.csv",        "restarts.csv",  "unconfirmed.csv",  "signals.csv"};
+    "records",          "report.json",  "report.html", "commands.csv",     "hashes.csv",
+    "setpoints.csv",    "events.csv",   "faults.csv",  "plant_faults.csv", "gaps.csv",
+    "late_samples.csv", "clocks.csv",   "moves.csv",   "restarts.csv",     "unconfirmed.csv",
+    "signals.csv",      "seconders.csv"};
 
 // A run of any release may be replaced, so nothing but its kind is taken from its run.json.
 void keep_only_kind(nlohmann::json& old, const nlohmann::json& /*defaults*/) {

@@ -169,5 +169,12 @@ TEST_F(LateNodes, FailADrillsTestOnAStarvedMachineOnlyForSafetyOrOtherTurbines) 
   EXPECT_NONFATAL_FAILURE(starvation.expect_pass(report(), "it failed"), "it failed");
 }
 
+// LISTED-58. The turbine that fell short is another than the one whose core was withheld.
+TEST_F(LateNodes, DISABLED_FailADrillsDemandOnATurbineThatHeavyStealMissed) {
+  info.steal_percent = 13;
+  miss(3, 1, 4ms);
+  EXPECT_NONFATAL_FAILURE(Starvation{}.expect_service(report(), false, "it ran", {1}), "it ran");
+}
+
 }  // namespace
 }  // namespace tidal::lab

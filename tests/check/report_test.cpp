@@ -323,6 +323,20 @@ TEST_F(RunFolder, IsExportedWithEachGapAndWhetherThePlantWasLate) {
   EXPECT_THAT(lines("late_samples.csv"), ElementsAre("turbine,from_cycle,to_cycle", "0,118,118"));
 }
 
+TEST_F(RunFolder, IsExportedWithTheFollowerWhoseVoteMadeEachPair) {
+  entries.clear();
+  voting[1] = false;
+  serve();
+  deputise();
+  {
+    RecordWriter writer{folder.path(), "script-sequel"};
+    for (const Entry& entry : entries) writer.append(entry);
+  }
+  export_csv(folder.path());
+  EXPECT_THAT(lines("seconders.csv"), Contains("0,100,1"));
+  EXPECT_EQ(lines("seconders.csv").back(), "0,115,2");
+}
+
 TEST_F(RunFolder, IsExportedWithTheReplicaThatAnEventIsAbout) {
   entries.clear();
   add(0, 0ms, Event{Cycle{115}, EventKind::drained, 2});

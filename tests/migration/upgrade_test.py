@@ -210,7 +210,9 @@ def test_records(tidal, scratch, release):
             assert facts.table_facts(run / name, old["columns"]) == old, (kind, name)
         # Format 2's own check also lacked evidence of the turbine that was latched throughout.
         lacking = [f"turbine {LATCHED}: it was never commanded"] * ((release, kind) == (2, "up"))
-        assert subprocess.run([tidal, "check", run]).returncode == len(lacking)
+        in_part = kind == "up" or release < 12
+        status = 1 if lacking else 3 if in_part else 0
+        assert subprocess.run([tidal, "check", run]).returncode == status
         report = json.loads((run / "report.json").read_text())
         assert report["missing_evidence"] == lacking and report["violations"] == [], report
         judged = [name for name, tally in report["promises"].items() if tally["checked"] > 0]

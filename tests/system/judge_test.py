@@ -9,8 +9,9 @@ from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
 
-from judge import forgeries, gateways, history, maintenance, probes, promises, setpoints, verdict
-from judge.history import Answer, Command, Event, Fault, Hash, Reading, Request, Turbine
+from judge import control, forgeries, gateways, history, maintenance, probes, promises
+from judge import setpoints, verdict
+from judge.history import Answer, Command, Event, Fault, Gap, Hash, Reading, Request, Turbine
 
 LAST_CYCLE = 600
 START, LIMIT_W = 20, 300_000  # of revision 1
@@ -32,6 +33,7 @@ def sound_turbine():
             turbine.commands.append(command._replace(kind="safe_stop"))
         elif not STOP < cycle < RESTART:
             turbine.commands.append(command)
+            turbine.seconders[cycle] = 1
             replicas = range(2 if KILLED <= cycle < ADMITTED else 3)
             turbine.hashes += [
                 Hash(cycle, replica, f"hash {cycle}", revision) for replica in replicas
@@ -286,15 +288,40 @@ class StartsAndStops(unittest.TestCase):
 
 
 class Starvation(unittest.TestCase):
-    def test_is_blamed_only_for_service_and_only_in_a_starved_run(self):
-        gap, two_commands = ("service", "a gap"), ("one_command", "two commands")
-        starved, quiet = {"steal_percent": 30}, {"steal_percent": 1}
-        self.assertTrue(verdict.failed_by_starvation([gap], starved))
-        self.assertFalse(verdict.failed_by_starvation([gap, two_commands], starved))
-        self.assertFalse(verdict.failed_by_starvation([("service", "never commanded")], starved))
-        self.assertFalse(verdict.failed_by_starvation([gap], quiet))
-        self.assertFalse(verdict.failed_by_starvation([gap], {}))
-        self.assertFalse(verdict.failed_by_starvation([], starved))
+    """Cycles 100 to 104 are missed, from 1.00 s on. The unit is on core 0, and another on core 1."""
+
+    def is_excused(self, percent=30, check=control.service, **seen):
+        turbine = sound_turbine()
+        turbine.commands = [row for row in turbine.commands if not 100 <= row.cycle <= 104]
+        turbine.gaps, turbine.planned = [Gap(100, 104, 1.0, 1.05, 0)], [("work", 0, 200)]
+        cores = [[["turbine", number, 0, 0], [[0, 6, [number]]]] for number in (0, 1)]
+        record = {"cores": cores, "steal_percent": percent}
+        for kind in "stalls", "steals":
+            record[kind] = {"0": [], "1": []} | seen.get(kind, {})
+        history.add_stalls(turbine, record)
+        self.findings = verdict.breaches(turbine, [check])
+        self.assertEqual(len(self.findings), 1)
+        return verdict.failed_by_starvation(self.findings)
+
+    def test_is_blamed_only_soon_after_time_was_withheld_from_the_units_own_cores(self):
+        for check in control.service, maintenance.planned_work_costs_no_cycle:
+            is_excused = partial(self.is_excused, check=check)
+            self.assertTrue(is_excused(steals={"0": [[0.6, 0.7]]}))
+            self.assertTrue(is_excused(stalls={"0": [[0.6, 0.7]]}))
+            self.assertFalse(is_excused())
+            self.assertFalse(is_excused(steals={"1": [[0.6, 1.1]]}))
+            self.assertFalse(is_excused(steals={"0": [[0.3, 0.4], [1.1, 1.2]]}))
+            self.assertFalse(is_excused(percent=4, steals={"0": [[0.6, 0.7]]}))
+
+    def test_is_not_blamed_for_a_gap_that_outlasts_it_by_three_cycles(self):
+        self.assertFalse(self.is_excused(steals={"0": [[0.4, 0.515]]}))
+        self.assertTrue(self.is_excused(steals={"0": [[0.4, 0.525]]}))
+
+    def test_is_blamed_only_for_service(self):
+        self.assertTrue(self.is_excused(steals={"0": [[0.6, 0.7]]}))
+        for other in ("one_command", "two commands"), ("service", "never commanded"):
+            self.assertFalse(verdict.failed_by_starvation([*self.findings, other]))
+        self.assertFalse(verdict.failed_by_starvation([]))
 
 
 if __name__ == "__main__":

@@ -160,8 +160,7 @@ def judge(tidal, folder, record):
     findings = [("while running", text) for text in record["findings"]]
     findings += verdict.breaches(record, checks)
     for boot in sorted(folder.glob("boot-*")):
-        if not verdict.succeeds(tidal, "check", boot):
-            findings.append(("tidal check", f"fails {boot}"))
+        findings += verdict.checker_objects(tidal, boot)
     for name, count in locks.figures(record).items():
         print(f"{count:>10} {name}")
     verdict.print_findings(findings)

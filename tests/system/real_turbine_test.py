@@ -15,6 +15,7 @@ from typing import Any, Callable, Sequence
 from harness.launcher import (
     PLANT, ROOT, Site, eventually, paused, send_signal, wait_until, wait_until_dead,
 )
+from harness.stalls import StallDetector
 
 # The cycle is long and the sensors' rules are patient, because a test machine may stall. The ebb is
 # too weak to overspeed even an unloaded rotor, and the blades are quick, so that a start is short.
@@ -60,6 +61,7 @@ class RealSite(Site):
             subnets=("127.198", "127.199"),
         )
         self.devices = [Device() for _ in range(turbines)]
+        self.stall_stops: list[tuple[int, dict[str, Any]]] = []
         old = text = (self.site / "array.toml").read_text()
         keys = {"cycle_us": cycle_us, "ride_through_ms": 1000, "pitch_rate_deg_s": PITCH_RATE_DEG_S}
         for key, value in keys.items():
@@ -102,13 +104,15 @@ class RealSite(Site):
     ) -> None:
         """Until the device has had ten more demands, the turbine generates in a later cycle, and
         `until` holds. A stop that a stall of this machine can cause is restarted, and no other but
-        `restarting`."""
+        `restarting`. The former are noted in `stall_stops`."""
         device, beats, first = self.devices[turbine], set(), self.status(turbine).get("cycle", 0)
 
         def is_served() -> bool:
             status = self.status(turbine)
             if (status.get("stop") or {}).get("cause") in (restarting, *STALLS):
                 self.ask("restart", "--turbine", turbine)
+                if status["stop"]["cause"] in STALLS:
+                    self.stall_stops.append((turbine, status["stop"]))
             if not device.register(IS_ALONE):
                 beats.add(device.register(HEARTBEAT))
             is_whole = status.get("condition") == "commanded" and status["whole_replicas"] == 3
@@ -141,7 +145,11 @@ def both_generate_on_ordinary_data(site: RealSite) -> None:
 
 
 def leaders_die_while_a_device_is_slow_and_fails(site: RealSite) -> None:
+    """It takes a stall of many cycles to latch a stop here, and the detector sees at least one."""
     device = site.devices[0]
+    detector = StallDetector(follows_nodes=False)
+    site.wait_for_service(0)
+    site.stall_stops.clear()
     device.ask("delay 12")
     for _ in range(2):
         device.ask("next drop well well well cut well well well 4 well well well 6")
@@ -150,6 +158,8 @@ def leaders_die_while_a_device_is_slow_and_fails(site: RealSite) -> None:
         wait_until_dead(pids)
         site.wait_for("every failure", lambda: device.ask("pending") == "0")
         site.wait_for_service(0)
+    stalled_s = sum(end - begin for begin, end in detector.long_stalls())
+    assert not site.stall_stops or stalled_s >= CYCLE_US / 1e6, (site.stall_stops, stalled_s)
 
 
 def new_keys_need_no_restart(site: RealSite) -> None:

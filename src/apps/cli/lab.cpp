@@ -37,11 +37,12 @@ void add_verdict_flags(CLI::App& command, bool& json, const std::string& example
   command.add_flag("--json", json, "Print report.json, with any other `failures`");
   command.footer("Example: " + example +
                  "\n\nWrites report.json and report.html. Exits with 0 if every promise held, 1 if "
-                 "not, 2 on bad input, and 77 if the machine stalled too much to tell.");
+                 "not, 2 on bad input, 3 if none broke but some could not be judged in full, and "
+                 "77 if the machine stalled too much to tell.");
 }
 
-// Writes report.html, prints the verdict, and exits with 1 unless the run passed. `failures` are
-// those that break no promise, such as a missed limit of the scenario.
+// Writes report.html, prints the verdict, and exits with 0 only if every promise held. `failures`
+// are those that break no promise, such as a missed limit of the scenario.
 void give_verdict(const std::filesystem::path& run, const lab::RunReport& report,
                   const std::vector<std::string>& failures, bool json) {
   lab::write_page(run, report, shown_progress());
@@ -59,6 +60,8 @@ void give_verdict(const std::filesystem::path& run, const lab::RunReport& report
   if (report.is_too_starved_to_judge() && report.failed_by_starvation() && failures.empty())
     throw CLI::RuntimeError(not_judged);
   fail_unless(report.passed() && failures.empty());
+  constexpr int partly_judged = 3;
+  if (!report.held_in_full()) throw CLI::RuntimeError(partly_judged);
 }
 
 void add_horizon_flag(CLI::App& command, std::optional<int>& cycles) {

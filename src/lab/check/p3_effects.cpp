@@ -133,15 +133,26 @@ void check_restarts_release(const AnalyzedRun& run, const GenerationLog& generat
   }
 }
 
+// A disk is whole again once its replica has been reintegrated on it.
+bool has_lost_two_disks(const UnitEvidence& evidence) {
+  std::array<bool, turbine_node_index + 1> lost{};
+  for (const auto& fault : evidence.faults) {
+    if (!destroys(fault.disk)) continue;
+    lost.at(fault.index) |= std::ranges::none_of(evidence.decisions, [&](const auto& decision) {
+      return decision.reintegrated && is_same_writer(decision, fault) && fault.until &&
+             decision.at > *fault.until;
+    });
+  }
+  return std::count(lost.begin(), lost.begin() + replicas_per_unit, true) >= 2;
+}
+
 // A unit that has lost its setpoints never cold-starts, so no later generation shows the loss. It
-// may wait for an engineer only if two disks were destroyed.
+// may wait for an engineer only if two disks are lost together.
 void check_decides_again(const AnalyzedRun& run, Findings& findings) {
   if (run.generations.empty() || boost::icl::is_empty(run.window) || run.info.sync_off) return;
   const Cycle last = run.generations.back().last_cycle();
   TrueTime unhindered = run.timeline.start_of(last);
-  std::array<bool, turbine_node_index + 1> destroyed{};
-  for (const auto& fault : run.evidence.faults) destroyed.at(fault.index) |= destroys(fault.disk);
-  if (std::count(destroyed.begin(), destroyed.begin() + replicas_per_unit, true) >= 2) return;
+  if (has_lost_two_disks(run.evidence)) return;
   for (const auto& fault : run.faults) {
     const bool is_harmless =
         fault.light_loss || fault.kind == FaultKind::garbage || fault.kind == FaultKind::sensor;
@@ -150,8 +161,8 @@ void check_decides_again(const AnalyzedRun& run, Findings& findings) {
   const TrueTime end = *run.info.judged_until;
   if (unhindered >= end) return;
   findings.expect(end - unhindered <= cold_start_allowance + recovery_allowance, p3, last + 1,
-                  "decided nothing more, though no two disks were destroyed and its last fault was "
-                  "over for {:.1f} s",
+                  "decided nothing more, though no two disks were lost together and its last fault "
+                  "was over for {:.1f} s",
                   in_s(end - unhindered));
 }
 

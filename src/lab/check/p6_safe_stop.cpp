@@ -148,15 +148,18 @@ class CyclesWithout {
 
 // Only a trip takes the place of a stop that is in force. But a restarted turbine may have found an
 // old stop on its disk, which has been released since, and then latches as unproven. And the first
-// pair after an outage may give the same stop a new name.
-bool is_still_stopped(const SampleRecord& last, const SampleRecord& next, bool is_new_plant,
-                      const CycleSet& paired) {
+// pair after an outage gives the same stop a new name, if it brings a restart of the old one.
+bool is_still_stopped(const AnalyzedRun& run, const SampleRecord& last, const SampleRecord& next,
+                      bool is_new_plant, const CycleSet& paired) {
   if (next.latched_stop == last.latched_stop) return next.stop_cause == last.stop_cause;
   if (next.latched_stop < last.cycle) return false;
   const bool ends_outage =
       holds(paired, last.cycle) &&
       !intersects(paired, through(last.cycle - limits::late_watchdog_cycles, last.cycle - 1));
-  if (ends_outage && next.stop_cause == last.stop_cause) return true;
+  if (ends_outage && next.stop_cause == last.stop_cause &&
+      may_be_restarted(run, run.generations, last.latched_stop, last.cycle)) {
+    return true;
+  }
   if (next.stop_cause == StopCause::unproven) return is_new_plant;
   return is_trip(next.stop_cause) && !is_trip(last.stop_cause);
 }
@@ -196,7 +199,7 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
       of_commands.end();
       if (!holds(relayed, last.cycle)) of_majority.extend(last, findings);
     } else if (last.latched_stop != Cycle{}) {
-      findings.expect(is_still_stopped(last, next, is_new_plant, paired), p6, next.cycle,
+      findings.expect(is_still_stopped(run, last, next, is_new_plant, paired), p6, next.cycle,
                       "the stop of cycle {} came loose", last.latched_stop.value);
     } else if (running) {
       of_commands.extend(last, findings);

@@ -231,6 +231,11 @@ bool RunReport::passed() const {
          std::ranges::all_of(promises, [](const CheckCount& tally) { return tally.broken == 0; });
 }
 
+bool RunReport::held_in_full() const {
+  return std::ranges::all_of(
+      all_promises, [&](PromiseId promise) { return verdict_on(*this, promise) == "held"; });
+}
+
 bool RunReport::is_too_starved_to_judge() const {
   const bool needs_excuse = delays.broken > 0 || figures.machine_stall_gaps > 0;
   return needs_excuse && 2 * delays.unjudged_cycles > delays.cycles;

@@ -148,6 +148,9 @@ struct RunReport {
   }
   [[nodiscard]] bool passed() const;
 
+  // The verdict on every promise is "held". A run may pass without that.
+  [[nodiscard]] bool held_in_full() const;
+
   // Service fell short, and the machine left under half of all cycles to judge. That is no pass.
   [[nodiscard]] bool is_too_starved_to_judge() const;
 

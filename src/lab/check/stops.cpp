@@ -103,8 +103,9 @@ class StopTracker {
     // A stop that only gets a new name had latched already; see `is_still_stopped`.
     if (is_new && in_force_ && !is_recoverable() && !latch.recoverable &&
         latch.cause == current().latch.cause) {
+      const Cycle old_name = current().latch.since;
       begin(cycle, latch, end(cycle));
-      current().renames = holds(paired_, cycle);
+      current().renames = holds(paired_, cycle) && may_be_restarted(run_, books_, old_name, cycle);
       return;
     }
     if (is_new) {
@@ -240,6 +241,11 @@ class StopTracker {
 };
 
 }  // namespace
+
+bool may_be_restarted(const UnitRun& run, std::span<const GenerationLog> generations, Cycle stop,
+                      Cycle cycle) {
+  return !run.is_on_record(cycle) || is_restarted(generations, stop, cycle);
+}
 
 std::vector<StopEpisode> follow_stops(const UnitRun& run,
                                       std::span<const GenerationLog> generations,

@@ -15,7 +15,7 @@ struct StopEpisode {
   CycleRange cycles;        // in which it was in force
   bool inherited = false;   // the plant started with it, or the records begin with it
   bool takes_over = false;  // it replaced a stop that was still in force
-  bool renames = false;     // a pair gave that latched stop this name
+  bool renames = false;     // a pair with a restart of that latched stop gave it this name
 
   std::optional<Cycle> latched;   // from then on it needed a person
   std::optional<Cycle> released;  // by a person or not
@@ -25,6 +25,10 @@ struct StopEpisode {
   bool latched_late = false;     // it was called recoverable when it was too old, or a trip
   bool held_needlessly = false;  // it latched or stayed, though ride-through allowed better
 };
+
+// Whether the step of `cycle` had a restart of the stop that began in `stop`, or is not on record.
+bool may_be_restarted(const UnitRun& run, std::span<const GenerationLog> generations, Cycle stop,
+                      Cycle cycle);
 
 // All stops on record, oldest first.
 std::vector<StopEpisode> follow_stops(const UnitRun& run,

@@ -54,6 +54,7 @@ class CsvExporter {
       : commands_(run / "commands.csv",
                   "turbine,cycle,arrival_cycle,epoch,replica,kind,accepted,reason,pitch_deg,brake,"
                   "revision"),
+        seconders_(run / "seconders.csv", "turbine,cycle,replica"),
         hashes_(run / "hashes.csv", "turbine,cycle,replica,hash,revision"),
         unconfirmed_(run / "unconfirmed.csv", "turbine,cycle,replica,hash,revision"),
         setpoints_(run / "setpoints.csv",
@@ -97,8 +98,8 @@ class CsvExporter {
     }
     for (const auto& [step, revision] : unconfirmed_steps_) add_hash(unconfirmed_, step, revision);
     for (CsvFile* table :
-         {&commands_, &hashes_, &unconfirmed_, &setpoints_, &events_, &faults_, &plant_faults_,
-          &gaps_, &late_samples_, &clocks_, &moves_, &restarts_, &signals_}) {
+         {&commands_, &seconders_, &hashes_, &unconfirmed_, &setpoints_, &events_, &faults_,
+          &plant_faults_, &gaps_, &late_samples_, &clocks_, &moves_, &restarts_, &signals_}) {
       table->finish();
     }
   }
@@ -148,7 +149,9 @@ class CsvExporter {
                   is_obeyed_deputy(command) ? "deputy" : name_of(command.verdict),
                   command.actuation.pitch_mdeg / 1e3, digit(command.actuation.brake),
                   command.revision.value);
-    if (accepted && command.kind == CommandKind::control) commanded_[node.unit].add(command.cycle);
+    if (!accepted || command.kind != CommandKind::control) return;
+    commanded_[node.unit].add(command.cycle);
+    if (command.relayer) seconders_.add(node.unit, command.cycle.value, *command.relayer);
   }
 
   static void add_hash(CsvFile& table, const ComputedStep& step, Revision revision) {
@@ -229,6 +232,7 @@ class CsvExporter {
   std::vector<CycleRange> sampled_;  // by turbine, without the cycle that the end cut short
   TrueTime end_;
   CsvFile commands_;
+  CsvFile seconders_;
   CsvFile hashes_;
   CsvFile unconfirmed_;
   CsvFile setpoints_;

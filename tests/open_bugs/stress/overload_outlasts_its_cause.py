@@ -27,7 +27,7 @@ def missed_early_and_late(scenario, folder, turbines):
     file.write_text(scenario)
     words = [TIDAL, "drill", file, "--out", out, "--turbines", str(turbines)]
     done = subprocess.run(words, capture_output=True, text=True)
-    if done.returncode not in (0, 1):
+    if done.returncode not in (0, 1, 3):
         raise NotSetUp(f"`tidal drill` exits with {done.returncode}: {done.stderr}")
     if subprocess.run([TIDAL, "export", out], capture_output=True).returncode:
         return None

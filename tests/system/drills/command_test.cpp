@@ -25,11 +25,13 @@ class DrillCommand : public testing::Test {
   }
 
   // Even a drill that fails only by starvation must exit with 1, or with 77 if it is not judged.
+  // One that passes exits with 3 if a stall has excused all of its few cycles.
   void expect_pass(int status) {
     const auto report = nlohmann::json::parse(std::ifstream{out_ / "report.json"});
     const bool is_starved = report.at("failed_by_starvation");
     const int if_starved = report.at("too_starved_to_judge") ? 77 : 1;
-    EXPECT_EQ(status, is_starved ? if_starved : 0) << report.at("violations");
+    const int if_passed = report.at("verdict").at("promises") == "every promise held" ? 0 : 3;
+    EXPECT_EQ(status, is_starved ? if_starved : if_passed) << report.at("violations");
     is_starved_ |= is_starved;
   }
 

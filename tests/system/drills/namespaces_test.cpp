@@ -170,7 +170,9 @@ TEST_F(Namespaces, PromisesHoldWhileNftablesCutsOneHostAfterAnother) {
   write_run_info(out_, info_);
 
   judge();
-  run_tidal({"check", out_}, report_.passed() ? 0 : 1);
+  const int if_passed = report_.held_in_full() ? 0 : 3;
+  const int if_failed = report_.is_too_starved_to_judge() ? 77 : 1;
+  run_tidal({"check", out_}, report_.passed() ? if_passed : if_failed);
   EXPECT_GT(report_.figures.setpoints_saved, 0U);
   expect_recovery();
   EXPECT_GE(events_of(EventKind::absent), turbines);

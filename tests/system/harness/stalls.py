@@ -37,6 +37,7 @@ SLEEP_S = 0.001
 STALL_S = 0.002
 LONG_STALL_S = 0.005
 PLACEMENT_PERIOD_S = 0.01
+STEAL_PERIOD_S = 0.1
 SETTLING_S = 1  # for a new process to take its title, start its threads and raise their priority
 PROCESSOR = 36  # the index in stat_fields of the core that a thread last ran on
 PROBE_PERIOD_S = 0.003
@@ -73,6 +74,7 @@ class StallDetector:
         self._ended, self._parent = multiprocessing.RawValue("b", 0), os.getpid()
         self._sleepers = {core: self._fork(stalls_on, core) for core in os.sched_getaffinity(0)}
         self._tracker = self._fork(track_placements if follows_nodes else lambda *_: [], self._parent)
+        self._steal_reader = self._fork(steals_on, list(self._sleepers))
         self._began, self._stolen = time.monotonic(), stolen_s_by_core()
 
     def _fork(self, job, argument):
@@ -87,17 +89,18 @@ class StallDetector:
         return near_end
 
     def finish(self):
-        """`stalls` has each core's as [begin, end]. `cores` has each node, followed by its host if
-        it is a replica, with its placements as [first seen, last seen, cores]. `steal_percent` is
-        the mean of the cores that nodes were pinned to, or else of all."""
+        """`stalls` has each core's as [begin, end], and `steals` the spans in which its steal time
+        rose. `cores` has each node, followed by its host if it is a replica, with its placements
+        as [first seen, last seen, cores]. `steal_percent` is the mean of the cores that nodes were
+        pinned to, or else of all."""
         self._ended.value = 1
         stalls = {str(core): pipe.recv() for core, pipe in self._sleepers.items()}
-        placed = self._tracker.recv()
+        placed, steals = self._tracker.recv(), self._steal_reader.recv()
         pinned = {cores[0] for _, stays in placed for *_, cores in stays if len(cores) == 1}
         cores, stolen = pinned or self._sleepers.keys(), stolen_s_by_core()
         mean_s = sum(stolen[core] - self._stolen[core] for core in cores) / len(cores)
         percent = 100 * mean_s / (time.monotonic() - self._began)
-        return {"stalls": stalls, "cores": placed, "steal_percent": percent}
+        return {"stalls": stalls, "steals": steals, "cores": placed, "steal_percent": percent}
 
     def long_stalls(self):
         """Finishes, and gives those of LONG_STALL_S on any core."""
@@ -109,6 +112,18 @@ def stolen_s_by_core():
     with open("/proc/stat") as totals:
         rows = [line.split() for line in totals if line.startswith("cpu")][1:]
     return {int(row[0][3:]): int(row[8]) / os.sysconf("SC_CLK_TCK") for row in rows}
+
+
+def steals_on(cores, has_ended):
+    steals = {str(core): [] for core in cores}
+    since, before = time.monotonic(), stolen_s_by_core()
+    while not has_ended():
+        time.sleep(STEAL_PERIOD_S)
+        began, stolen = time.monotonic(), stolen_s_by_core()
+        for core in (core for core in cores if stolen[core] > before[core]):
+            steals[str(core)].append([since, time.monotonic()])
+        since, before = began, stolen
+    return steals
 
 
 def stalls_on(core, has_ended):

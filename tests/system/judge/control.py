@@ -18,6 +18,7 @@ RESUME_CYCLES = 10  # from the end of a pause to the release of its stop
 BUDGET_CYCLES, REFILL_CYCLES, REVERSAL_CYCLES = 1000, 6000, 20
 # These faults also kill the writer of the records, and with it up to this many cycles of records.
 RECORD_LOSING_FAULTS, UNWRITTEN_CYCLES = ("power cut", "replace a dead host", "lose a host"), 100
+IN_WITHHELD_CYCLES = ", in cycles that the machine withheld"  # ends a finding that it may explain
 
 # `undecided` is the first cycle after the last decision. It precedes `first` if deputies served.
 Outage = namedtuple("Outage", "first last stop undecided")
@@ -108,6 +109,20 @@ def blame(turbine, outage):
     return "tidal" if three_in_a_row(owed) or (owed and outage.stop) else "machine"
 
 
+def was_withheld(turbine, first, last):
+    """Whether any of these cycles is one whose service nobody can judge; see `add_stalls`."""
+    return bool(turbine.withheld.touching(first, last + 1))
+
+
+def is_starved(turbine, outage):
+    """Whether an outage is within P4 once its withheld cycles are left out too."""
+    cycles = range(outage.undecided if outage.stop else outage.first, outage.last + 1)
+    owed = [n for n in cycles if not plant_lost(turbine, n)]
+    owed = [n for n in owed if not is_down(turbine, n, stalled(turbine, n, n))]
+    left = [n for n in owed if not was_withheld(turbine, n, n)]
+    return len(left) < len(owed) and not three_in_a_row(left)
+
+
 def unserved(turbine):
     """The cycles without a command, and all cycles, from the turbine's first command on."""
     commanded = [row.cycle for row in accepted(turbine, "control")]
@@ -158,8 +173,9 @@ def may_be_unwritten(turbine, cycle):
 
 
 def majority_behind_each(turbine):
-    """P1: the leader and another member computed the same state for each command that is not a
-    deputy's. A voter learns that it was obeyed only from the next sample, which it may never get."""
+    """P1: the leader, and the member whose vote the turbine counted, computed the same state for
+    each command that is not a deputy's. Any other may only have been catching up. A voter learns
+    that it was obeyed only from the next sample, which it may never get."""
     joining = list(intervals(turbine, {"started"}, {"admitted"}))
     votes = [row for row in turbine.unconfirmed
              if not any(replica == row.replica and first < row.cycle < last for replica, first, last in joining)]
@@ -167,9 +183,11 @@ def majority_behind_each(turbine):
     for row in turbine.hashes + votes:
         states[row.cycle][row.hash].add(row.replica)
     for row in accepted(turbine, "control"):
-        if row.reason != "deputy" and not any(voters > {row.replica} for voters in states[row.cycle].values()):
+        pair = {row.replica, turbine.seconders.get(row.cycle)}
+        is_backed = len(pair) == 2 and any(pair <= voters for voters in states[row.cycle].values())
+        if row.reason != "deputy" and not is_backed:
             if not may_be_unwritten(turbine, row.cycle):
-                yield f"cycle {row.cycle}: no follower had the leader's state for the command that was obeyed"
+                yield f"cycle {row.cycle}: the command that was obeyed had no two voters with one state"
 
 
 def deputies(turbine):
@@ -196,7 +214,8 @@ def service(turbine):
     for outage in outages(turbine):
         if blame(turbine, outage) == "tidal":
             lost = lost_replicas(turbine, outage.first, outage.last)
-            yield f"{outage}, with replicas {sorted(lost)} lost and no stall to explain it all"
+            text = f"{outage}, with replicas {sorted(lost)} lost and no stall to explain it all"
+            yield text + IN_WITHHELD_CYCLES * is_starved(turbine, outage)
 
 
 def intervals(turbine, openers, closers):

@@ -106,6 +106,17 @@ def votes_differ(turbine, row):
     turbine.unconfirmed += [turbine.hashes[0]._replace(cycle=row.cycle, replica=n, hash=str(n)) for n in range(3)]
 
 
+def only_a_bystander_computed_it(turbine, row):
+    """The third replica has the state, as it would after catching up. The seconder has not."""
+    undecide(turbine, row, 1)
+    others = {0, 1, 2} - {turbine.seconders[row.cycle]}
+    turbine.unconfirmed += [turbine.hashes[0]._replace(cycle=row.cycle, replica=n) for n in others]
+
+
+def nobody_seconded(turbine, row):
+    turbine.seconders = {n: it for n, it in turbine.seconders.items() if n != row.cycle}
+
+
 def alone_while_a_host_is_lost(turbine, row, episode="lose a host"):
     undecide(turbine, row, 1)
     times = row.cycle - 50, None, None, row.cycle + 50, row.cycle + 50
@@ -206,6 +217,8 @@ TURBINES = [
     (control.agreement, other_hash),
     (control.majority_behind_each, lambda turbine, row: undecide(turbine, row, 1)),
     (control.majority_behind_each, votes_differ),
+    (control.majority_behind_each, only_a_bystander_computed_it),
+    (control.majority_behind_each, nobody_seconded),
     (control.majority_behind_each, alone_while_a_host_is_lost),
     (
         control.majority_behind_each,

@@ -22,6 +22,8 @@ LOST_LIMIT = 200  # cycles after its fault for which a replica may count as lost
 LONGEST_LIFETIME_CYCLES = 50  # of a request that names no expiry, past its answer
 SHORTEST_LIFETIME_CYCLES = 25  # of such a request, past its sending
 HOLD_SEEN_CYCLES = 100  # within which some reading shows a hold
+HEAVY_STEAL_PERCENT = 5  # a quiet virtual machine shows up to 2
+UNSEEN_SPELL_S = 0.5  # steal is counted in ticks, so the record shows only a part of a spell
 STATUS_PATHS = ("/status", "/turbines", "/parameters", "stream", "modbus")
 INVALID = 0x8000  # in a Modbus register
 CONDITIONS = ["stale", "silent", "no_majority", "stopped", "waiting", "commanded"]
@@ -57,6 +59,7 @@ class Turbine:
     commands: list = field(default_factory=list)
     hashes: list = field(default_factory=list)
     unconfirmed: list = field(default_factory=list)  # hashes that were computed, and no more
+    seconders: dict = field(default_factory=dict)  # by cycle, whose vote matched the leader's
     events: list = field(default_factory=list)
     requests: list = field(default_factory=list)
     readings: list = field(default_factory=list)
@@ -66,6 +69,7 @@ class Turbine:
     plant_sleeps: list = field(default_factory=list)  # while the test kept the plant paused
     plant_kills: list = field(default_factory=list)
     stalls: Spans = Spans()
+    withheld: Spans = Spans()  # as stalls, but they excuse nothing; see `add_stalls`
     late: Spans = Spans()  # runs of cycles whose sample was late or absent
     gaps: list = field(default_factory=list)
     planned: list = field(default_factory=list)  # (name, begin, end) of each piece of planned work
@@ -87,6 +91,8 @@ def add_exports(turbines, folder, horizon):
         numbers, kind, accepted = map(int, row[1:5]), sys.intern(row[5]), row[6] == "1"
         command = Command(*numbers, kind, accepted, sys.intern(row[7]), float(row[8]), int(row[10]))
         turbines[int(row[0])].commands.append(command)
+    for number, cycle, replica in csv_rows(folder / "seconders.csv", turbines):
+        turbines[int(number)].seconders[int(cycle)] = int(replica)
     for table in "hashes", "unconfirmed":
         for number, cycle, replica, digest, revision in csv_rows(folder / f"{table}.csv", turbines):
             row = Hash(int(cycle), int(replica), digest, int(revision))
@@ -334,7 +340,11 @@ def add_faults(turbine, clock, record):
 
 
 def add_stalls(turbine, record):
-    stalls, gap_ends = [], sorted(
+    """Under heavy steal, cores also slow down in ways that no record shows. So a cycle is
+    *withheld* if it comes soon after a stall or steal time on a core of the turbine's own nodes."""
+    is_heavy = record.get("steal_percent", 0) >= HEAVY_STEAL_PERCENT
+    stalls, withheld = [], []
+    gap_ends = sorted(
         at for gap in turbine.gaps for at in [(gap.from_s, gap.first), (gap.until_s, gap.last + 1)]
     )
     for node, placements in record.get("cores", []):
@@ -342,7 +352,10 @@ def add_stalls(turbine, record):
             who = "plant" if node[0] == "plant" else node[2]
             for begin, end in stalls_of(placements, record["stalls"]):
                 stalls.append(Stall(*place_stall(gap_ends, begin, end), who, node[-1]))
-    turbine.stalls = Spans(stalls)
+            for seen in ("stalls", "steals") if is_heavy else ():
+                for begin, end in stalls_of(placements, record[seen]):
+                    withheld.append(place_stall(gap_ends, begin - CYCLE_S, end + UNSEEN_SPELL_S))
+    turbine.stalls, turbine.withheld = Spans(stalls), Spans(withheld)
 
 
 def add_moves(turbine, boots):

@@ -29,7 +29,8 @@ def planned_work_costs_no_cycle(turbine):
             span = outage.first, outage.last
             out = control.lost_replicas(turbine, *span) | replicas_in(joining, *span)
             if control.stalled(turbine, *span) <= out:
-                yield f"{outage}, during: {name}"
+                is_starved = control.was_withheld(turbine, *span)
+                yield f"{outage}, during: {name}" + control.IN_WITHHELD_CYCLES * is_starved
 
 
 def restarts(turbine):

@@ -28,9 +28,7 @@ PROMISED_GAP = 2
 SHORTEST_LEAP_US = 60_000_000
 RECORDS_LOST_BY_A_KILL_S = 1  # at most
 
-# The checks that a late node can fail, and the steal time from which a run is heavily starved.
-OF_SERVICE = {"service", "planned_work_costs_no_cycle"}
-HEAVY_STEAL_PERCENT = 5
+PARTLY_JUDGED = 3  # the exit status of `tidal check` if it could judge only some promises in full
 STARVED = 77  # the exit status of an expected failure, which ctest shows as skipped
 
 EVERY_TURBINE = forgeries.checks_of(forgeries.TURBINES)
@@ -58,6 +56,12 @@ def in_parallel(jobs):
 
 def succeeds(*command):
     return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def checker_objects(tidal, boot):
+    """The records of a site or of `tidal up` have no faults, so at best they are partly judged."""
+    status = subprocess.run([tidal, "check", boot], capture_output=True).returncode
+    return [] if status == PARTLY_JUDGED else [("tidal check", f"exits with {status} for {boot}")]
 
 
 def for_each_turbine(record, boots, job):
@@ -98,11 +102,9 @@ def print_findings(findings):
         print(f"FINDING {check} ({len(texts)})", *texts[:SHOWN_PER_CHECK], sep="\n    ")
 
 
-def failed_by_starvation(findings, record):
-    """The open bug NOISE-3: there are findings, but only of service, in a heavily starved run."""
-    is_starved = record.get("steal_percent", 0) >= HEAVY_STEAL_PERCENT
-    delays = [check in OF_SERVICE and "never commanded" not in text for check, text in findings]
-    return is_starved and bool(findings) and all(delays)
+def failed_by_starvation(findings):
+    """The open bug NOISE-3: there are findings, but only of service in withheld cycles."""
+    return bool(findings) and all(text.endswith(control.IN_WITHHELD_CYCLES) for _, text in findings)
 
 
 def judge_audit(tidal, folder, record, turbine_checks, record_checks, figures):
@@ -116,11 +118,8 @@ def judge_audit(tidal, folder, record, turbine_checks, record_checks, figures):
         checks = EVERY_TURBINE + turbine_checks(turbine.number)
         return breaches(turbine, checks), turbine_figures(turbine)
 
-    def ask_checker(boot):
-        return [] if succeeds(tidal, "check", boot) else [("tidal check", f"fails {boot}")]
-
     jobs = [(for_each_turbine, record, boots, judge_turbine), (breaches, record, record_checks)]
-    by_turbine, *others = in_parallel(jobs + [(ask_checker, boot) for boot in boots])
+    by_turbine, *others = in_parallel(jobs + [(checker_objects, tidal, boot) for boot in boots])
     findings = [("while running", text) for text in record["findings"]] + sum(others, [])
     for found, counted in by_turbine:
         findings += found
@@ -135,7 +134,7 @@ def judge_audit(tidal, folder, record, turbine_checks, record_checks, figures):
     for text in record["skipped"]:
         print("SKIPPED", text)
     print_findings(findings)
-    if failed_by_starvation(findings, record):
+    if failed_by_starvation(findings):
         print(
             "EXPECTED FAILURE of the open bug NOISE-3, as the machine withheld CPU:",
             f"{record['steal_percent']:.1f}% of steal time. The evidence is in {folder}",

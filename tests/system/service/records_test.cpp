@@ -60,7 +60,7 @@ TEST_F(Records, StayCompactAndUnderTheirCapAndSayWhatItDropped) {
   });
   EXPECT_LT(bytes_on_record(run_), 80 * commands + max_encoded_bytes<LateWake>() * late_wakes)
       << "including the records of three replicas for each, and " << late_wakes << " late wakes";
-  EXPECT_THAT(run_tidal({"check", run_}, 0), ContainsRegex("a cap dropped the oldest [1-9]"));
+  EXPECT_THAT(run_tidal({"check", run_}, 3), ContainsRegex("a cap dropped the oldest [1-9]"));
   EXPECT_THAT(run_tidal({"export", run_}, 0), ContainsRegex("a cap dropped the oldest [1-9]"));
 }
 
