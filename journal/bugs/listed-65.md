@@ -1,4 +1,4 @@
-# LISTED-65: Tests skip without root, real time or ROSCO, and the trials are out of date
+# LISTED-65: CI runs few of the trials, and tests skip without root or real time
 
 **State:** open, tried
 
@@ -8,8 +8,10 @@
 
 **Cause:** A skip counts as success, and the trials are run by hand.
 
-**Fix:** In part. CI ends by listing all that it skipped. All 175 trials ran on 8b8857f3 with seed 971102, beside compilers: 174 held, one of them after a port to the manual's new steps for a second network. `right_disks_need_nobody` broke, as [HOLD-4](hold-4.md) describes. What remains: a skip for want of a tool does not fail CI, and CI runs only some of the trials. We have too few runs to say that the rest never fail by chance.
+**Fix:** In part. CI ends by listing all that it skipped, and fails if a test lacked a tool that CI installs. That includes ROSCO, wherever there is a micromamba to install it with. The cases of open bugs that need the last release now run in CI.
 
-**Test:** None yet. It is a gap in the tests, which only the missing tests would show.
+All 175 trials ran on 8b8857f3 with seed 971102, beside compilers: 174 held, one of them after a port to the manual's new steps for a second network. `right_disks_need_nobody` broke, as [HOLD-4](hold-4.md) describes. What remains: CI runs 23 of 181 trials. We have too few runs to say that the rest never fail by chance. A skip for want of root or real-time priority is only listed.
+
+**Test:** `tests/open_bugs/unit/ci_leaves_trials_out.py` counts the promises that have trials, but none in CI. `TheListOfSkips` in `tests/system/harness_test.py` guards the fixed part.
 
 **Cost:** none

@@ -280,7 +280,7 @@ class ConsoleUser:
 
 def use_the_console(client, skipped):
     if not shutil.which("chromium"):
-        skipped.append("console: no Chromium")
+        skipped.append("console: Chromium is not installed")
         return
     url = client.array.access["gateways"][0]
     with Browser() as browser:

@@ -3,6 +3,7 @@
 
 import runpy
 import subprocess
+import sys
 import tempfile
 import time
 import unittest
@@ -68,6 +69,23 @@ class TheListOfSkips(unittest.TestCase):
             sorted(listed.splitlines()[1:]),
             ["  step: part: SKIPPED a cut", "  step: whole: no root"],
         )
+
+    def status_after(self, reason, *programs):
+        with tempfile.TemporaryDirectory() as folder:
+            for program in programs:
+                Path(folder, program).touch(0o755)
+            Path(folder, "step.xml").write_text(
+                f"<s><testcase name='a'><system-out>SKIPPED {reason}</system-out></testcase></s>"
+            )
+            command = [sys.executable, ROOT / "scripts/list-skipped", "step.xml"]
+            return subprocess.run(command, cwd=folder, env={"PATH": folder}).returncode
+
+    def test_fails_only_for_want_of_a_tool_that_could_be_installed(self):
+        self.assertEqual(self.status_after("console: Chromium is not installed"), 1)
+        self.assertEqual(self.status_after("ROSCO is not installed", "micromamba"), 1)
+        self.assertEqual(self.status_after("ROSCO is not installed"), 0)
+        self.assertEqual(self.status_after("a cut: no right to use nftables", "nft"), 0)
+        self.assertEqual(self.status_after("the machine withheld CPU"), 0)
 
 
 if __name__ == "__main__":

@@ -277,15 +277,16 @@ def restore_and_test_access(array, backup, isolated, skipped):
     client = Client(array, 0)
     array.move_gateways(OFF_LOOPBACK * isolated)
     backup.lose_every_disk()
+    no_faketime = not access.FAKETIME and "libfaketime is not installed"
     for name, trial, lack in [
         ("restore", backup.restore(), None),
         ("secrets", access.only_its_own_secrets(array), None),
-        ("TLS", access.only_tls(array), not isolated and "network namespace"),
-        ("expiry", access.credentials_expire(array, client), not access.FAKETIME and "libfaketime"),
+        ("TLS", access.only_tls(array), not isolated and "no network namespace"),
+        ("expiry", access.credentials_expire(array, client), no_faketime),
         ("site token", access.a_new_site_token_ends_the_old(array, client), None),
     ]:
         if lack:
-            skipped.append(f"{name}: no {lack}")
+            skipped.append(f"{name}: {lack}")
         else:
             begin = time.monotonic()
             yield from (f"{name}: {finding}" for finding in trial)
