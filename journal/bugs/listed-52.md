@@ -10,6 +10,6 @@
 
 **Fix:** None that is shown to be its own. With those two, 14 such runs passed, and so did six that gave each of 32 units one of its faults 5 to 15 times. The test and its bound of 250 µs are unchanged.
 
-**Test:** None yet. Nothing that we tried makes it fail.
+**Test:** None yet. None can exist until it fails again: its output is lost, no cause is known, and 70 runs, 50 of them under injected stalls, did not fail. A case that is expected to fail would pass. `Faults.AReplicaWithABadClockOrStateStopsTakingPart` runs in CI, and keeps its records if it fails.
 
 **Cost:** none

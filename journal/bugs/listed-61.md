@@ -10,6 +10,6 @@
 
 **Fix:** In part. CI searches histories on the real `Witness`, with latches, laws, parameters and shares, in both formats. It has short audits with two networks and stations, with PLCs, and with a library. What remains: whole gateways meet no move, stage or upgrade in the simulator, and CI runs only some of the trials.
 
-**Test:** None yet. It is a gap in the tests, which only the missing tests would show. The fixed part is `RandomHistories.*`, `system.PromisesHoldOnTwoNetworksWithStations`, `system.PromisesHoldBehindPlcs` and `system.PromisesHoldUnderALibrary`.
+**Test:** `tests/open_bugs/unit/whole_gateways_are_not_simulated_through_maintenance.py` shows that the simulator refuses such a scenario. The trials are [LISTED-65](listed-65.md)'s case. The fixed part is `RandomHistories.*`, `system.PromisesHoldOnTwoNetworksWithStations`, `system.PromisesHoldBehindPlcs` and `system.PromisesHoldUnderALibrary`.
 
 **Cost:** About a minute of CI.

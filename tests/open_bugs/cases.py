@@ -1,5 +1,6 @@
 """Finds the open bugs' cases in journal/bugs, and knows how each kind is run and judged."""
 
+import os
 import re
 import sys
 from collections.abc import Callable
@@ -10,6 +11,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 WHOLE_MACHINE = "a whole machine of 32 cores"
+LAST_RELEASE = Path(os.environ.get("TIDAL_3BDDFC9D", ROOT / "build/last-release/build"))
+PARTLY_JUDGED = 3  # an exit status of `tidal sim`
 COMPILE_AND_RUN = (
     'cd console && node_modules/.bin/esbuild "test/open-bugs/$0.ts" --bundle --platform=node'
     " --format=esm --packages=external --outdir=build/open-bugs --log-level=warning"
@@ -62,7 +65,9 @@ def judge_scenario(status: int, output: str) -> tuple[Outcome, str]:
     broken = re.search(r"FAILED.*|some turbines had no command after \d+ s", output)
     if status and broken:
         return Outcome.SHOWS, " ".join(broken[0].split())
-    return (Outcome.NOT_SET_UP, last_line(output)) if status else (Outcome.DID_NOT_SHOW, "")
+    if status in (0, PARTLY_JUDGED):
+        return Outcome.DID_NOT_SHOW, ""
+    return Outcome.NOT_SET_UP, last_line(output)
 
 
 def judge_disabled_test(status: int, output: str) -> tuple[Outcome, str]:
@@ -111,8 +116,10 @@ def case_of(quoted: str) -> Case | None:
         return None
     if not file.exists():
         return missing(file.stem) if re.search("open[_-]bugs/", quoted) else None
-    stated = re.search(r"(?m)^(?:# |// )?Needs: (.+?)\.?$", file.read_text(errors="replace"))
+    stated = re.search(r"(?m)^(?:# |// )?Needs: (.+?)[.\"]*$", file.read_text(errors="replace"))
     needs = stated[1] if stated else ""
+    if re.fullmatch("the release 3bddfc9d,? in TIDAL_3BDDFC9D", needs) and LAST_RELEASE.exists():
+        needs = ""
     if re.fullmatch(r"tests/open_bugs/.+\.py", quoted):
         command = [sys.executable, "-B", quoted]
         return Case(file.stem, command, judge_script, needs, has_control=True)
