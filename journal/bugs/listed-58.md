@@ -8,7 +8,7 @@
 
 **Cause:** `tidal check`, tests/system/judge/verdict.py and the rehearsal of an upgrade judged the whole run by its steal time.
 
-**Fix:** In part. From 5% of steal, all three now leave out only the cycles within half a second after time was withheld from a core of their own unit ([stalls-and-shedding](../stalls-and-shedding.md)). The audits' detector reads each core's steal time every 100 ms for that. A gap or stop in any other cycle fails the audit.
+**Fix:** In part. From 5% of steal, all three now leave out only the cycles within half a second after time was withheld from a core of their own unit ([stalls-and-shedding](../stalls-and-shedding.md)). The audits' detector reads each core's steal time every 100 ms for that. A gap or stop in any other cycle fails the audit. We ran 12 audits of faults, maintenance and reconfiguration on three cores, of which stalls of 0.5 to 40 ms on average took 7 to 10%, evenly or in bursts. Ten had no finding. In the other two, all ten findings lay in such cycles.
 
 What remains: once any cycle is left out, a drill's test excuses each demand on the run as a whole, such as a count of moves. Those also depend on the gateways' and operators' cores, which a drill does not watch, so a narrower rule would accuse the machine's stalls. Steal of 2 to 5% can still fail a test by chance.
 

@@ -1,6 +1,6 @@
 # TALLY-2: A unit that leaps an hour alone has its stops misdated, and no recent events
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients' record, with old and empty disks.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `first_unused_cycle` in src/core/unit/base_search.cpp lets each unit decide alone whether to leap. `History::write` in src/gateway/monitoring/history.cpp dates every turbine's cycles with `Timeline::of`, which knows only the array's one cycle, and calls the result dated.
 
-**Fix:** None yet.
+**Fix:** A unit whose cycle is over 2 s from the array's has its stops and events dated by its own cycles, back to its last leap. An earlier one has no date, and stands where it was first seen. Such a unit's cold start no longer counts as the array's. That units stay apart is [LISTED-15](listed-15.md).
 
-**Test:** `tests/open_bugs/record/a_unit_that_leaps_alone_has_its_history_misdated.py`
+**Test:** `UnitsAnHourApart.*` and `TheHistory.DatesTheStopsOfAUnitThatIsApartOnlyBackToItsLeap`.
+
+**Cost:** A stop from before such a unit's leap has no date at a gateway that first hears of it afterwards. Dates that were recorded wrongly stay.

@@ -1,6 +1,6 @@
 # TALLY-3: With units an hour apart, the trail gives an audited order an unknown author
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients' record, with old and empty disks.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `audit_result_of` in src/gateway/orders/routes.cpp gives an entry the lowest start cycle of its turbines. `UnloggedStops::take_page` in src/gateway/store/unlogged_stops.cpp compares that with each unit's own stop, and takes the entry for too old, though its `stop_cycles` names that very stop. `UnloggedLimits::settles` compares cycles of different units too.
 
-**Fix:** None yet.
+**Fix:** The search compares a stop with the entry's cycle for that very turbine, from `stop_cycles`. Where an entry has no cycle of that unit's own, as for a limit of several turbines, it allows for the unit's lead over the one that is furthest behind.
 
-**Test:** `tests/open_bugs/record/a_stop_of_units_an_hour_apart_gets_an_unknown_author.py`
+**Test:** `AStoppedTurbine.ThatIsAnHourAheadOfTheOthersGetsAnEntryOnlyIfTheTrailLacksItsStop` and `ALimitedTurbine.ThatIsAnHourAheadOfTheOthersGetsNoEntryForALimitThatTheTrailHas`.
+
+**Cost:** At a unit that is ahead, an order of several turbines from within its lead can be taken for the author of an equal limit that has no entry.

@@ -1,6 +1,6 @@
 # TALLY-4: A gateway shows a lower revision than the conflict that it has just replayed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients' record, with delayed frames.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `Gateway::note_replayed` in src/gateway/link/gateway.cpp notes only the revisions of `saved` results, and not those under `current`.
 
-**Fix:** None yet.
+**Fix:** A replayed conflict's `current` counts as a revision that this gateway has shown. Until its unit reports that revision, the status has none.
 
-**Test:** `tests/open_bugs/record/a_replayed_conflict_is_ahead_of_the_status.py`
+**Test:** `IdempotencyKeys.ThatReplayAConflictLeaveNoLowerRevisionInTheStatus`.
+
+**Cost:** none

@@ -358,6 +358,21 @@ TEST_F(ALateGateway, GivesNoDateToAStopBetweenTwoBlackoutsThatItMissed) {
   }
 }
 
+TEST_F(TheHistory, DatesTheStopsOfAUnitThatIsApartOnlyBackToItsLeap) {
+  record(3s, 100);
+  const Cycle own = now.cycle + 360'000;
+  const Cycle before_leap = now.cycle - 100;
+  const std::int64_t stopped_ms = milliseconds_of(now.utc - 1s);
+  history->record(
+      {.clocks = now,
+       .readings = std::vector(42, no_readings),
+       .stops = {{40, {before_leap, StopCause::overspeed}}, {40, {own - 100, StopCause::unproven}}},
+       .units_apart = {{40, {own, own - 100}}}});
+  record(3s, 100);
+  EXPECT_EQ(history->stop(40, own - 100, now).at("utc_ms"), stopped_ms);
+  EXPECT_EQ(history->stop(40, before_leap, now).at("utc_ms"), nullptr);
+}
+
 TEST_F(TheHistory, GoesOnOnceAFullDiskHasRoom) {
   record(3s, 100);
   std::optional<FullDisk> full_disk{std::in_place};

@@ -98,6 +98,25 @@ TEST_F(IdempotencyKeys, ThatAreReplayedLeaveNoLowerRevisionInTheStatus) {
   EXPECT_EQ(shown(), 5);
 }
 
+// TALLY-4.
+TEST_F(IdempotencyKeys, ThatReplayAConflictLeaveNoLowerRevisionInTheStatus) {
+  const auto report_revision = [&](int gateway, Revision revision) {
+    machines[gateway].array.for_unit(
+        0, [=](auto& it) { it.report.newest.version.revision = revision; });
+    pass(200ms);
+  };
+  const auto shown = [&] { return call(1, "GET", "status").body["turbines"][0]["revision"]; };
+  report_revision(0, Revision{5});
+  report_revision(1, Revision{4});
+  const Pending refused = post(0, first);
+  answer(0, 0, Outcome::conflict);
+  ASSERT_EQ(await(refused).body["results"][0]["current"]["revision"], 5);
+  ASSERT_TRUE(eventually_answers(1, first, 409));
+  EXPECT_TRUE(shown().is_null());
+  report_revision(1, Revision{5});
+  EXPECT_EQ(shown(), 5);
+}
+
 TEST_F(IdempotencyKeys, KeepTheSettledPartOfAnAnswerWithAnUnknownOutcome) {
   const Json both{{"turbines", {0, 1}}, {"power_limit_w", 300'000}};
   const Pending half = post(0, both);

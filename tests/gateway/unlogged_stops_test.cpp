@@ -8,9 +8,20 @@ class AStoppedTurbine : public Site {
  protected:
   AStoppedTurbine() { pass(5s); }
 
+  Cycle cycle_at(TurbineId id) {
+    return machines[0].array.cycle() + machines[0].array.replica(id, 0).offset_cycles;
+  }
+
+  void leap_an_hour(TurbineId id) {
+    for (Machine& machine : machines) {
+      machine.array.for_unit(id, [](ScriptedArray::Replica& it) { it.offset_cycles += 360'000; });
+    }
+    pass(1s);
+  }
+
   // The unit decides a stop now, and reports it to both gateways.
   void stop_at_unit(TurbineId id) {
-    const auto stop = static_cast<StopId>(machines[0].array.cycle().value + 1);
+    const auto stop = static_cast<StopId>(cycle_at(id).value + 1);
     for (Machine& machine : machines) {
       machine.array.for_unit(id, [&](ScriptedArray::Replica& it) {
         it.report.newest.version.revision = it.report.newest.version.revision + 1;
@@ -32,7 +43,7 @@ class AStoppedTurbine : public Site {
     for (const TurbineId id : body["turbines"]) {
       stop_at_unit(id);
       for (ReplicaIndex index = 0; index < 2; ++index) {
-        array.answer({id, index}, Outcome::on_disk, Revision{5}, array.cycle() + 3);
+        array.answer({id, index}, Outcome::on_disk, Revision{5}, cycle_at(id) + 3);
       }
     }
     ASSERT_TRUE(until([&] { return answer->status == 200; }));
@@ -108,13 +119,24 @@ TEST_F(AStoppedTurbine, GetsNoEntryWhileTheGatewayThatHasItsStopIsAway) {
   EXPECT_THAT(found_at(0), testing::IsEmpty());
 }
 
+// TALLY-3.
+TEST_F(AStoppedTurbine, ThatIsAnHourAheadOfTheOthersGetsAnEntryOnlyIfTheTrailLacksItsStop) {
+  leap_an_hour(0);
+  order(0, "setpoints", {{"turbines", {0, 1}}, {"run", false}});
+  restart_gateways();
+  EXPECT_THAT(found_at(0), testing::IsEmpty());
+  stop_at_unit(0);
+  restart_gateways();
+  EXPECT_EQ(found_at(0), only_the_first);
+}
+
 class ALimitedTurbine : public AStoppedTurbine {
  protected:
   void set_at_unit(TurbineId id, const std::function<void(VersionedSetpoints&)>& change) {
     for (Machine& machine : machines) {
       machine.array.for_unit(id, [&](ScriptedArray::Replica& it) {
         it.report.newest.version.revision = it.report.newest.version.revision + 1;
-        it.report.newest.start = machines[0].array.cycle();
+        it.report.newest.start = cycle_at(id);
         change(it.report.newest);
       });
     }
@@ -135,6 +157,16 @@ TEST_F(ALimitedTurbine, GetsOneEntryIfTheTrailLacksItsLimitThoughItHadThatBefore
   ASSERT_EQ(found.size(), 1) << found;
   EXPECT_EQ(found[0]["turbines"], Json::array({0}));
   EXPECT_EQ(found[0]["after"]["power_limit_w"], 100'000);
+}
+
+// TALLY-3. The two orders overlap, and the one that was audited first was carried out last.
+TEST_F(ALimitedTurbine, ThatIsAnHourAheadOfTheOthersGetsNoEntryForALimitThatTheTrailHas) {
+  leap_an_hour(0);
+  order(0, "setpoints", {{"turbines", {0, 1}}, {"power_limit_w", 100'000}});
+  order(0, "setpoints", {{"turbines", {0}}, {"power_limit_w", 300'000}});
+  for (const TurbineId id : every_turbine(2)) limit_at_unit(id);
+  restart_gateways();
+  EXPECT_THAT(trail(1, "action=limit.found"), testing::IsEmpty());
 }
 
 TEST_F(ALimitedTurbine, GetsOneEntryIfTheTrailLacksItsExportOrder) {

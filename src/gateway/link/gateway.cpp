@@ -438,6 +438,8 @@ void Gateway::note_replayed(const Result& result) {
   for (const TurbineResult& one : result.turbines) {
     if (one.outcome == RequestOutcome::saved)
       view_.note_acknowledged(one.turbine, one.generation, one.revision);
+    if (const auto& current = one.current)
+      view_.note_acknowledged(one.turbine, current->generation_id, current->version.revision);
   }
 }
 

@@ -279,7 +279,11 @@ HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
   for (TurbineId id = 0; id < static_cast<TurbineId>(snapshot.turbines.size()); ++id) {
     const TurbineView& turbine = snapshot.turbines[id];
     batch_.readings.push_back(readings_of(turbine));
-    if (leader_of(turbine)) {
+    if (is_apart(turbine.cycle, snapshot.clocks)) {
+      const bool is_deciding = leader_of(turbine).has_value();
+      batch_.units_apart[id] = {turbine.cycle,
+                                is_deciding ? turbine.newest.version.generation : Cycle{}};
+    } else if (leader_of(turbine)) {
       batch_.last_cold_start = std::max(batch_.last_cold_start, turbine.newest.version.generation);
     }
     if (!turbine.is_measured() || turbine.sample.feedback.accepted_cycle == Cycle{}) continue;

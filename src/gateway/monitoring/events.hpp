@@ -78,6 +78,7 @@ struct HistoryBatch {
   Cycle last_cold_start;       // of any unit that is deciding
   bool is_cycle_heard = true;  // or else the cycle in `clocks` is only counted on
   std::vector<std::pair<TurbineId, SignalValues>> signals{};  // of the black box
+  std::map<TurbineId, UnitCount> units_apart{};
 };
 
 class EventExtractor {

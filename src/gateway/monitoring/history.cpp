@@ -95,8 +95,12 @@ void History::write(std::vector<HistoryBatch> batches) {
   Database& database = open(now).database;
   Timeline& timeline = open(now).timeline;
   timeline.revise_downtime(now);
-  const auto place_of = [&](Cycle cycle) -> HistoryPlace {
-    const std::optional<HistoryTime> at = timeline.of(cycle, now);
+  const auto place_of = [&](const HistoryBatch& batch, TurbineId turbine,
+                            Cycle cycle) -> HistoryPlace {
+    const auto apart = batch.units_apart.find(turbine);
+    const std::optional<HistoryTime> at = apart == batch.units_apart.end()
+                                              ? timeline.of(cycle, now)
+                                              : timeline.of(cycle, apart->second, batch.clocks);
     return {at.value_or(timeline.present(now)), at.has_value()};
   };
   ClockReadings heard = now;
@@ -107,10 +111,10 @@ void History::write(std::vector<HistoryBatch> batches) {
     for (HistoryBatch& batch : batches) {
       snapshots.push_back(std::move(batch.readings));
       for (const TurbineEvent& event : batch.events) {
-        record_event(database, event, place_of(event.cycle));
+        record_event(database, event, place_of(batch, event.turbine, event.cycle));
       }
       for (const auto& [turbine, latch] : batch.stops) {
-        record_stop(database, turbine, latch, catalog_, place_of(latch.since));
+        record_stop(database, turbine, latch, catalog_, place_of(batch, turbine, latch.since));
       }
       for (const auto& [turbine, entry] : batch.black_box) {
         record_black_box_entry(database, turbine, entry);

@@ -40,6 +40,10 @@ auto newest_anchor(Database& database) {
 
 }  // namespace
 
+bool is_apart(Cycle cycle, const ClockReadings& now) {
+  return cycle != Cycle{} && std::abs(cycle - now.cycle) > recent / now.cycle_length;
+}
+
 Timeline::Timeline(Database& database, const ClockReadings& now) : database_(database) {
   HistoryTime time = now.utc.time_since_epoch();
   for (const auto& [last, utc_ms] :
@@ -195,6 +199,16 @@ std::optional<HistoryTime> Timeline::of(Cycle cycle, const ClockReadings& now) c
   }
   const Anchor& anchor = cycle > last_counted_on(from, next, now.cycle_length) ? next : from;
   return anchor.at + std::chrono::round<HistoryTime>(now.cycle_length * (cycle - anchor.cycle));
+}
+
+std::optional<HistoryTime> Timeline::of(Cycle cycle, UnitCount unit,
+                                        const ClockReadings& now) const {
+  const Cycle counted_from = unit.last_cold_start == Cycle{} ? unit.cycle : unit.last_cold_start;
+  if (counted_from - cycle >= least_leap / now.cycle_length ||
+      cycle - unit.cycle > recent / now.cycle_length) {
+    return std::nullopt;
+  }
+  return present(now) + std::chrono::round<HistoryTime>(now.cycle_length * (cycle - unit.cycle));
 }
 
 }  // namespace tidal::gateway

@@ -17,6 +17,15 @@ namespace tidal::gateway {
 // A time on this timeline.
 using HistoryTime = std::chrono::milliseconds;
 
+// How a unit counts, if it has leapt without the others or they without it.
+struct UnitCount {
+  Cycle cycle;  // now
+  Cycle last_cold_start;
+};
+
+// Whether a unit's present cycle is too far from the array's for that to date its events.
+bool is_apart(Cycle cycle, const ClockReadings& now);
+
 class Timeline {
  public:
   // Continues from what the database holds.
@@ -36,6 +45,9 @@ class Timeline {
   // None if cycles may have leapt both between this one and the last that the gateway heard before
   // it, and between it and the next.
   [[nodiscard]] std::optional<HistoryTime> of(Cycle cycle, const ClockReadings& now) const;
+  // For a unit that is apart, and so has no anchors. None if it may have leapt since that cycle.
+  [[nodiscard]] std::optional<HistoryTime> of(Cycle cycle, UnitCount unit,
+                                              const ClockReadings& now) const;
   [[nodiscard]] std::int64_t utc_ms(HistoryTime time, const ClockReadings& now) const {
     return milliseconds_of(now.utc + (time - present(now)));
   }

@@ -32,12 +32,14 @@ void UnloggedLimits::seek(TurbineId turbine, const VersionedSetpoints& values,
   }
 }
 
-void UnloggedLimits::compare(const Json& entry, std::int64_t overlap_cycles) {
+void UnloggedLimits::compare(const Json& entry, std::int64_t overlap_cycles,
+                             std::span<const std::int64_t> leads) {
   if (entry.value("outcome", "") == "refused") return;
   compare_export_order(entry, overlap_cycles);
   for (const TurbineId turbine : entry.value("turbines", Json::array())) {
     for (auto [it, end] = sought_.equal_range(turbine); it != end;) {
-      it = settles(entry, turbine, it->second, overlap_cycles) ? sought_.erase(it) : std::next(it);
+      it = settles(entry, turbine, it->second, overlap_cycles, leads[turbine]) ? sought_.erase(it)
+                                                                               : std::next(it);
     }
   }
 }
@@ -52,14 +54,16 @@ void UnloggedLimits::compare_export_order(const Json& entry, std::int64_t overla
 }
 
 bool UnloggedLimits::settles(const Json& entry, TurbineId turbine, SoughtLimit& limit,
-                             std::int64_t overlap_cycles) {
+                             std::int64_t overlap_cycles, std::int64_t lead) {
+  const bool is_saved = entry.value("outcome", "") == "saved";
   const Cycle cycle = cycle_of_entry(entry);
-  if (limit.contradicted && *limit.contradicted - cycle > overlap_cycles) {
+  const Cycle latest = is_saved && entry["turbines"].size() == 1 ? cycle : cycle + lead;
+  if (limit.contradicted && *limit.contradicted - latest > overlap_cycles) {
     unlogged_[{limit.field, limit.value}].push_back(turbine);
     return true;
   }
   const Json value = value_after(entry, limit.field);
-  const bool was_in_force = entry.value("outcome", "") == "saved" && cycle <= limit.set_by;
+  const bool was_in_force = is_saved && latest <= limit.set_by;
   if (!value.is_null() && was_in_force && !limit.contradicted) limit.contradicted = cycle;
   return value == limit.value;
 }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "gateway/link/array_view.hpp"
 #include "gateway/store/audit_trail.hpp"
@@ -15,8 +16,10 @@ class UnloggedLimits {
   void seek(TurbineId turbine, const VersionedSetpoints& values, const Ratings& ratings);
   [[nodiscard]] bool is_seeking() const { return !sought_.empty() || export_order_; }
 
-  // Orders that are up to `overlap_cycles` apart may have been carried out in either order.
-  void compare(const nlohmann::json& entry, std::int64_t overlap_cycles);
+  // Orders that are up to `overlap_cycles` apart may have been carried out in either order. `leads`
+  // has, by turbine, how far its unit's count of cycles may be ahead of an entry's.
+  void compare(const nlohmann::json& entry, std::int64_t overlap_cycles,
+               std::span<const std::int64_t> leads);
 
   // Ends the search, and returns an event for each limit that no entry has explained.
   std::vector<AuditEvent> finish();
@@ -32,7 +35,7 @@ class UnloggedLimits {
   void compare_export_order(const nlohmann::json& entry, std::int64_t overlap_cycles);
   // Returns whether the search for that limit is over.
   bool settles(const nlohmann::json& entry, TurbineId turbine, SoughtLimit& limit,
-               std::int64_t overlap_cycles);
+               std::int64_t overlap_cycles, std::int64_t lead);
 
   std::multimap<TurbineId, SoughtLimit> sought_;
   std::optional<ExportOrder> export_order_;

@@ -36,13 +36,31 @@ bool has_exact_cycle(const Json& entry) {
          entry["action"] == "setpoints";
 }
 
+Json stop_cycle_of(const Json& entry, std::size_t position) {
+  const Json cycles = entry.value("stop_cycles", Json{});
+  return cycles.is_array() ? cycles.at(position) : cycles;
+}
+
+// An entry's cycle is the array's, or the lowest at which it started anywhere. A unit that has
+// leapt without the others was then further on by at most its lead over the unit that is furthest
+// behind.
+std::vector<std::int64_t> leads_of(const ArrayView& array, LocalTime now) {
+  constexpr Duration least_lead = 1s;  // reports of units that are together differ by less
+  const std::vector<Cycle> cycles = array.cycles(now);
+  const Cycle lowest = std::ranges::min(cycles);
+  std::vector<std::int64_t> leads;
+  for (const Cycle cycle : cycles) {
+    leads.push_back(array.cycle_length() * (cycle - lowest) < least_lead ? 0 : cycle - lowest);
+  }
+  return leads;
+}
+
 // Whether the entry shows that it did not make this stop at the turbine in that position.
 bool rules_out(const Json& entry, std::size_t position, StopId stop) {
   if (!entry.contains("stop_cycles")) {
     return has_exact_cycle(entry) && delay_cycles(entry.value("cycle", Json{}), stop) > 0;
   }
-  const Json& cycles = entry["stop_cycles"];
-  const Json& cycle = cycles.is_array() ? cycles.at(position) : cycles;
+  const Json cycle = stop_cycle_of(entry, position);
   return cycle == 0 || delay_cycles(cycle, stop) > 0;
 }
 
@@ -90,14 +108,19 @@ void UnloggedStops::read_page() {
 void UnloggedStops::take_page(const AuditPage& page) {
   is_reading_ = false;
   const std::int64_t longest_cycles = longest_delay / array_.cycle_length();
+  const std::vector<std::int64_t> leads = leads_of(array_, loop_.now());
   for (const Json& entry : page.entries) {
-    limits_.compare(entry, longest_cycles);
+    limits_.compare(entry, longest_cycles, leads);
     if (!may_have_stopped(entry)) continue;
     const Json turbines = entry.value("turbines", Json::array());
     for (std::size_t position = 0; position < turbines.size(); ++position) {
       const auto sought = sought_.find(turbines[position].get<TurbineId>());
       if (sought == sought_.end()) continue;
-      const std::int64_t delay = delay_cycles(entry.value("cycle", Json{}), sought->second);
+      const Json own = stop_cycle_of(entry, position);
+      const std::int64_t delay =
+          own.is_null() || own == 0
+              ? delay_cycles(entry.value("cycle", Json{}), sought->second) - leads.at(sought->first)
+              : delay_cycles(own, sought->second);
       const bool is_too_old = delay > longest_cycles;  // and earlier entries are older still
       if (is_too_old) unlogged_.push_back(sought->first);
       if (is_too_old || !rules_out(entry, position, sought->second)) sought_.erase(sought);
