@@ -49,10 +49,19 @@ std::vector<std::int64_t> leads_of(const ArrayView& array, LocalTime now) {
   const std::vector<Cycle> cycles = array.cycles(now);
   const Cycle lowest = std::ranges::min(cycles);
   std::vector<std::int64_t> leads;
+  leads.reserve(cycles.size());
   for (const Cycle cycle : cycles) {
     leads.push_back(array.cycle_length() * (cycle - lowest) < least_lead ? 0 : cycle - lowest);
   }
   return leads;
+}
+
+// By how many cycles, at least, the stop of the turbine in that position came after the entry.
+std::int64_t least_delay_cycles(const Json& entry, std::size_t position, StopId stop,
+                                std::int64_t lead) {
+  const Json own = stop_cycle_of(entry, position);
+  if (own.is_null() || own == 0) return delay_cycles(entry.value("cycle", Json{}), stop) - lead;
+  return delay_cycles(own, stop);
 }
 
 // Whether the entry shows that it did not make this stop at the turbine in that position.
@@ -116,11 +125,8 @@ void UnloggedStops::take_page(const AuditPage& page) {
     for (std::size_t position = 0; position < turbines.size(); ++position) {
       const auto sought = sought_.find(turbines[position].get<TurbineId>());
       if (sought == sought_.end()) continue;
-      const Json own = stop_cycle_of(entry, position);
       const std::int64_t delay =
-          own.is_null() || own == 0
-              ? delay_cycles(entry.value("cycle", Json{}), sought->second) - leads.at(sought->first)
-              : delay_cycles(own, sought->second);
+          least_delay_cycles(entry, position, sought->second, leads.at(sought->first));
       const bool is_too_old = delay > longest_cycles;  // and earlier entries are older still
       if (is_too_old) unlogged_.push_back(sought->first);
       if (is_too_old || !rules_out(entry, position, sought->second)) sought_.erase(sought);
