@@ -90,6 +90,10 @@ void Lane::deliver(const UnpackedFrame& frame, TrueTime at) {
 // Returns whether others are to run now: the batch, or a lane whose replicas go first.
 bool Lane::wake_batch(TrueTime now) {
   const Core core = ::sched_getcpu();
+  if (schedule_.needs_rest(machine_time(now)) && priority_of(0) > 0) {
+    host_.call_for_rest(core, now + 2 * timing_.cycle);
+  }
+  schedule_.share_rest(host_.is_to_rest(core, now));
   const LaneSchedule::WakeBatch batch =
       schedule_.next_batch(machine_time(now), host_.best_beside(port_number_, core, now));
   // No lane may wait for an ordinary thread, which has no core of its own.

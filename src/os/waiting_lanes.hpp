@@ -1,7 +1,10 @@
 // Where the lanes of one host tell each other of the replicas that they have left waiting, so that
-// those on one core shed in one order (core/link/lane_schedule.hpp). Any thread may use it, and
-// none waits for another. A notice that is torn or out of date only puts one batch out of order.
+// those on one core shed in one order, and rest together (core/link/lane_schedule.hpp). Any thread
+// may use it, and none waits for another. A notice that is torn or out of date only puts one batch
+// out of order.
 #pragma once
+
+#include <sched.h>
 
 #include <array>
 #include <atomic>
@@ -36,6 +39,11 @@ class WaitingLanes {
     return best;
   }
 
+  void call_for_rest(Core core, TrueTime until) { rests_until_.at(core % CPU_SETSIZE) = until; }
+  [[nodiscard]] bool is_to_rest(Core core, TrueTime now) const {
+    return now < rests_until_.at(core % CPU_SETSIZE).load();
+  }
+
  private:
   struct Notice {
     std::atomic<Rank> rank = Rank::none;
@@ -45,6 +53,7 @@ class WaitingLanes {
 
   std::atomic<int> posted_ = 0;  // usually none
   std::array<Notice, limits::turbines / replicas_per_lane> notices_;
+  std::array<std::atomic<TrueTime>, CPU_SETSIZE> rests_until_;  // by core
 };
 
 }  // namespace tidal::os

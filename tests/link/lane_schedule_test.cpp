@@ -247,5 +247,38 @@ TEST(LanesOnOneCore, ShedTheHighestTurbinesOfAllOfThem) {
   EXPECT_THAT(std::vector(wakes.end() - 50, wakes.end()), testing::Each(testing::Le(2)));
 }
 
+// The first lane has more than the core can do. The second keeps up, but its replicas are due just
+// when the first rests.
+TEST(LanesOnOneCore, LeaveATwentiethOfItIdleThoughOnlyOneIsBehind) {
+  LocalTime now = at(0ms);
+  std::vector<LaneSchedule> lanes(2, LaneSchedule{timing, now});
+  const std::array<Duration, 2> phase{0ms, timing.cycle - timing.cycle / 16};
+  const std::array<Duration, 2> per_wake{500us, 25us};
+  const auto put_to_sleep = [&](std::size_t lane, std::size_t place) {
+    const LocalTime next = now + timing.cycle -
+                           (now.time_since_epoch() + timing.cycle - phase.at(lane)) % timing.cycle;
+    lanes[lane].note_asleep(place, next, next, now);
+  };
+  for (std::size_t each = 0; each < 2 * replicas_per_lane; ++each) {
+    lanes[each % 2].add(each / 2, static_cast<TurbineId>(each), now);
+    put_to_sleep(each % 2, each / 2);
+  }
+  Duration busy{};
+  std::size_t wakes_of_second = 0;
+  for (std::size_t turn = 0; now < at(2s); ++turn, now += 1us) {
+    const std::size_t lane = turn % 2;
+    lanes[lane].share_rest(lanes[0].needs_rest(now) || lanes[1].needs_rest(now));
+    for (const auto [place, since] : lanes[lane].next_batch(now)) {
+      now += per_wake.at(lane);
+      busy += per_wake.at(lane);
+      wakes_of_second += lane;
+      put_to_sleep(lane, place);
+    }
+    lanes[lane].plan_sleep(now, lanes[lane].next_due(now));
+  }
+  EXPECT_LT(busy, 1900ms);
+  EXPECT_GE(wakes_of_second, 195 * replicas_per_lane);
+}
+
 }  // namespace
 }  // namespace tidal

@@ -111,9 +111,9 @@ LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now, Rank elsewhere) 
 }
 
 // Linux stops all real-time threads of a core for 50 ms once they have kept it busy for 950. So
-// lanes that stay behind leave the core idle for the end of each cycle's time, all at once.
+// while one of its lanes stays behind, all leave it idle for the end of each cycle's time.
 std::size_t LaneSchedule::wakes_before_rest(LocalTime now) const {
-  if (now - idle_until_ < 3 * timing_.cycle) return batch_size;
+  if (!needs_rest(now) && !shares_rest_) return batch_size;
   const Duration left = next_multiple(now, timing_.cycle) - now;
   const auto fitting =
       static_cast<std::size_t>(std::max(left - timing_.cycle / 16, 0ns) / per_wake_);

@@ -13,8 +13,8 @@
 // highest.
 //
 // The lanes of one host that share a core keep to one order. Each tells the others the rank of its
-// first replica that waits, and wakes none while another's is better. See
-// journal/stalls-and-shedding.md.
+// first replica that waits, and wakes none while another's is better. While one of them has to
+// rest, all do. See journal/stalls-and-shedding.md.
 #pragma once
 
 #include <array>
@@ -94,6 +94,13 @@ class LaneSchedule {
   // The best of those that it has left waiting.
   [[nodiscard]] Rank first_waiting() const { return first_waiting_; }
 
+  // Whether it has been behind for so long that its core must rest in each cycle.
+  [[nodiscard]] bool needs_rest(LocalTime now) const {
+    return now - idle_until_ >= 3 * timing_.cycle;
+  }
+  // Says whether that is so of any lane on its core.
+  void share_rest(bool is_needed) { shares_rest_ = is_needed; }
+
   // When the lane next has something to do. That is in the past while it is behind.
   [[nodiscard]] LocalTime next_due(LocalTime now) const;
   // Until when the lane is to sleep. Call it once before each sleep, which counts as idle time.
@@ -131,6 +138,7 @@ class LaneSchedule {
   Bounded<Place, replicas_per_lane> by_unit_;
   LocalTime idle_until_;  // when the lane last had nothing to do
   LocalTime next_turn_for_behind_;
+  bool shares_rest_ = false;
   Rank first_waiting_ = Rank::none;
   LocalTime batch_began_;
   std::int64_t untimed_wakes_ = 0;  // of that batch
