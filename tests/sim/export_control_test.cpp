@@ -537,6 +537,15 @@ TEST(ExportControl, ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes) 
   }
 }
 
+// See journal/bugs/office-2.md. The gateway sees the same readings as with a faulty meter, below.
+TEST(ExportControl, DISABLED_ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower) {
+  LimitedFarm farm{2, SeaProfile::flood};
+  for (auto& turbine : farm.turbines) turbine.gain = 0.67;
+  farm.limit(0.5);
+  farm.run(90s);
+  expect_within_band(farm);
+}
+
 TEST_P(DrawnFarm, StaysUnderItsLimitWhenLossyTurbinesAreLetGo) {
   LimitedFarm farm{count, SeaProfile::flood, 0s, GetParam()};
   for (auto& turbine : farm.turbines) turbine.gain = random.between(0.8, 1.05);
