@@ -325,7 +325,7 @@ LawFiles gather_files(const fs::path& library, const fs::path& input, const Host
   const auto lack_of = [&](const std::vector<std::string>& names) {
     return fmt::format(
         "it had asked for {}, and can read only files in or below the folder of {}, by relative "
-        "paths",
+        "paths, and sees no folder",
         fmt::join(names, ", "), input.string());
   };
   for (;;) {
@@ -340,7 +340,8 @@ LawFiles gather_files(const fs::path& library, const fs::path& input, const Host
     if (add_any(missing)) continue;
     std::erase_if(missing.inputs, [&](const std::string& name) {
       std::error_code absent;
-      return !is_regular_file(input.parent_path() / name, absent);
+      const fs::file_status found = status(input.parent_path() / name, absent);
+      return name.empty() || !(is_regular_file(found) || is_directory(found));
     });
     if (!missing.inputs.empty()) throw LibraryRefused(lack_of(missing.inputs));
     return files;

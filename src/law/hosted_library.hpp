@@ -135,7 +135,7 @@ class HostedLibrary final : public Discon {
 };
 
 // The library with all the files that it reads or loads at start-up, which are found by starting
-// it. It is refused if it asks for a file that exists and cannot be part of the law.
+// it. It is refused if it asks for a file or a folder that exists and cannot be part of the law.
 LawFiles gather_files(const std::filesystem::path& library, const std::filesystem::path& input,
                       const HostOptions& options);
 

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include "core/law/library_law.hpp"
+#include "law/host/layout.hpp"
 #include "plant/closed_loop.hpp"
 
 namespace tidal::law {
@@ -94,6 +95,7 @@ class LibraryExaminer {
   void run_while_state_grows();
 
  private:
+  void begin_afresh();
   Actuation step(const LawInput& input);
   void time_step(const LawInput& input, Bytes before);
   void check_for_leak() const;
@@ -190,10 +192,14 @@ double run_script(const LibraryScript& script, const LibraryTrialOptions& option
   return energy_kwh;
 }
 
-void LibraryExaminer::run(const LibraryScript& script) {
+void LibraryExaminer::begin_afresh() {
   for (LibraryCopy* copy : {&first_, &second_, &older_}) copy->law.reset();
   steps_ = 0;
   heap_bytes_.clear();
+}
+
+void LibraryExaminer::run(const LibraryScript& script) {
+  begin_afresh();
   LibraryCase result{script.name};
   double generating = 0;
   double with_pitch = 0;
@@ -228,33 +234,39 @@ void LibraryExaminer::run(const LibraryScript& script) {
   }
 }
 
-// A ring of past readings changes more of the memory with each step, until it is full. So this goes
-// on while the state grows fast enough to outgrow its room before the library is next begun afresh.
+// A ring of past readings changes more of the memory with each step, until it is full, and a leak
+// may be rare. So this goes on while the state or the heap grows fast enough to outgrow its room
+// before the library is next begun afresh.
 void LibraryExaminer::run_while_state_grows() {
   const HostOptions& host = options_.host;
   const Duration period = cases_per_growth_period * options_.case_length;
+  const auto will_fit = [&](std::size_t before, std::size_t now, std::size_t room) {
+    return now + (now - before) * static_cast<std::size_t>(longest_library_run / period) <= room;
+  };
   ClosedLoop loop{scripts.front().sea, host.cycle, 0ns, host.ratings, host.signals};
-  first_.law.reset();
-  std::int64_t largest = 0;
+  begin_afresh();
+  std::size_t state_bytes = 0;
+  std::size_t heap_bytes = 0;
+  bool state_fits = true;
   for (Duration time{}; time < until_the_ebb;) {
-    const std::int64_t before = largest;
+    const std::size_t state_before = state_bytes;
+    const std::size_t heap_before = heap_bytes;
     for (const Duration end = time + (time == 0ns ? options_.case_length : period); time < end;
          time += host.cycle) {
-      loop.step([&](LawMemory&, const LawInput& input) {
-        if (time + host.cycle < end) return first_.step(input);
-        for (LibraryCopy* copy : {&second_, &older_}) {
-          if (!copy->law.restore(first_.law.checkpoint(room_))) throw LibraryRefused(unrestorable);
-        }
-        steps_ = 0;
-        return step(input);
-      });
-      largest = std::max(largest, std::ssize(first_.library.state()));
+      loop.step([&](LawMemory&, const LawInput& input) { return step(input); });
+      state_bytes = std::max(state_bytes, first_.library.state().size());
+      heap_bytes = std::max(heap_bytes, trial_.last_cost.heap_bytes);
     }
-    const std::int64_t at_most = largest + (largest - before) * (longest_library_run / period);
-    if (time > period && at_most <= std::int64_t{largest_library_state_bytes}) return;
+    state_fits = will_fit(state_before, state_bytes, largest_library_state_bytes);
+    if (time > period && state_fits && will_fit(heap_before, heap_bytes, heap_room_bytes)) return;
   }
-  throw LibraryRefused(fmt::format(
-      "its state keeps growing: {} bytes have changed so far, and at most 64 KiB may", largest));
+  if (state_fits) {
+    throw LibraryRefused(
+        fmt::format("it leaks: its heap keeps growing, and has {} bytes so far", heap_bytes));
+  }
+  throw LibraryRefused(
+      fmt::format("its state keeps growing: {} bytes have changed so far, and at most 64 KiB may",
+                  state_bytes));
 }
 
 }  // namespace

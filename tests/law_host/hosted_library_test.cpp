@@ -87,6 +87,16 @@ TEST_F(Library, IsRefusedIfItWouldRunWithoutAFileThatExists) {
             "it started");
 }
 
+TEST_F(Library, IsRefusedIfItWouldRunWithoutAFolderThatExists) {
+  std::ignore = folder.write("tables/derating.txt", "6000");
+  for (const std::string quirk : {"looks tables", "may_read tables", "may_read .", "looks ./"}) {
+    EXPECT_THAT(refusal_of(quirky_library, folder.with_quirk(quirk)), HasSubstr("sees no folder"))
+        << quirk;
+  }
+  EXPECT_EQ(refusal_of(quirky_library, folder.with_quirk("looks absent")), "it started");
+  EXPECT_EQ(refusal_of(quirky_library, folder.with_quirk("may_read")), "it started");
+}
+
 TEST_F(Library, ThatAsksForAnExecutableStackIsToldHowToLink) {
   EXPECT_THAT(
       refusal_of(programs / "tests/libquirky-executable-stack.so", folder.with_quirk("none")),

@@ -63,6 +63,16 @@ TEST(LibraryTrial, RunsOnUntilAGrowingStateSettlesOrOutgrowsItsRoom) {
   EXPECT_THAT(verdict_on("fills_a_ring 2000"), HasSubstr("it passes"));
 }
 
+TEST(LibraryTrial, RefusesALeakThatOnlyItsLongRunShows) {
+  EXPECT_THAT(verdict_on("leaks_every_minute 1500000"), HasSubstr("it may leak"));
+}
+
+TEST(LibraryTrial, JudgesEveryStepOfItsLongRun) {
+  EXPECT_THAT(verdict_on("rarely_reads_the_tsc"), HasSubstr("long run, it is not deterministic"));
+  EXPECT_THAT(verdict_on("rarely_dawdles", {.host = host_options, .case_length = 60s}),
+              HasSubstr("long run, it is too slow: a step took"));
+}
+
 TEST(LibraryTrial, NamesTheFilesThatWereAskedForInVain) {
   EXPECT_THAT(verdict_on("may_read floor.txt"), HasSubstr("lacks   floor.txt"));
 }

@@ -105,7 +105,7 @@ std::optional<int> find_passed(std::string_view name, std::string_view path,
 }
 
 std::optional<int> find_input(std::string_view path) {
-  while (path.starts_with("./")) path.remove_prefix(2);
+  while (path.starts_with("./") && path != "./") path.remove_prefix(2);
   if (is_asked_for_by_libc(path)) return std::nullopt;
   return find_passed(path, path, confinement.mailbox->missing_files);
 }

@@ -103,6 +103,7 @@ static void at_start_up(int* failure, char* message) {
     strcpy(message, "no table");
   }
   if (is("may_read")) table[0] = fopen(path, "r") != NULL;
+  if (is("looks")) stat(path, &(struct stat){0});
   if (is("opens_directly")) table[0] = (uint64_t)syscall(SYS_open, path, O_RDONLY);
   if (is("measures_directly")) {
     struct stat status;
@@ -128,6 +129,11 @@ static void at_each_call(float* records) {
   if (is("asks_the_processor")) table[0] = __builtin_cpu_supports("sse4.2") ? 1 : 2;
   if (is("counts_in_errno")) table[0] = (uint64_t)++errno;
   if (is("leaks_slowly") && calls % 50 == 0) kept[0] = malloc(8);
+  if (is("leaks_every_minute") && calls % 6100 == 6099) kept[0] = malloc((size_t)atoi(path));
+  if (is("rarely_reads_the_tsc") && calls % 20000 == 19999) table[0] = __rdtsc();
+  if (is("rarely_dawdles") && calls % 20000 == 19999) {
+    for (int index = 0; index < 200000; ++index) table[0] = table[0] * 3 + 1;
+  }
   if (is("fills_a_ring") && calls % 6 == 0) table[calls / 6 % atoi(path)] = 1;
   for (int index = 0; is("plods") && index < 200000; ++index) table[0] = table[0] * 3 + 1;
   if (is("leaks")) kept[0] = malloc(100000);
