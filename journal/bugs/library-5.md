@@ -12,4 +12,4 @@
 
 **Test:** `Library.GivesWayToTheReplicasIfACallOrTheSearchForItsChangesIsSlow`. The case on real processes needed four cores to itself, and is gone.
 
-**Cost:** Two system calls for each call of a library, which cost about as much as ROSCO's step.
+**Cost:** Two system calls for each call of a library, and a pause for each sound call that the timer meets. [Measured](../cost-of-the-fixes.md) with 300 turbines under ROSCO, the controllers took 12.9 cores with the timer and 11.1 without. That is most of [TOLL-1](toll-1.md).

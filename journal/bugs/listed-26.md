@@ -18,4 +18,4 @@ What remains: Modbus has no login. That breaks no promise, since C1 is about HTT
 
 **Test:** `tests/open_bugs/clients/modbus_takes_a_stop_from_anyone.py` shows what remains. `Supervised.AReplicasAddressesAreAsRandomAsItsSupervisors`, `SiteWithAnIdleHost.AnAnswerWithoutItsKeyDoesNotShowThatItRuns` and the trial `a_backup_brings_back_energy_and_the_webhooks_secret_without_showing_it` guard the rest.
 
-**Cost:** About a sixth more CPU for the replicas, as [measured](../scale.md) when the addresses were shared. An idle host shows as lost while a gateway has its first keyring of this release, and the host has not.
+**Cost:** [Measured](../cost-of-the-fixes.md) with 300 turbines under the shipped law, the controllers took 7.5 cores with random addresses and 7.0 without ([TOLL-1](toll-1.md)). An idle host shows as lost while a gateway has its first keyring of this release, and the host has not.

@@ -14,4 +14,4 @@ What remains is the same flip on two hosts, either within one call or in memory 
 
 **Test:** `Served.ACopyWhoseStateIsDamagedBetweenCallsGivesNoResult`. `tests/open_bugs/library/two_equally_damaged_libraries_outvote_the_sound_one.py` shows the rest.
 
-**Cost:** Each call searches the library's written pages twice.
+**Cost:** Each call searches the library's written pages twice. [Measured](../cost-of-the-fixes.md) with 300 turbines under ROSCO, the controllers took 12.9 cores with the second search and 11.5 without, in runs that varied by more than that ([TOLL-1](toll-1.md)).

@@ -1,6 +1,6 @@
 # OFFICE-2: Turbines that give 8% less than the law assumes stay that far under the export limit
 
-**State:** fixed
+**State:** open, tried
 
 **Found by:** an independent test of the clients and the operator's tools, against a mock PLC.
 
@@ -8,8 +8,10 @@
 
 **Cause:** `unreckoned_loss_w` in src/gateway/link/export_allocator.cpp clamps the loss to `most_lost_of_rated`, which is 5%. Once the true loss is over that and the margin, `plan_for` takes a held turbine for `free`. `allocate` then counts none of its loss towards the trim, and the allowances add up to the target.
 
-**Fix:** The allocator plans each turbine in the law's watts, which include its loss, so it no longer matters to the trim whether a turbine is held. It believes a loss of up to 5% of rated power plus 15% of the shaft's, and the part above the first grows by only 10 kW/s, since a slow meter shows one too. A larger loss is taken for a faulty meter, such as one that has lost a phase, and is not made up. Only widening the bound left a cycle in which the turbines took turns at seeming free, 10% under the limit.
+**Fix:** In part. The allocator plans each turbine in the law's watts, which include its loss, so it no longer matters to the trim whether a turbine is held. It believes a loss of up to 5% of rated power plus 15% of the shaft's, and the part above the first grows by only 10 kW/s, since a slow meter shows one too. Only widening the bound left a cycle in which the turbines took turns at seeming free, 10% under the limit.
 
-**Test:** `ExportControl.ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes`. `ExportControl.MakesUpForNoLossThatOnlyAFaultyMeterCouldShow` and `DrawnFarm.StaysUnderItsLimitWhenLossyTurbinesAreLetGo` guard against an excess.
+What remains is a larger loss, which is not made up. Two turbines that lose a third stay 26% under their limit, which breaks X2. The gateway cannot make it up safely from what it has. A sound turbine whose meter has lost one phase of three, and a turbine that really loses a third, give the same torque, speed and power in every cycle. So any allocator grants both the same allowances. If those bring the second to within 2% of the limit, they take the first to 0.98 / 0.67 of it, or 46% over, at the grid's connection and with no alarm. History does not tell them apart, since a meter may be faulty from the start. The farm therefore stays low. Only a new input would end it: the grid's meter, or an efficiency that the site declares.
+
+**Test:** `ExportControl.DISABLED_ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower` shows what remains. `ExportControl.ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes` guards the rest. `ExportControl.MakesUpForNoLossThatOnlyAFaultyMeterCouldShow` and `DrawnFarm.StaysUnderItsLimitWhenLossyTurbinesAreLetGo` guard against an excess.
 
 **Cost:** A meter that reads up to a fifth low is believed, where it was a twentieth at rated power.

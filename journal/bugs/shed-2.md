@@ -8,8 +8,10 @@
 
 **Cause:** A lane rests for the end of each cycle only if it has itself been behind for three (src/core/link/lane_schedule.cpp). Meanwhile any other lane of the core runs on.
 
-**Fix:** None. A rest of a tenth of each cycle, in place of a sixteenth, left 2.4%, and was taken out. To try: let a lane that rests tell the others to, through `WaitingLanes`.
+**Fix:** In part. A lane that must rest tells the others of its core, through `WaitingLanes`, and they rest with it. With 290 turbines on hosts of one core, real-time threads took 98.2% of the core before, and 91.0, 90.9 and 92.7% after. With 170, 200, 230 and 260 they took 60, 70, 90 and 92%. Earlier, a rest of a tenth of each cycle, in place of a sixteenth, had left 2.4%, and was taken out.
 
-**Test:** `tests/open_bugs/stress/lanes_on_a_full_core_leave_the_kernel_too_little.py`.
+What remains is a core that is 95 to 100% busy while all its lanes keep up, so that none rests. That shows only in virtual time: real work varies, and no run above stayed in that band. To end it, the lanes would have to account for their core's idle time in every turn, and shed turbines that they can now serve where Linux's limit is off.
 
-**Cost:** none
+**Test:** `LanesOnOneCore.DISABLED_LeaveATwentiethOfItIdleThoughTheyJustKeepUp` shows what remains. `LanesOnOneCore.LeaveATwentiethOfItIdleThoughOnlyOneIsBehind` guards the rest.
+
+**Cost:** On a core with a lane that stays behind, even the lowest turbines may wait out the rest, a sixteenth of a cycle and up to a slot more. The time that Linux gets is taken from the highest.

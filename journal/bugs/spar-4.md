@@ -1,6 +1,6 @@
 # SPAR-4: A library that looks for a folder is told that there is none, and runs with other settings
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of DISCON libraries.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `find_input` in src/law/host/confinement.cpp knows only files, so a folder gets ENOENT. `gather_files` in src/law/hosted_library.cpp then drops each missing name that is not a regular file, and so takes a folder that exists for something absent.
 
-**Fix:** None yet.
+**Fix:** A library that asks at start-up for a folder that exists is refused, and the message names the folder. A law holds only files, so it could not be shown one. A law that is installed already is not gathered again, and `law test` lists the folder under `lacks`.
 
-**Test:** `tests/open_bugs/library/a_library_is_told_that_its_folder_does_not_exist.py`
+**Test:** `Library.IsRefusedIfItWouldRunWithoutAFolderThatExists`.
+
+**Cost:** A library that only looks for a folder for its logs is refused too, while that folder exists.

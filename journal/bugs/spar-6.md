@@ -1,6 +1,6 @@
 # SPAR-6: `law test` runs through slow or nondeterministic steps in its long run, and passes the library
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of DISCON libraries.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `run_while_state_grows` in src/law/trial.cpp steps only one copy and times nothing, except in the last step of each period. For that step the other copies are first given the state of the first.
 
-**Fix:** None yet.
+**Fix:** Each step of the long run is judged as a step of the cases is: in all copies, and timed.
 
-**Test:** `tests/open_bugs/library/law_test_does_not_judge_the_steps_of_its_long_run.py`
+**Test:** `LibraryTrial.JudgesEveryStepOfItsLongRun`.
+
+**Cost:** ROSCO's test, which each installation and rollout runs, took 11.7 s and not 5.9, in one pair of runs on a busy machine.

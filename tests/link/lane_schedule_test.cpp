@@ -280,5 +280,30 @@ TEST(LanesOnOneCore, LeaveATwentiethOfItIdleThoughOnlyOneIsBehind) {
   EXPECT_GE(wakes_of_second, 195 * replicas_per_lane);
 }
 
+// See journal/bugs/shed-2.md. The work takes 97% of each cycle, so the lane is never behind.
+TEST(LanesOnOneCore, DISABLED_LeaveATwentiethOfItIdleThoughTheyJustKeepUp) {
+  LocalTime now = at(0ms);
+  LaneSchedule lane{timing, now};
+  const Duration per_wake = timing.cycle * 97 / 100 / static_cast<int>(replicas_per_lane);
+  const auto put_to_sleep = [&](std::size_t place) {
+    const LocalTime next = now + timing.cycle - now.time_since_epoch() % timing.cycle;
+    lane.note_asleep(place, next, next, now);
+  };
+  for (std::size_t place = 0; place < replicas_per_lane; ++place) {
+    lane.add(place, static_cast<TurbineId>(place), now);
+    put_to_sleep(place);
+  }
+  Duration busy{};
+  while (now < at(2s)) {
+    for (const auto [place, since] : lane.next_batch(now)) {
+      now += per_wake;
+      busy += per_wake;
+      put_to_sleep(place);
+    }
+    now = lane.plan_sleep(now, lane.next_due(now));
+  }
+  EXPECT_LT(busy, 1900ms);
+}
+
 }  // namespace
 }  // namespace tidal
