@@ -12,4 +12,4 @@
 
 **Test:** `LibraryTrial.JudgesEveryStepOfItsLongRun`.
 
-**Cost:** ROSCO's test, which each installation and rollout runs, took 11.7 s and not 5.9, in one pair of runs on a busy machine.
+**Cost:** ROSCO's test, which each rollout runs, took 11.7 s and not 5.9, in one pair of runs on a busy machine.
