@@ -69,8 +69,9 @@ TEST(LibraryTrial, RefusesALeakThatOnlyItsLongRunShows) {
 
 TEST(LibraryTrial, JudgesEveryStepOfItsLongRun) {
   EXPECT_THAT(verdict_on("rarely_reads_the_tsc"), HasSubstr("long run, it is not deterministic"));
-  EXPECT_THAT(verdict_on("rarely_dawdles", {.host = host_options, .case_length = 60s}),
-              HasSubstr("long run, it is too slow: a step took"));
+  EXPECT_THAT(
+      verdict_on("rarely_dawdles", {.host = host_options, .step_limit = 1ms, .case_length = 60s}),
+      HasSubstr("long run, it is too slow"));
 }
 
 TEST(LibraryTrial, NamesTheFilesThatWereAskedForInVain) {

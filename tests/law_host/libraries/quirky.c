@@ -132,7 +132,7 @@ static void at_each_call(float* records) {
   if (is("leaks_every_minute") && calls % 6100 == 6099) kept[0] = malloc((size_t)atoi(path));
   if (is("rarely_reads_the_tsc") && calls % 20000 == 19999) table[0] = __rdtsc();
   if (is("rarely_dawdles") && calls % 20000 == 19999) {
-    for (int index = 0; index < 200000; ++index) table[0] = table[0] * 3 + 1;
+    for (int index = 0; index < 10000000; ++index) table[0] = table[0] * 3 + 1;
   }
   if (is("fills_a_ring") && calls % 6 == 0) table[calls / 6 % atoi(path)] = 1;
   for (int index = 0; is("plods") && index < 200000; ++index) table[0] = table[0] * 3 + 1;
