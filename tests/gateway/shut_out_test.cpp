@@ -1,4 +1,6 @@
 // Whoever has been shut out stays out: at a gateway that is cut off, and under wrong wall clocks.
+#include "gateway/orders/json.hpp"
+#include "gateway/orders/restraint.hpp"
 #include "gateway/site.hpp"
 
 namespace tidal::gateway {
@@ -158,6 +160,15 @@ TEST_F(AThirdGateway, TakesThePartOfAnOrderThatRestrainsWhileItIsCutOff) {
     if (entry["action"] == "setpoints") sent.insert(entry["after"]);
   }
   EXPECT_EQ(sent, (std::set{Json{{"power_limit_w", 100'000}}, Json{{"run", false}}}));
+}
+
+TEST(AStopWhoseLimitsAreLeftOut, NamesNoPreviousLimit) {
+  const Submission whole{{0}, {.power_limit_w = 200'000, .run = false}};
+  Result stop = unsent(part_for(whole, {0}), RequestOutcome::saved, Reason::none);
+  stop.turbines.front().before = Setpoints{.power_limit_w = 100'000};
+  const HttpResponse answer = answer_to_whole(whole, false, json_response(to_json(stop)));
+  EXPECT_EQ(nlohmann::json::parse(*answer.body)["results"][0]["previous"].dump(),
+            R"({"run":true})");
 }
 
 TEST_F(AThirdGateway, ThatTookAPartOfAKeyedOrderLeavesItsRepeatKnownAtEveryGateway) {
@@ -457,6 +468,40 @@ TEST_F(AWrongWallClock, DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifeti
     restart_both_after(2h);
     expect_at_both(session, 401);
   }
+}
+
+TEST_F(AWrongWallClock, ThatWasAheadAndIsSetWhileEveryGatewayIsDownLengthensNoSession) {
+  for (const auto error : {6h, year}) {
+    machines[0].loop.step_wall_clock(error);
+    pass(500ms);
+    const std::string session = log_in(0, "eve");
+    pass(500ms);
+    for (const int gateway : {0, 1}) kill(gateway);
+    machines[0].loop.step_wall_clock(-error);
+    restart_both_after(11h);
+    expect_at_both(session, 200);
+    restart_both_after(2h);
+    expect_at_both(session, 401);
+    restart_both_after(error - 5h);  // its own date has come
+    expect_at_both(session, 401);
+  }
+}
+
+TEST_F(AWrongWallClock, ThatIsBehindAtTheOtherGatewayEndsNoTokenWhileItsAgeCanBeKnown) {
+  machines[1].loop.step_wall_clock(-10 * year);
+  pass(500ms);
+  const std::string for_a_day = make_token(1)["token"];
+  restart_both_after(1h);
+  pass(500ms);
+  expect_at_both(for_a_day, 200);
+  kill(1);
+  machines[1].loop.step_wall_clock(10 * year);
+  start(1);
+  pass(1s);
+  restart_both_after(22h);
+  expect_at_both(for_a_day, 200);
+  restart_both_after(2h);
+  expect_at_both(for_a_day, 401);
 }
 
 TEST_F(AWrongWallClock, ThatWasBehindByTwoAmountsEndsNoToken) {

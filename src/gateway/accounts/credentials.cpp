@@ -63,10 +63,8 @@ Credentials::Credentials(EventLoop& loop, Ledger& ledger, std::string_view site_
   ledger.subscribe("credential", std::bind_front(&Credentials::apply_credential, this));
   ledger.subscribe("revocation", std::bind_front(&Credentials::apply_revocation, this));
   ledger.subscribe("sighting", std::bind_front(&Credentials::apply_sighting, this));
-  ledger.subscribe("dispute", [this](const LedgerEntry& entry) {
-    if (!is_current() && entry.body.at("gateway") == ledger_.own_gateway())
-      earlier_disputes_.push_back(entry.body);
-  });
+  ledger.subscribe("dispute",
+                   [this](const LedgerEntry& entry) { open_disputes_.push_back(entry.body); });
 }
 
 Caller Credentials::identify(std::string_view secret) const {
@@ -91,10 +89,10 @@ bool Credentials::has_ended(std::string_view secret) const {
 bool Credentials::may_lack_revocation() const { return ledger_.may_lack_saved(revocation_delay); }
 
 void Credentials::advance() {
+  std::erase_if(open_disputes_, std::bind_front(&Credentials::resume_dispute, this));
   if (!is_current()) return;
   for (const auto& [dispute, keep] : std::exchange(new_disputes_, {}))
     ledger_.append("dispute", dispute, keep);
-  std::erase_if(earlier_disputes_, std::bind_front(&Credentials::resume_dispute, this));
   redate_once_clocks_agree();
   if (loop_.now() < next_review_) return;
   next_review_ = loop_.now() + review_period;
@@ -117,22 +115,46 @@ std::optional<bool> Credentials::do_clocks_agree() const {
   return agree;
 }
 
-// If a clock still differs from this one as the issuer's did, neither has been set, and so it gives
-// the age. Returns whether the dispute needs no more looking at.
+// The issuer's clock as it runs now, if two clocks still differ as they did then. Neither has been
+// set in that case. This gateway may be on either side.
+std::optional<UtcTime> Credentials::issuers_time(UtcTime::duration lead) const {
+  const UtcTime own = loop_.utc();
+  for (const LedgerPeer& peer : ledger_.peers()) {
+    const std::optional<UtcTime> theirs = peer.utc();
+    if (!theirs || are_close(*theirs, own)) continue;
+    if (are_close(*theirs, own + lead)) return own + lead;
+    if (are_close(*theirs, own - lead)) return own;
+  }
+  return std::nullopt;
+}
+
+// Where nothing gives the age, the earlier date counts: to log in again does less harm than a
+// credential that outlasts its time. Returns whether the dispute needs no more looking at.
 bool Credentials::resume_dispute(const Json& dispute) {
   const auto found = credentials_.find(dispute.at("id"));
   if (found == credentials_.end() || milliseconds_of(found->second.made) != dispute.at("made_ms"))
-    return true;
-  const UtcTime by_issuer = loop_.utc() + 1ms * dispute.at("lead_ms").get<std::int64_t>();
-  const bool still_differs = std::ranges::any_of(ledger_.peers(), [&](const LedgerPeer& peer) {
-    const std::optional<UtcTime> theirs = peer.utc();
-    return theirs && are_close(*theirs, by_issuer);
-  });
-  if (!still_differs) return false;
+    return is_current();
   Credential& one = found->second;
+  const UtcTime believed{1ms * dispute.value("believed_ms", milliseconds_of(one.made))};
+  if (believed < one.made - usual_clock_error)
+    one.earlier_date = std::min(one.earlier_date.value_or(believed), believed);
+  if (one.is_age_known) {
+    // This gateway may not have seen the clocks differ itself.
+    const auto agrees = [&](const LedgerPeer& peer) {
+      const std::optional<UtcTime> theirs = peer.utc();
+      return dispute.at("gateway") == peer.gateway() && theirs && are_close(*theirs, loop_.utc());
+    };
+    if (!one.earlier_date) return true;
+    if (std::ranges::none_of(ledger_.peers(), agrees)) return false;
+    disputed_[one.id] = dispute.at("entry");
+    return true;
+  }
+  const auto by_issuer = issuers_time(1ms * dispute.at("lead_ms").get<std::int64_t>());
+  if (!by_issuer) return false;
   one.deadline =
-      loop_.now() + std::clamp<UtcTime::duration>(one.expires - by_issuer, 0s, one.lifetime());
+      loop_.now() + std::clamp<UtcTime::duration>(one.expires - *by_issuer, 0s, one.lifetime());
   one.was_received_late = false;
+  one.is_age_known = true;
   disputed_[one.id] = dispute.at("entry");
   return true;
 }
@@ -144,7 +166,7 @@ void Credentials::redate_once_clocks_agree() {
     const Credential* one = credential(id);
     if (one == nullptr) continue;
     const auto left = std::chrono::floor<std::chrono::seconds>(one->deadline - loop_.now());
-    if (are_close(loop_.utc() + left, one->expires)) continue;
+    if (are_close(loop_.utc() + left, one->expires) && !one->earlier_date) continue;
     body["lifetime_s"] = left.count();
     ledger_.append("credential", body, std::max<Duration>(left, time_to_expiry_date(*one)) + 24h);
   }
@@ -170,6 +192,10 @@ bool Credentials::has_expired(const Credential& credential) const {
   if (loop_.now() >= credential.deadline) return true;
   if (credential.was_received_late &&
       std::max(loop_.utc(), believed_time(ledger_, loop_.utc())) >= credential.expires) {
+    return true;
+  }
+  if (!credential.is_age_known && credential.earlier_date &&
+      loop_.utc() - credential.lifetime() >= *credential.earlier_date) {
     return true;
   }
   const auto seen = sightings_.find(credential.id);
@@ -398,19 +424,22 @@ void Credentials::apply_credential(const LedgerEntry& entry) {
       .stamp = entry.stamp,
       .deadline = now + (lifetime - age),
       .received = now,
-      .was_received_late = !is_current()};
+      .was_received_late = !is_current(),
+      .is_age_known = is_new};
   Credential& known = credentials_.try_emplace(credential.id, credential).first->second;
   if (credential.stamp > known.stamp) known = credential;
   if (is_new && (!are_close(entry.at, loop_.utc()) || do_clocks_agree() == false)) {
     disputed_[credential.id] = body;
   }
   if (is_new && !are_close(entry.at, loop_.utc())) {
-    new_disputes_.emplace_back(Json{{"id", credential.id},
-                                    {"gateway", ledger_.own_gateway()},
-                                    {"made_ms", milliseconds_of(entry.at)},
-                                    {"lead_ms", (entry.at - loop_.utc()) / 1ms},
-                                    {"entry", body}},
-                               lifetime);
+    new_disputes_.emplace_back(
+        Json{{"id", credential.id},
+             {"gateway", ledger_.own_gateway()},
+             {"made_ms", milliseconds_of(entry.at)},
+             {"believed_ms", milliseconds_of(believed_time(ledger_, loop_.utc()))},
+             {"lead_ms", (entry.at - loop_.utc()) / 1ms},
+             {"entry", body}},
+        std::max<Duration>(lifetime, time_to_expiry_date(credential)) + 24h);
   }
 }
 

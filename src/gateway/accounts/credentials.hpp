@@ -103,6 +103,9 @@ struct Credential {
   // have been behind. So its expiry is checked against the wall clock as well.
   bool was_received_late = false;
 
+  bool is_age_known = false;            // whatever its date
+  std::optional<UtcTime> earlier_date;  // of its issue, by another gateway's clock
+
   [[nodiscard]] bool is_session() const { return !password_digest.empty(); }
   [[nodiscard]] UtcTime::duration lifetime() const { return expires - made; }
 };
@@ -164,6 +167,7 @@ class Credentials : public Authenticator {
   };
 
   bool resume_dispute(const nlohmann::json& dispute);
+  [[nodiscard]] std::optional<UtcTime> issuers_time(UtcTime::duration lead) const;
   void redate_once_clocks_agree();
   [[nodiscard]] std::optional<bool> do_clocks_agree() const;  // none without another gateway
   void issue(nlohmann::json body, Duration lifetime, const std::string& secret, Issued issued);
@@ -191,7 +195,7 @@ class Credentials : public Authenticator {
   std::map<std::string, nlohmann::json> disputed_;  // entries whose date is in doubt
 
   std::vector<std::pair<nlohmann::json, Duration>> new_disputes_;  // to be recorded for so long
-  std::vector<nlohmann::json> earlier_disputes_;                   // of this gateway's earlier runs
+  std::vector<nlohmann::json> open_disputes_;  // recorded, and the age is not known
 
   std::uint64_t version_ = 0;
   LocalTime next_sweep_ = LocalTime::min();

@@ -58,6 +58,7 @@ HttpResponse answer_to_whole(const Submission& whole, bool has_key, HttpResponse
                          Reason::not_allowed);
   result.id = part->id;
   result.start = part->start;
+  if (is_stop(whole.change)) result.change = {.run = false};  // no other previous value is known
   for (TurbineResult one : part->turbines) {
     if (is_stop(whole.change) && one.is_saved_in_full()) one.reason = Reason::not_allowed;
     const auto place = std::ranges::find(result.turbines, one.turbine, &TurbineResult::turbine);
