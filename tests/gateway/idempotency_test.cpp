@@ -578,6 +578,39 @@ TEST_F(IdempotencyKeys, AnIsolatedGatewayKnowsOfNoKeysInCyclesThatHaveComeAgain)
   EXPECT_GT(sent(0, 1).front().key.value().shared_until, Cycle{2});
 }
 
+// The first attempt has had no answer, and may have applied in a history that the unit then loses.
+class AKeyWhoseCyclesComeAgain : public IdempotencyKeys {
+ protected:
+  // Returns the expiry with which the other gateway then sends a repeat.
+  Cycle repeat_after_cold_start_in(Cycle generation, const Json& body) {
+    post(0, body);
+    EXPECT_TRUE(comes_to_send(0, 0));
+    claimed = sent(0, 0).back().expiry;
+    kill(0);
+    machines[1].array.for_unit(0, [&](auto& one) {
+      one.report.newest.version.generation = generation;
+      one.report.newest.generation_id = GenerationId{77};
+    });
+    pass(150ms);
+    post(1, body);
+    EXPECT_TRUE(comes_to_send(1, 0));
+    return sent(1, 0).front().expiry;
+  }
+
+  Cycle claimed;
+};
+
+TEST_F(AKeyWhoseCyclesComeAgain, CannotApplyInThem) {
+  EXPECT_LT(repeat_after_cold_start_in(Cycle{2}, first), Cycle{2});
+}
+
+TEST_F(AKeyWhoseCyclesComeAgain, StillStopsTheTurbineAsAStopThatIsUnchecked) {
+  EXPECT_EQ(repeat_after_cold_start_in(Cycle{2}, {{"turbines", {0}}, {"run", false}}), only_ask);
+  pass(100ms);
+  EXPECT_NE(sent(1, 0).back().id, sent(0, 0).back().id);
+  EXPECT_GT(sent(1, 0).back().expiry, claimed);
+}
+
 TEST_F(IdempotencyKeys, AForcedColdStartIsInItsTurbinesTrailWithTheValuesThatWereAccepted) {
   machines[0].array.for_unit(1, [](auto& one) {
     one.decides = false;

@@ -75,6 +75,7 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
     const bool is_new = turbine >= shared_->decided.size();  // the array has grown since
     claim.shared_until.push_back(is_new ? Cycle{} : shared_->decided[turbine]);
     claim.ids.push_back(ClaimId::of(cycles[turbine], last_number_));
+    claim.generations.push_back(array_.newest(turbine).generation_id);
     claim.expiries.push_back(cycles[turbine] + left);
     if (submission.change.release_stop &&
         has_no_stop_latched(array_.turbine(turbine, now), submission.cause)) {
@@ -161,9 +162,22 @@ std::optional<Submission> KeyTable::labelled(Submission submission, Hash key) co
     label.checks.at(position).claim = claim.ids[position];
   }
   label.asks_first = is_bare_stop(submission.change) && !entry->is_shared;
+  for (std::size_t position = 0; position < claim.generations.size(); ++position) {
+    if (!has_expiry_come_again(claim, position)) continue;
+    label.asks_first |= is_bare_stop(submission.change);
+    label.expiries.at(position) = label.asks_first ? only_ask : long_past;
+  }
   submission.label = std::move(label);
   submission.start = claim.start;
   return submission;
+}
+
+// Or may have, at a unit that has yet to be heard.
+bool KeyTable::has_expiry_come_again(const KeyClaim& claim, std::size_t position) const {
+  const VersionedSetpoints& newest = array_.newest(claim.turbines.at(position));
+  const Cycle expiry = claim.expiries.at(position);
+  return newest.generation_id != claim.generations[position] && expiry != skip_turbine &&
+         newest.version.generation <= expiry;
 }
 
 void KeyTable::allow_for_competing_claims(Result& result, Hash key) const {

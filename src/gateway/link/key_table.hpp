@@ -23,6 +23,10 @@
 // A cycle does not show which claim was used, so it also names each gateway's newest used claim. A
 // ledger that has that one has all the earlier ones.
 //
+// Old disks can take a unit's cycles back to before a claim's expiry, and the unit has then
+// forgotten the first attempt. So a claim's expiry holds only in the generation that it was made
+// in.
+//
 // A key does not show when it was first sent, and its first attempt may be lost or still unread. So
 // no attempt is dated by its arrival: a keyed order undoes only the stops that its body names.
 #pragma once
@@ -58,9 +62,10 @@ struct KeyClaim {
   std::vector<Cycle> shared_until;  // see KeyCheck
   std::vector<TurbineId> turbines;
   bool is_for_all = false;
-  bool is_stop = false;            // so it may be reissued beyond its expiries
-  std::vector<TurbineId> unheard;  // those whose record of isolated uses had never been seen
-  std::vector<ClaimId> ids;        // in the order of `turbines`. Earlier releases made none
+  bool is_stop = false;                   // so it may be reissued beyond its expiries
+  std::vector<TurbineId> unheard;         // those whose record of isolated uses had never been seen
+  std::vector<ClaimId> ids;               // in the order of `turbines`. Earlier releases made none
+  std::vector<GenerationId> generations;  // likewise: those in which the expiries were counted
 
   friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
 };
@@ -136,6 +141,7 @@ class KeyTable {
   [[nodiscard]] KeyUse reported_use(TurbineId turbine,
                                     std::optional<ReplicaIndex> without = {}) const;
   [[nodiscard]] bool knows(TurbineId turbine, std::uint8_t gateway, ClaimId claim) const;
+  [[nodiscard]] bool has_expiry_come_again(const KeyClaim& claim, std::size_t position) const;
   [[nodiscard]] bool may_have_gone_back(TurbineId turbine, LocalTime now) const;
   void forget_cycles_that_went_back(LocalTime now);
   void note_reach(const KeyClaim& claim, LocalTime now);

@@ -42,6 +42,7 @@ Json json_of(const KeyClaim& claim) {
             {"start", claim.start.value}, {"numbers", claim.turbines}, {"all", claim.is_for_all},
             {"stop", claim.is_stop},      {"turbines", Json::array()}};
   if (!claim.unheard.empty()) body["unheard"] = claim.unheard;
+  if (!claim.generations.empty()) body["generations"] = claim.generations;
   for (const ClaimId id : claim.ids) body["ids"].push_back(id.value);
   for (std::size_t position = 0; position < claim.expiries.size(); ++position) {
     body["turbines"].push_back(
@@ -56,6 +57,7 @@ KeyClaim claim_from(const Json& body) {
   claim.is_for_all = body.at("all");
   claim.is_stop = body.at("stop");
   claim.unheard = body.value("unheard", claim.unheard);
+  claim.generations = body.value("generations", claim.generations);
   for (const std::uint64_t id : body.value("ids", Json::array())) claim.ids.push_back({id});
   for (std::size_t position = 0; position < claim.turbines.size(); ++position) {
     const Json& turbine = body.at("turbines").at(position);
