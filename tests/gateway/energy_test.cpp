@@ -792,6 +792,59 @@ TEST_F(EnergyOnDisk, EnergyFromBeforeTheCyclesWentBackFillsNoLaterGapThatHasItsC
   }
 }
 
+// Every disk is lost at 6 h, and the cycles and the meter begin again at 8 h.
+class EnergyOfARebuiltSite : public EnergyOnDisk {
+ protected:
+  static void run(EnergyLog& log, Duration start, Duration from, Duration to,
+                  std::int64_t power_w) {
+    std::vector<EnergyReading> readings;
+    for (Duration time = from; time <= to; time += 30s) {
+      readings.push_back(reading_at(start + time, 1 + power_w * (time / 1s)));
+      readings.back().cycle = Cycle{100} + time / 10ms;
+    }
+    log.record({{0, readings}}, readings.back().at);
+  }
+
+  static void restore(EnergyLog& log, EnergyLog& backup, UtcTime now) {
+    UtcTime from = midnight;
+    while (const auto period = backup.first_period(ten_minutes, from, now)) {
+      log.restore(ten_minutes, *period, now);
+      from = period->start + ten_minutes;
+    }
+  }
+};
+
+TEST_F(EnergyOfARebuiltSite, ComesBackOnceFromABackupAndReachesANewGateway) {
+  for (const auto old_first : {0min, 5min}) {
+    for (const std::chrono::minutes age : {15min, 60min, 180min}) {
+      SCOPED_TRACE(fmt::format("{} and {} min", old_first.count(), age.count()));
+      EnergyLog backup{{}, rules};
+      EnergyLog rebuilt{{}, rules};
+      EnergyLog replaced{{}, rules};
+      run(backup, 5h, old_first, 1h, 360'000);
+      run(rebuilt, 8h, 1min, age, 360'000);
+      const double expected = kwh(backup) + 6 * static_cast<double>(age.count());
+      const UtcTime now = midnight + 8h + age;
+      for (int count = 0; count < 2; ++count) restore(rebuilt, backup, now);
+      EXPECT_NEAR(kwh(rebuilt), expected, 0.01);
+      run(replaced, 8h, age - 1min, age, 360'000);
+      backfill(replaced, rebuilt, ten_minutes, now + 10min);
+      EXPECT_NEAR(kwh(replaced), expected, 0.01);
+    }
+  }
+}
+
+TEST_F(EnergyOfARebuiltSite, ComesBackFromAGatewayThatKeptItsDisk) {
+  for (const std::chrono::minutes age : {15min, 180min}) {
+    EnergyLog kept{{}, rules};
+    EnergyLog rebuilt{{}, rules};
+    run(kept, 5h, 0min, 1h, 360'000);
+    run(rebuilt, 8h, 0min, age, 120'000);
+    backfill(rebuilt, kept, ten_minutes, midnight + 8h + age);
+    EXPECT_NEAR(kwh(rebuilt), 360 + 2 * static_cast<double>(age.count()), 0.01) << age.count();
+  }
+}
+
 TEST_F(EnergyOnDisk, AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther) {
   std::vector readings{reading_at(1h, 9'000'000), reading_at(1h + 10s, 9'000'000),
                        reading_at(1h + 5min, 2'000'000), reading_at(1h + 5min + 10s, 2'000'000)};
@@ -831,7 +884,7 @@ TEST_F(EnergyOnDisk, ALossThatOnlyOneGatewayCouldChargeIsTakenFromItsShorterRunn
   EXPECT_EQ(report(other, start + 5min)["lost_kwh"]["stop"], 1);
 }
 
-TEST_F(EnergyOnDisk, ALossThatTwoClocksPutIntoDifferentPeriodsHardlyGrows) {
+TEST_F(EnergyOnDisk, ALossThatTwoClocksPutIntoDifferentPeriodsCountsOnce) {
   for (const auto& [log, ahead] : {std::pair{&own, 0s}, {&other, 30s}}) {
     std::uint64_t meter_j = 1;
     for (Duration time = -10min; time <= 20min; time += 30s) {
@@ -845,7 +898,7 @@ TEST_F(EnergyOnDisk, ALossThatTwoClocksPutIntoDifferentPeriodsHardlyGrows) {
   }
   exchange(2h);
   for (EnergyLog* log : {&own, &other})
-    EXPECT_NEAR(report(*log, midnight + 2h)["lost_kwh"]["stop"], 4, 0.6);
+    EXPECT_NEAR(report(*log, midnight + 2h)["lost_kwh"]["stop"], 4, 0.001);
 }
 
 // LOGBOOK-2. The other gateway starts late, and so does not know what had stopped the turbine.

@@ -119,7 +119,7 @@ void post_periods(const ArrayView& array, EnergyRecorder& recorder, const Call& 
     std::erase_if(period.spans, is_lacking);
   }
   const auto merge = [length, now, periods](EnergyLog& log) {
-    for (const EnergyPeriod& period : periods) log.merge(std::nullopt, length, period, now);
+    for (const EnergyPeriod& period : periods) log.restore(length, period, now);
   };
   const auto answer = [&recorder, respond = call.respond, refuse = refusal_of(call)] {
     recorder.after_sync([respond] { respond(json_response("{}")); }, refuse);

@@ -45,6 +45,9 @@ static_assert(column_names.size() == EnergyTotals::Columns{}.size());
 // Ten-minute periods are kept for so many days that have any, whatever the wall clock says.
 constexpr int least_detailed_days = 33;
 
+// Another gateway's readings may be this far ahead of those that this one has recorded.
+constexpr std::chrono::seconds longest_unwritten = 10s;
+
 // A row that has missed less of its period counts as whole.
 constexpr std::int64_t least_missed_ms = 1'000;
 
@@ -111,6 +114,10 @@ void spread(const EnergyTotals& totals, UtcTime from, UtcTime to, PeriodLength l
 
 // The ten minutes in which a span ends.
 UtcTime period_of(const EnergyReading& end) { return start_of_period(end.at - 1ms, ten_minutes); }
+
+bool is_well_before(UtcTime one, UtcTime other) {
+  return (other - one) / 1ms > tolerated_skew / 1ms;
+}
 
 bool is_believed(const EnergySpan& gap) { return gap.to.at - gap.from.at < longest_gap; }
 
@@ -203,7 +210,7 @@ EnergyTotals united(EnergyTotals better, const EnergyTotals& other, UtcTime::dur
 // that the row has as energy is only in another period there, by a clock that differs, unless
 // the other row ends that much earlier.
 EnergyTotals with_losses_of(const EnergyTotals& other, EnergyTotals row, const Ratings& ratings) {
-  const std::int64_t lag_ms = 2'000 + std::max<std::int64_t>(row.metered_ms - other.metered_ms, 0);
+  const std::int64_t lag_ms = std::max<std::int64_t>(row.metered_ms - other.metered_ms, 0);
   EnergyTotals beyond{.lost_j = (other - row).lost_j};
   const std::int64_t elsewhere_j = row.energy_j - other.energy_j - lag_ms * ratings.power_w / 1'000;
   const std::int64_t lacking_j = beyond.lost_in_all_j() - std::max<std::int64_t>(elsewhere_j, 0);
@@ -620,7 +627,7 @@ void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
     for (const EnergySpan& span : theirs.spans) {
       extend_to(span, last, now);
       if (const auto gap = gap_in_converted_period(open(), span, rules_)) save(*gap);
-      for (const EnergySpan& part : fill_gaps(span))
+      for (const EnergySpan& part : fill_gaps(span, last.at(span.turbine).reading, now))
         in_gaps[span.turbine] += times_within(part, span, theirs.stretches);
     }
     std::map<TurbineId, EnergyTotals> own;
@@ -636,6 +643,14 @@ void EnergyLog::merge(std::optional<std::uint16_t> gateway, PeriodLength length,
     open().execute("INSERT OR REPLACE INTO merged VALUES (?, ?, ?)", *gateway, length.count(),
                    milliseconds_of(start + length));
   });
+}
+
+void EnergyLog::restore(PeriodLength length, const EnergyPeriod& theirs, UtcTime now) {
+  for (const auto& [turbine, utc_ms] :
+       open().query<TurbineId, std::int64_t>("SELECT turbine, utc_ms FROM first_readings")) {
+    began_.try_emplace(turbine, 1ms * utc_ms);
+  }
+  merge(std::nullopt, length, theirs, now);
 }
 
 // The time before a turbine's first reading and after its last becomes a gap like any other, as far
@@ -661,12 +676,37 @@ void EnergyLog::extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime 
     // Whatever the other gateway's clock called it.
     const bool was_read = first.cycle < from.cycle && from.cycle <= newest.reading.cycle &&
                           first.meter_j <= from.meter_j && from.meter_j <= newest.reading.meter_j;
-    if (was_read || is_clock_step(theirs, rules_)) continue;
+    if (was_read && !is_of_earlier_history(theirs, first, newest.reading, now)) continue;
+    if (is_clock_step(theirs, rules_)) continue;
     if (from.at >= first.at && have_cycles_gone_back(turbine, from.at, from.at)) continue;
     if (first.at < first_detailed_day(now) || !precedes(from, first, rules_)) continue;
     save(gap_between(turbine, from, first, rules_));
     save_reading("first_readings", turbine, from);
   }
+}
+
+// A span is dated well before our reading `own`, but reaches a higher cycle. Either its clock was
+// behind, and we have counted that time ourselves, or the cycles have begun again since. It is the
+// second if our meter showed something else in that cycle, or the cycle has yet to come.
+bool EnergyLog::is_of_earlier_history(const EnergySpan& theirs, const EnergyReading& own,
+                                      const EnergyReading& newest, UtcTime now) {
+  const EnergyReading& highest = theirs.to.cycle < theirs.from.cycle ? theirs.from : theirs.to;
+  if (own.cycle == Cycle{} || highest.cycle <= own.cycle || !is_well_before(theirs.to.at, own.at))
+    return false;
+  const auto began = began_.find(theirs.turbine);
+  if (began != began_.end() && is_well_before(theirs.to.at, began->second)) return true;
+  const std::vector<EnergySpan> in_that_cycle =
+      select_spans(open(), SpanTable::spans,
+                   "start_ms >= ? AND turbine = ? AND ? BETWEEN from_cycle AND to_cycle",
+                   milliseconds_of(period_of(own)), theirs.turbine, highest.cycle.value);
+  if (!in_that_cycle.empty()) {
+    return std::ranges::none_of(in_that_cycle, [&](const EnergySpan& span) {
+      return span.from.meter_j <= highest.meter_j && highest.meter_j <= span.to.meter_j;
+    });
+  }
+  const UtcTime::duration unread = abs(now - newest.at) + longest_unwritten;
+  return highest.cycle - newest.cycle > unread / 1us / (rules_.cycle_length / 1us) &&
+         !have_cycles_gone_back(theirs.turbine, own.at + 1ms * (tolerated_skew / 1ms + 1), now);
 }
 
 // At about that time by another gateway's clock. A higher cycle is then not always the later.
@@ -678,16 +718,20 @@ bool EnergyLog::have_cycles_gone_back(TurbineId turbine, UtcTime from, UtcTime t
               .empty();
 }
 
-std::vector<EnergySpan> EnergyLog::fill_gaps(const EnergySpan& theirs) {
+std::vector<EnergySpan> EnergyLog::fill_gaps(const EnergySpan& theirs, const EnergyReading& newest,
+                                             UtcTime now) {
   std::vector<EnergySpan> observed;
   const std::int64_t skew_ms = tolerated_skew / 1ms;
   for (const EnergySpan& gap : select_spans(
            open(), SpanTable::gaps, "turbine = ? AND to_ms > ? AND from_ms < ?", theirs.turbine,
            milliseconds_of(theirs.from.at) - skew_ms, milliseconds_of(theirs.to.at) + skew_ms)) {
-    const std::vector<EnergySpan> pieces = split(gap, theirs, rules_);
+    const bool is_earlier =
+        begins_again_in(gap, theirs) ||
+        (gap.from.at < theirs.to.at && is_of_earlier_history(theirs, gap.to, newest, now));
+    const std::vector<EnergySpan> pieces = split(gap, theirs, rules_, is_earlier);
     if (pieces.empty()) continue;
     const bool may_be_mistaken =
-        gap.from.cycle <= gap.to.cycle &&
+        !is_earlier && gap.from.cycle <= gap.to.cycle &&
         have_cycles_gone_back(theirs.turbine, theirs.from.at, theirs.to.at);
     if (may_be_mistaken && !is_borne_out(gap, theirs, pieces, rules_.ratings)) continue;
     remove(gap);

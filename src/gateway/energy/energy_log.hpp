@@ -103,6 +103,10 @@ class EnergyLog {
   void merge(std::optional<std::uint16_t> gateway, PeriodLength length, const EnergyPeriod& theirs,
              UtcTime now);
 
+  // Merges a period of a backup. What that dates well before this log began is taken for an earlier
+  // history, whatever its cycles: a rebuilt site may repeat both those and the meter's readings.
+  void restore(PeriodLength length, const EnergyPeriod& theirs, UtcTime now);
+
   // The end of the last period that was merged from that gateway.
   UtcTime merged_until(std::uint16_t gateway, PeriodLength length);
 
@@ -135,9 +139,12 @@ class EnergyLog {
   void save(const EnergySpan& span);
   void save_reading(std::string_view table, TurbineId turbine, const EnergyReading& reading);
   void extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime now);
+  bool is_of_earlier_history(const EnergySpan& theirs, const EnergyReading& own,
+                             const EnergyReading& newest, UtcTime now);
   bool have_cycles_gone_back(TurbineId turbine, UtcTime from, UtcTime to);
   // Returns the parts that the other gateway had observed.
-  std::vector<EnergySpan> fill_gaps(const EnergySpan& theirs);
+  std::vector<EnergySpan> fill_gaps(const EnergySpan& theirs, const EnergyReading& newest,
+                                    UtcTime now);
   void record_stretches(TurbineId turbine, std::span<const EnergyReading> readings,
                         LastReading& last);
   void forget_stretches_if_whole(TurbineId turbine, UtcTime period);
@@ -149,6 +156,7 @@ class EnergyLog {
   std::atomic<std::shared_ptr<WriteAheadLog>> log_;  // of `database_`
   LastReadings last_;                                // as committed
   UtcTime pruned_on_;                                // the day
+  std::map<TurbineId, UtcTime> began_;               // before the first restore in this run
   std::size_t synced_turbines_ = 0;
   std::atomic<int> reopenings_ = 0;
 };

@@ -87,7 +87,7 @@ bool precedes(const EnergyReading& one, const EnergyReading& other, const Accoun
 }
 
 std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
-                              const AccountingRules& rules) {
+                              const AccountingRules& rules, bool is_of_earlier_history) {
   if (gap.to.at < gap.from.at || other.to.at < other.from.at) return {};
   if (gap.to.cycle < gap.from.cycle && lies_beside(gap, other)) return {};
   const bool starts_later = precedes(gap.from, other.from, rules);
@@ -109,8 +109,13 @@ std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
   if (starts_later) pieces.push_back(gap_between(gap.turbine, gap.from, from, rules));
   if (ends_earlier) pieces.push_back(gap_between(gap.turbine, to, gap.to, rules));
   for (EnergySpan& piece : pieces) piece = heeding(gap, heeding(other, piece));
-  if (!lies_within(gap, part, pieces, rules.ratings)) return {};
+  if (!is_of_earlier_history && !lies_within(gap, part, pieces, rules.ratings)) return {};
   return pieces;
+}
+
+bool begins_again_in(const EnergySpan& gap, const EnergySpan& other) {
+  return other.is_gap && other.to.cycle != Cycle{} && other.to.cycle < other.from.cycle &&
+         is_same(gap.from, other.from) && other.to.at < gap.to.at;
 }
 
 bool is_borne_out(const EnergySpan& gap, const EnergySpan& other,

@@ -35,9 +35,13 @@ EnergySpan heeding(const EnergySpan& made, EnergySpan piece);
 // both, and wall clocks order the rest.
 bool precedes(const EnergyReading& one, const EnergyReading& other, const AccountingRules& rules);
 
-// What is to replace the gap. Empty if `other` tells nothing of it.
+// What is to replace the gap. Empty if `other` tells nothing of it. If it is known to be of an
+// earlier history than the gap's end, their cycles and meters cannot speak against its date.
 std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
-                              const AccountingRules& rules);
+                              const AccountingRules& rules, bool is_of_earlier_history);
+
+// Whether the cycles began again in `other`, and it begins where the gap does.
+bool begins_again_in(const EnergySpan& gap, const EnergySpan& other);
 
 // Where cycles repeat, they may put a span into a gap that is from another time. This says whether
 // the clocks and the meter put it there too, given the `pieces` that `split` has made.
