@@ -189,10 +189,6 @@ asio::awaitable<Reply> GatewayRoute::exchange(std::string method, std::string pa
                             url_, response.result_int()),
         .may_have_been_read = true};
   }
-  if (response.count(unsynced_header) > 0 && response.result_int() < 300) {
-    fmt::print(stderr, "tidal: {} has yet to get its record of this call onto a disk; check it\n",
-               url_);
-  }
   connection->idle_since = steady_clock::now();
   if (response.keep_alive()) idle_.push_back(std::move(connection));
   co_return Reply{response.result_int(), std::move(response.body()), written};

@@ -12,8 +12,8 @@ using OrderedJson = nlohmann::ordered_json;
 // Either copy may have locked a turbine, so it is refused only if both were.
 int rank_of(const OrderedJson& entry) {
   if (entry.at("outcome") == "refused") return 0;
-  if (entry.at("outcome") != "saved") return 1;
-  return entry.value("confirmed", false) ? 3 : 2;
+  if (entry.at("outcome") != "saved") return entry.value("reason", "") == "unwitnessed" ? 2 : 1;
+  return entry.value("confirmed", false) ? 4 : 3;
 }
 
 // `answer` with other entries, and with the status and the wording that those call for.
@@ -68,7 +68,8 @@ Reply send_lock(const PostLock& post, std::optional<Cycle> last_cycle) {
   const bool was_dropped = told.count(Reason::expired) > 0;
   const bool has_first = !told.turbines.empty();
   if ((has_first || !first.may_have_been_read) && !lacks_a_unit && !was_dropped) return first;
-  if (told.count(RequestOutcome::saved) == 0) path = last_copy_path;
+  if (told.count(RequestOutcome::saved) + told.count(Reason::unwitnessed) == 0)
+    path = last_copy_path;
   // A gateway that got no answer now lists the unit as unheard, so a new choice falls on another.
   Reply second = as_far_as_known(post(path, /*chooses_anew=*/lacks_a_unit));
   if (result_from(second.body))

@@ -78,14 +78,17 @@ std::optional<Result> result_in(const Reply& reply, bool only_attempt,
   return result;
 }
 
-// What an earlier answer left open, a later one may settle. And "saved" is always true.
+// What an earlier answer left open, a later one may settle. And that it was applied is always true.
 void merge(Result& known, Result later) {
   if (later.turbines.size() != known.turbines.size()) return;
   if (known.count(RequestOutcome::saved) == 0) known.start = later.start;
   for (std::size_t position = 0; TurbineResult & one : known.turbines) {
     TurbineResult& other = later.turbines[position++];
     const bool settles =
-        one.outcome == RequestOutcome::unknown && other.outcome != RequestOutcome::unknown;
+        one.outcome == RequestOutcome::unknown &&
+        (one.reason == Reason::unwitnessed
+             ? other.outcome == RequestOutcome::saved
+             : other.outcome != RequestOutcome::unknown || other.reason == Reason::unwitnessed);
     const bool saves = one.outcome != RequestOutcome::saved && other.is_saved_in_full();
     if (settles || saves) one = std::move(other);
   }

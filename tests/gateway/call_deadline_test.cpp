@@ -206,33 +206,35 @@ TEST_F(ACallsDeadline, ThatItsClientChoseIsNotPutOffButTheAnswerBlamesTheDisk) {
 
 using AStalledTrail = ACallsDeadline;
 
-TEST_F(AStalledTrail, DISABLED_LetsNoStopBeCalledSavedWithoutItsEntry) {
-  stall_the_trail([&] {
-    const auto answer = begin(olga, "setpoints", {{"turbines", {1}}, {"run", false}});
-    serve(3s);
-    EXPECT_NE(answer->status, 200);
-  });
+void expect_applied_but_unknown(const auto& answer) {
+  EXPECT_EQ(answer.status, 504) << answer.body;
+  const auto one = answer.body.value("/results/0"_json_pointer, nlohmann::json::object());
+  EXPECT_EQ(one.value("outcome", ""), "unknown");
+  EXPECT_EQ(one.value("reason", ""), "unwitnessed");
+  EXPECT_THAT(answer.body.value("detail", ""), HasSubstr("audit entry"));
 }
 
-TEST_F(AStalledTrail, HasTheAnswerToAStopOrALockSayThatItsEntryIsOnNoDisk) {
+TEST_F(AStalledTrail, LetsNoStopOrLockBeCalledSavedWithoutItsEntry) {
   const Json stop{{"turbines", {1}}, {"run", false}};
-  EXPECT_EQ(header_in(post(olga, "setpoints", stop).response.headers, "Unsynced"), "");
+  const Json lock{{"turbines", {1}}, {"reason", "divers"}};
+  EXPECT_EQ(post(olga, "setpoints", stop).status, 200);
   stall_the_trail([&] {
-    for (const auto& answer : {begin(olga, "setpoints", stop),
-                               begin(olga, "lock", {{"turbines", {1}}, {"reason", "divers"}})}) {
+    // The last is a browser's copy of the one before.
+    for (const auto& answer : {begin(olga, "setpoints", stop), begin(olga, "lock?call=1", lock),
+                               begin(olga, "lock?call=1", lock)}) {
       serve(3s);
-      EXPECT_EQ(header_in(answer->response.headers, "Unsynced"), "audit");
+      expect_applied_but_unknown(*answer);
     }
   });
+  pass(6s);
+  EXPECT_EQ(post(olga, "setpoints", stop).status, 200);
 }
 
-TEST_F(AStalledTrail, HasTheAnswerToALowerLimitSayThatItsEntryIsOnNoDisk) {
+TEST_F(AStalledTrail, LetsNoLowerLimitBeCalledSavedWithoutItsEntry) {
   stall_the_trail([&] {
     post(olga, "setpoints", {{"turbines", {1}}, {"run", false}});
     pass(6s);
-    const Answered answer = post(olga, "setpoints", {{"turbines", {1}}, {"power_limit_w", 1}});
-    EXPECT_EQ(answer.status, 200);
-    EXPECT_EQ(header_in(answer.response.headers, "Unsynced"), "audit");
+    expect_applied_but_unknown(post(olga, "setpoints", {{"turbines", {1}}, {"power_limit_w", 1}}));
   });
 }
 

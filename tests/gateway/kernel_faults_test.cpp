@@ -150,22 +150,14 @@ TEST_F(APowerCut, HidesNoDamageToTheLastAuditEntryOfAnOnlyGateway) {
   EXPECT_TRUE(fs::exists(folder(0) / "audit.db.damaged"));
 }
 
-TEST_F(AFailedSync, OfTheTrailsCountIsNamedInTheAnswerOfAnOnlyGateway) {
-  const auto unsynced = [&](const char* name) {
-    const Answered answer = call(0, "POST", "tokens", {{"name", name}});
-    return std::string{header_in(answer.response.headers, "Unsynced")};
-  };
-  EXPECT_EQ(unsynced("scada"), "");
+TEST_F(AFailedSync, OfTheTrailsCountLetsAnOnlyGatewayCallNothingSaved) {
+  EXPECT_EQ(call(0, "POST", "tokens", {{"name", "scada"}}).body["outcome"], "saved");
   ForgetfulDisk::fail_count_syncs(true);
-  EXPECT_EQ(unsynced("historian"), "audit");
+  const Answered made = call(0, "POST", "tokens", {{"name", "historian"}});
   ForgetfulDisk::fail_count_syncs(false);
-}
-
-// The open bug LISTED-22.
-TEST_F(AFailedSync, DISABLED_OfTheTrailsCountLetsAnOnlyGatewayCallNothingSaved) {
-  ForgetfulDisk::fail_count_syncs(true);
-  EXPECT_NE(call(0, "POST", "tokens", {{"name", "scada"}}).body["outcome"], "saved");
-  ForgetfulDisk::fail_count_syncs(false);
+  EXPECT_EQ(made.body["outcome"], "unknown");
+  EXPECT_EQ(made.status, 201);
+  EXPECT_TRUE(made.body.contains("token"));
 }
 
 TEST_F(AFailedSync, IsNotMadeGoodByAnotherSync) {

@@ -433,7 +433,8 @@ TEST_F(TwoGateways, AnswerAnOrderOnlyOnceADiskThatIsKnownToBeSlowHasItsOutcome) 
     pass(900ms);
     for (const auto& answer : {held, stop}) EXPECT_EQ(answer->status, 0);
     pass(200ms);
-    for (const auto& answer : {held, stop}) EXPECT_EQ(answer->status, 200);
+    EXPECT_EQ(held->status, 200);
+    EXPECT_EQ(stop->body["results"][0]["reason"], "unwitnessed");  // as no disk has its entry
   });
 
   // The answer is released as soon as the disk is back.

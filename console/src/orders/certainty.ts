@@ -29,7 +29,8 @@ const mayBeAProxys = ({ outcome, reason }: Outcome) =>
 
 /** Where two gateways differ, the more certain outcome is the true one. */
 function certainty(one: Outcome, hasId: boolean): number {
-  if (one.outcome === "saved") return 4;
+  if (one.outcome === "saved") return 5;
+  if (one.reason === "unwitnessed") return 4; // it was applied
   if (mayBeAProxys(one)) return -1;
   if (one.outcome === "refused") return isFinal(one, hasId) ? 3 : 0;
   return one.reason === "no_gateway" ? 1 : 2;

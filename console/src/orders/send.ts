@@ -119,7 +119,8 @@ async function restrain(turbines: readonly number[], first: Round, later: Round)
   for (let round = 0; round < restraint_rounds && left.length > 0; round++) {
     for (const one of await send(left, round === 0 ? first : later, endsRestraint)) {
       const mayHaveStopped = outcomes.get(one.turbine)?.outcome === "unknown";
-      if (one.outcome === "saved" || !mayHaveStopped) outcomes.set(one.turbine, one);
+      const isApplied = one.outcome === "saved" || one.reason === "unwitnessed";
+      if (isApplied || !mayHaveStopped) outcomes.set(one.turbine, one);
     }
     left = turbines.filter((id) => {
       const one = outcomes.get(id)!;

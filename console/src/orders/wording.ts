@@ -91,7 +91,8 @@ export function verdictOn(one: Progress): Verdict {
   }
   const why = withNames(one.detail ?? reasons[one.reason ?? "no_answer"]);
   if (one.outcome === "unknown") {
-    return { text: `Unknown: ${why}. It may have been applied`, severity: "unknown" };
+    const doubt = one.reason === "unwitnessed" ? "" : ". It may have been applied";
+    return { text: `Unknown: ${why}${doubt}`, severity: "unknown" };
   }
   if (one.reason !== "conflict") return { text: `Refused: ${why}`, severity: "medium" };
   const link = one.detail === undefined ? ", to" : ". It now has";

@@ -29,6 +29,7 @@ constexpr const char* tokens_path = "/api/v1/tokens";
 std::string receipt_page(std::string_view json) {
   const std::string outcome = Json::parse(json).value("outcome", "");
   if (outcome == "saved") return "Saved.\n";
+  if (outcome == "unknown") return unrecorded_notice;
   return fmt::format("In force, but on {}. It will be copied as soon as possible.\n",
                      outcome == "one_copy" ? "only one gateway's disk" : "no disk");
 }

@@ -72,6 +72,7 @@ std::string export_page(std::string_view json) {
         fmt::format("NOT IN FORCE at {} of {} turbines; see `tidal status --turbine {}`\n",
                     lacking.size(), status["turbines"].get<int>(), lacking[0].get<int>()));
   }
+  if (status.value("outcome", "") == "unknown") return page + unrecorded_notice;
   if (status.value("outcome", "saved") != "saved") {
     page += "The turbines have saved their shares, but the order is not on two gateways' disks.\n";
   }

@@ -14,6 +14,10 @@
 
 namespace tidal {
 
+// For a ledger's receipt whose outcome is `unknown`.
+inline constexpr const char* unrecorded_notice =
+    "In force, but a power cut could lose its audit entry; check the gateways' disks.\n";
+
 // Turns a gateway's JSON into text for a terminal.
 using TextPage = std::function<std::string(std::string_view json)>;
 using NamedPage = std::string (*)(std::string_view json, const SiteNames& names);

@@ -118,6 +118,7 @@ std::string alarms_page(std::string_view json) {
 
 std::string alarm_page(std::string_view json) {
   const Json alarm = Json::parse(json);
+  if (alarm.at("outcome") == "unknown") return alarm_lines(alarm) + unrecorded_notice;
   return alarm_lines(alarm) +
          (alarm.at("outcome") == "saved" ? "" : "In force, but not yet on two gateways' disks.\n");
 }

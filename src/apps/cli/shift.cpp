@@ -19,6 +19,7 @@ constexpr const char* logbook_path = "/api/v1/logbook";
 constexpr const char* webhook_path = "/api/v1/webhook";
 
 std::string unsaved_warning(const Json& answer) {
+  if (answer.value("outcome", "") == "unknown") return unrecorded_notice;
   return answer.value("outcome", "saved") == "saved" ? "" : "Not yet on two gateways' disks.\n";
 }
 

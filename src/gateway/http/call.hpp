@@ -40,9 +40,11 @@ struct AuditEvent {
   // but is done without an entry on disk if the disk has failed.
   bool is_curtailment = false;
   std::function<void()> on_unlogged;  // called in place of the act, if that is refused
-  std::function<void()> on_unsynced;  // called before the answer, if no disk has the entry by then
-  std::string who;                    // Call::audit fills in these two
-  std::string from;                   // a network address
+  // Called once a disk has the entry, and a stop's outcome too. `is_counted` says whether damage to
+  // it would be noticed; see CountSync.
+  std::function<void(std::function<bool()> is_counted)> on_disk;
+  std::string who;   // Call::audit fills in these two
+  std::string from;  // a network address
 };
 
 enum class AuditOutcome : std::uint8_t {

@@ -81,15 +81,6 @@ std::size_t Broadcast::readers() const {
   return subscriptions_.size() - std::ranges::count_if(subscriptions_, has_left);
 }
 
-void note_unsynced(Headers& headers, std::string_view ledger) {
-  const auto found = std::ranges::find(headers, unsynced_header, &Headers::value_type::first);
-  if (found == headers.end()) {
-    headers.emplace_back(unsynced_header, ledger);
-  } else if (found->second.find(ledger) == std::string::npos) {
-    found->second.append(", ").append(ledger);
-  }
-}
-
 std::string_view header_in(const Headers& headers, std::string_view name) {
   for (const auto& [candidate, value] : headers) {
     if (candidate.size() == name.size() && boost::iequals(candidate, name)) return value;

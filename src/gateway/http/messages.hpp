@@ -121,11 +121,9 @@ struct HttpResponse {
   Headers headers;  // the router adds its defaults, such as Cache-Control: no-store
   std::shared_ptr<Subscription> events;  // for a stream, whose events follow the body
   std::string caller;                    // set by the router; empty if anonymous
+  // Set by the router for an audited change: whether its entry would by now outlast a power cut.
+  std::function<bool()> is_on_record;
 };
-
-// The header of an answer that could wait no longer for what these ledgers record of its call.
-inline constexpr const char* unsynced_header = "Unsynced";
-void note_unsynced(Headers& headers, std::string_view ledger);
 
 // Called exactly once, at once or later.
 using Respond = std::function<void(HttpResponse)>;

@@ -113,8 +113,7 @@ Headers Origins::headers_for(const HttpRequest& request) const {
   const std::string_view origin = header_in(request.headers, "Origin");
   if (!origins_.contains(origin)) return headers;
   headers.emplace_back("Access-Control-Allow-Origin", origin);
-  headers.emplace_back("Access-Control-Expose-Headers",
-                       "Retry-After, Idempotent-Replayed, Unsynced");
+  headers.emplace_back("Access-Control-Expose-Headers", "Retry-After, Idempotent-Replayed");
   if (request.method == "OPTIONS") {
     headers.insert(headers.end(), {{"Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE"},
                                    {"Access-Control-Allow-Headers",
@@ -225,7 +224,8 @@ void Router::attempt(const HttpRequest& request, const CallDeadline& deadline,
       answer(*exchange,
              HttpError{HttpStatus::service_unavailable, no_disk_for_the_trail, 1s}.response());
     };
-    event.on_unsynced = [exchange] { note_unsynced(exchange->headers, "audit"); };
+    exchange->is_on_record = [] { return false; };
+    event.on_disk = [exchange](auto is_counted) { exchange->is_on_record = std::move(is_counted); };
     exchange->awaits_trail = event.is_stop;
     trail_.perform(event, [=, this, begun = loop_.now()](const auto& conclude) {
       if (!has_hung_since(advanced_)) *uncounted = loop_.now() - std::max(begun, woken_);
@@ -304,10 +304,10 @@ void Router::serve_unless_resent(const Route& route, Call& call, Exchange& excha
   const std::string name =
       fmt::format("{} {} {}", exchange.secret, call.request.method, call.request.target);
   std::optional<AuditEvent> unaudited = std::exchange(exchange.unaudited, {});
-  const std::optional<Respond> respond = resent_calls_.admit(name, call.respond);
+  const std::optional<Respond> respond = resent_calls_.admit(name, exchange.respond);
   if (!respond) return;
   exchange.unaudited = std::move(unaudited);
-  call.respond = *respond;
+  exchange.respond = *respond;
   try {
     serve_change(route, call);
   } catch (const CallPostponed&) {
@@ -368,6 +368,7 @@ void Router::answer(Exchange& exchange, HttpResponse response) {
     }
   }
   response.caller = exchange.caller.name;
+  response.is_on_record = exchange.is_on_record;
   if (response.events)
     readers_.push_back({response.events, exchange.secret, exchange.required_role});
   if (exchange.unaudited) record(*exchange.unaudited, response);

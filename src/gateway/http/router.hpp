@@ -142,6 +142,7 @@ class Router {
     // A stop does not wait for the audit trail's disk, so its answer does.
     bool awaits_trail = false;
     std::optional<HttpResponse> held_answer;
+    std::function<bool()> is_on_record;
   };
 
   // A caller with an open stream.

@@ -28,11 +28,7 @@ constexpr Duration longest_stop_wait = 250ms;
 
 // A write to the array that only some turbines took is neither done nor refused.
 WriteOutcome outcome_of(const HttpResponse& response, const Result& result) {
-  // An acknowledgement has no room to say that the audit entry may yet be lost.
-  if (response.status == HttpStatus::ok) {
-    return header_in(response.headers, unsynced_header).empty() ? WriteOutcome::done
-                                                                : WriteOutcome::unknown;
-  }
+  if (response.status == HttpStatus::ok) return WriteOutcome::done;
   const bool none_applied = response.status < HttpStatus::gateway_timeout &&
                             result.count(RequestOutcome::refused) == result.turbines.size();
   return none_applied ? WriteOutcome::refused : WriteOutcome::unknown;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "gateway/orders/unrecorded_answer.hpp"
 #include "site/machines.hpp"
 
 namespace tidal::gateway {
@@ -88,6 +89,14 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
   router_.add_fixed("/", AccessRole::none, console_response(setup_.schedule.config));
   router_.add_fixed("/healthz", AccessRole::none, json_response(R"({"status":"ok"})"));
   router_.add_fixed("/openapi.json", AccessRole::none, json_response(description));
+}
+
+void Api::handle(const HttpRequest& request, const Respond& respond) {
+  const Respond counting = calls_.counting(request, respond);
+  if (request.method == "GET") return router_.handle(request, counting);
+  router_.handle(request, counted_answers_.holding(request, [counting](HttpResponse answer) {
+    counting(as_far_as_recorded(std::move(answer)));
+  }));
 }
 
 // Every part holds a reference to the schedule and the names in `setup_`.

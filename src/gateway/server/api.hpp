@@ -45,11 +45,7 @@ class Api {
  public:
   Api(Gateway& gateway, EventLoop& loop, ApiSetup setup);
 
-  void handle(const HttpRequest& request, const Respond& respond) {
-    const Respond counting = calls_.counting(request, respond);
-    router_.handle(request,
-                   request.method == "GET" ? counting : counted_answers_.holding(counting));
-  }
+  void handle(const HttpRequest& request, const Respond& respond);
 
   // A Modbus write that became no call.
   void record_refusal(const AuditEvent& event, const std::string& why) {

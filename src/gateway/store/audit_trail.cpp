@@ -18,6 +18,8 @@ constexpr Duration longest_wait_for_a_disk = 1s;
 constexpr Duration least_wait_for_a_disk = 100ms;
 // For another gateway's, once its own has failed. A client's expiry must outlast that.
 constexpr Duration curtailments_wait_for_a_disk = 150ms;
+// An entry that was late may still reach a disk before the call is answered.
+constexpr Duration longest_call = 15s;
 
 // Gateways' wall clocks differ by this much even when they are right.
 constexpr Duration tolerated_skew = 1s;
@@ -217,11 +219,12 @@ void AuditTrail::perform(const AuditEvent& event, const Act& act) {
     return act(conclude);
   }
   const auto logged = [this, act, conclude, needs_no_disk = event.needs_no_disk,
-                       is_curtailment = event.is_curtailment, on_unlogged = event.on_unlogged,
-                       on_unsynced = event.on_unsynced](LedgerReceipt receipt) {
+                       is_curtailment = event.is_curtailment, on_unlogged = event.on_unlogged, ref,
+                       note = noting_disk(event)](LedgerReceipt receipt) {
+    note(receipt);
     if (receipt.copies > 0) return act(conclude);
     if (needs_no_disk || (is_curtailment && ledger_.persister().is_failing())) {
-      if (on_unsynced) on_unsynced();
+      ledger_.await_one_disk(ref, note, longest_call);
       return act(conclude);
     }
     conclude({AuditOutcome::refused, no_disk_for_the_trail});
@@ -251,8 +254,15 @@ void AuditTrail::advance() {
   }
 }
 
+Ledger::Settled AuditTrail::noting_disk(const AuditEvent& event) const {
+  return [file = &ledger_.persister(), on_disk = event.on_disk](LedgerReceipt receipt) {
+    if (receipt.copies == 0 || !on_disk) return;
+    on_disk([file, writes = file->writes_to_count()] { return file->writes_counted() >= writes; });
+  };
+}
+
 AuditLog::Conclude AuditTrail::conclusion_of(Ledger::EntryRef ref, const AuditEvent& event) {
-  return [this, ref, is_stop = event.is_stop, on_unsynced = event.on_unsynced,
+  return [this, ref, is_stop = event.is_stop, note = noting_disk(event),
           begun = loop_.now()](const AuditResult& result) {
     Json body = body_of(result);
     if (ledger_.own_log() != ref.stamp.log) body[events_log] = ref.stamp.log;
@@ -261,8 +271,8 @@ AuditLog::Conclude AuditTrail::conclusion_of(Ledger::EntryRef ref, const AuditEv
     if (!result.on_logged) return;
     if (!is_stop && !ledger_.persister().is_slow()) return result.on_logged();
     const Duration left = longest_wait_for_a_disk - (is_stop ? loop_.now() - begun : 0s);
-    const auto settled = [on_unsynced, on_logged = result.on_logged](LedgerReceipt receipt) {
-      if (receipt.copies == 0 && on_unsynced) on_unsynced();
+    const auto settled = [is_stop, note, on_logged = result.on_logged](LedgerReceipt receipt) {
+      if (is_stop) note(receipt);
       on_logged();
     };
     ledger_.await_one_disk(end, settled, std::max(left, least_wait_for_a_disk));

@@ -44,6 +44,7 @@ class AuditTrail final : public AuditLog {
   void move_early_entries_after(std::int64_t last_tick);
   void move_early_entries_by(const LedgerProgress& peer);
   void move(EarlyEntry& entry, std::int64_t tick);
+  [[nodiscard]] Ledger::Settled noting_disk(const AuditEvent& event) const;
   [[nodiscard]] Conclude conclusion_of(Ledger::EntryRef ref, const AuditEvent& event);
 
   EventLoop& loop_;

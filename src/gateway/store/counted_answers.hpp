@@ -1,6 +1,6 @@
 // At a site's only gateway, the answer to a change waits until the ledgers' counts cover the
 // entries that it rests on. A later loss of those is then noticed; see CountSync. An answer that
-// can wait no longer says so.
+// can wait no longer is not on record.
 #pragma once
 
 #include "gateway/store/routes.hpp"
@@ -11,12 +11,14 @@ class CountedAnswers {
  public:
   CountedAnswers(const EventLoop& loop, Ledgers& ledgers) : loop_(loop), ledgers_(ledgers) {}
 
-  Respond holding(const Respond& respond) {
-    return [this, respond, deadline = loop_.now() + longest_wait](HttpResponse response) {
+  Respond holding(const HttpRequest& request, const Respond& respond) {
+    const bool has_key = !header_in(request.headers, "Idempotency-Key").empty();
+    return [this, respond, has_key, deadline = loop_.now() + longest_wait](HttpResponse response) {
       HeldAnswer held{respond, std::move(response), std::max(deadline, loop_.now() + least_wait)};
       for (const Ledgers::Named& each : ledgers_.all()) {
         const LedgerPersister& file = each.ledger.persister();
-        held.uncounted.push_back({each.name, &file, file.writes_to_count()});
+        const bool holds_its_key = has_key && &each.ledger == &ledgers_.keys();
+        held.uncounted.push_back({&file, file.writes_to_count(), holds_its_key});
       }
       send_or_keep(std::move(held));
     };
@@ -32,9 +34,9 @@ class CountedAnswers {
   static constexpr Duration least_wait = 200ms;  // for a call that has used that time up
 
   struct AwaitedCount {
-    std::string_view ledger;
     const LedgerPersister* file = nullptr;
     std::uint64_t writes = 0;
+    bool holds_its_key = false;  // the answer itself knows whether its audit entry is counted
   };
 
   struct HeldAnswer {
@@ -50,8 +52,8 @@ class CountedAnswers {
     const auto may_come = [](const AwaitedCount& it) { return !it.file->is_failing(); };
     if (loop_.now() < held.deadline && std::ranges::any_of(held.uncounted, may_come))
       return held_.push_back(std::move(held));
-    for (const AwaitedCount& each : held.uncounted)
-      note_unsynced(held.response.headers, each.ledger);
+    if (std::ranges::any_of(held.uncounted, &AwaitedCount::holds_its_key))
+      held.response.is_on_record = [] { return false; };
     held.respond(std::move(held.response));
   }
 
