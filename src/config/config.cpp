@@ -118,10 +118,23 @@ ModbusConfig read_modbus(TomlTable& gateway) {
           read_port(gateway, "modbus_port"), gateway.text("modbus_writes_as", "")};
 }
 
+std::vector<std::string> read_proxies(TomlTable& gateway) {
+  std::vector<std::string> proxies = gateway.texts("trusted_proxies");
+  for (std::string& address : proxies) {
+    boost::trim(address);
+    if (parse_ip(address).value_or(0) != 0) continue;
+    gateway.refuse("trusted_proxies", "must list the proxies' IPv4 addresses, like [\"10.0.0.7\"]");
+  }
+  return proxies;
+}
+
 GatewayConfig read_gateway(TomlTable& table) {
-  return {read_ports(table, "port"), read_address(table, "http_address", "127.0.0.1"),
-          read_port(table, "http_port"), boost::trim_copy(table.text("http_name", "")),
-          read_modbus(table)};
+  return {read_ports(table, "port"),
+          read_address(table, "http_address", "127.0.0.1"),
+          read_port(table, "http_port"),
+          boost::trim_copy(table.text("http_name", "")),
+          read_modbus(table),
+          read_proxies(table)};
 }
 
 template <typename MachineConfig>
@@ -268,6 +281,11 @@ toml::table as_table(const GatewayConfig& gateway) {
   table.insert("http_address", gateway.http_address);
   table.insert("http_port", gateway.http_port);
   if (!gateway.http_name.empty()) table.insert("http_name", gateway.http_name);
+  if (!gateway.trusted_proxies.empty()) {
+    toml::array proxies;
+    for (const std::string& address : gateway.trusted_proxies) proxies.push_back(address);
+    table.insert("trusted_proxies", std::move(proxies));
+  }
   if (const ModbusConfig& modbus = gateway.modbus; modbus.port != 0) {
     table.insert("modbus_address", modbus.address);
     table.insert("modbus_port", modbus.port);

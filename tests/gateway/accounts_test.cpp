@@ -209,6 +209,25 @@ TEST_F(AccountsBehindAProxy, OneGuesserLeavesTriesForTheOthersWhateverItForges) 
   EXPECT_EQ(log_in_from("10.1.0.2", password).status, 201);
 }
 
+TEST_F(AccountsBehindAProxy, ThatIsTrustedGivesEachClientItsOwnTriesAndAForgerNoMore) {
+  machines[0].array.schedule.config.gateways.front().trusted_proxies = {client_address, "10.9.0.1"};
+  kill(0);
+  start(0);
+  const auto guesses_with = [&](const char* chain) {
+    int guesses = 0;
+    for (int host = 0; host < 8; ++host)
+      guesses += log_in_from(fmt::format(fmt::runtime(chain), host), "wrong").status == 401;
+    return guesses;
+  };
+  EXPECT_EQ(guesses_with("10.0.0.{}"), 8);
+  EXPECT_EQ(guesses_with("10.0.1.{}, 10.9.0.1"), 8);
+  EXPECT_EQ(guesses_with("10.0.2.{0}, 10.1.0.1:{0}"), 5);
+  EXPECT_EQ(guesses_with("10.0.3.{}, 10.9.0.1, 10.1.0.3"), 3);
+  EXPECT_EQ(log_in_from("10.1.0.2", password).status, 201);
+  client_address = "192.0.2.8";
+  EXPECT_EQ(guesses_with("10.0.4.{}"), 5);
+}
+
 TEST_F(AccountsBehindAProxy, AClientMayOpenSeveralSessionsAtOnce) {
   const Json body{{"name", "ada"}, {"password", password}};
   std::vector<std::shared_ptr<Answered>> logins(5);

@@ -268,9 +268,18 @@ TEST_F(OneReading, AMeterFromAnOldDiskIsNotTakenForOneThatWasReset) {
   EXPECT_EQ(gap_between(0, before, read_at(2h + 1s, 2'000'000).value(), rules).energy_j, 0);
 }
 
-// The open bug LOGBOOK-4. The turbine came back on an old disk an hour ago, and has stood since.
-TEST(Meter, DISABLED_FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack) {
-  EXPECT_EQ(energy_between(9'000'000, 1h, 2'000'000), 0);
+// The turbine came back an hour ago, with an old disk or with none.
+TEST_F(OneReading, AMeterThatWentBackCountsFromItsStartThoughNoGatewaySawThat) {
+  const auto energy_since_start_at = [&](std::uint64_t start_j) {
+    view.sample.cycle = view.sample.cycle + 1h / 10ms;
+    view.sample.feedback.energy_j = 2'000'000;
+    view.sample.feedback.energy_at_start_j = {start_j};
+    const auto after = reader.read(view, reference_model, {now, midnight + 1h, {}, 10ms});
+    return gap_between(0, reading_at(0s, 9'000'000), after.value(), rules).energy_j;
+  };
+  EXPECT_EQ(energy_since_start_at(2'000'000), 0);
+  EXPECT_EQ(energy_since_start_at(1'500'000), 500'000);
+  EXPECT_EQ(energy_since_start_at(0), 2'000'000);
 }
 
 TEST(Meter, GoingBackToItsSavedValueIsNotTakenForAReset) {
@@ -855,6 +864,32 @@ TEST_F(EnergyOnDisk, AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther) {
   backfill(empty, own, ten_minutes, midnight + 2h);
   exchange(2h);
   for (EnergyLog* log : {&own, &other, &empty}) EXPECT_EQ(kwh(*log), 0);
+}
+
+TEST_F(EnergyOnDisk, AnOldMeterCountsFromItsStartAtEveryGateway) {
+  std::vector readings{reading_at(1h, 90'000'000), reading_at(1h + 10s, 90'000'000),
+                       reading_at(1h + 5min, 23'600'000), reading_at(1h + 5min + 9s, 27'200'000)};
+  for (const std::size_t later : {2U, 3U}) readings[later].meter_at_start_j = 20'000'000;
+  other.record({{0, {readings.front(), readings.back()}}}, readings.back().at);
+  own.record({{0, readings}}, readings.back().at);
+  EnergyLog empty{{}, rules};
+  backfill(empty, own, ten_minutes, midnight + 2h);
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other, &empty}) EXPECT_EQ(kwh(*log), 2);
+}
+
+TEST_F(EnergyOnDisk, APeriodThatAStepOfTheClockHasLengthenedReachesANewDisk) {
+  for (const PeriodLength length : {ten_minutes, one_day}) {
+    EnergyTotals totals{.energy_j = 3'600'000, .metered_ms = length / 1ms};
+    totals.time_ms.front() = length / 1ms + 400;
+    EnergyLog empty{{}, rules};
+    for (int count = 0; count < 2; ++count)
+      empty.merge(1, length, {midnight, {{midnight, 0, totals}}}, midnight + 48h);
+    const std::vector<EnergyRow> rows = empty.rows(length, midnight, midnight + length);
+    ASSERT_EQ(rows.size(), 1);
+    EXPECT_EQ(rows.front().totals.observed_ms(), totals.observed_ms());
+    EXPECT_EQ(rows.front().totals.energy_j, length == one_day ? totals.energy_j : 0);
+  }
 }
 
 // WARDEN-4. The other gateway has observed longer, but started during the way back from a stop.

@@ -742,6 +742,17 @@ TEST_F(IdempotencyKeys, ARepeatAtADisconnectedGatewayNamesNoCycleLaterThanTheCha
   EXPECT_EQ(answer_body["results"][1].value("late", false), true);
 }
 
+TEST_F(IdempotencyKeys, ARepeatAtAGatewayThatWasPausedNamesNoCycleLaterThanTheChangeBegan) {
+  cut(0, 1);
+  const Cycle began = machines[0].array.cycle() + 10;
+  const Pending order = post(0, {{"turbines", {0, 1}}, {"power_limit_w", 300'000}});
+  machines[0].is_paused = true;
+  pass(380ms);
+  machines[0].is_paused = false;
+  for (const TurbineId turbine : every_turbine(2)) answer(0, turbine, Outcome::on_disk, began);
+  EXPECT_EQ(await(order).body["start_cycle"], began.value);
+}
+
 TEST_F(IdempotencyKeys, TheTrailDoesNotGuessAPreviousValueThatTheUnitNoLongerKnows) {
   const Pending order = post(0, first);
   answer(0, 0, Outcome::on_disk, Cycle{1200});

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "client/gateway_pool.hpp"
@@ -55,11 +56,42 @@ void copy_energy(const gateway::Access& source,
 }
 
 EnergyRestore::EnergyRestore(const gateway::Access& access, BackupCounts& counts)
-    : counts_(counts) {
+    : access_(access), counts_(counts) {
   for (const std::string& url : access.gateways) gateways_.try_emplace(url, access.only(url));
 }
 
+// A gateway that is not named is called at the URL that the others give for it.
+void EnergyRestore::add_unnamed_gateways() {
+  std::map<std::size_t, std::string> urls;
+  std::set<std::size_t> reached;
+  std::set<std::string> answered;
+  const auto identify = [&](const std::string& url) {
+    const gateway::Reply reply = gateways_.at(url).send("GET", "/api/v1/gateways");
+    if (gateway::HttpStatus{reply.status} != gateway::HttpStatus::ok) return;
+    answered.insert(url);
+    const auto answer = nlohmann::json::parse(reply.body);
+    for (std::size_t index = 0; const nlohmann::json& each : answer.at("gateways")) {
+      urls[index] = each.at("url");
+      if (each.at("this") == true) reached.insert(index);
+      ++index;
+    }
+  };
+  for (const std::string& url : access_.gateways) identify(url);
+  for (const auto& [index, url] : std::map{urls}) {
+    if (reached.contains(index)) continue;
+    const auto [added, is_new] = gateways_.try_emplace(url, access_.only(url));
+    if (is_new) identify(url);
+    // One that is named and fails is noted when it is sent a batch.
+    if (reached.contains(index) || (!is_new && !answered.contains(url))) continue;
+    counts_.note_unfinished(fmt::format(
+        "Gateway {} lacks the energy totals, so keep the backup and repeat this with its URL too",
+        index));
+    if (is_new) gateways_.erase(added);
+  }
+}
+
 void EnergyRestore::send(const nlohmann::json& batch) {
+  if (!std::exchange(has_begun_, true)) add_unnamed_gateways();
   for (auto each = gateways_.begin(); each != gateways_.end();) {
     try {
       send_with_retries(each->second, "POST", gateway::energy_log_path, batch.dump());

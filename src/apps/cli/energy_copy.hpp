@@ -24,6 +24,10 @@ class EnergyRestore {
   void send(const nlohmann::json& batch);
 
  private:
+  void add_unnamed_gateways();
+
+  gateway::Access access_;
+  bool has_begun_ = false;
   std::map<std::string, gateway::Client> gateways_;  // by URL
   BackupCounts& counts_;
 };

@@ -79,6 +79,7 @@ struct GatewayConfig {
   std::uint16_t http_port = 0;
   std::string http_name;  // the name in its URL; empty if people use the address
   ModbusConfig modbus;
+  std::vector<std::string> trusted_proxies;  // addresses whose X-Forwarded-For is believed
 };
 
 // What was in service before a later stage changed it. See stage.hpp.

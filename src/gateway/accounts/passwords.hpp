@@ -70,9 +70,10 @@ std::string known_client_of(const Account& account);
 // elsewhere. They are counted in advance, or many could be made at once, and a correct password is
 // refunded.
 //
-// Many may share the address of a proxy. Anyone can claim to be one, so the clients that it names
-// get no further tries. But each gets only a part of the address's, which leaves some for the rest.
-// And those who have logged in before have an allowance that no stranger can draw on.
+// Many may share the address of a proxy. Anyone can claim to be one, so unless it is trusted the
+// clients that it names get no further tries. But each gets only a part of the address's, which
+// leaves some for the rest. And those who have logged in before have an allowance that no stranger
+// can draw on.
 class LoginChecker {
  public:
   // Null if the name or the password is wrong.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/tokenizer.hpp>
 
 #include "gateway/accounts/credentials.hpp"
 #include "gateway/http/fields.hpp"
@@ -20,6 +21,7 @@ constexpr std::size_t longest_password = 200;
 constexpr int usual_token_days = 365;
 constexpr int most_token_days = 3'650;
 constexpr std::size_t shortest_nonce = 32;
+constexpr std::size_t longest_word = 128;  // that is kept of a header
 
 std::optional<std::string> take_text(Fields& fields, const char* field) {
   const std::optional<nlohmann::json> value = fields.take(field);
@@ -66,21 +68,34 @@ std::string take_name(Fields& fields) {
                              longest_name - 1));
 }
 
-// A proxy adds its client after whatever that has sent, so only the last address is the proxy's.
-LoginAttempt attempt_in(const Call& call, std::string name, std::string password) {
-  const auto last_word = [](std::string_view text) {
-    constexpr std::size_t longest = 128;
-    return std::string{text.substr(text.find_last_of(", ") + 1, longest)};
-  };
-  LoginAttempt attempt{std::move(name), std::move(password), call.request.from, call.now};
+// The addresses in X-Forwarded-For, the nearest last.
+std::vector<std::string> forwarded_for(const Call& call) {
+  std::vector<std::string> clients;
   for (const auto& [header, value] : call.request.headers) {
-    if (boost::iequals(header, "X-Forwarded-For")) attempt.forwarded_for = last_word(value);
+    if (!boost::iequals(header, "X-Forwarded-For")) continue;
+    for (const auto& word :
+         boost::tokenizer<boost::char_separator<char>>{value, boost::char_separator{", "}}) {
+      std::string& client = clients.emplace_back(word.substr(0, longest_word));
+      // Some proxies add the port, which is new with each connection.
+      if (std::ranges::count(client, ':') == 1 || client.starts_with('['))
+        client.resize(std::min(client.size(), client.rfind(':')));
+    }
   }
-  // Some proxies add the port, which is new with each connection.
-  std::string& client = attempt.forwarded_for;
-  if (std::ranges::count(client, ':') == 1 || client.starts_with('['))
-    client.resize(std::min(client.size(), client.rfind(':')));
-  attempt.known_client = last_word(call.header("Authorization"));
+  return clients;
+}
+
+// A proxy adds its client after whatever that has sent, so only the last address is the proxy's.
+// The client of a trusted proxy counts as if it had come by itself, and may be a proxy too.
+LoginAttempt attempt_in(const Call& call, std::string name, std::string password,
+                        const std::vector<std::string>& trusted_proxies) {
+  LoginAttempt attempt{std::move(name), std::move(password), call.request.from, call.now};
+  std::vector<std::string> clients = forwarded_for(call);
+  for (; !clients.empty() && std::ranges::count(trusted_proxies, attempt.from) > 0;
+       clients.pop_back())
+    attempt.from = clients.back();
+  if (!clients.empty()) attempt.forwarded_for = clients.back();
+  const std::string_view bearer = call.header("Authorization");
+  attempt.known_client = bearer.substr(bearer.find_last_of(", ") + 1, longest_word);
   return attempt;
 }
 
@@ -242,8 +257,11 @@ void AccountRoutes::add(Router& router, std::string_view method, std::string pat
   route.may_restrain = method != "POST";
 }
 
-AccountRoutes::AccountRoutes(Router& router, Credentials& credentials, PasswordHasher& passwords)
-    : credentials_(credentials), passwords_(passwords) {
+AccountRoutes::AccountRoutes(Router& router, Credentials& credentials, PasswordHasher& passwords,
+                             std::vector<std::string> trusted_proxies)
+    : credentials_(credentials),
+      passwords_(passwords),
+      trusted_proxies_(std::move(trusted_proxies)) {
   router.add("POST", "/api/v1/session", AccessRole::none, &AccountRoutes::log_in, this)
       .takes_repeats = true;
   router.add("GET", "/api/v1/session", AccessRole::view, &AccountRoutes::get_identity, this);
@@ -281,7 +299,8 @@ void AccountRoutes::log_in(const Call& call) {
           change.finish(receipt, HttpStatus::created, answer);
         });
   };
-  verify_password(call, "login", logins_.as_counted(attempt_in(call, name, password)),
+  verify_password(call, "login",
+                  logins_.as_counted(attempt_in(call, name, password, trusted_proxies_)),
                   HttpStatus::unauthorized, open);
 }
 
@@ -313,7 +332,8 @@ void AccountRoutes::change_password(const Call& call) {
   };
   // A wrong password gets 403 here, as 401 would say that the session is over.
   verify_password(
-      call, "password.change", logins_.as_counted(attempt_in(call, call.caller.name, password)),
+      call, "password.change",
+      logins_.as_counted(attempt_in(call, call.caller.name, password, trusted_proxies_)),
       HttpStatus::forbidden,
       [this, chosen, set](const Account& account, const AccountChange& change) {
         passwords_.hash(*chosen, std::bind_front(set, account, change), change.when_failed());

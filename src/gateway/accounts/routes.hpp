@@ -11,7 +11,8 @@ class AccountChange;
 
 class AccountRoutes {
  public:
-  AccountRoutes(Router& router, Credentials& credentials, PasswordHasher& passwords);
+  AccountRoutes(Router& router, Credentials& credentials, PasswordHasher& passwords,
+                std::vector<std::string> trusted_proxies);
 
  private:
   using Verified = std::function<void(const Account&, const AccountChange&)>;
@@ -46,6 +47,7 @@ class AccountRoutes {
 
   Credentials& credentials_;
   PasswordHasher& passwords_;
+  std::vector<std::string> trusted_proxies_;
   LoginChecker logins_{credentials_, passwords_};
   RateLimiter tokens_made_{100, 10min};
 };

@@ -88,10 +88,13 @@ std::optional<double> metered_j(const EnergyReading& before, const EnergyReading
       std::max({0.0, wall_s, cycles_s - (may_have_leapt ? in_s(restart_leap) : 0)});
   const bool was_reset = after.meter_j < before.meter_j / 2;
   if (after.meter_j < before.meter_j && !was_reset) return std::nullopt;
-  const auto growth_j = static_cast<double>(after.meter_j - (was_reset ? 0 : before.meter_j));
+  // An old disk's meter looks reset too, and then counts only from what it had when it started.
+  const std::uint64_t from_j = was_reset ? after.meter_at_start_j.value_or(0) : before.meter_j;
+  if (after.meter_j < from_j) return std::nullopt;
+  const auto growth_j = static_cast<double>(after.meter_j - from_j);
   if (growth_j > 2 * rules.ratings.power_w * (longest_s + 1)) return std::nullopt;
-  // An old disk's meter looks reset too, but shows more than the turbine can have made since.
-  if (was_reset && after.idle_at &&
+  // If that is not known, it may still show more than the turbine can have made since.
+  if (was_reset && !after.meter_at_start_j && after.idle_at &&
       growth_j > rules.ratings.power_w *
                      std::chrono::duration<double>(after.at - *after.idle_at).count()) {
     return std::nullopt;
@@ -234,8 +237,13 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
   last_generation_ = turbine.newest.version.generation;
   read_at_ = now.local;
   const UtcTime at = now.utc - std::chrono::round<UtcTime::duration>(turbine.age.value_or(0ns));
-  return EnergyReading{at,    sample.cycle,    sample.feedback.energy_j,
-                       point, follows_restart, idle_at(turbine, now)};
+  return EnergyReading{at,
+                       sample.cycle,
+                       sample.feedback.energy_j,
+                       point,
+                       follows_restart,
+                       idle_at(turbine, now),
+                       sample.feedback.energy_at_start_j.value};
 }
 
 bool is_observed(const EnergyReading& before, const EnergyReading& after,

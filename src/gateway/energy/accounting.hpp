@@ -79,6 +79,7 @@ struct EnergyReading {
   std::optional<OperatingPoint> point;  // none in a reading from before the gateway's start
   bool follows_restart = false;         // of the turbine, since the reading before
   std::optional<UtcTime> idle_at;       // when it last had no control, as far as is known
+  std::optional<std::uint64_t> meter_at_start_j;  // of the turbine; none before format 13
 };
 
 // Takes the readings of one turbine.

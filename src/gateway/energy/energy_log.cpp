@@ -167,10 +167,13 @@ std::optional<EnergySpan> gap_in_converted_period(Database& database, const Ener
   return gap_between(theirs.turbine, theirs.from, *first, rules);
 }
 
-// A row that is longer than its period was booked while a wall clock went back. A day of which we
-// saw nothing may still have its share of a gap.
+// A row that is longer than its period was booked while a wall clock went back. It is better than
+// none, and than one that is further from that length. A day of which we saw nothing may still have
+// its share of a gap.
 bool is_better(const EnergyTotals& theirs, const EnergyTotals& mine, PeriodLength length) {
-  if (theirs.observed_ms() > length / 1ms) return false;
+  const std::int64_t excess_ms = theirs.observed_ms() - length / 1ms;
+  if (mine.observed_ms() > 0 && excess_ms > 0 && excess_ms >= length / 1ms - mine.observed_ms())
+    return false;
   if (length != one_day) return theirs.observed_ms() > mine.observed_ms();
   return theirs.observed_ms() > mine.observed_ms() + tolerated_skew / 1ms ||
          (mine.observed_ms() == 0 && theirs.metered_ms >= mine.metered_ms);
@@ -226,7 +229,9 @@ EnergyTotals to_add(const EnergyTotals& mine, const EnergyTotals& theirs,
                     const EnergyTotals& in_gaps, PeriodLength length, UtcTime::duration so_far,
                     const Ratings& ratings) {
   if (length == one_day || theirs.observed_ms() > length / 1ms) {
-    return is_better(theirs, mine, length) ? theirs - mine : EnergyTotals{};
+    EnergyTotals more = is_better(theirs, mine, length) ? theirs - mine : EnergyTotals{};
+    if (length != one_day) more.energy_j = more.gap_energy_j = more.metered_ms = 0;
+    return more;
   }
   so_far = std::min<UtcTime::duration>(so_far, length);
   EnergyTotals filled = mine;
@@ -726,7 +731,7 @@ std::vector<EnergySpan> EnergyLog::fill_gaps(const EnergySpan& theirs, const Ene
            open(), SpanTable::gaps, "turbine = ? AND to_ms > ? AND from_ms < ?", theirs.turbine,
            milliseconds_of(theirs.from.at) - skew_ms, milliseconds_of(theirs.to.at) + skew_ms)) {
     const bool is_earlier =
-        begins_again_in(gap, theirs) ||
+        begins_again_in(gap, theirs, rules_) ||
         (gap.from.at < theirs.to.at && is_of_earlier_history(theirs, gap.to, newest, now));
     const std::vector<EnergySpan> pieces = split(gap, theirs, rules_, is_earlier);
     if (pieces.empty()) continue;

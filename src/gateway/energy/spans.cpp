@@ -75,7 +75,11 @@ EnergySpan heeding(const EnergySpan& made, EnergySpan piece) {
   const auto goes_back = [](const EnergySpan& it) {
     return it.is_gap && it.to.meter_j < it.from.meter_j;
   };
-  if (goes_back(made) && made.energy_j == 0 && goes_back(piece)) piece.energy_j = 0;
+  if (!goes_back(made) || !goes_back(piece)) return piece;
+  const std::int64_t since_j =
+      static_cast<std::int64_t>(piece.to.meter_j - made.to.meter_j) + made.energy_j;
+  piece.energy_j =
+      made.energy_j == 0 ? 0 : std::min(piece.energy_j, std::max<std::int64_t>(since_j, 0));
   return piece;
 }
 
@@ -113,9 +117,14 @@ std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
   return pieces;
 }
 
-bool begins_again_in(const EnergySpan& gap, const EnergySpan& other) {
-  return other.is_gap && other.to.cycle != Cycle{} && other.to.cycle < other.from.cycle &&
-         is_same(gap.from, other.from) && other.to.at < gap.to.at;
+bool begins_again_in(const EnergySpan& gap, const EnergySpan& other, const AccountingRules& rules) {
+  if (!other.is_gap || other.to.cycle == Cycle{} || other.to.cycle >= other.from.cycle)
+    return false;
+  const std::int64_t cycles = other.from.cycle - gap.from.cycle;
+  const double by_clock_s = std::chrono::duration<double>(other.from.at - gap.from.at).count();
+  const double by_cycles_s = static_cast<double>(cycles) * in_s(rules.cycle_length);
+  return cycles >= 0 && std::abs(by_clock_s - by_cycles_s) < in_s(tolerated_skew) &&
+         other.to.at < gap.to.at;
 }
 
 bool is_borne_out(const EnergySpan& gap, const EnergySpan& other,

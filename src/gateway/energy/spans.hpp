@@ -27,8 +27,8 @@ struct EnergySpan {
 EnergySpan gap_between(TurbineId turbine, EnergyReading from, EnergyReading to,
                        const AccountingRules& rules);
 
-// Only the gateway that made a gap knew whether a meter that went back in it was an old disk's. If
-// that one counted nothing, then nor does `piece`, where it has the meter go back too.
+// Only the gateway that made a gap knew whether a meter that went back in it was an old disk's.
+// What that one left out, `piece` leaves out too, where it has the meter go back.
 EnergySpan heeding(const EnergySpan& made, EnergySpan piece);
 
 // Gateways' wall clocks differ, and cycles can repeat. So cycles order readings that are close by
@@ -40,8 +40,9 @@ bool precedes(const EnergyReading& one, const EnergyReading& other, const Accoun
 std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
                               const AccountingRules& rules, bool is_of_earlier_history);
 
-// Whether the cycles began again in `other`, and it begins where the gap does.
-bool begins_again_in(const EnergySpan& gap, const EnergySpan& other);
+// Whether the cycles began again in `other`, and by both cycles and clocks it follows the gap's
+// start.
+bool begins_again_in(const EnergySpan& gap, const EnergySpan& other, const AccountingRules& rules);
 
 // Where cycles repeat, they may put a span into a gap that is from another time. This says whether
 // the clocks and the meter put it there too, given the `pieces` that `split` has made.

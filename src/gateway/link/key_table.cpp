@@ -70,6 +70,9 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
   const std::int64_t left = is_stop(submission.change)
                                 ? lifetime_cycles
                                 : cycles_left(submission, now, array_.cycle_length());
+  // After a pause little is left. A start beyond the expiry would pass for one at units far behind.
+  if (submission.start == Cycle{})
+    claim.start = std::min(claim.start, common_cycle(submission, cycles) + left);
   for (std::size_t position = 0; position < submission.turbines.size(); ++position) {
     const TurbineId turbine = submission.turbines[position];
     const bool is_new = turbine >= shared_->decided.size();  // the array has grown since
