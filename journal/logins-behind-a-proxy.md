@@ -11,7 +11,7 @@ OPC UA bridge have one address. So five wrong passwords kept an operator out, an
 |---|---|---|---|
 | as it was | 125 | everybody, by one guesser | |
 | believe `X-Forwarded-For` | no limit | nobody | anyone can forge it |
-| a list of trusted proxies | 125 | nobody | it helps only the sites that set it |
+| a list of trusted proxies | 125 | nobody | chosen as well, though it helps only the sites that set it |
 | an allowance for each account | 125, from all addresses together | everybody, from anywhere | worse than before |
 | a part of the address's tries for each forwarded client | 125 | new clients, by two guessers | chosen |
 | tries of their own for clients that have logged in, as OWASP's device cookies | 125 for a stranger | new clients | chosen too |

@@ -1,6 +1,6 @@
 # LISTED-10: A power cut loses the trail's entries of stops and locks
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a review of the project's own record ([durable-before-ordered](../durable-before-ordered.md), [NEW-268](new-268.md), [NOISE-5](noise-5.md)). It has been reproduced, as far as its test goes.
 
@@ -8,12 +8,12 @@
 
 **Cause:** A stop was answered before its entry was synced (src/gateway/store/audit_trail.cpp).
 
-**Fix:** In part. The stop still leaves at once. The router holds the answer to any stop or lock, over Modbus too, until some gateway's disk has its entry and outcome.
+**Fix:** The stop still leaves at once. The router holds the answer to any stop or lock, over Modbus too, until some gateway's disk has its entry and outcome.
 
-It cannot hold it for good, since a stop must work with no disk at all, and its sender must learn that it did. So after a second, or if every disk has failed, the answer leaves with the header `Unsynced: audit`. So does that to a lower limit, a login or a revocation that has passed failed disks. The command line prints a warning. Modbus has no room for that, and answers that the outcome is unknown.
+It cannot hold it for good, since a stop must work with no disk at all. So after a second, or if every disk has failed, the answer leaves, and calls nothing saved. A turbine's result is `unknown` with the reason `unwitnessed`, which says that it was applied. A ledger's receipt keeps its status and its token, and has the outcome `unknown`. Any other answer is a 504. That holds for every change whose entry is on no disk, such as a lower limit that has passed failed disks. It is done in one place, src/gateway/orders/unrecorded_answer.cpp, through which every interface's answers go. A header that said so came first, but neither the console nor the bridge showed it.
 
-What remains: over HTTP the outcome is still `saved`, and neither the console nor the OPC UA bridge shows the header. To try: answer `unknown`, as for an order that no gateway has witnessed.
+A browser's second copy of a call used to be answered before the trail's disk, and now gets the first copy's final answer. Among several gateways' answers, the command line and the console prefer one that says that the order was applied.
 
-**Test:** `AStalledTrail.DISABLED_LetsNoStopBeCalledSavedWithoutItsEntry` shows the remainder. The fixed part has `APowerCut.LosesNoEntryOfAStopThatWasAnswered`, `AStalledTrail.HasTheAnswerToAStopOrALockSayThatItsEntryIsOnNoDisk` and `AStalledTrail.HasTheAnswerToALowerLimitSayThatItsEntryIsOnNoDisk`.
+**Test:** `AStalledTrail.LetsNoStopOrLockBeCalledSavedWithoutItsEntry`, `AStalledTrail.LetsNoLowerLimitBeCalledSavedWithoutItsEntry` and `APowerCut.LosesNoEntryOfAStopThatWasAnswered`.
 
-**Cost:** A stop's answer takes one more sync. While no disk takes the trail, a stop over Modbus gets exception 11.
+**Cost:** A stop's answer takes one more sync. While no disk takes the trail, a stop exits with 1 at the command line, gets exception 11 over Modbus and `BadTimeout` over OPC UA, and the console gives it three times.

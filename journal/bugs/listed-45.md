@@ -10,7 +10,7 @@
 
 **Fix:** In part. The wait for the trail does not use up a plain order's lifetime ([DEADLINE-6](deadline-6.md)). An order with its own expiry that has lost a third of its time there is answered with `slow_disk`. Where it has expired, the command line gives it again, twice at most, under a new id and with the same conditions and known stops. So does the console, but for a start or a restart.
 
-That outlasts a stall. What remains is a disk whose every sync takes 0.4 s, at each gateway that runs. No gateway can save such an order there: to apply it after its expiry breaks O2 and O4, and to send it before its entry is on a disk breaks C5. A plain order would be taken, but if its close were lost, it could undo a later limit ([WITNESS-2](witness-2.md)). To try: let a client's last attempt have `if_revision` and no expiry.
+That outlasts a stall. What remains is a disk whose every sync takes 0.4 s, at each gateway that runs. No gateway can save such an order there: to apply it after its expiry breaks O2 and O4, and to send it before its entry is on a disk breaks C5. A plain order would be taken, but if its close were lost, it could undo a later limit ([WITNESS-2](witness-2.md)). To try: let a client's last attempt have `if_revision` and no expiry. That could undo no later value, but it must go to one gateway only, since a second copy would be refused as a conflict with the first. It would not help an order that brings its own expiry, as in the case below.
 
 **Test:** `tests/open_bugs/cluster/a_gateways_slow_disk_expires_orders.py` shows the remainder. The fixed part has `ACallsDeadline.ThatItsClientChoseIsNotPutOffButTheAnswerBlamesTheDisk`, `AnOrderToRun.ThatASlowDiskHasExpiredIsGivenAgainAndLiftsNoLaterStop`, and "gives a change again…" in console/test/gateways.test.ts.
 

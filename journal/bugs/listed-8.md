@@ -1,6 +1,6 @@
 # LISTED-8: A keyed order can apply twice
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([NEW-355](new-355.md), [KNOWN-5](known-5.md), [migration](../migration.md)). It has been reproduced.
 
@@ -8,10 +8,12 @@
 
 **Cause:** Each gateway decides a repeat anew (src/gateway/orders/idempotency.cpp), and claims are not bound to a generation.
 
-**Fix:** None. We hold that no fix is possible for the two bodies. They name different turbines, whose units share nothing, and the gateways cannot reach each other. Neither gateway can tell that from the other's death, in which it must go on serving keys. So either both apply, or one gateway's death ends keyed orders. Only a third party that orders all keys could avoid that, which is a new capability, and a new point of failure. O2 names this exception. Where the two bodies share a turbine, its unit takes only the first.
+**Fix:** In part. A retry after the cycles went back was reproduced with scripted units: another gateway sent it with the first attempt's expiry, which lay ahead again. A claim now names each unit's generation. If another one has begun before its expiry, the retry only asks, and is `unknown` unless the unit remembers it. A bare stop is then made as an unchecked one.
 
-A bare stop that is repeated is the same bytes as a new one, and to drop it could leave a turbine running. The retries after cycles went back, and across the upgrade, have not been reproduced. To try, for a retry after the cycles went back: bind claims to a generation.
+We hold that no fix is possible for the two bodies. They name different turbines, whose units share nothing, and the gateways cannot reach each other. Neither gateway can tell that from the other's death, in which it must go on serving keys. So either both apply, or one gateway's death ends keyed orders. Only a third party that orders all keys could avoid that, which is a new capability, and a new point of failure. O2 names this exception. Where the two bodies share a turbine, its unit takes only the first.
 
-**Test:** `tests/open_bugs/cluster/one_key_applies_two_bodies_at_gateways_cut_apart.py`, for the two bodies.
+A bare stop that is repeated is the same bytes as a new one, and to drop it could leave a turbine running. A claim of the last release names no generation. The retry across the upgrade to format 12 has not been reproduced.
 
-**Cost:** none
+**Test:** `tests/open_bugs/cluster/one_key_applies_two_bodies_at_gateways_cut_apart.py`, for the two bodies. The fixed part has `AKeyWhoseCyclesComeAgain.CannotApplyInThem` and `AKeyWhoseCyclesComeAgain.StillStopsTheTurbineAsAStopThatIsUnchecked`.
+
+**Cost:** A claim is about 11 bytes longer for each turbine. A repeat at a gateway that has yet to hear the unit only asks too.

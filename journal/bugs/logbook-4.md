@@ -8,10 +8,10 @@
 
 **Cause:** `metered_j` in src/gateway/energy/accounting.cpp takes any reading under half of the last for a reset to zero, and counts all of it as new. It does so even if the turbine was not running. `gap_between` in src/gateway/energy/spans.cpp then marks the gap as not metered, but keeps that energy.
 
-**Fix:** In part. A meter that has gone back counts as reset only if the turbine can have made that much since it last had no control: since its replicas last missed it, or its unit's cold start. Otherwise the gap is unmetered, and has no energy at any gateway. That mends the case that showed it.
+**Fix:** In part. From format 13 a turbine reports what its meter showed when it started. A meter that has gone back to under half counts from there, so an old disk's reading is left out, and a meter that was reset keeps its energy. Other gateways take that start from the gap's energy. For a turbine of the last release, such a meter counts only if the turbine can have made that much since it last had no control.
 
-What remains: no gateway runs when the old disk comes back, nor for as long as the turbine would need to make that reading. The two readings are then those of a meter that was reset, and to count neither would lose that one's energy, against E1. To try: have the turbine report its meter's value at the start of its run.
+What remains: that older rule, until the plant and its hosts are upgraded. It still counts an old disk's reading again if no gateway runs when that comes back, nor for as long as the turbine would need to make it. Format 12 has no field that tells this from a reset.
 
-**Test:** `Meter.DISABLED_FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack` shows the remainder. The fixed part has `OneReading.AMeterFromAnOldDiskIsNotTakenForOneThatWasReset` and `EnergyOnDisk.AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther`.
+**Test:** `Meter.DISABLED_OfFormat12FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack` shows the remainder. The fixed part has `OneReading.AMeterThatWentBackCountsFromItsStartThoughNoGatewaySawThat`, `EnergyOnDisk.AnOldMeterCountsFromItsStartAtEveryGateway`, `OneReading.AMeterFromAnOldDiskIsNotTakenForOneThatWasReset` and `EnergyOnDisk.AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther`.
 
-**Cost:** If a meter is reset while no gateway runs, and the unit cold-starts shortly before one returns, the energy in between is unmetered.
+**Cost:** Nine bytes in each sample and report. If a meter is reset and its plant restarts again, both while no gateway runs, the energy between the two is shown as unmetered.

@@ -1,6 +1,6 @@
 # QUAY-1: A restore onto a rebuilt site exits with 0 and drops the backup's energy
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and stored data.
 
@@ -10,6 +10,8 @@ It takes a backup whose oldest ten-minute period begins at a cycle no higher tha
 
 **Cause:** `EnergyLog::extend_to` in src/gateway/energy/energy_log.cpp makes one gap from the backup's oldest reading to the gateway's first. Both are near cycle 0 and have a meter near 0, so nothing in that gap says that the cycles and the meter began again inside it. `lies_within` in src/gateway/energy/spans.cpp then refuses each span of the backup, as its cycles reach beyond the gap's. `was_read` can refuse a span too, by cycles and meters alone. `to_add` takes no energy from a ten-minute row, and `post_periods` answers 200 whatever was dropped.
 
-**Fix:** None yet.
+**Fix:** A span that is dated over a minute before one of the log's own readings, and reaches a higher cycle, either has a wrong date or is from before the cycles began again. It is now taken for the second if the log's meter showed something else in that cycle, or the cycle has yet to come. A backup's span is taken for it whenever it is from before the log began, as a rebuilt site can repeat both cycles and meter. The gap in which the cycles began again is taken if it follows on by both cycles and clock. So the earlier history also reaches a new gateway, and comes back from one that kept its disk.
 
-**Test:** `tests/open_bugs/stored/a_restore_onto_a_rebuilt_site_drops_the_energy.py`
+**Test:** `EnergyOfARebuiltSite.ComesBackOnceFromABackupAndReachesANewGateway` and `EnergyOfARebuiltSite.ComesBackFromAGatewayThatKeptItsDisk`.
+
+**Cost:** If a gateway's clock was over a minute behind when the site first ran, and its records were never redated, its backup adds that first stretch once more at another gateway.

@@ -1,6 +1,6 @@
 # QUAY-2: A gateway is `current` without restored energy, which is then lost with the other's disk
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and stored data.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `EnergyBackfill::ask` in src/gateway/energy/backfill.cpp begins a sweep at `merged_until`, or at `copied_until`, and a restore writes periods before both marks. So neither the sweep at a start nor that at the other's departure reads them, and `is_complete` and `has_all_of` rest on those sweeps alone. Only the later recheck (`is_rechecked`) copies them. It begins 5 s after a start, goes through every period, and counts for neither `current` nor the exit status. A gateway that is not restarted never copies them.
 
-**Fix:** None yet.
+**Fix:** A restore gives the energy to every gateway. One that is not named is called at the URL that the others list for it, and must say that it is that gateway. If it does not, the restore says so and exits with 1.
 
-**Test:** `tests/open_bugs/stored/restored_energy_is_lost_with_the_disk_of_the_named_gateway.py`
+**Test:** `a_restore_through_one_gateway_gives_energy_to_both` in tests/system/disks_test.py.
+
+**Cost:** A restore of energy needs a route to every gateway.

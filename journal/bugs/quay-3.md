@@ -1,6 +1,6 @@
 # QUAY-3: A period in which the clocks were set back is never copied, so new disks lose it
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and stored data.
 
@@ -10,6 +10,8 @@ The same rule applies to a day that is over 31 days old, and there it drops **th
 
 **Cause:** `totals_between` in src/gateway/energy/accounting.cpp counts the seconds that a clock repeats twice, so a row outgrows its period. `is_better` in src/gateway/energy/energy_log.cpp refuses any such row, even if this gateway has nothing for that period, and `to_add` then adds nothing. The sweep still counts as done.
 
-**Fix:** None yet.
+**Fix:** A row that is longer than its period is taken if this gateway has observed none of that period, or has missed more than the row has too much. A ten-minute row's energy still comes only with its spans.
 
-**Test:** `tests/open_bugs/stored/a_period_in_which_the_clock_stepped_back_is_never_copied.py`, which takes about 110 s, as it must observe a whole period.
+**Test:** `EnergyOnDisk.APeriodThatAStepOfTheClockHasLengthenedReachesANewDisk`.
+
+**Cost:** none

@@ -1,6 +1,6 @@
 # QUAY-4: A gateway that has the last copy of a saved lock may give up its disk
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and stored data.
 
@@ -10,6 +10,8 @@ It takes old disks at a unit and its turbine, and a replacement of every witness
 
 **Cause:** The witness's entries are not handed over. `Api::departure` in src/gateway/server/api.cpp and `LedgerRoutes::get_gateways` in src/gateway/store/routes.cpp look only at the ledgers and the energy records, and not at whether the witness objects to a unit. The unit keeps the objection, but a gateway on an empty disk confirms it with nothing to take again, and does not say so. The lock's text, which the ledger did hand over, is not used.
 
-**Fix:** None yet.
+**Fix:** A gateway that objects to any turbine exits with 1, and says that its disk must be kept until the locks are confirmed. By the third step its disk may then not be given up.
 
-**Test:** `tests/open_bugs/stored/a_gateway_gives_up_the_last_copy_of_a_lock.py`
+**Test:** `AnOrderJustBeforeAPowerCut.ThatOldDisksLackLetsNoWitnessGiveUpItsDisk`.
+
+**Cost:** Any orderly stop of an objecting gateway beside another shows as failed, until the confirmation.

@@ -1,6 +1,6 @@
 # TALLY-1: A stop whose limits were left out reports the default limits as the previous ones
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients' record, with three gateways whose links were cut.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `answer_to_whole` in src/gateway/orders/restraint.cpp parses the answer to the bare stop, whose `previous` has only `run`. `values_from` in src/gateway/orders/setpoints.cpp fills the other fields with defaults. The result is then written again for the whole order, which names those fields.
 
-**Fix:** None yet.
+**Fix:** The answer's `previous` names only `run`, as the answer to the bare stop did.
 
-**Test:** `tests/open_bugs/record/a_stop_whose_limits_are_left_out_reports_rated_ones.py`
+**Test:** `AStopWhoseLimitsAreLeftOut.NamesNoPreviousLimit`.
+
+**Cost:** none

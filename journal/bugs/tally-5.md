@@ -1,6 +1,6 @@
 # TALLY-5: After a gateway's pause, a keyed order starts before the cycle that its answer names
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the clients' record, with paused gateways.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `KeyTable::claim` in src/gateway/link/key_table.cpp counts the expiry from the request's arrival and the start from the present, so after a pause the start is past the expiry. `allow_for_competing_claims` then takes the unit for one that is far behind, and corrects nothing. Nor does `Gateway::finish`, since `labelled` has put the claim's start into the submission. A repeat after partial answers named too late a start once too, probably since `Idempotency::keep_answer` adds their results after that correction.
 
-**Fix:** None yet.
+**Fix:** A start that the gateway chooses for a claim is no later than its expiry. The answer is then corrected to the turbines' own start, as without a pause. The repeat after partial answers was not reproduced.
 
-**Test:** `tests/open_bugs/record/a_keyed_order_starts_before_the_cycle_it_names.py`
+**Test:** `IdempotencyKeys.ARepeatAtAGatewayThatWasPausedNamesNoCycleLaterThanTheChangeBegan`.
+
+**Cost:** none

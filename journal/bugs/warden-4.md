@@ -10,6 +10,6 @@
 
 **Fix:** A merged row keeps as much loss in all as the higher of the two had, so none is erased and none counts twice. Loss that the other row has as energy is left out, as that comes from clocks that differ. The fix of LOGBOOK-2 caused this bug.
 
-**Test:** `EnergyOnDisk.ALossThatOnlyOneGatewayCouldChargeIsKeptAtBoth`, `EnergyOnDisk.ALossThatOnlyOneGatewayCouldChargeIsTakenFromItsShorterRunningPeriod` and `EnergyOnDisk.ALossThatTwoClocksPutIntoDifferentPeriodsHardlyGrows`.
+**Test:** `EnergyOnDisk.ALossThatOnlyOneGatewayCouldChargeIsKeptAtBoth`, `EnergyOnDisk.ALossThatOnlyOneGatewayCouldChargeIsTakenFromItsShorterRunningPeriod` and `EnergyOnDisk.ALossThatTwoClocksPutIntoDifferentPeriodsCountsOnce`.
 
-**Cost:** If the gateways' clocks differ by seconds, up to two seconds of rated power can count twice for a stop that crosses the end of a period.
+**Cost:** A row that has more energy than the other for any other reason, as after a crash of the plant that only it saw, takes that much less of the other's loss.

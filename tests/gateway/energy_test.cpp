@@ -282,6 +282,11 @@ TEST_F(OneReading, AMeterThatWentBackCountsFromItsStartThoughNoGatewaySawThat) {
   EXPECT_EQ(energy_since_start_at(0), 2'000'000);
 }
 
+// The open bug LOGBOOK-4. The turbine came back on an old disk an hour ago, and has stood since.
+TEST(Meter, DISABLED_OfFormat12FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack) {
+  EXPECT_EQ(energy_between(9'000'000, 1h, 2'000'000), 0);
+}
+
 TEST(Meter, GoingBackToItsSavedValueIsNotTakenForAReset) {
   EXPECT_EQ(energy_between(1'000'000'000, 1h, 999'600'000), 0);
 }

@@ -391,6 +391,20 @@ TEST_F(AWrongWallClock, ThatWasAheadAtEveryGatewayGivesNoNewLifetimeAtEachRestar
   expect_at_both(session, 401);
 }
 
+// The open bug DURABLE-1.
+TEST_F(AWrongWallClock, DISABLED_ThatWasAheadAtEveryGatewayGivesNoNewLifetimeWhenItsDateComes) {
+  for (const int gateway : {0, 1}) kill(gateway);
+  for (auto& machine : machines) machine.loop.step_wall_clock(year);
+  restart_both_after(1s);
+  const std::string session = log_in(0, "eve");
+  pass(500ms);
+  for (const int gateway : {0, 1}) kill(gateway);
+  for (auto& machine : machines) machine.loop.step_wall_clock(-year);
+  restart_both_after(1s);
+  restart_both_after(year + 1h);
+  expect_at_both(session, 401);
+}
+
 TEST_F(AWrongWallClock, ThatWasAheadGivesNoNewLifetimeWhenItsDateComes) {
   machines[0].loop.step_wall_clock(year);
   const std::array<std::string, 2> secrets{log_in(0, "eve"), make_token(1)["token"]};

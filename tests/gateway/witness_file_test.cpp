@@ -60,6 +60,14 @@ TEST_F(AnOrderJustBeforeAPowerCut, ThatLowersALimitKeepsOldDisksHeld) {
   EXPECT_TRUE(is_held());
 }
 
+TEST_F(AnOrderJustBeforeAPowerCut, ThatOldDisksLackLetsNoWitnessGiveUpItsDisk) {
+  ASSERT_TRUE(objects_after(stop));
+  Api& api = *machines[0].api;
+  api.leave();
+  while (api.departure() == Departure::under_way) pass(1ms);
+  EXPECT_EQ(api.departure(), Departure::failed);
+}
+
 class AStopsAnswer : public AnOrderJustBeforeAPowerCut {};
 
 TEST_F(AStopsAnswer, WaitsForNoPauseBetweenSaves) {

@@ -76,6 +76,20 @@ def a_copied_library_outlasts_a_power_cut(site, client):
     expect_service(client)
 
 
+def a_restore_through_one_gateway_gives_energy_to_both(site, client):
+    backup = site.site / "backup"
+    once(lambda: site.exit_status_of("backup", backup) == 0, "a whole backup")
+    words = [site.tidal, "restore", backup, "--ledgers", "--gateway", site.access["gateways"][0]]
+    words += ["--token-file", site.site / "gateway.token", "--ca", site.site / "authority.crt"]
+    subprocess.run(words, check=True)
+
+    def gateways_given_energy():
+        entries = (client.read("/audit?text=energy/periods") or {}).get("entries", [])
+        return {entry["gateway"] for entry in entries if entry["outcome"] == "done"}
+
+    once(lambda: gateways_given_energy() == {0, 1}, "the energy at both gateways")
+
+
 def a_gateway_says_whether_its_disk_may_go(site, client):
     assert site.terminate(GATEWAYS[0]) == [0]
     site.switch_on()
@@ -113,6 +127,7 @@ def main():
                 stores_that_cannot_be_read_are_kept,
                 an_orderly_stop_outlasts_a_stalled_disk,
                 a_copied_library_outlasts_a_power_cut,
+                a_restore_through_one_gateway_gives_energy_to_both,
                 a_gateway_says_whether_its_disk_may_go,
                 a_reloaded_keyring_outlasts_a_power_cut,
             ):

@@ -134,7 +134,8 @@ export async function announce<Body = object>(done: string, call: Promise<Respon
     const body: Body & Partial<Schema<"Receipt">> = await (await call).json();
     const isUnsaved = body.outcome === "one_copy" || body.outcome === "memory_only";
     if (isUnsaved) warn(new Error(`${done}, but it is not on two gateways' disks yet`));
-    else if (body.outcome === "unknown") warn(new Error(`${done}, but its audit entry may be lost`));
+    else if (body.outcome === "unknown")
+      warn(new Error(`${done}, but its audit entry may be lost`));
     else inform(done);
     return body;
   } finally {

@@ -39,7 +39,8 @@ HttpResponse console_response(const ArrayConfig& config) {
 }  // namespace
 
 Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
-    : setup_(std::move(setup)),
+    : gateway_(gateway),
+      setup_(std::move(setup)),
       ledgers_(loop, setup_.folder, ledger_setup(setup_, gateway.formats().newest)),
       counted_answers_(loop, ledgers_),
       trail_(
@@ -130,7 +131,15 @@ Departure Api::departure() {
   Departure worst = Departure::done;
   for (const Ledgers::Named& each : ledgers_.all())
     worst = std::min(worst, each.ledger.departure());
-  return worst == Departure::done && backfill_.has_only_copy() ? Departure::failed : worst;
+  if (worst != Departure::done) return worst;
+  // The witness's entries are handed to no other gateway. Only a confirmation retakes them.
+  for (TurbineId turbine = 0; turbine < gateway_.view().turbines(); ++turbine) {
+    if (!gateway_.witness().objects(turbine)) continue;
+    log_error(fmt::format(
+        "keep this disk until `tidal confirm-locks`, as it has what turbine {} has lost", turbine));
+    return Departure::failed;
+  }
+  return backfill_.has_only_copy() ? Departure::failed : worst;
 }
 
 // From the audit trail to the orders, these are in the order that a setpoint passes them, so that
