@@ -31,6 +31,23 @@ class ALeavingGateway : public Site {
   }
 };
 
+TEST_F(ALeavingGateway, KeepsItsDiskIfTheOthersClockIsBehind) {
+  kill(1);
+  machines[1].loop.step_wall_clock(-2h);
+  start(1);
+  pass(2s);
+  EXPECT_EQ(leave(0), Departure::failed);
+}
+
+// The open bug QUAY-6.
+TEST_F(ALeavingGateway, DISABLED_IsNotToldThatOneWhoseClockIsBehindIsCurrent) {
+  kill(1);
+  machines[1].loop.step_wall_clock(-2h);
+  start(1);
+  pass(10s);
+  EXPECT_NE(call(1, "GET", "gateways").body["ledger"], "current");
+}
+
 TEST_F(ALeavingGateway, WaitsForAStalledOneToSyncItsEntries) {
   machines[1].is_paused = true;
   write_note(0);

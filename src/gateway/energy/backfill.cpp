@@ -180,7 +180,11 @@ void EnergyBackfill::keep_losses() {
       saved, retry_later(keeping_due_));
 }
 
+// A sweep ends at its own gateway's present, so one whose clock is behind lacks the newest periods.
 bool EnergyBackfill::has_only_copy() const {
+  std::optional<UtcTime> latest;
+  for (const LedgerPeer& peer : ledger_.peers()) latest = std::max(latest, peer.utc());
+  if (latest && (recorder_.utc() - *latest) / 1ms > tolerated_skew / 1ms) return true;
   return std::ranges::any_of(trail_.peers(), [&](const LedgerPeer& peer) {
     const auto found = peers_.find(peer.gateway());
     return found != peers_.end() && found->second.lost_until != UtcTime{};

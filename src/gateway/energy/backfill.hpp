@@ -31,8 +31,8 @@ class EnergyBackfill {
   [[nodiscard]] bool has_all_of(std::uint16_t gateway) const;
   // The same for every gateway that is in touch and is not leaving.
   [[nodiscard]] bool is_complete() const;
-  // Whether a gateway has come back empty, and neither sweeps nor has asked for all that it lost.
-  // It would not keep this one from leaving.
+  // Whether a gateway has come back empty, and neither sweeps nor has asked for all that it lost,
+  // or the others' clocks are behind. Neither would keep this one from leaving.
   [[nodiscard]] bool has_only_copy() const;
 
  private:
