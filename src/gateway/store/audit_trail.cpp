@@ -236,7 +236,7 @@ void AuditTrail::perform(const AuditEvent& event, const Act& act) {
     ledger_.await_one_disk(ref, logged, longest_wait_for_a_disk - curtailments_wait_for_a_disk);
   };
   ledger_.await_one_disk(ref, wait_unless_failing, curtailments_wait_for_a_disk);
-}
+}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of a std::function's captures
 
 void AuditTrail::record(const AuditEvent& event, const AuditResult& result) {
   append(body_of(event, result), when_saved(result));
@@ -277,7 +277,7 @@ AuditLog::Conclude AuditTrail::conclusion_of(Ledger::EntryRef ref, const AuditEv
     };
     ledger_.await_one_disk(end, settled, std::max(left, least_wait_for_a_disk));
   };
-}
+}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): as in `perform`
 
 Json AuditTrail::body_of(const AuditResult& result) const {
   Json body{{"outcome", name_of(result.outcome)}};
