@@ -268,8 +268,22 @@ TEST_F(OneReading, AMeterFromAnOldDiskIsNotTakenForOneThatWasReset) {
   EXPECT_EQ(gap_between(0, before, read_at(2h + 1s, 2'000'000).value(), rules).energy_j, 0);
 }
 
+// The turbine came back an hour ago, with an old disk or with none.
+TEST_F(OneReading, AMeterThatWentBackCountsFromItsStartThoughNoGatewaySawThat) {
+  const auto energy_since_start_at = [&](std::uint64_t start_j) {
+    view.sample.cycle = view.sample.cycle + 1h / 10ms;
+    view.sample.feedback.energy_j = 2'000'000;
+    view.sample.feedback.energy_at_start_j = {start_j};
+    const auto after = reader.read(view, reference_model, {now, midnight + 1h, {}, 10ms});
+    return gap_between(0, reading_at(0s, 9'000'000), after.value(), rules).energy_j;
+  };
+  EXPECT_EQ(energy_since_start_at(2'000'000), 0);
+  EXPECT_EQ(energy_since_start_at(1'500'000), 500'000);
+  EXPECT_EQ(energy_since_start_at(0), 2'000'000);
+}
+
 // The open bug LOGBOOK-4. The turbine came back on an old disk an hour ago, and has stood since.
-TEST(Meter, DISABLED_FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack) {
+TEST(Meter, DISABLED_OfFormat12FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack) {
   EXPECT_EQ(energy_between(9'000'000, 1h, 2'000'000), 0);
 }
 
@@ -792,6 +806,59 @@ TEST_F(EnergyOnDisk, EnergyFromBeforeTheCyclesWentBackFillsNoLaterGapThatHasItsC
   }
 }
 
+// Every disk is lost at 6 h, and the cycles and the meter begin again at 8 h.
+class EnergyOfARebuiltSite : public EnergyOnDisk {
+ protected:
+  static void run(EnergyLog& log, Duration start, Duration from, Duration to,
+                  std::int64_t power_w) {
+    std::vector<EnergyReading> readings;
+    for (Duration time = from; time <= to; time += 30s) {
+      readings.push_back(reading_at(start + time, 1 + power_w * (time / 1s)));
+      readings.back().cycle = Cycle{100} + time / 10ms;
+    }
+    log.record({{0, readings}}, readings.back().at);
+  }
+
+  static void restore(EnergyLog& log, EnergyLog& backup, UtcTime now) {
+    UtcTime from = midnight;
+    while (const auto period = backup.first_period(ten_minutes, from, now)) {
+      log.restore(ten_minutes, *period, now);
+      from = period->start + ten_minutes;
+    }
+  }
+};
+
+TEST_F(EnergyOfARebuiltSite, ComesBackOnceFromABackupAndReachesANewGateway) {
+  for (const auto old_first : {0min, 5min}) {
+    for (const std::chrono::minutes age : {15min, 60min, 180min}) {
+      SCOPED_TRACE(fmt::format("{} and {} min", old_first.count(), age.count()));
+      EnergyLog backup{{}, rules};
+      EnergyLog rebuilt{{}, rules};
+      EnergyLog replaced{{}, rules};
+      run(backup, 5h, old_first, 1h, 360'000);
+      run(rebuilt, 8h, 1min, age, 360'000);
+      const double expected = kwh(backup) + 6 * static_cast<double>(age.count());
+      const UtcTime now = midnight + 8h + age;
+      for (int count = 0; count < 2; ++count) restore(rebuilt, backup, now);
+      EXPECT_NEAR(kwh(rebuilt), expected, 0.01);
+      run(replaced, 8h, age - 1min, age, 360'000);
+      backfill(replaced, rebuilt, ten_minutes, now + 10min);
+      EXPECT_NEAR(kwh(replaced), expected, 0.01);
+    }
+  }
+}
+
+TEST_F(EnergyOfARebuiltSite, ComesBackFromAGatewayThatKeptItsDisk) {
+  for (const std::chrono::minutes age : {15min, 180min}) {
+    EnergyLog kept{{}, rules};
+    EnergyLog rebuilt{{}, rules};
+    run(kept, 5h, 0min, 1h, 360'000);
+    run(rebuilt, 8h, 0min, age, 120'000);
+    backfill(rebuilt, kept, ten_minutes, midnight + 8h + age);
+    EXPECT_NEAR(kwh(rebuilt), 360 + 2 * static_cast<double>(age.count()), 0.01) << age.count();
+  }
+}
+
 TEST_F(EnergyOnDisk, AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther) {
   std::vector readings{reading_at(1h, 9'000'000), reading_at(1h + 10s, 9'000'000),
                        reading_at(1h + 5min, 2'000'000), reading_at(1h + 5min + 10s, 2'000'000)};
@@ -802,6 +869,32 @@ TEST_F(EnergyOnDisk, AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther) {
   backfill(empty, own, ten_minutes, midnight + 2h);
   exchange(2h);
   for (EnergyLog* log : {&own, &other, &empty}) EXPECT_EQ(kwh(*log), 0);
+}
+
+TEST_F(EnergyOnDisk, AnOldMeterCountsFromItsStartAtEveryGateway) {
+  std::vector readings{reading_at(1h, 90'000'000), reading_at(1h + 10s, 90'000'000),
+                       reading_at(1h + 5min, 23'600'000), reading_at(1h + 5min + 9s, 27'200'000)};
+  for (const std::size_t later : {2U, 3U}) readings[later].meter_at_start_j = 20'000'000;
+  other.record({{0, {readings.front(), readings.back()}}}, readings.back().at);
+  own.record({{0, readings}}, readings.back().at);
+  EnergyLog empty{{}, rules};
+  backfill(empty, own, ten_minutes, midnight + 2h);
+  exchange(2h);
+  for (EnergyLog* log : {&own, &other, &empty}) EXPECT_EQ(kwh(*log), 2);
+}
+
+TEST_F(EnergyOnDisk, APeriodThatAStepOfTheClockHasLengthenedReachesANewDisk) {
+  for (const PeriodLength length : {ten_minutes, one_day}) {
+    EnergyTotals totals{.energy_j = 3'600'000, .metered_ms = length / 1ms};
+    totals.time_ms.front() = length / 1ms + 400;
+    EnergyLog empty{{}, rules};
+    for (int count = 0; count < 2; ++count)
+      empty.merge(1, length, {midnight, {{midnight, 0, totals}}}, midnight + 48h);
+    const std::vector<EnergyRow> rows = empty.rows(length, midnight, midnight + length);
+    ASSERT_EQ(rows.size(), 1);
+    EXPECT_EQ(rows.front().totals.observed_ms(), totals.observed_ms());
+    EXPECT_EQ(rows.front().totals.energy_j, length == one_day ? totals.energy_j : 0);
+  }
 }
 
 // WARDEN-4. The other gateway has observed longer, but started during the way back from a stop.
@@ -831,7 +924,7 @@ TEST_F(EnergyOnDisk, ALossThatOnlyOneGatewayCouldChargeIsTakenFromItsShorterRunn
   EXPECT_EQ(report(other, start + 5min)["lost_kwh"]["stop"], 1);
 }
 
-TEST_F(EnergyOnDisk, ALossThatTwoClocksPutIntoDifferentPeriodsHardlyGrows) {
+TEST_F(EnergyOnDisk, ALossThatTwoClocksPutIntoDifferentPeriodsCountsOnce) {
   for (const auto& [log, ahead] : {std::pair{&own, 0s}, {&other, 30s}}) {
     std::uint64_t meter_j = 1;
     for (Duration time = -10min; time <= 20min; time += 30s) {
@@ -845,7 +938,7 @@ TEST_F(EnergyOnDisk, ALossThatTwoClocksPutIntoDifferentPeriodsHardlyGrows) {
   }
   exchange(2h);
   for (EnergyLog* log : {&own, &other})
-    EXPECT_NEAR(report(*log, midnight + 2h)["lost_kwh"]["stop"], 4, 0.6);
+    EXPECT_NEAR(report(*log, midnight + 2h)["lost_kwh"]["stop"], 4, 0.001);
 }
 
 // LOGBOOK-2. The other gateway starts late, and so does not know what had stopped the turbine.

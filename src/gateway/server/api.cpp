@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "gateway/orders/unrecorded_answer.hpp"
 #include "site/machines.hpp"
 
 namespace tidal::gateway {
@@ -38,7 +39,8 @@ HttpResponse console_response(const ArrayConfig& config) {
 }  // namespace
 
 Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
-    : setup_(std::move(setup)),
+    : gateway_(gateway),
+      setup_(std::move(setup)),
       ledgers_(loop, setup_.folder, ledger_setup(setup_, gateway.formats().newest)),
       counted_answers_(loop, ledgers_),
       trail_(
@@ -60,7 +62,8 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       energy_(gateway.view(), loop, setup_.folder, ledgers_.accounts()),
       backfill_(energy_, loop, setup_.transport, ledgers_.accounts(), ledgers_.audit()),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
-      account_routes_(router_, credentials_, passwords_),
+      account_routes_(router_, credentials_, passwords_,
+                      setup_.schedule.config.gateways.at(setup_.index).trusted_proxies),
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index,
                      {.has_all_energy = [this] { return backfill_.is_complete(); },
                       .is_failing = [this] { return is_disk_failing(); }}),
@@ -89,6 +92,14 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
   router_.add_fixed("/", AccessRole::none, console_response(setup_.schedule.config));
   router_.add_fixed("/healthz", AccessRole::none, json_response(R"({"status":"ok"})"));
   router_.add_fixed("/openapi.json", AccessRole::none, json_response(description));
+}
+
+void Api::handle(const HttpRequest& request, const Respond& respond) {
+  const Respond counting = calls_.counting(request, respond);
+  if (request.method == "GET") return router_.handle(request, counting);
+  router_.handle(request, counted_answers_.holding(request, [counting](HttpResponse answer) {
+    counting(as_far_as_recorded(std::move(answer)));
+  }));
 }
 
 // Every part holds a reference to the schedule and the names in `setup_`.
@@ -120,7 +131,15 @@ Departure Api::departure() {
   Departure worst = Departure::done;
   for (const Ledgers::Named& each : ledgers_.all())
     worst = std::min(worst, each.ledger.departure());
-  return worst == Departure::done && backfill_.has_only_copy() ? Departure::failed : worst;
+  if (worst != Departure::done) return worst;
+  // The witness's entries are handed to no other gateway. Only a confirmation retakes them.
+  for (TurbineId turbine = 0; turbine < gateway_.view().turbines(); ++turbine) {
+    if (!gateway_.witness().objects(turbine)) continue;
+    log_error(fmt::format(
+        "keep this disk until `tidal confirm-locks`, as it has what turbine {} has lost", turbine));
+    return Departure::failed;
+  }
+  return backfill_.has_only_copy() ? Departure::failed : worst;
 }
 
 // From the audit trail to the orders, these are in the order that a setpoint passes them, so that
