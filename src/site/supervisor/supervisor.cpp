@@ -79,7 +79,9 @@ PinnedMaps maps_of(const ProcessSpec& spec, const LaunchPlan& launch) {
   turbines.reserve(spec.nodes.size());
   for (const Instance each : spec.nodes) turbines.push_back(each.node.unit);
   const ArrayConfig& config = launch.schedule.config;
-  return pin_maps(launch.config_folder, turbines, config.ratings, config.signals);
+  PinnedMaps maps = pin_maps(launch.config_folder, turbines, config.ratings, config.signals);
+  if (maps.warning) os::warn(*maps.warning);
+  return maps;
 }
 
 // A reload keeps a spare's replicas, because only its monitor decides about them.

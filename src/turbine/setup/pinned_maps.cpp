@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <list>
 #include <sstream>
 
 #include "config/config.hpp"
@@ -19,6 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+using FileContents = std::map<std::string, std::string>;  // by path
+
 std::optional<std::string> content_of(const fs::path& file) {
   std::error_code absent;
   std::ostringstream content;
@@ -26,18 +27,8 @@ std::optional<std::string> content_of(const fs::path& file) {
   return content.str();
 }
 
-std::string copy_into_memory(const std::string& content) {
-  // A driver's process opens it too.
-  std::string path = fmt::format("/proc/{}/fd/{}", fs::read_symlink("/proc/self").string(),
-                                 ::memfd_create("tidal-driver", MFD_CLOEXEC));
-  if (!(std::ofstream{path} << content << std::flush)) {
-    throw std::runtime_error{"cannot copy a driver into memory: raise the service's limits"};
-  }
-  return path;
-}
-
 // Those that are deployed with the maps, and so with a driver that may link them.
-void pin_libraries_in(const fs::path& folder, PinnedFiles& files) {
+void read_libraries_in(const fs::path& folder, FileContents& files) {
   std::error_code unreadable;
   for (const fs::path& file : fs::directory_iterator{folder, unreadable}) {
     if ((file.filename().string() + '.').find(".so.") == std::string::npos) continue;
@@ -97,14 +88,6 @@ class MirroredFiles {
   int lock_ = -1;
 };
 
-// Takes and gives the path of each file's copy.
-std::map<std::string, std::string> mirrored(std::map<std::string, std::string> copies) {
-  static std::list<MirroredFiles> mirrors;  // a driver may load a library at any time
-  MirroredFiles& mirror = mirrors.emplace_back();
-  for (auto& [file, copy] : copies) copy = mirror.replace(file, copy);
-  return copies;
-}
-
 // Keeps a turbine's first reason.
 void refuse_on_error(PlantMaps& maps, TurbineId turbine, const std::function<void()>& check) {
   try {
@@ -142,23 +125,77 @@ void require_pinned_library(const PinnedFiles& files, const TurbineMap& map) {
 
 }  // namespace
 
+class LibraryCopies {
+ public:
+  LibraryCopies() = default;
+  LibraryCopies(const LibraryCopies&) = delete;
+  LibraryCopies& operator=(const LibraryCopies&) = delete;
+  ~LibraryCopies() {
+    for (const int descriptor : descriptors_) ::close(descriptor);
+  }
+
+  // Returns a path that other processes can open too.
+  std::string copy_into_memory(const std::string& content) {
+    descriptors_.push_back(::memfd_create("tidal-driver", MFD_CLOEXEC));
+    std::string path =
+        fmt::format("/proc/{}/fd/{}", fs::read_symlink("/proc/self").string(), descriptors_.back());
+    if (!(std::ofstream{path} << content << std::flush)) {
+      throw std::runtime_error{"cannot copy a driver into memory: raise the service's limits"};
+    }
+    return path;
+  }
+
+  // Takes and gives the path of each file's copy.
+  PinnedFiles mirrored(PinnedFiles copies) {
+    MirroredFiles& mirror = mirror_.emplace();
+    for (auto& [file, copy] : copies) copy = mirror.replace(file, copy);
+    return copies;
+  }
+
+ private:
+  std::vector<int> descriptors_;
+  std::optional<MirroredFiles> mirror_;
+};
+
+namespace {
+
+void pin_libraries(const FileContents& libraries, PinnedMaps& pinned) {
+  const auto copies = std::make_shared<LibraryCopies>();
+  PinnedFiles paths;
+  for (const auto& [file, code] : libraries) paths.emplace(file, copies->copy_into_memory(code));
+  try {
+    paths = copies->mirrored(paths);
+  } catch (const std::system_error& error) {
+    pinned.warning = fmt::format(
+        "a driver that needs files beside it will not find them until there is room for temporary "
+        "files and the service is restarted: {}",
+        error.what());
+  }
+  pinned.files.merge(paths);
+  pinned.copies = copies;
+}
+
+}  // namespace
+
 PinnedMaps pin_maps(const fs::path& folder, std::span<const TurbineId> turbines,
                     const Ratings& ratings, const SignalCatalog& signals) {
-  PinnedFiles files;
+  PinnedMaps pinned;
   for (PlantMaps unread; const TurbineId turbine : turbines) {
     const fs::path file = map_file_in(folder, turbine);
-    refuse_on_error(unread, turbine, [&] { files.emplace(file, read_text_file(file)); });
+    refuse_on_error(unread, turbine, [&] { pinned.files.emplace(file, read_text_file(file)); });
   }
-  const PlantMaps parsed = parse_maps(files, folder, turbines);
+  FileContents libraries;
+  const PlantMaps parsed = parse_maps(pinned.files, folder, turbines);
   for (const auto& [turbine, map] : parsed.sound) {
     const auto* library = std::get_if<DriverLibrary>(&map.device);
-    if (library == nullptr || files.contains(library->path)) continue;
-    if (const auto code = content_of(library->path)) files.emplace(library->path, *code);
-    pin_libraries_in(absolute(folder) / maps_folder_name, files);
+    if (library == nullptr || libraries.contains(library->path)) continue;
+    if (const auto code = content_of(library->path)) libraries.emplace(library->path, *code);
+    read_libraries_in(absolute(folder) / maps_folder_name, libraries);
   }
-  const bool is_any_sound =
-      !read_pinned_maps(files, folder, turbines, ratings, signals).sound.empty();
-  return {std::move(files), is_any_sound};
+  if (!libraries.empty()) pin_libraries(libraries, pinned);
+  pinned.are_sound =
+      !read_pinned_maps(pinned.files, folder, turbines, ratings, signals).sound.empty();
+  return pinned;
 }
 
 PlantMaps read_pinned_maps(const PinnedFiles& files, const fs::path& folder,
@@ -178,25 +215,11 @@ PlantMaps read_pinned_maps(const PinnedFiles& files, const fs::path& folder,
   return maps;
 }
 
-std::optional<std::string> restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps) {
-  const auto is_map = [](const fs::path& file) { return file.extension() == ".toml"; };
-  if (std::ranges::all_of(files, [&](const auto& file) { return is_map(file.first); })) return {};
-  std::map<std::string, std::string> copies;
-  for (const auto& [file, content] : files) {
-    if (!is_map(file)) copies.emplace(file, copy_into_memory(content));
-  }
-  std::optional<std::string> warning;
-  try {
-    copies = mirrored(copies);
-  } catch (const std::system_error& error) {
-    warning =
-        fmt::format("a driver that needs files beside it will not find them: {}", error.what());
-  }
+void restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps) {
   for (auto& [turbine, map] : maps.sound) {
     auto* library = std::get_if<DriverLibrary>(&map.device);
-    if (library != nullptr) library->path = copies.at(library->path);
+    if (library != nullptr) library->path = files.at(library->path);
   }
-  return warning;
 }
 
 }  // namespace tidal

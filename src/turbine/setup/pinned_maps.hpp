@@ -4,16 +4,25 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "turbine/setup/turbine_map.hpp"
 
 namespace tidal {
 
-using PinnedFiles = std::map<std::string, std::string>;  // the content at each path
+// By its path, the text of each map, and the path of each library's copy.
+using PinnedFiles = std::map<std::string, std::string>;
+
+// The copies find each other and all else by the same relative paths as the originals. They are
+// made with the pin, so that a process that is started again needs no room on any disk.
+class LibraryCopies;
 
 struct PinnedMaps {
   PinnedFiles files;
   bool are_sound = false;  // or else no turbine has run on them, so they may be read again
+  std::shared_ptr<const LibraryCopies> copies;
+  // With no room for temporary files, libraries are still loaded, but from no folder.
+  std::optional<std::string> warning;
 };
 
 // Leaves it to `read_pinned_maps` to say what is wrong with them.
@@ -31,10 +40,8 @@ PlantMaps read_pinned_maps(const PinnedFiles& files, const std::filesystem::path
                            std::span<const TurbineId> turbines, const Ratings& ratings,
                            const SignalCatalog& signals);
 
-// A driver may be started again at any time. So this points the maps to copies of the pinned
-// libraries, which find each other and all else by the same relative paths. The copies last as long
-// as the process. With no room for temporary files they are still loaded, but from no folder,
-// and this returns a warning.
-std::optional<std::string> restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps);
+// A driver may be started again at any time. So this points the maps to the copies of the
+// libraries.
+void restore_pinned_libraries(const PinnedFiles& files, PlantMaps& maps);
 
 }  // namespace tidal
