@@ -316,13 +316,79 @@ TEST(AFlowMeterThatAverages, CostsNoPowerInSwell) {
   }
 }
 
-TEST(AFlowMeterThatAverages, DISABLED_CostsNoPowerInSwellBesideASlowPowerMeter) {
+TEST(AFlowMeterThatAverages, CostsNoPowerInSwellBesideASlowPowerMeter) {
   const auto power_w = [](Duration flow_lag) {
     DeviceRig rig{{.update = {20ms, 20ms, 20ms, 20ms, 1s}, .flow_lag = flow_lag}};
     mean_power_w(rig, 40s, 2.4, 0.5);
     return mean_power_w(rig, 2min, 2.4, 0.5);
   };
   EXPECT_GT(power_w(10s), 0.98 * power_w(0s));
+}
+
+TEST(AFlowMeterThatAverages, CostsNoPowerInSwellBesideASmoothedPower) {
+  for (const double smoothing_s : {1.0, 3.0}) {
+    const auto power_w = [=](Duration flow_lag) {
+      DeviceRig rig{{.flow_lag = flow_lag}};
+      rig.faults[power] = [&](double last) {
+        return last + (rig.rotor.power_w() - last) * 0.02 / smoothing_s;
+      };
+      mean_power_w(rig, 40s, 2.4, 0.5);
+      return mean_power_w(rig, 2min, 2.4, 0.5);
+    };
+    EXPECT_GT(power_w(10s), 0.98 * power_w(0s)) << smoothing_s;
+  }
+}
+
+TEST(AFlowMeterThatAverages, LetsNoFailedSpeedStartARunawayInSwell) {
+  for (const Duration lag : {3s, 10s}) {
+    DeviceRig rig{{.flow_lag = lag}};
+    rig.setpoints.power_limit_w = 30'000;
+    mean_power_w(rig, 60s, 2.0, 0.3);
+    lose_pulses(rig, 0.7, 0.0004);
+    mean_power_w(rig, 60s, 2.0, 0.3);
+    EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s()) << in_s(lag);
+  }
+}
+
+TEST(AFlowMeterThatReadsLow, LetsNoSpeedThatFailsInTheFirstStartRunAway) {
+  for (const double flow_factor : {0.6, 0.8, 1.0}) {
+    for (const double share : {0.5, 0.75}) {
+      DeviceRig rig{{.gain = {0.7, 1, 1, 1, 1}, .inertia_factor = 1.5}};
+      rig.flow_factor = flow_factor;
+      rig.setpoints.power_limit_w = 0;
+      rig.run_for(6s);
+      lose_pulses(rig, share, 1);
+      rig.run_for(1min);
+      EXPECT_LT(rig.top_speed_rad_s, reference_model.trip_speed_rad_s())
+          << flow_factor << ", " << share;
+    }
+  }
+}
+
+TEST(AFlowMeterThatReadsHigh, CostsNoPowerOnceAFirstStartWithoutLoadIsOver) {
+  for (const double power_gain : {0.88, 1.0, 1.07}) {
+    DeviceRig rig{{.gain = {1.3, 1, 1, 1, power_gain}}};
+    rig.setpoints.power_limit_w = 0;
+    mean_power_w(rig, 5min, 2.2);
+    rig.setpoints.power_limit_w = 400'000;
+    mean_power_w(rig, 30s, 2.2);
+    EXPECT_GT(mean_power_w(rig, 30s, 2.2) * std::max(power_gain, 1.0), 0.98 * 400'000)
+        << power_gain << rig.reason();
+  }
+}
+
+TEST(APowerThatReadsAFifthHigh, IsAmongWhatTheLogSaysToCheck) {
+  DeviceRig rig{{.gain = {1, 1, 1, 1, 1.2}}};
+  ASSERT_TRUE(rig.stops_within(1min));
+  const Instruments& instruments = rig.control.instruments();
+  EXPECT_THAT(describe(instruments.alarm().value_or(SensorAlarm{}), instruments.signals()),
+              testing::HasSubstr("or the power reads high or the torque low"));
+}
+
+TEST(APowerThatReadsAFifthHigh, DISABLED_IsNamedByItsStop) {
+  DeviceRig rig{{.gain = {1, 1, 1, 1, 1.2}}};
+  rig.run_for(1min);
+  EXPECT_THAT(rig.reason(), testing::HasSubstr("power"));
 }
 
 void expect_full_power_once_the_flow_meter_is_right(double share, int first_limit_w) {
@@ -398,7 +464,7 @@ TEST(BladesThatNeedMorePitch, LetNoSpeedThatOnlyJittersStartARunawayUnderANewLim
   }
 }
 
-TEST(BladesThatNeedMorePitch, DISABLED_LetNoFrozenSpeedInWholeRpmStartARunaway) {
+TEST(BladesThatNeedMorePitch, LetNoFrozenSpeedInWholeRpmStartARunaway) {
   for (const double flow_m_s : {2.0, 2.4, 2.7, 2.9}) {
     for (const double turbulence : {0.0, 0.005, 0.02, 0.05}) {
       for (const Duration running : {15s, 25s, 40s, 70s}) {
@@ -429,6 +495,40 @@ TEST(ASpeedInWholeRpm, StopsNoHeavyRotorThatIsSlowToCrossAStep) {
   }
 }
 
+TEST(BladesThatStall, DISABLED_GetNoSpeedBlamedUnderTheLowestSpeedLimit) {
+  for (const double flow_factor : {0.6, 0.8, 1.0}) {
+    DeviceRig rig{{.pitch_skew = 0.2, .stall = 0.4}, {.turbulence = 0.05}};
+    rig.flow_factor = flow_factor;
+    rig.run_for(1min);
+    rig.setpoints.speed_limit_urad_s = 430'000;
+    EXPECT_FALSE(rig.stops_within(5min)) << rig.reason() << " at " << flow_factor;
+  }
+}
+
+TEST(ARestraint, TurnsBladesThatHaveDemandsOfTheirOwn) {
+  SignalSet signals = standard_signals(reference_model);
+  signals.outputs.push_back({{"pitch_demand_1", "deg", 1e3, 0, 90}});
+  signals.outputs.push_back({{"pump", "", 1, 0, 100}});
+  DeviceControl control{signals};
+  Demand demand{.pitch_deg = 7, .brake = false};
+  demand.further.set(0, 9'000);
+  demand.further.set(1, 40);
+  DeviceValues values;
+  OutputCounts outputs{7'000};
+  for (int cycle = 0; cycle < 150; ++cycle) {
+    const double noise = cycle % 2 / 1e3;
+    std::size_t input = 0;
+    for (const double value : {2.6, 0.8, outputs[standard_output::pitch_demand] / 1e3, 0.0, 0.0}) {
+      values.channels.at(input++) = {value + noise, 5ms};
+    }
+    control.observe(values);
+    outputs = control.advance(10ms, demand).value_or(outputs);
+  }
+  EXPECT_GT(outputs[standard_output::pitch_demand], 15'000);
+  EXPECT_NEAR(outputs[standard_output::count], outputs[standard_output::pitch_demand] + 2'000, 1);
+  EXPECT_EQ(outputs[standard_output::count + 1], 40);
+}
+
 TEST(AFrozenSpeed, IsFoundInAMinuteThoughItStaysRight) {
   for (const double flow_factor : {0.5, 1.0}) {
     for (const int limit_w : {0, 100'000, 500'000}) {
@@ -439,6 +539,36 @@ TEST(AFrozenSpeed, IsFoundInAMinuteThoughItStaysRight) {
       rig.freeze(rotor_speed);
       EXPECT_TRUE(rig.stops_within(1min)) << flow_factor << " at " << limit_w;
       EXPECT_EQ(rig.reason(), "rotor_speed is stuck");
+    }
+  }
+}
+
+TEST(ASpeedInWholeRpm, IsFoundInAMinuteIfItFreezesThoughItStaysRight) {
+  for (const double flow_factor : {0.5, 0.7, 1.0}) {
+    for (const int limit_w : {0, 100'000, 500'000}) {
+      DeviceRig rig{{.step = {0.001, 0.10472, 0.01, 1, 10}}, {.turbulence = 0}};
+      rig.flow_factor = flow_factor;
+      rig.setpoints.power_limit_w = limit_w;
+      ASSERT_FALSE(rig.stops_within(5min)) << rig.reason();
+      rig.freeze(rotor_speed);
+      EXPECT_TRUE(rig.stops_within(1min)) << flow_factor << " at " << limit_w;
+      EXPECT_EQ(rig.reason(), "rotor_speed is stuck");
+    }
+  }
+}
+
+TEST(ASpeedInWholeRpm, StopsNoHeavyRotorThatIsSlowToAnswerALoad) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    DeviceRig rig{{.step = {0.001, 0.10472, 0.01, 1, 10},
+                   .gain = {0.87, 1, 1, 1, 1},
+                   .inertia_factor = 1.8,
+                   .pitch_effect = 0.55},
+                  {.turbulence = 0.05, .seed = seed}};
+    rig.flow_factor = 0.6;
+    for (const int limit_w : {445'000, 0, 445'000, 0}) {
+      rig.setpoints.speed_limit_urad_s = limit_w > 0 ? 800'000 : 1'204'000;
+      rig.setpoints.power_limit_w = limit_w;
+      EXPECT_FALSE(rig.stops_within(40s)) << rig.reason() << ", seed " << seed;
     }
   }
 }

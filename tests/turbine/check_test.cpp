@@ -10,6 +10,7 @@
 #include "os/system.hpp"
 #include "turbine/fixtures.hpp"
 #include "turbine/run/driver_process.hpp"
+#include "turbine/run/stuck_file.hpp"
 #include "turbine/setup/commissioning.hpp"
 #include "turbine/setup/pinned_maps.hpp"
 
@@ -157,6 +158,20 @@ class FilesDriver : public testing::Test {
     return driver_in_process(TIDAL_TURBINE, 0, std::get<DriverLibrary>(map.device),
                              map.declared.signals);
   }
+  // Returns the problem. The driver waits for a pipe's other end.
+  std::string read_that_hangs_for(Duration span, Driver& driver) const {
+    remove(folder / "leak");
+    ::mkfifo((folder / "leak").c_str(), 0600);
+    const std::jthread opener{[&] {
+      std::this_thread::sleep_for(span);
+      const std::fstream other_end{folder / "leak"};
+      remove(folder / "leak");
+    }};
+    driver.give_up_waiting_at(std::chrono::steady_clock::now() + 50ms);
+    std::string problem = driver.read().at(0).problem;
+    driver.give_up_waiting_at(WriteDeadline::max());
+    return problem;
+  }
 
   ScratchFolder folder;
 };
@@ -222,17 +237,25 @@ TEST_F(FilesDriver, IsReplacedIfAReadHangsThatWouldKeepADemandWaiting) {
   }));
 }
 
-TEST_F(FilesDriver, DISABLED_IsReplacedIfAReadHangsEvenJustAfterItsStart) {
+// As above, but with no second's wait, and twice over.
+TEST_F(FilesDriver, IsReplacedIfAReadHangsEvenJustAfterItsStart) {
+  EXPECT_TRUE(eventually([&] {
+    const auto driver = in_process(parsed(map()));
+    const auto is_replaced = [&] {
+      driver->read();
+      return read_that_hangs_for(500ms, *driver).ends_with("kept a demand waiting") &&
+             !driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
+    };
+    const bool is_first_replaced = is_replaced();
+    return is_first_replaced && is_replaced();
+  }));
+}
+
+TEST_F(FilesDriver, DISABLED_KeepsNoDemandWaitingForAHungReadThoughItIsSlowToOpen) {
   const auto driver = in_process(parsed(map()));
+  read_that_hangs_for(300ms, *driver);
   driver->read();
-  remove(folder / "leak");
-  ::mkfifo((folder / "leak").c_str(), 0600);
-  const std::jthread opener{[&] {
-    std::this_thread::sleep_for(500ms);
-    const std::fstream other_end{folder / "leak"};
-  }};
-  driver->give_up_waiting_at(std::chrono::steady_clock::now() + 50ms);
-  EXPECT_THAT(driver->read().at(0).problem, HasSubstr("kept a demand waiting"));
+  EXPECT_THAT(read_that_hangs_for(500ms, *driver), HasSubstr("kept a demand waiting"));
 }
 
 // The server reads nothing until the write is over. Then it must find a reset, and not the rest.
@@ -268,6 +291,13 @@ TEST_F(FilesDriver, ThatCannotWriteSafeValuesServesOnlyAMapThatGivesNone) {
   EXPECT_EQ(driver->write(outputs, WriteDeadline::max()), std::nullopt);
   EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
   EXPECT_EQ(get("heartbeat"), "0\n");
+}
+
+TEST_F(FilesDriver, DISABLED_FeathersInTheSafeStateThoughItCannotWriteSafeValues) {
+  const auto driver = in_process(parsed(map("libof_the_last_release.so")));
+  driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
+  driver->enter_safe_state();
+  EXPECT_EQ(get("pitch_demand"), "90\n");
 }
 
 TEST_F(FilesDriver, WorksTheSameInAProcessOfItsOwn) {
@@ -341,24 +371,27 @@ TEST_F(FilesDriver, IsLoadedAsItWasPinnedThoughNoTemporaryFileCanBeMade) {
   put("maps/0.toml", map());
   const SignalCatalog signals = catalog_of(parsed(map()).declared.signals);
   const std::array<TurbineId, 1> turbines{0};
-  const PinnedMaps pinned = pin_maps(folder.path(), turbines, reference_model, signals);
-  auto maps = read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
   const std::string usual = std::filesystem::temp_directory_path();
   ::setenv("TMPDIR", "/proc", 1);
+  const PinnedMaps pinned = pin_maps(folder.path(), turbines, reference_model, signals);
+  EXPECT_THAT(pinned.warning, testing::Optional(HasSubstr("room for temporary files")));
+  auto maps = read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
   EXPECT_NO_THROW(restore_pinned_libraries(pinned.files, maps));
   ::setenv("TMPDIR", usual.c_str(), 1);
   EXPECT_EQ(in_process(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
 }
 
-TEST_F(FilesDriver, DISABLED_FindsWhatLayBesideItThoughNoTemporaryFileCanBeMade) {
+TEST_F(FilesDriver, FindsWhatLayBesideItThoughNoTemporaryFileCanBeMade) {
   create_directory(folder / "maps");
   put("maps/0.toml", replaced(map(), TIDAL_DRIVERS "/", ""));
   for (const char* file : {"maps/libfiles.so", "maps/libvendor.so.1"}) put(file, "code");
   const PinnedMaps pinned = pin_maps(folder.path(), std::array<TurbineId, 1>{}, reference_model,
                                      catalog_of(parsed(map()).declared.signals));
   PlantMaps maps{{{0, parse_turbine_map(pinned.files.begin()->second, folder / "maps/0.toml")}}};
+  const std::string usual = std::filesystem::temp_directory_path();
   ::setenv("TMPDIR", "/proc", 1);
   restore_pinned_libraries(pinned.files, maps);
+  ::setenv("TMPDIR", usual.c_str(), 1);
   const std::filesystem::path loaded = std::get<DriverLibrary>(maps.sound.at(0).device).path;
   EXPECT_TRUE(exists(loaded.parent_path() / "libvendor.so.1"));
 }
@@ -404,6 +437,69 @@ TEST_F(FilesDriver, IsCheckedWithoutAWrite) {
                           "map.toml:7: leak cannot be read: the driver gave no value",
                           StartsWith("map.toml:3: the scan counter does not change")));
   EXPECT_FALSE(exists(folder / "heartbeat") || exists(folder / "pitch_demand"));
+}
+
+TEST_F(FilesDriver, MayLeaveOutAnInputInACheckUntilItIsStale) {
+  const TurbineMap slow = parsed(map() + "[[input]]\nname = 'power'\nupdate_ms = 1000");
+  const auto driver = open_driver(slow);
+  const std::vector<ChannelRead> whole = driver->read();
+  remove(folder / "power");
+  const std::vector<ChannelRead> without = driver->read();
+  const auto problems_with = [&](Duration between) {
+    Commissioning commissioning{slow, *driver};
+    for (Duration at{}; at <= 5s; at += 10ms) {
+      std::vector<ChannelRead> reads = at % between == 500ms ? whole : without;
+      reads.back().value = in_ms(at);
+      commissioning.add(reads, 1ms, at);
+    }
+    return commissioning.finish().problems;
+  };
+  EXPECT_THAT(problems_with(1s), IsEmpty());
+  EXPECT_THAT(problems_with(4s), ElementsAre(HasSubstr("power would be stale")));
+}
+
+TEST_F(FilesDriver, MayLeaveOutAnInputInServiceUntilItIsStale) {
+  for (const bool goes_stale : {false, true}) {
+    put("power", "-2000");
+    const TurbineMap files = parsed(map());
+    SignalSet signals = files.declared.signals;
+    for (InputSignal& input : signals.inputs) input.stale_after = 1h;
+    if (goes_stale) signals.inputs[standard_input::power].stale_after = 100ms;
+    DriverThread thread{make_driver(files), signals, files.timing};
+    const auto shows = [&](std::size_t input, double value) {
+      return thread.values().channels[input].value == value;
+    };
+    int scans = 0;
+    EXPECT_TRUE(eventually([&] {
+      put("next_count", std::to_string(++scans));
+      rename(folder / "next_count", folder / "scan_counter");
+      return shows(standard_input::power, -2'000);
+    }));
+    remove(folder / "power");
+    for (const int flow_m_s : {1, 2}) {
+      put("flow", std::to_string(flow_m_s));
+      EXPECT_TRUE(eventually([&] { return shows(standard_input::flow, flow_m_s); }));
+    }
+    EXPECT_TRUE(eventually([&] { return thread.problem().starts_with("power") == goes_stale; }));
+  }
+}
+
+TEST(AStuckFile, KeepsEachInputByItsNameUntilItMoves) {
+  const ScratchFolder folder;
+  SignalSet signals = standard_signals(reference_model);
+  signals.inputs.push_back({{"oil"}});
+  StuckValues stuck;
+  stuck[standard_input::power] = -2'000;
+  stuck[standard_input::count] = 3'700'000;
+  StuckFile(folder.path(), 4, signals).keep(stuck);
+  EXPECT_EQ(StuckFile(folder.path(), 5, signals).read(), StuckValues{});
+
+  signals.inputs.insert(signals.inputs.end() - 1, InputSignal{{"new"}});
+  std::swap(stuck[standard_input::count], stuck[standard_input::count + 1]);
+  StuckFile file{folder.path(), 4, signals};
+  EXPECT_EQ(file.read(), stuck);
+  file.keep({});
+  EXPECT_EQ(StuckFile(folder.path(), 4, signals).read(), StuckValues{});
 }
 
 TEST_F(FilesDriver, GivesNoValueUntilItsScanCounterHasChanged) {

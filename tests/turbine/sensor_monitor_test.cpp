@@ -200,6 +200,31 @@ TEST_F(Monitor, RecallsAStuckSignalOfTheOwnersUntilItMoves) {
   EXPECT_EQ(run(1s), "");
 }
 
+TEST_F(Monitor, RecallsAStuckSignalThatTheLatchDoesNotName) {
+  signals.inputs[oil].cross_checks = {{.other = rotor_speed, .counts = 500'000}};
+  signals.inputs[oil].stuck_after = 4s;
+  monitor = SensorMonitor{signals};
+  run(10ms);
+  demands = {90'000, 0, 1};
+  std::size_t channel = rotor_speed;
+  for (const double value : {0, 90, 0, 0}) set(channel++, value);
+  for (int cycle = 0; cycle < 1'500; ++cycle) run(10ms);
+  const StuckValues stuck = monitor.stuck_values();
+
+  const auto after_a_restart_at = [&](double oil_deg_c) {
+    monitor = SensorMonitor{signals};
+    monitor.recall({SensorRule::reported, leak});
+    monitor.recall_stuck(stuck);
+    EXPECT_EQ(monitor.stuck_values(), stuck);
+    set(oil, oil_deg_c);
+    for (int cycle = 0; cycle < 1'500; ++cycle) run(10ms);
+    return run(10ms);
+  };
+  EXPECT_EQ(after_a_restart_at(40), "oil is stuck at 40 degC");
+  EXPECT_EQ(after_a_restart_at(12), "");
+  EXPECT_EQ(monitor.stuck_values(), StuckValues{});
+}
+
 TEST_F(Monitor, BlamesABrokenSensorAndNotTheOneThatItChecks) {
   set(power, 3e6);
   EXPECT_EQ(run(1s), "power is out of range: 3000000 W is not within -125000 to 2000000 W");

@@ -33,11 +33,7 @@ std::optional<OutputCounts> DeviceControl::advance(Duration cycle, const Demand&
   energy_j_ += power_w_ * in_s(cycle);
   // Whatever the law, no brake is released on a bad reading.
   const bool must_wait = !is_running_ && !demand.brake && sensors_.suspect != 0;
-  Demand allowed = must_wait ? Demand{} : demand;
-  if (const auto& restraint = instruments_.restraint(); restraint && !allowed.brake) {
-    allowed.torque_nm = std::max(allowed.torque_nm, restraint->least_torque_nm);
-    allowed.pitch_deg = std::max(allowed.pitch_deg, restraint->least_pitch_deg);
-  }
+  const Demand allowed = instruments_.restrained(must_wait ? Demand{} : demand);
   const bool passes = handover_.passes(allowed);
   is_running_ = passes && !allowed.brake;
   if (passes) return instruments_.advance(cycle, allowed);

@@ -10,10 +10,12 @@ namespace tidal {
 
 class DeviceControl {
  public:
-  // `stopped_for` is the reason in the saved latch.
-  explicit DeviceControl(const SignalSet& signals, StopReason stopped_for = {})
+  // `stopped_for` is the reason in the saved latch, and `stuck` is what was stuck then.
+  explicit DeviceControl(const SignalSet& signals, StopReason stopped_for = {},
+                         const StuckValues& stuck = {})
       : instruments_(signals) {
     instruments_.recall(stopped_for);
+    instruments_.recall_stuck(stuck);
   }
 
   // Call this once in each wake, after `on_long_pause` if the last demand has expired meanwhile.

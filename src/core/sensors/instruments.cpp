@@ -37,6 +37,22 @@ const OutputCounts& Instruments::advance(Duration cycle, const Demand& demand) {
   return outputs_;
 }
 
+Demand Instruments::restrained(Demand demand) const {
+  const std::optional<Restraint>& least = restraint();
+  if (!least || demand.brake) return demand;
+  const double more_deg = std::max(least->least_pitch_deg - demand.pitch_deg, 0.0);
+  demand.pitch_deg = std::max(demand.pitch_deg, least->least_pitch_deg);
+  demand.torque_nm = std::max(demand.torque_nm, least->least_torque_nm);
+  for (std::size_t index = standard_output::count; index < signals().outputs.size(); ++index) {
+    const OutputSignal& output = signals().outputs[index];
+    const std::size_t further = index - standard_output::count;
+    if (const auto given = demand.further.at(further); given && is_blade_[index]) {
+      demand.further.set(further, output.to_counts(output.from_counts(*given) + more_deg));
+    }
+  }
+  return demand;
+}
+
 Sensors Instruments::read(const DeviceValues& device) {
   using namespace standard_input;
   const SignalSample sample = monitor_.examine(device, outputs_, std::exchange(since_read_, 0ns));

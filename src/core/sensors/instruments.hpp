@@ -28,9 +28,15 @@ class Instruments {
   // stop feathers it.
   const OutputCounts& advance(Duration cycle, const Demand& demand);
 
+  // `demand` with the restraint that is in force. Blades that have demands of their own are turned
+  // as far as the collective pitch is.
+  [[nodiscard]] Demand restrained(Demand demand) const;
+
   Sensors read(const DeviceValues& device);
 
   void recall(StopReason reason) { monitor_.recall(reason); }
+  void recall_stuck(const StuckValues& values) { monitor_.recall_stuck(values); }
+  [[nodiscard]] StuckValues stuck_values() const { return monitor_.stuck_values(); }
 
   // These four are as of the last `read`.
   [[nodiscard]] std::uint32_t faults() const { return faults_; }  // a bit for each

@@ -20,6 +20,8 @@ constexpr double largest_error_share = 0.2;
 constexpr double calibrating_pitch_deg = 60;
 constexpr double least_flow_scale = 0.5;
 constexpr double largest_flow_scale = 2;
+constexpr Duration least_calibration = 3s;
+constexpr double calibrating_share = 0.9;  // of the rated speed
 
 // A power that is computed from the speed bears out any reading. So the generator is not believed
 // if it asks for a flow below these shares: of the meter's, of what it was in the last half minute,
@@ -49,8 +51,8 @@ double generator_rad_s(const RotorInputs& now, double torque_nm) {
 }
 
 // Whether the reading and the load need a flow of at least this share of the meter's.
-bool is_plausible(const RotorInputs& now, double pitch_deg, double least_scale) {
-  const double least_flow_m_s = std::max(least_scale, plausible_of_meter) * now.flow.value;
+bool is_plausible(const RotorInputs& now, double flow_m_s, double pitch_deg, double least_scale) {
+  const double least_flow_m_s = std::max(least_scale, plausible_of_meter) * flow_m_s;
   const double reading_rad_s = now.reading_rad_s() + now.resolution_rad_s() / 2;
   return water_torque_nm(now.rated, least_flow_m_s, reading_rad_s, pitch_deg) <=
          now.load_nm * now.rated.load_factor();
@@ -72,6 +74,7 @@ void RotorModel::advance(const RotorInputs& now, double flow_m_s, double pitch_d
 }
 
 void ReckonedSpeed::observe(const RotorInputs& now, Duration step) {
+  flow_.observe(now, step);
   run_models(now, step);
   torques_nm_.add(now.load_nm, step, now.generator_lag());
   torques_nm_.add(now.torque.value, 0ns, now.generator_lag());
@@ -81,11 +84,13 @@ void ReckonedSpeed::observe(const RotorInputs& now, Duration step) {
   weigh_generator(now, step);
   guard_calibration(now, step);
   calibrate_flow(now, step);
+  if (!has_dropped_) flow_.learn_lag(now, pitch_deg_, step);
 }
 
 // The scale is kept, but the meter may err otherwise once the tide has turned.
 void ReckonedSpeed::start_from_the_reading(const RotorInputs& now) {
   pitch_deg_ = now.pitch.value;
+  flow_.start_from_the_meter(now);
   model_.speed_rad_s = now.reading_rad_s();
   carried_ = earlier_ = {model_};
   has_dropped_ = false;
@@ -100,7 +105,7 @@ void ReckonedSpeed::run_models(const RotorInputs& now, Duration step) {
   pitch_deg_ = approach(pitch_deg_, now.pitch_demand_deg, rate_deg_s * in_s(step));
   pitch_deg_ = approach(now.pitch.value, pitch_deg_, rate_deg_s * in_s(now.pitch.lag));
   for (RotorModel* model : {&model_, &carried_.model, &earlier_.model}) {
-    model->advance(now, now.flow.value, pitch_deg_, step);
+    model->advance(now, flow_m_s(), pitch_deg_, step);
   }
 }
 
@@ -119,11 +124,15 @@ void ReckonedSpeed::weigh_reading(const RotorInputs& now) {
   const bool may_be_dropping = falls && -now.speed.change <= now.tolerance_rad_s() &&
                                now.reading_rad_s() < std::min(carried_rad_s(), model_.speed_rad_s);
   // What the model has lost beside a reading that stands still is no credit against a later gain.
-  if (now.speed.change == 0 && now.resolution_rad_s() <= now.noise_rad_s()) {
+  if (now.speed.change == 0 && !now.is_coarse()) {
     carried_.offset_rad_s += std::max(now.reading_rad_s() - carried_rad_s(), 0.0);
   }
   if (has_dropped_ || may_be_dropping || now.speed.change == 0) return;
-  earlier_ = std::exchange(carried_, {model_, now.reading_rad_s() - model_.speed_rad_s});
+  // A coarse reading rises as the rotor passes the lower edge of its step.
+  const double rounded_up_rad_s =
+      now.is_coarse() && now.speed.change > 0 ? now.resolution_rad_s() / 2 : 0;
+  earlier_ = std::exchange(carried_,
+                           {model_, now.reading_rad_s() - rounded_up_rad_s - model_.speed_rad_s});
 }
 
 // A smoothed power may still show an earlier load or speed, and one that stands still may be
@@ -160,9 +169,13 @@ void ReckonedSpeed::calibrate_flow(const RotorInputs& now, Duration step) {
   const double least_rad_s =
       std::max(now.reading_rad_s() - now.resolution_rad_s() / 2, witnessed_rad_s_);
   double error_rad_s = std::max(least_rad_s - model_speeds_rad_s_.most(), 0.0);
-  if (const std::optional<double> most_rad_s = highest_possible_rad_s(now)) {
+  const std::optional<double> most_rad_s = highest_possible_rad_s(now);
+  if (most_rad_s) {
     error_rad_s += std::min(std::max(*most_rad_s, least_rad_s) - model_.speed_rad_s, 0.0);
   }
+  const bool is_matched = now.reading_rad_s() > calibrating_share * now.rated.speed_rad_s() &&
+                          model_.speed_rad_s < now.reading_rad_s() + now.tolerance_rad_s() / 2;
+  if (most_rad_s || is_matched) calibrated_for_ += step;
   const double share =
       std::clamp(error_rad_s / now.rated.speed_rad_s(), -largest_error_share, largest_error_share);
   model_.flow_scale =
@@ -170,12 +183,14 @@ void ReckonedSpeed::calibrate_flow(const RotorInputs& now, Duration step) {
                  least_flow_scale, largest_flow_scale);
 }
 
+bool ReckonedSpeed::is_calibrated() const { return calibrated_for_ >= least_calibration; }
+
 // By the generator, if that is to be believed. It errs high, and by much after the power has risen.
 std::optional<double> ReckonedSpeed::highest_possible_rad_s(const RotorInputs& now) const {
   const Ratings& rated = now.rated;
   const double torque_nm = rising_work_ / std::max(now.reading_rad_s(), turning_rad_s);
   if (has_dropped_ || !now.power.is_good || torque_nm < measuring_share * rated.torque_nm ||
-      !is_plausible(now, pitch_deg_, least_plausible_scale_)) {
+      !is_plausible(now, flow_m_s(), pitch_deg_, least_plausible_scale_)) {
     return std::nullopt;
   }
   return (now.power.value + power_step_w(now)) /

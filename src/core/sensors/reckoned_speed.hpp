@@ -5,6 +5,7 @@
 //              the model has no time to grow while the sensor keeps measuring.
 //   modelled   The model alone, which no reading can drag down. It rests on the flow meter, whose
 //              steady error, and that of the blades' curve, is learnt as a scale for the flow.
+//              So is its lag (rotor_flow.hpp).
 //
 // journal/reckoned-speed.md has the trials behind the limits.
 #pragma once
@@ -12,6 +13,7 @@
 #include <optional>
 
 #include "core/sensors/recent_range.hpp"
+#include "core/sensors/rotor_flow.hpp"
 #include "core/sensors/rotor_inputs.hpp"
 
 namespace tidal {
@@ -44,6 +46,10 @@ class ReckonedSpeed {
   // A smoothed power may still be on its way from an earlier load or speed.
   [[nodiscard]] bool is_power_settling() const { return is_power_settling_; }
 
+  // A load, or a reading at a working speed, has had the time to teach the flow's scale.
+  [[nodiscard]] bool is_calibrated() const;
+
+  [[nodiscard]] double flow_m_s() const { return flow_.m_s(); }
   [[nodiscard]] double pitch_deg() const { return pitch_deg_; }
   // These two cover the generator's lag.
   [[nodiscard]] double least_load_nm() const { return torques_nm_.least(); }
@@ -65,9 +71,11 @@ class ReckonedSpeed {
   [[nodiscard]] std::optional<double> highest_possible_rad_s(const RotorInputs& now) const;
 
   double pitch_deg_ = 0;
+  RotorFlow flow_;
   RotorModel model_;
   RecentRange model_speeds_rad_s_;  // over the reading's lag
   double least_plausible_scale_ = 0;
+  Duration calibrated_for_{};
 
   CarriedReading carried_;
   CarriedReading earlier_;  // the reading before, in case the last was a spike

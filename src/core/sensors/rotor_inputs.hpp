@@ -81,6 +81,7 @@ struct RotorInputs {
     return std::min(speed.step, std::max(one_rpm_rad_s, rated.speed_rad_s() / 10));
   }
   [[nodiscard]] double noise_rad_s() const { return 0.02 * rated.speed_rad_s(); }
+  [[nodiscard]] bool is_coarse() const { return resolution_rad_s() > noise_rad_s(); }
   // For the generator's efficiency, and errors of scale.
   [[nodiscard]] double tolerance_rad_s() const {
     return 0.125 * rated.speed_rad_s() + resolution_rad_s() / 2;

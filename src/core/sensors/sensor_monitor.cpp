@@ -62,7 +62,11 @@ std::string describe(const SensorAlarm& alarm, const SignalSet& signals) {
   const InputSignal& input = signals.inputs[alarm.channel];
   const double value = input.from_counts(alarm.counts);
   switch (alarm.rule) {
-    case SensorRule::stuck: return text + " at " + with_unit(input, value);
+    case SensorRule::stuck:
+      return text + " at " + with_unit(input, value) +
+             (alarm.is_below_generator
+                  ? ", or the power reads high or the torque low: check all three"
+                  : "");
     case SensorRule::out_of_range: return input.name + " " + describe_range(input, value);
     case SensorRule::jumping:
       return fmt::format("{}: it went to {} faster than {} in a second", text,
@@ -98,6 +102,14 @@ void SensorMonitor::recall(StopReason reason) {
   if (reason.channel >= signals_.inputs.size()) return;
   histories_[reason.channel].was_stuck =
       reason.rule == SensorRule::stuck || (is_speed && reason.rule == SensorRule::jumping);
+}
+
+StuckValues SensorMonitor::stuck_values() const {
+  StuckValues values = recalled_;
+  for (std::size_t input = 0; input < signals_.inputs.size(); ++input) {
+    if (histories_[input].unmoved.is_raised()) values[input] = histories_[input].unmoved_at;
+  }
+  return values;
 }
 
 SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCounts& demands,
@@ -228,8 +240,9 @@ std::optional<SensorAlarm> SensorMonitor::debounce(std::size_t channel,
   }
   const bool is_bad = measurement.quality != MeasurementQuality::good;
   if (is_bad) {
-    history.latest_breach = {rule_broken_by(measurement.quality),
-                             static_cast<std::uint8_t>(channel), measurement.counts};
+    history.latest_breach = {
+        rule_broken_by(measurement.quality), static_cast<std::uint8_t>(channel), measurement.counts,
+        channel == standard_input::rotor_speed && speed_.was_below_generator()};
   }
   // One bad value of a slow sensor lasts for a whole update.
   const Duration update = channel < signals_.inputs.size() ? signals_.inputs[channel].update : 0ns;
@@ -281,6 +294,7 @@ bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
   if (stuck_after == 0ns || all[input].quality != MeasurementQuality::good) {
     return history.unmoved.is_raised();
   }
+  if (std::exchange(recalled_[input], std::nullopt) == all[input].counts) history.was_stuck = true;
   history.unmoved_for += elapsed;
   if (history.unmoved_at != all[input].counts) {
     // Without a limit, nothing tells a value at rest from the one at which it was stuck.

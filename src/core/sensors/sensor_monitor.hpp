@@ -35,7 +35,8 @@ struct DeviceValues {
 struct SensorAlarm {
   SensorRule rule = SensorRule::stale;
   std::uint8_t channel = 0;
-  std::int32_t counts = 0;  // the value that broke the rule
+  std::int32_t counts = 0;          // the value that broke the rule
+  bool is_below_generator = false;  // which a wrong power or torque would explain as well
 
   [[nodiscard]] StopReason reason() const { return {rule, channel}; }
   friend bool operator==(const SensorAlarm&, const SensorAlarm&) = default;
@@ -43,6 +44,9 @@ struct SensorAlarm {
 
 // One sentence, which names the sensor and the rule.
 std::string describe(const SensorAlarm& alarm, const SignalSet& signals);
+
+// For each input that is stuck, the counts at which it stands.
+using StuckValues = std::array<std::optional<std::int32_t>, max_input_signals>;
 
 struct SignalSample {
   InputMeasurements inputs{};
@@ -62,6 +66,9 @@ class SensorMonitor {
 
   // The turbine was stopped for this reason when the program last ran.
   void recall(StopReason reason);
+  // These were stuck too. Each stays so if it still has that value.
+  void recall_stuck(const StuckValues& values) { recalled_ = values; }
+  [[nodiscard]] StuckValues stuck_values() const;
 
   [[nodiscard]] const std::optional<Restraint>& restraint() const { return speed_.restraint(); }
 
@@ -117,6 +124,7 @@ class SensorMonitor {
   std::vector<ChannelHistory> histories_;
   SpeedEvidence speed_{signals_};
   bool began_stopped_ = false;
+  StuckValues recalled_;   // until the input has given a good value
   Duration parked_for_{};  // with the brake demanded and the blades idle
   Duration pitch_led_for_{};
   LeakyBucket unwritten_;

@@ -24,8 +24,10 @@ constexpr double unsure_flow_m_s = 0.05;
 constexpr double unsure_pitch_deg = 1;
 
 // Pitch holds the speed that is soon to be feared at this share of rated. It acts at its full rate
-// from a band above that, and leaves the law alone from a band below.
-constexpr double ceiling_share = 1.10;
+// from a band above that, and leaves the law alone from a band below. The second leaves room for a
+// flow meter that reads low, until its error has been learnt.
+constexpr double calibrated_ceiling_share = 1.10;
+constexpr double first_ceiling_share = 0.95;
 constexpr double ceiling_band_share = 0.05;
 constexpr Duration foresight = 300ms;
 
@@ -33,18 +35,20 @@ constexpr Duration foresight = 300ms;
 constexpr double probing_share = 0.25;
 constexpr double jolting_share = 0.2;
 
-// A test costs a coarse sensor more power, so its reading may stand still for longer in proportion.
 constexpr Duration longest_unchanged = 30s;
-constexpr double fine_resolution_share = 0.01;
 constexpr Duration longest_doubt_untested = 3s;
 // A test sheds the load, so the generator first gets the time to bear the reading out.
 constexpr Duration longest_doubt_under_load = 9s;
 constexpr double testing_pace = 0.2;  // of the pitch rate
+constexpr double unloaded_testing_pace = 0.5;
+constexpr double unloaded_share = 0.01;  // of the rated torque
 constexpr double longest_test_deg = 30;
 
 bool is_good(const Measurement& one) { return one.quality == MeasurementQuality::good; }
 
-bool is_coarse(const RotorInputs& now) { return now.resolution_rad_s() > now.noise_rad_s(); }
+double ceiling_share(const ReckonedSpeed& reckoned) {
+  return reckoned.is_calibrated() ? calibrated_ceiling_share : first_ceiling_share;
+}
 
 // The model alone counts for nothing against a loaded generator. A reading that has stopped moving
 // is still outrun by the carried speed.
@@ -87,16 +91,18 @@ void SpeedEvidence::watch_level(Duration step) {
   run_.witnessed_rad_s.add(reckoned_.witnessed_rad_s(), step,
                            now_.speed.lag + now_.power.update + least_patience);
   const double feared_rad_s = doubted_rad_s(reckoned_, now_);
+  const double working_share = ceiling_share(reckoned_) - 2 * ceiling_band_share;
   const bool is_far_below =
-      feared_rad_s > now_.rated.speed_rad_s() &&
+      feared_rad_s > working_share * now_.rated.speed_rad_s() &&
       now_.reading_rad_s() + now_.resolution_rad_s() < far_below_share * feared_rad_s;
   run_.far_below_for = is_far_below ? run_.far_below_for + step : 0ns;
   run_.dropped_for = has_dropped() ? run_.dropped_for + step : 0ns;
-  run_.is_too_low =
-      run_.is_too_low ||
-      run_.witnessed_rad_s.least() > reckoned_.most_reading_rad_s() + now_.tolerance_rad_s() ||
-      run_.dropped_for > longest_drop + now_.generator_lag() ||
-      run_.far_below_for > longest_far_below;
+  run_.was_below_generator =
+      run_.was_below_generator ||
+      run_.witnessed_rad_s.least() > reckoned_.most_reading_rad_s() + now_.tolerance_rad_s();
+  run_.is_too_low = run_.is_too_low || run_.was_below_generator ||
+                    run_.dropped_for > longest_drop + now_.generator_lag() ||
+                    run_.far_below_for > longest_far_below;
 }
 
 // While a law ramps the torque, it can move power and pitch a long way at exactly one speed.
@@ -122,14 +128,14 @@ void SpeedEvidence::watch_steadiness(Duration step) {
   const bool has_ignored_test =
       run_.tested_from_deg && now_.pitch.value > *run_.tested_from_deg + longest_test_deg;
   // A heavy rotor may take seconds to cross one step of a coarse sensor, so that is only tested.
-  const bool has_ignored_water = now_.reading_rad_s() >= turning_rad_s && has_water_changed();
+  const bool has_ignored_torques =
+      run_.has_ignored_load || (now_.reading_rad_s() >= turning_rad_s && has_water_changed());
   const bool is_outrun = run_.unchanged_for > now_.speed.lag &&
                          reckoned_.carried_rad_s() > now_.reading_rad_s() + now_.noise_rad_s() +
                                                          2 * now_.resolution_rad_s();
   run_.is_test_due = now_.speed.change == 0 &&
-                     (run_.is_test_due || is_outrun || (has_ignored_water && is_coarse(now_)));
-  run_.should_have_moved = run_.has_ignored_load || has_ignored_test ||
-                           (has_ignored_water && !is_coarse(now_)) ||
+                     (run_.is_test_due || is_outrun || (has_ignored_torques && now_.is_coarse()));
+  run_.should_have_moved = has_ignored_test || (has_ignored_torques && !now_.is_coarse()) ||
                            std::fabs(now_.power.value - steady_at_.power_w) >
                                telling_share * rated.power_w + unresolved_w;
 }
@@ -185,13 +191,11 @@ void SpeedEvidence::test_reading(bool is_restrained, Duration step) {
   const bool is_unchanged = now_.speed.change == 0 && reading_rad_s >= turning_rad_s;
   run_.unchanged_for = is_unchanged ? run_.unchanged_for + step : 0ns;
 
-  const double coarseness =
-      now_.resolution_rad_s() / (fine_resolution_share * now_.rated.speed_rad_s());
   const Duration longest_doubt = reckoned_.witnessed_rad_s() > 0
                                      ? longest_doubt_under_load + now_.generator_lag()
                                      : longest_doubt_untested;
   if (!run_.is_test_due && run_.doubted_for <= longest_doubt &&
-      run_.unchanged_for <= longest_unchanged * std::max(coarseness, 1.0)) {
+      run_.unchanged_for <= longest_unchanged) {
     run_.tested_from_deg.reset();
   } else if (!run_.tested_from_deg) {
     run_.tested_from_deg = now_.pitch.value;
@@ -205,10 +209,16 @@ void SpeedEvidence::restrain(Duration step) {
   if (load_nm > 0) pace = std::max(pace, 0.0);
   if (run_.tested_from_deg) pace = std::max(pace, testing_pace);
   // A fine sensor that is sound ends this at once. Real blades may shed far less than the model's.
-  if (run_.is_test_due && !is_coarse(now_)) pace = 1;
+  if (run_.is_test_due && !now_.is_coarse()) pace = 1;
   // Nor may the model judge the pitch for a load that goes, until a reading in doubt has moved.
   const bool is_unloading = reckoned_.is_power_settling() && now_.load_nm < now_.torque.value;
   if (run_.doubted_for > 0ns && is_unloading) pace = 1;
+  // A coarse reading hides much of a runaway, so it is tested at once where that costs no power.
+  if (run_.doubted_for > 0ns && now_.is_coarse()) {
+    const bool is_unloaded = now_.load_nm < unloaded_share * now_.rated.torque_nm;
+    if (is_unloaded) pace = std::max(pace, unloaded_testing_pace);
+    if (load_nm > 0) pace = 1;
+  }
   if (pace <= -1) return run_.restraint.reset();
   run_.restraint = {load_nm,
                     now_.pitch_demand_deg + pace * now_.rated.pitch_rate_deg_s * in_s(step)};
@@ -229,8 +239,9 @@ double SpeedEvidence::needed_load_nm() const {
   }
   if (!run_.is_too_low) return load_nm;
   // The device will keep this load while it stops the rotor.
-  const double water_nm = water_torque_nm(rated, reckoned_.model().flow_scale * now_.flow.value,
-                                          rated.speed_rad_s(), reckoned_.pitch_deg());
+  const double water_nm =
+      water_torque_nm(rated, reckoned_.model().flow_scale * reckoned_.flow_m_s(),
+                      rated.speed_rad_s(), reckoned_.pitch_deg());
   return std::max(load_nm, water_nm / rated.load_factor());
 }
 
@@ -239,10 +250,10 @@ double SpeedEvidence::needed_pitch_pace() const {
   const double feared_rad_s = doubted_rad_s(reckoned_, now_);
   if (feared_rad_s <= now_.reading_rad_s() + now_.tolerance_rad_s() / 2) return -1;
   RotorModel soon = reckoned_.model();
-  soon.advance(now_, now_.flow.value, reckoned_.pitch_deg(), foresight);
+  soon.advance(now_, reckoned_.flow_m_s(), reckoned_.pitch_deg(), foresight);
   const double soon_rad_s = feared_rad_s + soon.speed_rad_s - reckoned_.model().speed_rad_s;
-  return std::clamp((soon_rad_s / now_.rated.speed_rad_s() - ceiling_share) / ceiling_band_share,
-                    -1.0, 1.0);
+  const double excess_share = soon_rad_s / now_.rated.speed_rad_s() - ceiling_share(reckoned_);
+  return std::clamp(excess_share / ceiling_band_share, -1.0, 1.0);
 }
 
 // The share of the rated speed allows for a lull, noise and a coarse sensor.

@@ -43,6 +43,7 @@ class SpeedEvidence {
   // has long been lower than any error of the model explains. This lasts until the rotor is
   // stopped.
   [[nodiscard]] bool is_too_low() const { return run_.is_too_low; }
+  [[nodiscard]] bool was_below_generator() const { return run_.was_below_generator; }
   [[nodiscard]] bool has_dropped() const { return reckoned_.has_dropped(); }
   // It has kept one value, while the rotor's speed has changed by more than its sensor can miss.
   [[nodiscard]] bool should_have_moved() const { return run_.should_have_moved; }
@@ -72,6 +73,7 @@ class SpeedEvidence {
     std::optional<Restraint> restraint;
     bool is_driven = false;
     bool is_too_low = false;
+    bool was_below_generator = false;
     bool is_test_due = false;
     bool has_ignored_load = false;
     bool should_have_moved = false;

@@ -25,6 +25,7 @@ struct ChannelRead {
   std::optional<double> value;  // in the signal's unit; NaN if the device says that it is bad
   double age_ms = 0;            // how old the device says that the value already was
   std::string problem;          // why there is no value
+  bool is_left_out = false;     // of a read that worked, which is no fault while the last is fresh
 };
 
 // What a channel would have read if its map said `setting`.

@@ -123,7 +123,10 @@ void DriverThread::read_channels() {
   const bool had_problem = std::exchange(read_problem_, std::nullopt).has_value();
   for (std::size_t index = 0; index < signals_.channels() && !read_problem_; ++index) {
     const ChannelRead& read = reads[index];
-    if (!read.value) read_problem_ = signals_.channel_name(index) + ": " + read.problem;
+    const PolledChannel& last = device_.channels[index];
+    const bool is_fresh = last.value && asked_at_ - last.measured <= signals_.stale_after(index);
+    if (read.value || (read.is_left_out && is_fresh)) continue;
+    read_problem_ = signals_.channel_name(index) + ": " + read.problem;
   }
   if (read_problem_) {
     schedule_.on_poll_failed();

@@ -17,7 +17,9 @@ DeviceProblem problem_in(const char* message) {
 }
 
 ChannelRead channel_from(const TidalValue& given) {
-  if (given.quality == TIDAL_NO_VALUE) return {.problem = "the driver gave no value"};
+  if (given.quality == TIDAL_NO_VALUE) {
+    return {.problem = "the driver gave no value", .is_left_out = true};
+  }
   constexpr double oldest_ms = 1e9;  // far beyond any limit, and still fits a Duration
   return {given.quality == TIDAL_GOOD ? given.value : NAN,
           std::isnan(given.age_ms) ? oldest_ms : std::clamp(given.age_ms, 0.0, oldest_ms)};

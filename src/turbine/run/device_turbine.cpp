@@ -13,12 +13,13 @@ constexpr Duration longest_wake = 500us;
 }  // namespace
 
 DeviceTurbine::DeviceTurbine(const SignalSet& signals, DriverThread& device, Duration boot,
-                             TripleBuffer<DeviceReport>& reports, StopReason stopped_for)
+                             TripleBuffer<DeviceReport>& reports, StopReason stopped_for,
+                             const StuckValues& stuck)
     : device_(device),
       reports_(reports),
       channels_(signals.channels()),
       ready_by_(steady_clock::now() + boot),
-      control_(signals, stopped_for) {}
+      control_(signals, stopped_for, stuck) {}
 
 bool DeviceTurbine::is_ready() {
   if (is_ready_) return true;
@@ -69,7 +70,9 @@ void DeviceTurbine::read_if_due() {
 }
 
 void DeviceTurbine::report() {
-  DeviceReport report{.alarm = instruments().alarm(), .faults = instruments().faults()};
+  DeviceReport report{.alarm = instruments().alarm(),
+                      .faults = instruments().faults(),
+                      .stuck = instruments().stuck_values()};
   device_.problem().copy(report.problem.data(), report.problem.size() - 1);
   reports_.put(report);
 }

@@ -13,13 +13,15 @@ struct DeviceReport {
   std::optional<SensorAlarm> alarm;
   std::array<char, 256> problem{};  // the driver's
   std::bitset<max_turbine_faults> faults;
+  std::optional<StuckValues> stuck;  // from the first report on
 };
 
 class DeviceTurbine {
  public:
   // `device` and `reports` must outlive it.
   DeviceTurbine(const SignalSet& signals, DriverThread& device, Duration boot,
-                TripleBuffer<DeviceReport>& reports, StopReason stopped_for = {});
+                TripleBuffer<DeviceReport>& reports, StopReason stopped_for = {},
+                const StuckValues& stuck = {});
 
   // False until the device has given every signal, or has had `boot` to do so. Signals that are
   // missing would latch a stop.

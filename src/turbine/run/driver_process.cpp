@@ -113,7 +113,8 @@ class DriverProcess final : public Driver {
 
     const bool is_read = request.function == DriverFunction::read;
     const bool is_sent = send_to(socket_.number(), request);
-    if (is_sent && is_read && is_quick_to_start() && !answers_in_time()) {
+    if (is_sent && is_read && is_worth_replacing() && !answers_in_time()) {
+      next_start_ = {};
       return bury(*child_, "its read would have kept a demand waiting");
     }
     DriverReply reply;
@@ -123,12 +124,14 @@ class DriverProcess final : public Driver {
       return bury(*child_, is_overdue ? "its write outlasted the demand" : "");
     }
     if (is_first || is_read) (is_first ? opening_ : reading_) = steady_clock::now() - began;
+    has_read_ = has_read_ || is_read;
     return reply;
   }
 
-  // Calls come one at a time, so only a new process gets a demand past a read that hangs.
-  [[nodiscard]] bool is_quick_to_start() const {
-    return opening_ <= reading_ + quick_opening && steady_clock::now() >= next_start_;
+  // Calls come one at a time, so only a new process gets a demand past a read that hangs. Its first
+  // read gets all the time that it takes, in case the device has only become slow.
+  [[nodiscard]] bool is_worth_replacing() const {
+    return has_read_ && opening_ <= reading_ + quick_opening;
   }
 
   [[nodiscard]] bool answers_in_time() const {
@@ -157,6 +160,7 @@ class DriverProcess final : public Driver {
     ::kill(child, SIGKILL);
     TEMP_FAILURE_RETRY(::waitpid(child, &status, 0));
     child_.reset();
+    has_read_ = false;
     why_down_ = WIFSIGNALED(status)
                     ? fmt::format("the driver crashed ({})", ::strsignal(WTERMSIG(status)))
                     : fmt::format("the driver exited with status {}", WEXITSTATUS(status));
@@ -176,6 +180,7 @@ class DriverProcess final : public Driver {
   WriteDeadline give_up_at_ = WriteDeadline::max();
   Duration opening_{};  // what the process's start and its first call took
   Duration reading_{};  // what the last read since then took
+  bool has_read_ = false;
 };
 
 DriverReply carry_out(const DriverCall& call, Driver& driver, DemandGuard& guard) {

@@ -8,6 +8,7 @@
 #include "os/system.hpp"
 #include "turbine/run/device_turbine.hpp"
 #include "turbine/run/driver_process.hpp"
+#include "turbine/run/stuck_file.hpp"
 #include "turbine/setup/pinned_maps.hpp"
 
 namespace tidal {
@@ -46,17 +47,25 @@ std::unique_ptr<Driver> driver_in_service(TurbineId turbine, const TurbineMap& m
   return driver_in_process("/proc/self/exe", turbine, *library, map.declared.signals);
 }
 
-// The driver of one turbine, and what the log has been told about it.
+// The driver of one turbine, and what the log and the disk have been told about it.
 class LoggedDevice {
  public:
-  LoggedDevice(TurbineId turbine, const TurbineMap& map, Duration cycle)
+  LoggedDevice(TurbineId turbine, const TurbineMap& map, Duration cycle,
+               const std::string& data_folder)
       : map_(map),
+        stuck_file_(data_folder, turbine, map.declared.signals),
         thread_(driver_in_service(turbine, map), map.declared.signals,
                 {map.timing.poll,
                  std::max(map.timing.demand_lifetime, limits::watchdog_cycles * cycle)}) {}
 
-  DeviceTurbine turbine(StopReason stopped_for) {
-    return {map_.declared.signals, thread_, map_.boot, reports_, stopped_for};
+  DeviceTurbine turbine(const Latch& latch) {
+    const StuckValues stuck = stuck_file_.read();
+    return {map_.declared.signals,
+            thread_,
+            map_.boot,
+            reports_,
+            latch.reason,
+            latch.is_set() ? stuck : StuckValues{}};
   }
 
   void log_change(TurbineId turbine) {
@@ -74,10 +83,12 @@ class LoggedDevice {
     for (std::size_t index = 0; const TurbineFault& fault : map_.declared.signals.faults) {
       if (new_faults[index++]) os::warn(fmt::format("turbine {} reports {}", turbine, fault.name));
     }
+    if (report.stuck) stuck_file_.keep(*report.stuck);
   }
 
  private:
   const TurbineMap& map_;
+  StuckFile stuck_file_;
   DriverThread thread_;
   TripleBuffer<DeviceReport> reports_;
   std::string logged_problem_;
@@ -97,7 +108,7 @@ PlantMaps read_maps(const os::PlantArgs& args) {
         "turbine {} stays stopped until its map is mended and the service is restarted: {}",
         turbine, reason));
   }
-  if (const auto warning = restore_pinned_libraries(args.map_files, maps)) os::warn(*warning);
+  restore_pinned_libraries(args.map_files, maps);
   for (const auto& [turbine, map] : maps.sound) {
     for (const std::string& warning : map.declared.warnings) os::warn(warning);
   }
@@ -111,7 +122,9 @@ void run_real_plant(const os::ChildContext& context) {
   const PlantMaps maps = read_maps(args);
   const Duration cycle = args.turbines.at(0).node_config.timetable.timing.cycle;
   std::map<TurbineId, LoggedDevice> devices;
-  for (const auto& [turbine, map] : maps.sound) devices.try_emplace(turbine, turbine, map, cycle);
+  for (const auto& [turbine, map] : maps.sound) {
+    devices.try_emplace(turbine, turbine, map, cycle, args.data_folder);
+  }
   const std::jthread logger{[&devices](const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(log_period)) {
       for (auto& [turbine, device] : devices) device.log_change(turbine);
@@ -131,7 +144,7 @@ void run_real_plant(const os::ChildContext& context) {
         const Proof last =
             retained.value_or(setting.found->proof.value_or(Proof{setting.found->latch}));
         return std::make_unique<os::HostedTurbineOf<DeviceTurbine>>(
-            setting, device->second.turbine(last.latch.reason));
+            setting, device->second.turbine(last.latch));
       });
 }
 

@@ -52,7 +52,17 @@ void Commissioning::add(const std::vector<ChannelRead>& reads, Duration took, Du
   if (scans_unread_.empty()) scans_unread_ = counter.problem;
   for (std::size_t index = 0; index < channels_.size(); ++index) {
     WatchedChannel& channel = channels_[index];
-    const ChannelRead& read = reads.at(index);
+    ChannelRead read = reads.at(index);
+    if (read.value) {
+      channel.last_read = read;
+      channel.last_read_at = at;
+    } else if (read.is_left_out && channel.last_read.value) {
+      read = channel.last_read;
+      read.age_ms += in_ms(at - channel.last_read_at);
+    } else if (read.is_left_out) {
+      channel.last_read = read;
+      if (at <= signals_.stale_after(index)) continue;
+    }
     if (channel.problem.empty()) channel.problem = problem_with(index, read, took);
     if (!read.value || !std::isfinite(*read.value)) continue;
     channel.last = read.value;
@@ -148,6 +158,8 @@ void Commissioning::report_channels(CommissioningReport& report) const {
     const WatchedChannel& channel = channels_[index];
     const std::string& name = signals_.channel_name(index);
     problems.push_back(channel.problem.empty() ? stuck_problem(index) : channel.problem);
+    if (channel.last_read.is_left_out)
+      problems.back() = problem_with(index, channel.last_read, 0ns);
     if (index >= signals_.inputs.size()) {
       const char* state = channel.last == 0.0 ? "clear" : "PRESENT";
       report.table += row("fault", name, channel.last ? state : "-", "", "");

@@ -29,6 +29,8 @@ class Commissioning {
 
  private:
   struct WatchedChannel {
+    ChannelRead last_read;  // the last that gave a value, if any has
+    Duration last_read_at{};
     std::optional<double> last;
     std::optional<std::pair<double, double>> extremes;
     std::string problem;  // the first
