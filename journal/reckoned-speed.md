@@ -112,3 +112,44 @@ No sound run exceeded its limit, before or after. On seed 21, without the rule f
 
 A wrong guess: that the model's error was only a cost. It had kept blades that shed little at a high pitch, and without it a stuck speed that jitters oversped in 74 of 128 curtailments, and not 22.
 So the blades now turn at their full rate while the load goes and a reading in doubt does not move, and none does ([BLADE-5](bugs/blade-5.md)).
+
+## The meter's lag, and a first ceiling
+
+Each fix above had hurt something that its trials did not measure. So one throwaway loop now measures all four: overspeeds after a failure, stops of sound turbines, energy above
+a limit, and each sound run's energy against the same run before. It has twelve kinds of rotor and flow meter, ten kinds of PLC, and a swell of up to 20% in failures too.
+A sound run has five limits of 70 s each, from the service's start. It was tuned on seeds 1 to 4, and this is seed 11, with 1,000 failures and 300 sound runs in each row.
+
+| Flow meter and blades | Oversped, before | After | Sound runs stopped, before | After | kJ above the limit, before | After | Energy |
+|---|---|---|---|---|---|---|---|
+| exact | 1 | 1 | 0 | 0 | 0 | 0 | 0.0% |
+| 10 to 25% low | 7 | 4 | 0 | 0 | 0 | 0 | 0.0% |
+| 25 to 40% low | 21 | 9 | 0 | 0 | 0 | 0 | -0.1% |
+| 10 to 30% high | 3 | 3 | 0 | 0 | 0 | 0 | -0.3% |
+| unlike blades that stall | 6 | 3 | 4 | 4 | 0 | 0 | -0.5% |
+| blades that need other pitch | 3 | 3 | 1 | 1 | 0 | 1 | -0.1% |
+| those, and a slow or smoothed power | 8 | 7 | 0 | 0 | 0 | 0 | -0.1% |
+| those, and a speed in whole rpm | 6 | 2 | 0 | 0 | 258 | 139 | -0.1% |
+| lagging, in other eddies | 34 | 21 | 0 | 0 | 2 | 0 | +0.3% |
+| averaging over 3 or 10 s | 63 | 30 | 2 | 1 | 1,097 | 2 | +1.6% |
+| that, and a slow or smoothed power | 92 | 37 | 0 | 0 | 0 | 0 | +3.4% |
+| power computed from the speed | 152 | 152 | 0 | 0 | 0 | 0 | -0.1% |
+
+127 sound runs gained over 3%, and 21 lost over 3%. The worst loss is a run that stopped in both builds, but sooner. The stops are [STALL-1](bugs/stall-1.md) and
+[DROP-1](bugs/drop-1.md), and overspeeds of the law itself beside a slow sensor. With power meters from 15% low to 10% high, on seed 12, 6 of 2,400 sound runs stopped in each build.
+
+| Option, by itself | Outcome |
+|---|---|
+| a ceiling of 100%, 95% or 90% until the scale is learnt | 19 overspeeds of 2,000 became 9, 5 and 4, for 0.1 to 0.2% of the energy. It is 95% |
+| begin with a scale of 1.15 | 19 became 12, and one sound run lost 43% |
+| under load, believe a generator whose mean over 8 s agrees | ends the loss in swell, but 114 overspeeds of 3,000 became 123 to 140, with any of five guards |
+| let that mean lower the scale, or excuse the model by its proven error | 46 of 1,000 became 54 to 62 |
+| fit the meter's lag, always | the loss in swell ends, and 76 overspeeds of 1,000 beside such a meter became 28. But a failed reading taught exact meters a lag: 33 of 3,500 became 53 |
+| and use only a fit that explains 30 to 50%, after 15 s. Chosen | 148 of 2,000 became 75, and other meters are as before |
+| test whole rpm after 30 s. Chosen | failures that are not found in a minute fell from 90 of 1,500 to 50 |
+| test a coarse reading in doubt at once, under 10% of the load | 1 of 256 frozen readings oversped, and not 11, but sound rotors swung, and gave 6,900 kJ above their limits, and not 340 |
+| only under 1%, and carry a coarse reading from the edge of its step. Chosen | none of 256, and 210 kJ |
+
+More wrong guesses:
+
+- That the loss in swell was a choice between the model and the generator. Every way to believe the generator sooner cost overspeeds. Making the model right gained on both sides.
+- That a lower ceiling changes only pitch. The rule for a reading far below the model waited for rated speed, which the model then never reached.

@@ -1,6 +1,6 @@
 # BLADE-3: A flow meter that averages costs a sound turbine up to a quarter of its power in swell
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** By the code and a replay of the PLC's trace: each crest raises the flow scale in `ReckonedSpeed::calibrate_flow`, in src/core/sensors/reckoned_speed.cpp. In the trough the model is then at 110% of rated, and `SpeedEvidence::needed_pitch_pace` pitches the blades just when the flow is weakest. It does so even while a fully loaded generator agrees with the reading, since that only lowers the scale slowly.
 
-**Fix:** That of [BLADE-2](blade-2.md). The first case gives 443 kW, and in virtual time an averaging meter costs at most 2.5% in five swells. What remains needs a power that is slow or smoothed too. While the load follows the swell, such a generator does not rule out an overspeed, and the loss is as before: 38% with 1 s of smoothing in 2.4 m/s. To believe it sooner let failed sensors overspeed ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). The fix that caused this stays, because the bugs that it ended were worse: a failed sensor took the rotor past its trip speed in 409 of 7,200 trials and not 58, up to 3.3 rad/s, and sound turbines broke their power limits. This only loses power.
+**Fix:** That of [BLADE-2](blade-2.md) ended the first case, but left a loss of up to 43% beside a slow or smoothed power. Now `RotorFlow` learns the meter's lag from the rotor's balance of torques, and makes up for it, so that the model is right in the trough ([reckoned-speed](../reckoned-speed.md#the-meters-lag-and-a-first-ceiling)). In twelve pairs of a swell and such a power meter, an averaging flow meter costs at most 2% once its lag is learnt, which takes about half a minute from the service's start. Failed sensors beside such a meter overspeed less than half as often.
 
-**Test:** `AFlowMeterThatAverages.CostsNoPowerInSwell`. `AFlowMeterThatAverages.DISABLED_CostsNoPowerInSwellBesideASlowPowerMeter` shows the rest.
+**Test:** `AFlowMeterThatAverages.CostsNoPowerInSwell`, `AFlowMeterThatAverages.CostsNoPowerInSwellBesideASlowPowerMeter`, `AFlowMeterThatAverages.CostsNoPowerInSwellBesideASmoothedPower` and `AFlowMeterThatAverages.LetsNoFailedSpeedStartARunawayInSwell`.
 
 **Cost:** That of BLADE-2.

@@ -1,6 +1,6 @@
 # KEEL-5: With a full temporary folder, one library driver keeps all of a plant's turbines down after a crash
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** By the code, the fix of [ROTOR-3](rotor-3.md) caused it; before it, the folder was used only if a driver's files had changed. `restore_pinned_libraries` in src/turbine/setup/pinned_maps.cpp builds a new tree of links at each start of the process, and any error ends the whole plant. A process that is killed also leaves its tree behind.
 
-**Fix:** If the tree of links cannot be made, the plant says so, and loads each driver from its copy in memory. The tree is locked, so that systemd's cleaner of old files spares it. One that a killed process leaves goes with the service's private folder. What remains: while the folder is full, a driver that needs libraries beside it cannot be loaded, and its own turbine stays stopped. To try: have the supervisor make the tree once, when it pins the files.
+**Fix:** The supervisor makes the copies and their tree of links once, when it pins the files, and hands each process their paths. So a crash needs no room anywhere, and leaves nothing behind. The tree is locked, so that systemd's cleaner of old files spares it. A service that is started with no room for it says so, and loads each driver from its copy in memory, without the files beside it. The manual now says that it needs that room.
 
-**Test:** `FilesDriver.IsLoadedAsItWasPinnedThoughNoTemporaryFileCanBeMade`. `FilesDriver.DISABLED_FindsWhatLayBesideItThoughNoTemporaryFileCanBeMade` shows the rest.
+**Test:** `FilesDriver.FindsWhatLayBesideItThoughNoTemporaryFileCanBeMade` and `FilesDriver.IsLoadedAsItWasPinnedThoughNoTemporaryFileCanBeMade`.
 
 **Cost:** none

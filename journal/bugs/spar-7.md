@@ -1,6 +1,6 @@
 # SPAR-7: `tidal-turbine check` refuses a driver that reads a slow input only when it is due
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of real turbines behind a driver's library.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `Commissioning::problem_with` in src/turbine/setup/commissioning.cpp takes any read without a value for a fault, however young the last value is. So does `DriverThread::read_channels` in src/turbine/drivers/driver_thread.cpp.
 
-**Fix:** None yet.
+**Fix:** An input that a read leaves out is a fault only once its last value is stale, in the check and in the plant's log. The check still demands one value of each input while it watches.
 
-**Test:** `tests/open_bugs/device/check_refuses_a_driver_that_reads_a_slow_input_seldom.py`
+**Test:** `FilesDriver.MayLeaveOutAnInputInACheckUntilItIsStale` and `FilesDriver.MayLeaveOutAnInputInServiceUntilItIsStale`.
+
+**Cost:** The log names a missing input up to `stale_after_ms` later.

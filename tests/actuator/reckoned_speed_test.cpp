@@ -496,12 +496,28 @@ TEST(ASpeedInWholeRpm, StopsNoHeavyRotorThatIsSlowToCrossAStep) {
 }
 
 TEST(BladesThatStall, DISABLED_GetNoSpeedBlamedUnderTheLowestSpeedLimit) {
-  for (const double flow_factor : {0.6, 0.8, 1.0}) {
-    DeviceRig rig{{.pitch_skew = 0.2, .stall = 0.4}, {.turbulence = 0.05}};
-    rig.flow_factor = flow_factor;
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    DeviceRig rig{{.gain = {1.12, 1, 1, 1, 1}, .pitch_skew = 0.2, .stall = 0.3},
+                  {.turbulence = 0.1, .seed = seed}};
     rig.run_for(1min);
     rig.setpoints.speed_limit_urad_s = 430'000;
-    EXPECT_FALSE(rig.stops_within(5min)) << rig.reason() << " at " << flow_factor;
+    EXPECT_FALSE(rig.stops_within(5min)) << rig.reason() << ", seed " << seed;
+  }
+}
+
+TEST(ASlowSpeedSensor, DISABLED_IsNotBlamedForTheSwingsOfALightRotor) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    DeviceRig rig{{.update = {20ms, 500ms, 20ms, 20ms, 20ms}, .inertia_factor = 0.7},
+                  {SeaProfile::storm, 0.05, seed}};
+    rig.flow_factor = 0.4;
+    for (const std::int32_t speed_limit_urad_s : {1'204'000, 430'000, 1'204'000, 430'000}) {
+      rig.setpoints.speed_limit_urad_s = speed_limit_urad_s;
+      for (const int limit_w : {50'000, 500'000}) {
+        rig.setpoints.power_limit_w = limit_w;
+        rig.run_for(40s);
+      }
+    }
+    EXPECT_FALSE(rig.latch().is_set()) << rig.reason() << ", seed " << seed;
   }
 }
 

@@ -56,8 +56,8 @@ const char* tidal_driver_open(const struct TidalSetup* setup, void** handle);
  * until it has changed once none is used. Never count in the driver: a device that has frozen
  * would then pass for a healthy one.
  *
- * No demand can be written during a read. If one hangs, and the driver was quick to open, Tidal
- * kills the process and starts it again. */
+ * No demand can be written during a read. If one hangs, the driver was quick to open, and it
+ * has answered a read before, Tidal kills the process and starts it again. */
 const char* tidal_driver_read(void* handle, struct TidalValue* inputs,
                               struct TidalValue* scan_counter);
 

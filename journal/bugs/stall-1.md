@@ -1,0 +1,15 @@
+# STALL-1: Blades that stall get a sound speed blamed under a low speed limit
+
+**State:** open, tried
+
+**Found by:** the trials of [the reckoned speed](../reckoned-speed.md#the-meters-lag-and-a-first-ceiling), in virtual time only.
+
+**Showed:** Under a speed limit of 0.43 rad/s the law held a rotor in stall, with the blades near fine pitch. After 10 s it latched `rotor_speed is stuck`. Three of 300 sound runs with such blades stopped so, one of them in whole rpm. That breaks R4.
+
+**Cause:** The model has no stall, and puts that rotor above rated speed. `is_plausible` in src/core/sensors/reckoned_speed.cpp then disbelieves the generator, and `SpeedEvidence::watch_level` finds the reading far below the model. Those rules came with the fixes of [READINGS-6](readings-6.md) and [KEEL-2](keel-2.md).
+
+**Fix:** None is in. To excuse a reading that agrees with a generator under 10% of load or more ended all three stops. But a power that is computed from the speed always agrees, so a sensor with half of its pulses was no longer stopped, and `APowerThatIsComputedFromTheSpeed.LetsNoRestartRunAwayWithHalfOfThePulses` failed. This is a safe stop, and that bug was worse.
+
+**Test:** `BladesThatStall.DISABLED_GetNoSpeedBlamedUnderTheLowestSpeedLimit`.
+
+**Cost:** none
