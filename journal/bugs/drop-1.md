@@ -4,7 +4,7 @@
 
 **Found by:** the trials of [the reckoned speed](../reckoned-speed.md#the-meters-lag-and-a-first-ceiling), in virtual time only.
 
-**Showed:** Beside such a sensor the law swings the rotor ([SPAR-1](spar-1.md)). Two of about 200 sound runs with one latched `rotor_speed is jumping`. That breaks R4.
+**Showed:** Beside such a sensor the law swings the rotor. Two of about 200 sound runs with one latched `rotor_speed is jumping`. That breaks R4.
 
 **Cause:** `ReckonedSpeed::weigh_reading` takes the fall of one swing for a failure, and stops carrying the speed on from new readings. If the model is too fast just then, the reading stays below the carried speed for 5 s. That rule came with the fix of [READINGS-6](readings-6.md).
 

@@ -283,12 +283,15 @@ TEST(BladesThatNeedMorePitch, CostASoundTurbineNoPower) {
 }
 
 TEST(BladesThatNeedMorePitch, DISABLED_CostNoPowerNearTheRatedFlowBesideASlowPowerMeter) {
-  const auto power_w = [](double pitch_effect) {
-    DeviceRig rig{{.update = {20ms, 20ms, 20ms, 20ms, 1s}, .pitch_effect = pitch_effect}};
-    mean_power_w(rig, 30s, 2.0);
-    return mean_power_w(rig, 2min, 2.0);
-  };
-  EXPECT_GT(power_w(0.5), 0.98 * power_w(1));
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    const auto power_w = [=](double pitch_effect) {
+      DeviceRig rig{{.update = {20ms, 20ms, 20ms, 20ms, 1s}, .pitch_effect = pitch_effect},
+                    {.turbulence = 0.02, .seed = seed}};
+      mean_power_w(rig, 30s, 2.0);
+      return mean_power_w(rig, 2min, 2.0);
+    };
+    EXPECT_GT(power_w(0.5), 0.98 * power_w(1)) << seed;
+  }
 }
 
 // A needless restraint by pitch adds no load, and shows only in the energy.

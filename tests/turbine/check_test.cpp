@@ -251,6 +251,15 @@ TEST_F(FilesDriver, IsReplacedIfAReadHangsEvenJustAfterItsStart) {
   }));
 }
 
+// No deadline is near, so the process's own timer cannot end it.
+TEST_F(FilesDriver, IsReplacedIfItsProcessIsPaused) {
+  const auto driver = in_process(parsed(map("libpauses_in_a_write.so")));
+  EXPECT_THAT(driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max()),
+              testing::Optional(HasSubstr("was paused")));
+  EXPECT_TRUE(eventually([&] { return driver->read().at(0).value.has_value(); }));
+  EXPECT_THAT(driver->enter_safe_state(), testing::Optional(HasSubstr("was paused")));
+}
+
 TEST_F(FilesDriver, DISABLED_KeepsNoDemandWaitingForAHungReadThoughItIsSlowToOpen) {
   const auto driver = in_process(parsed(map()));
   read_that_hangs_for(300ms, *driver);

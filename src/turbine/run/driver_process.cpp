@@ -22,6 +22,8 @@ namespace {
 using std::chrono::steady_clock;
 
 constexpr Duration least_between_starts = 1s;
+constexpr Duration pause_check = 40ms;
+constexpr Duration longest_pause = 200ms;
 
 // The first message. The second and later are DriverCalls, and each gets a DriverReply.
 struct DriverLaunch {
@@ -117,6 +119,7 @@ class DriverProcess final : public Driver {
       next_start_ = {};
       return bury(*child_, "its read would have kept a demand waiting");
     }
+    if (is_sent && stays_paused(*child_)) return bury(*child_, "its process was paused");
     DriverReply reply;
     if (!is_sent || !receive_from(socket_.number(), reply)) {
       const bool is_overdue = request.function == DriverFunction::write &&
@@ -138,6 +141,20 @@ class DriverProcess final : public Driver {
     const Duration left = std::clamp<Duration>(give_up_at_ - steady_clock::now(), 0ns, 24h);
     pollfd answer{.fd = socket_.number(), .events = POLLIN};
     return ::poll(&answer, 1, static_cast<int>(left / 1ms)) != 0;
+  }
+
+  // Waits for the answer. A paused process cannot keep a write's deadline by itself. One look is
+  // not enough, because a whole service that was paused resumes one process at a time.
+  [[nodiscard]] bool stays_paused(pid_t child) const {
+    const Duration patience = is_worth_replacing() ? 2 * pause_check : longest_pause;
+    pollfd answer{.fd = socket_.number(), .events = POLLIN};
+    for (Duration paused{}; paused < patience;) {
+      if (TEMP_FAILURE_RETRY(::poll(&answer, 1, pause_check / 1ms)) != 0) return false;
+      siginfo_t state{};
+      ::waitid(P_PID, child, &state, WSTOPPED | WNOHANG | WNOWAIT);
+      paused = state.si_pid == child ? paused + pause_check : 0ns;
+    }
+    return true;
   }
 
   void start() {
