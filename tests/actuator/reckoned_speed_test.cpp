@@ -524,6 +524,22 @@ TEST(ASlowSpeedSensor, DISABLED_IsNotBlamedForTheSwingsOfALightRotor) {
   }
 }
 
+TEST(ASpeedThatReadTooHigh, IsNotBlamedForComingRightAfterOneWildValue) {
+  for (const int wild_at : {9, 10, 11, 12}) {
+    DeviceRig rig;
+    rig.run_for(30s);
+    rig.faults[rotor_speed] = [&, count = 0](double) mutable {
+      const int climbed = std::max(10 - std::abs(++count - 10), 0);
+      const bool is_wild = count >= wild_at && count < wild_at + 4;
+      return is_wild ? 9.0 : rig.rotor.speed_rad_s() + 0.06 * climbed;
+    };
+    const auto is_blamed = [&] { return rig.control.instruments().alarm().has_value(); };
+    rig.run_for(1s);
+    rig.restart();
+    EXPECT_FALSE(rig.run_until(is_blamed, 20s)) << wild_at;
+  }
+}
+
 TEST(ARestraint, TurnsBladesThatHaveDemandsOfTheirOwn) {
   SignalSet signals = standard_signals(reference_model);
   signals.outputs.push_back({{"pitch_demand_1", "deg", 1e3, 0, 90}});

@@ -120,7 +120,12 @@ void ReckonedSpeed::weigh_reading(const RotorInputs& now) {
                sudden_share_per_s * now.rated.speed_rad_s() * in_s(now.speed.lag / 2) +
                    now.resolution_rad_s());
   const bool falls = -now.speed.change > sudden_rad_s;
-  has_dropped_ = is_far_below(carried_) && (has_dropped_ || (falls && is_far_below(earlier_)));
+  // A wild value may have hidden the first steps back from an overspeed that the model never saw.
+  const bool comes_right = carried_.offset_rad_s > now.tolerance_rad_s() &&
+                           carried_rad_s() > now.rated.overspeed_rad_s() &&
+                           now.reading_rad_s() + now.noise_rad_s() >= model_.speed_rad_s;
+  has_dropped_ =
+      is_far_below(carried_) && (has_dropped_ || (falls && is_far_below(earlier_) && !comes_right));
   const bool may_be_dropping = falls && -now.speed.change <= now.tolerance_rad_s() &&
                                now.reading_rad_s() < std::min(carried_rad_s(), model_.speed_rad_s);
   // What the model has lost beside a reading that stands still is no credit against a later gain.
