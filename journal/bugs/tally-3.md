@@ -1,0 +1,13 @@
+# TALLY-3: With units an hour apart, the trail gives an audited order an unknown author
+
+**State:** open, not reached
+
+**Found by:** an independent test of the clients' record, with old and empty disks.
+
+**Showed:** One unit's cycles were an hour ahead, as in [TALLY-2](tally-2.md). One order stopped all four turbines, and was in the trail as saved. A gateway was then restarted in good order. It added `stop.found` by `(unknown)` for that turbine, and said that no gateway had an entry for the stop. That breaks C5. It showed in four runs of four. Under random faults, a `limit.found` was likewise written for a limit whose entry was in the trail, while the units were apart.
+
+**Cause:** `audit_result_of` in src/gateway/orders/routes.cpp gives an entry the lowest start cycle of its turbines. `UnloggedStops::take_page` in src/gateway/store/unlogged_stops.cpp compares that with each unit's own stop, and takes the entry for too old, though its `stop_cycles` names that very stop. `UnloggedLimits::settles` compares cycles of different units too.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/record/a_stop_of_units_an_hour_apart_gets_an_unknown_author.py`
