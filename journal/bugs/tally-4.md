@@ -1,0 +1,13 @@
+# TALLY-4: A gateway shows a lower revision than the conflict that it has just replayed
+
+**State:** open, not reached
+
+**Found by:** an independent test of the clients' record, with delayed frames.
+
+**Showed:** A gateway that had missed reports for under 0.4 s replayed the other's answer to a keyed order. That was a conflict, whose `current` had revision 1. Its next status showed revision 0, with the older limit. So a client that looks again and retries meets the same conflict. That breaks S2. It showed in ten attempts of ten, and once under random faults. It is what remains of [RECORD-3](record-3.md).
+
+**Cause:** `Gateway::note_replayed` in src/gateway/link/gateway.cpp notes only the revisions of `saved` results, and not those under `current`.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/record/a_replayed_conflict_is_ahead_of_the_status.py`
