@@ -75,7 +75,11 @@ EnergySpan heeding(const EnergySpan& made, EnergySpan piece) {
   const auto goes_back = [](const EnergySpan& it) {
     return it.is_gap && it.to.meter_j < it.from.meter_j;
   };
-  if (goes_back(made) && made.energy_j == 0 && goes_back(piece)) piece.energy_j = 0;
+  if (!goes_back(made) || !goes_back(piece)) return piece;
+  const std::int64_t since_j =
+      static_cast<std::int64_t>(piece.to.meter_j - made.to.meter_j) + made.energy_j;
+  piece.energy_j =
+      made.energy_j == 0 ? 0 : std::min(piece.energy_j, std::max<std::int64_t>(since_j, 0));
   return piece;
 }
 
@@ -87,7 +91,7 @@ bool precedes(const EnergyReading& one, const EnergyReading& other, const Accoun
 }
 
 std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
-                              const AccountingRules& rules) {
+                              const AccountingRules& rules, bool is_of_earlier_history) {
   if (gap.to.at < gap.from.at || other.to.at < other.from.at) return {};
   if (gap.to.cycle < gap.from.cycle && lies_beside(gap, other)) return {};
   const bool starts_later = precedes(gap.from, other.from, rules);
@@ -109,8 +113,18 @@ std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
   if (starts_later) pieces.push_back(gap_between(gap.turbine, gap.from, from, rules));
   if (ends_earlier) pieces.push_back(gap_between(gap.turbine, to, gap.to, rules));
   for (EnergySpan& piece : pieces) piece = heeding(gap, heeding(other, piece));
-  if (!lies_within(gap, part, pieces, rules.ratings)) return {};
+  if (!is_of_earlier_history && !lies_within(gap, part, pieces, rules.ratings)) return {};
   return pieces;
+}
+
+bool begins_again_in(const EnergySpan& gap, const EnergySpan& other, const AccountingRules& rules) {
+  if (!other.is_gap || other.to.cycle == Cycle{} || other.to.cycle >= other.from.cycle)
+    return false;
+  const std::int64_t cycles = other.from.cycle - gap.from.cycle;
+  const double by_clock_s = std::chrono::duration<double>(other.from.at - gap.from.at).count();
+  const double by_cycles_s = static_cast<double>(cycles) * in_s(rules.cycle_length);
+  return cycles >= 0 && std::abs(by_clock_s - by_cycles_s) < in_s(tolerated_skew) &&
+         other.to.at < gap.to.at;
 }
 
 bool is_borne_out(const EnergySpan& gap, const EnergySpan& other,

@@ -335,6 +335,12 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
                        Recollection::new_in))
     outbox_.push_back({replica, recollection_of(turbine)});
   if (!is_deciding(report)) return;
+  const std::optional<RunCheck> check = witness_.check_run(turbine, report);
+  for (ReplicaIndex index = 0; check && index < replicas_per_unit; ++index) {
+    const NodeId each = NodeId::replica(turbine, index);
+    if (endpoint_.speaks({each, endpoint_.assignment(turbine).hosts[index]}, RunCheck::new_in))
+      outbox_.push_back({each, *check});
+  }
   witness_.reserve_cycles(turbine, report.decided, view_.cycle_length());
   if (report.is_seal_saved) witness_.on_saved(replica, state);
   const std::optional<Reconfiguration> raise = lost_raise(turbine, report, now);
@@ -438,6 +444,8 @@ void Gateway::note_replayed(const Result& result) {
   for (const TurbineResult& one : result.turbines) {
     if (one.outcome == RequestOutcome::saved)
       view_.note_acknowledged(one.turbine, one.generation, one.revision);
+    if (const auto& current = one.current)
+      view_.note_acknowledged(one.turbine, current->generation_id, current->version.revision);
   }
 }
 

@@ -22,6 +22,8 @@ namespace {
 using std::chrono::steady_clock;
 
 constexpr Duration least_between_starts = 1s;
+constexpr Duration pause_check = 40ms;
+constexpr Duration longest_pause = 200ms;
 
 // The first message. The second and later are DriverCalls, and each gets a DriverReply.
 struct DriverLaunch {
@@ -113,9 +115,11 @@ class DriverProcess final : public Driver {
 
     const bool is_read = request.function == DriverFunction::read;
     const bool is_sent = send_to(socket_.number(), request);
-    if (is_sent && is_read && is_quick_to_start() && !answers_in_time()) {
+    if (is_sent && is_read && is_worth_replacing() && !answers_in_time()) {
+      next_start_ = {};
       return bury(*child_, "its read would have kept a demand waiting");
     }
+    if (is_sent && stays_paused(*child_)) return bury(*child_, "its process was paused");
     DriverReply reply;
     if (!is_sent || !receive_from(socket_.number(), reply)) {
       const bool is_overdue = request.function == DriverFunction::write &&
@@ -123,18 +127,34 @@ class DriverProcess final : public Driver {
       return bury(*child_, is_overdue ? "its write outlasted the demand" : "");
     }
     if (is_first || is_read) (is_first ? opening_ : reading_) = steady_clock::now() - began;
+    has_read_ = has_read_ || is_read;
     return reply;
   }
 
-  // Calls come one at a time, so only a new process gets a demand past a read that hangs.
-  [[nodiscard]] bool is_quick_to_start() const {
-    return opening_ <= reading_ + quick_opening && steady_clock::now() >= next_start_;
+  // Calls come one at a time, so only a new process gets a demand past a read that hangs. Its first
+  // read gets all the time that it takes, in case the device has only become slow.
+  [[nodiscard]] bool is_worth_replacing() const {
+    return has_read_ && opening_ <= reading_ + quick_opening;
   }
 
   [[nodiscard]] bool answers_in_time() const {
     const Duration left = std::clamp<Duration>(give_up_at_ - steady_clock::now(), 0ns, 24h);
     pollfd answer{.fd = socket_.number(), .events = POLLIN};
     return ::poll(&answer, 1, static_cast<int>(left / 1ms)) != 0;
+  }
+
+  // Waits for the answer. A paused process cannot keep a write's deadline by itself. One look is
+  // not enough, because a whole service that was paused resumes one process at a time.
+  [[nodiscard]] bool stays_paused(pid_t child) const {
+    const Duration patience = is_worth_replacing() ? 2 * pause_check : longest_pause;
+    pollfd answer{.fd = socket_.number(), .events = POLLIN};
+    for (Duration paused{}; paused < patience;) {
+      if (TEMP_FAILURE_RETRY(::poll(&answer, 1, pause_check / 1ms)) != 0) return false;
+      siginfo_t state{};
+      ::waitid(P_PID, child, &state, WSTOPPED | WNOHANG | WNOWAIT);
+      paused = state.si_pid == child ? paused + pause_check : 0ns;
+    }
+    return true;
   }
 
   void start() {
@@ -157,6 +177,7 @@ class DriverProcess final : public Driver {
     ::kill(child, SIGKILL);
     TEMP_FAILURE_RETRY(::waitpid(child, &status, 0));
     child_.reset();
+    has_read_ = false;
     why_down_ = WIFSIGNALED(status)
                     ? fmt::format("the driver crashed ({})", ::strsignal(WTERMSIG(status)))
                     : fmt::format("the driver exited with status {}", WEXITSTATUS(status));
@@ -176,6 +197,7 @@ class DriverProcess final : public Driver {
   WriteDeadline give_up_at_ = WriteDeadline::max();
   Duration opening_{};  // what the process's start and its first call took
   Duration reading_{};  // what the last read since then took
+  bool has_read_ = false;
 };
 
 DriverReply carry_out(const DriverCall& call, Driver& driver, DemandGuard& guard) {
