@@ -1,0 +1,78 @@
+// Sound turbines whose devices are only as exact or as quick as the manual demands.
+#include <gtest/gtest.h>
+
+#include "actuator/device_rig.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr double limit_w = 300'000;
+
+// Starts under a limit in a strong flow, and goes on into a weak one that needs fine pitch.
+void expect_it_keeps_to_its_limit(const PlcTraits& traits) {
+  DeviceRig rig{traits};
+  rig.format = newest_format;
+  rig.setpoints.power_limit_w = static_cast<std::int32_t>(limit_w);
+  const auto is_over = [&] { return rig.rotor.power_w() > 1.03 * limit_w; };
+  EXPECT_FALSE(rig.run_until(is_over, 60s)) << rig.rotor.power_w();
+  EXPECT_GT(rig.rotor.power_w(), 0.98 * limit_w);
+  for (int second = 0; second < 60; ++second) {
+    rig.flow_factor = std::max(1 - 0.01 * second, 0.7);
+    rig.run_for(1s);
+  }
+  EXPECT_FALSE(rig.latch().is_set()) << rig.reason();
+  EXPECT_GT(rig.rotor.power_w(), limit_w / 3);
+}
+
+PlcTraits with_speed_every(Duration update) {
+  PlcTraits traits;
+  traits.update[standard_input::rotor_speed] = update;
+  return traits;
+}
+
+TEST(APitchWithAnotherZeroThanItsDrive, LetsTheLawTurnTheBladesBothWays) {
+  for (const double zero_deg : {-4.5, -2.5, -1.2, 1.2, 2.5, 4.5}) {
+    SCOPED_TRACE(zero_deg);
+    expect_it_keeps_to_its_limit({.pitch_zero_deg = zero_deg});
+  }
+}
+
+TEST(APitchWithAnotherZeroThanItsDrive, IsStillSentToFullFeatherInAStop) {
+  for (const double zero_deg : {-4.5, 4.5}) {
+    DeviceRig rig{{.pitch_zero_deg = zero_deg}};
+    rig.format = newest_format;
+    rig.run_for(40s);
+    ASSERT_GT(rig.rotor.power_w(), limit_w);
+    rig.lock();
+    EXPECT_TRUE(rig.run_until([&] { return rig.is_parked(); }, 15s)) << zero_deg;
+  }
+}
+
+TEST(ASlowSpeedSensor, SwingsNoTurbineAboveItsLimit) {
+  for (const Duration update : {100ms, 200ms, 300ms, 500ms}) {
+    SCOPED_TRACE(in_ms(update));
+    expect_it_keeps_to_its_limit(with_speed_every(update));
+  }
+}
+
+// SPAR-1.
+TEST(ASlowSpeedSensor, DISABLED_InWholeRpmSwingsNoTurbineAboveItsLimit) {
+  PlcTraits traits = with_speed_every(300ms);
+  traits.step[standard_input::rotor_speed] = std::numbers::pi / 30;
+  expect_it_keeps_to_its_limit(traits);
+}
+
+bool is_braked_in_a_storm(Format format) {
+  DeviceRig rig{{.end_stop_deg = 86}};
+  rig.format = format;
+  rig.flow_factor = 1.5;
+  rig.run_for(30s);
+  return !rig.latch().is_set() && rig.written && rig.written->brake;
+}
+
+TEST(BladesThatStopShortOfFeather, AreParkedInAStorm) {
+  EXPECT_TRUE(is_braked_in_a_storm(newest_format));
+}
+
+}  // namespace
+}  // namespace tidal
