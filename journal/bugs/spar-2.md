@@ -1,6 +1,6 @@
 # SPAR-2: A turbine whose blades feather to 88° is never parked, and has its brake released in a storm
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `next_mode` in src/core/control/pitch_and_brake_law.cpp parks only at a pitch of 89° or more, and only `Mode::parked` sets the brake. `SensorMonitor` and `Handover` take 85° for feathered. A library's limiter is the same law.
 
-**Fix:** None yet.
+**Fix:** From format 13 the law parks from 85°, as the turbine's side does. In format 12 it must step as 3bddfc9d does. No fix of this round caused it.
 
-**Test:** `tests/open_bugs/device/blades_that_feather_to_88_degrees_are_never_parked.py`
+**Test:** `BladesThatStopShortOfFeather.AreParkedInAStorm`.
+
+**Cost:** The brake of a rotor at rest is set up to 0.4 s sooner.

@@ -1,6 +1,6 @@
 # SPAR-3: A pitch that reads 1.2° low keeps the blades from turning to feather, and the turbine trips on overspeed
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,6 +8,8 @@
 
 **Cause:** `next_pitch_deg` in src/core/control/pitch_and_brake_law.cpp keeps the demand within `pitch_lead_deg`, 1°, of the reading, plus one step. With a larger error, every demand is below the true pitch, so the blades only ever turn to fine. `move_towards` in src/core/law/library_law.cpp has the same rule. No rule of `SensorMonitor` looks at a reading that moves away from its demand.
 
-**Fix:** None yet.
+**Fix:** The turbine's side learns the difference between the two zeros, up to 5°, and adds it to what the drive is told ([imperfect-devices](../imperfect-devices.md)). That serves every law, in either format. A drive that does not follow a step of 1° is still a stuck pitch, as turbine-map.md says. No fix of this round caused it.
 
-**Test:** `tests/open_bugs/device/a_pitch_that_reads_a_degree_low_trips_on_overspeed.py`
+**Test:** `APitchWithAnotherZeroThanItsDrive.LetsTheLawTurnTheBladesBothWays` and `APitchWithAnotherZeroThanItsDrive.IsStillSentToFullFeatherInAStop`.
+
+**Cost:** With such a reading, the drive gets another figure than the command has. A stop's 90° is never changed.
