@@ -12,6 +12,6 @@ In this build the same scenario's earlier force, from revision 16, takes effect 
 
 **Fix:** None, since we hold the report to be wrong. The unit cannot tell those orders from acknowledged ones whose other disk was lost, and the engineer had not seen them. By P9 it must then wait for an engineer and say why, as it does. With one more force at 10 s, 3bddfc9d recovers in that scenario. Without the block, [LISTED-47](listed-47.md) loses a saved limit.
 
-**Test:** `tests/open_bugs/unit/a_unit_stays_blocked_after_forced_starts.py`, now with seed 3564333747406126, which ends in the same block. `AUnit.NeedsASecondForceIfADiskThatTheFirstPassedOverReturnsInAPowerCut` makes the same block, and ends it.
+**Test:** `tests/open_bugs/unit/a_unit_stays_blocked_after_forced_starts.py`, now with that seed. `AUnit.NeedsASecondForceIfADiskThatTheFirstPassedOverReturnsInAPowerCut` makes the same block, and ends it.
 
 **Cost:** none

@@ -14,7 +14,7 @@ From format 13, a replica that heard the samples has the next base latch the sto
 
 Before a restarted turbine's first command, its replicas [ask the gateways](../asking-before-the-first-command.md). One that remembers the trip keeps the turbine from any command until it has latched again. That needs no raise of the format.
 
-What remains is a trip that no node in reach remembers, and we hold that no fix is possible. The restored disk is then all that the unit can see of that run. It has the same bytes as after an orderly stop, and so has every frame. If no node remembers the trip, only refusing every proof would keep the turbine stopped, against P15. If only a dead or cut-off gateway does, the unit would have to wait for it at every restart of a turbine, so that one dead gateway would stop turbines. That gateway has the stop latched again on its return.
+What remains is a trip that no node in reach remembers, and we hold that no fix is possible. The restored disk is then all that the unit can see of that run. It has the same bytes as after an orderly stop, and so has every frame. If no node remembers the trip, only refusing every proof would keep the turbine stopped, against P15. If only a gateway does that is dead, cut off or paused for 0.3 s, the unit would have to wait for it at every restart of a turbine, so that one dead gateway would stop turbines. That gateway has the stop latched again on its return.
 
 **Test:** `AUnit.DISABLED_ObeysNothingAfterAnOldDiskHasLostATripThatNobodySaw`. These guard the rest: `AUnitWithAWitness.ObeysNothingAfterAnOldDiskHasLostATripThatOnlyAGatewayRemembers`, `AUnitWithAWitness.ObeysNothingWhileOnlyAFollowerHearsOfALostTrip`, `AUnitWithAWitness.NeedsNoGatewayAfterAnOrderlyRestartOfItsTurbine`, `AUnit.ObeysNothingAfterAnOldDiskHasLostATripThatOnlyOneReplicaSaw`, `ALatch.FromBeforeTheFirstPairHoldsTheUnitIfTheTurbinesDiskLosesIt`, `ALatch.ThatIsLostWithNoColdStartIsLatchedAgain`, `AUnit.MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk` and `RandomHistories.KeepATripThatAConfirmationDidNotKnowOf`.
 

@@ -444,6 +444,19 @@ TEST_F(AUnit, MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk) {
   EXPECT_TRUE(is_commanded());
 }
 
+TEST(AWatchedLatch, IsSettledOnlyByTheStopThatItsUnitHasLatchedAgain) {
+  for (const Cycle relatched : {Cycle{89}, Cycle{90}}) {
+    gateway::WatchedLatch latch;
+    latch.observe(
+        {.sample = {.cycle = {100}, .feedback = {.latch = {{90}, StopCause::bad_sensor}}}},
+        {.is_same_history = true});
+    latch.observe({.sample = {.cycle = {9'000}, .feedback = {.run = RunId{5}}},
+                   .relatched = {stop_id_of(relatched)}},
+                  {.is_deciding = true, .is_same_history = true});
+    EXPECT_EQ(latch.may_be_lost(/*is_same_history=*/true), relatched != Cycle{90});
+  }
+}
+
 // A gateway sees a trip before the first pair, and is then away while the turbine loses that latch
 // and a later one. Each is latched again, and lifted by an operator. No gateway that saw that is in
 // reach.

@@ -358,7 +358,7 @@ TEST(ANewGateway, TrustsTwoSparesThatClaimTheSameAssignment) {
 }
 
 // A sample with measurements is made to fit: see tests/actuator/sample_log_test.cpp. So is a
-// report, which leaves up to two black box entries to a second: see tests/unit/reporter_test.cpp.
+// report, which leaves up to three black box entries to a second: see tests/unit/reporter_test.cpp.
 TEST(AMessage, AlwaysFitsAFrame) {
   const std::size_t room = limits::frame_bytes - max_encoded_bytes<Header>() - sizeof(Tag) - 1;
   [&]<typename... Each>(const std::variant<Each...>&) {

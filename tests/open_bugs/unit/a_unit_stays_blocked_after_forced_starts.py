@@ -7,7 +7,7 @@ import subprocess
 
 from _site import TIDAL, NotSetUp, run_case
 
-SEED = 3564333747406126
+SEED = 4023877
 
 
 def case(control):
