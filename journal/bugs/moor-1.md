@@ -1,6 +1,6 @@
 # MOOR-1: The first units to return from a blackout lose the dates of their stops
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fix of [TALLY-2](tally-2.md), with hosts that return at different times.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The fix of TALLY-2 caused it: 55a7e42a dates all eight, in four runs of four. The array's cycle is a median, which counts on from before the blackout for the units that are still silent. So `EventExtractor::take` in src/gateway/monitoring/events.cpp takes the first units back for ones that are apart. `Timeline::of(cycle, unit, now)` in timeline.cpp then gives no date to a cycle from before their leap, though the anchors that date it are there. `record_stop` never dates a stop later.
 
-**Fix:** None yet.
+**Fix:** A gateway keeps how each unit counted before its last leap (src/gateway/monitoring/own_counts.hpp). That dates a stop if the unit is apart, or was then.
 
-**Test:** `tests/open_bugs/record/the_first_units_after_a_blackout_lose_their_stops_dates.py`
+**Test:** `UnitsAnHourApartInABlackout.KeepTheDateOfAStopIfOneReturnsAheadOfTheRest`.
+
+**Cost:** none

@@ -1,6 +1,6 @@
 # MOOR-2: A blackout that brings units together again misdates their last stops by an hour
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of the fix of [TALLY-2](tally-2.md), with a second power cut.
 
@@ -8,6 +8,10 @@
 
 **Cause:** `EventExtractor::take` in src/gateway/monitoring/events.cpp asks only whether a unit is apart when its stop is first heard of. These no longer are, so `History::write` dates a cycle of their old count by the array's anchors. Nothing records that a unit was apart, or by how much.
 
-**Fix:** None yet.
+**Fix:** That of [MOOR-1](moor-1.md) mends the case above, since a stop is dated by the count that its unit had then.
 
-**Test:** `tests/open_bugs/record/units_that_were_apart_have_their_last_stops_misdated.py`
+What remains: those counts are only in memory, so a gateway that restarts in the blackout still misdates the stops. To try: keep each unit's count in the history, beside the array's anchors.
+
+**Test:** `UnitsAnHourApartInABlackout.DISABLED_GetNoWrongDateFromAGatewayThatHasRestarted` shows the remainder. The fixed part has `UnitsAnHourApartInABlackout.KeepTheDateOfAStopIfTheyReturnTogether`.
+
+**Cost:** none

@@ -40,6 +40,54 @@ TEST_F(UnitsAnHourApart, HaveTheirStopsDatedByTheirOwnCycles) {
   }
 }
 
+class UnitsAnHourApartInABlackout : public UnitsAnHourApart {
+ protected:
+  // Unit 0's turbine stops unheard, and the unit comes back with this offset. Returns by how much
+  // that stop's date is wrong, or null.
+  Json error_ms_after(
+      std::int64_t offset_cycles, const std::function<void()>& meanwhile = [] {}) {
+    const Cycle since = array.cycle() + 50;
+    array.for_unit(0, [](ScriptedArray::Replica& it) { it.reports = false; });
+    pass(500ms);
+    const std::int64_t stopped_ms = milliseconds_of(machines[0].loop.utc());
+    meanwhile();
+    pass(5s);
+    array.for_unit(0, [&](ScriptedArray::Replica& it) {
+      it.reports = true;
+      it.offset_cycles = offset_cycles;
+      it.report.newest.version.generation = array.cycle() + offset_cycles;
+    });
+    const Json date = stop_since(0, since).at("utc_ms");
+    return date.is_null() ? date : Json(std::abs(date.get<std::int64_t>() - stopped_ms));
+  }
+};
+
+// MOOR-1.
+TEST_F(UnitsAnHourApartInABlackout, KeepTheDateOfAStopIfOneReturnsAheadOfTheRest) {
+  const Json error_ms = error_ms_after(3 * hour_cycles, [&] {
+    array.for_unit(1, [](ScriptedArray::Replica& it) { it.offset_cycles = 5 * hour_cycles; });
+  });
+  ASSERT_FALSE(error_ms.is_null());
+  EXPECT_LE(error_ms, 200);
+}
+
+// MOOR-2.
+TEST_F(UnitsAnHourApartInABlackout, KeepTheDateOfAStopIfTheyReturnTogether) {
+  const Json error_ms = error_ms_after(hour_cycles);
+  ASSERT_FALSE(error_ms.is_null());
+  EXPECT_LE(error_ms, 200);
+}
+
+// The open bug MOOR-2.
+TEST_F(UnitsAnHourApartInABlackout, DISABLED_GetNoWrongDateFromAGatewayThatHasRestarted) {
+  const Json error_ms = error_ms_after(2 * hour_cycles, [&] {
+    kill(0);
+    array.for_unit(1, [](ScriptedArray::Replica& it) { it.offset_cycles = 2 * hour_cycles; });
+    start(0);
+  });
+  EXPECT_TRUE(error_ms.is_null() || error_ms <= 200) << error_ms;
+}
+
 // The array's cycle is the higher of two, and would date this stop.
 TEST_F(UnitsAnHourApart, HaveNoStopDatedByACycleThatOnlyTheOtherHasReached) {
   EXPECT_EQ(stop_since(0, array.cycle() + hour_cycles).at("utc_ms"), nullptr);

@@ -279,10 +279,11 @@ HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
   for (TurbineId id = 0; id < static_cast<TurbineId>(snapshot.turbines.size()); ++id) {
     const TurbineView& turbine = snapshot.turbines[id];
     batch_.readings.push_back(readings_of(turbine));
+    const UnitCount count{turbine.cycle,
+                          leader_of(turbine) ? turbine.newest.version.generation : Cycle{}};
+    if (turbine.is_measured()) counts_[id].observe(count, snapshot.clocks);
     if (is_apart(turbine.cycle, snapshot.clocks)) {
-      const bool is_deciding = leader_of(turbine).has_value();
-      batch_.units_apart[id] = {turbine.cycle,
-                                is_deciding ? turbine.newest.version.generation : Cycle{}};
+      batch_.units_apart[id] = count;
     } else if (leader_of(turbine)) {
       batch_.last_cold_start = std::max(batch_.last_cold_start, turbine.newest.version.generation);
     }
@@ -297,6 +298,11 @@ HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
       batch_.events.push_back({id, "restart", turbine.sample.cycle, nlohmann::json::object()});
     }
     last_measured_[id] = turbine;
+  }
+  for (const auto& [id, latch] : batch_.stops) {
+    if (const auto count =
+            counts_[id].of(latch.since, batch_.units_apart.contains(id), snapshot.clocks))
+      batch_.counts_of_stops[{id, latch.since}] = *count;
   }
   if (snapshot.clocks.local >= forget_at_) {
     forget_at_ = snapshot.clocks.local + dedup_period;

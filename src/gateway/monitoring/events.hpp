@@ -13,8 +13,8 @@
 #include <vector>
 
 #include "core/wire/frames.hpp"
+#include "gateway/monitoring/own_counts.hpp"
 #include "gateway/monitoring/snapshot.hpp"
-#include "gateway/monitoring/timeline.hpp"
 #include "gateway/monitoring/trends.hpp"
 
 namespace tidal::gateway {
@@ -79,6 +79,7 @@ struct HistoryBatch {
   bool is_cycle_heard = true;  // or else the cycle in `clocks` is only counted on
   std::vector<std::pair<TurbineId, SignalValues>> signals{};  // of the black box
   std::map<TurbineId, UnitCount> units_apart{};
+  std::map<std::pair<TurbineId, Cycle>, UnitCount> counts_of_stops{};  // see OwnCounts
 };
 
 class EventExtractor {
@@ -105,6 +106,7 @@ class EventExtractor {
   HistoryBatch batch_;
   std::map<TurbineId, NewestStops> newest_stops_;
   std::vector<TurbineView> last_measured_;
+  std::map<TurbineId, OwnCounts> counts_;
 
   // Turbines repeat these for as long as they are stopped.
   std::set<std::pair<TurbineId, Cycle>> stops_seen_;

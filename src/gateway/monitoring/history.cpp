@@ -62,6 +62,14 @@ Json column_of(const Trend& trend, Quantity quantity) {
   return column;
 }
 
+// None if the array's cycles are to date this one.
+std::optional<UnitCount> own_count_in(const HistoryBatch& batch, TurbineId turbine, Cycle cycle) {
+  const auto of_stop = batch.counts_of_stops.find({turbine, cycle});
+  if (of_stop != batch.counts_of_stops.end()) return of_stop->second;
+  const auto apart = batch.units_apart.find(turbine);
+  return apart != batch.units_apart.end() ? std::optional{apart->second} : std::nullopt;
+}
+
 }  // namespace
 
 History::OpenFile::OpenFile(const std::filesystem::path& file, const ClockReadings& now)
@@ -97,10 +105,9 @@ void History::write(std::vector<HistoryBatch> batches) {
   timeline.revise_downtime(now);
   const auto place_of = [&](const HistoryBatch& batch, TurbineId turbine,
                             Cycle cycle) -> HistoryPlace {
-    const auto apart = batch.units_apart.find(turbine);
-    const std::optional<HistoryTime> at = apart == batch.units_apart.end()
-                                              ? timeline.of(cycle, now)
-                                              : timeline.of(cycle, apart->second, batch.clocks);
+    const std::optional<UnitCount> own = own_count_in(batch, turbine, cycle);
+    const std::optional<HistoryTime> at =
+        own ? timeline.of(cycle, *own, batch.clocks) : timeline.of(cycle, now);
     return {at.value_or(timeline.present(now)), at.has_value()};
   };
   ClockReadings heard = now;

@@ -16,9 +16,6 @@ constexpr Duration recent = 2s;
 // Array time drifts from the gateway's, so a new anchor is recorded every few minutes.
 constexpr std::int64_t tolerated_drift_cycles = 2;
 
-// After a blackout, cycles begin again at a ceiling that was from 30 to 60 minutes ahead.
-constexpr Duration least_leap = 25min;
-
 HistoryTime downtime_for(HistoryTime measured) {
   return measured >= 0s ? measured : assumed_downtime;
 }
@@ -131,7 +128,7 @@ void Timeline::add(Anchor anchor) {
 Timeline::Anchor Timeline::anchor_leap(Anchor last_heard, const ClockReadings& now) {
   add(last_heard);
   Anchor next{now.cycle, present(now)};
-  if (last_cold_start_ - last_heard.cycle >= least_leap / now.cycle_length &&
+  if (last_cold_start_ - last_heard.cycle >= shortest_leap / now.cycle_length &&
       last_cold_start_ < now.cycle) {
     next = {last_cold_start_, next.at - std::chrono::round<HistoryTime>(
                                             now.cycle_length * (now.cycle - last_cold_start_))};
@@ -159,12 +156,12 @@ HistoryTime Timeline::present(const ClockReadings& now) const {
 // would date it before this gateway last ran, which shows that its downtime was misjudged.
 Cycle Timeline::last_counted_on(Anchor from, Anchor next, Duration cycle_length) const {
   const std::int64_t between = next.cycle - from.cycle;
-  std::int64_t near = between < least_leap / cycle_length ? 0 : least_leap / cycle_length;
+  std::int64_t near = between < shortest_leap / cycle_length ? 0 : shortest_leap / cycle_length;
   std::int64_t late = near == 0 ? 0 : between - (next.at - from.at) / cycle_length;
   if (restart_ && from.cycle == restart_->first_missed) {
     const std::int64_t since_last_run = (next.at - restart_->last_seen) / cycle_length;
     const std::int64_t unseen = next.cycle - restart_->last_seen_cycle;
-    near = std::max(std::min(near, since_last_run), std::min(unseen, least_leap / cycle_length));
+    near = std::max(std::min(near, since_last_run), std::min(unseen, shortest_leap / cycle_length));
     late = std::min(late, since_last_run);
   }
   return next.cycle - std::max<std::int64_t>(std::min(std::max(near, late), between), 0);
@@ -175,7 +172,7 @@ std::optional<HistoryTime> Timeline::of(Cycle cycle, const ClockReadings& now) c
       "SELECT rowid, cycle, at FROM anchors WHERE cycle <= ? ORDER BY rowid DESC LIMIT 1",
       cycle.value);
   const auto has_no_leap = [&](Cycle from, Cycle to) {
-    return to - from < least_leap / now.cycle_length;
+    return to - from < shortest_leap / now.cycle_length;
   };
   const bool follows_last_leap =
       last_cold_start_ != Cycle{} && has_no_leap(cycle, last_cold_start_);
@@ -204,7 +201,7 @@ std::optional<HistoryTime> Timeline::of(Cycle cycle, const ClockReadings& now) c
 std::optional<HistoryTime> Timeline::of(Cycle cycle, UnitCount unit,
                                         const ClockReadings& now) const {
   const Cycle counted_from = unit.last_cold_start == Cycle{} ? unit.cycle : unit.last_cold_start;
-  if (counted_from - cycle >= least_leap / now.cycle_length ||
+  if (counted_from - cycle >= shortest_leap / now.cycle_length ||
       cycle - unit.cycle > recent / now.cycle_length) {
     return std::nullopt;
   }

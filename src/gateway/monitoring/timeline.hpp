@@ -17,6 +17,9 @@ namespace tidal::gateway {
 // A time on this timeline.
 using HistoryTime = std::chrono::milliseconds;
 
+// After a blackout, cycles begin again at a ceiling that was from 30 to 60 minutes ahead.
+inline constexpr Duration shortest_leap = 25min;
+
 // How a unit counts, if it has leapt without the others or they without it.
 struct UnitCount {
   Cycle cycle;  // now
