@@ -1,6 +1,6 @@
 # DRAWS-4: A turbine trips 5 s after its speed reading has come right
 
-**State:** fixed
+**State:** open, tried
 
 **Found by:** a campaign of fresh seeds, in seed 4012715.
 
@@ -10,6 +10,8 @@
 
 **Fix:** A fall is no drop if it is from an overspeed that was far above the model, and ends no lower than the model. In 12,000 failures of the speed, as many overspeed and are found as before. The rule that it mends is from this round.
 
-**Test:** `ASpeedThatReadTooHigh.IsNotBlamedForComingRightAfterOneWildValue`.
+What remains: if the wild sample comes just after the 200 ms, and not within them, the turbine still trips. So the seed that found it still fails.
+
+**Test:** `tests/open_bugs/scenarios/speed-comes-right-before-a-glitch.toml` shows the remainder. The fixed part has `ASpeedThatReadTooHigh.IsNotBlamedForComingRightAfterOneWildValue`.
 
 **Cost:** none

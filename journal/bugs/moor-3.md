@@ -1,6 +1,6 @@
 # MOOR-3: A keyed order that began at a gateway which missed a cold start is taken nowhere
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fix of [LISTED-8](listed-8.md), with a gateway that was cut off from the hosts.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The fix of LISTED-8 caused it: 55a7e42a saves the order, in three runs of three. `KeyTable::claim` in src/gateway/link/key_table.cpp names the last generation that its gateway has heard of, though it counts the expiry on to the present. `has_expiry_come_again` then sees another generation that began before the expiry, and cannot tell that it began before the claim too. A repeat that waits for the first attempt's 504 is `forgotten` in both builds.
 
-**Fix:** None yet.
+**Fix:** A gateway that had caught up with the others' claims, and still lacked this one, knows that its units' generations of that time began before the claim. In such a generation it sends the order with the claim's expiry.
 
-**Test:** `tests/open_bugs/record/a_keyed_stop_from_a_gateway_that_missed_a_cold_start_is_dropped.py`
+**Test:** `IdempotencyKeys.ThatWereClaimedAfterAColdStartThatOneGatewayMissedApplyAtTheOther`.
+
+**Cost:** A gateway that cannot tell, as when it has restarted since the claim, still only asks, as [LISTED-8](listed-8.md) demands.

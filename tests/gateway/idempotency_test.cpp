@@ -623,6 +623,21 @@ TEST_F(AKeyWhoseCyclesComeAgain, CannotApplyInThem) {
   EXPECT_LT(repeat_after_cold_start_in(Cycle{2}, first), Cycle{2});
 }
 
+// MOOR-3. The cycles have gone on, and only the claim's gateway has missed the cold start.
+TEST_F(IdempotencyKeys, ThatWereClaimedAfterAColdStartThatOneGatewayMissedApplyAtTheOther) {
+  machines[1].array.for_unit(0, [&](auto& one) {
+    one.report.newest.version.generation = machines[1].array.cycle();
+    one.report.newest.generation_id = GenerationId{77};
+  });
+  pass(2s);
+  post(0, first);
+  ASSERT_TRUE(comes_to_send(0, 0));
+  pass(150ms);
+  post(1, first);
+  ASSERT_TRUE(comes_to_send(1, 0));
+  EXPECT_EQ(sent(1, 0).front().expiry, sent(0, 0).front().expiry);
+}
+
 TEST_F(AKeyWhoseCyclesComeAgain, StillStopsTheTurbineAsAStopThatIsUnchecked) {
   EXPECT_EQ(repeat_after_cold_start_in(Cycle{2}, {{"turbines", {0}}, {"run", false}}), only_ask);
   pass(100ms);

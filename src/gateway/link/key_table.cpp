@@ -166,7 +166,7 @@ std::optional<Submission> KeyTable::labelled(Submission submission, Hash key) co
   }
   label.asks_first = is_bare_stop(submission.change) && !entry->is_shared;
   for (std::size_t position = 0; position < claim.generations.size(); ++position) {
-    if (!has_expiry_come_again(claim, position)) continue;
+    if (!has_expiry_come_again(*entry, position)) continue;
     label.asks_first |= is_bare_stop(submission.change);
     label.expiries.at(position) = label.asks_first ? only_ask : long_past;
   }
@@ -175,10 +175,14 @@ std::optional<Submission> KeyTable::labelled(Submission submission, Hash key) co
   return submission;
 }
 
-// Or may have, at a unit that has yet to be heard.
-bool KeyTable::has_expiry_come_again(const KeyClaim& claim, std::size_t position) const {
+// Or may have, at a unit that has yet to be heard. A generation that began before the claim has
+// lost none of its attempts, even if the claim's gateway had missed it.
+bool KeyTable::has_expiry_come_again(const KeyEntry& entry, std::size_t position) const {
+  const KeyClaim& claim = entry.claim;
   const VersionedSetpoints& newest = array_.newest(claim.turbines.at(position));
   const Cycle expiry = claim.expiries.at(position);
+  const GenerationId earlier = entry.earlier_generations.at(position);
+  if (earlier != GenerationId{} && newest.generation_id == earlier) return false;
   return newest.generation_id != claim.generations[position] && expiry != skip_turbine &&
          newest.version.generation <= expiry;
 }
@@ -314,7 +318,12 @@ const KeyClaim& KeyTable::add(const KeyEntry& entry, LocalTime now) {
   note_reach(entry.claim, now);
   by_age_.emplace_back(now, entry.claim.key);
   bytes_ += bytes_of(entry.claim);
-  return entries_.emplace(entry.claim.key, entry).first->second.claim;
+  KeyEntry& added = entries_.emplace(entry.claim.key, entry).first->second;
+  for (const TurbineId turbine : added.claim.turbines) {
+    const bool is_known = shared_ && turbine < shared_->generations.size();
+    added.earlier_generations.push_back(is_known ? shared_->generations[turbine] : GenerationId{});
+  }
+  return added.claim;
 }
 
 KeyTable::DecidedCycles KeyTable::decided_cycles(LocalTime now) const {

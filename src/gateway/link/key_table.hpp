@@ -126,6 +126,8 @@ class KeyTable {
     bool is_shared = false;
     bool has_competitor = false;  // another gateway claimed the key too
     bool has_conflict = false;    // and for a different request
+    // Of the claim's turbines, as this gateway knew them when the claim had yet to be made.
+    std::vector<GenerationId> earlier_generations;
   };
 
   // For each unit, a cycle that it had decided by the time `taken`.
@@ -141,7 +143,7 @@ class KeyTable {
   [[nodiscard]] KeyUse reported_use(TurbineId turbine,
                                     std::optional<ReplicaIndex> without = {}) const;
   [[nodiscard]] bool knows(TurbineId turbine, std::uint8_t gateway, ClaimId claim) const;
-  [[nodiscard]] bool has_expiry_come_again(const KeyClaim& claim, std::size_t position) const;
+  [[nodiscard]] bool has_expiry_come_again(const KeyEntry& entry, std::size_t position) const;
   [[nodiscard]] bool may_have_gone_back(TurbineId turbine, LocalTime now) const;
   void forget_cycles_that_went_back(LocalTime now);
   void note_reach(const KeyClaim& claim, LocalTime now);
