@@ -65,6 +65,7 @@ TEST(LibraryTrial, RunsOnUntilAGrowingStateSettlesOrOutgrowsItsRoom) {
 
 TEST(LibraryTrial, RefusesALeakThatOnlyItsLongRunShows) {
   EXPECT_THAT(verdict_on("leaks_every_minute 1500000"), HasSubstr("it may leak"));
+  EXPECT_THAT(verdict_on("leaks_every_minute 300000"), HasSubstr("it may leak"));
 }
 
 TEST(LibraryTrial, JudgesEveryStepOfItsLongRun) {

@@ -58,6 +58,15 @@ std::string bytes_of(int file) {
   return bytes;
 }
 
+// SQLite opens no file only for writing, so such a one can be opened again.
+std::string bytes_of(int file, const fs::path& opened) {
+  if ((::fcntl(file, F_GETFL) & O_ACCMODE) != O_WRONLY) return bytes_of(file);
+  const int readable = ::open(opened.c_str(), O_RDONLY | O_CLOEXEC);
+  std::string bytes = bytes_of(readable);
+  ::close(readable);
+  return bytes;
+}
+
 // A process that is killed meanwhile leaves some blocks written, as it would on a real disk.
 void copy_file(const std::string& bytes, const fs::path& copy_path) {
   const int copy = ::open(copy_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
@@ -133,7 +142,7 @@ int record_sync(int file) {
   // an older copy could replace a newer one.
   const Lock turn{in_copy(inode + ".turn")};
   std::string content;
-  if (!is_ignored) content = is_folder ? entries_of(opened) : bytes_of(file);
+  if (!is_ignored) content = is_folder ? entries_of(opened) : bytes_of(file, opened);
   if (!is_ignored && !is_folder) keep_inode(opened, status.st_ino);
   wait_for_a_slow_disk();
 
