@@ -1,6 +1,6 @@
 # DOCK-4: A library that opens `.//name` is told that there is no such file, and runs with other settings
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to gateways and tools.
 
@@ -10,6 +10,8 @@
 
 **Cause:** `find_input` in src/law/host/confinement.cpp strips `./`, which leaves the absolute `/derating.txt`. `gather_files` in src/law/hosted_library.cpp finds nothing there, and takes the file for absent. In the second case `missing_files` in src/law/mailbox.hpp is full at 4,096 bytes, and later names are dropped silently.
 
-**Fix:** None yet.
+**Fix:** The slashes after a leading dot go with it. The list has each missing name once, and a library that fills it even so is refused.
 
-**Test:** `tests/open_bugs/library/a_library_is_told_that_a_path_with_two_slashes_does_not_exist.py`.
+**Test:** `Library.GetsAFileHoweverItNamesItOrIsRefused`.
+
+**Cost:** A library that looks for over 4 KiB of absent names cannot be installed.

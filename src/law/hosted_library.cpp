@@ -312,7 +312,8 @@ CallCost HostedLibrary::cost() const {
 bool HostedLibrary::processor_is_hidden() const { return mailbox_->hide_processor != 0; }
 
 MissingFiles HostedLibrary::missing() const {
-  return {lines_of(mailbox_->missing_files), lines_of(mailbox_->missing_objects)};
+  const std::span<const char> inputs = mailbox_->missing_files;
+  return {lines_of(inputs), lines_of(mailbox_->missing_objects), inputs[inputs.size() - 2] != '\0'};
 }
 
 LawFiles gather_files(const fs::path& library, const fs::path& input, const HostOptions& options) {
@@ -338,6 +339,10 @@ LawFiles gather_files(const fs::path& library, const fs::path& input, const Host
       throw LibraryRefused(fmt::format("{}; {}", refusal.what(), lack_of(refusal.missing.inputs)));
     }
     if (add_any(missing)) continue;
+    if (missing.has_more_inputs) {
+      throw LibraryRefused(
+          "it looked for too many absent files to tell whether it lacks one that exists");
+    }
     std::erase_if(missing.inputs, [&](const std::string& name) {
       std::error_code absent;
       const fs::file_status found = status(input.parent_path() / name, absent);

@@ -45,6 +45,7 @@ struct HostOptions {
 struct MissingFiles {
   std::vector<std::string> inputs;
   std::vector<std::string> objects;  // each path that the dynamic linker tried
+  bool has_more_inputs = false;      // than there was room to list
 };
 
 // The library is at fault. The message is a clause such as "it used a bad address".

@@ -97,6 +97,14 @@ TEST_F(Library, IsRefusedIfItWouldRunWithoutAFolderThatExists) {
   EXPECT_EQ(refusal_of(quirky_library, folder.with_quirk("may_read")), "it started");
 }
 
+TEST_F(Library, GetsAFileHoweverItNamesItOrIsRefused) {
+  std::ignore = folder.write("derating.txt", "6000");
+  EXPECT_EQ(quirky("may_read .//derating.txt").inputs().back().name, "derating.txt");
+  EXPECT_EQ(quirky("insists derating.txt").inputs().back().name, "derating.txt");
+  EXPECT_THAT(refusal_of(quirky_library, folder.with_quirk("searches derating.txt")),
+              HasSubstr("too many absent files"));
+}
+
 TEST_F(Library, ThatAsksForAnExecutableStackIsToldHowToLink) {
   EXPECT_THAT(
       refusal_of(programs / "tests/libquirky-executable-stack.so", folder.with_quirk("none")),

@@ -96,16 +96,28 @@ void open_files(std::span<char* const> input_names) {
   add("/ld.so.cache", "/etc/ld.so.cache");
 }
 
+bool has_line(std::string_view text, std::string_view line) {
+  for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;) {
+    if (text.substr(0, end) == line) return true;
+    text.remove_prefix(end + 1);
+  }
+  return false;
+}
+
 std::optional<int> find_passed(std::string_view name, std::string_view path,
                                std::span<char> missing) {
   if (const auto found = descriptors.find(name); found != descriptors.end()) return found->second;
+  if (has_line({missing.data(), strnlen(missing.data(), missing.size())}, path))
+    return std::nullopt;
   append_text(missing, path);
   append_text(missing, "\n");
   return std::nullopt;
 }
 
 std::optional<int> find_input(std::string_view path) {
-  while (path.starts_with("./") && path != "./") path.remove_prefix(2);
+  while (path.starts_with("./") && path.find_first_not_of('/', 1) != std::string_view::npos) {
+    path.remove_prefix(path.find_first_not_of('/', 1));
+  }
   if (is_asked_for_by_libc(path)) return std::nullopt;
   return find_passed(path, path, confinement.mailbox->missing_files);
 }

@@ -103,6 +103,12 @@ static void at_start_up(int* failure, char* message) {
     strcpy(message, "no table");
   }
   if (is("may_read")) table[0] = fopen(path, "r") != NULL;
+  for (int count = 0; (is("searches") || is("insists")) && count < 1000; ++count) {
+    char name[32];
+    snprintf(name, sizeof name, "absent-%d.txt", is("searches") ? count : 0);
+    table[0] = (uint64_t)access(name, R_OK);
+  }
+  if (is("searches") || is("insists")) table[0] = fopen(path, "r") != NULL;
   if (is("looks")) stat(path, &(struct stat){0});
   if (is("opens_directly")) table[0] = (uint64_t)syscall(SYS_open, path, O_RDONLY);
   if (is("measures_directly")) {
