@@ -4,7 +4,7 @@
 
 **Found by:** an independent check of clients' requests against the promises, which used that build to step clocks.
 
-**Showed:** The plant of `build/recorded_syncs` aborted whenever it synced a stop's recording. The released programs do not. A supervisor starts the plant again, so the tests of power cuts passed without ever saving a recording.
+**Showed:** The plant of `build/recorded_syncs` aborted whenever it synced a stop's recording. The released programs do not. No test failed for it.
 
 **Cause:** tests/system/harness/syncs/record_syncs.cpp copies a file through the descriptor that is being synced. src/os/shell/recording_store.cpp, which a fix added, opens its file only for writing.
 
