@@ -14,4 +14,4 @@ It takes a backup whose oldest ten-minute period begins at a cycle no higher tha
 
 **Test:** `EnergyOfARebuiltSite.ComesBackOnceFromABackupAndReachesANewGateway` and `EnergyOfARebuiltSite.ComesBackFromAGatewayThatKeptItsDisk`.
 
-**Cost:** If a gateway's clock was over a minute behind when the site first ran, and its records were never redated, its backup adds that first stretch once more at another gateway.
+**Cost:** If a gateway's clock was over a minute behind when the site first ran, and its records were never redated, its backup adds that first stretch once more at another gateway. That is open under [LISTED-16](listed-16.md).

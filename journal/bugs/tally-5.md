@@ -8,8 +8,8 @@
 
 **Cause:** `KeyTable::claim` in src/gateway/link/key_table.cpp counts the expiry from the request's arrival and the start from the present, so after a pause the start is past the expiry. `allow_for_competing_claims` then takes the unit for one that is far behind, and corrects nothing. Nor does `Gateway::finish`, since `labelled` has put the claim's start into the submission. A repeat after partial answers named too late a start once too, probably since `Idempotency::keep_answer` adds their results after that correction.
 
-**Fix:** A start that the gateway chooses for a claim is no later than its expiry. The answer is then corrected to the turbines' own start, as without a pause. The repeat after partial answers was not reproduced.
+**Fix:** A start that the gateway chooses for a claim is no later than its expiry. The answer is then corrected to the turbines' own start, as without a pause. A repeat that takes results from a partial answer also takes that answer's start, if it is the earlier.
 
-**Test:** `IdempotencyKeys.ARepeatAtAGatewayThatWasPausedNamesNoCycleLaterThanTheChangeBegan`.
+**Test:** `IdempotencyKeys.ARepeatAtAGatewayThatWasPausedNamesNoCycleLaterThanTheChangeBegan` and `IdempotencyKeys.ARepeatAfterAPartialAnswerNamesNoCycleLaterThanTheChangeBegan`.
 
 **Cost:** none

@@ -848,6 +848,14 @@ TEST_F(EnergyOfARebuiltSite, ComesBackOnceFromABackupAndReachesANewGateway) {
   }
 }
 
+// The open bug LISTED-16. Both gateways have watched the same hour.
+TEST_F(EnergyOfARebuiltSite, DISABLED_IsNotFoundInABackupWhoseClockWasBehind) {
+  run(other, 5h, 0min, 1h, 360'000);
+  run(own, 8h, 0min, 1h, 360'000);
+  restore(own, other, midnight + 9h);
+  EXPECT_NEAR(kwh(own), 360, 0.01);
+}
+
 TEST_F(EnergyOfARebuiltSite, ComesBackFromAGatewayThatKeptItsDisk) {
   for (const std::chrono::minutes age : {15min, 180min}) {
     EnergyLog kept{{}, rules};

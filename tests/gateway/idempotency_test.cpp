@@ -772,6 +772,21 @@ TEST_F(IdempotencyKeys, ARepeatAtAGatewayThatWasPausedNamesNoCycleLaterThanTheCh
   EXPECT_EQ(await(order).body["start_cycle"], began.value);
 }
 
+TEST_F(IdempotencyKeys, ARepeatAfterAPartialAnswerNamesNoCycleLaterThanTheChangeBegan) {
+  cut(0, 1);
+  const Cycle began = machines[0].array.cycle() + 2;
+  for (const Outcome at_first_turbine : {Outcome::on_disk, Outcome::forgotten}) {
+    const Pending order = post(0, {{"turbines", {0, 1}}, {"power_limit_w", 300'000}});
+    answer(0, 0, at_first_turbine, began);
+    answer(0, 1, Outcome::forgotten);
+    const Json body = await(order).body;
+    EXPECT_EQ(body["results"][0]["outcome"], "saved");
+    EXPECT_EQ(body["start_cycle"], began.value);
+    for (const TurbineId turbine : every_turbine(2))
+      machines[0].array.for_unit(turbine, [](auto& each) { each.requests.clear(); });
+  }
+}
+
 TEST_F(IdempotencyKeys, TheTrailDoesNotGuessAPreviousValueThatTheUnitNoLongerKnows) {
   const Pending order = post(0, first);
   answer(0, 0, Outcome::on_disk, Cycle{1200});

@@ -336,6 +336,9 @@ void Idempotency::keep_answer(const KeyedCall& call, Result& result) {
     for (const TurbineResult& one : earlier.turbines) {
       if (one.outcome != RequestOutcome::unknown) settled.emplace(one.turbine, one);
     }
+    // It may have learned of an earlier start than this gateway's claim names.
+    if (earlier.count(RequestOutcome::saved) > 0 && earlier.start != Cycle{})
+      result.start = std::min(result.start, earlier.start);
   }
   bool has_news = false;
   for (TurbineResult& one : result.turbines) {

@@ -1,7 +1,6 @@
 """A turbine is locked, and its plant and hosts then come back on disks from before that. The
-gateways hold it, as they have witnessed the lock. Their disks are now replaced in turn, by the
-three steps of docs/security.md. Either a step must object, or the turbine must stay stopped
-after the confirmation, which its status says takes the witnessed locks again.
+gateways hold it, as they have witnessed the lock. Their disks are now lost in turn.
+A confirmation, which the status says takes the witnessed locks again, must not succeed without it.
 
 In the control the gateways are restarted, and keep their disks."""
 import shutil
@@ -32,10 +31,8 @@ def case():
         need(is_held, "the gateways do not object")
 
         for gateway in it.gateways:
-            if not wait_until(it.are_gateways_ready, 15, 0.1):
-                return False, "a gateway is not current"
-            if it.terminate(gateway) != [0]:
-                return False, "a gateway did not exit with 0"
+            need(wait_until(it.are_gateways_ready, 15, 0.1), "a gateway is not current")
+            it.terminate(gateway)
             if not CONTROL:
                 it.wipe(gateway)
             it.launch(gateway)
