@@ -22,7 +22,7 @@ it knows the age again. We first meant to let each gateway believe its own date,
 
 **What dates cannot settle.** Suppose that the clocks were six hours apart at the issue, and agree after both gateways have restarted. One was ahead
 or the other behind, and the ledger and the clocks read the same in both cases. To keep both dates and take the later mends DURABLE-4 and
-causes DURABLE-1, and the earlier does the opposite. We take the earlier, as a new login does less harm than a credential that outlasts its time.
+causes DURABLE-1, and the earlier does the opposite. For a session we take the earlier, as a new login does less harm than one that outlasts its time. We did for tokens too, until a dead clock battery ended sound ones ([DOCK-1](bugs/dock-1.md)).
 
 We first assumed that whoever knows the age has also seen the clocks differ. But its reading of another's clock may be from before that one's restart. So a
 gateway that knows the age also answers another's dispute, once it hears that one's clock agree. To answer at once would never end if it heard that one only through a third.

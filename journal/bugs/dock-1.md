@@ -1,6 +1,6 @@
 # DOCK-1: A slow clock at the other gateway ends a sound token, though both gateways were never down together
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of the fixes to gateways and tools.
 
@@ -10,6 +10,10 @@ The fix of [DURABLE-1](durable-1.md) caused it: before that, the token worked th
 
 **Cause:** `Credentials::resume_dispute` in src/gateway/accounts/credentials.cpp gives the credential the slow gateway's `earlier_date`, and knows the age after a restart only if the clocks still differ by the recorded `lead_ms`. Gateway 0 knew the age, and saw gateway 1's clock change while its own ran on, but recorded neither. So after its restart `has_expired` counts from the slow date, and no gateway is left to issue the credential again.
 
-**Fix:** None yet.
+**Fix:** In part. That fix is undone for tokens, which keep their own date again. The earlier date now counts only for sessions.
 
-**Test:** `tests/open_bugs/stored/a_slow_clock_at_the_other_gateway_ends_sound_tokens.py`.
+What remains: a session ends early in the same way, and its holder must log in again. That is less harm than [DURABLE-1](durable-1.md), in which an expired one comes back. To try: record that one clock changed while the other ran on, and believe the second.
+
+**Test:** `AClockWithADeadBattery.DISABLED_EndsNoSessionOfTheOtherGateway` shows the remainder. The fixed part has `AClockWithADeadBattery.EndsNoTokenOfTheOtherGateway`.
+
+**Cost:** DURABLE-1 stays open for tokens.

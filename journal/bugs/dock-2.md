@@ -1,6 +1,6 @@
 # DOCK-2: A gateway that has heard no host since its start gives up the last copy of a lock
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** an independent test of the fixes to gateways and tools.
 
@@ -10,6 +10,10 @@ No fix caused it. It is what the fix of [QUAY-4](quay-4.md) misses, and shows be
 
 **Cause:** `Api::departure` in src/gateway/server/api.cpp asks `Witness::objects` in src/gateway/link/witness.cpp, which judges by the unit's last report in this run. With no report it is false, so a gateway that cannot tell whether its entry is the last copy exits with 0. A gateway on an empty disk then confirms the unit's kept objection with nothing to take again, and does not say so.
 
-**Fix:** None yet.
+**Fix:** In part. A gateway also exits with 1 while it has witnessed a lock that its view of the unit does not show, as when it has heard none of its replicas.
 
-**Test:** `tests/open_bugs/stored/a_witness_that_hears_no_host_gives_up_a_lock.py`.
+What remains: the same for a stop or a lower limit that only the witness has. To try: exit with 1 until every unit has been compared with its entry. No gateway's disk could then be replaced while the hosts are down.
+
+**Test:** `tests/open_bugs/stored/a_witness_that_hears_no_host_gives_up_a_stop.py` shows the remainder. The fixed part has `AnOrderJustBeforeAPowerCut.ThatLocksKeepsTheDiskOfAGatewayThatHasYetToHearTheUnit`.
+
+**Cost:** A gateway that has started while a locked turbine's hosts are all down shows as failed when it is stopped.

@@ -10,10 +10,10 @@
 
 **Fix:** In part. A credential that was made while the gateways' clocks differed is [issued again once the clocks agree](../credentials-and-clocks.md), for what is left of its lifetime by the steady clock. One that a gateway has held for its whole lifetime is revoked. And a gateway that finds one dated over a minute ahead records a *sighting*, from which the lifetime counts while the date is still ahead.
 
-A gateway that saw the clocks differ records that as a *dispute*. If after a restart they still differ so, that gives the age. Otherwise the earlier of the two dates counts, unless a majority of clocks bore out the issuer's.
+A gateway that saw the clocks differ records that as a *dispute*. If after a restart they still differ so, that gives the age. Otherwise the earlier of the two dates counts for a session, unless a majority of clocks bore out the issuer's.
 
-What remains: if no other gateway saw the clock differ, as at a site's only gateway, a restart after the date has come believes it. The ledger then holds the wrong date and its sightings. A sighting from a clock that was behind reads the same, and to revoke by those let slow clocks end good tokens ([MENDED-3](mended-3.md), [MENDED-4](mended-4.md)). We know of no fix left to try.
+What remains: a token keeps its own date. The earlier one was tried for tokens too, and let a dead clock battery at the other gateway end sound ones ([DOCK-1](dock-1.md)). And if no other gateway saw the clock differ, as at a site's only gateway, a restart after the date has come believes it. The ledger then holds the wrong date and its sightings. A sighting from a clock that was behind reads the same, and to revoke by those let slow clocks end good tokens ([MENDED-3](mended-3.md), [MENDED-4](mended-4.md)).
 
-**Test:** `AWrongWallClock.DISABLED_ThatWasAheadAtEveryGatewayGivesNoNewLifetimeWhenItsDateComes` shows the remainder. The fixed part has `AWrongWallClock.ThatWasAheadAndIsSetWhileEveryGatewayIsDownLengthensNoSession`, `AWrongWallClock.ThatIsBehindAtTheOtherGatewayEndsNoTokenWhileItsAgeCanBeKnown`, `AWrongWallClock.ThatIsStillWrongAfterBothHaveRestartedChangesNoLifetime`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeAtEachRestart`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.ThatWasHoursAheadLengthensNoSession`.
+**Test:** `AWrongWallClock.DISABLED_ThatWasAheadAtEveryGatewayGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.DISABLED_ThatWasAheadAndIsSetWhileEveryGatewayIsDownLengthensNoToken` show the remainder. The fixed part has `AWrongWallClock.ThatWasAheadAndIsSetWhileEveryGatewayIsDownLengthensNoSession`, `AWrongWallClock.ThatIsBehindAtTheOtherGatewayEndsNoTokenWhileItsAgeCanBeKnown`, `AWrongWallClock.ThatIsStillWrongAfterBothHaveRestartedChangesNoLifetime`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeAtEachRestart`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.ThatWasHoursAheadLengthensNoSession`.
 
-**Cost:** One more entry for each session that expires. An older build keeps sightings and disputes, and ignores them. A gateway whose clock is behind, after one was further behind, may refuse recent credentials until it is set. The earlier date widens [DURABLE-4](durable-4.md): of two gateways, a slow clock at either can now end a credential early, if it is set while both are down.
+**Cost:** One more entry for each session that expires. An older build keeps sightings and disputes, and ignores them. A gateway whose clock is behind, after one was further behind, may refuse recent credentials until it is set. Of two gateways, a slow clock at either can now end a session early ([DOCK-1](dock-1.md)).

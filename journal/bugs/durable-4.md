@@ -12,7 +12,7 @@
 
 A gateway also records how far the issuer's clock differed. If it still differs so after a restart, it gives the age, and the dispute goes on.
 
-What remains: the clock is set, or its gateway is down, while the sound gateway restarts, or the sound one was down at the issue. Since [DURABLE-1](durable-1.md) believes the earlier date, the same holds for a credential from the sound gateway of two, if the slow clock is set while both are down. The holder must then log in, or make the token, again. No fix is possible there: [the ledgers and the clocks read the same](../credentials-and-clocks.md) whichever of the two clocks was wrong, and to believe the later date is [DURABLE-1](durable-1.md).
+What remains: the clock is set, or its gateway is down, while the sound gateway restarts, or the sound one was down at the issue. Since [DURABLE-1](durable-1.md) believes the earlier date, a session from the sound gateway of two can end early too ([DOCK-1](dock-1.md)). The holder must then log in, or make the token, again. No fix is possible there: [the ledgers and the clocks read the same](../credentials-and-clocks.md) whichever of the two clocks was wrong, and to believe the later date is [DURABLE-1](durable-1.md).
 
 **Test:** `AWrongWallClock.DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime` shows the remainder. The fixed part has `AWrongWallClock.ThatIsStillWrongAfterBothHaveRestartedChangesNoLifetime`, `AWrongWallClock.ThatIsBehindIssuesCredentialsThatLastTheirLifetimeEverywhere` and `AWrongWallClock.ThatIsAheadAtTheOtherGatewayChangesNoLifetime`.
 

@@ -768,6 +768,7 @@ TEST_F(IdempotencyKeys, ARepeatAtAGatewayThatWasPausedNamesNoCycleLaterThanTheCh
   machines[0].is_paused = true;
   pass(380ms);
   machines[0].is_paused = false;
+  pass(160ms);  // in which its claim reaches no other gateway
   for (const TurbineId turbine : every_turbine(2)) answer(0, turbine, Outcome::on_disk, began);
   EXPECT_EQ(await(order).body["start_cycle"], began.value);
 }
@@ -777,6 +778,7 @@ TEST_F(IdempotencyKeys, ARepeatAfterAPartialAnswerNamesNoCycleLaterThanTheChange
   const Cycle began = machines[0].array.cycle() + 2;
   for (const Outcome at_first_turbine : {Outcome::on_disk, Outcome::forgotten}) {
     const Pending order = post(0, {{"turbines", {0, 1}}, {"power_limit_w", 300'000}});
+    pass(160ms);  // in which its claim reaches no other gateway
     answer(0, 0, at_first_turbine, began);
     answer(0, 1, Outcome::forgotten);
     const Json body = await(order).body;

@@ -391,7 +391,18 @@ TEST_F(AWrongWallClock, ThatWasAheadAtEveryGatewayGivesNoNewLifetimeAtEachRestar
   expect_at_both(session, 401);
 }
 
-// The open bug DURABLE-1.
+// The open bug DURABLE-1, as is the next.
+TEST_F(AWrongWallClock, DISABLED_ThatWasAheadAndIsSetWhileEveryGatewayIsDownLengthensNoToken) {
+  machines[0].loop.step_wall_clock(6h);
+  pass(500ms);
+  const std::string for_a_day = make_token(1)["token"];
+  pass(500ms);
+  for (const int gateway : {0, 1}) kill(gateway);
+  machines[0].loop.step_wall_clock(-6h);
+  restart_both_after(25h);
+  expect_at_both(for_a_day, 401);
+}
+
 TEST_F(AWrongWallClock, DISABLED_ThatWasAheadAtEveryGatewayGivesNoNewLifetimeWhenItsDateComes) {
   for (const int gateway : {0, 1}) kill(gateway);
   for (auto& machine : machines) machine.loop.step_wall_clock(year);
@@ -516,6 +527,35 @@ TEST_F(AWrongWallClock, ThatIsBehindAtTheOtherGatewayEndsNoTokenWhileItsAgeCanBe
   expect_at_both(for_a_day, 200);
   restart_both_after(2h);
   expect_at_both(for_a_day, 401);
+}
+
+class AClockWithADeadBattery : public AWrongWallClock {
+ protected:
+  AClockWithADeadBattery() {
+    machines[1].loop.step_wall_clock(-400 * 24h);
+    pass(500ms);
+  }
+
+  unsigned status_after_restarts_in_turn(const std::string& secret) {
+    pass(500ms);
+    kill(1);
+    machines[1].loop.step_wall_clock(-1h);
+    start(1);
+    pass(3s);
+    kill(0);
+    start(0);
+    pass(500ms);
+    return status_with(0, secret);
+  }
+};
+
+TEST_F(AClockWithADeadBattery, EndsNoTokenOfTheOtherGateway) {
+  EXPECT_EQ(status_after_restarts_in_turn(make_token(30)["token"]), 200);
+}
+
+// The open bug DOCK-1.
+TEST_F(AClockWithADeadBattery, DISABLED_EndsNoSessionOfTheOtherGateway) {
+  EXPECT_EQ(status_after_restarts_in_turn(log_in(0, "eve")), 200);
 }
 
 TEST_F(AWrongWallClock, ThatWasBehindByTwoAmountsEndsNoToken) {

@@ -128,15 +128,16 @@ std::optional<UtcTime> Credentials::issuers_time(UtcTime::duration lead) const {
   return std::nullopt;
 }
 
-// Where nothing gives the age, the earlier date counts: to log in again does less harm than a
-// credential that outlasts its time. Returns whether the dispute needs no more looking at.
+// Where nothing gives a session's age, the earlier date counts: to log in again does less harm than
+// a session that outlasts its time. A token keeps its own, as its program could not even stop a
+// turbine until somebody made another. Returns whether the dispute needs no more looking at.
 bool Credentials::resume_dispute(const Json& dispute) {
   const auto found = credentials_.find(dispute.at("id"));
   if (found == credentials_.end() || milliseconds_of(found->second.made) != dispute.at("made_ms"))
     return is_current();
   Credential& one = found->second;
   const UtcTime believed{1ms * dispute.value("believed_ms", milliseconds_of(one.made))};
-  if (believed < one.made - usual_clock_error)
+  if (one.is_session() && believed < one.made - usual_clock_error)
     one.earlier_date = std::min(one.earlier_date.value_or(believed), believed);
   if (one.is_age_known) {
     // This gateway may not have seen the clocks differ itself.

@@ -134,9 +134,14 @@ Departure Api::departure() {
   if (worst != Departure::done) return worst;
   // The witness's entries are handed to no other gateway. Only a confirmation retakes them.
   for (TurbineId turbine = 0; turbine < gateway_.view().turbines(); ++turbine) {
-    if (!gateway_.witness().objects(turbine)) continue;
-    log_error(fmt::format(
-        "keep this disk until `tidal confirm-locks`, as it has what turbine {} has lost", turbine));
+    const bool may_lack_lock = gateway_.witness().entry(turbine).values.locks.is_locked() &&
+                               !gateway_.view().newest(turbine).locks.is_locked() &&
+                               !gateway_.view().numbers().is_retired(turbine);
+    if (!may_lack_lock && !gateway_.witness().objects(turbine)) continue;
+    log_error(
+        fmt::format("keep this disk until the locks of turbine {} are confirmed, as its unit may "
+                    "have lost what this gateway has witnessed",
+                    turbine));
     return Departure::failed;
   }
   return backfill_.has_only_copy() ? Departure::failed : worst;

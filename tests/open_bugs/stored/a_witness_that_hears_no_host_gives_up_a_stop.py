@@ -1,7 +1,7 @@
-"""A turbine is locked, and its plant and hosts then come back on disks from before that. The
+"""A turbine is stopped, and its plant and hosts then come back on disks from before that. The
 gateways object. The site is shut down, and only the gateways are started. Their disks are now
 replaced in turn, by the three steps of docs/security.md. Either a step must object, or the turbine
-must stay stopped after the confirmation, which its status says takes the witnessed locks again.
+must stay stopped after the confirmation, which its status says takes the witnessed stop again.
 
 In the control the gateways are restarted, and keep their disks."""
 import shutil
@@ -20,7 +20,7 @@ def case():
             shutil.copytree(it.home(machine) / "data", it.home(machine) / "old")
         it.start()
         it.await_service()
-        it.must("lock", "--turbine", "0", "--reason", "divers")
+        it.must("set", "--turbine", "0", "--stop")
         time.sleep(1)
         it.terminate(PLANT)
         it.terminate(*it.hosts)
@@ -49,8 +49,7 @@ def case():
         need(is_held, "the turbine is not held again")
         it.must("confirm-locks", "--all", "--reason", "to take the witnessed locks again")
         is_driven = wait_until(lambda: it.rows()[0]["state"] == "generating", 15, 0.1)
-        locks = it.run("locks")[1].splitlines()[0]
-        return is_driven, f"turbine 0 is {it.rows()[0]['state']}, and `tidal locks` says: {locks}"
+        return is_driven, f"turbine 0 is {it.rows()[0]['state']}"
 
 
 main(case)
