@@ -1,6 +1,6 @@
 # DOCK-3: After a restore onto a rebuilt site, new disks lose the energy that followed the rebuild
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to gateways and tools.
 
@@ -10,6 +10,8 @@ The fix of [QUAY-1](quay-1.md) brought it to this case: before that, the restore
 
 **Cause:** By reading, in `EnergyLog::fill_gaps` in src/gateway/energy/energy_log.cpp. The log now holds the gap in which the cycles began again, so `have_cycles_gone_back` makes the next span `may_be_mistaken`. It must then pass `is_borne_out`, which allows no added energy. The new gateway's gap reaches over the meter's reset and has none, so the span is left out, and the sweep still counts as done.
 
-**Fix:** None yet.
+**Fix:** A span that begins at the very reading at which a gap begins, or at which the log ends, has a certain place. It is now taken there even if the cycles have gone back. To do that only in `fill_gaps` left 0.36 of 1.4 kWh in two runs of two. A new gateway that had yet to read the turbine did not extend its log by the gap in which the cycles began again, and then took the two meters for one. With both changes, three runs of three kept all of it.
 
-**Test:** `tests/open_bugs/stored/new_disks_lose_the_first_energy_of_a_rebuilt_site.py`.
+**Test:** `EnergyOfARebuiltSite.ReachesANewGatewayThoughTheMeterWasResetSince`.
+
+**Cost:** none

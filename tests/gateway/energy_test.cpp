@@ -856,6 +856,19 @@ TEST_F(EnergyOfARebuiltSite, DISABLED_IsNotFoundInABackupWhoseClockWasBehind) {
   EXPECT_NEAR(kwh(own), 360, 0.01);
 }
 
+TEST_F(EnergyOfARebuiltSite, ReachesANewGatewayThoughTheMeterWasResetSince) {
+  EnergyLog backup{{}, rules};
+  EnergyLog yet_to_read{{}, rules};
+  run(backup, 5h, 0min, 2min, 360'000);
+  run(own, 8h, 0min, 5min, 360'000);
+  restore(own, backup, midnight + 8h + 5min);
+  for (EnergyLog* log : {&own, &other}) run(*log, 8h, 2h, 2h + 1min, 0);
+  for (EnergyLog* log : {&other, &yet_to_read}) {
+    backfill(*log, own, ten_minutes, midnight + 11h);
+    EXPECT_NEAR(kwh(*log), 42, 0.01);
+  }
+}
+
 TEST_F(EnergyOfARebuiltSite, ComesBackFromAGatewayThatKeptItsDisk) {
   for (const std::chrono::minutes age : {15min, 180min}) {
     EnergyLog kept{{}, rules};

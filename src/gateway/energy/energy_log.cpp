@@ -119,6 +119,11 @@ bool is_well_before(UtcTime one, UtcTime other) {
   return (other - one) / 1ms > tolerated_skew / 1ms;
 }
 
+// Its place is then certain, even where the cycles have gone back.
+bool follows_on(const EnergyReading& reading, const EnergySpan& span) {
+  return span.from.cycle == reading.cycle && span.from.at == reading.at && reading.at < span.to.at;
+}
+
 bool is_believed(const EnergySpan& gap) { return gap.to.at - gap.from.at < longest_gap; }
 
 // A gap by the wall clock alone.
@@ -666,7 +671,7 @@ void EnergyLog::extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime 
   const bool is_new = last.try_emplace(turbine, LastReading{theirs.from}).second;
   if (is_new) save_reading("first_readings", turbine, theirs.from);
   LastReading& newest = last.at(turbine);
-  if (is_new ||
+  if (is_new || follows_on(newest.reading, theirs) ||
       (precedes(newest.reading, theirs.to, rules_) && newest.reading.cycle <= theirs.to.cycle &&
        !have_cycles_gone_back(turbine, theirs.to.at, theirs.to.at))) {
     save(heeding(theirs, gap_between(turbine, newest.reading, theirs.to, rules_)));
@@ -736,7 +741,7 @@ std::vector<EnergySpan> EnergyLog::fill_gaps(const EnergySpan& theirs, const Ene
     const std::vector<EnergySpan> pieces = split(gap, theirs, rules_, is_earlier);
     if (pieces.empty()) continue;
     const bool may_be_mistaken =
-        !is_earlier && gap.from.cycle <= gap.to.cycle &&
+        !is_earlier && !follows_on(gap.from, theirs) && gap.from.cycle <= gap.to.cycle &&
         have_cycles_gone_back(theirs.turbine, theirs.from.at, theirs.to.at);
     if (may_be_mistaken && !is_borne_out(gap, theirs, pieces, rules_.ratings)) continue;
     remove(gap);
