@@ -8,6 +8,6 @@
 
 **Cause:** `EnergyBackfill::ask` in src/gateway/energy/backfill.cpp ends a sweep at the asker's present. `has_only_copy` compares the others' clocks with this gateway's clock, and not with the date of its newest record.
 
-**Fix:** None yet.
+**Fix:** None yet. To try: exit with 1 while the log has a period that is later than the others' clocks. A period that a clock once dated ahead would then keep the disk until its date.
 
 **Test:** `tests/open_bugs/stored/gateways_whose_clocks_are_both_behind_give_up_the_energy.py`.

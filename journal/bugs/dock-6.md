@@ -8,6 +8,6 @@
 
 **Cause:** By reading, `first_readings` in src/gateway/energy/energy_log.cpp does not keep `meter_at_start_j`. The gap that `split` in src/gateway/energy/spans.cpp leaves between the backup's last reading and the gateway's first so lacks it, and `metered_j` takes the old reading for a reset. `heeding` does not help, as no gateway has seen the meter go back.
 
-**Fix:** None yet.
+**Fix:** None yet. To try: keep the meter's start with a turbine's first reading, and with the gaps that end there.
 
 **Test:** `tests/open_bugs/stored/a_restore_counts_an_old_meter_again.py`.

@@ -10,7 +10,7 @@
 
 **Fix:** In part. From format 13 a turbine reports what its meter showed when it started. A meter that has gone back to under half counts from there, so an old disk's reading is left out, and a meter that was reset keeps its energy. Other gateways take that start from the gap's energy. For a turbine of the last release, such a meter counts only if the turbine can have made that much since it last had no control.
 
-What remains: that older rule, until the plant and its hosts are upgraded. It still counts an old disk's reading again if no gateway runs when that comes back, nor for as long as the turbine would need to make it. Format 12 has no field that tells this from a reset.
+What remains: that older rule, until the plant and its hosts are upgraded. It still counts an old disk's reading again if no gateway runs when that comes back, nor for as long as the turbine would need to make it. Format 12 has no field that tells this from a reset. In either format, the reading also counts again if the gateways have lost their disks too, and a backup is restored ([DOCK-6](dock-6.md)).
 
 **Test:** `Meter.DISABLED_OfFormat12FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack` shows the remainder. The fixed part has `OneReading.AMeterThatWentBackCountsFromItsStartThoughNoGatewaySawThat`, `EnergyOnDisk.AnOldMeterCountsFromItsStartAtEveryGateway`, `OneReading.AMeterFromAnOldDiskIsNotTakenForOneThatWasReset` and `EnergyOnDisk.AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther`.
 
