@@ -10,7 +10,7 @@
 
 **Fix:** No read waits so long that the next demand would be late ([one-connection](../one-connection.md)). A Modbus connection that is slow to open is kept through one missing reply, and a new one gets time to open: none of the 24 now trips the watchdog. A library's process is replaced if its read hangs, and it is quick to open, however lately it was started. Only its first read gets all the time that it takes, or a device that has become slow would never be read. What remains: that first read, and a driver that takes over 20 ms to open. Such a hung read starves the watchdog. Its turbine stops if that lasts, and the log says why.
 
-Nothing outside the driver can end that safely. tidal_driver.h promises one call at a time, so no demand can pass the read in the same process. A new process cannot open in time. One that is opened beforehand holds a second connection, which a serial line or a PLC with one socket refuses, or answers by dropping the first. A map would have to say that its device allows it, which is a new capability, and was not tried.
+tidal_driver.h promises one call at a time, so no demand can pass the read in the same process. A new process cannot open in time. One that is opened beforehand holds a second connection, which a serial line or a PLC with one socket refuses, or answers by dropping the first. To try: such a second process, where the map says that its device allows it.
 
 **Test:** `DriverThread.ALostReplyToAReadKeepsNoDemandWaiting`, `DriverThread.SaysSoIfASlowReadHasStarvedTheWatchdog`, `ModbusConnection.KeepsOneThatIsSlowToOpenThroughOneMissingReply`, `ModbusConnection.GivesANewOneTimeToOpenHoweverSoonAReplyIsWanted` and `FilesDriver.IsReplacedIfAReadHangsThatWouldKeepADemandWaiting`, with `FilesDriver.IsReplacedIfAReadHangsEvenJustAfterItsStart`. `FilesDriver.DISABLED_KeepsNoDemandWaitingForAHungReadThoughItIsSlowToOpen` shows the rest.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The plant's log now says that the power may read high, or the torque low, and to check all three. The latch still names the speed.
 
-It cannot name the right one. A speed that reads 17% low, beside a flow meter that errs within what R4 allows, gives the same inputs, and is the fault that runs a rotor away. A latch holds one rule and one input, so to name all three takes a new kind of reason in the frames and the stores.
+The inputs do not show which is wrong. A speed that reads 17% low, beside a flow meter that errs within what R4 allows, gives the same inputs, and is the fault that runs a rotor away. To try: a new kind of reason in the frames and the stores, which names all three. A latch now holds one rule and one input.
 
 **Test:** `APowerThatReadsAFifthHigh.IsAmongWhatTheLogSaysToCheck`. `APowerThatReadsAFifthHigh.DISABLED_IsNamedByItsStop` shows the rest.
 

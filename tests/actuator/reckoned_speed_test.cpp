@@ -508,7 +508,23 @@ TEST(BladesThatStall, DISABLED_GetNoSpeedBlamedUnderTheLowestSpeedLimit) {
   }
 }
 
-TEST(ASlowSpeedSensor, DISABLED_IsNotBlamedForTheSwingsOfALightRotor) {
+TEST(ASlowSpeedSensor, DISABLED_IsNotBlamedInSwellBesideAFlowMeterThatLags) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    DeviceRig rig{{.update = {20ms, 500ms, 20ms, 20ms, 20ms},
+                   .inertia_factor = 0.7,
+                   .flow_lag = 10s,
+                   .other_eddies = 0.4},
+                  {.turbulence = 0.05, .seed = seed}};
+    rig.setpoints.speed_limit_urad_s = 430'000;
+    for (const int limit_w : {50'000, 500'000}) {
+      rig.setpoints.power_limit_w = limit_w;
+      mean_power_w(rig, 1min, 1.4, 0.28);
+    }
+    EXPECT_FALSE(rig.latch().is_set()) << rig.reason() << ", seed " << seed;
+  }
+}
+
+TEST(ASlowSpeedSensor, IsNotBlamedForTheSwingsOfALightRotor) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     DeviceRig rig{{.update = {20ms, 500ms, 20ms, 20ms, 20ms}, .inertia_factor = 0.7},
                   {SeaProfile::storm, 0.05, seed}};

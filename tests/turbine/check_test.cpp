@@ -405,6 +405,19 @@ TEST_F(FilesDriver, FindsWhatLayBesideItThoughNoTemporaryFileCanBeMade) {
   EXPECT_TRUE(exists(loaded.parent_path() / "libvendor.so.1"));
 }
 
+TEST_F(FilesDriver, DISABLED_FindsWhatLayBesideItThoughItWasPinnedWithNoTemporaryFile) {
+  create_directory(folder / "maps");
+  put("maps/0.toml", map());
+  put("maps/libvendor.so.1", "code");
+  const std::string usual = std::filesystem::temp_directory_path();
+  ::setenv("TMPDIR", "/proc", 1);
+  const PinnedMaps pinned = pin_maps(folder.path(), std::array<TurbineId, 1>{}, reference_model,
+                                     catalog_of(parsed(map()).declared.signals));
+  ::setenv("TMPDIR", usual.c_str(), 1);
+  const std::filesystem::path copy = pinned.files.at(folder / "maps/libvendor.so.1");
+  EXPECT_TRUE(exists(copy.parent_path() / "../maps/0.toml"));
+}
+
 TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {
   create_directory(folder / "maps");
   put("maps/0.toml", replaced(map(), TIDAL_DRIVERS "/", ""));
