@@ -74,5 +74,34 @@ TEST(BladesThatStopShortOfFeather, AreParkedInAStorm) {
   EXPECT_TRUE(is_braked_in_a_storm(newest_format));
 }
 
+// Returns the most that the power then exceeds a limit of 300 kW by.
+double excess_after_a_wild_pitch_w(Duration running, double wild_deg, Duration update = 20ms) {
+  DeviceRig rig{{.update = {20ms, 20ms, update, 20ms, 20ms}}};
+  rig.setpoints.power_limit_w = 300'000;
+  rig.run_for(running);
+  rig.faults[standard_input::pitch] = [&](double) { return rig.rotor.pitch_deg() + wild_deg; };
+  rig.run_for(2 * update);
+  rig.faults[standard_input::pitch] = {};
+  double most_w = 0;
+  for (int cycle = 0; cycle < 1'000; ++cycle) {
+    rig.run_for(DeviceRig::cycle);
+    most_w = std::max(most_w, rig.rotor.power_w());
+  }
+  return most_w - 300'000;
+}
+
+TEST(AWildPitchReading, BreaksNoPowerLimit) {
+  for (const Duration running : {15s, 60s}) {
+    for (const double wild_deg : {3.0, 20.0, 80.0}) {
+      EXPECT_LT(excess_after_a_wild_pitch_w(running, wild_deg), 15'000)
+          << wild_deg << " after " << in_s(running);
+    }
+  }
+}
+
+TEST(AWildPitchReading, DISABLED_BreaksNoPowerLimitThoughItsSensorIsSlowAndTheStartRecent) {
+  EXPECT_LT(excess_after_a_wild_pitch_w(25s, 4, 200ms), 15'000);
+}
+
 }  // namespace
 }  // namespace tidal

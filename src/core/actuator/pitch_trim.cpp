@@ -1,19 +1,24 @@
 #include "core/actuator/pitch_trim.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tidal {
 namespace {
 
 constexpr Duration drive_lag = 1s;
+constexpr Duration learning_time = 30s;
+constexpr double coarsest_step_deg = 1;
 constexpr double ignored_deg = 0.5;  // for noise, coarse steps and a drive's overshoot
 constexpr double largest_deg = 5;    // a reading that is further off fails at one of the ends
 
 }  // namespace
 
 PitchTrim::PitchTrim(const SignalSet& signals)
-    : lag_(drive_lag + 2 * signals.inputs.at(standard_input::pitch).update) {
+    : lag_(drive_lag + 2 * signals.inputs.at(standard_input::pitch).update),
+      largest_change_deg_(coarsest_step_deg + signals.ratings.pitch_rate_deg_s *
+                                                  in_s(lag_ - drive_lag + least_patience)) {
   for (std::size_t index = 0; const OutputSignal& output : signals.outputs) {
     is_pitch_.set(index, index == standard_output::pitch_demand || is_blade_demand(output.name));
     ++index;
@@ -23,6 +28,8 @@ PitchTrim::PitchTrim(const SignalSet& signals)
 void PitchTrim::observe(std::optional<double> reading_deg) {
   const std::optional<double> last_deg = std::exchange(last_deg_, reading_deg);
   if (!reading_deg || !last_deg) return;
+  if (std::fabs(*reading_deg - *last_deg) > largest_change_deg_) distrusted_for_ = lag_;
+  if (distrusted_for_ > 0ns || led_for_ > learning_time) return;
   const bool is_led = led_for_ >= lag_;
   const bool has_fallen = *reading_deg < std::max(*last_deg, 0.0);
   const bool has_risen = *reading_deg > std::min(*last_deg, Ratings::feathered_deg);
@@ -43,6 +50,7 @@ OutputCounts PitchTrim::apply(OutputCounts outputs, const SignalSet& signals, Du
         std::clamp(output.from_counts(outputs[index]) + trim_deg_, output.min, output.max));
   }
   led_for_ = is_feathering ? 0ns : led_for_ + cycle;
+  distrusted_for_ = std::max(distrusted_for_ - cycle, 0ns);
   written_deg_.add(pitch_deg(), cycle, lag_);
   return outputs;
 }

@@ -4,6 +4,8 @@
 //
 // A drive may lag, stick or stop short, but it moves only towards a demand, and never past either
 // end. Only a reading that belies this changes the trim, so it stays zero if the zeros agree.
+// A wrong trim is as bad as a wrong zero. So it is learnt only in a start, which takes the blades
+// both ways, and not from a reading that has just leapt.
 #pragma once
 
 #include <bitset>
@@ -26,8 +28,10 @@ class PitchTrim {
 
  private:
   std::bitset<max_output_signals> is_pitch_;
-  Duration lag_;  // from a demand to the last of its effect on the reading
+  Duration lag_;               // from a demand to the last of its effect on the reading
+  double largest_change_deg_;  // that blades can make between two readings
   Duration led_for_{};
+  Duration distrusted_for_{};
   RecentRange written_deg_;
   std::optional<double> last_deg_;
   double trim_deg_ = 0;
