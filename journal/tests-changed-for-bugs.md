@@ -84,24 +84,24 @@ A second reader, who wrote none of it, read every change to an existing test sin
 
 | Changed | Was the old one shown wrong? | Is the new one as strict? |
 |---|---|---|
-| `check/lateness.cpp`, `starvation.hpp` | Yes: 5% of steal excused any breach of service | Stricter: the new excuse is a part of the old. It still covers most cycles of such a run, and the audits' is unchanged ([LISTED-58](bugs/listed-58.md)) |
+| `check/lateness.cpp`, `starvation.hpp` | Yes: 5% of steal excused any breach of service | Stricter: the new excuse is a part of the old. It still covers most cycles of such a run ([LISTED-58](bugs/listed-58.md)) |
 | An order's delay at horizon 3 ([LISTED-12](bugs/listed-12.md)) | No. It is the cost of that fix | **No**: 60 ms, not 30. A new test demands that exactly the horizon is added. Horizon 0 is unchanged |
 | One percent of loss ([LISTED-64](bugs/listed-64.md)) | Yes. At 20 turbines its rate allowed no miss, which 36 of 100 seeds failed. Its own seed did once a start stopped sending copies | Yes as a rate: the same limit and seed, on all 400 turbines, as proposed above. But 15 per million is about the mean, so that too passes by its draws |
 | `Packing.RoutineFrames…` | Yes: its mutant had come to survive | Stricter: 2.75 datagrams, not 3.5 |
 | `check/replay.cpp` | By LISTED-12's fix | Yes. It demands the exact cycle |
 | P5: two clocks after a leap ([LEAP-1](bugs/leap-1.md)) | Yes, by a seed | Yes. The excuse lasts the two cycles that the other clock had already |
-| P6: a stop that gets a new name ([SURVIVOR-4](bugs/survivor-4.md)) | By that fix, and four seeds | Nearly. The stop must stay latched, with its cause, and is judged under its first name. But nothing demands that a restart was waiting, and no forged record tests this excuse |
+| P6: a stop that gets a new name ([SURVIVOR-4](bugs/survivor-4.md)) | By that fix, and four seeds | Nearly. The stop must stay latched, with its cause, and is judged under its first name. It has since come to demand that a restart was waiting |
 | `judge/` | Yes: it was too lenient | Stricter, but that a cold start now counts as a hold even if no reading shows one. An audit that judges too few races is a skip, and no pass |
 | `device_rig.hpp` | It lacked unlike rotors and meters | Now. Its counts saw only added load, and restraint had moved to pitch, so they missed [BLADE-1](bugs/blade-1.md) to 3. A sound turbine's power is now demanded too |
 | `FilesDriver.IsEndedIfADemandExpiresInsideIt` | Yes: it trusted the driver | Yes. It first allowed 500 ms, and has the 50 of the expected failure again |
 | `ReplayedFrames` ([LISTED-23](bugs/listed-23.md)) | It asked more of the filter than the bug needs | **No**: eight replays a cycle pass the filter, not five in all. It adds that no live frame is lost |
-| The mutant `cold-start-ignores-the-resumption` | A newer guard hid it | **No.** It now needs two edits, and the first is planted nowhere alone |
+| The mutant `cold-start-ignores-the-resumption` | A newer guard hid it | **No.** It now needs two edits. The first has since been planted alone |
 | `gateway_test.cpp`, `confirmations_test.cpp`, `reconfigurer_test.cpp`, `wording.test.ts` | Yes. They had demanded LISTED-15, LISTED-2, KEEL-6 and CONSOLE-5 | Yes |
 | Other fixtures, mocks, trials and mutants, and `formats.txt` | They follow the fixes | Yes. No seed or digest of format 12 has changed, and no mutant may survive |
 
 **Closed too soon.** [LISTED-10](bugs/listed-10.md), [LISTED-22](bugs/listed-22.md), [DEVICE-12](bugs/device-12.md), [KEEL-5](bugs/keel-5.md) and [BLADE-2](bugs/blade-2.md) had a remainder.
-[SCALE-1](bugs/scale-1.md) and [LISTED-51](bugs/listed-51.md) had no audit of their size. All seven are open again. [LISTED-4](bugs/listed-4.md) and [OFFICE-2](bugs/office-2.md)
-stay closed, with their bounds as exceptions to R3 and X2. What is left of [WARDEN-4](bugs/warden-4.md) is in [LISTED-16](bugs/listed-16.md), and of LISTED-4 in [BLADE-5](bugs/blade-5.md).
+[SCALE-1](bugs/scale-1.md) and [LISTED-51](bugs/listed-51.md) had no audit of their size. All seven were opened again. [LISTED-4](bugs/listed-4.md) and [OFFICE-2](bugs/office-2.md)
+stayed closed, with their bounds as exceptions to R3 and X2. What is left of [WARDEN-4](bugs/warden-4.md) is in [LISTED-16](bugs/listed-16.md), and of LISTED-4 in [BLADE-5](bugs/blade-5.md).
 
 | The bug's file argues | Accepted | Not accepted, as a fix is left to try |
 |---|---|---|
@@ -109,10 +109,33 @@ stay closed, with their bounds as exceptions to R3 and X2. What is left of [WARD
 | It breaks no promise, and needs a new capability | SCALE-4, and LISTED-3, 15, 25, 26, 42 and 66 | STORED-5, LISTED-16 |
 | The report is wrong | LISTED-27 | |
 
-Their files name those fixes.
+The next section judges those that were tried since.
 
 **[WEAKER-1](bugs/weaker-1.md)** stays open. These were designed for safety or for the brief: a new run from one replica's orders, the ride-through after two kills, and X2 and X10.
 The rest of its seven rows were not. All are in the changelog.
 
-Since that reading, `lower-limit-never-comes-into-force` survived the simulated run that it named, probably because cycles no longer go back there. It now names one of ten tests of the gateway that catch it.
-No second reader has seen that.
+## The fixes after 7b29549a
+
+A second reader, who wrote none of it, read every change to an existing test up to 55f3e3f3, and the bugs' files. Nothing was built or run.
+
+| Changed | Was the old one shown wrong? | Is the new one as strict? |
+|---|---|---|
+| P4: replicas that die before a run is saved ([DRAWS-2](bugs/draws-2.md)) | Yes, by a seed: its three cycles were a guess | Yes. The turbine's records end the excuse, within the 2 s that any restart has |
+| P4: a stop for the speed while the rotor slows ([DRAWS-3](bugs/draws-3.md)) | Yes, by a seed | **No.** It excuses every rule of the speed, though only two last until the brake, and no forged record tests its end |
+| The judges of starvation, votes, renamed stops and lost disks ([LISTED-58](bugs/listed-58.md), [62](bugs/listed-62.md), [63](bugs/listed-63.md)) | Yes: too lenient | Stricter: each excuse is a part of the old. The exit status 3 is taken only where 0 was |
+| `AStalledTrail`, `AFailedSync` and `ledger_test.cpp` | Yes. They had demanded [LISTED-10](bugs/listed-10.md) and [LISTED-22](bugs/listed-22.md) | Stricter |
+| `open_bugs_test.py` of 3bddfc9d | It was replaced by `tests/open_bugs` | Yes: both cases have the same sizes and limits. NOISE-3's runs only with `--alone` |
+| The mutant `lower-limit-never-comes-into-force` | It had come to survive its simulated run | Yes. A test of the gateway catches the same edit |
+| The mutant `settled-latch-stops-again` | A newer guard hid it | **No.** It removes two guards, and the older is planted nowhere alone |
+| Copies of the first cases of DEVICE-10, MOVES-12, MOVES-13 and WITNESS-8 | The fixes changed their setup | Yes |
+| That of [DURABLE-6](bugs/durable-6.md) | The restore now exits with 1 | **No.** It takes any status, so a restore that did nothing would pass |
+| Other fixtures, mocks and mutants, and `formats.txt` | They follow the fixes | Yes. No digest of format 12 has changed |
+
+**Closed too soon.** [KEEL-5](bugs/keel-5.md), [QUAY-4](bugs/quay-4.md) and [TALLY-5](bugs/tally-5.md) have a remainder. What [QUAY-1](bugs/quay-1.md) and [TALLY-3](bugs/tally-3.md) call a cost is a wrong answer.
+
+| The bug's file argues | Accepted | Not accepted, as a fix is left to try |
+|---|---|---|
+| No fix is possible within the other promises | UNIT-1, CUTS-2, LATCH-4, LOGBOOK-4, DURABLE-1, LISTED-24, OFFICE-2 and FEATHER-1. READINGS-6 for a computed power, and LISTED-8 for two gateways | DEVICE-12 and RATIO-1, since a key or field that a fix needs is no new capability. LISTED-8 for three gateways or more, of which a majority could order the keys |
+
+**Promises.** The manual gained limits for OFFICE-2, RATIO-1, DEVICE-12, READINGS-6, KEEL-5, UNIT-1, LISTED-15 and TOLL-1. None of those is a fix.
+That a speed which fell suddenly stays bad until the rotor is braked was designed for safety.
