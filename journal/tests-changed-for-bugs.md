@@ -116,26 +116,31 @@ The rest of its seven rows were not. All are in the changelog.
 
 ## The fixes after 7b29549a
 
-A second reader, who wrote none of it, read every change to an existing test up to 55f3e3f3, and the bugs' files. Nothing was built or run.
+A second reader, who wrote none of it, read every change to an existing test up to 55f3e3f3, and the bugs' files. So it did for 5bb3c5e9, dab61e4f, 0e19a020 and b26db0fc, which follow that. Nothing was built or run.
 
 | Changed | Was the old one shown wrong? | Is the new one as strict? |
 |---|---|---|
 | P4: replicas that die before a run is saved ([DRAWS-2](bugs/draws-2.md)) | Yes, by a seed: its three cycles were a guess | Yes. The turbine's records end the excuse, within the 2 s that any restart has |
-| P4: a stop for the speed while the rotor slows ([DRAWS-3](bugs/draws-3.md)) | Yes, by a seed | **No.** It excuses every rule of the speed, though only two last until the brake, and no forged record tests its end |
+| P4: a stop for the speed while the rotor slows ([DRAWS-3](bugs/draws-3.md)) | Yes, by a seed | Since dee3d75f. It first excused every rule of the speed. Now it excuses the two that last until the brake, and forged records test its bounds |
 | The judges of starvation, votes, renamed stops and lost disks ([LISTED-58](bugs/listed-58.md), [62](bugs/listed-62.md), [63](bugs/listed-63.md)) | Yes: too lenient | Stricter: each excuse is a part of the old. The exit status 3 is taken only where 0 was |
 | `AStalledTrail`, `AFailedSync` and `ledger_test.cpp` | Yes. They had demanded [LISTED-10](bugs/listed-10.md) and [LISTED-22](bugs/listed-22.md) | Stricter |
 | `open_bugs_test.py` of 3bddfc9d | It was replaced by `tests/open_bugs` | Yes: both cases have the same sizes and limits. NOISE-3's runs only with `--alone` |
 | The mutant `lower-limit-never-comes-into-force` | It had come to survive its simulated run | Yes. A test of the gateway catches the same edit |
-| The mutant `settled-latch-stops-again` | A newer guard hid it | **No.** It removes two guards, and the older is planted nowhere alone |
+| The mutant `settled-latch-stops-again` | A newer guard hid it | It removes two guards. The older has since been planted alone |
+| The seed of [LISTED-27](bugs/listed-27.md)'s case, and the cases of BLADE-2 and DROP-1 | They had stopped showing their bugs | Yes. They are expected failures, with the same demands |
+| The first test of [TALLY-5](bugs/tally-5.md) | Not shown. Its units now answer 160 ms later | It demands the same. Its file does not say that this form fails without the fix |
 | Copies of the first cases of DEVICE-10, MOVES-12, MOVES-13 and WITNESS-8 | The fixes changed their setup | Yes |
 | That of [DURABLE-6](bugs/durable-6.md) | The restore now exits with 1 | **No.** It takes any status, so a restore that did nothing would pass |
 | Other fixtures, mocks and mutants, and `formats.txt` | They follow the fixes | Yes. No digest of format 12 has changed |
 
-**Closed too soon.** [KEEL-5](bugs/keel-5.md), [QUAY-4](bugs/quay-4.md) and [TALLY-5](bugs/tally-5.md) have a remainder. What [QUAY-1](bugs/quay-1.md) and [TALLY-3](bugs/tally-3.md) call a cost is a wrong answer.
+**Closed too soon.** [KEEL-5](bugs/keel-5.md), [QUAY-4](bugs/quay-4.md) and [TALLY-5](bugs/tally-5.md) had a remainder. The first two are open again, and the third is mended.
+What [QUAY-1](bugs/quay-1.md) and [TALLY-3](bugs/tally-3.md) call a cost is a wrong answer. The first is now open under LISTED-16.
 
 | The bug's file argues | Accepted | Not accepted, as a fix is left to try |
 |---|---|---|
-| No fix is possible within the other promises | UNIT-1, CUTS-2, LATCH-4, LOGBOOK-4, DURABLE-1, LISTED-24, OFFICE-2 and FEATHER-1. READINGS-6 for a computed power, and LISTED-8 for two gateways | DEVICE-12 and RATIO-1, since a key or field that a fix needs is no new capability. LISTED-8 for three gateways or more, of which a majority could order the keys |
+| No fix is possible within the other promises | UNIT-1, CUTS-2, LATCH-4, DURABLE-1, LISTED-24, OFFICE-2 and FEATHER-1. LOGBOOK-4 for format 12, READINGS-6 for a computed power, and LISTED-8 for two gateways | DEVICE-12 and RATIO-1, since a key or field that a fix needs is no new capability. LISTED-8 for three gateways or more, of which a majority could order the keys |
+
+This reading missed that DRAWS-4 still failed its own seed, and that the fix of DURABLE-1 could end a sound token (DOCK-1). Runs found both.
 
 **Promises.** The manual gained limits for OFFICE-2, RATIO-1, DEVICE-12, READINGS-6, KEEL-5, UNIT-1, LISTED-15 and TOLL-1. None of those is a fix.
 That a speed which fell suddenly stays bad until the rotor is braked was designed for safety.
