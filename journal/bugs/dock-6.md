@@ -1,0 +1,13 @@
+# DOCK-6: A restore counts the meter of a plant's old disk a second time
+
+**State:** open, not reached
+
+**Found by:** an independent test of the fixes to gateways and tools.
+
+**Showed:** A turbine had made 2.2 kWh at a backup. Both gateways then lost their disks, and the plant came back an hour later on an older copy of its own, whose meter showed 0.7 kWh. `tidal restore --ledgers` exited with 0, and both gateways showed 2.9 kWh. That breaks E1, on a site of format 13, where [LOGBOOK-4](logbook-4.md) says that an old disk's reading is left out. It showed in three runs of three, and once more with empty hosts, and not if the plant kept its disk. The copy must be from the first half of the meter's life. No fix caused it: it shows before that of LOGBOOK-4 too.
+
+**Cause:** By reading, `first_readings` in src/gateway/energy/energy_log.cpp does not keep `meter_at_start_j`. The gap that `split` in src/gateway/energy/spans.cpp leaves between the backup's last reading and the gateway's first so lacks it, and `metered_j` takes the old reading for a reset. `heeding` does not help, as no gateway has seen the meter go back.
+
+**Fix:** None yet.
+
+**Test:** `tests/open_bugs/stored/a_restore_counts_an_old_meter_again.py`.
