@@ -103,6 +103,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [answers-from-later-reports](answers-from-later-reports.md): why a gateway waits before it says that there is nothing to do
 - [one-survivor](one-survivor.md): what a new run may rest on
 - [stalls-and-shedding](stalls-and-shedding.md): why short stalls grew, and what did not help
+- [cost-of-the-fixes](cost-of-the-fixes.md): the CPU that the fixes since 3bddfc9d take, and which takes what
 - [power-surplus](power-surplus.md): a ceiling that holds as the meter reads it
 - [links-of-descent](links-of-descent.md): a unit's ancestry beyond eight cold starts
 - [energy-stretches](energy-stretches.md): adding up what two gateways each saw
@@ -129,6 +130,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [libraries-in-service](libraries-in-service.md): installing a library, starting it beside the cycle, and what it costs
 - [libraries-in-the-lab](libraries-in-the-lab.md): simulating and replaying a library, how well ROSCO controls, and two holes in the limiter
 - [reckoned-speed](reckoned-speed.md): a second opinion on the rotor's speed
+- [imperfect-devices](imperfect-devices.md): a pitch with another zero, and a slow speed
 - [one-connection](one-connection.md): demands and readings on one Modbus connection
 - [readings-and-stops](readings-and-stops.md): a broken speed wire, sensors that recover without evidence, and when a lock is confirmed
 - [real-turbines](real-turbines.md): a device in the place of the model, and who stops its rotor

@@ -26,7 +26,7 @@ Laws keep their demand within 1° of the reading. If the zeros differ by more, e
 | +1.2° to +4.5° | 12, never started | 0 |
 
 We had thought that movement was evidence enough. But at fine pitch the law asks for no less than 0°, so a reading of -1° rests there, and looked stuck.
-A reading beyond an end now counts as one that has moved that way.
+A reading beyond an end now counts as one that has moved that way. One wild reading then taught a wrong trim ([RIG-1](bugs/rig-1.md)), so the trim is learnt only early in a start.
 
 ## The speed
 

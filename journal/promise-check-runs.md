@@ -683,6 +683,16 @@ The 32-core VM ran nothing else, but in the first row.
 | 55a7e42a | audits 951101, 971201 and 971202 | 1 to 2.3 | held |
 | 55a7e42a | five drills | 0.2 to 8.1 | held, with no missed cycle |
 
+An hour of `bench/scenarios/soak.toml` at 55a7e42a, with 32 turbines on 8 hosts and four cores, missed none of 11.5 million cycles and held every promise.
+The service of 28,460 was not judged, as 211 s of CPU were withheld. From minute 5 to minute 59, the private memory of the 84 controllers that were never killed went from 26,184 to 26,228 KiB in all.
+The plant's and the lanes' stayed level, and the two gateways' went from 19.6 to 22.7 MiB, of which 0.2 after minute 20. The drill's own process, which also supervises, grew from 15 to 85 MiB. That was not traced.
+
+Of 30,300 fresh simulated seeds there, five failed: [DRAWS-3](bugs/draws-3.md) twice, [DRAWS-4](bugs/draws-4.md) twice, and [LISTED-27](bugs/listed-27.md). A million fresh histories of the witness, with links of descent, passed.
+
+Two independent checks of a record followed. The first, at 55a7e42a, judged 691,000 calls under 1,684 faults, and found [TALLY-1](bugs/tally-1.md) to 5. The second, at 55f3e3f3 with 24 turbines and seed 6604711,
+found no breach in 56,205 calls and 123 faults. It checked 119 promises, most in part, and not B7 to B9, P13, P15, P19 to P23, P25, N5, D5, D9, R12, O12 to O14, S5, L6, X1, X2, X6, X8 to X10, E2 to E4, A4, A8 to A10, C4, C7 to C15,
+M3 to M6, G13, G14, G16, G18, G19, T5, T11 or T13.
+
 ## Still not checked
 
 - That T1 fails only on a real breach, beyond two runs; of T8, the turbine's page and the installation.

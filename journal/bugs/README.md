@@ -4,9 +4,9 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-68 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+81 are open. Of those, 1 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (60)
+## Open: tried, and not fixed in full (74)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -14,26 +14,27 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 **Found since the audit**
 - A flow meter that recovers from reading low leaves a sound turbine starved or stopped ([BLADE-1](blade-1.md))
 - Blades that need more pitch than the model's cost a sound turbine up to a third of its power ([BLADE-2](blade-2.md))
-- A flow meter that averages costs a sound turbine up to a quarter of its power in swell ([BLADE-3](blade-3.md))
 - Under a low power limit, a speed that reads 30% low no longer stops the turbine ([BLADE-4](blade-4.md))
-- A frozen speed overspeeds a rotor with unlike blades when it is curtailed ([BLADE-5](blade-5.md))
 - A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing ([CUTS-2](cuts-2.md))
 - Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md))
 - Beside a gateway of 3bddfc9d, a gateway is not current while the plant is off ([DISKS-8](disks-8.md))
+- A slow clock at the other gateway ends a sound token, though both gateways were never down together ([DOCK-1](dock-1.md))
+- A gateway that has heard no host since its start gives up the last copy of a lock ([DOCK-2](dock-2.md))
+- A turbine trips 5 s after its speed reading has come right ([DRAWS-4](draws-4.md))
+- A sound speed that is measured every 500 ms can be blamed for jumping ([DROP-1](drop-1.md))
 - A clock that was once ahead brings expired sessions and tokens back at every restart ([DURABLE-1](durable-1.md))
 - A session or token that is `saved` at a gateway whose clock is behind is refused at the sound one ([DURABLE-4](durable-4.md))
+- A driver of the last release is given no default of 90° in the safe state ([FEATHER-1](feather-1.md))
 - Disks that are mounted after their services have started are overwritten ([FIELD-12](field-12.md))
 - A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4, LISTED-41](hold-4.md))
 - With a full temporary folder, one library driver keeps all of a plant's turbines down after a crash ([KEEL-5](keel-5.md))
 - A returning gateway switches a turbine off for a trip that was dealt with ([LATCH-4](latch-4.md))
-- A power cut loses the trail's entries of stops and locks ([LISTED-10](listed-10.md))
 - Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md))
 - Synchronized clocks may be further apart than a slot ([LISTED-15](listed-15.md))
 - Energy is misdated or lost under wrong clocks, and is in no backup ([LISTED-16](listed-16.md))
 - A library is blanked every nine hours, even at full load ([LISTED-17](listed-17.md))
 - If the turbine's, the unit's and all gateways' disks go back together, locks and stops vanish unnoticed ([LISTED-19](listed-19.md))
 - A gateway that has lost its peers honours revoked accounts and tokens without a time limit ([LISTED-21](listed-21.md))
-- A power cut and damage to the log's tail undo a revocation at a lone gateway ([LISTED-22](listed-22.md))
 - Behind a proxy or the OPC UA bridge, anyone can lock operators out ([LISTED-24](listed-24.md))
 - Four safeguards are missing: random addresses, a sealed webhook secret, signed probes and Modbus logins ([LISTED-26](listed-26.md))
 - A large array may never start ([LISTED-28](listed-28.md))
@@ -49,42 +50,54 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The drill of bad clocks and states failed once ([LISTED-52](listed-52.md), no test yet)
 - Four sightings in real-time tests, of which a slow sync explains one ([LISTED-53](listed-53.md))
 - Three sightings under load are not traced: traffic, skew and memory ([LISTED-54](listed-54.md))
-- At 5% of steal time, real-time tests excuse every breach of service ([LISTED-58](listed-58.md))
-- The witness's oracle follows no latch, law or parameter, and CI lacks the trials ([LISTED-61](listed-61.md), no test yet)
+- Under heavy steal, a drill's demands on counts are excused for the whole run ([LISTED-58](listed-58.md))
+- The witness's oracle follows no latch, law or parameter, and CI lacks the trials ([LISTED-61](listed-61.md))
 - The judges' excuses have grown wider than the promises ([LISTED-62](listed-62.md))
+- `tidal check` has blind spots ([LISTED-63](listed-63.md))
 - The limit for one percent of loss holds only on lucky draws, and the models have two gaps ([LISTED-64](listed-64.md))
-- Tests skip without root, real time or ROSCO, and the trials are out of date ([LISTED-65](listed-65.md), no test yet)
+- CI runs few of the trials, and tests skip without root or real time ([LISTED-65](listed-65.md))
 - Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
 - The documents disagree with each other ([LISTED-68](listed-68.md))
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
+- A keyed order can apply twice ([LISTED-8](listed-8.md))
 - A meter that goes back to under half of its reading is counted again from zero ([LOGBOOK-4](logbook-4.md))
 - A backup that 3bddfc9d restored outranks a later backup, so the old password holds ([MENDED-13](mended-13.md))
+- A blackout that brings units together again misdates their last stops by an hour ([MOOR-2](moor-2.md))
+- Turbines that give 8% less than the law assumes stay that far under the export limit ([OFFICE-2](office-2.md))
+- A gateway that has the last copy of a saved lock may give up its disk ([QUAY-4](quay-4.md))
+- A gateway whose clock is behind is `current` without the newer energy records ([QUAY-6](quay-6.md))
+- A power meter that reads 20% high gets the speed blamed ([RATIO-1](ratio-1.md))
 - A speed that fails to just above rest lets the rotor run away ([READINGS-6](readings-6.md))
 - A restraint of a sound rotor exceeds its power limit ([RESTRAINT-1](restraint-1.md))
+- One wild pitch reading turns the blades towards fine, and the power far past its limit ([RIG-1](rig-1.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
 - Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md))
 - Lanes that share a full core leave Linux less time than it demands ([SHED-2](shed-2.md))
+- With a slow speed sensor, a sound turbine swings to twice its limit for as long as it runs ([SPAR-1](spar-1.md))
+- A pitch that reads 1.2° low keeps the blades from turning to feather, and the turbine trips on overspeed ([SPAR-3](spar-3.md))
+- Blades that stall get a sound speed blamed under a low speed limit ([STALL-1](stall-1.md))
 - After a total loss, a restore undoes an acknowledgement and a shelving that were saved since ([STORED-5](stored-5.md))
+- With units an hour apart, the trail gives an audited order an unknown author ([TALLY-3](tally-3.md))
+- 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - A gateway that knows it is behind honours a revoked token ([TRACED-4](traced-4.md))
 - An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md))
-- Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md), no test yet)
+- Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 - An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
 
-## Open: not reached (8)
+## Open: not reached (7)
 
 **Found since the audit**
-- A spare is given a replica whose host has just come back ([DRAWS-1](draws-1.md))
-- A unit is blocked for lost setpoints where the checker counts one lost replica ([DRAWS-2](draws-2.md))
+- Gateways whose clocks are both behind give up their disks with the newer energy records ([DOCK-5](dock-5.md))
+- A restore counts the meter of a plant's old disk a second time ([DOCK-6](dock-6.md))
 - Some access cannot be taken back ([LISTED-25](listed-25.md))
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
-- `tidal check` has blind spots, and a partly judged run exits with 0 ([LISTED-63](listed-63.md))
-- A keyed order can apply twice ([LISTED-8](listed-8.md))
+- After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
-## Fixed (823)
+## Fixed (850)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -259,6 +272,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - `tidal locks` and the console give a removed lock's reason with no caveat ([ANSWERS-5](answers-5.md))
 - `tidal restart --all` always expires on a slow link to the gateways ([ANSWERS-6](answers-6.md))
 - A device that drops only a poll's last request does not get its safe values again ([AWAY-1](away-1.md))
+- A flow meter that averages costs a sound turbine up to a quarter of its power in swell ([BLADE-3](blade-3.md))
+- A frozen speed overspeeds a rotor with unlike blades when it is curtailed ([BLADE-5](blade-5.md))
 - A speed reading that was too high stops its turbine for good once it has come right ([BLADE-6](blade-6.md))
 - A gateway read past two arrays in the drain of an unused or unknown host ([BOUNDS-1](bounds-1.md))
 - One subscriber's full queue keeps old OPC UA values Good for every client ([CLIENTS-1](clients-1.md))
@@ -345,6 +360,11 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Beside a gateway of 3bddfc9d, a gateway leaves without handing over its energy ([DISKS-6](disks-6.md))
 - A witness whose disk hangs shows as sound ([DISKS-7](disks-7.md))
 - A failed energy log is reported nowhere ([DISKS-9](disks-9.md))
+- After a restore onto a rebuilt site, new disks lose the energy that followed the rebuild ([DOCK-3](dock-3.md))
+- A library that opens `.//name` is told that there is no such file, and runs with other settings ([DOCK-4](dock-4.md))
+- A spare is given a replica whose host has just come back ([DRAWS-1](draws-1.md))
+- The checker blames a unit that is rightly blocked just after its plant's restart ([DRAWS-2](draws-2.md))
+- The checker calls a restart's new stop needless while a rotor with a bad speed is still slowing down ([DRAWS-3](draws-3.md))
 - A power cut after a saved rollout empties the library on every machine, and latches every turbine ([DURABLE-2](durable-2.md))
 - A power cut undoes a finished rotation's last step, and the dropped key works again ([DURABLE-3](durable-3.md))
 - A dead witness shows `"disk": "ok"` and no alarm, and then holds the whole farm ([DURABLE-5](durable-5.md))
@@ -407,12 +427,14 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - There is no switch back from a library that two hosts lack ([LIBRARY-8](library-8.md))
 - Half of the promised heap is refused as a leak ([LIBRARY-9](library-9.md))
 - A wrong clock let a turbine run on a parameter that a saved order had replaced ([LISTED-1](listed-1.md))
+- A power cut loses the trail's entries of stops and locks ([LISTED-10](listed-10.md))
 - After two histories, a confirmation could keep the earlier law or parameter ([LISTED-11](listed-11.md))
 - At horizon 3 a deputy carries out an order that the unit then drops, or takes again ([LISTED-12](listed-12.md))
 - `restore --ledgers` exits with 0 with one copy, if a gateway is down ([LISTED-14](listed-14.md))
 - Four small wrong answers about spares, the webhook, unlocks and drains ([LISTED-18](listed-18.md))
 - `restart --unproven` lifted a trip that only another gateway had seen ([LISTED-2](listed-2.md))
 - While it starts, a library may read any file that its user can ([LISTED-20](listed-20.md))
+- A power cut and damage to the log's tail undo a revocation at a lone gateway ([LISTED-22](listed-22.md))
 - Replayed or junk datagrams cost cycles, with no key ([LISTED-23](listed-23.md))
 - A process that hangs before its first answer is never killed ([LISTED-29](listed-29.md))
 - A replica that spins while its mailbox says asleep holds its core ([LISTED-30](listed-30.md))
@@ -452,6 +474,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A drain moves its replicas to a drained spare, and one failure then stops the farm ([MENDED-7](mended-7.md))
 - A drain that was ended during a rollback is back after the next upgrade, and bars other drains ([MENDED-8](mended-8.md))
 - A restore brings back a drain that had ended ([MENDED-9](mended-9.md))
+- The first units to return from a blackout lose the dates of their stops ([MOOR-1](moor-1.md))
+- A keyed order that began at a gateway which missed a cold start is taken nowhere ([MOOR-3](moor-3.md))
 - `tidal grow` starts new turbines in a farm where none is running ([MOVES-1](moves-1.md))
 - A repeated drain says that a dead spare runs the replicas ([MOVES-10](moves-10.md))
 - The replicas of a host that was undrained while off never return ([MOVES-11](moves-11.md))
@@ -806,7 +830,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - On a machine that withholds CPU, a request is dated after it arrived ([NOISE-4](noise-4.md))
 - The repeat of a keyed order is answered before a slow disk has its outcome ([NOISE-5](noise-5.md))
 - With a dead flow meter, the report books lost energy by the last good flow ([OFFICE-1](office-1.md))
-- Turbines that give 8% less than the law assumes stay that far under the export limit ([OFFICE-2](office-2.md))
 - While a turbine is silent, an export order can make a falling ramp skip that turbine's whole share ([OFFICE-3](office-3.md))
 - One gateway's restart while the plant is off ends a rising export ramp ([OFFICE-4](office-4.md))
 - `tidal logout` ends the session only at a gateway that is cut off ([OFFICE-5](office-5.md))
@@ -823,6 +846,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The word "off" cannot be read on a turbine in a safe stop ([PROMPT-7](prompt-7.md))
 - A stop during a restore makes it ask for a repeat, which undoes the stop ([PROMPT-8](prompt-8.md))
 - Behind a proxy, five right logins at once get two 429s ([PROMPT-9](prompt-9.md))
+- A restore onto a rebuilt site exits with 0 and drops the backup's energy ([QUAY-1](quay-1.md))
+- A gateway is `current` without restored energy, which is then lost with the other's disk ([QUAY-2](quay-2.md))
+- A period in which the clocks were set back is never copied, so new disks lose it ([QUAY-3](quay-3.md))
 - A reboot of the plant and two hosts puts units an hour apart ([RAISE-1](raise-1.md))
 - One start on empty folders makes the gateways raise the format, and ends the rollback ([RAISE-2](raise-2.md))
 - A held turbine drops the limits beside a stop, and the answer does not say so ([RAISE-3](raise-3.md))
@@ -837,6 +863,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A stall of the plant confirms a lock that the PLC refused ([READINGS-7](readings-7.md))
 - A lock was confirmed at a PLC that had been found frozen ([READINGS-8](readings-8.md))
 - A restart just after the service's moves a turbine with a frozen sensor ([READINGS-9](readings-9.md))
+- A restart of the service forgets every stuck signal but the first ([RECALL-1](recall-1.md))
 - A gateway shows a lower revision than it has just acknowledged for a key ([RECORD-3](record-3.md))
 - `tidal set --run` undoes a stop that was saved after a gateway had the order ([RECORD-4](record-4.md))
 - A restore undoes a stop or a limit that is saved while it runs ([RESTORE-1](restore-1.md))
@@ -862,6 +889,13 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Under an export limit, a turbine's start is missing from the lost energy ([SHIFT-4](shift-4.md))
 - An export limit with a very fast ramp raises `export_exceeded` for a farm that obeys it ([SHIFT-5](shift-5.md))
 - History gives the mean of an earlier span than was asked for ([SHIFT-6](shift-6.md))
+- A turbine whose blades feather to 88° is never parked, and has its brake released in a storm ([SPAR-2](spar-2.md))
+- A library that looks for a folder is told that there is none, and runs with other settings ([SPAR-4](spar-4.md))
+- `law test` passes a library that leaks once a minute ([SPAR-5](spar-5.md))
+- `law test` runs through slow or nondeterministic steps in its long run, and passes the library ([SPAR-6](spar-6.md))
+- `tidal-turbine check` refuses a driver that reads a slow input only when it is due ([SPAR-7](spar-7.md))
+- Under a library with a pitch for each blade, a failed speed sensor runs the rotor far past its trip speed ([SPAR-8](spar-8.md))
+- A driver's process that is paused just before a write is never replaced ([SPAR-9](spar-9.md))
 - Replacing the gateways' disks in turn loses the energy records ([STORED-1](stored-1.md))
 - A restore exits with 0 without a held turbine's limits, and the turbine then runs uncurtailed ([STORED-2](stored-2.md))
 - A gateway left out of the upgrade from format 10 brings back a replaced export limit ([STORED-3](stored-3.md))
@@ -879,6 +913,12 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The unit of a latched turbine leaps an hour ahead of the others when its hosts reboot ([SURVIVOR-2](survivor-2.md))
 - Cycles repeat on disks from an orderly stop, though the gateways remember them ([SURVIVOR-3](survivor-3.md))
 - A restart from before an outage starts the turbine after it, though a stop was given meanwhile ([SURVIVOR-4](survivor-4.md))
+- A survivor whose disk fails in a move ignores a forced start ([SURVIVOR-5](survivor-5.md))
+- A stop whose limits were left out reports the default limits as the previous ones ([TALLY-1](tally-1.md))
+- Some units leap an hour alone, and stops and events are then misdated ([TALLY-2](tally-2.md))
+- A gateway shows a lower revision than the conflict that it has just replayed ([TALLY-4](tally-4.md))
+- After a gateway's pause, a keyed order starts before the cycle that its answer names ([TALLY-5](tally-5.md))
+- The tests' build with recorded syncs aborts its plant when that saves a stop's recording ([TALLY-6](tally-6.md))
 - A drain or a raise of the format in a hold made the confirmation drop the saved law ([TOOLS-1](tools-1.md))
 - A stage silently undoes a config edit that was reloaded while it ran ([TOOLS-10](tools-10.md))
 - Growth rewrites the gaps and coverage of periods that were finished ([TOOLS-11](tools-11.md))

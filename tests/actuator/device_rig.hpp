@@ -31,6 +31,7 @@ struct PlcTraits {
   double other_eddies = 0;  // the share of the meter's turbulence that the rotor does not get
   double pitch_effect = 1;  // its blades brake it as the model's do at this share of their pitch
   double pitch_zero_deg = 0;  // by which the reading is high
+  double dead_band_deg = 0;   // within which its drive ignores a demand
   double end_stop_deg = Ratings::feathered_deg;
 
   [[nodiscard]] Ratings true_ratings() const {
@@ -186,6 +187,8 @@ class DeviceRig {
     }
     Demand obeyed = written.value_or(is_slow ? Demand{} : Demand{90, rotor.torque_nm(), false});
     obeyed.pitch_deg = std::min(obeyed.pitch_deg, traits_.end_stop_deg);
+    if (std::fabs(obeyed.pitch_deg - rotor.pitch_deg()) < traits_.dead_band_deg)
+      obeyed.pitch_deg = rotor.pitch_deg();
     rotor.obey(obeyed);
     sea_.advance(in_s(cycle));
     const double flow_m_s = sea_.flow_m_s() * flow_factor;

@@ -48,6 +48,11 @@ TEST(APitchWithAnotherZeroThanItsDrive, IsStillSentToFullFeatherInAStop) {
   }
 }
 
+// SPAR-3.
+TEST(APitchDriveWithADeadBand, DISABLED_StartsItsTurbine) {
+  expect_it_keeps_to_its_limit({.dead_band_deg = 1.2});
+}
+
 TEST(ASlowSpeedSensor, SwingsNoTurbineAboveItsLimit) {
   for (const Duration update : {100ms, 200ms, 300ms, 500ms}) {
     SCOPED_TRACE(in_ms(update));
