@@ -171,10 +171,10 @@ TEST_F(ALimitedTurbine, ThatIsAnHourAheadOfTheOthersGetsNoEntryForALimitThatTheT
 
 // TALLY-3.
 TEST_F(ALimitedTurbine, DISABLED_ThatIsAnHourAheadGetsAnEntryIfTheTrailLacksItsLimit) {
-  leap_an_hour(0);
   order(0, "setpoints", {{"turbines", {0, 1}}, {"power_limit_w", 100'000}});
   pass(6s);
   order(0, "setpoints", {{"turbines", {0}}, {"power_limit_w", 300'000}});
+  leap_an_hour(0);
   for (const TurbineId id : every_turbine(2)) limit_at_unit(id);
   restart_gateways();
   EXPECT_EQ(trail(1, "action=limit.found").size(), 1);
