@@ -10,6 +10,6 @@
 
 **Fix:** From format 13 the law parks from 85°, as the turbine's side does. In format 12 it must step as 3bddfc9d does. No fix of this round caused it.
 
-**Test:** `BladesThatStopShortOfFeather.AreParkedInAStorm`.
+**Test:** `BladesThatStopShortOfFeather.AreParkedInAStorm`. The hash in `Determinism.AnHourOfAbuseGivesTheSameBitsInEveryBuild`, which is of format 13, changed with it. g++ and clang++ give the new one, optimized or not, and this fix alone accounts for it.
 
 **Cost:** The brake of a rotor at rest is set up to 0.4 s sooner.

@@ -96,7 +96,7 @@ TEST(Determinism, AnHourOfAbuseGivesTheSameBitsInEveryBuild) {
             loop.actuation.trip};
     abuse.disturb(loop);
   }
-  EXPECT_EQ(static_cast<std::uint64_t>(hash_of(link)), 0xbf572df598a14b5aU);
+  EXPECT_EQ(static_cast<std::uint64_t>(hash_of(link)), 0xf2c34963a6a26eecU);
 }
 
 }  // namespace
