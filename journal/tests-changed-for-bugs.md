@@ -144,3 +144,12 @@ This reading missed that DRAWS-4 still failed its own seed, and that the fix of 
 
 **Promises.** The manual gained limits for OFFICE-2, RATIO-1, DEVICE-12, READINGS-6, KEEL-5, UNIT-1, LISTED-15 and TOLL-1. None of those is a fix.
 That a speed which fell suddenly stays bad until the rotor is braked was designed for safety.
+
+**Found by the full CI, after that reading.**
+
+| Test | Why it changed |
+|---|---|
+| `Records.OnAFullDiskAreReportedLostWhileEveryTurbineRunsOn` | It demanded `saved` with no audit entry on any disk, which is [LISTED-10](bugs/listed-10.md). It now demands that both orders apply as `unwitnessed`, and that a higher limit is neither |
+| `Spares.OneMayGetAReplicaThatVotesAgainButIsNotYetHeard` | After [DRAWS-1](bugs/draws-1.md)'s fix its planted bug survived. It now plays the same runs in the previous format too |
+| The mutant `order-is-saved-though-every-disk-is-full` | LISTED-10's fix hid it on a full disk. The same edit has a new name, and a test in which only the witness's disk hangs |
+| The hash in `Determinism.AnHourOfAbuse…` | [SPAR-2](bugs/spar-2.md) changed the law in format 13 |

@@ -81,10 +81,18 @@ TEST_F(Records, OnAFullDiskAreReportedLostWhileEveryTurbineRunsOn) {
   const auto is_saved = [&](const Change& change) {
     return gateway::Client{access_}.submit({{0, 1}, change}).succeeded();
   };
-  EXPECT_TRUE(eventually([&] { return is_saved({.run = false}); }));
-  EXPECT_TRUE(eventually([&] { return is_saved(gateway::curtailment(40, reference_model)); }));
+  // A stop and a lower limit apply, but no disk has their audit entries, so neither is called
+  // saved.
+  const auto is_only_applied = [&](const Change& change) {
+    return gateway::Client{access_}.submit({{0, 1}, change}).count(gateway::Reason::unwitnessed) ==
+           2;
+  };
+  EXPECT_TRUE(eventually([&] { return is_only_applied({.run = false}); }));
+  EXPECT_TRUE(
+      eventually([&] { return is_only_applied(gateway::curtailment(40, reference_model)); }));
   // Any other order needs room for its audit entry.
   EXPECT_FALSE(is_saved(gateway::curtailment(50, reference_model)));
+  EXPECT_FALSE(is_only_applied(gateway::curtailment(50, reference_model)));
   EXPECT_TRUE(eventually([&] {
     return get("/api/v1/alarms").dump().find("plant_records_lost") != std::string::npos;
   }));
