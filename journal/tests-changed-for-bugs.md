@@ -153,3 +153,6 @@ That a speed which fell suddenly stays bad until the rotor is braked was designe
 | `Spares.OneMayGetAReplicaThatVotesAgainButIsNotYetHeard` | After [DRAWS-1](bugs/draws-1.md)'s fix its planted bug survived. It now plays the same runs in the previous format too |
 | The mutant `order-is-saved-though-every-disk-is-full` | LISTED-10's fix hid it on a full disk. The same edit has a new name, and a test in which only the witness's disk hangs |
 | The hash in `Determinism.AnHourOfAbuse…` | [SPAR-2](bugs/spar-2.md) changed the law in format 13 |
+| TALLY-3's expected failure | As first written it passed. With the leap after the two orders it fails, as it should |
+
+A second reader found each of these as strict, or stricter.
