@@ -4,6 +4,7 @@
 #   make run      start an array sized to this machine, and show its status
 #   make test     every check and test, as CI runs them
 #   make test-quick   those that find most mistakes, in a few minutes
+#   make suite SUITE=clock   build one folder of tests/ and run it; ONLY=<regex> picks some of its tests
 #   make deb      the Debian package, as build/tidal.deb; takes LAW=<target> (see docs/control-law.md)
 #   make bench    measure it; takes BASELINE=<commit> and BENCH="<flags>" (see bench/README.md)
 #   make fuzz     run each fuzzer for FUZZ_SECONDS, or those named in FUZZERS="codec http"
@@ -30,7 +31,7 @@ SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=ta
 RESULTS = --output-junit $(CURDIR)/build/$@.xml --test-output-size-passed 100000 --test-output-truncation head
 QUICK_STEPS = test-format test-journal test-links test-console lint test-layers
 
-.PHONY: programs run test deb bench fuzz format tidy lint clean configure everything sanitized
+.PHONY: programs run test suite deb bench fuzz format tidy lint clean configure everything sanitized
 .PHONY: rosco last-release pin-formats screenshots packages test-packages deb-packages bench-packages
 .PHONY: test-quick test-format test-journal test-links test-console test-layers test-units test-mutants
 .PHONY: fuzzers test-sanitized test-fuzz test-builds test-deploy test-open-bugs test-realtime
@@ -53,6 +54,11 @@ test: test-packages
 test-quick: test-packages
 	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units LEAVE_OUT="realtime|model"
 	@echo "The quick checks and tests passed."
+
+suite: test-packages configure
+	@test -n "$(SUITE)" || { echo "Name a folder of tests/, as in: make suite SUITE=clock"; exit 2; }
+	@$(STEP) cmake --build --preset release --target $(SUITE)_tests -- --quiet
+	@$(STEP) ctest --preset release --tests-regex '^$(SUITE)[.].*$(if $(ONLY),($(ONLY)))'
 
 deb: deb-packages programs opcua/node_modules
 	$(if $(LAW),cmake --build --preset release --target $(LAW))
