@@ -16,7 +16,9 @@ using Format = std::uint8_t;
 
 // Earlier formats are left by a planned stop, and only a migration reads what they stored.
 inline constexpr Format first_format = 12;
-inline constexpr Format newest_format = 13;
+inline constexpr Format newest_format = 14;
+// A site reaches this format by a planned stop, so no build speaks an earlier one's frames.
+inline constexpr Format first_spoken_format = 14;
 
 // Stands in for the format after the newest, so that tests can rehearse an upgrade with one build.
 // No release will have this number, so every release refuses what a rehearsal has stored.
@@ -28,7 +30,7 @@ struct Formats {
 
   [[nodiscard]] constexpr Format oldest() const {
     if (newest == rehearsal_format) return newest_format;
-    return newest > first_format ? newest - 1 : newest;
+    return newest > first_spoken_format ? newest - 1 : newest;
   }
   [[nodiscard]] constexpr bool speaks(Format format) const {
     return format == oldest() || format == newest;
