@@ -420,11 +420,11 @@ TEST_F(AColdStart, FromOldDisksGetsItsFormatBackBeforeItIsConfirmed) {
       if (it.build.laws.empty()) it.build.laws.push_back(it.configuration.law);
     });
   };
-  show_format(newest_format);
+  show_format(rehearsal_format);
   lock(olga, "divers");
   restart_both([&] {
     cold_start_from(first_disks);
-    show_format(oldest_format);
+    show_format(newest_format);
   });
   const std::vector<Configuration>& wanted = machines[0].array.replica(1, 0).wanted;
   pass(200ms);

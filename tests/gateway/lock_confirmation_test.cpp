@@ -30,16 +30,12 @@ TEST(LockConfirmation, NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority) {
     bool takes_writes = false;
   } device;
   TurbineView view = locked_turbine();
-  LockSet& locks = view.sample.feedback.locks;
+  ActuatorFeedback& feedback = view.sample.feedback;
   LockReport report;
-  report.on_pair(Cycle{100}, locks);
-  for (Cycle cycle{101}; cycle < Cycle{200}; cycle = cycle + 1)
-    report.shown(locks, cycle, true, device);
+  for (int cycles = 0; cycles < 100; ++cycles) report.untaken(feedback.locks, device);
   for (const bool takes_writes : {false, true}) {
     device.takes_writes = takes_writes;
-    locks = report.shown(locks, Cycle{200}, true, device);
-    view.sample.feedback.untaken_locks = {report.untaken_of(locks)};
-    ASSERT_TRUE(locks.holds(ann)) << "the unit may need it back";
+    feedback.untaken_locks = {report.untaken(feedback.locks, device)};
     EXPECT_EQ(confirms_lock(view, ann), takes_writes);
   }
 }

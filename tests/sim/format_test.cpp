@@ -19,15 +19,11 @@ TEST(ANewFormat, RollsOutAndBackAndIsRaisedWithNoMissedCycle) {
   Scenario scenario = load_scenario(TIDAL_SOURCE_DIR "/scenarios/new-format.toml");
   scenario.array.turbines = 12;
   scenario.array.hosts = 6;
-  for (const auto& [from, to] :
-       {std::pair{oldest_format, newest_format}, {newest_format, rehearsal_format}}) {
-    scenario.array.previous_format = from == oldest_format;
-    const auto run = play(scenario);
-    EXPECT_EQ(run.report.figures.unserved, 0);
-    for (const UnitEvidence& unit : run.evidence.units) {
-      ASSERT_THAT(formats_of(unit), ElementsAre(from, to));
-      EXPECT_GT(unit.configurations.back().at, *run.report.run.judged_from + 12s);
-    }
+  const auto run = play(scenario);
+  EXPECT_EQ(run.report.figures.unserved, 0);
+  for (const UnitEvidence& unit : run.evidence.units) {
+    ASSERT_THAT(formats_of(unit), ElementsAre(newest_format, rehearsal_format));
+    EXPECT_GT(unit.configurations.back().at, *run.report.run.judged_from + 12s);
   }
 }
 

@@ -269,20 +269,17 @@ TEST(Spares, AHandBackRidesThroughACutAndADeathAtAnyInstant) {
 // Host 0 returns just as its replica's move is decided. Its peers have restarted meanwhile,
 // and take none of its frames until it has answered their challenges.
 TEST(Spares, OneMayGetAReplicaThatVotesAgainButIsNotYetHeard) {
-  for (const bool previous_format : {false, true}) {
-    std::int64_t moves = 0;
-    for (int cut_ms = 1400; cut_ms < 1700; cut_ms += 10) {
-      Scenario scenario = scenario_with(fmt::format(R"(
+  std::int64_t moves = 0;
+  for (int cut_ms = 1400; cut_ms < 1700; cut_ms += 10) {
+    const Scenario scenario = scenario_with(fmt::format(R"(
         {{at_s = 0.1, do = "cut", target = "host:0", from = ["host:1", "host:2", "host:3"], for_ms = {}}},
         {{at_s = 0.2, do = "kill", target = "host:1", for_ms = 10}},
         {{at_s = 0.4, do = "kill", target = "host:2", for_ms = 10}})",
-                                                    cut_ms),
-                                        {.duration_s = 2.5, .spares = 1, .spare_after_s = 1});
-      scenario.array.previous_format = previous_format;
-      moves += moves_to(3, play(scenario));
-    }
-    EXPECT_THAT(moves, testing::AllOf(testing::Gt(0), testing::Lt(30))) << previous_format;
+                                                        cut_ms),
+                                            {.duration_s = 2.5, .spares = 1, .spare_after_s = 1});
+    moves += moves_to(3, play(scenario));
   }
+  EXPECT_THAT(moves, testing::AllOf(testing::Gt(0), testing::Lt(30)));
 }
 
 TEST(Stages, GrowthAndRetirementCostNoCycle) {

@@ -151,7 +151,6 @@ TEST(AColdStart, CanBeForcedFromTheNewestDiskThoughThatCannotSave) {
       {at_s = 11, do = "reform", target = "turbine:0"},
       {at_s = 12, do = "restart_turbine", target = "turbine:0"})",
                                     {.duration_s = 13, .setpoints_per_s = 0, .spares = 1});
-  scenario.array.previous_format = true;
   const auto run = play(scenario);
   const UnitEvidence& unit = run.evidence.units.at(0);
   ASSERT_EQ(cold_starts_of(unit).size(), 2);

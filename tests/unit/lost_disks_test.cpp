@@ -227,31 +227,26 @@ TEST_F(AUnit, DISABLED_CommandsNoCycleAgainThoughEveryDiskIsLost) {
   EXPECT_GT(sample.cycle, last);
 }
 
+// Its replicas come back as the next build, which could choose the next format.
 class AUnitInTheOlderFormat : public AUnit {
  protected:
-  AUnitInTheOlderFormat() {
-    unit = Insider{};
-    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
-      unit.rig().restart(index, false, {}, previous_build);
-    run(6s);
-    EXPECT_EQ(report.configuration.format, oldest_format);
-    unit.rig().hold_for_locks();
-  }
+  AUnitInTheOlderFormat() { unit.rig().hold_for_locks(); }
 };
 
 TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksSinceAGatewayRemembersIt) {
   unit.perform(Mute{gateway_node_index});
-  restart_replicas(false);
+  install_next_build();
   unit.perform(Restart{turbine_node_index, false});
   run(8s);
   unit.perform(Mute{gateway_node_index});
   run(3s);
   ASSERT_TRUE(is_commanded());
-  EXPECT_EQ(report.configuration.format, oldest_format);
+  EXPECT_EQ(report.configuration.format, newest_format);
 }
 
-// Its reports do not name their resumptions, and the replica that offers the base has none.
-TEST_F(AUnitInTheOlderFormat, CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo) {
+// The replica that offers the base has no resumption.
+TEST_F(AUnit, CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo) {
+  unit.rig().hold_for_locks();
   run(60s);
   const Cycle last = sample.cycle;
   const Cycle resumption = unit.rig().disk(1).value().resumption;
@@ -268,11 +263,11 @@ TEST_F(AUnitInTheOlderFormat, CommandsNoCycleAgainThoughItsClocksResumeBeforeIts
 
 TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksThoughAStageHasAddedIt) {
   unit.rig().count_as_added();
-  restart_replicas(false);
+  install_next_build();
   unit.perform(Restart{turbine_node_index, false});
   run(8s);
   ASSERT_TRUE(is_commanded());
-  EXPECT_EQ(report.configuration.format, oldest_format);
+  EXPECT_EQ(report.configuration.format, newest_format);
 }
 
 TEST_F(AUnit, TakesARestartOnceOneOfTwoDeadReplicasIsBackHoweverLongThatTakes) {

@@ -308,7 +308,6 @@ void TurbineNode<Object>::close() {
   actuator_.await_recording(!black_box_.has_room());
   if (!count.pair) return;
 
-  lock_report_.on_pair(count.command.cycle, count.command.locks);
   actuator_.raise_durable(samples_.saved_by_pair(count));
   endpoint_.adopt(id_, count.command.seated);
   const std::optional<Instance>& learner = endpoint_.learner();
@@ -402,9 +401,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   actuator_.open(cycle, on_time, log_);
 
   Sample sample{cycle, object_.read_sensors(), actuator_.feedback()};
-  sample.feedback.locks =
-      lock_report_.shown(actuator_.locks(), cycle, samples_.has_base(), object_);
-  sample.feedback.untaken_locks = {lock_report_.untaken_of(sample.feedback.locks)};
+  sample.feedback.untaken_locks = {lock_report_.untaken(sample.feedback.locks, object_)};
   sample.feedback.energy_j = object_.energy_j();
   sample.feedback.energy_at_start_j = {energy_at_start_j_};
   sample.feedback.faults.value = object_.instruments().faults();

@@ -43,7 +43,6 @@ struct Formats {
 };
 
 inline constexpr Format oldest_format = Formats{}.oldest();
-inline constexpr Formats previous_build{oldest_format};
 inline constexpr Formats next_build{rehearsal_format};
 
 // A field that was added in format F. Older formats omit it, and decode it as T{}. A new message or

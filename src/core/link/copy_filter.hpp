@@ -38,8 +38,6 @@ class CopyFilter {
   // zero if that has sent nothing yet.
   Novelty admit(const Header& header, Incarnation own, NetworkIndex network, LocalTime at);
 
-  [[nodiscard]] const Receptions& receptions() const { return receptions_; }
-
   // Whether the network has brought nothing for half a second, in which the other one served.
   [[nodiscard]] bool is_silent(NetworkIndex network, LocalTime now) const;
 

@@ -25,14 +25,13 @@ void erase(Ancestry& ancestry, GenerationId generation) {
 
 // A gateway that is away, for however many cold starts, must still find the last one that it saw.
 // If it was left out of that one's hold, it is owed a mark from before that generation's end.
-void forget_an_ancestor(Ancestry& ancestry, const Seal& seal, Format format) {
+void forget_an_ancestor(Ancestry& ancestry, const Seal& seal) {
   static_assert(limits::ancestors > limits::gateways);
   GatewaySet unmatched = seal.owed_to;
   const auto is_needed = [&](HistoryPoint point) {
     const GatewaySet before = unmatched;
     for (GatewayIndex gateway = 0; gateway < limits::gateways; ++gateway) {
-      const Mark owed = seal.owed[gateway];
-      if (format >= 13 ? owed <= point.top : owed == point.top) unmatched.erase(gateway);
+      if (seal.owed[gateway] <= point.top) unmatched.erase(gateway);
     }
     return unmatched != before;
   };
@@ -44,8 +43,7 @@ void forget_an_ancestor(Ancestry& ancestry, const Seal& seal, Format format) {
 void add(SetpointState& state, HistoryPoint point, bool joins) {
   if (descends_from(point, state.generation_id, state.ancestry)) return;
   erase(state.ancestry, point.generation);
-  if (state.ancestry.points.full())
-    forget_an_ancestor(state.ancestry, state.seal, state.configuration.format);
+  if (state.ancestry.points.full()) forget_an_ancestor(state.ancestry, state.seal);
   append(state.ancestry, point, joins);
 }
 
@@ -75,8 +73,6 @@ bool has_forked_from(HistoryPoint point, GenerationId generation, const Ancestry
 
 void add_ancestor(SetpointState& state, HistoryPoint point) { add(state, point, /*joins=*/false); }
 
-void join_ancestor(SetpointState& state, HistoryPoint point) {
-  add(state, point, /*joins=*/state.configuration.format >= 13);
-}
+void join_ancestor(SetpointState& state, HistoryPoint point) { add(state, point, /*joins=*/true); }
 
 }  // namespace tidal

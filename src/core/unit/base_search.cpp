@@ -131,7 +131,7 @@ void end_move(GroundState& state, const Outlook& replica) {
     const HostId host = replica.assignment().hosts[index];
     Drain& drain = state.membership.drain;
     follow_move(drain, index, host, replica.topology.is_spare(host), state.cycle,
-                state.configuration().format, drain.host && replica.topology.is_spare(*drain.host));
+                drain.host && replica.topology.is_spare(*drain.host));
   }
 }
 
@@ -203,12 +203,6 @@ void BaseSearch::on_force(const ForceColdStart& order, Cycle sent) {
 // An order to force is sent only once, so it must not expire in a leap.
 void BaseSearch::on_leap(const Leap& leap) {
   if (forced_ && leap.from <= forced_->until) forced_->until = leap.to + force_valid_cycles;
-}
-
-void BaseSearch::on_confirmation() {
-  found_ = ColdStartBlock::none;
-  futile_wakes_ = 0;
-  forced_.reset();
 }
 
 ColdStartBlock BaseSearch::blocked_by(const Outlook& replica, const Follower& follower) const {
@@ -314,7 +308,6 @@ Hash BaseSearch::unique(const Outlook& replica) const {
 
 // A unit that has since saved another run has dealt with the latch, perhaps unseen by the reporter.
 void BaseSearch::restore_lost_latch(SetpointState& state) const {
-  if (state.configuration.format < 13) return;
   for (const Reports& each : attempt_.reports) {
     const std::optional<LostLatch> lost = each.disk ? each.disk->lost_latch.value : std::nullopt;
     if (lost && lost->after == state.turbine_run.id) latch_again(state, lost->stop);

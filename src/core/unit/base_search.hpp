@@ -72,7 +72,6 @@ class BaseSearch {
   void on_recollection(GatewayIndex gateway, const Recollection& recollection) {
     if (holds_for_locks_) recollections_.add(gateway, recollection);
   }
-  void on_confirmation();
 
   // Call in each cycle whose sample shows that the run has no base, if the clock is synchronized.
   Detour advance(const Outlook& replica, const Follower& follower, const Drain& drain,

@@ -43,7 +43,7 @@ class Follower {
   }
   [[nodiscard]] const LogRun& run() const { return run_; }
   [[nodiscard]] const std::optional<Hash>& base() const { return base_; }
-  // While the run has no base, unless the turbine speaks only format 12.
+  // While the run has no base.
   [[nodiscard]] const std::optional<Preface>& preface() const { return preface_; }
 
   // ---- Stepping ----

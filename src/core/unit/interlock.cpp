@@ -24,7 +24,7 @@ bool lacks_room(const LockSet& locks, const Change& change) {
 }
 
 // A held unit only tightens, so a witness can tell from its values alone that it has lost an order.
-// A stop is never barred. From format 13 it leaves a higher limit behind (setpoint_state.cpp).
+// A stop is never barred. It leaves a higher limit behind (setpoint_state.cpp).
 bool loosens(const Setpoints& present, const Change& change) {
   return would_start(change) || is_unlock(change) ||
          (raises_a_limit(present, change) && change.run != false);

@@ -53,44 +53,43 @@ bool may_drain(const Membership& membership, const DrainOrder& order,
          (left == 2 || drain.has_emptied_host());
 }
 
-void set_evacuated(Drain& drain, std::optional<ReplicaIndex> index, Format format) {
+void set_evacuated(Drain& drain, std::optional<ReplicaIndex> index) {
   std::uint8_t& earlier = drain.evacuated_earlier.value;
-  if (format >= 13 && drain.evacuated) earlier |= static_cast<std::uint8_t>(1U << *drain.evacuated);
+  if (drain.evacuated) earlier |= static_cast<std::uint8_t>(1U << *drain.evacuated);
   if (index) earlier &= static_cast<std::uint8_t>(~(1U << *index));
   drain.evacuated = index;
 }
 
-void apply_drain(Drain& drain, const DrainOrder& order, const UnitHosts& seated, Cycle now,
-                 Format format) {
+void apply_drain(Drain& drain, const DrainOrder& order, const UnitHosts& seated, Cycle now) {
   Drain next{.since = now,
              .owner = order.owner,
              .evacuated = drain.evacuated,
              .evacuated_earlier = drain.evacuated_earlier};
-  if (format >= 13) next.owner_rest = order.owner_rest;
+  next.owner_rest = order.owner_rest;
   if (const std::optional<ReplicaIndex> index = order.replica) {
     if (*index >= replicas_per_unit) return;
     next.host = order.host.value_or(seated[*index]);
     next.in_place = order.in_place;
     if (next.host == seated[*index]) next.replica = index;
-    if (next.is_evacuated(*index)) set_evacuated(next, index, format);
-  } else if (order.host && format >= 13) {
+    if (next.is_evacuated(*index)) set_evacuated(next, index);
+  } else if (order.host) {
     if (std::ranges::count(seated, *order.host) > 0) return;
     next.host = order.host;
-    set_evacuated(next, std::nullopt, format);
+    set_evacuated(next, std::nullopt);
   }
   if (next.subject() == order.replica) drain = next;
 }
 
 void follow_move(Drain& drain, ReplicaIndex index, HostId host, bool is_spare, Cycle now,
-                 Format format, bool is_spare_drained) {
+                 bool is_spare_drained) {
   if (drain.host == host && drain.subject().value_or(index) == index) {
     drain.replica = index;
   } else if (drain.subject() == index && is_spare) {
     drain.replica.reset();
-    set_evacuated(drain, index, format);
-  } else if (drain.subject() == index && is_spare_drained && format >= 13) {
+    set_evacuated(drain, index);
+  } else if (drain.subject() == index && is_spare_drained) {
     drain.replica.reset();
-    if (drain.evacuated != index) set_evacuated(drain, std::nullopt, format);
+    if (drain.evacuated != index) set_evacuated(drain, std::nullopt);
   } else if (drain.subject() == index) {
     drain = {
         .since = now, .evacuated = drain.evacuated, .evacuated_earlier = drain.evacuated_earlier};

@@ -27,17 +27,16 @@ inline constexpr ReplicaIndex preferred_leader = 0;
 bool may_drain(const Membership& membership, const DrainOrder& order,
                const std::array<bool, replicas_per_unit>& healthy);
 
-void apply_drain(Drain& drain, const DrainOrder& order, const UnitHosts& seated, Cycle now,
-                 Format format);
+void apply_drain(Drain& drain, const DrainOrder& order, const UnitHosts& seated, Cycle now);
 
 // A replica that an earlier drain has evacuated must still return, so it is not forgotten.
-void set_evacuated(Drain& drain, std::optional<ReplicaIndex> index, Format format);
+void set_evacuated(Drain& drain, std::optional<ReplicaIndex> index);
 
 // Call when the replica at `index` may have moved to `host`. A move to a spare evacuates a drained
 // replica, and any other ends its drain, which was meant for its old host. But a drained spare
 // stays drained, since the unit could otherwise come back to it.
 void follow_move(Drain& drain, ReplicaIndex index, HostId host, bool is_spare, Cycle now,
-                 Format format, bool is_spare_drained);
+                 bool is_spare_drained);
 
 // A step calls the first before it reads the note, and the second after.
 void count_poll(GroundState& state, const Poll& poll);

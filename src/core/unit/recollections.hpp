@@ -26,7 +26,7 @@ class Recollections {
     std::size_t answered = 0;
     std::size_t sure = 0;
     for (const NodeId gateway : replica.topology.gateways) {
-      const std::optional<Recollection> each = of(gateway, replica);
+      const std::optional<Recollection> each = of(gateway);
       if (each) ++answered;
       if (each && each->is_loaded) ++sure;
     }
@@ -45,7 +45,7 @@ class Recollections {
   [[nodiscard]] Recollection merged(const Outlook& replica) const {
     Recollection all;
     for (const NodeId gateway : replica.topology.gateways) {
-      const Recollection each = of(gateway, replica).value_or(Recollection{});
+      const Recollection each = of(gateway).value_or(Recollection{});
       all.format = std::max(all.format, each.format);
       all.resumption = std::max(all.resumption, each.resumption);
     }
@@ -55,12 +55,8 @@ class Recollections {
  private:
   static constexpr int patience_wakes = 100;
 
-  // A gateway of format 12 sends none, but its site cannot have been raised.
-  [[nodiscard]] std::optional<Recollection> of(NodeId gateway, const Outlook& replica) const {
-    if (gateway.unit >= heard_.size()) return std::nullopt;
-    if (replica.is_of_first_format(gateway))
-      return Recollection{.is_loaded = true, .format = first_format};
-    return heard_[gateway.unit];
+  [[nodiscard]] std::optional<Recollection> of(NodeId gateway) const {
+    return gateway.unit < heard_.size() ? heard_[gateway.unit] : std::nullopt;
   }
 
   std::array<std::optional<Recollection>, limits::gateways> heard_;

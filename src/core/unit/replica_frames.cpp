@@ -28,7 +28,7 @@ bool is_outdated(const Delivery& frame, const Timetable& timetable) {
                       age_cycles(frame, timetable) > limits::request_lifetime_cycles);
 }
 
-// An order that a peer has forwarded keeps its expiry, if the unit's format has carried that.
+// An order that a peer has forwarded keeps its expiry.
 template <typename Order>
 Order dated(Order order, Cycle sent) {
   const Cycle latest = sent + limits::request_lifetime_cycles;

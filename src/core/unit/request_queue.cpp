@@ -195,17 +195,6 @@ Requests RequestQueue::take_to_forward(const SetpointState& state, const Revisio
   return chosen;
 }
 
-// A copy that had expired by then was not the one that was taken, and may name another gateway.
-void RequestQueue::note_keys(SetpointPersister& persister) const {
-  for (const Waiting& each : waiting_) {
-    if (!each.request.key) continue;
-    const std::optional<AssignedRevision> assigned = persister.log().revision_of(each.request);
-    if (assigned && assigned->start <= each.request.expiry) {
-      persister.note_key(each.request, *assigned);
-    }
-  }
-}
-
 std::optional<Cycle> RequestQueue::earliest_named_start() const {
   std::optional<Cycle> earliest;
   for (const Waiting& each : waiting_) {

@@ -34,10 +34,6 @@ class RequestQueue {
   // `state` is that of `cycle`.
   Requests take_to_forward(const SetpointState& state, const RevisionLog& log, Cycle cycle);
 
-  // Tells the log the keys of waiting requests that have become revisions. It has not been given
-  // those that came before a checkpoint.
-  void note_keys(SetpointPersister& persister) const;
-
   // The earliest start cycle, if every waiting request names one.
   [[nodiscard]] std::optional<Cycle> earliest_named_start() const;
   [[nodiscard]] bool is_empty() const { return waiting_.empty(); }

@@ -137,7 +137,7 @@ void apply_testimony(SetpointState& state, const Testimony& testimony) {
   } else {
     take_vouch(seal, testimony);
     // Or a long hold would keep one of its few ancestors for gateways that do not exist.
-    if (state.configuration.format >= 13) forget_other_gateways(seal, testimony);
+    forget_other_gateways(seal, testimony);
   }
   if (!is_due_for_release(seal, testimony)) return;
   raise_top(seal, testimony.clock);

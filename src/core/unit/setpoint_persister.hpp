@@ -32,9 +32,6 @@ class SetpointPersister {
     log_.extend(decided, requests);
     log_.forget_old(cycle);
   }
-  void note_key(const Request& request, AssignedRevision assigned) {
-    log_.note_key(request, assigned);
-  }
   // Of a key, where that made no revision that this replica saw. One from the future is ignored.
   void note_use(const KeyUse& use) {
     if (use.latest <= cycle_) log_.note_use(use);
@@ -193,8 +190,7 @@ class SetpointPersister {
 
   // Or after a restart, a disk that can no longer sync could never take part in a cold start.
   [[nodiscard]] bool may_vouch_for_assignment() const {
-    return state().configuration.format >= 13 && assignment().since != Cycle{} &&
-           has_saved_assignment();
+    return assignment().since != Cycle{} && has_saved_assignment();
   }
 
   [[nodiscard]] bool has_unwritten_use() const {

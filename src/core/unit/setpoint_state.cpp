@@ -60,8 +60,7 @@ void drop_oldest_receipt(SetpointState& state) {
 
 Omission omission_for(const SetpointState& state, const Request& request) {
   const Change& change = request.change;
-  if (state.configuration.format < 13 || !is_stop(change) || is_bare_stop(change))
-    return Omission::none;
+  if (!is_stop(change) || is_bare_stop(change)) return Omission::none;
   if (request.only_stop.value) return Omission::overdue;
   const Setpoints& present = state.in_force.setpoints;
   if (!state.seal.is_held || change.only_in_hold || !raises_a_limit(present, change))

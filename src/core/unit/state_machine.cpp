@@ -41,7 +41,7 @@ bool has_just_returned(const GroundState& state, ReplicaIndex index) {
 // on until the reading is good again, unless the turbine has tripped or has no load left to drop.
 bool must_keep_law(const LawInput& input, StopCause stop, const Actuation& last) {
   const bool is_stopped = is_trip(stop) || (!input.setpoints.run && last.torque_nm == 0);
-  return input.format >= 13 && input.sensors.suspect != 0 && !is_stopped;
+  return input.sensors.suspect != 0 && !is_stopped;
 }
 
 // But for what the law decides. Equal states seldom differ in their padding, so most need no hash.
@@ -95,9 +95,7 @@ bool is_well_formed(const GroundState& state) {
          state.move.value_or(Relocation{}).replica < replicas_per_unit;
 }
 
-bool needs_no_law(const GroundState& state) {
-  return state.configuration().format >= 13 && state.law.fault == LawFault::missing;
-}
+bool needs_no_law(const GroundState& state) { return state.law.fault == LawFault::missing; }
 
 void StateMachine::start(const GroundState& base, const NoteKey& key) {
   state_ = base;
@@ -150,7 +148,7 @@ void StateMachine::step_agreed(const LogEntry& entry, const Note* note) {
   drop_spent_allowance(state_);
   count_poll(state_, entry.poll);
 
-  if (format() >= 13) setpoints.delay_cycles = {horizon_cycles_};
+  setpoints.delay_cycles = {horizon_cycles_};
   const Outgoing before = newest_orders(state_);
   // Lost locks come back before any request is taken.
   if (const auto relock = relock_request(setpoints, entry.locks, state_.cycle)) {
@@ -182,7 +180,7 @@ void StateMachine::apply(const Note& note) {
   const Cycle now = state_.cycle;
   state_.is_run_saved |= note.is_run_saved;
   if (note.drain && !has_lapsed(note.drain->expiry, now))
-    apply_drain(state_.membership.drain, *note.drain, state_.seated.hosts, now, format());
+    apply_drain(state_.membership.drain, *note.drain, state_.seated.hosts, now);
   if (!has_lapsed(note.reconfiguration_expiry, now)) {
     if (note.reconfiguration) reconfigure(*note.reconfiguration);
     advance_move(note);
@@ -215,9 +213,9 @@ void StateMachine::advance_move(const Note& note) {
   const Relocation move = *state_.move;
   Drain& drain = state_.membership.drain;
   if (step == MoveStep::decide) {
-    if (format() >= 13 && has_just_returned(state_, move.replica)) return;
+    if (has_just_returned(state_, move.replica)) return;
     // The drain may end before the replica is seated, and it must return all the same.
-    if (drain.replica == move.replica) set_evacuated(drain, move.replica, format());
+    if (drain.replica == move.replica) set_evacuated(drain, move.replica);
     state_.setpoint_state.newcomer = {move.replica, state_.seated.hosts[move.replica]};
     Configuration wanted = state_.configuration();
     wanted.assignment.hosts[move.replica] = move.host;
@@ -227,7 +225,7 @@ void StateMachine::advance_move(const Note& note) {
   }
   state_.move.reset();
   if (state_.seated.hosts[move.replica] != move.host) return;
-  follow_move(drain, move.replica, move.host, is_on_spare, state_.cycle, format(),
+  follow_move(drain, move.replica, move.host, is_on_spare, state_.cycle,
               note.is_spare_drained.value);
   // An order that is on its way was meant for the old host.
   if (!drain.subject()) drain.since = state_.cycle;

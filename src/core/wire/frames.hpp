@@ -331,7 +331,6 @@ struct ForceColdStart {
 // What a gateway remembers of a unit, for a cold start in which the unit's own disks cannot tell.
 // It answers each report of a replica that has decided nothing since it started.
 struct Recollection {
-  static constexpr Format new_in = 13;
   bool is_loaded = false;  // from the gateway's disk; if not, it may yet know more
   Format format = 0;       // of the unit or else of the array, or zero if it has seen none
   Cycle resumption;        // a cycle that it has not seen the unit reach
@@ -340,7 +339,6 @@ struct Recollection {
 
 // Answers a report that `asks_for_check`; see core/unit/run_checks.hpp.
 struct RunCheck {
-  static constexpr Format new_in = 13;
   RunId run{};
   bool has_lost_latch = false;  // it lacks one that the gateway has seen
 };
@@ -415,7 +413,6 @@ struct MissingReplicas {
 // ---- From a spare's monitor to the gateways ----
 
 struct SpareReport {
-  static constexpr Format new_in = 13;
   Build build;
   bool disk_failing = false;
 };

@@ -206,11 +206,6 @@ bool is_obeyed(const Sample& sample);
 // The leader that the unit has decided on. None while the unit is not deciding.
 std::optional<ReplicaIndex> leader_of(const TurbineView& turbine);
 
-// Whether its unit has reported a decision.
-inline bool takes_export_limit(const TurbineView& turbine) {
-  return turbine.configuration.format >= first_format;
-}
-
 // What the farm's export limit allows the turbine now: its allowance, or else its share as far
 // as a lapsed allowance lets it rise.
 std::optional<std::int32_t> export_cap_of(const TurbineView& turbine);

@@ -25,9 +25,8 @@ bool is_drained(const DrainJob& job, NodeId replica, const Drain& drain) {
 }
 
 bool is_anothers(const DrainJob& job, NodeId replica, const Drain& drain) {
-  const std::uint32_t rest = drain.owner_rest.value;  // zero if it was made in format 12
   return is_drained(job, replica, drain) && drain.owner != DrainOwner{} &&
-         (drain.owner != job.caller.owner || (rest != 0 && rest != job.caller.owner_rest));
+         (drain.owner != job.caller.owner || drain.owner_rest.value != job.caller.owner_rest);
 }
 
 bool runs_elsewhere(std::optional<HostId> host, NodeId replica, const TurbineView& view) {
@@ -325,7 +324,7 @@ std::vector<NodeId> replicas_of_host(HostId host, const ArrayView& array, const 
       if (replica_hosts[index] == host || is_evacuated) replicas.push_back({turbine, index});
     }
     const bool has_one = !replicas.empty() && replicas.back().unit == turbine;
-    if (!has_one && view.configuration.format >= 13 &&
+    if (!has_one && view.configuration.format != 0 &&
         (is_idle || view.drain.host == host || may_use(turbine, host, schedule)))
       replicas.push_back({turbine, no_replica});
   }

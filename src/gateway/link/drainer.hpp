@@ -6,8 +6,8 @@
 // itself, since that one's host may be switched off. A caller who has left may order the opposite
 // elsewhere, so that job then sends nothing but a rollback that it has begun.
 //
-// A unit keeps one drained host, and moves no replica to it. From format 13 on that may be a host
-// that it could use but does not: an idle spare, or a host from which a spare has taken over.
+// A unit keeps one drained host, and moves no replica to it. That may be a host that it could use
+// but does not: an idle spare, or a host from which a spare has taken over.
 //
 // A unit keeps the owner of its drain. Nobody else is told that the host may be stopped, and nobody
 // else ends the drain without force.

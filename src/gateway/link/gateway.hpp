@@ -111,7 +111,7 @@ class Gateway {
   // Whether a datagram has come from it lately. Candidates send no reports, so
   // this is all that a gateway knows of them.
   [[nodiscard]] bool is_reachable(Instance instance, LocalTime now) const;
-  // The latest. A spare of format 12 sends none.
+  // The latest.
   [[nodiscard]] std::optional<SpareReport> report_of_spare(HostId spare) const;
 
   // A replica's reports do not show that it hears this gateway. This is false if it has left a

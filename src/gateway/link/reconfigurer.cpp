@@ -14,8 +14,8 @@ using Orders = UnitOrders<Reconfiguration>;
 
 constexpr std::int64_t timeout_cycles = 300;  // for each change
 
-// In format 12 an order that is forwarded to the leader begins its lifetime anew. A failure is told
-// only once the last order has lapsed and the unit has reported, or the change could still follow.
+// A failure is told only once the last order has lapsed and the unit has reported, or the change
+// could still follow. This waits for twice that long.
 constexpr std::int64_t lapse_cycles =
     2 * limits::request_lifetime_cycles + 2 * limits::report_period_cycles;
 

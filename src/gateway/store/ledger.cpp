@@ -52,10 +52,6 @@ Ledger::EntryRef Ledger::append(std::string kind, const nlohmann::json& body, Du
   return ref;
 }
 
-void Ledger::await_every_disk(EntryRef ref, Settled settled, Duration timeout) {
-  waiters_.push_back({ref, loop_.now() + timeout, std::move(settled), true});
-}
-
 void Ledger::await_one_disk(EntryRef ref, Settled settled, Duration timeout) {
   waiters_.push_back({.ref = ref,
                       .deadline = loop_.now() + timeout,
@@ -247,7 +243,6 @@ LedgerReceipt Ledger::receipt_for(EntryRef ref) const {
 bool Ledger::is_worth_waiting(const Waiter& waiter, LedgerReceipt receipt) const {
   if (waiter.awaits_one_disk && receipt.copies > 0) return false;
   const EntryRef ref = waiter.ref;
-  const bool needs_disks = !receipt.saved || waiter.awaits_every_disk;
   const auto is_lacking_from = [&](VersionVector LedgerProgress::*versions) {
     return std::ranges::any_of(peers_, [&](const LedgerPeer& peer) {
       if (waiter.awaits_one_disk && peer.progress().is_failing) return false;
@@ -256,7 +251,7 @@ bool Ledger::is_worth_waiting(const Waiter& waiter, LedgerReceipt receipt) const
   };
   const bool own_disk_may_sync = !has(persister_.synced(), ref) && !persister_.is_failing();
   return is_lacking_from(&LedgerProgress::held) ||
-         (needs_disks && (own_disk_may_sync || is_lacking_from(&LedgerProgress::synced)));
+         (!receipt.saved && (own_disk_may_sync || is_lacking_from(&LedgerProgress::synced)));
 }
 
 bool Ledger::survives_crash(EntryRef ref) const {
@@ -310,11 +305,6 @@ VersionVector Ledger::synced_everywhere() const {
     }
   }
   return versions;
-}
-
-bool Ledger::has_sent_entries_since(LocalTime time) const {
-  return std::ranges::any_of(
-      peers_, [&](const LedgerPeer& peer) { return peer.entries_sent_at() >= time; });
 }
 
 bool Ledger::is_in_touch(std::uint16_t gateway) const {

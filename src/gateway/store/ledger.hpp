@@ -100,9 +100,6 @@ class Ledger {
   EntryRef append_linked(EntryRef earlier, std::string kind, const nlohmann::json& body,
                          Duration keep, Settled settled);
 
-  // As `settled` above, but it also waits for the disk of every connected gateway.
-  void await_every_disk(EntryRef ref, Settled settled, Duration timeout);
-
   // As `settled` above, but any one disk is enough.
   void await_one_disk(EntryRef ref, Settled settled, Duration timeout);
 
@@ -146,9 +143,6 @@ class Ledger {
   // "may_lack_entries_of", if there are `gaps`.
   [[nodiscard]] nlohmann::json with_gaps_named(nlohmann::json list) const;
 
-  // Whether another gateway may have an entry that this one has written since then.
-  [[nodiscard]] bool has_sent_entries_since(LocalTime time) const;
-
   // How many entries were dropped unwritten since this was last asked. Later ones are in a new log.
   std::size_t take_dropped() { return std::exchange(dropped_, 0); }
 
@@ -185,7 +179,6 @@ class Ledger {
     EntryRef ref;
     LocalTime deadline;
     Settled settled;
-    bool awaits_every_disk = false;
     bool awaits_one_disk = false;
   };
 

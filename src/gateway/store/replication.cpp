@@ -89,7 +89,6 @@ void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) 
   if (is_anti_entropy) next_round_ = now + anti_entropy_period;
   is_awaiting_reply_ = true;
   asked_ = now;
-  if (push.segments.size() > 1 || !push.segments.front().rows.empty()) entries_sent_at_ = now;
   local_.transport(gateway_, nlohmann::json(push).dump(),
                    std::bind_front(&LedgerPeer::on_reply, this, is_anti_entropy));
 }

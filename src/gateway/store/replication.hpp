@@ -92,8 +92,7 @@ class LedgerPeer {
   [[nodiscard]] bool has_replied() const { return progress_.own_log != 0; }
   [[nodiscard]] const LedgerProgress& progress() const { return progress_; }
   [[nodiscard]] LogId pushed_log() const { return pushed_log_; }  // its own, as of its last push
-  [[nodiscard]] LocalTime entries_sent_at() const { return entries_sent_at_; }
-  [[nodiscard]] bool is_leaving() const { return is_leaving_; }  // or has left, in order
+  [[nodiscard]] bool is_leaving() const { return is_leaving_; }   // or has left, in order
   [[nodiscard]] std::optional<UtcTime> utc() const;  // by its wall clock, if it is connected
   // When the last round that it answered was sent.
   [[nodiscard]] LocalTime last_answered_round() const { return last_answered_round_; }
@@ -141,7 +140,6 @@ class LedgerPeer {
   bool is_awaiting_reply_ = false;
   LocalTime asked_ = LocalTime::min();  // when the last push was sent
   LocalTime replied_at_;
-  LocalTime entries_sent_at_ = LocalTime::min();
 
   LocalTime next_round_ = LocalTime::min();
   // When the last finished round was sent, answered or not.

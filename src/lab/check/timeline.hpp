@@ -29,7 +29,6 @@ class CycleTimeline {
   // The numbers in `range` that were real cycles. After a black start the cycle number leaps far
   // ahead, and the numbers in between stand for no time.
   [[nodiscard]] CycleSet real_cycles(CycleRange run) const { return CycleSet{run} - leaps_; }
-  [[nodiscard]] bool leaps_before(Cycle cycle) const { return holds(leaps_, cycle - 1); }
 
  private:
   struct CycleStart {

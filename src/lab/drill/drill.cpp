@@ -223,9 +223,6 @@ class Drill {
 }  // namespace
 
 void run_drill(const Scenario& scenario, const DrillOptions& options) {
-  if (scenario.array.previous_format) {
-    throw InputError("previous_format is for the simulator: run this scenario with `tidal sim`");
-  }
   if (scenario.array.whole_gateways) {
     throw InputError("whole_gateways is for the simulator: run this scenario with `tidal sim`");
   }

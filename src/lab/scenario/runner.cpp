@@ -268,8 +268,7 @@ void ScenarioRunner::apply(FiringId id, const Firing& firing) {
                  [&](const verb::Grow&) { executor_.begin_stage(); },
                  [&](const verb::Retire&) { executor_.begin_stage(); },
                  [&](const verb::Install& install) {
-                   const Formats build =
-                       install.older_build ? older_build_of(scenario_) : newer_build_of(scenario_);
+                   const Formats build = install.older_build ? Formats{} : next_build;
                    for (const Instance each : target) executor_.set_build(each, build);
                  },
                  [](const auto&) {}};

@@ -275,14 +275,6 @@ Scenario parse_scenario(std::string_view text, const std::string& file_name);
 // The name of the law that the turbines start with.
 std::string_view first_law(const Scenario& scenario);
 
-// What every node runs at first, and what `install` replaces that with.
-inline Formats older_build_of(const Scenario& scenario) {
-  return scenario.array.previous_format ? previous_build : Formats{};
-}
-inline Formats newer_build_of(const Scenario& scenario) {
-  return scenario.array.previous_format ? Formats{} : next_build;
-}
-
 // TOML that parses back to the same scenario.
 std::string to_toml(const Scenario& scenario);
 

@@ -44,7 +44,6 @@ void describe(Form& form, ArraySize& array) {
   form.integer("networks", array.networks, 1, most_networks);
   form.integer("turbines_per_station", array.turbines_per_station, 1, limits::turbines);
   form.flag("whole_gateways", array.whole_gateways);
-  form.flag("previous_format", array.previous_format);
   form.integer("first_cycle", array.first_cycle.value, 0, std::int64_t{1} << 36);
 }
 

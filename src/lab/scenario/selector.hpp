@@ -20,7 +20,6 @@ struct ArraySize {
   // keys and ledgers too. Off, because a run costs several times as much, and can have no
   // maintenance. Set it to test old disks. See journal/simulated-gateways.md.
   bool whole_gateways = false;
-  bool previous_format = false;  // every node begins as the build of the format before the newest
   NetworkIndex networks = 1;
   TurbineId turbines_per_station = 1;
 };

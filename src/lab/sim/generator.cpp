@@ -160,7 +160,7 @@ Scenario with_moves(Scenario scenario, ScenarioRng& rng, bool tolerated) {
   return with_stages(scenario, rng, fault_span);
 }
 
-// Among the faults, the array is upgraded from the older build to this one, with no drains and in
+// Among the faults, the array is upgraded from this build to the next one, with no drains and in
 // any order. Some machines are rolled back once. The engineer orders the new format as soon as the
 // last machine has the new build installed, perhaps before it runs it, and repeats the order until
 // the end.
@@ -196,7 +196,6 @@ Scenario with_an_upgrade(Scenario scenario, ScenarioRng& rng) {
        .verb = verb::RaiseFormat{},
        .every = every,
        .times = static_cast<std::uint32_t>((scenario.duration - all_installed) / every)});
-  scenario.array.previous_format = rng.chance(0.7);
   return scenario;
 }
 

@@ -203,8 +203,7 @@ void SimulatedOperators::set_law(const std::vector<TurbineId>& turbines, std::st
 }
 
 void SimulatedOperators::raise_format() {
-  if (GatewayProcess* asked = running_gateway(0))
-    asked->raise_format(newer_build_of(env_.scenario).newest);
+  if (GatewayProcess* asked = running_gateway(0)) asked->raise_format(next_build.newest);
 }
 
 void SimulatedOperators::confirm_locks(TurbineId turbine, const verb::ConfirmLocks& order) {

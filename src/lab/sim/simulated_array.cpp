@@ -20,7 +20,6 @@ SimulatedArray::SimulatedArray(Environment& env)
   for (const Instance instance : all_instances(env.scenario, first)) {
     SimulatedProcess* added = processes_[instance] = &add_process(instance);
     added->set_plan(first);
-    added->install(older_build_of(env.scenario));
     if (!contains(at_first, instance) || instance != first.planned(instance.node)) continue;
     env.queue.after(draw_between(env.random, 0ms, start_spread),
                     [added] { added->set_wanted(true); });
